@@ -7,6 +7,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use qm_market::Slot;
+use qm_protocol::estate::Estate;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -209,6 +210,28 @@ impl Report {
             Some(unknown) => Err(format!("the auditor has said nothing of slot {} yet", unknown.start())),
             None => Ok(()),
         }
+    }
+
+    /// Makes a stopped venue's report its successor's. The slots after the last result traded nothing, and what it has not
+    /// verified by now is a gap. It fails if it has seen a result or a halt that the estate lacks.
+    pub fn succeed(&mut self, estate: &Estate) -> Result<(), String> {
+        let (end, traded_until) = (&estate.end, estate.traded_until());
+        if let Some(slot) = self.last_result.filter(|&slot| slot >= end.next_verdict) {
+            return Err(format!("your auditor has seen a final result in slot {slot}"));
+        }
+        if let Some(void) = self.findings.iter().find(|it| it.kind == Kind::Void && it.first < traded_until) {
+            return Err(format!("your auditor has seen a halt, at {void}"));
+        }
+        self.findings.retain(|finding| finding.first < traded_until || finding.kind == Kind::Ledger);
+        let Some(last) = end.next_seal.0.checked_sub(1) else { return Ok(()) };
+        self.asked.insert(0..=last);
+        self.covered.extend((traded_until.0 <= last).then_some(traded_until.0..=last));
+        let explained = &self.settled() | &self.findings.iter().map(Finding::slots).collect();
+        for gap in explained.gaps(&(0..=last)) {
+            let detail = "it had not been verified when its venue ended".into();
+            self.add(Finding { kind: Kind::Gap, first: Slot(*gap.start()), last: Slot(*gap.end()), detail });
+        }
+        Ok(())
     }
 
     /// Adds a finding, unless it has that already. It joins a neighbour of its kind.

@@ -17,7 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
-use crate::folder::Folder;
+use crate::folder::{Config, Folder};
 use crate::gauges::Gauges;
 use crate::server::allow_many_sockets;
 
@@ -31,9 +31,18 @@ const SHOW_EVERY: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(5);
 const REMEMBER_EVERY: Duration = Duration::from_secs(60);
 
+/// Where an archive keeps its records.
+pub fn store_of(folder: &Folder, config: &Config) -> String {
+    match &config.store {
+        Some(bucket) if bucket.starts_with("s3://") => bucket.clone(),
+        store => store.as_ref().map_or(folder.data(), |path| folder.0.join(path)).to_string_lossy().into_owned(),
+    }
+}
+
 /// Runs an archive until it cannot keep its record.
 pub async fn run_archive(folder: Folder) -> Result<()> {
     let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
+    let location = store_of(&folder, &config);
     let address = config.listen.clone().context("config.toml needs `listen`: `quillmark keygen archive` writes it")?;
     let mut choices = qm_archive::Config { peers: folder.archives()?, ..qm_archive::Config::new(&venue) };
     if let Some(hours) = config.keep_proofs_hours {
@@ -46,14 +55,9 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
     (settings.bounds.guests, settings.via) = (config.guests.unwrap_or(GUESTS), config.via);
     let gauges = Gauges::serve(&venue, &settings.meter, config.monitor.as_deref())?;
 
-    let location = match config.store {
-        Some(bucket) if bucket.starts_with("s3://") => bucket,
-        store => {
-            let path = store.map_or(folder.data(), |path| folder.0.join(path));
-            gauges.watch_disk(path.clone());
-            path.to_string_lossy().into_owned()
-        }
-    };
+    if !location.starts_with("s3://") {
+        gauges.watch_disk(location.clone().into());
+    }
     info!(role = "archive", address, store = location, venue = %venue.id, "starting");
     let opening = (venue.clone(), choices.clone(), location.clone());
     let opened = spawn_blocking(move || {

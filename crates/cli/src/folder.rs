@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qm_net::{FolderDisk, make_private_folder, write_atomically};
+use qm_primitives::Digest;
 use qm_protocol::{Disk, Endpoint, Secrets, Venue};
 use qm_selftest::Extent;
 use serde::{Deserialize, Serialize};
@@ -197,13 +198,18 @@ impl Folder {
     /// Makes `data/` if need be, and stamps it with the venue's id. It refuses one that holds another venue's data, which
     /// a process would take for damaged, and delete.
     pub fn claim_data(&self, venue: &Venue) -> Result<()> {
+        ensure!(
+            !crate::succeed::has_left(self, venue.id),
+            "{} has left this venue for its successor. If `quillmark succeed` was cut short, repeat it",
+            self.0.display()
+        );
         let data = self.data();
         // Keys and orders are kept there.
         make_private_folder(&data).with_context(|| {
             format!("cannot make {}: check its folder's owner, and the room on the disk", data.display())
         })?;
         let disk = FolderDisk::inspect(&data)?;
-        let (own, stamps) = (format!("{STAMP}{}", hex::encode(venue.id.0)), disk.list(STAMP)?);
+        let (own, stamps) = (stamp(venue.id), self.stamps()?);
         let noted = fs::read_to_string(self.0.join(STAMPED)).ok().filter(|noted| noted.starts_with(STAMP));
         let is_empty = disk.list("")?.iter().all(|name| stamps.contains(name) || is_no_data(name));
         let lost = noted.iter().filter(|_| stamps.is_empty());
@@ -211,7 +217,7 @@ impl Folder {
             ensure!(
                 is_empty,
                 "{} holds the data of venue {}, and the genesis file is that of venue {}. Put the right genesis file \
-                 back, or give the new venue a folder of its own",
+                 back, and then run `quillmark succeed` if the new venue is its successor. Any other needs a folder of its own",
                 data.display(),
                 &other[STAMP.len()..],
                 hex::encode(venue.id.0)
@@ -237,6 +243,11 @@ impl Folder {
             tracing::warn!(%error, "cannot note beside the data whose it is");
         }
         Ok(())
+    }
+
+    /// The stamps in `data/`.
+    pub fn stamps(&self) -> Result<Vec<String>> {
+        Ok(if self.data().exists() { FolderDisk::inspect(&self.data())?.list(STAMP)? } else { Vec::new() })
     }
 
     /// Marks a new validator's folder.
@@ -271,6 +282,11 @@ impl Folder {
         let removed = removed.and_then(|()| File::open(&self.0)?.sync_all());
         removed.with_context(|| format!("cannot remove {}: a validator must be able to, once", path.display()))
     }
+}
+
+/// The name of a venue's stamp.
+pub fn stamp(venue: Digest) -> String {
+    format!("{STAMP}{venue}")
 }
 
 /// Whether a new disk may come with this. A listing gives the `+` in `lost+found` as a slash.

@@ -13,12 +13,14 @@ mod gauges;
 #[cfg(feature = "lab")]
 mod lab;
 mod observer;
+mod older;
 mod operate;
 mod output;
 mod pass;
 mod reader;
 mod server;
 mod status_line;
+mod succeed;
 mod trace;
 mod trading;
 
@@ -81,6 +83,8 @@ enum Command {
     LastResort(operate::LastResort),
     /// Write a stopped venue's last certified state as one public file, for a successor, and print its hash
     Estate(operate::WriteEstate),
+    /// Move your folder from a stopped venue to its successor. It can be repeated
+    Succeed(succeed::Succeed),
     /// Sign reference prices, and put them on the ledger
     Prices(operate::Prices),
     /// Run a compute node
@@ -194,6 +198,7 @@ impl Command {
             Self::Consent(consent) => consent.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
             Self::Estate(estate) => estate.run().await,
+            Self::Succeed(succeed) => succeed.run().await,
             Self::Prices(prices) => prices.run().await,
             Self::Node { home, self_test: true } => {
                 let folder = Folder(home.folder);

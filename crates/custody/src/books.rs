@@ -10,6 +10,7 @@
 //! | `accepted` | anything is paid beside a deposit that has no `signed` | a person answers for that deposit |
 //! | `pay` | a command says to pay | a repeat knows that it was said here |
 //! | `gave_up` | a command that has sent a payment ends without saying to pay | that one counts for nothing, whenever the ledger takes it |
+//! | `succeeded` | the folder gets its successor's genesis file | no command of the old venue writes in them again |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,7 @@ use qm_ledger::{Instructed, Ledger, SettledTransfer};
 use qm_market::{Direction, Slot};
 use qm_primitives::Digest;
 use qm_protocol::Payment;
+use qm_protocol::estate::Estate;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +50,15 @@ enum Entry {
     Verdict(SettledTransfer),
     Accepted(Acceptance),
     Pay(u64),
-    GaveUp { number: u64, reference: u64 },
+    GaveUp {
+        number: u64,
+        reference: u64,
+    },
+    /// From here on they are this venue's. Its predecessor may have been halted.
+    Succeeded {
+        venue: String,
+        void_from: Option<Slot>,
+    },
 }
 
 /// A person's word that the custodian holds the money for each deposit among some instructions.
@@ -72,6 +82,8 @@ pub struct Acceptance {
 pub enum BooksError {
     #[error("it holds another venue's books")]
     OtherVenue,
+    #[error("the estate is too old: it lacks an instruction, a verdict or a payment that these books have")]
+    OldEstate,
     #[error("line {0} is damaged. Mend it from a backup")]
     Damaged(usize),
     #[error("the ledger has no instruction {0} yet")]
@@ -95,15 +107,36 @@ impl Books {
         }
         // A power cut leaves the start of a write, perhaps with zeros after it. Nothing was done on such an entry.
         let bytes = Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0));
+        let mut owner = None;
         for (line, number) in bytes.split(|&byte| byte == b'\n').zip(1..) {
             match serde_json::from_slice(line) {
-                Ok(Entry::Venue(id)) if id != venue => return Err(BooksError::OtherVenue),
-                Ok(entry) => books.take_in(entry),
+                Ok(Entry::Venue(id)) if owner.as_ref().is_some_and(|owner| *owner != id) => {
+                    return Err(BooksError::OtherVenue);
+                }
+                Ok(entry) => {
+                    if let Entry::Venue(id) | Entry::Succeeded { venue: id, .. } = &entry {
+                        owner = Some(id.clone());
+                    }
+                    books.take_in(entry);
+                }
                 Err(error) if error.is_eof() => {}
                 Err(_) => return Err(BooksError::Damaged(number)),
             }
         }
-        Ok(books)
+        if owner.is_some_and(|owner| owner != venue) { Err(BooksError::OtherVenue) } else { Ok(books) }
+    }
+
+    /// Makes a stopped venue's books its successor's, unless they know of more than its estate has.
+    pub fn succeed(&mut self, estate: &Estate, successor: Digest) -> Result<(), BooksError> {
+        let (end, is_paid) = (&estate.end, |number| self.has_paid(number));
+        if self.last_slot() >= Some(end.next_verdict)
+            || self.next_instruction() > end.next_instruction
+            || estate.money.unpaid.iter().copied().any(is_paid)
+        {
+            return Err(BooksError::OldEstate);
+        }
+        self.add(Entry::Succeeded { venue: successor.to_string(), void_from: end.void_from });
+        Ok(())
     }
 
     /// Hands `append` the text of all that has been noted, if anything has. If that fails, it is offered again.
@@ -121,6 +154,10 @@ impl Books {
     fn take_in(&mut self, entry: Entry) {
         match entry {
             Entry::Venue(_) => {}
+            // The successor applies those transfers again.
+            Entry::Succeeded { void_from, .. } => {
+                self.verdicts.retain(|_, it| void_from.is_none_or(|from| it.slot < from))
+            }
             Entry::Signed(instructed) => self.signed.entry(instructed.sequence).or_default().push(instructed),
             Entry::Taken(number) => _ = self.taken.insert(number),
             Entry::Verdict(settled) => _ = self.verdicts.insert(settled.instructed.sequence, settled),

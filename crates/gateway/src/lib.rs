@@ -22,6 +22,7 @@ mod maker;
 mod office;
 mod problem;
 mod store;
+mod succession;
 #[cfg(test)]
 mod testing;
 mod views;
@@ -35,4 +36,5 @@ pub use maker::{Fill, Maker, Quoter, Quoting, RuleCheck, RuleSet, RuleSpec, Shor
 pub use office::{Keeper, Office, Setup, SetupError};
 pub use problem::{Code, Problem};
 pub use store::StoreError;
+pub use succession::{SuccessionError, carry_records, check_records};
 pub use views::*;

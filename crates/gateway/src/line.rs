@@ -4,6 +4,7 @@
 //! before it lets the events go, so nothing is ever told that a crash could make the daemon forget.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tracing::{error, info, warn};
 use crate::indication::Spreads;
 use crate::maker::Anchor;
 use crate::store::{Change, Entry, Mark, Store, disk};
+use crate::succession::Earlier;
 use crate::{Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
 
 /// A clock that is more slots than this past the last packet is not believed.
@@ -32,8 +34,9 @@ pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start,
 pub struct Line {
     pub(crate) listing: Listing,
     pub(crate) store: Store,
-    /// A word that tells this account from every other, on any venue.
-    pub(crate) alias: String,
+    venue: String,
+    /// The slots before this one were its predecessors'.
+    first_slot: Slot,
     /// Where the records are.
     pub(crate) folder: PathBuf,
     /// Only a maker has one.
@@ -99,7 +102,7 @@ pub struct Line {
 
 impl Line {
     pub(crate) fn open(venue: &Venue, account: Account, file: &Path) -> Result<Self, StoreError> {
-        let (store, mark) = Store::open(file, format!("{account} of {}", venue.id))?;
+        let (store, mark) = Store::open(file, crate::succession::owner(account, venue.id))?;
         let listing = Listing::of(&venue.genesis);
         let status = Status {
             venue: venue.genesis.name.clone(),
@@ -120,7 +123,8 @@ impl Line {
         };
         Ok(Self {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
-            alias: format!("{:.8}-{}", venue.id.to_string(), account.to_string().replace(' ', "")),
+            venue: venue.id.to_string(),
+            first_slot: venue.first_slot(),
             folder: file.with_file_name("."),
             anchor: None,
             send_lead: None,
@@ -134,7 +138,7 @@ impl Line {
             began_from: mark.next.unwrap_or_default(),
             uptime: Duration::ZERO,
             reach_slots: 2 * u64::from(venue.genesis.terms.deadline_slots) + 2,
-            heard: Slot(0),
+            heard: venue.first_slot(),
             account,
             takes_part: venue.genesis.accounts().any(|(founder, _)| founder == account),
             first_sent: None,
@@ -172,6 +176,7 @@ impl Line {
     pub(crate) fn lacked(&self) -> Gaps {
         let mut lacked = self.mark.gaps.clone();
         self.mark.unchecked.ranges().iter().for_each(|slots| lacked.insert(slots.clone()));
+        lacked.remove(&(Slot(0)..self.first_slot));
         lacked
     }
 
@@ -412,7 +417,23 @@ impl Line {
 
     /// Whether a halt has undone all that a slot did.
     pub(crate) fn is_void(&self, slot: Slot) -> bool {
-        self.mark.void_from.is_some_and(|from| from <= slot)
+        self.voids().any(|slots| slots.contains(&slot))
+    }
+
+    /// All such slots, at this venue and its predecessors.
+    pub(crate) fn voids(&self) -> impl Iterator<Item = Range<Slot>> {
+        let own = self.mark.void_from.map(|from| from..Slot(u64::MAX));
+        self.mark.earlier.iter().map(Earlier::void).chain(own).filter(|slots| !slots.is_empty())
+    }
+
+    fn earlier_venue(&self, slot: Slot) -> Option<&Earlier> {
+        self.mark.earlier.iter().find(|venue| slot < venue.end)
+    }
+
+    /// A word that tells this account from every other, on any venue. It is that of the venue which had this slot.
+    pub(crate) fn alias(&self, slot: Slot) -> String {
+        let venue = self.earlier_venue(slot).map_or(&self.venue, |earlier| &earlier.venue);
+        format!("{venue:.8}-{}", self.account.to_string().replace(' ', ""))
     }
 
     /// Whether an entry is on disk.
@@ -438,7 +459,10 @@ impl Line {
 
     /// When a slot closed, which is the time of its trades. It is known from the first time that the venue is reached.
     pub(crate) fn close(&self, slot: Slot) -> Option<Time> {
-        Some(Time(self.mark.first_close_us?) + self.span(slot.0))
+        match self.earlier_venue(slot) {
+            Some(earlier) => earlier.close(slot),
+            None => Some(Time(self.mark.first_close_us?) + self.span(slot.0)),
+        }
     }
 
     /// Whether a slot that has been entered is the latest. Only then does it bear on the balances.

@@ -93,6 +93,9 @@ pub struct Mark {
     pub stops: Stops,
     /// When slot 0 closed by the venue's schedule, in microseconds since 1970.
     pub first_close_us: Option<u64>,
+    /// The venues that came before the owner's, oldest first.
+    #[serde(default)]
+    pub earlier: Vec<crate::succession::Earlier>,
 }
 
 /// An entry to be written.

@@ -104,6 +104,11 @@ impl BalanceShare {
         }
         Ok(share)
     }
+
+    /// Whether there is a masked state, and the operator does not have it.
+    pub fn lacks_state(&self) -> bool {
+        self.masks.is_some() && self.state.is_none()
+    }
 }
 
 impl FinalBalances {

@@ -207,6 +207,13 @@ pub fn last_result(disk: &dyn Disk) -> io::Result<Option<Slot>> {
     Ok(Seen::open(disk)?.mark.last_result)
 }
 
+/// The height and the hash of the last block that it has noted. Every format's mark begins with those.
+pub fn last_block(disk: &dyn Disk) -> io::Result<(u64, Digest)> {
+    let start =
+        |name| io::Result::Ok(disk.read(name)?.and_then(|bytes| <(u64, Digest)>::deserialize(&mut &bytes[..]).ok()));
+    Ok(start(FILES[0])?.max(start(FILES[1])?).unwrap_or_default())
+}
+
 #[cfg(test)]
 mod tests {
     use qm_ledger::testing::Stage;

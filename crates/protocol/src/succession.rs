@@ -105,7 +105,12 @@ impl Estate {
         }
     }
 
-    /// The same, with the format and the shape of the venue that left it.
+    /// The slot after the last whose result stands. No later one traded anything.
+    pub fn traded_until(&self) -> Slot {
+        self.masked().map_or(Slot(0), |state| state.slot.next())
+    }
+
+    /// Its last state, with the format and the shape of the venue that left it.
     pub fn inherited_state(&self) -> Option<InheritedState> {
         if let LastBalances::Inherited(inherited) = &self.balances {
             return Some(InheritedState::clone(inherited));

@@ -85,17 +85,21 @@ impl Record {
 
     /// The record of `venue` that is there. It fails if there is none.
     pub fn open_of(location: &str, venue: &Venue) -> io::Result<Self> {
-        let record = Self::open(location)?.place_of(venue)?;
+        let record = Self::open_for(location, venue)?;
         record.manifest_of(venue).map(|_| record)
     }
 
+    fn open_for(location: &str, venue: &Venue) -> io::Result<Self> {
+        let store = Self::open(location)?;
+        if venue.predecessor().is_some() { store.place_of(venue.id) } else { Ok(store) }
+    }
+
     /// A store keeps its first venue's record where it is, and each successor's in a folder that is named after it.
-    fn place_of(self, venue: &Venue) -> io::Result<Self> {
-        if venue.predecessor().is_none() || !self.store.has(MANIFEST)? || self.manifest()?.venue == venue.id.to_string()
-        {
+    pub fn place_of(self, venue: Digest) -> io::Result<Self> {
+        if !self.store.has(MANIFEST)? || self.manifest()?.venue == venue.to_string() {
             return Ok(self);
         }
-        let folder = format!("venue-{}", venue.id);
+        let folder = format!("venue-{venue}");
         Ok(Self { store: self.store.within(&folder), location: format!("{self}/{folder}").into() })
     }
 
@@ -110,7 +114,7 @@ impl Record {
         if !location.starts_with("s3://") {
             fs::create_dir_all(location)?;
         }
-        Self::open(location)?.place_of(venue)?.dedicate(venue)
+        Self::open_for(location, venue)?.dedicate(venue)
     }
 
     /// A new record of `venue` that lasts as long as its clones.

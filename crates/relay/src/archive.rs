@@ -53,6 +53,10 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
+    pub fn new(first: Slot) -> Self {
+        Self { kept_from: first, ..Self::default() }
+    }
+
     pub fn clock_set(&mut self, step: ClockStep) {
         let of_slots = self.records.values_mut().flat_map(|record| [&mut record.settlement, &mut record.proof]);
         let chapters = of_slots.chain(self.outages.values_mut().map(|(_, chapter)| chapter));

@@ -75,7 +75,7 @@ impl Relay {
             guests: Guests::default(),
             linked: NodeSet::EMPTY,
             intake: None,
-            archive: Archive::default(),
+            archive: Archive::new(venue.first_slot()),
             proofs: Proofs::default(),
             passing: Passing::default(),
             committees: BTreeMap::new(),

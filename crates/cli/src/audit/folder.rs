@@ -22,7 +22,7 @@ use qm_custody::Numbers;
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_net::{Meter, write_atomically};
-use qm_primitives::{Time, encode};
+use qm_primitives::{Digest, Time, encode};
 use qm_protocol::Venue;
 use qm_record::Record;
 
@@ -60,10 +60,38 @@ impl AuditFolder {
 
     /// The last report, with all that has been accepted. It is empty if no auditor has run.
     pub fn report(&self, venue: &Venue) -> Result<Report> {
+        self.report_of(venue.id)
+    }
+
+    /// The report that a successor starts from.
+    pub fn inherited_report(&self, venue: &Venue) -> Result<Report> {
+        let Some((estate, Ok(mut report))) = venue.predecessor().map(|it| (it, self.report_of(it.venue.id))) else {
+            return self.report(venue);
+        };
+        report.succeed(estate).map_err(|why| anyhow!("the estate is too old: {why}"))?;
+        Ok(report)
+    }
+
+    /// Makes it a successor's. The caller has its [`Tenancy`].
+    pub fn succeed(&self, venue: &Venue) -> Result<()> {
+        let report = self.inherited_report(venue)?;
+        if self.0.join("place").exists() {
+            fs::remove_file(self.0.join("place"))?;
+        }
+        self.save_report(venue, &report)?;
+        Ok(write_atomically(&self.0.join("genesis.json"), &[venue.genesis.to_json().as_bytes()])?)
+    }
+
+    fn save_report(&self, venue: &Venue, report: &Report) -> Result<()> {
+        let saved = serde_json::to_vec_pretty(&(venue.id.to_string(), report))?;
+        Ok(write_atomically(&self.0.join("report.json"), &[&saved])?)
+    }
+
+    fn report_of(&self, venue: Digest) -> Result<Report> {
         let Some(bytes) = self.read("report.json")? else { return Ok(Report::default()) };
         let (id, report): (String, Report) =
             serde_json::from_slice(&bytes).with_context(|| self.damaged("report.json"))?;
-        ensure!(id == venue.id.to_string(), "{} holds the audit of another venue", self.0.display());
+        ensure!(id == venue.to_string(), "{} holds the audit of another venue", self.0.display());
         Ok(Report { accepted: self.accepted()?, ..report })
     }
 
@@ -188,8 +216,7 @@ impl Tenancy {
 
     fn save(&mut self, auditor: &mut Auditor) -> Result<()> {
         auditor.set_accepted(self.folder.accepted()?);
-        let saved = (auditor.ledger().venue().id.to_string(), auditor.report());
-        write_atomically(&self.folder.0.join("report.json"), &[&serde_json::to_vec_pretty(&saved)?])?;
+        self.folder.save_report(auditor.ledger().venue(), auditor.report())?;
         self.saved = Instant::now();
         self.compare_with_books(auditor.ledger())
     }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use qm_audit::{Next, RecordSource, Source};
 use qm_custody::Books;
 use qm_ledger::Ledger;
+use qm_primitives::Digest;
 use qm_protocol::{Payment, Venue};
 use qm_record::Record;
 
@@ -63,13 +64,27 @@ impl Drop for Posting<'_> {
 
 /// They are empty if the folder has none. This writes nothing.
 pub fn open(folder: &Path, venue: &Venue) -> Result<Books> {
+    read(folder, venue.id)
+}
+
+/// A successor's, which may still be its predecessor's on disk.
+pub fn inherited(folder: &Path, venue: &Venue) -> Result<Books> {
+    open(folder, venue).or_else(|error| {
+        let estate = venue.predecessor().ok_or(error)?;
+        let mut books = read(folder, estate.venue.id)?;
+        books.succeed(estate, venue.id)?;
+        Ok(books)
+    })
+}
+
+fn read(folder: &Path, venue: Digest) -> Result<Books> {
     let path = folder.join(BOOKS);
     let unreadable = || format!("cannot read {}", path.display());
     let bytes = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         bytes => bytes.with_context(unreadable)?,
     };
-    Books::parse(&bytes, venue.id).with_context(unreadable)
+    Books::parse(&bytes, venue).with_context(unreadable)
 }
 
 /// Puts on disk all that has been noted.

@@ -15,6 +15,7 @@ use qm_protocol::{AccountKeys, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
 use serde::Deserialize;
 
 use super::card::{Card, read_as};
+use super::estate::read_estate;
 use crate::folder::{read_text, read_venue};
 use crate::output::tell;
 use crate::status_line::with_progress;
@@ -32,6 +33,8 @@ pub struct MakeGenesis {
 #[serde(deny_unknown_fields)]
 struct Description {
     name: String,
+    /// The estate of the venue that this one takes over.
+    predecessor: Option<PathBuf>,
     symbols: Vec<String>,
     cash_decimals: u8,
     bands: Option<[Lots; BANDS]>,
@@ -107,6 +110,10 @@ impl MakeGenesis {
             terms.tolerance_slots,
             terms.silence_slots()
         );
+        if let Some(estate) = venue.genesis.estate() {
+            tell!("  succeeds  {}, from slot {}", estate.venue.name, venue.first_slot());
+            tell!("  estate    {}", estate.id());
+        }
         tell!("  version   {}", venue.genesis.build.version);
         tell!("  hash      {}", hex::encode(venue.id.0));
         tell!("Compare the hash with every other party, by a channel that you trust.");
@@ -171,7 +178,13 @@ impl Description {
         let is_plain =
             |symbol: &String| symbol != "cash" && symbol.bytes().all(|it| it.is_ascii_graphic() && it != b',');
         ensure!(self.symbols.iter().all(is_plain), "symbols: use ASCII with no space or comma, and not \"cash\"");
-        let terms = terms(self.terms, self.traders.len() as u32).context("in [terms]")?;
+        let estate = self.predecessor.as_ref().map(|path| read_estate(&folder.join(path))).transpose()?;
+        ensure!(
+            estate.is_none() || (self.traders.is_empty() && self.makers.is_empty()),
+            "a successor has just its predecessor's accounts: take out [[traders]] and [[makers]], and admit any new one later"
+        );
+        let traders = estate.as_ref().map_or(self.traders.len(), |estate| estate.traders.len());
+        let terms = terms(self.terms, traders as u32).context("in [terms]")?;
         let ladder = self.ladder.ladder(&self.symbols)?;
         let shape = self.capacity.shape(limits, &ladder, terms.slot_ms)?;
         let circuit = Matching::new(shape, limits, ladder.clone())?.circuit();
@@ -180,7 +193,7 @@ impl Description {
 
         let nodes = each(&self.nodes, |it| card!(folder.join(it), Node))?;
         let Ok(nodes) = nodes.try_into() else { bail!("nodes: list exactly {NODES}") };
-        Ok(Genesis {
+        let genesis = Genesis {
             format: qm_protocol::estate::FORMAT,
             nodes,
             validators: each(&self.validators, |it| card!(folder.join(it), Validator))?,
@@ -199,6 +212,10 @@ impl Description {
             shape,
             predecessor: None,
             build: Default::default(),
+        };
+        Ok(match estate {
+            Some(estate) => Genesis { proof: estate.venue.proof, ..genesis }.succeeding(estate),
+            None => genesis,
         })
     }
 }

@@ -39,6 +39,11 @@ pub struct Copies {
 }
 
 impl Copies {
+    /// Just these, however few they are.
+    pub fn only(ledger: Vec<PathBuf>) -> Self {
+        Self { ledger, archive: None, no_other_copy: true }
+    }
+
     /// The folders and archives that were named.
     pub fn disks(&self, venue: &Venue) -> Result<Disks> {
         let mut disks = Disks::open(venue, &self.ledger)?;

@@ -5,6 +5,7 @@
 //! resends or other sessions: a [`Turn`] has the desk to itself, and all that it does and says is one transaction.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qm_market::Slot;
@@ -167,8 +168,8 @@ impl Dealer {
 
     /// Sends every report that is due, in the order of their slots.
     pub fn catch_up(&mut self, turn: &mut Turn) -> Result<(), Problem> {
-        if let Some(void_from) = turn.line.mark.void_from {
-            undo_known_fills(turn, void_from)?;
+        for void in Vec::from_iter(turn.line.voids()) {
+            undo_known_fills(turn, void.start.0..=void.end.0 - 1)?;
         }
         let mut tickets = Vec::new();
         for id in self.owed.watched.keys() {
@@ -451,8 +452,8 @@ fn deny(turn: &mut Turn, &PutOff { ref id, terms, ref rejection, may_have_ended 
 }
 
 /// It asks nothing of the desk, as a fill's being void follows from its slot.
-fn undo_known_fills(turn: &mut Turn, void_from: Slot) -> Result<(), StoreError> {
-    for (slot, fill) in FILLS.range(&turn.line.store, turn.session.client(), void_from.0..=u64::MAX, usize::MAX)? {
+fn undo_known_fills(turn: &mut Turn, void: RangeInclusive<u64>) -> Result<(), StoreError> {
+    for (slot, fill) in FILLS.range(&turn.line.store, turn.session.client(), void, usize::MAX)? {
         if let Fill::Stands(report) = fill {
             turn.undo(slot, &report);
         }

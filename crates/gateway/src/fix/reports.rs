@@ -86,7 +86,7 @@ pub struct Subject<'a> {
 impl<'a> Subject<'a> {
     pub fn of(line: &Line, ticket: &'a Ticket) -> Result<Self, StoreError> {
         let is_format_1 = Some(ticket.number) <= FORMAT_1_ORDERS.get(&line.store, "", 0)?;
-        let account = (!is_format_1 || ticket.id.starts_with(FOUND)).then(|| line.alias.clone());
+        let account = (!is_format_1 || ticket.id.starts_with(FOUND)).then(|| line.alias(Slot(ticket.try_slot)));
         Ok(Self { ticket, account, traded: line.close(Slot(ticket.slot)).unwrap_or(Time(1000 * ticket.taken_ms)) })
     }
 

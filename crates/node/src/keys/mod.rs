@@ -21,6 +21,7 @@ use rayon::prelude::*;
 
 use self::epoch_key::KeyFile;
 use self::handover::{Asking, Giving};
+pub(crate) use self::spare::PREFIX as SPARE_PREFIX;
 use self::spare::{Leaving, Spare};
 use crate::chore::Later;
 use crate::context::Context;

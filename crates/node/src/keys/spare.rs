@@ -16,7 +16,7 @@ use zeroize::Zeroizing;
 use crate::chore::Later;
 use crate::context::Context;
 
-const PREFIX: &str = "spare-";
+pub(crate) const PREFIX: &str = "spare-";
 
 fn file_name(key: &Point) -> String {
     format!("{PREFIX}{}", hex::encode(key.0))

@@ -302,7 +302,7 @@ fn a_void_fill_that_was_never_reported_gets_a_trade_cancel_and_then_canceled() {
     caller.ask(&mut desk, &[&order("a", 1)]);
     settle(&mut desk, 10, Some(("a", 1)));
     halt(&mut desk, 10);
-    let (ticket, slot) = (Blotter::find(&desk.line, "a").unwrap(), format!("{}-10", desk.line.alias));
+    let (ticket, slot) = (Blotter::find(&desk.line, "a").unwrap(), format!("{}-10", desk.line.alias(Slot(0))));
     let undone = format!("8|17={slot}-void|19={slot}-end|150=H|39=4|14=0|32=1");
     let canceled = format!("8|17=1-{}-canceled|150=4|39=4|14=0", ticket.taken_ms);
     assert_eq!(brief(&caller.hear(&mut desk), &[17, 19, 150, 39, 14, 32]), [&undone, &canceled, "B"]);
@@ -372,7 +372,7 @@ fn an_earlier_lifes_order_that_a_halt_has_ended_unread_gets_a_trade_cancel() {
     halt(&mut desk, 12);
     caller.hear(&mut desk);
     let endings = Vec::from_iter(caller.engine.told.iter().filter(|report| reports::is_ending(report)).cloned());
-    let cancel = |slot| format!("8|11=b|150=H|19={}-{slot}-end", desk.line.alias);
+    let cancel = |slot| format!("8|11=b|150=H|19={}-{slot}-end", desk.line.alias(Slot(0)));
     assert_eq!(
         brief(&endings, &[11, 150, 19]),
         ["8|11=a|150=4", &cancel(12), &cancel(13), "8|11=b|150=4", "8|11=d|150=4"]
@@ -388,7 +388,7 @@ fn an_earlier_lifes_order_gets_a_trade_cancel_if_only_its_spare_slot_is_void() {
     let mut desk = desk.crash(14);
     settle(&mut desk, 10, None);
     halt(&mut desk, 11);
-    let undone = format!("8|11=a|150=H|19={}-11-end", desk.line.alias);
+    let undone = format!("8|11=a|150=H|19={}-11-end", desk.line.alias(Slot(0)));
     assert_eq!(brief(&caller.log_on(&mut desk), &[11, 150, 19]), [&undone, "8|11=a|150=4", "B"]);
 }
 
@@ -492,7 +492,7 @@ fn an_engine_that_resets_gets_a_fill_that_a_backup_lacks_without_asking() {
         let mut desk = desk.restore(&backup, 13);
         (10..14).for_each(|slot| settle(&mut desk, slot, (slot == 10).then_some(("a", 1))));
         let mut desk = desk.crash(14);
-        let fill = format!("8|11=found:10:07070707|150=F|17={}-10-end|97=Y", desk.line.alias);
+        let fill = format!("8|11=found:10:07070707|150=F|17={}-10-end|97=Y", desk.line.alias(Slot(0)));
         assert_eq!(brief(&caller.log_on(&mut desk), &[11, 150, 17, 97]), [&fill, "B"]);
         assert!(caller.log_on(&mut desk).is_empty());
         let mut desk = desk.crash(8 * 86_400);

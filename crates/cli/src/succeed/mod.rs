@@ -1,0 +1,95 @@
+//! `quillmark succeed`: moves one party's folder from a stopped venue to its successor. See `docs/succession.md`.
+//!
+//! It first checks everything, and changes nothing if any check fails. The [`Move`] then takes steps that can each be
+//! repeated, so a command that was killed is simply given again.
+
+mod endorsement;
+mod moving;
+mod roles;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use qm_protocol::estate::Estate;
+use qm_protocol::{Secrets, Venue};
+
+use self::moving::Move;
+pub use self::moving::has_left;
+use self::roles::Role;
+use crate::folder::{Folder, read_venue};
+use crate::output::{self, remark};
+
+#[derive(clap::Args)]
+pub struct Succeed {
+    /// Your own folder, which still has the old genesis file. Its process must be stopped
+    folder: PathBuf,
+    /// The successor's genesis file
+    #[arg(long)]
+    genesis: PathBuf,
+    /// What a validator's `succeed` printed. All but the old validators need those of three of four
+    #[arg(long = "endorsement", value_name = "FILE", num_args = 1..)]
+    endorsements: Vec<PathBuf>,
+    /// For a validator: the copies of the ledger that the estate was made from. For a node: validators' data folders
+    /// in which to look for the last state, if no node has it
+    #[arg(long, value_name = "DATA")]
+    ledger: Vec<PathBuf>,
+    // Finds an estate that is too old while another can still be made. There is no gain to measure. Off by default, as
+    // the command then moves nothing. Every party uses it before any validator endorses. See journal/succession.md.
+    /// Only check that this folder can be moved. It needs no endorsements
+    #[arg(long)]
+    check: bool,
+    // Restarts a venue that would otherwise need the last resort, which shows the custodian every balance. There is no
+    // gain to measure. Off by default, as a corrupt validator and the lost ones could endorse a rival. Use it only when
+    // over a third of the validators have lost their data or their keys. See journal/succession.md.
+    /// Go on though validators are lost for good: endorse with no data of your own, or take two endorsements of four
+    #[arg(long)]
+    lost_validators: bool,
+    // Spares a daemon that was away at the end from lacking those slots for good, and so from needing `resume`. The gain
+    // was not measured. Off by default, as on a backup it would say that an order which filled never traded. Use it
+    // when sure of the records. See journal/succession.md.
+    /// For a trader: these records are no backup, and no daemon has run for the account without them
+    #[arg(long)]
+    latest_records: bool,
+}
+
+/// One party, and the venue that it is going to.
+struct Party<'a> {
+    options: &'a Succeed,
+    folder: Folder,
+    secrets: Secrets,
+    venue: &'a Arc<Venue>,
+    estate: &'a Estate,
+}
+
+impl Succeed {
+    pub async fn run(self) -> Result<()> {
+        let (folder, venue) = (Folder(self.folder.clone()), read_venue(&self.genesis)?);
+        let estate = venue.genesis.estate();
+        let estate = estate.with_context(|| format!("{} names no predecessor", self.genesis.display()))?;
+        let party = Party { options: &self, secrets: folder.secrets()?, folder, venue: &venue, estate: &estate };
+        let (moving, role) = (Move::plan(&party)?, Role::of(&party)?);
+        if role != Role::Validator && !self.check && !moving.has_begun() {
+            endorsement::check(&party)?;
+        }
+        // Another validator's data may have moved since, and a process that has its new genesis file has seen later blocks.
+        let _stopped = role.keep_stopped(&party, &moving)?;
+        if !moving.is_fenced() {
+            role.check(&party, &moving).await?;
+        }
+        let (shown, name) = (self.folder.display(), &venue.genesis.name);
+        if self.check {
+            remark!("{shown} can be moved to {name}, {}. Nothing was changed.", venue.id);
+            return Ok(());
+        }
+        moving.begin()?;
+        role.carry_over(&party, &moving)?;
+        moving.finish()?;
+        if role == Role::Validator {
+            output::print(&endorsement::give(&party))?;
+            remark!("That is your endorsement. Publish it.");
+        }
+        remark!("{shown} now belongs to {name}, {}.", venue.id);
+        Ok(())
+    }
+}

@@ -1,0 +1,208 @@
+//! What each role checks before it moves, and what it carries over.
+
+use std::any::Any;
+use std::io::ErrorKind;
+use std::net::TcpListener;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use qm_ledger::Ledger;
+use qm_market::Account;
+use qm_net::FolderDisk;
+use qm_node::{BalanceShare, BalancesError, Heirlooms};
+use qm_record::Record;
+use qm_selftest::Extent;
+
+use super::{Move, Party};
+use crate::audit::AuditFolder;
+use crate::operate::{Card, LATER_COPY, books, estate_from, wording};
+use crate::output::remark;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// Of the old venue. One that leaves endorses the successor all the same.
+    Validator,
+    Node,
+    Relay,
+    Archive,
+    Daemon(Account),
+    Custodian,
+    Prices,
+}
+
+impl Role {
+    pub fn of(Party { folder, secrets, venue, estate, .. }: &Party) -> Result<Self> {
+        let (genesis, key) = (&venue.genesis, secrets.identity.public());
+        let account = genesis.accounts().find(|(_, (keys, _))| keys.identity == key);
+        let roles = [
+            estate.venue.validators.iter().any(|it| it.key == key).then_some(Self::Validator),
+            genesis.nodes.iter().any(|it| it.endpoint.key == key).then_some(Self::Node),
+            genesis.relays.iter().any(|it| it.key == key).then_some(Self::Relay),
+            account.map(|(account, _)| Self::Daemon(account)),
+            (genesis.custodian == key).then_some(Self::Custodian),
+            (genesis.price_source == key).then_some(Self::Prices),
+            matches!(Card::read(&folder.0.join("public.json")), Ok(Card::Archive(_))).then_some(Self::Archive),
+        ];
+        roles.into_iter().flatten().next().context(
+            "the successor has no place for this folder's key. If you are leaving, keep the folder as it is until the \
+             successor has a proved result, and then delete its data",
+        )
+    }
+
+    /// Fails if the party's process is running. It cannot start while what this gives is kept. A daemon's records have a
+    /// lock of their own.
+    pub fn keep_stopped(self, party: &Party, moving: &Move) -> Result<Box<dyn Any>> {
+        let (Party { folder, estate, .. }, key) = (party, party.secrets.identity.public());
+        Ok(match self {
+            _ if moving.is_over() => Box::new(()),
+            Self::Daemon(_) | Self::Prices => Box::new(()),
+            Self::Custodian => {
+                let locks = books::Turn::take(&folder.0)?.zip(AuditFolder::of_custodian(folder).take()?);
+                Box::new(locks.context("stop the custodian's auditor, and any of its commands, first")?)
+            }
+            Self::Validator | Self::Node | Self::Relay | Self::Archive => {
+                let nodes = estate.epochs.iter().flat_map(|keys| &keys.nodes).map(|node| &node.endpoint);
+                let listed = nodes.chain(&estate.venue.validators).chain(&estate.venue.relays).find(|it| it.key == key);
+                let address = folder.config()?.listen.or(listed.map(|it| it.address.clone())).unwrap_or_default();
+                match TcpListener::bind(&address) {
+                    Err(error) if error.kind() == ErrorKind::AddrInUse => {
+                        bail!("something listens on {address}: stop this folder's process first")
+                    }
+                    port => Box::new(port),
+                }
+            }
+        })
+    }
+
+    /// Fails if the party has seen more of the old venue than the estate has, or could not serve the new one.
+    pub async fn check(self, party: &Party<'_>, moving: &Move<'_>) -> Result<()> {
+        let Party { folder, venue, .. } = party;
+        match self {
+            Self::Validator => check_validator(party, &moving.old_genesis).await,
+            Self::Node => check_node(party),
+            Self::Archive => check_archive(party),
+            Self::Daemon(account) => Ok(qm_gateway::check_records(&folder.data(), party.estate, account)?),
+            Self::Custodian => {
+                AuditFolder::of_custodian(folder).inherited_report(venue)?;
+                let (books, ledger) = (books::inherited(&folder.0, venue)?, Ledger::new((*venue).clone()));
+                let unaccepted = books.unaccepted(&ledger);
+                if !unaccepted.is_empty() {
+                    remark!("WARNING: {}. The successor takes such deposits over.", wording::unaccepted(&unaccepted));
+                }
+                for paid in ledger.queued_transfers().iter().filter(|it| books.has_paid(it.sequence)) {
+                    remark!(
+                        "WARNING: you were told to pay instruction {}, and the halt voided its debit. The successor \
+                         debits it again. If it is NOT COVERED there, the account owes you that money.",
+                        paid.sequence
+                    );
+                }
+                Ok(())
+            }
+            Self::Relay | Self::Prices => Ok(()),
+        }
+    }
+
+    pub fn carry_over(self, party: &Party, moving: &Move) -> Result<()> {
+        let Party { folder, venue, options, .. } = party;
+        if !moving.is_over() && matches!(self, Self::Validator | Self::Node | Self::Relay | Self::Daemon(_)) {
+            moving.fence()?;
+        }
+        match self {
+            // Its owner's word may come later, and so may a backup of its records.
+            Self::Daemon(account) => {
+                let lacked = qm_gateway::carry_records(&folder.data(), venue, account, options.latest_records)?;
+                for slots in lacked.ranges() {
+                    remark!(
+                        "WARNING: the records lack slots {} to {}, which the successor cannot supply. See \"Daemons that \
+                         were away\" in docs/succession.md.",
+                        slots.start,
+                        slots.end.0 - 1
+                    );
+                }
+            }
+            _ if moving.is_over() => {}
+            Self::Validator => {
+                moving.set_aside(|_| false)?;
+                folder.end_vouching()?;
+                moving.allow_founding()?;
+            }
+            Self::Node => {
+                let (heirlooms, disk) = (Heirlooms::of(venue), FolderDisk::open(folder.data())?);
+                heirlooms.erase_other_keys(&disk)?;
+                for copy in options.ledger.iter().filter(|copy| copy.join("ledger").is_dir()) {
+                    heirlooms.offer_state(&disk, qm_validator_process::read_state(copy, heirlooms.state())?)?;
+                }
+                moving.set_aside(|name| heirlooms.contains(name))?;
+            }
+            Self::Custodian => {
+                books::write(&folder.0, &mut books::inherited(&folder.0, venue)?)?;
+                AuditFolder::of_custodian(folder).succeed(venue)?;
+            }
+            Self::Relay | Self::Archive | Self::Prices => {}
+        }
+        Ok(())
+    }
+}
+
+/// An endorsement vouches for every word of the estate, so the validator works that out again, with its own data too.
+async fn check_validator(Party { folder, estate, options, .. }: &Party<'_>, old_genesis: &Path) -> Result<()> {
+    let has_data = qm_validator_process::read_certified_height(&folder.data()).is_ok_and(|height| height > 0);
+    ensure!(
+        has_data || folder.is_founding() || options.lost_validators,
+        "this validator has lost its data, and cannot tell which blocks it has signed. Let the other validators endorse \
+         first, and then add --lost-validators"
+    );
+    let copies = Vec::from_iter(options.ledger.iter().cloned().chain(has_data.then(|| folder.data())));
+    let own = estate_from(estate.format, old_genesis, copies).await?;
+    check_block(estate.end.height, own.end.height, "this validator")?;
+    ensure!(
+        own.end.height == estate.end.height,
+        "the estate ends at block {}, and this validator has only got to block {}. Add --ledger for the copies that it \
+         was made from",
+        estate.end.height,
+        own.end.height
+    );
+    ensure!(own == **estate, "the estate in the genesis file is not the one that the ledger gives: do not trust it");
+    Ok(())
+}
+
+fn check_node(Party { folder, secrets, venue, estate, .. }: &Party) -> Result<()> {
+    qm_selftest::check(venue, Extent::WithNode)?;
+    if !folder.data().is_dir() {
+        remark!("WARNING: this node has no data. It will ask the others for its keys.");
+        return Ok(());
+    }
+    let disk = FolderDisk::inspect(&folder.data())?;
+    let (height, head) = qm_node::last_block(&disk)?;
+    check_block(estate.end.height, height, "this node")?;
+    ensure!(
+        height == 0 || height < estate.end.height || head == estate.end.head,
+        "the estate is of another history than the one that this node has followed"
+    );
+    match BalanceShare::new(&Ledger::new((*venue).clone()), secrets, &disk) {
+        Err(error @ BalancesError::NoKeys(_)) => remark!("WARNING: {error}. Three of the successor's nodes must."),
+        Ok(share) if share.lacks_state() => {
+            remark!("WARNING: this node lacks the last state. If all the others do too, add --ledger.");
+        }
+        share => _ = share?,
+    }
+    Ok(())
+}
+
+fn check_archive(Party { folder, estate, .. }: &Party) -> Result<()> {
+    let location = crate::archive::store_of(folder, &folder.config()?);
+    if !Record::is_at(&location) {
+        return Ok(());
+    }
+    let height = Record::open(&location).and_then(|store| store.place_of(estate.venue.id)?.last_height());
+    check_block(estate.end.height, height.with_context(|| format!("cannot read {location}"))?, "this archive")
+}
+
+/// A later block may hold a result, an instruction or a payment.
+fn check_block(last: u64, seen: u64, by: &str) -> Result<()> {
+    ensure!(
+        seen <= last,
+        "the estate is too old: it ends at block {last}, and {by} has seen block {seen}. {LATER_COPY}"
+    );
+    Ok(())
+}

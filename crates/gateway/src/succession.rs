@@ -1,0 +1,126 @@
+//! Carries a daemon's records over to a successor.
+//!
+//! Slots are numbered on, so every order, fill, stop and FIX message stays as it is. Only the mark changes, in one
+//! transaction. No successor can supply a predecessor's slots: those that the records lack stay gaps for good, and an order
+//! that may be in one stays `unknown`.
+
+use std::ops::Range;
+use std::path::Path;
+
+use qm_client::Gaps;
+use qm_market::{Account, Slot};
+use qm_primitives::{Digest, Time};
+use qm_protocol::Venue;
+use qm_protocol::estate::Estate;
+use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
+use crate::store::{Mark, Store};
+
+/// Why records cannot go to a successor.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum SuccessionError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(
+        "the estate is too old: this daemon has seen the verdict on slot {0}. Tell the custodian, and keep this folder as it is"
+    )]
+    Verdict(Slot),
+    #[error(
+        "the estate is too old: this daemon has seen a halt at slot {0}. Tell the custodian, and keep this folder as it is"
+    )]
+    Halt(Slot),
+}
+
+/// A venue that the records have outlived.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Earlier {
+    /// Its id, which names its fills in FIX.
+    pub venue: String,
+    /// Its successor's first slot.
+    pub end: Slot,
+    /// If it was halted, the first slot whose result is void.
+    void_from: Option<Slot>,
+    /// When its slot 0 closed, in microseconds since 1970.
+    first_close_us: Option<u64>,
+    slot_ms: u32,
+}
+
+impl Earlier {
+    pub fn close(&self, slot: Slot) -> Option<Time> {
+        Some(Time(self.first_close_us? + slot.0 * u64::from(self.slot_ms) * 1000))
+    }
+
+    pub fn void(&self) -> Range<Slot> {
+        self.void_from.unwrap_or(self.end)..self.end
+    }
+}
+
+pub(crate) fn owner(account: Account, venue: Digest) -> String {
+    format!("{account} of {venue}")
+}
+
+/// Fails if the records in this folder show more of a venue than its estate does.
+pub fn check_records(folder: &Path, estate: &Estate, account: Account) -> Result<(), SuccessionError> {
+    let file = folder.join("records");
+    if file.exists() { check(&Store::open(&file, owner(account, estate.venue.id))?.1, estate) } else { Ok(()) }
+}
+
+/// Makes them the successor's, unless they are already, and gives the earlier slots that they lack. `are_latest` is a
+/// person's word that the account has sent no order that they know nothing of.
+pub fn carry_records(
+    folder: &Path,
+    venue: &Venue,
+    account: Account,
+    are_latest: bool,
+) -> Result<Gaps, SuccessionError> {
+    let (file, estate) = (folder.join("records"), venue.predecessor().ok_or(StoreError::Foreign)?);
+    let (store, mut mark) = match Store::open(&file, owner(account, estate.venue.id)) {
+        Err(StoreError::Foreign) => Store::open(&file, owner(account, venue.id))?,
+        opened => {
+            let (store, mark) = opened?;
+            check(&mark, estate)?;
+            (store, Mark { owner: owner(account, venue.id), ..carried(mark, estate) })
+        }
+    };
+    // A maker's records do not say in which slots it had quotes.
+    if are_latest && matches!(account, Account::Trader(_)) {
+        let lacked = mark.gaps.remove(&(Slot(0)..venue.first_slot()));
+        for (gap, claim) in lacked.iter().flat_map(|gap| mark.orders.claimed().map(move |claim| (gap, claim))) {
+            mark.gaps.insert(gap.start.max(claim.start)..gap.end.min(claim.end));
+        }
+        mark.doubts.remove(&(Slot(0)..venue.first_slot()));
+    }
+    store.commit(&mark, &[], &[])?;
+    mark.gaps.remove(&(venue.first_slot()..Slot(u64::MAX)));
+    Ok(mark.gaps)
+}
+
+fn check(mark: &Mark, Estate { end, .. }: &Estate) -> Result<(), SuccessionError> {
+    // New records begin at the present, with a gap before it, whether or not the ledger has got there.
+    let heard =
+        mark.next.map(|next| mark.gaps.ranges().last().filter(|gap| gap.end == next).map_or(next, |gap| gap.start));
+    if let Some(heard) = heard.filter(|&heard| heard > end.next_verdict) {
+        return Err(SuccessionError::Verdict(Slot(heard.0 - 1)));
+    }
+    let unknown_halt = mark.void_from.filter(|&seen| end.void_from.is_none_or(|from| seen < from));
+    unknown_halt.map_or(Ok(()), |slot| Err(SuccessionError::Halt(slot)))
+}
+
+fn carried(mut mark: Mark, estate: &Estate) -> Mark {
+    let (end, unread) = (&estate.end, mark.next.unwrap_or_default()..estate.traded_until());
+    if !unread.is_empty() || end.void_from.is_some() {
+        mark.balances = None;
+    }
+    mark.gaps.remove(&(estate.traded_until()..Slot(u64::MAX)));
+    mark.doubts.remove(&(estate.traded_until()..Slot(u64::MAX)));
+    mark.gaps.insert(unread.clone());
+    mark.doubts.insert(unread);
+    mark.orders.outlive(end.void_from);
+    let first_close_us = mark.first_close_us.take().or(end.first_close_us.map(|it| it.saturating_sub(end.set_back_us)));
+    let (venue, slot_ms) = (estate.venue.id.to_string(), estate.venue.slot_ms);
+    mark.earlier.push(Earlier { venue, end: end.next_seal, void_from: end.void_from, first_close_us, slot_ms });
+    let (unchecked, unproved) = Default::default();
+    Mark { next: Some(end.next_seal), unchecked, unproved, outage_from: None, void_from: None, ..mark }
+}
