@@ -83,6 +83,8 @@ enum Command {
     LastResort(operate::LastResort),
     /// Write a stopped venue's last certified state as one public file, for a successor, and print its hash
     Estate(operate::WriteEstate),
+    /// Print a node's release keys for the results that a dead venue never released, for its successor's description
+    Release(succeed::Release),
     /// Move your folder from a stopped venue to its successor. It can be repeated
     Succeed(succeed::Succeed),
     /// Sign reference prices, and put them on the ledger
@@ -198,6 +200,7 @@ impl Command {
             Self::Consent(consent) => consent.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
             Self::Estate(estate) => estate.run().await,
+            Self::Release(release) => release.run().await,
             Self::Succeed(succeed) => succeed.run().await,
             Self::Prices(prices) => prices.run().await,
             Self::Node { home, self_test: true } => {

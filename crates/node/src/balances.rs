@@ -85,7 +85,9 @@ impl BalanceShare {
     pub fn new(ledger: &Ledger, secrets: &Secrets, disk: &dyn Disk) -> Result<Self, BalancesError> {
         let (venue, seat) = (ledger.venue(), seat_of(ledger, secrets).ok_or(BalancesError::NoSeat)?);
         let keys = |epoch| -> Result<NodeKeys, BalancesError> {
-            keys_on_disk(ledger, epoch, (seat, secrets), disk)?.ok_or(BalancesError::NoKeys(epoch))
+            let record = ledger.epoch(epoch).ok_or(BalancesError::NoKeys(epoch))?;
+            keys_on_disk(record, ledger.left_keys(epoch, seat), (seat, secrets), disk)?
+                .ok_or(BalancesError::NoKeys(epoch))
         };
         let last_result = crate::seen::last_result(disk)?;
         let mut share = Self { seat, masks: None, last_result, state: None, releases: BTreeMap::new() };

@@ -1,14 +1,18 @@
 //! What a node takes with it to a successor.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use qm_ledger::{HiddenState, Ledger};
-use qm_primitives::{Words, encode};
-use qm_protocol::{Disk, Venue};
+use qm_ledger::{EpochRecord, HiddenState, Ledger};
+use qm_market::Slot;
+use qm_mpc::{PairSet, Purpose, Reveal};
+use qm_primitives::{NodeId, Words, encode};
+use qm_protocol::estate::Estate;
+use qm_protocol::{Disk, Epoch, Secrets, Venue};
 
 use crate::KEYS_PREFIX;
-use crate::keys::SPARE_PREFIX;
+use crate::keys::{SPARE_PREFIX, keys_on_disk};
 use crate::store::Label;
 
 /// The files of a predecessor's that a successor's node uses: the last state, the keys that it is under, and the spare
@@ -44,4 +48,18 @@ impl Heirlooms {
             Label::of_state(&self.0).zip(words).filter(|(label, words)| qm_mpc::hash_words(words) == label.digest);
         state.map_or(Ok(()), |(label, words)| disk.write(&label.file_name(), &encode(&words)))
     }
+}
+
+/// An operator's release keys for the results that a venue never released, as far as its disk gives them. The estate must be
+/// true, as those of a result that is not final could give an order away.
+pub fn late_releases(estate: &Estate, secrets: &Secrets, disk: &dyn Disk) -> io::Result<BTreeMap<Slot, Reveal>> {
+    let (own, mut releases) = (secrets.identity.public(), BTreeMap::new());
+    let has_had = |seat: &NodeId| estate.epochs.iter().any(|keys| keys.nodes[seat.index()].endpoint.key == own);
+    for (result, _) in estate.unreleased() {
+        let Some((seat, keys)) = NodeId::all().find(has_had).zip(estate.epoch(result.epoch)) else { continue };
+        let left = estate.since_format_1.left_keys.get(&(Epoch(keys.epoch), seat));
+        let keys = keys_on_disk(&EpochRecord::of_estate(keys), left, (seat, secrets), disk)?;
+        releases.extend(keys.map(|keys| (result.slot, keys.reveal(Purpose::Nonce(result.tape), PairSet::ALL))));
+    }
+    Ok(releases)
 }

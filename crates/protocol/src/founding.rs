@@ -86,6 +86,7 @@ impl Blueprint {
             traders: accounts("trader", self.traders),
             makers: accounts("maker", self.makers),
             predecessor: None,
+            conclusion: Default::default(),
             build: Build::default(),
         }
     }

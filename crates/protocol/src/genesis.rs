@@ -12,7 +12,7 @@ use qm_proof::Params;
 use serde::{Deserialize, Serialize};
 
 use crate::estate::Estate;
-use crate::json;
+use crate::{Conclusion, json};
 
 /// Everything that is fixed when a venue is set up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -57,6 +57,9 @@ pub struct Genesis {
     /// The stopped venue that this one [takes over](Self::succeeding). Its accounts are the ones above.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Box<Estate>>,
+    /// How it ends the results that its predecessor left unfinished.
+    #[serde(default, skip_serializing_if = "Conclusion::is_empty")]
+    pub conclusion: Conclusion,
     /// What every program that joins the venue must compute.
     pub build: Build,
 }

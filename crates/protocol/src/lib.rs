@@ -54,6 +54,7 @@ pub use result::*;
 pub use seal::*;
 pub use secrets::*;
 pub use service::*;
+pub use succession::*;
 pub use table::*;
 pub use trace::*;
 pub use transaction::*;

@@ -4,14 +4,35 @@
 //! from there. Its first result starts from the predecessor's last masked state, as the first of a new epoch does from
 //! the old one's, but on a tape for the [first circuit](qm_matching::Matching::first_circuit).
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Balances, Slot};
 use qm_matching::{Inheritance, Matching};
-use qm_mpc::JobId;
-use qm_primitives::{NodeId, SMALL_CREW};
+use qm_mpc::{JobId, PairKeys, PartyKeys, Purpose, Reveals};
+use qm_primitives::{NodeId, SMALL_CREW, Word};
+use serde::{Deserialize, Serialize};
 
-use crate::estate::{Estate, InheritedState, Keys, LastBalances, MaskedState};
+use crate::estate::{Estate, InheritedState, Keys, LastBalances, MaskedState, Unfinished, Unreleased};
 use crate::venue::need;
-use crate::{AccountKeys, Epoch, Genesis, GenesisError, Venue};
+use crate::{AccountKeys, Epoch, Genesis, GenesisError, SettledTransfer, Venue, json};
+
+/// What a successor's founders add to an estate whose venue died with results [unfinished](Estate::unfinished).
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Conclusion {
+    /// The slots of those results, which they take on the word of the nodes that signed them.
+    pub accepted: BTreeSet<Slot>,
+    /// The release keys of those that were never released.
+    #[serde(with = "json::hex")]
+    pub nonces: BTreeMap<Slot, Reveals>,
+}
+
+impl Conclusion {
+    pub(crate) fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
 
 impl Genesis {
     /// The same venue as the successor of another, with that one's accounts in place of its own.
@@ -33,6 +54,28 @@ impl Genesis {
         self.predecessor.as_deref().map(|estate| Estate { traders, makers, ..estate.clone() })
     }
 
+    /// The verdicts on the transfers in the predecessor's unreleased results. A file that has been checked gives them.
+    pub fn late_verdicts(&self) -> Option<Vec<SettledTransfer>> {
+        let mut settled = Vec::new();
+        let Some(estate) = self.predecessor.as_deref() else { return Some(settled) };
+        let public = PartyKeys::public(estate.venue.shape.traders as usize + usize::from(estate.venue.shape.makers));
+        for (&Unfinished { slot, epoch, tape, .. }, Unreleased { transfers, verdicts, .. }) in estate.unreleased() {
+            let nonces =
+                self.conclusion.nonces.get(&slot)?.verify(estate.public_keys(epoch)?, Purpose::Nonce(tape)).ok()?;
+            let words = public.outcome_masks(&nonces, verdicts.len()).unmask(verdicts);
+            if words.len() < transfers.len() || words.iter().any(|&word| word > Word::new(1)) {
+                return None;
+            }
+            let verdicts = transfers.iter().zip(words.iter().map(|&word| word == Word::new(1)));
+            settled.extend(verdicts.map(|(&instructed, took_effect)| SettledTransfer {
+                instructed,
+                slot,
+                took_effect,
+            }));
+        }
+        Some(settled)
+    }
+
     pub(crate) fn check_predecessor(&self, matching: &Matching) -> Result<(), GenesisError> {
         let Some(estate) = self.predecessor.as_deref() else { return Ok(()) };
         need((1..=self.format).contains(&estate.format), "predecessor: its format is not one that this one follows")?;
@@ -49,9 +92,13 @@ impl Genesis {
             "balances: a successor has just its predecessor's accounts and balances",
         )?;
         need(
-            estate.unfinished.is_empty(),
-            "predecessor: one of its results was never proved or never released, so nothing vouches for its balances. \
-             Start it again with three nodes or more, let it finish, and take another estate",
+            estate.unfinished.iter().map(|result| &result.slot).eq(&self.conclusion.accepted),
+            "predecessor: only its signers vouch for a result that was never proved or never released. If the venue can be \
+             started again, let it finish, and take another estate. If not, list just those slots in accept_unfinished",
+        )?;
+        need(
+            self.late_verdicts().is_some(),
+            "releases: a result that was never released needs what `quillmark release` prints for three operators",
         )?;
         let since_slot_0 = estate.end.next_seal.0.checked_mul(u64::from(self.terms.slot_ms) * 1000);
         need(since_slot_0.is_some_and(|span| span <= estate.end.time_us), "terms.slot_ms: too long for so many slots")?;
@@ -68,7 +115,7 @@ impl Genesis {
             self.proof == estate.venue.proof,
             "proof: keep the predecessor's, whose commitments the first proof opens",
         )?;
-        need(estate.epoch(state.epoch).is_some_and(|keys| keys.public.is_some()), "predecessor: it lacks its keys")?;
+        need(estate.public_keys(state.epoch).is_some(), "predecessor: it lacks its keys")?;
         need(state.openings < self.proof.openings, "predecessor: the commitment to its balances has no opening left")
     }
 
@@ -103,6 +150,16 @@ impl Estate {
             LastBalances::Masked(state) => Some(state),
             LastBalances::Inherited(inherited) => Some(&inherited.state),
         }
+    }
+
+    /// The results that lack their release keys.
+    pub fn unreleased(&self) -> impl Iterator<Item = (&Unfinished, &Unreleased)> {
+        self.unfinished.iter().filter_map(|result| Some((result, result.unreleased.as_ref()?)))
+    }
+
+    /// Those of one of its epochs.
+    pub fn public_keys(&self, epoch: u32) -> Option<&PairKeys> {
+        self.epoch(epoch)?.public.as_ref()
     }
 
     /// The slot after the last whose result stands. No later one traded anything.

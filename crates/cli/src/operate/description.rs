@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_gateway::Listing;
-use qm_market::{BANDS, Balances, Ladder, Limits, Lots};
+use qm_market::{BANDS, Balances, Ladder, Limits, Lots, Slot};
 use qm_matching::{Matching, Shape};
 use qm_primitives::{NODES, Word};
 use qm_proof::Params;
-use qm_protocol::{AccountKeys, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
+use qm_protocol::{AccountKeys, Conclusion, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
 use serde::Deserialize;
 
 use super::card::{Card, read_as};
@@ -19,6 +19,7 @@ use super::estate::read_estate;
 use crate::folder::{read_text, read_venue};
 use crate::output::tell;
 use crate::status_line::with_progress;
+use crate::succeed::gather_releases;
 
 #[derive(clap::Args)]
 pub struct MakeGenesis {
@@ -35,6 +36,15 @@ struct Description {
     name: String,
     /// The estate of the venue that this one takes over.
     predecessor: Option<PathBuf>,
+    // Restarts a venue that died with a backlog, which would otherwise need the last resort. There is no gain to measure.
+    // Empty by default, as three corrupt nodes could have changed balances unseen in those slots. List them only if the
+    // venue cannot be started again. See journal/succession.md.
+    /// The slots of its results that were never proved or never released.
+    #[serde(default)]
+    accept_unfinished: BTreeSet<Slot>,
+    /// What `quillmark release` printed for its operators.
+    #[serde(default)]
+    releases: Vec<PathBuf>,
     symbols: Vec<String>,
     cash_decimals: u8,
     bands: Option<[Lots; BANDS]>,
@@ -113,6 +123,9 @@ impl MakeGenesis {
         if let Some(estate) = venue.genesis.estate() {
             tell!("  succeeds  {}, from slot {}", estate.venue.name, venue.first_slot());
             tell!("  estate    {}", estate.id());
+            for result in estate.unfinished.iter().filter(|result| !result.is_proved) {
+                tell!("  UNPROVED  slot {}, which is taken on its signers' word", result.slot);
+            }
         }
         tell!("  version   {}", venue.genesis.build.version);
         tell!("  hash      {}", hex::encode(venue.id.0));
@@ -183,6 +196,12 @@ impl Description {
             estate.is_none() || (self.traders.is_empty() && self.makers.is_empty()),
             "a successor has just its predecessor's accounts: take out [[traders]] and [[makers]], and admit any new one later"
         );
+        ensure!(
+            estate.is_some() || (self.accept_unfinished.is_empty() && self.releases.is_empty()),
+            "accept_unfinished and releases need a predecessor"
+        );
+        let releases = Vec::from_iter(self.releases.iter().map(|file| folder.join(file)));
+        let nonces = estate.as_ref().map(|estate| gather_releases(estate, &releases)).transpose()?;
         let traders = estate.as_ref().map_or(self.traders.len(), |estate| estate.traders.len());
         let terms = terms(self.terms, traders as u32).context("in [terms]")?;
         let ladder = self.ladder.ladder(&self.symbols)?;
@@ -211,6 +230,7 @@ impl Description {
             ladder: listing.ladder,
             shape,
             predecessor: None,
+            conclusion: Conclusion { accepted: self.accept_unfinished, nonces: nonces.unwrap_or_default() },
             build: Default::default(),
         };
         Ok(match estate {

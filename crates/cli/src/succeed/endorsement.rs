@@ -11,8 +11,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::BorshSerialize;
 use qm_primitives::{Digest, Signature, Statement};
 
-use super::Party;
-use crate::folder::read_text;
+use super::{Party, read_hex};
 use crate::output::remark;
 
 /// The successor's id. It is signed at the old venue.
@@ -49,9 +48,7 @@ pub fn check(party: &Party) -> Result<()> {
 }
 
 fn endorser(party: &Party, file: &Path) -> Result<usize> {
-    let (old, text) = (&party.estate.venue, read_text(file)?);
-    let signature = hex::FromHex::from_hex(text.trim_start_matches('\u{feff}').trim());
-    let signature = signature.ok().map(Signature).context("it is not an endorsement, which is 128 hex digits")?;
+    let (old, signature): (_, Signature) = (&party.estate.venue, read_hex(file)?);
     let signer =
         old.validators.iter().position(|it| it.key.verify(&old.id, &Endorsement(party.venue.id), &signature).is_ok());
     signer.context("it is no old validator's endorsement of this genesis file")

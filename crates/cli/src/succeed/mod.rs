@@ -5,19 +5,22 @@
 
 mod endorsement;
 mod moving;
+mod release;
 mod roles;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use borsh::BorshDeserialize;
 use qm_protocol::estate::Estate;
 use qm_protocol::{Secrets, Venue};
 
 use self::moving::Move;
 pub use self::moving::has_left;
+pub use self::release::{Release, gather_releases};
 use self::roles::Role;
-use crate::folder::{Folder, read_venue};
+use crate::folder::{Folder, read_text, read_venue};
 use crate::output::{self, remark};
 
 #[derive(clap::Args)]
@@ -92,4 +95,11 @@ impl Succeed {
         remark!("{shown} now belongs to {name}, {}.", venue.id);
         Ok(())
     }
+}
+
+/// Reads what a command printed as one line of hex.
+fn read_hex<T: BorshDeserialize>(file: &Path) -> Result<T> {
+    let bytes =
+        hex::decode(read_text(file)?.trim_start_matches('\u{feff}').trim()).context("it is not one line of hex")?;
+    borsh::from_slice(&bytes).context("it is cut short, or is what another command printed")
 }

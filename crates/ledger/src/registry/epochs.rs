@@ -21,7 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{DealingPlace, PairKeys, Point, Scope};
 use qm_primitives::{NODES, NodeId, NodeSet, SMALL_CREW, Time, VerifyingKey};
-use qm_protocol::{Bulletin, Committee, Epoch, Operator, Says, Schedule, Venue};
+use qm_protocol::{Bulletin, Committee, Epoch, Operator, Says, Schedule, Venue, estate};
 
 use super::Registry;
 use crate::context::Effect;
@@ -68,8 +68,13 @@ impl EpochRecord {
     pub(crate) fn inherited(venue: &Venue) -> Option<Self> {
         let estate = venue.predecessor()?;
         let keys = estate.epoch(estate.masked()?.epoch)?;
-        let record = Self::new(Epoch(keys.epoch), venue.genesis.nodes.clone(), NodeSet::EMPTY);
-        Some(Self { ceremony: Ceremony::inherited(keys), keys: keys.public.clone(), ..record })
+        Some(Self { nodes: venue.genesis.nodes.clone(), ..Self::of_estate(keys) })
+    }
+
+    /// As much of an estate's epoch as it takes to open its keys.
+    pub fn of_estate(keys: &estate::Keys) -> Self {
+        let record = Self::new(Epoch(keys.epoch), keys.nodes.clone(), NodeSet::EMPTY);
+        Self { ceremony: Ceremony::inherited(keys), keys: keys.public.clone(), ..record }
     }
 
     fn new(epoch: Epoch, nodes: [Operator; NODES], out: NodeSet) -> Self {

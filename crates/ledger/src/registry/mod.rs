@@ -49,7 +49,7 @@ impl Registry {
     pub fn new(venue: &Venue) -> Self {
         let (genesis, inherited) = (&venue.genesis, EpochRecord::inherited(venue));
         let earlier = venue.predecessor().into_iter().flat_map(|estate| &estate.bonds).map(|bond| bond.operator);
-        Self {
+        let mut registry = Self {
             schedule: None,
             holding: inherited.as_ref().map_or(venue.first_epoch(), |record| record.epoch),
             departure: inherited.as_ref().map_or_else(Departure::default, |record| Departure::after(record.epoch)),
@@ -59,7 +59,9 @@ impl Registry {
             accounts: Accounts::new(genesis),
             references: ReferenceBook::default(),
             spares: Spares::new(venue),
-        }
+        };
+        genesis.late_verdicts().into_iter().flatten().for_each(|settled| registry.settle(settled));
+        registry
     }
 
     /// Takes note of what has happened in the other parts.

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use qm_ledger::{EpochRecord, Ledger};
+use qm_ledger::{EpochRecord, Ledger, LeftKeys};
 use qm_market::{Account, MakerId, TraderId};
 use qm_mpc::{Accounts, Handover, MacKey, NodeKeys, Point};
 use qm_primitives::{NodeId, Signed};
@@ -230,16 +230,14 @@ impl EpochKeys {
 
 /// A seat's keys for an epoch, if its disk and the ledger give them all.
 pub(crate) fn keys_on_disk(
-    ledger: &Ledger,
-    epoch: Epoch,
+    record: &EpochRecord,
+    left: Option<&LeftKeys>,
     (seat, operator): (NodeId, &Secrets),
     disk: &dyn Disk,
 ) -> std::io::Result<Option<NodeKeys>> {
-    let Some((record, public)) = ledger.epoch(epoch).and_then(|it| Some((it, it.keys.as_ref()?))) else {
-        return Ok(None);
-    };
-    let mut held = KeyFile::read(disk, epoch)?.map(|file| file.secrets(record, seat)).unwrap_or_default();
-    if let Some(left) = ledger.left_keys(epoch, seat)
+    let Some(public) = &record.keys else { return Ok(None) };
+    let mut held = KeyFile::read(disk, record.epoch)?.map(|file| file.secrets(record, seat)).unwrap_or_default();
+    if let Some(left) = left
         && let Some(secret) = spare::read(disk, operator, &left.spare)?
     {
         held.extend(left.handovers.values().flat_map(|handover| handover.open(public, seat, &secret)));
