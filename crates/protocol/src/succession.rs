@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Balances, Slot};
 use qm_matching::{Inheritance, Matching};
-use qm_mpc::{JobId, PairKeys, PartyKeys, Purpose, Reveals};
+use qm_mpc::{Collector, JobId, PairKeys, PartyKeys, Purpose, Reveal, Reveals};
 use qm_primitives::{NodeId, SMALL_CREW, Word};
 use serde::{Deserialize, Serialize};
 
@@ -155,6 +155,22 @@ impl Estate {
     /// The results that lack their release keys.
     pub fn unreleased(&self) -> impl Iterator<Item = (&Unfinished, &Unreleased)> {
         self.unfinished.iter().filter_map(|result| Some((result, result.unreleased.as_ref()?)))
+    }
+
+    /// Adds some operators' release keys to those that it has. It gives those of each result that then has them all, and the
+    /// places in `given` of any that are wrong.
+    pub fn gather_releases(&self, given: &[BTreeMap<Slot, Reveal>]) -> (BTreeMap<Slot, Reveals>, BTreeSet<usize>) {
+        let (mut gathered, mut wrong) = (BTreeMap::new(), BTreeSet::new());
+        for (result, unreleased) in self.unreleased() {
+            let Some(keys) = self.public_keys(result.epoch) else { continue };
+            let mut collector = Collector::new(keys, Purpose::Nonce(result.tape));
+            unreleased.nonces.iter().for_each(|reveal| _ = collector.add(reveal));
+            wrong.extend(
+                (0..given.len()).filter(|&at| given[at].get(&result.slot).is_some_and(|it| collector.add(it).is_err())),
+            );
+            gathered.extend(collector.pack().map(|nonces| (result.slot, nonces)));
+        }
+        (gathered, wrong)
     }
 
     /// Those of one of its epochs.

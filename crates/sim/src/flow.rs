@@ -72,7 +72,7 @@ impl Flow {
 
     /// The references of the first slots, which are announced as the venue opens.
     pub fn first_references(&mut self, cast: &Cast) -> Vec<Command> {
-        (0..POSTED_AHEAD).map(|slot| self.references(cast, Slot(slot))).collect()
+        (0..POSTED_AHEAD).map(|slot| self.references(cast, Slot(cast.venue.first_slot().0 + slot))).collect()
     }
 
     fn references(&mut self, cast: &Cast, slot: Slot) -> Command {
@@ -119,11 +119,15 @@ impl Flow {
                 let operator = |seat| cast.secrets(Role::Newcomer(seat)).operator(format!("new{seat}:1"));
                 Custody::NewEpoch(seats.iter().map(|seat| (seat, operator(seat))).collect())
             }
-            _ if self.instructions.is_empty() => Custody::Admit(newcomer, cast.secrets_of(newcomer).account_keys()),
+            _ if self.next_instruction(cast) == 0 => Custody::Admit(newcomer, cast.secrets_of(newcomer).account_keys()),
             _ => Custody::Transfer(transfer(&mut self.market)),
         };
         commands.push((Role::Feed, self.instruct(cast, plan, order)));
         commands
+    }
+
+    fn next_instruction(&self, cast: &Cast) -> u64 {
+        cast.venue.predecessor().map_or(0, |estate| estate.end.next_instruction) + self.instructions.len() as u64
     }
 
     fn instruct(&mut self, cast: &Cast, plan: &Plan, command: Custody) -> Command {
@@ -140,7 +144,7 @@ impl Flow {
             }
             _ => Vec::new(),
         };
-        let instruction = Instruction::new(self.instructions.len() as u64, command);
+        let instruction = Instruction::new(self.next_instruction(cast), command);
         let consents = consenting.iter().map(|party| party.identity.signature(&cast.venue.id, &instruction)).collect();
         let command = Feed::new(&cast.venue, cast.keyring.custodian().identity).instruction(instruction, consents);
         self.instructions.push(command.clone());

@@ -17,6 +17,7 @@ mod promises;
 mod record;
 mod run;
 mod siege;
+mod succession;
 mod timeline;
 pub mod world;
 
@@ -28,4 +29,5 @@ pub use playback::{Heard, Playback};
 pub use promises::Broken;
 pub use record::Record;
 pub use run::{explore, simulate};
+pub use succession::simulate_succession;
 pub use timeline::JobHistory;

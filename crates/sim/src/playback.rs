@@ -68,7 +68,7 @@ impl Playback {
         let (mut run, (log, logged)) = (Run::new(plan), mpsc::channel());
         run.world.listener = Some(Box::new(move |machine, at, input| _ = log.send((machine, at, Heard::of(input)))));
         let (record, mut heard) = (run.play(), BTreeMap::<_, Vec<_>>::new());
-        let cast = Cast::new(plan, &mut World::new(plan.seed, START, plan.weather));
+        let cast = Cast::new(plan, None, &mut World::new(plan.seed, START, plan.weather));
         for (machine, at, input) in logged.try_iter() {
             heard.entry(cast.roles()[machine.0]).or_default().extend(input.map(|input| (at, input)));
         }

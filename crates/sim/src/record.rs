@@ -53,6 +53,8 @@ pub struct Record {
     pub slashings: Vec<Slashing>,
     /// The evidence file of each, as anyone who follows the ledger can make it.
     pub dossiers: Vec<Dossier>,
+    /// The balances before the first result.
+    pub opening: Vec<(Account, Balances)>,
     /// The hidden balances after the last result, if they could be read.
     pub balances: Option<Vec<(Account, Balances)>>,
     /// The orders that clients were given.
@@ -125,6 +127,7 @@ impl Record {
         let (dossiers, balances, clerk) = (Vec::new(), None, Clerk::new(ledger.venue()));
         Self {
             dossiers,
+            opening: ledger.venue().genesis.accounts().map(|(account, (_, held))| (account, held.clone())).collect(),
             balances,
             clerk,
             filed_height: 0,
@@ -218,6 +221,10 @@ impl Record {
                 _ => {}
             }
         }
+    }
+
+    pub(crate) fn first_slot(&self) -> Slot {
+        self.ledger.venue().first_slot()
     }
 
     /// Every block, with a certificate.
@@ -357,7 +364,7 @@ impl Record {
 
     /// The slots with orders that the ledger refused.
     pub fn refused(&self) -> Vec<Slot> {
-        (0..self.plan.slots).map(Slot).filter(|slot| !self.runs.contains_key(slot)).collect()
+        (self.first_slot().0..self.plan.slots).map(Slot).filter(|slot| !self.runs.contains_key(slot)).collect()
     }
 
     /// How long the makers' client waited for each slot with orders, from its close.

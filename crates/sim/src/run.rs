@@ -47,7 +47,7 @@ enum Cue {
 
 pub(crate) struct Run {
     pub world: World,
-    cast: Cast,
+    pub cast: Cast,
     ordering: Ordering,
     flow: Flow,
     wire: Wire,
@@ -65,12 +65,16 @@ pub fn simulate(plan: &Plan) -> Record {
         // Another run may have done it already.
         let _ = log.with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).try_init();
     }
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-    let record = pool.install(|| remembering_checks(|| Run::new(plan).play()));
+    let record = on_one_thread(|| Run::new(plan).play());
     if std::env::var_os("TIMELINE").is_some() {
         println!("{}", record.timeline());
     }
     record
+}
+
+pub(crate) fn on_one_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+    pool.install(|| remembering_checks(work))
 }
 
 /// Runs the plan that `draw` gives for each seed, on every core, and returns every broken promise, in the order of the
@@ -97,16 +101,21 @@ pub fn explore(seeds: Range<u64>, draw: impl Fn(u64) -> Plan + Sync) -> Vec<(u64
 
 impl Run {
     pub fn new(plan: &Plan) -> Self {
+        Self::of(plan, None, START)
+    }
+
+    /// The same from another time on, and perhaps at a successor of the plan's venue.
+    pub fn of(plan: &Plan, successor: Option<Arc<Venue>>, start: Time) -> Self {
         // `REDRAW=n` draws other delays and losses for the same plan, which shows whether a test hangs on its draw. It is
         // off by default, so that runs repeat. Try a few when writing a test. See journal/simulator.md.
         let redraw = std::env::var("REDRAW").map_or(0, |text| text.parse::<u64>().expect("REDRAW is a number"));
-        let mut world = World::new(plan.seed ^ redraw.reverse_bits(), START, plan.weather);
+        let mut world = World::new(plan.seed ^ redraw.reverse_bits(), start, plan.weather);
         if plan.tapped {
             world.tap();
         }
-        let cast = Cast::new(plan, &mut world);
+        let cast = Cast::new(plan, successor, &mut world);
         Self {
-            ordering: Ordering::new(std::array::from_fn(|index| cast.machine(Role::Validator(index))), START),
+            ordering: Ordering::new(std::array::from_fn(|index| cast.machine(Role::Validator(index))), start),
             flow: Flow::new(plan.seed),
             wire: Wire::default(),
             cues: BTreeMap::new(),
@@ -117,11 +126,16 @@ impl Run {
     }
 
     pub fn play(self) -> Record {
-        let circuit = self.cast.venue.circuit().clone();
-        Memo::during(&circuit, || self.play_to_the_end())
+        self.play_until(|_| false).0
     }
 
-    fn play_to_the_end(mut self) -> Record {
+    /// Every process stops at once if the ledger `dies`.
+    pub fn play_until(self, dies: fn(&Ledger) -> bool) -> (Record, Cast) {
+        let circuit = self.cast.venue.circuit().clone();
+        Memo::during(&circuit, || self.play_to_the_end(dies))
+    }
+
+    fn play_to_the_end(mut self, dies: fn(&Ledger) -> bool) -> (Record, Cast) {
         for role in self.cast.roles().to_vec() {
             if role.is_node() {
                 self.world.set_clique(self.cast.machine(role), 0);
@@ -133,16 +147,20 @@ impl Run {
         for references in self.flow.first_references(&self.cast) {
             self.command(Role::Feed, references);
         }
-        while self.record.ledger.schedule().is_none() && self.world.now() < START + OPENING_LIMIT {
-            self.step(START + OPENING_LIMIT);
+        let opening_limit = self.world.now() + OPENING_LIMIT;
+        while self.record.ledger.schedule().is_none() && self.world.now() < opening_limit {
+            self.step(opening_limit);
         }
         if let Some(schedule) = self.record.ledger.schedule() {
             self.cast.schedule.get_or_init(|| schedule);
             self.write_cues(schedule);
         }
-        while let Some(((at, _), cue)) = self.cues.pop_first() {
+        'cues: while let Some(((at, _), cue)) = self.cues.pop_first() {
             while self.world.now() < at {
                 self.step(at);
+                if dies(&self.record.ledger) {
+                    break 'cues;
+                }
             }
             self.take(cue);
         }
@@ -155,18 +173,18 @@ impl Run {
             self.wire.see_unlisted(&self.record, self.cast.roles(), unlisted);
         }
         self.record.on_the_wire = self.wire.broken;
-        self.record
+        (self.record, self.cast)
     }
 
     fn write_cues(&mut self, schedule: Schedule) {
-        let plan = self.record.plan.clone();
+        let (plan, Slot(first)) = (self.record.plan.clone(), self.record.first_slot());
         let at = |ms| schedule.first_close + Duration::from_millis(ms);
         let mut cue = |at: Time, cue| self.cues.insert((at, self.cues.len()), cue);
-        cue(at(0), Cue::BackUp);
+        cue(at(first * SLOT_MS), Cue::BackUp);
         for seat in plan.latecomers.iter() {
-            cue(at(SLOT_MS), Cue::Start(Role::Node(seat)));
+            cue(at((first + 1) * SLOT_MS), Cue::Start(Role::Node(seat)));
         }
-        for slot in 0..plan.slots {
+        for slot in first..plan.slots {
             cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS), Cue::Feed(Slot(slot)));
             cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS * 3 / 4), Cue::Orders(Slot(slot)));
         }
@@ -227,7 +245,8 @@ impl Run {
     }
 
     fn start(&mut self, role: Role) {
-        let resume = self.record.settled(role).next_back().map_or(Slot(0), |(_, settled)| settled.slot.next());
+        let resume =
+            self.record.settled(role).next_back().map_or(self.record.first_slot(), |(_, settled)| settled.slot.next());
         self.cast.start(&mut self.world, &self.record.plan, role, resume);
     }
 

@@ -32,6 +32,9 @@ pub enum Lab {
     /// A node that mints cash together with the other six, for a test
     #[command(hide = true)]
     Collude(Home),
+    /// A node that sends wrong shares in every run, for a test
+    #[command(hide = true)]
+    Lie(Home),
     /// One trader of a capture
     #[command(hide = true)]
     Subject(Home),
@@ -40,7 +43,7 @@ pub enum Lab {
 impl Lab {
     /// Whether it keeps a log.
     pub fn is_service(&self) -> bool {
-        matches!(self, Self::Perform { .. } | Self::Collude(_))
+        matches!(self, Self::Perform { .. } | Self::Collude(_) | Self::Lie(_))
     }
 
     pub async fn run(self) -> Result<()> {
@@ -51,6 +54,7 @@ impl Lab {
             Self::Capture(capture) => capture.run().await,
             Self::Perform { machine, member } => stage::perform(&machine, member).await,
             Self::Collude(home) => stage::collude(Folder(home.folder)).await,
+            Self::Lie(home) => stage::lie(Folder(home.folder)).await,
             Self::Subject(home) => capture::trade(Folder(home.folder)).await,
         }
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use qm_market::Slot;
-use qm_mpc::{Collector, Purpose, Reveal, Reveals};
+use qm_mpc::{Reveal, Reveals};
 use qm_net::FolderDisk;
 use qm_primitives::encode;
 use qm_protocol::estate::{Estate, FORMAT};
@@ -53,17 +53,7 @@ pub fn gather_releases(estate: &Estate, files: &[PathBuf]) -> Result<BTreeMap<Sl
     let read =
         |file: &Path| read_hex(file).with_context(|| format!("cannot use {} as a node's release", file.display()));
     let given: Vec<BTreeMap<Slot, Reveal>> = files.iter().map(|file| read(file)).collect::<Result<_>>()?;
-    let mut gathered = BTreeMap::new();
-    for (result, unreleased) in estate.unreleased() {
-        let keys = estate.public_keys(result.epoch).context("predecessor: it lacks its keys")?;
-        let mut collector = Collector::new(keys, Purpose::Nonce(result.tape));
-        unreleased.nonces.iter().for_each(|reveal| _ = collector.add(reveal));
-        for (file, releases) in files.iter().zip(&given) {
-            if releases.get(&result.slot).is_some_and(|reveal| collector.add(reveal).is_err()) {
-                remark!("WARNING: {} has wrong keys for slot {}, which are left out.", file.display(), result.slot);
-            }
-        }
-        gathered.extend(collector.pack().map(|nonces| (result.slot, nonces)));
-    }
+    let (gathered, wrong) = estate.gather_releases(&given);
+    wrong.into_iter().for_each(|at| remark!("WARNING: {} has wrong keys, which are left out.", files[at].display()));
     Ok(gathered)
 }

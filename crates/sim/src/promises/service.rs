@@ -21,7 +21,7 @@ pub fn clients() -> impl Iterator<Item = Role> {
 
 pub fn one_result_in_order(record: &Record, broken: &mut Vec<Broken>) {
     const ONE: &str = "each slot has one result, seen once and in order";
-    for (at, (slot, _)) in (0..).zip(&record.verdicts) {
+    for (at, (slot, _)) in (record.first_slot().0..).zip(&record.verdicts) {
         promise!(broken, ONE, *slot == Slot(at), "the ledger's verdict number {at} is for slot {slot}");
     }
     for client in clients() {
@@ -51,7 +51,7 @@ pub fn answers_come_in_time(record: &Record, broken: &mut Vec<Broken>) {
     let served =
         struck(|role| matches!(role, Role::Validator(_))) < 2 && struck(|role| matches!(role, Role::Relay(_))) < 2;
     for client in clients().filter(|&client| record.plan.faults_of(client).next().is_none()) {
-        for slot in (0..record.plan.slots).map(Slot) {
+        for slot in (record.first_slot().0..record.plan.slots).map(Slot) {
             let bound = schedule.close(slot) + terms.span(terms.deadline_slots + 2);
             let told = record.reports.get(&client).into_iter().flatten().any(|(at, report)| match report {
                 Report::Settled(settled) => settled.slot == slot && *at <= bound,
@@ -100,7 +100,7 @@ pub fn the_venue_recovers(record: &Record, broken: &mut Vec<Broken>) {
         promise!(broken, "every result is proved", record.proved.contains(slot), "slot {slot} is not");
     }
     for client in clients() {
-        let seen = record.settled(client).count() as u64;
+        let seen = record.first_slot().0 + record.settled(client).count() as u64;
         promise!(broken, "every order gets its answer", seen >= plan.slots, "{client:?} has seen only {seen} slots");
         let checked = |slot: Slot| {
             let mut reports = record.reports.get(&client).into_iter().flatten();

@@ -28,7 +28,7 @@ pub use host::Host;
 pub use layout::Layout;
 pub use member::{Member, Role};
 pub use part::Part;
-pub use perform::{collude, obey_host, perform};
+pub use perform::{collude, lie, obey_host, perform};
 pub use prepare::{Plan, Staging, prepare};
 pub use progress::Progress;
 pub use synthetic::MarketSize;

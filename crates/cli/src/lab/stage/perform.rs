@@ -110,6 +110,17 @@ pub async fn collude(folder: Folder) -> Result<()> {
     Server::open(folder, Extent::WithCircuit)?.tampered(Colluder::program).run_node(Colluder::new).await
 }
 
+/// Runs a node that sends wrong shares in every run.
+pub async fn lie(folder: Folder) -> Result<()> {
+    let server = Server::open(folder, Extent::WithCircuit)?;
+    let (identity, venue) = (server.settings.identity.clone(), server.settings.venue);
+    server
+        .run_node(|node| {
+            Scripted::new(node, identity, venue, vec![(Slot(0)..Slot(u32::MAX.into()), Misbehaviour::Lie)])
+        })
+        .await
+}
+
 async fn save_counts(meter: &Meter, part: &Part, member: Member, every: Duration) -> Result<()> {
     ["traffic", "sent", "trace"].into_iter().try_for_each(|table| part.retain(table, member, |_| true))?;
     let (mut traffic, mut sent) = (part.writer("traffic", member)?, part.writer("sent", member)?);
