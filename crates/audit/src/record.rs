@@ -105,7 +105,7 @@ impl Source for RecordSource {
 
     fn checkpoint_before(&mut self, slot: Slot) -> io::Result<Option<Arc<Snapshot>>> {
         // From the first slot on, nothing need be taken on the validators' word.
-        if slot == Slot(0) {
+        if slot <= self.venue.first_slot() {
             return Ok(None);
         }
         // A damaged one saves no reading, and that is all.

@@ -99,8 +99,22 @@ impl Record {
         if !self.store.has(MANIFEST)? || self.manifest()?.venue == venue.to_string() {
             return Ok(self);
         }
-        let folder = format!("venue-{venue}");
-        Ok(Self { store: self.store.within(&folder), location: format!("{self}/{folder}").into() })
+        Ok(self.within(&format!("venue-{venue}")))
+    }
+
+    /// The records of the successors that are kept in the same store.
+    pub fn successors(&self) -> io::Result<Vec<Self>> {
+        Ok(self
+            .store
+            .list("")?
+            .iter()
+            .filter(|name| name.starts_with("venue-"))
+            .map(|name| self.within(name))
+            .collect())
+    }
+
+    fn within(&self, folder: &str) -> Self {
+        Self { store: self.store.within(folder), location: format!("{self}/{folder}").into() }
     }
 
     /// Whether this names a bucket, or a folder with a record in it.

@@ -185,7 +185,13 @@ impl Tenancy {
     /// The auditor, where its last life left off.
     pub fn resume(&self, venue: &Arc<Venue>, scope: Scope) -> Result<Auditor> {
         let folder = &self.folder;
-        let report = folder.report(venue)?;
+        let mut report = folder.report(venue)?;
+        // Money is paid only on every slot there has been, so one that has lost its report lacks its predecessor's.
+        if let Some(estate) = venue.predecessor().filter(|_| report.asked.is_empty())
+            && folder.custodian()?.is_some()
+        {
+            report.succeed(estate).map_err(|why| anyhow!(why))?;
+        }
         write_atomically(&folder.0.join("genesis.json"), &[venue.genesis.to_json().as_bytes()])?;
         // A place is good only with the report that led to it.
         let place = folder.read("place")?.filter(|_| !report.blocks.is_empty());

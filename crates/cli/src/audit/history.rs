@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -40,16 +41,23 @@ pub struct Row {
     proved: bool,
 }
 
-/// A viewer for each account that these files hold keys of.
-pub fn read_viewers(venue: &Venue, files: &[PathBuf]) -> Result<Vec<Viewer>> {
-    let mut by_account = BTreeMap::<Account, Vec<_>>::new();
+/// A viewer for each account that these files hold keys of, and the keys that can only be for a predecessor. A file has a
+/// line for each venue.
+pub fn read_viewers(venue: &Venue, files: &[PathBuf]) -> Result<(Vec<Viewer>, Vec<String>)> {
+    let (mut by_account, mut earlier) = (BTreeMap::<Account, Vec<_>>::new(), Vec::new());
     for file in files {
-        let keys = ViewingKeys::from_text(&read_text(file)?);
-        let keys = keys.with_context(|| format!("{} is not a viewing key", file.display()))?;
-        ensure!(keys.venue == venue.id, "{} is a viewing key for another venue", file.display());
-        by_account.entry(keys.account).or_default().extend(keys.keys);
+        let lines: Option<Vec<_>> = read_text(file)?.split_whitespace().map(ViewingKeys::from_text).collect();
+        let lines = lines.filter(|lines| !lines.is_empty());
+        for keys in lines.with_context(|| format!("{} is not a viewing key", file.display()))? {
+            if keys.venue == venue.id {
+                by_account.entry(keys.account).or_default().extend(keys.keys);
+            } else {
+                ensure!(venue.predecessor().is_some(), "{} is a viewing key for another venue", file.display());
+                earlier.push(keys.to_text());
+            }
+        }
     }
-    Ok(by_account.into_iter().map(|(account, keys)| Viewer::new(account, keys)).collect())
+    Ok((by_account.into_iter().map(|(account, keys)| Viewer::new(account, keys)).collect(), earlier))
 }
 
 pub fn rows(venue: &Venue, viewer: &Viewer) -> impl Iterator<Item = Row> {
@@ -57,11 +65,11 @@ pub fn rows(venue: &Venue, viewer: &Viewer) -> impl Iterator<Item = Row> {
     viewer.entries().map(move |entry| Row::new(&listing, viewer.account(), entry))
 }
 
-pub fn write_csv(venue: &Venue, viewers: &[Viewer], file: File) -> Result<()> {
+pub fn write_csv(venue: &Venue, earlier_rows: &str, viewers: &[Viewer], mut file: File) -> Result<()> {
     const HEADER: &str =
         "time,slot,epoch,account,kind,symbol,side,quantity,limit,status,price,spread,fills,receipts,proved";
+    write!(file, "{HEADER}\n{earlier_rows}")?;
     let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(file);
-    table.write_record(HEADER.split(','))?;
     viewers.iter().flat_map(|viewer| rows(venue, viewer)).try_for_each(|row| table.serialize(row))?;
     Ok(table.flush()?)
 }

@@ -3,6 +3,7 @@
 mod folder;
 mod follow;
 mod history;
+mod predecessor;
 mod running;
 mod summary;
 mod tip;
@@ -24,11 +25,12 @@ use qm_record::Record;
 use qm_selftest::Extent;
 
 pub use self::folder::AuditFolder;
+use self::predecessor::{Question, hand_over_if_older, latest_genesis};
 use self::running::{BoxedSource, run_to_end};
 pub use self::running::{Watch, live_source};
 use self::tip::Tip;
 pub use self::viewing_key::MakeViewingKey;
-use crate::folder::read_venue_for;
+use crate::folder::{read_text, read_venue_for};
 use crate::operate::wording;
 use crate::output::{self, tell};
 
@@ -55,6 +57,12 @@ pub struct Audit {
     /// For a running venue, an archive that has what its servers no longer keep
     #[arg(long)]
     archive: Option<String>,
+    /// An archive of a venue that this one succeeded, if that history is kept apart. Give as many as it takes
+    #[arg(long = "predecessor", value_name = "ARCHIVE", conflicts_with = "follow")]
+    predecessors: Vec<String>,
+    /// A copy of a validator's data from before the succession, if the archive lacks that venue's last blocks
+    #[arg(long, value_name = "DATA", conflicts_with = "follow")]
+    ledger: Vec<PathBuf>,
     // Checks each slot as it comes, so a false proof is found at once: in one run the venue was halted before the next
     // two-second slot was sealed. It takes a third of a core at full size (docs/performance.md). Off by default, as a
     // plain audit ends with a verdict, and this never ends. The custodian should always run one. See
@@ -144,7 +152,11 @@ impl Audit {
         let asked = Time::now();
         let (venue, mut source, mut tip) = self.open()?;
         venue.check_accounts()?;
-        let viewers = history::read_viewers(&venue, &self.viewing_keys)?;
+        let (viewers, earlier_keys) = history::read_viewers(&venue, &self.viewing_keys)?;
+        ensure!(
+            earlier_keys.is_empty() || !viewers.is_empty() || self.from < venue.first_slot().0,
+            "those viewing keys are for another venue"
+        );
         let csv = self.csv.as_deref().map(viewing_key::create_private).transpose()?;
         let (from, to) = (Slot(self.from), self.to.map(Slot));
         let scope = Scope { from, to, as_of: Some(tip.as_of(asked)), needs_every_proof: false };
@@ -153,9 +165,23 @@ impl Audit {
 
         let (report, viewers) = (auditor.report(), auditor.viewers());
         let lists_entries = csv.is_none();
-        csv.map(|file| history::write_csv(&venue, viewers, file)).transpose().context("cannot write the CSV")?;
-        let doubt = tip.doubt().filter(|_| self.folder.is_none());
-        summary::print(&venue, report, doubt, viewers, lists_entries, self.json)?;
+        // It comes second, as a running venue's servers would prune meanwhile.
+        let earlier = Question {
+            from: self.from,
+            to: self.to,
+            locations: self.predecessors.iter().chain(&self.folder).chain(&self.archive).collect(),
+            copies: &self.ledger,
+            viewing_keys: earlier_keys,
+            wants_csv: csv.is_some(),
+            wants_json: self.json,
+        }
+        .ask(&venue);
+        let earlier_rows = earlier.as_ref().map_or("", |answer| &answer.csv_rows);
+        csv.map(|file| history::write_csv(&venue, earlier_rows, viewers, file))
+            .transpose()
+            .context("cannot write the CSV")?;
+        let doubt = tip.doubt().filter(|_| self.folder.is_none() && to.is_none_or(|to| venue.first_slot() <= to));
+        summary::print(&venue, (earlier.as_ref(), report), doubt, viewers, lists_entries, self.json)?;
         let stands = |finding: &&Finding| auditor.halt().is_none_or(|halt| finding.first < halt.void_from);
         let false_proof = report.findings.iter().filter(stands).find(|finding| finding.kind == Kind::FalseProof);
         if let Some((finding, location)) = false_proof.zip(self.folder) {
@@ -164,6 +190,9 @@ impl Audit {
             bail!("the record does not verify. This brings the false proof to the validators: {command}");
         }
         ensure!(report.passes(), "the record does not verify");
+        if let Some(why) = earlier.and_then(|answer| answer.failure) {
+            bail!("the slots before {} do not verify: {why}", venue.first_slot());
+        }
         if let Some(doubt) = doubt {
             bail!("what was read verifies, but a later halt could have made it void: {doubt}");
         }
@@ -187,16 +216,16 @@ impl Audit {
             return Ok((venue, source, tip));
         };
         ensure!(self.archive.is_none(), "--archive backs a running venue: give it or {location}, and not both");
-        let record = Record::open(location)?;
         let venue = match trusted {
             Some(venue) => venue,
             None => {
-                let text =
-                    record.genesis()?.with_context(|| format!("{location} has no genesis.json: is it a record?"))?;
+                let text = latest_genesis(&Record::open(location)?)?;
+                hand_over_if_older(&text)?;
                 qm_selftest::admit(&text, Extent::WithCircuit)
                     .with_context(|| format!("cannot use the genesis file in {location}"))?
             }
         };
+        let record = Record::open_of(location, &venue)?;
         let tip = Tip::of_record(&venue, &record);
         Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?), tip))
     }
@@ -204,7 +233,7 @@ impl Audit {
 
 /// An auditor checks proofs, so its circuit must be the founder's too.
 fn read_venue(path: &Path) -> Result<Arc<Venue>> {
-    read_venue_for(path, Extent::WithCircuit)
+    read_venue_for(path, Extent::WithCircuit).or_else(|error| hand_over_if_older(&read_text(path)?).and(Err(error)))
 }
 
 impl Task {

@@ -57,7 +57,9 @@ pub fn live_source(venue: &Arc<Venue>, via: Via, archive: Option<&str>, meter: &
     let live = Live::new(venue.clone());
     let connected = Connected { _links: Shell::start(live.clone(), settings)?, live };
     Ok(match archive {
-        Some(archive) => Box::new(Backed::new(connected, RecordSource::new(venue.clone(), Record::open(archive)?)?)),
+        Some(archive) => {
+            Box::new(Backed::new(connected, RecordSource::new(venue.clone(), Record::open_of(archive, venue)?)?))
+        }
         None => Box::new(connected),
     })
 }

@@ -7,20 +7,21 @@ use qm_protocol::Venue;
 use serde_json::{Value, json};
 
 use super::history::{Row, rows};
+use super::predecessor::Answer;
 use super::timestamp;
 use crate::output;
 
 /// Prints the report of an audit that has ended. With a doubt that it read the latest block, it does not pass.
 pub fn print(
     venue: &Venue,
-    report: &Report,
+    (earlier, report): (Option<&Answer>, &Report),
     doubt: Option<&str>,
     viewers: &[Viewer],
     lists_entries: bool,
     json: bool,
 ) -> Result<()> {
     let entries = |viewer| Vec::from_iter(rows(venue, viewer).filter(|_| lists_entries));
-    let passes = report.passes() && doubt.is_none();
+    let passes = report.passes() && doubt.is_none() && earlier.is_none_or(|answer| answer.failure.is_none());
     if json {
         let account = |viewer| {
             let (read, unread) = coverage(report, viewer);
@@ -30,11 +31,12 @@ pub fn print(
         };
         let mut value = as_json(venue, report);
         value["passes"] = passes.into();
+        value["predecessor"] = earlier.map(Answer::as_json).into();
         value["doubt"] = doubt.into();
         value["accounts"] = viewers.iter().map(account).collect();
         return Ok(output::print(&format!("{value}\n"))?);
     }
-    let mut lines = in_words(venue, report);
+    let mut lines = [earlier.map(Answer::in_words).unwrap_or_default(), in_words(venue, report)].concat();
     for viewer in viewers {
         let ((read, unread), count) = (coverage(report, viewer), viewer.entries().count());
         lines.push(format!("history    {}: {count} entries, from slots {}", viewer.account(), list_slots(&read)));
@@ -53,6 +55,7 @@ pub fn print(
         } else {
             verdict
         });
+        lines.extend(earlier.map(|_| "the history verifies through the succession".into()));
     }
     Ok(output::print(&(lines.join("\n") + "\n"))?)
 }

@@ -53,7 +53,7 @@ impl Tip {
         if !search.furthest.is_stalled || height > ledger.height() {
             return Self::Doubted(height);
         }
-        let archived = archive.and_then(|archive| last_header(venue, &Record::open(archive).ok()?));
+        let archived = archive.and_then(|archive| last_header(venue, &Record::open_of(archive, venue).ok()?));
         Self::Stalled(archived.map_or(height, |last| height.max(last.height)))
     }
 

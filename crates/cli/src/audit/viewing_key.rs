@@ -12,12 +12,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_ledger::Ledger;
+use qm_primitives::VerifyingKey;
 use qm_protocol::{Bulletin, Committee, Epoch, Venue, ViewingKeys};
 use qm_record::Record;
+use serde::Deserialize;
 use serde_json::json;
 
+use super::predecessor::{Predecessor, hand_over_if_older, run, succeeded};
 use super::{parse_range, timestamp};
-use crate::folder::Folder;
+use crate::folder::{Config, Folder, read_text};
 use crate::output::{self, tell};
 use crate::reader::Reader;
 
@@ -39,6 +42,9 @@ pub struct MakeViewingKey {
     /// Read the ledger from this archive, in place of the validators, who know only the last 32 epochs
     #[arg(long)]
     archive: Option<String>,
+    /// An archive of the venue that this one succeeded, if that history is kept apart
+    #[arg(long, value_name = "ARCHIVE")]
+    predecessor: Option<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -47,8 +53,9 @@ pub struct MakeViewingKey {
 impl MakeViewingKey {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.daemon.clone());
+        hand_over_if_older(&read_text(&folder.0.join(folder.config()?.genesis))?)?;
         let (venue, secrets) = (folder.venue()?, folder.secrets()?);
-        let archive = self.archive.as_deref().map(Record::open).transpose()?;
+        let archive = self.archive.as_deref().map(|archive| Record::open_of(archive, &venue)).transpose()?;
         let ledger = match &archive {
             Some(archive) => latest_ledger(&venue, archive)?,
             None => Reader::connect_even_if_stalled(&venue, folder.config()?.via).await?.ledger,
@@ -60,16 +67,27 @@ impl MakeViewingKey {
         let Some(epochs) = self.epochs.clone().or(serving.checked_sub(1).map(|last| 0..=last)) else {
             bail!("no epoch has ended yet. `--epochs 0` gives a key that also reads what you do until epoch 0 ends");
         };
-        let committees = committees(&ledger, archive.as_ref(), &epochs)?;
-        let keys = ViewingKeys::new(venue.id, account, &secrets, committees.iter().map(|it| &**it))?;
+        let first_own = u64::from(venue.first_epoch().0);
+        let mut parts = Vec::from_iter(self.earlier_part(&venue, &secrets.identity.public(), &epochs)?);
+        if first_own <= *epochs.end() {
+            let committees = committees(&ledger, archive.as_ref(), &(first_own.max(*epochs.start())..=*epochs.end()))?;
+            let (first, last) = (&committees[0], &committees[committees.len() - 1]);
+            parts.push(Part {
+                text: ViewingKeys::new(venue.id, account, &secrets, committees.iter().map(|it| &**it))?.to_text(),
+                epochs: [first, last].map(|committee| committee.epoch.0.into()),
+                from: timestamp(first.schedule.close(first.first_slot)),
+            });
+        }
+        let Some((Part { epochs: [first, _], from, .. }, &Part { epochs: [_, last], .. })) =
+            parts.first().zip(parts.last())
+        else {
+            bail!("this folder's key had no account in those epochs");
+        };
         // The empty file only claims the name.
         create_private(&self.file)?;
-        qm_net::write_privately(&self.file, &[keys.to_text().as_bytes()])?;
+        qm_net::write_privately(&self.file, &Vec::from_iter(parts.iter().map(|part| part.text.as_bytes())))?;
 
-        let (first, last) = (&committees[0], u64::from(committees[committees.len() - 1].epoch.0));
-        let reads_on = last >= serving;
-        let from = timestamp(first.schedule.close(first.first_slot));
-        let (file, first) = (self.file.display(), first.epoch.0);
+        let (file, reads_on) = (self.file.display(), last >= serving);
         if self.json {
             let value = json!({ "file": self.file, "epochs": [first, last], "from": from, "reads_on": reads_on });
             return Ok(output::print(&format!("{value}\n"))?);
@@ -85,6 +103,44 @@ impl MakeViewingKey {
         }
         Ok(())
     }
+
+    /// The keys for those of these epochs that came before a succession. The predecessor's program makes them.
+    fn earlier_part(&self, venue: &Venue, own: &VerifyingKey, epochs: &RangeInclusive<u64>) -> Result<Option<Part>> {
+        let first_own = u64::from(venue.first_epoch().0);
+        let was_there = venue.genesis.accounts().any(|(_, (keys, _))| keys.identity == *own);
+        let Some(estate) = venue.genesis.estate().filter(|_| was_there && *epochs.start() < first_own) else {
+            return Ok(None);
+        };
+        let earlier = Predecessor::find(estate, &Vec::from_iter(self.predecessor.iter().chain(&self.archive)))?;
+        let earlier = earlier.with_context(|| {
+            format!(
+                "the epochs before {first_own} are a predecessor's: give an archive that has its history, as --archive or \
+                 --predecessor, or give later --epochs"
+            )
+        })?;
+        std::os::unix::fs::symlink(self.daemon.join("key").canonicalize()?, earlier.file("key"))?;
+        Folder(earlier.folder().into()).configure(&Config { genesis: "genesis.json".into(), ..Config::default() })?;
+        let (mut command, file) = (earlier.command("viewing-key")?, earlier.file("viewing-key"));
+        command.arg(&file).arg("--daemon").arg(earlier.folder()).args(["--json", "--archive", &earlier.location]);
+        let done = run(command.arg(format!("--epochs={}-{}", epochs.start(), epochs.end().min(&(first_own - 1)))))?;
+        succeeded(&done)?;
+        // It trusted the archive's own genesis file.
+        let text = read_text(&file)?;
+        let made_for = text.lines().last().and_then(ViewingKeys::from_text).map(|keys| keys.venue);
+        ensure!(made_for == Some(earlier.estate.venue.id), "{} has a false genesis file", earlier.location);
+        Ok(Some(Part { text, ..serde_json::from_slice(&done.stdout)? }))
+    }
+}
+
+/// The keys for some epochs in a row.
+#[derive(Deserialize)]
+struct Part {
+    #[serde(skip)]
+    text: String,
+    /// The first and the last.
+    epochs: [u64; 2],
+    /// When the first began.
+    from: String,
 }
 
 /// A new file that only its owner can read.

@@ -142,7 +142,7 @@ impl Custodian {
             reader.until(|it| is_seen(it).then_some(()).ok_or("reading up to your last instruction".into())).await?;
         }
         if let Some(archive) = self.archive.as_ref().filter(|_| books.lacking(&reader.ledger) > 0) {
-            books = books::filled_from(books, &Record::open(archive)?, &reader.ledger).await?;
+            books = books::filled_from(books, &Record::open_of(archive, &venue)?, &reader.ledger).await?;
             books::write(&folder.0, &mut books)?;
         }
         let unaccepted = books.unaccepted(&reader.ledger);
