@@ -1,5 +1,6 @@
 //! All the powers of a secret, from those of its mask.
 
+use p3_field::PrimeCharacteristicRing;
 use qm_primitives::Word;
 
 use crate::{Known, Map, TensorId, kernel};
@@ -13,23 +14,23 @@ pub(crate) struct Binomials {
 }
 
 impl Binomials {
-    /// Each step adds `c` times a row to its neighbour, which is the next row unless it is `transposed`.
     fn add(&self, known: &dyn Known, transposed: bool, x: &[Word], out: &mut [Word]) {
-        let (opened, mut words) = (known.opened(self.gate), x.to_vec());
-        let (columns, rows) = (opened.len(), x.len() / opened.len());
-        let mut step = |row: usize| {
-            let (lower, upper) = words[(row - 1) * columns..][..2 * columns].split_at_mut(columns);
-            let (from, to) = if transposed { (upper, lower) } else { (lower, upper) };
-            kernel::add_entrywise(opened, from, to);
-        };
-        let steps = (1..rows).flat_map(|first| (first..rows).rev());
-        if transposed {
-            steps.rev().for_each(&mut step)
-        } else {
-            steps.for_each(&mut step)
-        }
-        out.iter_mut().zip(words).for_each(|(out, word)| *out += word);
+        let mut words = x.to_vec();
+        shift(known.opened(self.gate), transposed, &mut words);
+        kernel::add_scaled(Word::ONE, &words, out);
     }
+}
+
+/// The map in place. Each step adds `c` times a row to its neighbour, which is the next row unless it is `transposed`.
+pub(super) fn shift(c: &[Word], transposed: bool, words: &mut [Word]) {
+    let (columns, rows) = (c.len(), words.len() / c.len());
+    let mut step = |row: usize| {
+        let (lower, upper) = words[(row - 1) * columns..][..2 * columns].split_at_mut(columns);
+        let (from, to) = if transposed { (upper, lower) } else { (lower, upper) };
+        kernel::add_entrywise(c, from, to);
+    };
+    let steps = (1..rows).flat_map(|first| (first..rows).rev());
+    if transposed { steps.rev().for_each(&mut step) } else { steps.for_each(&mut step) }
 }
 
 impl Map for Binomials {

@@ -1,6 +1,5 @@
 //! Maps whose coefficients are polynomials in an opened word.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use p3_field::PrimeCharacteristicRing;
@@ -24,8 +23,6 @@ pub(crate) struct Row {
 pub(crate) struct Expansion {
     pub gate: TensorId,
     pub columns: usize,
-    /// The gate's words are read as running totals, which start again after this many. With one they are as they were.
-    pub run: usize,
     pub rows: Vec<Row>,
 }
 
@@ -36,16 +33,6 @@ impl Expansion {
         let polynomials = Vec::from_iter(row.terms.iter().map(|(_, polynomial)| &polynomial[..]));
         kernel::evaluate_each(&polynomials, points, |term, at, values| visit(row.terms[term].0, at, values));
     }
-
-    fn points<'a>(&self, known: &'a dyn Known) -> Cow<'a, [Word]> {
-        let mut points = Cow::from(known.opened(self.gate));
-        if self.run > 1 {
-            for run in points.to_mut().chunks_exact_mut(self.run) {
-                (1..run.len()).for_each(|at| run[at] += run[at - 1]);
-            }
-        }
-        points
-    }
 }
 
 impl Map for Expansion {
@@ -54,9 +41,9 @@ impl Map for Expansion {
     }
 
     fn add_image(&self, known: &dyn Known, x: &[Word], out: &mut [Word]) {
-        let points = self.points(known);
+        let points = known.opened(self.gate);
         let add_row = |(out, row): (&mut [Word], &Row)| {
-            self.coefficients(&points, row, |source, at, values| {
+            self.coefficients(points, row, |source, at, values| {
                 kernel::add_entrywise(values, &x[source * self.columns..][at.clone()], &mut out[at]);
             });
         };
@@ -73,9 +60,9 @@ impl Map for Expansion {
     }
 
     fn add_each_transposed(&self, known: &dyn Known, lists: &mut [(&[Word], &mut [Word])], _: usize) {
-        let points = self.points(known);
+        let points = known.opened(self.gate);
         for (index, row) in self.rows.iter().enumerate() {
-            self.coefficients(&points, row, |source, at, values| {
+            self.coefficients(points, row, |source, at, values| {
                 for (weights, out) in &mut *lists {
                     let weights = &weights[index * self.columns..][at.clone()];
                     kernel::add_entrywise(values, weights, &mut out[source * self.columns..][at.clone()]);
