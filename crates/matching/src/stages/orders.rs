@@ -46,7 +46,7 @@ pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) 
 
     builder.stage("decode");
     let [head, bound] =
-        [0, 1].map(|word| Split::new(lanes.to_lanes(&seated.slice(1, word..word + 1)).reshape(&[count])));
+        [0, 1].map(|word| Split::new(lanes.offsets.to_lanes(&seated.slice(1, word..word + 1)).reshape(&[count])));
     let kind = head.digit(KIND_AT - 1, bits_of(BOOKS_PER_ASSET - 1), BOOKS_PER_ASSET).wire();
     let late_asset = head.digit(ASSET_AT - 1, bits_of(assets - 1), assets).shared();
     let asset = late_asset.wire();
