@@ -11,6 +11,7 @@ mod hook;
 mod party;
 mod prss;
 mod seat;
+mod short;
 mod source;
 
 pub(crate) use hook::Hook;

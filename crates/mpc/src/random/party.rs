@@ -3,12 +3,9 @@
 use qm_primitives::Word;
 use zeroize::Zeroizing;
 
-use super::source::{Long, Scratch, Source};
+use super::source::{Source, mix};
 use super::{Hook, Seat, Stream};
 use crate::{JobId, PAIRS, Pair, PairSet, Point};
-
-/// Enough for all of a trader's words. Only the few makers have more.
-type Short = Scratch<1>;
 
 pub(crate) type PartyKey = Zeroizing<[u8; 32]>;
 
@@ -35,7 +32,8 @@ impl PartyPurpose<'_> {
                 (Stream::Outcome { party, tape }, half(key, 1) ^ half(nonce, 0), half(nonce, 1))
             }
         };
-        Source::new(PairSet::from_iter([pair]), weight, stream, &key.to_le_bytes(), origin ^ (party as u128) << 32)
+        let (pairs, origin) = (PairSet::from_iter([pair]), origin ^ (party as u128) << 32);
+        Source { pairs, weight, stream, key: key.into(), origin }
     }
 }
 
@@ -48,14 +46,9 @@ pub(crate) fn party_words(
     purpose: &PartyPurpose,
     out: &mut [Word],
 ) {
-    // A key schedule is one long chain of steps. One after another, with nothing that waits for them, they overlap.
     let sources =
         Vec::from_iter(seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key)));
-    if out.len() <= 2 * Short::WORDS {
-        Short::new().mix(&sources, hook, 0, out);
-    } else {
-        Long::new().mix(&sources, hook, 0, out);
-    }
+    mix(&sources, hook, 0, out);
 }
 
 #[cfg(test)]

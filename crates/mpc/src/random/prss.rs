@@ -6,10 +6,12 @@ use qm_primitives::{Digest, NodeId, NodeSet, Word, encode};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use super::source::{Long, Source};
+use super::source::{BATCH_WORDS, Source, mix};
 use super::{Hook, Seat, Stream};
-use crate::shares::GRAIN_WORDS;
 use crate::{JobId, NodeKeys, Pair, PairKeys, PairSet, Point, Purpose, Revealed, Shares};
+
+/// The words that one thread draws at a time.
+const GRAIN_WORDS: usize = 32 * BATCH_WORDS;
 
 /// Names one list of random words within a job. No two uses may share a label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -111,15 +113,15 @@ impl Prss {
 
     fn mix(&self, sources: &[Source], start: usize, out: &mut [Word]) {
         let grains = out.par_chunks_mut(GRAIN_WORDS).enumerate();
-        grains.for_each(|(i, out)| Long::new().mix(sources, &self.hook, start + i * GRAIN_WORDS, out));
+        grains.for_each(|(i, out)| mix(sources, &self.hook, start + i * GRAIN_WORDS, out));
     }
 }
 
 /// Half of the `secret` is the key, and half the first counter.
 fn source(pairs: PairSet, weight: i32, stream: Stream, secret: blake3::Hash) -> Source {
     let secret = Zeroizing::new(<[u8; 32]>::from(secret));
-    let [key, origin] = [0, 1].map(|half| &secret.as_chunks().0[half]);
-    Source::new(pairs, weight, stream, key, u128::from_le_bytes(*origin))
+    let [key, origin] = [0, 1].map(|half| u128::from_le_bytes(secret.as_chunks().0[half]));
+    Source { pairs, weight, stream, key: key.into(), origin }
 }
 
 #[cfg(test)]

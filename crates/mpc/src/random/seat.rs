@@ -2,8 +2,9 @@
 //!
 //! The weights are small integers over one denominator. So a share is summed in 64 bits, and reduced once.
 
+use qm_primitives::vectors::{LANES, U32s, U64s};
 use qm_primitives::{MODULUS, NodeId, NodeSet, Word};
-use wide::{i64x8, u64x8};
+use wide::bytemuck::cast;
 
 use crate::{Pair, PairSet};
 
@@ -43,25 +44,42 @@ impl Seat {
     }
 }
 
-/// Adds `weight` times the low 31 bits of each draw, by turns to `even` and `odd`.
-#[inline(always)]
-pub(super) fn accumulate([even, odd]: &mut [i64x8; 2], weight: i32, draws: u64x8) {
-    let weigh = |bits: u64x8| i64x8::splat(weight.into()) * (bits & u64x8::splat(MODULUS.into())).cast_signed();
-    (*even, *odd) = (*even + weigh(draws), *odd + weigh(draws >> 32));
+/// A weight, in the form in which it multiplies draws.
+#[derive(Clone, Copy)]
+pub(super) struct Weight {
+    size: u32,
+    /// All ones if it is negative, as flipping a word's bits negates it.
+    flip: u32,
 }
 
-/// Divides sums, each below 2^60 in size, by the denominator.
+impl Weight {
+    #[inline(always)]
+    pub fn new(weight: i32) -> Self {
+        Self { size: weight.unsigned_abs(), flip: (weight >> 31) as u32 }
+    }
+
+    /// Adds the weight times the low 31 bits of each draw, by turns to `even` and `odd`.
+    #[inline(always)]
+    pub fn accumulate(self, [even, odd]: &mut [U64s; 2], draws: U32s) {
+        let words: U64s = cast((draws ^ U32s::splat(self.flip)) & U32s::splat(MODULUS));
+        let size = low_half(cast(U32s::splat(self.size)));
+        (*even, *odd) = (*even + low_half(words) * size, *odd + (words >> 32) * size);
+    }
+}
+
+/// Divides sums, each below 2^60, by the denominator.
 #[inline(always)]
-pub(super) fn reduce(sums: [i64x8; 2]) -> [Word; 16] {
-    let modulus = u64x8::splat(MODULUS.into());
-    let fold = |x: u64x8| (x & modulus) + (x >> 31);
-    let divide = |sum: i64x8| {
-        let positive = sum.cast_unsigned() + (modulus << 30);
-        fold(fold((fold(fold(positive)) & u64x8::splat(u32::MAX.into())) * u64x8::splat(OVER_DENOMINATOR)))
-    };
-    let words = wide::bytemuck::cast::<u64x8, [u32; 16]>(divide(sums[0]) | divide(sums[1]) << 32);
+pub(super) fn reduce(sums: [U64s; 2]) -> [Word; LANES] {
+    let fold = |x: U64s| (x & U64s::splat(MODULUS.into())) + (x >> 31);
+    let divide = |sum: U64s| fold(fold(low_half(fold(sum)) * U64s::splat(OVER_DENOMINATOR)));
+    let words = cast::<U64s, [u32; LANES]>(divide(sums[0]) | divide(sums[1]) << 32);
     // The mask changes nothing. It shows the compiler that the check cannot fail.
     std::array::from_fn(|i| Word::new_checked(words[i] & MODULUS).unwrap_or_default())
+}
+
+#[inline(always)]
+fn low_half(numbers: U64s) -> U64s {
+    numbers & U64s::splat(u32::MAX.into())
 }
 
 #[cfg(test)]
@@ -72,10 +90,9 @@ mod tests {
 
     #[test]
     fn the_largest_sums_reduce_exactly() {
-        let sums = [0, 1, -1, 2520, i64::from(MODULUS), (1 << 60) - 1, 1 - (1 << 60)];
-        for sum in sums {
-            let words = reduce([sum, -sum].map(i64x8::splat)).map(|word| word * Word::from_i64(DENOMINATOR));
-            assert_eq!(words, [[sum, -sum].map(Word::from_i64); 8].as_flattened());
+        for sum in [0, 1, 2520, u64::from(MODULUS), (1 << 60) - 1] {
+            let words = reduce([sum, sum / 2].map(U64s::splat)).map(|word| word * Word::from_i64(DENOMINATOR));
+            assert_eq!(words, [[sum, sum / 2].map(Word::from_u64); LANES / 2].as_flattened());
         }
     }
 }
