@@ -17,6 +17,9 @@ const ROUND_WORDS: f64 = 30_000.0;
 /// Three keys that are equal tell of the deal. With two digits of seven bits, any three are so once in 2^26 times.
 const KEY_BITS: u8 = 7;
 const STRETCH: u8 = 4;
+/// So few lanes are never cheaper as two groups, as each group needs spare ones.
+const SMALL_GROUP: u32 = 256;
+const MOST_GROUPS: u32 = 16;
 /// The peak times the root of the makers' turns, from which a step more in the search saves more than its rounds cost.
 const LARGE_SEARCH: f64 = 7_000.0;
 /// The most [work](qm_circuit::Cost::work), in microseconds, that a node of eight cores is given for each millisecond of
@@ -49,6 +52,8 @@ impl Shape {
                 let places = block * blocks * groups;
                 let seats = room(block, f64::from(peak) / f64::from(places), blocks * groups).min(peak);
                 let group_lanes = room(peak, 1.0 / f64::from(groups), groups);
+                // Words reach many lanes more cheaply in tiles, which must fill the group.
+                let group_lanes = group_lanes.next_multiple_of(if group_lanes > SMALL_GROUP { 4 } else { 1 });
                 if group_lanes <= MAX_GROUP_LANES && groups * group_lanes <= MAX_LANES {
                     let (admits, key_bits, stretch) = (peak, KEY_BITS, STRETCH);
                     #[rustfmt::skip]
@@ -57,9 +62,11 @@ impl Shape {
                     });
                 }
             }
-            shapes.into_iter().min_by_key(|shape| shape.seating_cost(assets) as u64)
+            shapes
         };
-        let shape = (1..=64).find_map(with_groups);
+        let shape = (1..=peak.div_ceil(SMALL_GROUP).min(MOST_GROUPS))
+            .flat_map(with_groups)
+            .min_by_key(|shape| shape.seating_cost(assets) as u64);
         let shape = shape.ok_or(ShapeError::Size("there must be traders, and a peak that 6,000 lanes can serve"))?;
         shape.validate().map(|()| shape)
     }
@@ -84,11 +91,11 @@ impl Shape {
     /// The part of the cost that depends on how orders reach lanes.
     fn seating_cost(&self, assets: u8) -> f64 {
         let (account, seats, lanes) = (f64::from(assets) + 2.0, f64::from(self.seats), f64::from(self.group_lanes));
-        let place = 1.5 * account + 16.0 + 1.5 * seats + seats.powi(3) / 1000.0;
-        let choosing = if self.blocks > 1 { 130.0 + lanes * (1.5 + seats * account / 100.0) } else { 0.0 };
+        let place = 1.5 * account + 16.0 + 1.5 * seats;
+        let choosing = if self.blocks > 1 { 130.0 + lanes * (1.1 + seats * (account + 16.0) / 400.0) } else { 0.0 };
         let block = seats * (3.0 * account + 6.0) + choosing;
         let lane = 2000.0 + 20.0 * account + 12.0 * f64::from(self.makers);
-        let rounds = if self.blocks > 1 { 1.0 } else { 0.0 };
+        let rounds = if self.all_blocks() > 1 { 1.0 } else { 0.0 };
         self.places() as f64 * place
             + self.all_blocks() as f64 * block
             + self.lanes() as f64 * lane
