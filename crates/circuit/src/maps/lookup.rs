@@ -1,5 +1,6 @@
 //! Maps whose coefficients are looked up by a few bits of an opened word.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
@@ -88,7 +89,9 @@ impl Lookup {
         let keys = table.key.read(known);
         let add_row = |(out, terms): (&mut [Word], &Terms)| {
             for (row, coefficients) in terms {
-                add_looked_up(&keys, coefficients, &x[row * self.columns..][..self.columns], out);
+                look_up(&keys, coefficients, |at, found| {
+                    kernel::add_entrywise(found, &x[row * self.columns..][at.clone()], &mut out[at]);
+                });
             }
         };
         if table.terms() * self.columns > PARALLEL_WORDS {
@@ -99,15 +102,15 @@ impl Lookup {
     }
 }
 
-/// `out[i] += coefficients[keys[i]] * x[i]`.
-fn add_looked_up(keys: &[u32], coefficients: &[Word], x: &[Word], out: &mut [Word]) {
+/// Shows `visit` the coefficient for each of the `keys`, some columns at a time.
+fn look_up(keys: &[u32], coefficients: &[Word], mut visit: impl FnMut(Range<usize>, &[Word])) {
     const STRETCH: usize = 256;
     // Keys are in range. Saying so with `min` leaves no check in the loop.
     let Some(last) = coefficients.len().checked_sub(1) else { return };
     let mut found = [Word::ZERO; STRETCH];
-    for (keys, (x, out)) in keys.chunks(STRETCH).zip(x.chunks(STRETCH).zip(out.chunks_mut(STRETCH))) {
+    for (start, keys) in (0..).step_by(STRETCH).zip(keys.chunks(STRETCH)) {
         found.iter_mut().zip(keys).for_each(|(found, &key)| *found = coefficients[last.min(key as usize)]);
-        kernel::add_entrywise(&found[..x.len()], x, out);
+        visit(start..start + keys.len(), &found[..keys.len()]);
     }
 }
 
@@ -128,11 +131,20 @@ impl Map for Lookup {
     }
 
     fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]) {
+        self.add_each_transposed(known, &mut [(weights, out)], 1);
+    }
+
+    fn add_each_transposed(&self, known: &dyn Known, lists: &mut [(&[Word], &mut [Word])], _: usize) {
         for table in &self.tables {
             let keys = table.key.read(known);
-            for (weights, terms) in weights.chunks_exact(self.columns).skip(table.first_row).zip(&table.rows) {
-                for (row, coefficients) in terms {
-                    add_looked_up(&keys, coefficients, weights, &mut out[row * self.columns..][..self.columns]);
+            for (row, terms) in (table.first_row..).zip(&table.rows) {
+                for (source, coefficients) in terms {
+                    look_up(&keys, coefficients, |at, found| {
+                        for (weights, out) in &mut *lists {
+                            let weights = &weights[row * self.columns..][at.clone()];
+                            kernel::add_entrywise(found, weights, &mut out[source * self.columns..][at.clone()]);
+                        }
+                    });
                 }
             }
         }
