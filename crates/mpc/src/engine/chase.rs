@@ -75,7 +75,11 @@ impl Peer {
     }
 
     pub fn wants(&self, round: u32) -> bool {
-        self.follows || self.shares_round == Some(round)
+        self.follows || self.asked_for(round)
+    }
+
+    pub fn asked_for(&self, round: u32) -> bool {
+        self.shares_round == Some(round)
     }
 
     pub fn ask(&mut self, round: u32, want: Want) {
@@ -156,7 +160,7 @@ impl Exchange {
         TRANSIT_A_WORD * words as u32
     }
 
-    fn retry_at(&self) -> Option<Time> {
+    pub fn retry_at(&self) -> Option<Time> {
         Some(self.chase.as_ref()?.since? + self.setup.patience.retry)
     }
 

@@ -1,5 +1,8 @@
 //! Opening degree-4 shares. Each member opens one slice for the others, so it sends under two words for each word.
 //!
+//! Five shares fix a word. So a sixth and a seventh member are a slice's **witnesses**, and send none of theirs: its opener
+//! works out what they must be, and checks that against their headers. If both differ, it asks for them, to find the liar.
+//!
 //! With exactly five members a wrong share cannot be seen here, and a wrong slice never can. The tape proof catches
 //! both, and the tape's seeds then show who sent it.
 
@@ -8,7 +11,9 @@ use std::ops::Range;
 use p3_field::PrimeCharacteristicRing;
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Word, Words};
 
-use super::{CHUNK_WORDS, Fault, Part, hash_chunks};
+use super::chase::Chase;
+use super::exchange::Exchange;
+use super::{CHUNK_WORDS, Fault, Part, Payload, Want, hash_chunks};
 use crate::{interpolate, point};
 
 /// How a list of words is shared out. One chunk or less is not divided: every member opens all of it.
@@ -37,32 +42,103 @@ impl Slices {
         let Range { start, end } = self.chunks(node);
         self.len.min(start * CHUNK_WORDS)..self.len.min(end * CHUNK_WORDS)
     }
+
+    /// All but the five members from `opener` on, around the ring.
+    fn witnesses(self, opener: NodeId) -> NodeSet {
+        let ring = self.members.iter().chain(self.members.iter()).skip_while(|&node| node != opener);
+        ring.take(self.members.len()).skip(FULL_CREW).filter(|_| !self.is_undivided()).collect()
+    }
 }
 
-/// A part's words, if there are `len` of them and they have these hashes.
-fn checked<'a>(part: &'a Part, len: usize, hashes: Option<&[Digest]>) -> Result<&'a [Word], Fault> {
+impl Exchange {
+    /// What `to` is sent of this node's `shares` in a round.
+    pub fn slice_for(&self, to: NodeId, round: u32, shares: &[Word]) -> Payload {
+        let slices = Slices::new(self.setup.crew.members, shares.len());
+        let is_needed = !slices.witnesses(to).contains(self.setup.me) || self.peers[to.index()].asked_for(round);
+        Payload::Words(shares[if is_needed { slices.words(to) } else { 0..0 }].to_vec().into())
+    }
+
+    /// Goes back into the round that gave these `parts`, to wait for the shares of its `witnesses` too.
+    pub fn call_witnesses(&mut self, parts: Vec<Part>, witnesses: NodeSet) {
+        let number = self.next_round - 1;
+        let round = self.rounds.entry(number).or_default();
+        for part in parts.into_iter().filter(|part| !witnesses.contains(part.header.body.author)) {
+            let author = part.header.body.author;
+            round.parts[author.index()] = Some(part);
+        }
+        (round.closed, self.chase) = (false, Some(Chase::new(number)));
+        self.ask(witnesses, number, Want::Shares);
+    }
+
+    /// The job is spoilt whatever they say. So it ends when they would have to be asked again, and the liar is left to the seeds.
+    pub fn try_hear_witnesses(&mut self) -> Option<Result<Vec<Part>, Fault>> {
+        let is_late = self.retry_at().is_some_and(|at| at <= self.now);
+        self.try_gather().or(is_late.then(|| Err(Fault::Spoilt(self.setup.others()))))
+    }
+}
+
+/// Why a slice was not opened.
+pub(super) enum Unopened {
+    /// One of these sent something wrong.
+    Suspects(NodeSet),
+    /// Somebody did, and the shares of these witnesses would show who.
+    Call(NodeSet),
+}
+
+/// A part's words, if there are `len` of them and they have these hashes. Otherwise its author.
+fn checked<'a>(part: &'a Part, len: usize, hashes: Option<&[Digest]>) -> Result<&'a [Word], NodeId> {
     let words = part.payload.words().filter(|words| words.len() == len && Some(&*hash_chunks(words)) == hashes);
-    words.map(|words| &**words).ok_or(Fault::Spoilt(part.header.body.author.into()))
+    words.map(|words| &**words).ok_or(part.header.body.author)
+}
+
+/// The hashes that a member signed for this node's slice.
+fn signed(me: NodeId, slices: Slices, part: &Part) -> Option<&[Digest]> {
+    let hashes = &part.header.body.hashes;
+    hashes.get(slices.chunks(me)).filter(|_| hashes.len() == slices.len.div_ceil(CHUNK_WORDS))
+}
+
+/// The shares of this node's slice that some `parts` hold, or the author of one that does not.
+fn shares<'a>(
+    me: NodeId,
+    slices: Slices,
+    parts: impl IntoIterator<Item = &'a Part>,
+) -> Result<Vec<(NodeId, &'a [Word])>, NodeId> {
+    let share = |part: &'a Part| match (part.header.body.author, part.payload.words()) {
+        (author, Some(own)) if author == me => Ok((me, &own[slices.words(me)])),
+        (author, _) => Ok((author, checked(part, slices.words(me).len(), signed(me, slices, part))?)),
+    };
+    parts.into_iter().map(share).collect()
 }
 
 /// Opens this node's slice.
-pub(super) fn open_slice(me: NodeId, slices: Slices, parts: &[Part]) -> Result<Vec<Word>, Fault> {
-    let mut shares = Vec::new();
-    for part in parts {
-        let (author, hashes) = (part.header.body.author, &part.header.body.hashes);
-        let hashes = hashes.get(slices.chunks(me)).filter(|_| hashes.len() == slices.len.div_ceil(CHUNK_WORDS));
-        shares.push(match part.payload.words() {
-            Some(own) if author == me => (me, &own[slices.words(me)]),
-            _ => (author, checked(part, slices.words(me).len(), hashes)?),
-        });
-    }
+pub(super) fn open_slice(me: NodeId, slices: Slices, parts: &[Part]) -> Result<Vec<Word>, Unopened> {
+    let (witnesses, author) = (slices.witnesses(me), |part: &Part| part.header.body.author);
+    let (silent, heard): (Vec<_>, Vec<_>) = parts.iter().partition(|part| witnesses.contains(author(part)));
+    let shares = shares(me, slices, heard).map_err(|liar| Unopened::Suspects(liar.into()))?;
     if !has_degree_four(&shares) {
-        let rest = |suspect| Vec::from_iter(shares.iter().copied().filter(|&(node, _)| node != suspect));
-        let others = slices.members - me.into();
-        let alone: NodeSet = others.iter().filter(|&suspect| has_degree_four(&rest(suspect))).collect();
-        return Err(Fault::Spoilt(if alone.is_empty() { others } else { alone }));
+        return Err(Unopened::Suspects(suspects(me, slices, parts)));
     }
-    Ok(interpolate(&shares[..FULL_CREW], Word::ZERO))
+    let at = |x: Word| interpolate(&shares[..FULL_CREW], x);
+    let differs = |part: &&Part| Some(&*hash_chunks(&at(point(author(part))))) != signed(me, slices, part);
+    let differing: NodeSet = silent.into_iter().filter(differs).map(author).collect();
+    match differing.len() {
+        0 => Ok(at(Word::ZERO)),
+        // A wrong share among the five would put the other witness out too.
+        1 if differing != witnesses => Err(Unopened::Suspects(differing)),
+        1 => Err(Unopened::Suspects(slices.members - me.into())),
+        _ => Err(Unopened::Call(witnesses)),
+    }
+}
+
+/// Who may have spoilt this node's slice, by all the members' shares of it.
+pub(super) fn suspects(me: NodeId, slices: Slices, parts: &[Part]) -> NodeSet {
+    let (shares, others) = match shares(me, slices, parts) {
+        Ok(shares) => (shares, slices.members - me.into()),
+        Err(liar) => return liar.into(),
+    };
+    let rest = |suspect| Vec::from_iter(shares.iter().copied().filter(|&(node, _)| node != suspect));
+    let alone: NodeSet = others.iter().filter(|&suspect| has_degree_four(&rest(suspect))).collect();
+    if alone.is_empty() { others } else { alone }
 }
 
 fn has_degree_four(shares: &[(NodeId, &[Word])]) -> bool {
@@ -75,7 +151,8 @@ pub(super) fn join(slices: Slices, parts: &[Part]) -> Result<Words, Fault> {
     let mut words = Vec::with_capacity(slices.len);
     for part in parts {
         let header = &part.header.body;
-        words.extend_from_slice(checked(part, slices.words(header.author).len(), Some(&header.hashes))?);
+        let slice = checked(part, slices.words(header.author).len(), Some(&header.hashes));
+        words.extend_from_slice(slice.map_err(|liar| Fault::Spoilt(liar.into()))?);
     }
     Ok(words.into())
 }

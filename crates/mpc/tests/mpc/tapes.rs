@@ -181,6 +181,55 @@ fn seven_makers_name_a_single_liar_at_once() {
     assert_eq!(network.results()[&node(6)], Err(Fault::Spoilt(nodes(&[1]))));
 }
 
+/// A crew opens a chunk of zeros for each member. Each of the `liars` adds one to its last share, which is node 6's to open.
+fn opening_zeros(members: NodeSet, liars: NodeSet) -> Network<bool> {
+    let dealer = Dealer::new(1, 0);
+    dealer.start(VOID, Crew::whole(members), |mut link| {
+        let mut shares = dealer.node(link.me()).prss(VOID).zero(Label("test", 0), members.len() * CHUNK_WORDS);
+        *shares.last_mut().unwrap() += Word::from_bool(liars.contains(link.me()));
+        async move { Ok(link.open_products(shares.into_vec()).await?.iter().all(|&word| word == Word::ZERO)) }
+    })
+}
+
+#[test]
+fn a_slices_opener_is_sent_only_the_four_shares_that_it_lacks() {
+    let (mut network, mut words) = (opening_zeros(NodeSet::ALL, NodeSet::EMPTY), 0);
+    network.settle_with(|envelope| {
+        if let Message::Part(_, Part { header, payload: Payload::Words(shares) }) = &envelope.message
+            && header.body.kind == Kind::Products
+        {
+            words += shares.len();
+        }
+        vec![envelope]
+    });
+    assert_eq!(Vec::from_iter(network.results().into_values()), [Ok(true); 7]);
+    assert_eq!(words, 7 * 4 * CHUNK_WORDS);
+}
+
+#[test]
+fn a_wrong_share_is_seen_among_six_and_traced_among_seven_whether_or_not_it_is_sent() {
+    for liar in (0..6).map(node).map(NodeSet::from) {
+        let absent = (NodeSet::ALL - liar).iter().next().unwrap();
+        let six = NodeSet::ALL - absent.into();
+        for (members, suspects) in [(NodeSet::ALL, liar), (six, six - node(6).into())] {
+            let mut network = opening_zeros(members, liar);
+            network.settle();
+            assert_eq!(network.results()[&node(6)], Err(Fault::Spoilt(suspects)));
+        }
+    }
+}
+
+#[test]
+fn any_two_liars_spoil_an_opening_even_if_they_answer_no_call() {
+    for liars in nodes(&[0, 1, 2, 3, 4, 5]).subsets(2) {
+        let mut network = opening_zeros(NodeSet::ALL, liars);
+        let is_heard =
+            |it: &qm_mpc::testing::Envelope| !(liars.contains(it.to) && matches!(it.message, Message::Ask(..)));
+        network.settle_with(|envelope| Vec::from_iter(Some(envelope).filter(is_heard)));
+        assert_eq!(network.results()[&node(6)], Err(Fault::Spoilt(NodeSet::ALL - node(6).into())), "{liars:?}");
+    }
+}
+
 #[test]
 fn false_seeds_keys_or_crews_frame_no_maker() {
     let (world, other) = (World::new(3), Dealer::new(1, 1));
