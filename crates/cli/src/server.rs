@@ -99,10 +99,7 @@ impl Server {
         // Opening the disk removes its drafts, which would halt a node that is running on it.
         await_free_port(self.settings.listen.as_deref().unwrap_or_default()).await?;
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
-        let config = qm_node::Config {
-            keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs, None)?,
-            ..Default::default()
-        };
+        let config = qm_node::Config { keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs, None)? };
         // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
         let entropy = |seed: &mut [u8; 32]| SysRng.try_fill_bytes(seed).expect("the system gives random bytes");
         let node = Node::new(venue.clone(), self.secrets, disk, config, Box::new(entropy))?;

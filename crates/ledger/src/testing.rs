@@ -306,7 +306,7 @@ impl Stage {
         let (mut table, epoch) = (PacketTable::new(self.venue.table_layout()), self.ledger.epoch_of(slot).epoch);
         (0..self.senders).for_each(|trader| _ = table.insert(TraderId(trader), [trader, slot.0 as u32, 1]));
         let side = if self.cut_off.contains(node) { self.cut_off } else { NodeSet::ALL - self.cut_off };
-        let receipt = Receipt { epoch, slot, node, root: table.root(), heard: self.up & side, slow: NodeSet::EMPTY };
+        let receipt = Receipt { epoch, slot, node, root: table.root(), heard: self.up & side };
         FullReceipt {
             receipt: self.operator(epoch, node).identity.sign(&self.venue.id, receipt),
             table: Arc::new(table),

@@ -11,13 +11,11 @@ pub const STATE_PREFIX: &str = "state-";
 pub struct Config {
     /// For how many slots of trading a proof is kept, for archives that are away.
     pub keep_proofs_slots: u64,
-    /// The shortest round that it sends in stripes.
-    pub striped_from_words: usize,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { keep_proofs_slots: 3600, striped_from_words: qm_mpc::STRIPED_FROM_WORDS }
+        Self { keep_proofs_slots: 3600 }
     }
 }
 

@@ -96,8 +96,6 @@ pub struct Receipt {
     pub root: Digest,
     /// The peers that it has lately heard from. It steers the choice of crews, and of whom a header may be demanded.
     pub heard: NodeSet,
-    /// The peers that have lately held up its runs. In this slot's it takes its shares from the others.
-    pub slow: NodeSet,
 }
 
 impl Statement for Receipt {
@@ -123,13 +121,7 @@ impl FullReceipt {
         node: NodeId,
         table: Arc<PacketTable>,
     ) -> Self {
-        Self {
-            receipt: key.sign(
-                venue,
-                Receipt { epoch, slot, node, root: table.root(), heard: NodeSet::ALL, slow: NodeSet::EMPTY },
-            ),
-            table,
-        }
+        Self { receipt: key.sign(venue, Receipt { epoch, slot, node, root: table.root(), heard: NodeSet::ALL }), table }
     }
 
     /// Whether the table is the one under the root, and has this layout. The signature is not looked at.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{Digest, MODULUS, NODES, NodeId, NodeSet, SMALL_CREW, Signed};
+use qm_primitives::{Digest, MODULUS, NodeId, NodeSet, SMALL_CREW, Signed};
 
 use crate::{FullReceipt, PacketTable, PacketWords, Receipt, Row, TableLayout};
 
@@ -66,13 +66,6 @@ impl Seal {
     /// The nodes whose receipts it has.
     pub fn nodes(&self) -> NodeSet {
         self.receipts.iter().map(|sealed| sealed.receipt.body.node).collect()
-    }
-
-    /// By seat, the peers that each receipt calls [slow](Receipt::slow).
-    pub fn slow(&self) -> [NodeSet; NODES] {
-        let mut slow = [NodeSet::EMPTY; NODES];
-        self.receipts.iter().map(|it| &it.receipt.body).for_each(|it| slow[it.node.index()] = it.slow);
-        slow
     }
 
     /// The table behind one node's receipt.

@@ -17,9 +17,6 @@ use crate::{Costs, Demand, Pricing, Role};
 /// The length of a slot.
 pub(crate) const SLOT_MS: u64 = 1000;
 
-/// As in a real venue, a run then has rounds of both kinds.
-const STRIPED_FROM_WORDS: usize = 64;
-
 /// The making, and the reserve of a tape that five nodes have made.
 const FEWEST_SAFE_OPENINGS: u8 = 7;
 
@@ -81,8 +78,6 @@ pub struct Plan {
     // then have no orders. Turn it on to test clients that crash. See journal/simulator.md.
     /// Whether clients hold their orders and quotes back until they are cleared, as real ones do.
     pub client_secrets: bool,
-    /// The shortest round that nodes send in stripes. The tiny market has none of the usual length.
-    pub striped_from_words: usize,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
     pub openings: u8,
     // Its gain is that the real program can check a run's evidence. Off by default for its cost. Neither was measured.
@@ -187,7 +182,6 @@ impl Plan {
             coins: false,
             keys: true,
             client_secrets: false,
-            striped_from_words: STRIPED_FROM_WORDS,
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,

@@ -8,7 +8,7 @@ use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
 use qm_ledger::{Applied, Attempt, Ledger, Rejection, SlotRecord};
 use qm_market::{Account, Balances, MakerId, Order, Quote, Slot, TraderId};
-use qm_mpc::{JobId, Kind, Payload};
+use qm_mpc::{JobId, Kind};
 use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{
     Block, Bulletin, Certificate, Epoch, Failure, FinalBlock, Header, Keyring, LedgerMessage, Message, Slashing, Task,
@@ -92,8 +92,6 @@ pub struct Record {
     pub testimony: Vec<(Role, Transaction)>,
     /// The guarded jobs that failed after their permits.
     pub salvages: BTreeSet<JobId>,
-    /// How many stripes with any words in them nodes sent.
-    pub stripes: usize,
     /// Who has sent a vote on each attempt.
     pub voters: BTreeMap<(Slot, JobId), BTreeSet<Role>>,
     /// At each seal: the unused tapes of every epoch, and the results that lack their proofs.
@@ -148,7 +146,6 @@ impl Record {
             voters: BTreeMap::new(),
             testimony: Vec::new(),
             salvages: BTreeSet::new(),
-            stripes: 0,
             slots: BTreeMap::new(),
             attempts: BTreeMap::new(),
             levels: Vec::new(),
@@ -341,7 +338,6 @@ impl Record {
                     self.shared.entry((from, *job)).or_default().insert(part.header.body.round);
                 }
                 self.multiplied.extend((part.header.body.kind == Kind::Products).then_some((from, *slot)));
-                self.stripes += usize::from(matches!(&part.payload, Payload::Stripe(words) if !words.is_empty()));
             }
             _ => {}
         }

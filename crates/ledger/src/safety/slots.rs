@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{ReferencePrices, Slot};
 use qm_mpc::{Crew, PairSet, Reveal};
-use qm_primitives::{NODES, NodeSet, SMALL_CREW, Signed, Time};
+use qm_primitives::{NodeSet, SMALL_CREW, Signed, Time};
 use qm_protocol::{Bulletin, Epoch, PacketTable, Receipt, Refusal, Seal, SlotResult, Verdict};
 
 use super::Safety;
@@ -27,8 +27,6 @@ pub struct SlotRecord {
     pub sealed: Time,
     /// The nodes whose receipts are in the seal.
     pub receipts: NodeSet,
-    /// By seat, the peers that each of those wants no shares from. No rule reads it.
-    pub slow: [NodeSet; NODES],
     /// The packets that are in it.
     pub packets: Arc<PacketTable>,
     /// The references that were announced for it.
@@ -152,7 +150,6 @@ impl Safety {
             epoch,
             sealed: cx.time,
             receipts,
-            slow: seal.slow(),
             packets: Arc::clone(&seal.packets),
             references: cx.registry.references.announced(slot),
             attempt: None,

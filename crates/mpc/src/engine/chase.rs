@@ -14,25 +14,19 @@ pub(super) struct Chase {
     /// When the wait began, or when everybody was last asked. It is set by the poll after the one that entered the
     /// round, since that one may have spent long working.
     since: Option<Time>,
-    /// Since when only the sources' shares have been missing.
+    /// Since when enough headers have been in, and only folds or shares have been missing.
     pub starved_since: Option<Time>,
-    /// Whose shares those are, as of the last poll.
-    pub starved_by: NodeSet,
     /// Whether all members have been asked for their shares.
     pub asked_all: bool,
     /// Those that have been asked for a part that their next one overtook.
     overtaken: NodeSet,
-    /// Whether the polynomial through the stripes has been tried.
-    pub tried_stripes: bool,
-    /// Every other polynomial that has been tried.
+    /// The polynomials that have been tried.
     pub tried: Vec<Polynomial>,
 }
 
 /// What one member has asked for.
 pub(super) struct Peer {
     pub early_bytes: usize,
-    /// It is sent stripes of long rounds, until it asks for anything.
-    pub takes_stripes: bool,
     /// It is sent this node's shares in every round.
     follows: bool,
     /// Its last request for one round's shares.
@@ -49,29 +43,13 @@ const WANTS: [Want; 3] = [Want::Shares, Want::Follow, Want::Again];
 
 impl Chase {
     pub fn new(round: u32) -> Self {
-        Self {
-            round,
-            since: None,
-            starved_since: None,
-            starved_by: NodeSet::EMPTY,
-            asked_all: false,
-            overtaken: NodeSet::EMPTY,
-            tried_stripes: false,
-            tried: Vec::new(),
-        }
+        Self { round, since: None, starved_since: None, asked_all: false, overtaken: NodeSet::EMPTY, tried: Vec::new() }
     }
 }
 
 impl Peer {
     pub fn new(follows: bool) -> Self {
-        Self {
-            early_bytes: 0,
-            takes_stripes: true,
-            follows,
-            shares_round: None,
-            waiting: [None; 3],
-            answered: [None; 3],
-        }
+        Self { early_bytes: 0, follows, shares_round: None, waiting: [None; 3], answered: [None; 3] }
     }
 
     pub fn wants(&self, round: u32) -> bool {
@@ -107,9 +85,6 @@ impl Exchange {
     }
 
     pub fn begin_poll(&mut self, now: Time) {
-        if let Some(chase) = self.chase.as_ref().filter(|chase| chase.starved_since.is_some()) {
-            chase.starved_by.iter().for_each(|peer| self.lags[peer.index()].waited += now.since(self.now));
-        }
         (self.now, self.is_paused) = (now, false);
         if let Some(chase) = &mut self.chase {
             chase.since.get_or_insert(now);
@@ -235,10 +210,7 @@ impl Exchange {
             Want::Shares | Want::Again => peer.shares_round = Some(round),
         }
         let follows = peer.follows;
-        // A follower that gives up on stripes lacks all the long rounds from this one on.
-        let had_stripes = std::mem::take(&mut peer.takes_stripes) && self.setup.may_stripe();
-        let is_one_round = want == Want::Shares && !(had_stripes && follows);
-        let end = if is_one_round { round.saturating_add(1).min(self.next_round) } else { self.next_round };
+        let end = if want == Want::Shares { round.saturating_add(1).min(self.next_round) } else { self.next_round };
         (round..end).for_each(|later| self.send_part(to, later, follows || later == round));
         if want == Want::Again
             && let Some(record) = self.failed_record()

@@ -100,8 +100,8 @@ pub enum Payload {
     Words(Words),
     /// What the author announces.
     Bytes(Arc<Vec<u8>>),
-    /// The receiver's stripe of the author's shares in a long round, less what was sent [ahead](Message::Ahead).
-    Stripe(Words),
+    /// The [fold](super::fold) of the author's shares, less what was sent [ahead](Message::Ahead).
+    Fold(Words),
 }
 
 /// One node's part in one round.
@@ -133,7 +133,7 @@ pub enum Message {
     Ask(JobId, u32, Want),
     /// What others signed: for an inquiry, or to find who told two members different things.
     Record(JobId, Vec<Part>),
-    /// The next shares of the receiver's stripe in a later round. That round's header will vouch for them.
+    /// The next words of the sender's fold in a later round. That round's header will vouch for them.
     Ahead(JobId, u32, Words),
 }
 
@@ -189,14 +189,14 @@ impl Payload {
     pub(super) fn bytes(&self) -> usize {
         match self {
             Self::None => 0,
-            Self::Words(words) | Self::Stripe(words) => 4 * words.len(),
+            Self::Words(words) | Self::Fold(words) => 4 * words.len(),
             Self::Bytes(bytes) => bytes.len(),
         }
     }
 
     /// Whether more may still be wanted of the author in this round.
     pub(super) fn is_partial(&self) -> bool {
-        matches!(self, Self::None | Self::Stripe(_))
+        matches!(self, Self::None | Self::Fold(_))
     }
 
     pub(super) fn words(&self) -> Option<&Words> {

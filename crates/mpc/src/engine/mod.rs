@@ -3,8 +3,9 @@
 //! A program is an `async fn` over a [`Link`]. A [`Session`] polls it by hand, so there is no runtime, clock or socket.
 //!
 //! In each round a node signs a [`Header`]: the job, the round, the transcript that it follows from, and hashes of its
-//! shares. It sends the header to all, and the shares to two. With those and its own, a receiver has the polynomial,
-//! so it can work out what everybody else's hashes should be. The header is the vouch, and a round takes one hop.
+//! shares. It sends the header to all. In a vouched crew a [`fold`] of the shares goes with it, and otherwise the shares
+//! go to two members. Four folds, or two lists of shares, and its own give a receiver the polynomial, so it can work out
+//! what everybody else's hashes should be. The header is the vouch, and a round takes one hop.
 //!
 //! **One transcript.** If two honest nodes went on from different values of a masked word, the difference of their
 //! next shares would give away a secret.
@@ -22,21 +23,21 @@
 mod blame;
 mod chase;
 mod exchange;
+mod folds;
 mod link;
 mod message;
 mod polynomial;
 mod products;
 mod session;
-mod stripes;
 mod vouch;
 
 pub use exchange::{after_gathering, after_terms};
+pub use folds::fold;
 pub use link::{Announcement, Link};
 pub use message::*;
 pub use polynomial::Opening;
 use qm_primitives::NodeSet;
-pub use session::{Inquiry, Lag, Patience, Program, Session, Setup};
-pub use stripes::STRIPED_FROM_WORDS;
+pub use session::{Inquiry, Patience, Program, Session, Setup};
 
 /// Why a job gave no result. It steers the choice of the next crew, and is no evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,19 +1,22 @@
 //! The polynomial through three members' shares, and what it says every header should be.
 
+use std::borrow::Cow;
+
 use p3_field::PrimeCharacteristicRing;
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, SMALL_CREW, Signed, Word, Words};
 use rayon::prelude::*;
 
-use super::{CHUNK_WORDS, Header, Kind, hash_chunk, hash_chunks, hash_of_chunks};
+use super::folds::{FOLDS_NEEDED, Unfolding, fold};
+use super::{CHUNK_WORDS, Header, Kind, Payload, hash_chunk, hash_chunks, hash_of_chunks};
 use crate::shares::combine;
 use crate::{interpolate, lagrange, point};
 
-/// Three nodes' shares of each chunk of a round.
+/// What fixes a round's polynomial: this node's shares, and two peers' shares or four peers' folds.
 #[derive(Clone, Debug)]
 pub(super) struct Basis {
-    pub own: (NodeId, Words),
-    /// Two others' shares of each stripe. Chunks are dealt to the stripes in turn, so a single stripe is whole lists.
-    pub stripes: Vec<[(NodeId, Words); 2]>,
+    own: (NodeId, Words),
+    peers: Vec<(NodeId, Words)>,
+    unfolding: Option<Unfolding>,
 }
 
 /// The outcome of opening degree-2 shares.
@@ -37,22 +40,33 @@ pub(super) struct Polynomial {
 }
 
 impl Basis {
-    fn nodes(&self, stripe: usize) -> [NodeId; SMALL_CREW] {
-        let [(a, _), (b, _)] = self.stripes[stripe];
-        [self.own.0, a, b]
+    /// The peers' lists are folds if there are four of them.
+    pub fn new(own: (NodeId, Words), peers: Vec<(NodeId, Words)>) -> Self {
+        let folders = Vec::from_iter(peers.iter().map(|&(node, _)| node)).try_into().ok();
+        Self { unfolding: folders.map(|folders| Unfolding::new(own.0, folders)), own, peers }
     }
 
-    /// A chunk's stripe, and the shares of that stripe's nodes.
-    fn chunk(&self, chunk: usize) -> (usize, [&[Word]; SMALL_CREW]) {
+    fn nodes(&self) -> [NodeId; SMALL_CREW] {
+        [self.own.0, self.peers[0].0, self.peers[1].0]
+    }
+
+    /// Those three nodes' shares of a chunk.
+    fn chunk(&self, chunk: usize) -> [Cow<'_, [Word]>; SMALL_CREW] {
         let own = self.own.1.chunks(CHUNK_WORDS).nth(chunk).unwrap_or_default();
-        let (stripe, start) = (chunk % self.stripes.len(), chunk / self.stripes.len() * CHUNK_WORDS);
-        let [a, b] = self.stripes[stripe].each_ref().map(|(_, shares)| &shares[start..][..own.len()]);
-        (stripe, [own, a, b])
+        let of_peer = |peer: usize, words: usize| self.peers[peer].1.chunks(words).nth(chunk).unwrap_or_default();
+        let [a, b] = match &self.unfolding {
+            Some(unfolding) => {
+                let folds = std::array::from_fn::<_, FOLDS_NEEDED, _>(|peer| of_peer(peer, CHUNK_WORDS / 2));
+                unfolding.apply(own, folds).map(Cow::Owned)
+            }
+            None => [0, 1].map(|peer| of_peer(peer, CHUNK_WORDS).into()),
+        };
+        [own.into(), a, b]
     }
 
     fn share(&self, node: NodeId, chunk: usize) -> Vec<Word> {
-        let (stripe, lists) = self.chunk(chunk);
-        interpolate(&Vec::from_iter(self.nodes(stripe).into_iter().zip(lists)), point(node))
+        let lists = self.chunk(chunk);
+        interpolate(&Vec::from_iter(self.nodes().into_iter().zip(lists.iter().map(|list| &**list))), point(node))
     }
 }
 
@@ -70,15 +84,14 @@ impl Opening {
 impl Polynomial {
     /// Interpolates, and hashes the shares of `others`, in one pass. `own` is the header for this node's shares.
     pub fn new(basis: Basis, own: &Header, others: NodeSet) -> Self {
-        let stripes = Vec::from_iter((0..basis.stripes.len()).map(|stripe| {
-            let nodes = basis.nodes(stripe);
-            (nodes, lagrange(&nodes, Word::ZERO), Vec::from_iter(others.iter().map(|it| lagrange(&nodes, point(it)))))
-        }));
+        let nodes = basis.nodes();
+        let at_zero = lagrange(&nodes, Word::ZERO);
+        let at_others = Vec::from_iter(others.iter().map(|node| lagrange(&nodes, point(node))));
         let mut words = Word::zero_vec(basis.own.1.len());
         let hash = |(chunk, out): (usize, &mut [Word])| {
-            let ((stripe, lists), mut hashes) = (basis.chunk(chunk), [Digest::default(); NODES]);
-            let (nodes, at_zero, at_others) = &stripes[stripe];
-            for (node, weights) in others.iter().zip(at_others) {
+            let (lists, mut hashes) = (basis.chunk(chunk), [Digest::default(); NODES]);
+            let lists = lists.each_ref().map(|list| &**list);
+            for (node, weights) in others.iter().zip(&at_others) {
                 hashes[node.index()] = match nodes.iter().position(|&given| given == node) {
                     Some(given) => hash_chunk(lists[given]),
                     None => {
@@ -87,7 +100,7 @@ impl Polynomial {
                     }
                 };
             }
-            combine(at_zero, &lists, 0, out);
+            combine(&at_zero, &lists, 0, out);
             (hash_chunk(out), hashes)
         };
         let (opened, by_chunk): (Vec<_>, Vec<_>) =
@@ -97,17 +110,33 @@ impl Polynomial {
         Self { basis, words: words.into(), digest: hash_of_chunks(&opened), hashes }
     }
 
-    /// Those whose shares it was drawn through.
-    pub fn nodes(&self) -> NodeSet {
-        (0..self.basis.stripes.len()).flat_map(|stripe| self.basis.nodes(stripe)).collect()
+    /// The peers whose shares or folds it was drawn through.
+    pub fn suppliers(&self) -> NodeSet {
+        self.basis.peers.iter().map(|&(node, _)| node).collect()
+    }
+
+    /// What each of them gave.
+    pub fn supplies(&self) -> impl Iterator<Item = (NodeId, Payload)> {
+        let payload = if self.is_unfolded() { Payload::Fold } else { Payload::Words };
+        self.basis.peers.iter().map(move |(node, words)| (*node, payload(words.clone())))
+    }
+
+    pub fn is_unfolded(&self) -> bool {
+        self.basis.unfolding.is_some()
     }
 
     pub fn fits(&self, header: &Header) -> bool {
         header.kind == Kind::Shares && header.hashes == self.hashes[header.author.index()]
     }
 
-    pub fn has_shares(&self, node: NodeId, shares: &[Word]) -> bool {
-        hash_chunks(shares) == self.hashes[node.index()]
+    /// Whether what `node` sent with its header is wrong.
+    pub fn belies(&self, node: NodeId, payload: &Payload) -> bool {
+        let is_true_fold = |(chunk, words)| words == fold(node, &self.basis.share(node, chunk));
+        match payload {
+            Payload::Words(shares) => hash_chunks(shares) != self.hashes[node.index()],
+            Payload::Fold(words) => !words.par_chunks(CHUNK_WORDS / 2).enumerate().all(is_true_fold),
+            _ => false,
+        }
     }
 
     /// A chunk that shows a header to be wrong. For one of the wrong shape, any will do.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, SigningKey, Time};
+use qm_primitives::{Digest, NodeId, NodeSet, Signed, SigningKey, Time};
 
 use super::exchange::{Exchange, Shared};
-use super::{Committee, Crew, Fault, Header, JobId, Link, Message, Part, STRIPED_FROM_WORDS};
+use super::{Committee, Crew, Fault, Header, JobId, Link, Message, Part};
 use crate::{Demand, Evidence};
 
 /// A running program.
@@ -29,10 +29,6 @@ pub struct Setup {
     pub crew: Crew,
     /// How long to wait before asking.
     pub patience: Patience,
-    /// The shortest round that this node sends in stripes. Members need not agree on it.
-    pub striped_from_words: usize,
-    /// By seat, the peers that each member wants no shares from. Members that disagree on it only lose time.
-    pub shunned: [NodeSet; NODES],
     /// Whether the program is to make sure, before it asks for a permit, that an inquiry could finish it.
     pub guarded: bool,
     /// Set if the job looks into another. Its crew must then be vouched.
@@ -47,16 +43,13 @@ pub struct Setup {
 impl Setup {
     /// An ordinary job, with the usual patience.
     pub fn new(committee: Arc<Committee>, me: NodeId, key: SigningKey, job: JobId, crew: Crew) -> Self {
-        let (patience, striped_from_words) = (Patience::default(), STRIPED_FROM_WORDS);
         Self {
             committee,
             me,
             key,
             job,
             crew,
-            patience,
-            striped_from_words,
-            shunned: [NodeSet::EMPTY; NODES],
+            patience: Patience::default(),
             guarded: false,
             inquiry: None,
             successors: None,
@@ -82,8 +75,8 @@ pub struct Inquiry {
 /// healthy job sends the same messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Patience {
-    /// How long to wait for its two sources of shares when five headers are in. This is a total over all rounds, or a
-    /// source could be almost late in every one.
+    /// How long to wait for folds or shares that fit when five headers are in. This is a total over all rounds, or a
+    /// member could be almost late in every one.
     pub late: Duration,
     /// How long to wait in one round before asking everybody again.
     pub retry: Duration,
@@ -93,15 +86,6 @@ impl Default for Patience {
     fn default() -> Self {
         Self { late: Duration::from_millis(250), retry: Duration::from_secs(1) }
     }
-}
-
-/// How far one member has been behind the five fastest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Lag {
-    /// How long this node has waited for its shares, when five headers were in.
-    pub waited: Duration,
-    /// In how many rounds it had not yet been heard in the round before.
-    pub rounds_behind: u32,
 }
 
 /// One node's part in one job.
@@ -231,11 +215,6 @@ impl<T> Session<T> {
     /// Unless it told three others the truth, and they go on, no wait will help.
     pub fn is_deadlocked(&self) -> bool {
         self.shared.lock().is_deadlocked()
-    }
-
-    /// By seat, how each member of a vouched crew has kept up so far.
-    pub fn lags(&self) -> [Lag; NODES] {
-        self.shared.lock().lags
     }
 
     /// The number of rounds that it has entered.

@@ -4,12 +4,15 @@
 //! its words. One of those three is honest, so the words are right, and with two honest members' shares they fix the
 //! polynomial. Without this, two liars could hold a member back whenever another is down, and then demand its header.
 
+use std::collections::BTreeMap;
+
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, SMALL_CREW, Words};
 
 use super::chase::Chase;
 use super::exchange::{Exchange, Round, after_opening};
+use super::folds::FOLDS_NEEDED;
 use super::polynomial::{Basis, Polynomial};
-use super::{Fault, Mode, Opening, Payload, Setup, Want};
+use super::{Fault, Mode, Opening, Setup, Want};
 
 impl Round {
     /// Those whose headers follow this node's transcript and fit `polynomial`.
@@ -28,24 +31,25 @@ impl Round {
     }
 }
 
-/// Finds a polynomial that `is_vouched`, trying each two of the `usable` members with this node.
+/// Finds a polynomial that `is_vouched`. It tries this node's shares with those of each two of the `whole` members, and
+/// then with the folds of each four of the `folded`.
 fn search(
     setup: &Setup,
     round: &Round,
     chase: &mut Chase,
-    usable: NodeSet,
+    (whole, folded): (NodeSet, NodeSet),
     is_vouched: impl Fn(&Polynomial) -> bool,
 ) -> Option<usize> {
     if let Some(found) = chase.tried.iter().position(&is_vouched) {
         return Some(found);
     }
-    for two in usable.subsets(2) {
-        if chase.tried.iter().any(|tried| tried.nodes().covers(two)) {
+    for suppliers in whole.subsets(2).chain(folded.subsets(FOLDS_NEEDED)) {
+        if chase.tried.iter().any(|tried| tried.suppliers() == suppliers) {
             continue;
         }
-        let shares = |node| Some((node, round.shares(node)?.clone()));
-        let whole = Vec::from_iter(two.iter().filter_map(shares)).try_into().ok()?;
-        let basis = Basis { own: shares(setup.me)?, stripes: vec![whole] };
+        let sent_by = |node| if suppliers.len() == 2 { round.shares(node).cloned() } else { round.fold_of(node) };
+        let peers = suppliers.iter().map(|node| Some((node, sent_by(node)?))).collect::<Option<_>>()?;
+        let basis = Basis::new((setup.me, round.shares(setup.me)?.clone()), peers);
         let polynomial = Polynomial::new(basis, round.expected.as_ref()?, setup.authors() - setup.me.into());
         let found = is_vouched(&polynomial);
         chase.tried.push(polynomial);
@@ -72,6 +76,8 @@ impl Exchange {
         if whole && heard != members {
             return None;
         }
+        let folded =
+            if setup.folds() { (round.folded(len) & heard & setup.others()) - self.wrong } else { NodeSet::EMPTY };
 
         let chase = self.chase.as_mut()?;
         let quorum = members.len().min(FULL_CREW);
@@ -81,37 +87,28 @@ impl Exchange {
             let is_attested = attested.is_some_and(|it| it == after_opening(self.transcript, polynomial.digest));
             round.fitting(polynomial).len() + usize::from(is_attested) >= quorum
         };
-        if let Some(found) = search(&setup, round, chase, usable, is_vouched) {
+        if let Some(found) = search(&setup, round, chase, (usable, folded), is_vouched) {
             let polynomial = chase.tried.swap_remove(found);
             return Some(self.settle(polynomial));
         }
-        if !chase.tried_stripes
-            && let Some(polynomial) = round.through_stripes(&setup)
-        {
-            chase.tried_stripes = true;
-            if round.fitting(&polynomial).len() >= FULL_CREW {
-                return Some(self.settle(polynomial));
-            }
-        }
         let is_hopeless = if members.len() > FULL_CREW { round.supplied() == members } else { !chase.tried.is_empty() };
         if whole && (is_hopeless || !self.wrong.is_empty()) {
-            let unlike_header = chase.tried.iter().map(|tried| tried.nodes() - round.fitting(tried));
+            let unlike_header = chase.tried.iter().map(|tried| tried.suppliers() - round.fitting(tried));
             let known = unlike_header.fold(self.wrong, |all, more| all | more);
             return Some(Err(Fault::Spoilt(if known.is_empty() { setup.others() } else { known })));
         }
         if (heard - self.wrong).len() + usize::from(attested.is_some()) >= quorum {
-            if !chase.tried.is_empty() || chase.tried_stripes || !(self.sources & self.wrong).is_empty() {
+            // Wrong folds are no reason to ask while others are still to come. None will from one that has fallen silent.
+            let before = chase.round.checked_sub(1).and_then(|before| self.rounds.get(&before));
+            let is_failing = if self.sources.is_empty() {
+                heard.covers(before.map_or(members, |before| before.those(|_| true)))
+            } else {
+                chase.tried.iter().any(|tried| !tried.is_unfolded()) || !(self.sources & self.wrong).is_empty()
+            };
+            if is_failing {
                 self.ask_all_for_shares();
             } else if !whole {
-                let is_striped = !round.those(|part| matches!(part.payload, Payload::Stripe(_))).is_empty();
-                let senders =
-                    if is_striped { setup.senders(setup.me).into_iter().flatten().collect() } else { self.sources };
-                chase.starved_by = senders & (members - round.those(|part| !matches!(part.payload, Payload::None)));
                 chase.starved_since.get_or_insert(self.now);
-                // What they sent does not fit together, and nothing more is on its way.
-                if is_striped && heard.covers(senders) {
-                    self.ask_all_for_shares();
-                }
             }
         }
         None
@@ -123,18 +120,15 @@ impl Exchange {
         let (number, whole) = (chase.round, self.setup.crew.mode == Mode::Whole);
         let waited = chase.starved_since.map_or_else(Default::default, |since| self.now.since(since + self.transit()));
         self.kept_waiting += waited;
-        if let Some(last) = number.checked_sub(1).and_then(|last| self.rounds.get(&last)) {
-            (self.setup.others() - last.those(|_| true))
-                .iter()
-                .for_each(|peer| self.lags[peer.index()].rounds_behind += 1);
-        }
+        let needs_sources = chase.asked_all || !polynomial.is_unfolded();
         let round = self.rounds.entry(number).or_default();
-        let (fitting, suppliers) = (round.fitting(&polynomial), polynomial.nodes());
+        let (fitting, suppliers) = (round.fitting(&polynomial), polynomial.suppliers());
         let misfits = round.in_step() - fitting;
-        // Shares that were passed over may be wrong under a right header, and would mislead every later round.
-        let doubtful = chase.tried.iter().fold(self.sources, |nodes, tried| nodes | tried.nodes()) - suppliers;
-        let is_wrong = |&node: &NodeId| round.shares(node).is_some_and(|shares| !polynomial.has_shares(node, shares));
-        self.wrong = self.wrong | doubtful.iter().filter(is_wrong).collect();
+        // Shares that were passed over may be wrong under a right header, and would mislead every later round. What
+        // counts is what was first tried, as its sender may since have put the right words in its place.
+        let doubtful = BTreeMap::from_iter(chase.tried.iter().rev().flat_map(Polynomial::supplies));
+        let wrong = doubtful.into_iter().filter(|(node, payload)| polynomial.belies(*node, payload));
+        self.wrong = self.wrong | wrong.map(|(node, _)| node).collect();
 
         let are_checked = self.setup.place().1.mode == Mode::Whole;
         let witnesses = if are_checked { fitting } else { NodeSet::EMPTY };
@@ -147,17 +141,15 @@ impl Exchange {
         if whole {
             return if misfits.is_empty() { Ok(opening) } else { Err(Fault::Spoilt(misfits)) };
         }
-        self.replace_sources(suppliers, fitting, number + 1);
+        if needs_sources {
+            self.choose_sources(suppliers, fitting, number + 1);
+        }
         Ok(opening)
     }
 
-    /// Replaces a source that was late or wrong: if possible with a member that has just supplied shares.
-    fn replace_sources(&mut self, suppliers: NodeSet, fitting: NodeSet, from_round: u32) {
+    /// Makes up two sources that have been neither late nor wrong: if possible, members that have just supplied shares.
+    fn choose_sources(&mut self, suppliers: NodeSet, fitting: NodeSet, from_round: u32) {
         let (others, avoided) = (self.setup.others(), self.slow | self.wrong);
-        if (self.sources & avoided).is_empty() {
-            return;
-        }
-        let avoided = avoided | (self.setup.shunned[self.setup.me.index()] - self.sources);
         let mut sources = NodeSet::EMPTY;
         for choice in [self.sources - avoided, suppliers - avoided, fitting - avoided, suppliers] {
             sources = sources | ((choice & others) - sources).iter().take(2 - sources.len()).collect();

@@ -22,12 +22,11 @@ pub(super) struct Evaluation<'a> {
     rounds: Vec<Coming>,
 }
 
-/// A round's shares, of which the first `known` have been worked out, and the first `sent` have gone ahead.
+/// A round's shares, of which the first `known` have been worked out.
 #[derive(Clone, Default)]
 struct Coming {
     shares: Vec<Word>,
     known: usize,
-    sent: usize,
 }
 
 impl Coming {
@@ -68,10 +67,8 @@ impl<'a> Evaluation<'a> {
     /// Does what it can while `round` is on its way, and sends a part of each later round that is known in part.
     pub async fn work_ahead(&mut self, round: usize, link: &mut Link) {
         self.step();
-        for (rounds_on, coming) in self.rounds.iter_mut().skip(round).enumerate().skip(1) {
-            let piece = coming.sent..coming.sent + (coming.known - coming.sent).div_ceil(rounds_on);
-            coming.sent = piece.end;
-            link.send_ahead(rounds_on as u32, coming.shares.len(), &coming.shares[piece]);
+        for (rounds_on, coming) in (1..).zip(&self.rounds[round + 1..]) {
+            link.send_ahead(rounds_on, &coming.shares[..coming.known]);
         }
         link.flush().await;
     }

@@ -35,7 +35,7 @@ fn with_liars(
     error: impl Fn(NodeId) -> Word,
     mut carry: impl FnMut(Envelope) -> Vec<Envelope>,
 ) -> Vec<Evidence> {
-    let (mut network, mut liar, mut transcripts) = (world.start(ALL), Liar::default(), Transcripts::default());
+    let (mut network, mut liar, mut transcripts) = (world.start(ALL), Liar::in_run(world), Transcripts::default());
     network.settle_with(|mut envelope| {
         transcripts.watch(&envelope, liars);
         if liars.contains(envelope.from) && !is_round(&envelope, 0) {
@@ -85,7 +85,7 @@ fn wrong_shares_under_a_right_header_are_asked_around_once() {
     network.settle_with(|mut envelope| {
         let asks_again = matches!(envelope.message, Message::Ask(_, 1.., Want::Shares));
         assert!(!asks_again || liars.contains(envelope.from), "{envelope:?}");
-        if let Some(Part { payload: Payload::Words(words), .. }) = envelope.message.part_mut()
+        if let Some(Part { payload: Payload::Words(words) | Payload::Fold(words), .. }) = envelope.message.part_mut()
             && liars.contains(envelope.from)
         {
             *words = words.iter().skip(envelope.from.index() % 2).map(|&word| word + Word::ONE).collect();
@@ -99,7 +99,7 @@ fn wrong_shares_under_a_right_header_are_asked_around_once() {
 #[test]
 fn hostile_sizes_and_places_stop_nobody() {
     let (world, liars) = (World::new(3), nodes(&[0, 4]));
-    let changes: [fn(&mut Part); 10] = [
+    let changes: [fn(&mut Part); 12] = [
         |part| part.header.body.hashes.clear(),
         |part| part.header.body.hashes.push(Digest::default()),
         |part| part.header.body.hashes = vec![Digest::default(); 5000],
@@ -110,6 +110,8 @@ fn hostile_sizes_and_places_stop_nobody() {
         |part| part.header.body.job = TAPE,
         |part| part.payload = Payload::Words(vec![Word::ONE; 3 * CHUNK_WORDS].into()),
         |part| part.payload = Payload::Bytes(vec![0; 100].into()),
+        |part| part.payload = Payload::Fold(vec![Word::ONE; 3 * CHUNK_WORDS].into()),
+        |part| part.payload = Payload::Fold(Vec::new().into()),
     ];
     for (change, crew) in changes.iter().flat_map(|change| [(change, ALL), (change, Crew::whole(nodes(&[0, 1, 2])))]) {
         let mut network = world.start(crew);
@@ -288,7 +290,7 @@ fn an_inquiry_convicts_the_liar_in_a_triple_and_goes_no_further() {
 #[test]
 fn an_inquiry_with_a_sixth_node_convicts_the_liar_in_a_vouched_crew_of_five() {
     let (world, crew) = (World::new(3), Crew { members: nodes(&[0, 1, 2, 3, 4]), ..ALL });
-    let (mut network, mut liar, mut transcripts) = (world.start(crew), Liar::default(), Transcripts::default());
+    let (mut network, mut liar, mut transcripts) = (world.start(crew), Liar::in_run(&world), Transcripts::default());
     let mut carry = |mut envelope: Envelope| {
         transcripts.watch(&envelope, nodes(&[0]));
         if envelope.from == node(0) && is_round(&envelope, 1) {

@@ -37,7 +37,8 @@ fn hand_over(circuit: &Arc<Circuit>, state: &Words, old: Option<&Arc<Dealer>>, s
             Ok(run(&mut link, &circuit, tape, inputs).await?.words.state())
         }
     });
-    let mut overheard = Words::default();
+    let (mut overheard, ask) = (Words::default(), Message::Ask(JobId(2), 0, qm_mpc::Want::Follow));
+    network.sessions.get_mut(&node(3)).unwrap().receive(node(4), ask);
     network.settle_with(|envelope| {
         if let Message::Part(_, part) = &envelope.message
             && let Payload::Words(shares) = &part.payload

@@ -3,9 +3,9 @@
 #![cfg(test)]
 
 mod blame;
+mod folds;
 mod handover;
 mod keys;
 mod runs;
-mod stripes;
 mod tapes;
 mod world;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use p3_field::PrimeCharacteristicRing;
 use qm_mpc::testing::{Dealer, Envelope};
@@ -39,24 +38,25 @@ fn each_of_the_35_triples_can_finish() {
 #[test]
 fn a_healthy_run_takes_one_hop_a_round_and_its_traffic_never_changes() {
     let traffic = |world: &World| {
-        let (mut network, mut trace) = (world.start(ALL), Vec::new());
+        let (mut network, mut trace, mut parts) = (world.start(ALL), Vec::new(), 0);
         network.settle_with(|envelope| {
-            assert!(matches!(envelope.message, Message::Part(..)));
+            assert!(matches!(envelope.message, Message::Part(..) | Message::Ahead(..)));
+            parts += usize::from(header(&envelope).is_some());
             trace.push((envelope.arrives, envelope.from, envelope.to, encode(&envelope.message).len()));
             vec![envelope]
         });
         assert_eq!(network.now, Time(1000 * world.circuit.rounds as u64));
+        assert_eq!(parts, 42 * world.circuit.rounds);
         (trace, world.check_all(&mut network, NodeSet::ALL))
     };
     let busy = World::new(5);
     let (trace, run) = traffic(&busy);
     let idle = World { inputs: vec![Word::ONE; 10], ..busy.next(&run, busy.dealer.clone()) };
     assert_eq!(trace, traffic(&idle).0);
-    assert_eq!(trace.len(), 42 * busy.circuit.rounds);
 }
 
 #[test]
-fn any_two_may_be_dead_and_cost_one_wait() {
+fn any_two_may_be_dead_and_cost_no_time() {
     let world = World::new(3);
     for dead in NodeSet::ALL.subsets(2) {
         let mut network = world.start(ALL);
@@ -67,7 +67,7 @@ fn any_two_may_be_dead_and_cost_one_wait() {
             vec![envelope]
         });
         world.check_all(&mut network, NodeSet::ALL - dead);
-        assert!(last < Time(0) + Patience::default().late + Duration::from_millis(50), "{dead:?} took {last:?}");
+        assert_eq!(last, Time(1000 * world.circuit.rounds as u64), "{dead:?}");
     }
 }
 
@@ -130,7 +130,7 @@ fn four_headers_for_false_words_are_not_enough_whoever_has_gone_on() {
 }
 
 #[test]
-fn sources_that_are_almost_late_in_every_round_are_dropped() {
+fn two_that_are_almost_late_in_every_round_cost_no_time() {
     let (world, slow) = (World::new(3), nodes(&[1, 2]));
     let (mut network, mut last) = (world.start(ALL), Time(0));
     network.settle_with(|mut envelope| {
@@ -142,7 +142,7 @@ fn sources_that_are_almost_late_in_every_round_are_dropped() {
         vec![envelope]
     });
     world.check_all(&mut network, NodeSet::ALL);
-    assert!(last < Time(0) + 2 * Patience::default().late, "{last:?}");
+    assert_eq!(last, Time(1000 * world.circuit.rounds as u64));
 }
 
 /// Loses a quarter of all messages, doubles some, and delays each by up to 50 ms.

@@ -142,6 +142,21 @@ pub struct Liar {
 }
 
 impl Liar {
+    /// One that knows every member's shares in a run by all seven, where otherwise it would see only folds.
+    pub fn in_run(world: &World) -> Self {
+        let (mut network, mut liar) = (world.start(ALL), Self::default());
+        for session in network.sessions.values_mut() {
+            NodeId::all().for_each(|peer| session.receive(peer, Message::Ask(RUN, 0, Want::Follow)));
+        }
+        network.settle_with(|mut envelope| {
+            if envelope.message.part_mut().is_some_and(|part| matches!(part.payload, Payload::Words(_))) {
+                liar.lie(&world.dealer, &mut envelope, Word::ZERO);
+            }
+            vec![envelope]
+        });
+        liar
+    }
+
     pub fn lie(&mut self, dealer: &Dealer, envelope: &mut Envelope, error: Word) {
         let from = envelope.from;
         let Some(part) = envelope.message.part_mut().filter(|part| !part.header.body.hashes.is_empty()) else { return };
@@ -152,8 +167,10 @@ impl Liar {
         let mut words = self.honest[&place].to_vec();
         *words.last_mut().unwrap() += error;
         part.header.body.hashes = hash_chunks(&words);
-        if part.payload != Payload::None {
-            part.payload = Payload::Words(words.into());
+        match &mut part.payload {
+            Payload::Fold(rest) => *rest = fold(from, &words)[words.len().div_ceil(2) - rest.len()..].to_vec().into(),
+            Payload::Words(all) => *all = words.into(),
+            _ => {}
         }
         part.sign_again(&dealer.committee.venue, &dealer.identities[from.index()]);
     }

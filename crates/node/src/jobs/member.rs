@@ -4,8 +4,8 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_mpc::{Demand, Fault, Header, JobId, Lag, Message, Owed, Part, RunWords, Session};
-use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, Time};
+use qm_mpc::{Demand, Fault, Header, JobId, Message, Owed, Part, RunWords, Session};
+use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time};
 use qm_protocol::{Action, Core, Event, Evidence, Job, Peer, Task, Timing};
 
 use super::Made;
@@ -34,8 +34,6 @@ pub(crate) enum Progress {
     WantsPermit(Digest, Option<Vec<Part>>),
     /// The session has waited as long as it is to, most of all for these members.
     Stalled(NodeSet),
-    /// How each member kept up, in a job of this many rounds that has just ended.
-    Lags([Lag; NODES], u32),
     /// A run has opened most of its new state.
     Midway(RunWords),
     Ended(Result<Made, Fault>),
@@ -130,8 +128,7 @@ impl Core for Member {
         }
         let midway = self.midway.try_recv().ok().map(Progress::Midway);
         let ended = self.session.take_result().map(Progress::Ended);
-        let lags = ended.is_some().then(|| Progress::Lags(self.session.lags(), self.session.rounds()));
-        let news = [reply, stall, midway, self.new_permit(), ended, lags];
+        let news = [reply, stall, midway, self.new_permit(), ended];
         let job = self.job;
         let news = self.take_evidence().map(Progress::Evidence).chain(news.into_iter().flatten());
         out.extend(news.map(|progress| Action::Report(Inner::Progress(job, Box::new(progress)).into())));

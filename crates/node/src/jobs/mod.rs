@@ -7,7 +7,6 @@
 mod gather;
 mod hush;
 mod kept;
-mod laggards;
 mod member;
 mod post;
 mod program;
@@ -21,7 +20,6 @@ use std::time::Duration;
 
 use gather::Supplies;
 use hush::Hush;
-use laggards::Laggards;
 use member::Member;
 pub(crate) use member::{Order, Progress};
 pub(crate) use post::Post;
@@ -54,7 +52,6 @@ pub(crate) struct Jobs {
     /// The latest job that has been seen open.
     newest: JobId,
     hush: Hush,
-    laggards: Laggards,
 }
 
 impl Jobs {
@@ -64,11 +61,6 @@ impl Jobs {
 
     pub fn post(&self, job: JobId) -> Option<&Post> {
         self.posts.get(&job)
-    }
-
-    /// The peers that hold up its runs.
-    pub fn laggards(&self) -> NodeSet {
-        self.laggards.worst()
     }
 
     /// How many it is working on.
@@ -104,12 +96,6 @@ impl Jobs {
             made.keepsake.take().into_iter().for_each(|(item, keepsake)| self.prepared.kept.insert(item, keepsake));
         }
         if let Some(post) = self.posts.get_mut(&job) {
-            if let (Progress::Lags(lags, rounds), Task::Run(slot), Mode::Vouched) =
-                (&progress, &post.job.task, post.job.crew.mode)
-            {
-                tracing::debug!(%slot, waited_ms = ?lags.map(|lag| lag.waited.as_millis()), rounds_behind = ?lags.map(|lag| lag.rounds_behind), "peers");
-                self.laggards.note(lags, *rounds, patience(cx.slots(1), Urgency::Now, Mode::Vouched).late / 2);
-            }
             post.on_progress(cx, store, progress);
         }
     }
@@ -258,13 +244,8 @@ fn member(
     let successors = (played.job.epoch != job.epoch).then(|| Arc::new(committee.clone()));
     let signed_by = cx.ledger.signers(played.job.epoch)?.identities;
     played.job.crew.members.iter().for_each(|seat| committee.identities[seat.index()] = signed_by[seat.index()]);
-    let striped_from_words = cx.own.config.striped_from_words;
-    let sealed =
-        cx.ledger.slot(job.slot).filter(|_| matches!(job.task, Task::Run(_)) && job.crew.mode == Mode::Vouched);
     let setup = Setup {
         patience,
-        striped_from_words,
-        shunned: sealed.map(|record| record.slow).unwrap_or_default(),
         guarded: played.guarded,
         inquiry,
         successors,

@@ -75,13 +75,15 @@ impl Liar {
     }
 
     fn invent(&mut self, scene: &Scene<'_>, part: &Part) -> Option<()> {
-        let (honest, Payload::Words(words) | Payload::Stripe(words)) = (&part.header.body, &part.payload) else {
+        let (honest, Payload::Words(words) | Payload::Fold(words)) = (&part.header.body, &part.payload) else {
             return None;
         };
         if !self.aims_at(scene, honest) || self.told.contains(&(honest.job, honest.round)) {
             return None;
         }
-        let (chunk, mut told) = (first_chunk(words)?, honest.clone());
+        // It does not see the shares behind a fold, so what it signs for then is no list that it could show.
+        let (sent, mut told) = (first_chunk(words)?, honest.clone());
+        let chunk = if matches!(part.payload, Payload::Fold(_)) { *honest.hashes.first()? } else { sent };
         *told.hashes.iter_mut().find(|hash| **hash == chunk)? = first_chunk(&self.target.falsify(words))?;
         let lie = Lie { honest: honest.clone(), told: scene.key.sign(scene.venue, told), chunk };
         self.lies.insert((honest.job, honest.round), lie);
@@ -98,11 +100,11 @@ impl Liar {
 
     fn retell_part(&mut self, part: &mut Part) {
         self.told.insert((part.header.body.job, part.header.body.round));
-        if let (Some(lie), Payload::Words(words) | Payload::Stripe(words)) =
-            (self.retell(&mut part.header), &mut part.payload)
-            && first_chunk(words) == Some(lie.chunk)
-        {
-            *words = self.target.falsify(words).into();
+        let Some(chunk) = self.retell(&mut part.header).map(|lie| lie.chunk) else { return };
+        match &mut part.payload {
+            Payload::Words(words) if first_chunk(words) == Some(chunk) => *words = self.target.falsify(words).into(),
+            Payload::Fold(words) if !words.is_empty() => *words = self.target.falsify(words).into(),
+            _ => {}
         }
     }
 }

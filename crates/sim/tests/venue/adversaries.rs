@@ -170,14 +170,9 @@ fn a_liar_on_tapes_is_caught_though_its_accomplice_stalls_every_making_that_it_l
 }
 
 #[test]
-fn a_liar_is_caught_and_costs_no_slot_whether_all_rounds_are_striped_or_some_or_none() {
-    let stripes = [0, Plan::calm(19, 4).striped_from_words, usize::MAX].map(|striped_from_words| {
-        let plan = Plan { striped_from_words, ..Plan::calm(19, 4) };
-        let record = costs_no_slot(&attack(plan, Role::nodes([3]), Misbehaviour::Lie));
-        assert_eq!(offences(&record), [(3, Offence::WrongShare)]);
-        record.stripes
-    });
-    assert!(stripes[0] > stripes[1] && stripes[1] > 0 && stripes[2] == 0, "{stripes:?}");
+fn a_liar_in_a_run_is_caught_and_costs_no_slot() {
+    let record = costs_no_slot(&attack(Plan::calm(19, 4), Role::nodes([3]), Misbehaviour::Lie));
+    assert_eq!(offences(&record), [(3, Offence::WrongShare)]);
 }
 
 #[test]
