@@ -51,6 +51,11 @@ impl Circuit {
         carry.map_or_else(|| self.state_len(), |tensor| tensor.len)
     }
 
+    /// The first round whose work may read the previous run's state.
+    pub fn carry_round(&self) -> usize {
+        self.tensors.iter().find(|tensor| matches!(tensor.source, Source::Carry)).map_or(0, |carry| carry.ready)
+    }
+
     /// The number of words that one run leaves for the next.
     pub fn state_len(&self) -> usize {
         self.gates().filter(|(_, gate)| gate.role == Role::State).map(|(id, _)| self[id].len).sum()

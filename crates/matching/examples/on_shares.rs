@@ -78,8 +78,13 @@ fn measure() -> Outcome<()> {
         let [state, packets] = [state_masks.len(), pads.len()].map(|len| Words::from(vec![Default::default(); len]));
         let session = Session::new(dealer.setup(me, JobId(1), crew), |mut link| async move {
             let (state, state_masks, packets, pads) = (&state, &state_masks, &packets, &pads);
-            run(&mut link, &circuit, tape, Inputs { state, state_masks, packets, pads, public: &public, rerun: None })
-                .await
+            run(
+                &mut link,
+                &circuit,
+                tape,
+                Inputs { state: Some(state), state_masks, packets, pads, public: &public, rerun: None },
+            )
+            .await
         });
         Ok((me, session))
     };

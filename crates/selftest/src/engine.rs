@@ -192,7 +192,8 @@ impl Committee {
             None => (self.venue.opening_state().into(), Shares::zeros(circuit.state_len())),
         };
         let (packets, public) = (&start.packets, &start.public);
-        let inputs = Inputs { state: &state, state_masks: &state_masks, packets, pads: &pads, public, rerun: None };
+        let inputs =
+            Inputs { state: Some(&state), state_masks: &state_masks, packets, pads: &pads, public, rerun: None };
         let tape = self.dealer.expand(link.me(), circuit, TAPE, &start.tape);
         Ok(run(&mut link, circuit, tape, inputs).await?.words)
     }

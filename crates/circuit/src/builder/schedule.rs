@@ -2,6 +2,8 @@
 //!
 //! A run takes as many rounds as its longest chain of gates, and the wire is idle for much of each. A large gate that
 //! is not on that chain is put off for some rounds, so that its shares can travel in those idle moments.
+//!
+//! The carry is first read as late as that chain allows, so the rounds before need not wait for the previous run.
 
 use super::Entry;
 use crate::Source;
@@ -19,6 +21,11 @@ pub(super) fn schedule(entries: &mut [Entry]) -> usize {
         let own = due[t] - usize::from(entry.is_gate());
         entry.reads.iter().for_each(|read| due[read.0] = due[read.0].min(own));
     }
+    for (entry, &due) in entries.iter_mut().zip(&due).filter(|(entry, _)| matches!(entry.tensor.source, Source::Carry))
+    {
+        entry.tensor.ready = due.min(rounds.saturating_sub(1));
+    }
+    place(entries, |_, _| 0);
     let words: usize = entries.iter().filter(|entry| entry.is_gate()).map(|entry| entry.tensor.len).sum();
     let idle_words = words.div_ceil(rounds.max(1) * IDLE_SHARE).max(1);
     let wanted = entries
@@ -41,7 +48,7 @@ fn place(entries: &mut [Entry], delay: impl Fn(usize, usize) -> usize) -> usize 
     // By tensor, the first round whose shares may read it, and the last that opens a relayed wire in it.
     let (mut readable, mut relayed_in, mut rounds) = (Vec::new(), Vec::new(), 0);
     for (t, Entry { tensor, reads, .. }) in entries.iter_mut().enumerate() {
-        tensor.ready = reads.iter().map(|read| readable[read.0]).max().unwrap_or(0);
+        tensor.ready = reads.iter().map(|read| readable[read.0]).max().unwrap_or(tensor.ready);
         let earliest = reads.iter().map(|read| relayed_in[read.0]).max().unwrap_or(0);
         let (from, until) = match &mut tensor.source {
             Source::Gate(gate) => {

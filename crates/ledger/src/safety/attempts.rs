@@ -94,9 +94,14 @@ impl Attempt {
 
     /// The balances that it leaves, if this is its claim.
     pub fn state(&self, venue: &Venue, claim: &Claim) -> HiddenState {
+        HiddenState { digest: claim.state, ..self.state_dealt(venue, &claim.lottery) }
+    }
+
+    /// All of that but the hash, which is as much as the next run needs for its first rounds.
+    pub fn state_dealt(&self, venue: &Venue, lottery: &Digest) -> HiddenState {
         let transfers = Vec::from_iter(self.transfers.iter().map(|it| it.transfer));
-        let seating = self.parent.seating.next(&venue.genesis.shape, &claim.lottery, &transfers);
-        HiddenState { digest: claim.state, seating, ..self.state_to_come() }
+        let seating = self.parent.seating.next(&venue.genesis.shape, lottery, &transfers);
+        HiddenState { seating, ..self.state_to_come() }
     }
 
     /// Only the slot and the tape are true.

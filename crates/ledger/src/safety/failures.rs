@@ -82,7 +82,7 @@ impl FailedJob {
     /// made again. A run that was still following another has no parent on the ledger to start from.
     pub fn is_unsearched(&self) -> bool {
         self.can_be_searched()
-            && self.work.attempt.as_ref().is_none_or(|attempt| attempt.follows.is_none())
+            && !self.work.follows()
             && self.work.guarded_permit().is_none()
             && self.last_inquiry.is_none()
     }

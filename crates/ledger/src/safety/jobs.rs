@@ -47,6 +47,11 @@ pub struct OpenJob {
 }
 
 impl OpenJob {
+    /// Whether it is a run that [follows](Attempt::follows) one which has no result yet.
+    pub fn follows(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.follows.is_some())
+    }
+
     /// Whether `node` has said that it is done, or has given up.
     pub fn has_reported(&self, node: NodeId) -> bool {
         self.done.contains_key(&node) || self.gave_up.get(&node).is_some_and(|it| !matches!(it, Failure::Stalled(_)))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use qm_primitives::{Digest, NodeId, NodeSet, Signed, SigningKey, Time};
+use qm_primitives::{Digest, NodeId, NodeSet, Signed, SigningKey, Time, Words};
 
 use super::exchange::{Exchange, Shared};
 use super::{Committee, Crew, Fault, Header, JobId, Link, Message, Part};
@@ -176,6 +176,11 @@ impl<T> Session<T> {
     /// Says that the ledger has counted an opening for this transcript.
     pub fn grant(&mut self, transcript: Digest) {
         self.shared.lock().permit = Some(transcript);
+    }
+
+    /// Gives the parent state to a run that [began without it](crate::Inputs::state).
+    pub fn give_state(&mut self, state: Words) {
+        self.shared.lock().state = Some(state);
     }
 
     /// Gives up on the program, unless it has finished.

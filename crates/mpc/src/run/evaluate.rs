@@ -95,6 +95,15 @@ impl<'a> Evaluation<'a> {
         gates.iter().for_each(|(id, _)| self.offsets[id.0] = Shares::default());
     }
 
+    /// Unmasks the parent state. No step before the circuit's carry round reads it.
+    pub fn take_state(&mut self, words: &[Word]) {
+        let carry = self.circuit.tensors.iter().position(|tensor| matches!(tensor.source, Source::Carry));
+        if let Some(values) = carry.map(|carry| &mut self.values[carry]) {
+            *values = Shares::zeros(words.len());
+            update!(values, words, self.inputs.state_masks, |_, word, mask| word - mask);
+        }
+    }
+
     pub fn take_opened(&mut self, words: Words) {
         self.words.rounds.push(words);
     }
@@ -113,7 +122,6 @@ impl<'a> Evaluation<'a> {
             (Source::Sum(sum), Work::Sum) => return sum.affine(tensor.len, self, |part| &self.values[part.0]).into(),
             (_, Work::Negate) => (None, self.tape.mask(id)),
             (Source::Input, _) => (Some(self.inputs.packets), self.inputs.pads),
-            (Source::Carry, _) => (Some(self.inputs.state), self.inputs.state_masks),
             _ => (Some(self.words.of(id)), self.tape.mask(id)),
         };
         let mut values = Shares::zeros(tensor.len);

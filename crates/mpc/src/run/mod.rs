@@ -18,6 +18,9 @@
 //! `M + product - sum(M_left * M_right)`, and the trader waits for one product only.
 //!
 //! A carried product has no `product`, as that comes with the carry, in `linear`. Its masks are multiplied in the run.
+//!
+//! The first rounds do not read the parent state, so a run may begin while its parent is under way. The state enters the
+//! transcript before the first share that follows from it, in the same round whenever it came.
 
 mod evaluate;
 mod plan;
@@ -34,8 +37,9 @@ use crate::{Fault, Link, Tape, TapeShares, hash_words};
 /// What a run starts from, besides its tape.
 #[derive(Clone, Copy)]
 pub struct Inputs<'a> {
-    /// The masked words of the parent state.
-    pub state: &'a [Word],
+    /// The masked words of the parent state. If they are not known yet, the run goes as far as it can, and waits for
+    /// [`Session::give_state`](crate::Session::give_state).
+    pub state: Option<&'a [Word]>,
     /// This node's [`carry_masks`](crate::carry_masks) on the parent's tape. For the opening balances they are zeros.
     pub state_masks: &'a [Word],
     /// Every sender's packet, in order.
@@ -58,6 +62,8 @@ pub struct Run {
     pub words: RunWords,
     /// The [`hash_words`] of each round.
     pub digests: Vec<Digest>,
+    /// That of the state that it started from.
+    pub parent: Digest,
     /// The tape, which is now good only for the proof.
     pub tape: TapeShares,
 }
@@ -66,14 +72,14 @@ impl Inputs<'_> {
     fn fit(&self, circuit: &Circuit) -> bool {
         let lens_fit = circuit.tensors.iter().all(|tensor| match tensor.source {
             Source::Input => self.packets.len() == tensor.len && self.pads.len() == tensor.len,
-            Source::Carry => self.state.len() == tensor.len && self.state_masks.len() == tensor.len,
+            Source::Carry => self.state_masks.len() == tensor.len,
             _ => true,
         });
         lens_fit && self.rerun.is_none_or(|digests| digests.len() == circuit.rounds)
     }
 
     fn digests(&self) -> Vec<Digest> {
-        [self.state, self.packets].into_iter().chain(self.public.iter().map(|words| &**words)).map(hash_words).collect()
+        [self.packets].into_iter().chain(self.public.iter().map(|words| &**words)).map(hash_words).collect()
     }
 }
 
@@ -99,7 +105,18 @@ pub async fn run_watched(
     let (tape, offsets) = tape.spend();
     link.absorb(&("run", tape.name(), inputs.digests()));
     let (mut evaluation, mut digests) = (Evaluation::new(circuit, &tape, offsets, inputs), Vec::new());
+    let mut parent = Digest::default();
     for round in 0..circuit.rounds {
+        if round == circuit.carry_round() {
+            let given = if inputs.state.is_none() { link.state().await? } else { Words::default() };
+            let state = inputs.state.unwrap_or(&given);
+            if state.len() != inputs.state_masks.len() {
+                return Err(Fault::Unfit("the state is for another circuit"));
+            }
+            parent = hash_words(state);
+            link.absorb(&("state", parent));
+            evaluation.take_state(state);
+        }
         link.offer(evaluation.shares(round)).await?;
         evaluation.work_ahead(round, link).await;
         let (words, digest) = relayed::complete(circuit, &evaluation, round, link.opening().await?);
@@ -113,5 +130,5 @@ pub async fn run_watched(
     // Each member completed the relayed words for itself. A whole crew must confirm those too, or one that computes
     // wrongly would only vote for another result, and nobody would say that the run was spoilt.
     link.absorb(&digests);
-    Ok(Run { words: evaluation.finish(), digests, tape })
+    Ok(Run { words: evaluation.finish(), digests, parent, tape })
 }

@@ -62,7 +62,10 @@ pub(super) fn plan(circuit: &Circuit) -> Vec<Step> {
         if steps[first].layers.len() == layers[t] {
             steps[first].layers.push(Vec::new());
         }
-        steps[first].layers[layers[t]].push((TensorId(t), works[t]));
+        // The state is unmasked when it comes.
+        if !matches!(circuit.tensors[t].source, Source::Carry) {
+            steps[first].layers[layers[t]].push((TensorId(t), works[t]));
+        }
         // Zeroising can wait for the shares to have left.
         steps[last | 1].spent.push(TensorId(t));
     }

@@ -32,8 +32,14 @@ fn hand_over(circuit: &Arc<Circuit>, state: &Words, old: Option<&Arc<Dealer>>, s
         let (tape, circuit, state) = (dealer.expand(link.me(), circuit, TAPE, &words), circuit.clone(), state.clone());
         async move {
             let none = &[Word::ZERO];
-            let inputs =
-                Inputs { state: &state, state_masks: &old_masks, packets: none, pads: none, public: &[], rerun: None };
+            let inputs = Inputs {
+                state: Some(&state),
+                state_masks: &old_masks,
+                packets: none,
+                pads: none,
+                public: &[],
+                rerun: None,
+            };
             Ok(run(&mut link, &circuit, tape, inputs).await?.words.state())
         }
     });

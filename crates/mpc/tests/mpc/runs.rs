@@ -193,6 +193,41 @@ fn a_node_with_a_corrupt_state_falls_out_of_step_and_is_not_convicted() {
 }
 
 #[test]
+fn a_run_that_is_given_its_state_late_signs_what_any_other_does() {
+    let world = World::new(3);
+    let signed = |follows| {
+        let (mut network, mut headers) = (World { follows, ..world.clone() }.start(ALL), BTreeMap::new());
+        let mut watch = |envelope: Envelope| {
+            headers.extend(header(&envelope).map(|it| ((it.round, it.author), it.clone())));
+            vec![envelope]
+        };
+        network.settle_with(&mut watch);
+        for session in network.sessions.values_mut().filter(|_| follows) {
+            assert_eq!(session.rounds() as usize, world.circuit.carry_round());
+            session.give_state(world.state.clone());
+        }
+        network.settle_with(watch);
+        world.check_all(&mut network, NodeSet::ALL);
+        headers
+    };
+    assert!(world.circuit.carry_round() > 0 && signed(true) == signed(false));
+}
+
+#[test]
+fn nodes_that_are_given_a_wrong_state_late_drop_out_and_are_not_convicted() {
+    let world = World { follows: true, ..World::new(3) };
+    let mut network = world.start(ALL);
+    network.settle();
+    let wrong = [world.state.len(), 1].map(|len| vec![Word::ONE; len].into());
+    for (node, session) in &mut network.sessions {
+        session.give_state(wrong.get(node.index()).unwrap_or(&world.state).clone());
+    }
+    network.settle();
+    world.check_all(&mut network, NodeSet::ALL - nodes(&[0, 1]));
+    assert!(network.evidence().is_empty());
+}
+
+#[test]
 fn a_rerun_gives_the_same_words_or_stops_at_the_first_difference() {
     let (mut world, triple) = (World::new(3), nodes(&[0, 3, 5]));
     let mut network = world.start(ALL);

@@ -38,6 +38,8 @@ pub struct World {
     /// The keys and tape that mask `state`.
     pub parent: Option<(Arc<Dealer>, JobId)>,
     pub state: Words,
+    /// Whether the run begins without `state`.
+    pub follows: bool,
     pub balances: Vec<Word>,
     pub inputs: Vec<Word>,
     pub weights: Words,
@@ -63,6 +65,7 @@ impl World {
             inputs: inputs.collect(),
             weights: (1..=senders).map(Word::from_usize).collect(),
             rerun: None,
+            follows: false,
             balances,
             circuit,
         }
@@ -91,7 +94,7 @@ impl World {
                 None => Shares::zeros(world.state.len()),
             };
             let inputs = Inputs {
-                state: &world.state,
+                state: Some(&*world.state).filter(|_| !world.follows),
                 state_masks: &state_masks,
                 packets: &dealer.packets(circuit, *slot, &world.inputs),
                 pads: &dealer.accounts[me.index()].pad_shares(circuit, *slot, &dealer.everyone()).unwrap(),

@@ -1,14 +1,12 @@
 //! Gathering what a job starts from. Whatever is not at hand is asked for, all of it at once, and the next pass tries
 //! again.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qm_ledger::{Attempt, OpenJob};
 use qm_mpc::JobId;
 use qm_protocol::{Failure, Step, Task, Urgency};
 
-use super::Post;
 use super::program::{Joined, Parent, Plan, ProvePlan, RunPlan};
 use super::shares::{Expanded, Prepared};
 use crate::context::Context;
@@ -22,7 +20,6 @@ pub(super) struct Supplies<'a, 'b> {
     pub store: &'a mut Store,
     pub lotteries: &'a Lotteries,
     pub prepared: &'a mut Prepared,
-    pub posts: &'a BTreeMap<JobId, Post>,
     pub urgency: Urgency,
 }
 
@@ -63,10 +60,11 @@ impl Supplies<'_, '_> {
     }
 
     fn run(&mut self, work: &OpenJob) -> Option<RunPlan> {
-        let attempt = self.attempt(work.attempt.as_ref()?)?;
-        let (tape, pads, parent) = (self.tape(attempt.tape), self.pads(&attempt), self.parent(&attempt));
+        let attempt = work.attempt.as_ref()?;
+        let (tape, pads, parent) = (self.tape(attempt.tape), self.pads(attempt), self.parent(attempt));
         if let Task::Run(slot) = work.job.task {
-            let ready = [(Step::TapeReady, tape.is_some() && pads.is_some()), (Step::StateReady, parent.is_some())];
+            let has_state = parent.is_some() && attempt.follows.is_none();
+            let ready = [(Step::TapeReady, tape.is_some() && pads.is_some()), (Step::StateReady, has_state)];
             ready.into_iter().filter(|&(_, is_ready)| is_ready).for_each(|(step, _)| self.cx.trace(slot, step));
         }
         let lottery = match &work.result {
@@ -75,14 +73,15 @@ impl Supplies<'_, '_> {
         };
         let rerun = work.result.as_ref().filter(|_| matches!(work.job.task, Task::Rerun(_)));
         let (tape, pads, parent, rerun) = (tape?, pads?, parent?, rerun.map(|result| result.claim.rounds.clone()));
+        let attempt = attempt.follows.map_or(Some(attempt.clone()), |last| self.dealt_after(last, attempt))?;
         Some(RunPlan { tape: self.prepared.take_tape(self.cx, &tape)?, attempt, pads, parent, lottery, rerun })
     }
 
-    /// A run that follows another starts as soon as this node has finished that one.
-    fn attempt(&self, attempt: &Arc<Attempt>) -> Option<Arc<Attempt>> {
-        let Some(last) = attempt.follows else { return Some(attempt.clone()) };
-        let (claim, last) = (self.posts.get(&last)?.claim()?, self.cx.ledger.job(last)?.attempt.as_ref()?);
-        Some(Arc::new(attempt.after(last.state(&self.cx.own.venue, claim))))
+    /// An attempt with the seating that the `last` run will leave, which follows from that one's lottery.
+    fn dealt_after(&self, last: JobId, attempt: &Attempt) -> Option<Arc<Attempt>> {
+        let last = self.cx.ledger.job(last)?.attempt.as_ref()?;
+        let lottery = self.lotteries.drawn(last.slot)?.digest;
+        Some(Arc::new(Attempt { parent: last.state_dealt(&self.cx.own.venue, &lottery), ..attempt.clone() }))
     }
 
     fn prove(&mut self, work: &OpenJob) -> Option<ProvePlan> {
@@ -112,6 +111,9 @@ impl Supplies<'_, '_> {
             return Some(Parent::Opening);
         };
         let masks = self.prepared.state_masks(self.cx, self.keys, (epoch, tape), self.urgency);
+        if attempt.follows.is_some() {
+            return masks.map(Parent::Running);
+        }
         let Goods::State(words) = self.store.need(self.cx, label)? else { return None };
         Some(Parent::Run { words, masks: masks?, keys: Box::new(self.keys.of_node(epoch)?.clone()), tape })
     }

@@ -3,10 +3,11 @@
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use qm_ledger::OpenJob;
 use qm_market::Slot;
 use qm_mpc::{Demand, Fault, Header, JobId, Message, Owed, Part, RunWords, Session};
-use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time};
-use qm_protocol::{Action, Core, Event, Evidence, Job, Peer, Task, Timing};
+use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time, Words};
+use qm_protocol::{Action, Core, Event, Evidence, Peer, Task, Timing};
 
 use super::Made;
 use super::stopwatch::Stopwatch;
@@ -16,6 +17,8 @@ use crate::note::{Inner, Note, Private};
 /// From the main core to a member.
 pub(crate) enum Order {
     Receive(NodeId, Message),
+    /// What the run that this one follows has left.
+    State(Words),
     /// The ledger has counted an opening for this transcript.
     Grant(Digest),
     /// Another member has spent its allowance: say whom this one has waited for.
@@ -54,6 +57,8 @@ pub(crate) struct Member {
     midway: Receiver<RunWords>,
     asked_permit: Option<Digest>,
     waits: Waits,
+    /// Until it has the state, no trader would be served sooner if its peers were quicker, so its waits do not count.
+    follows: bool,
     /// While a slot's run goes on.
     stopwatch: Option<Stopwatch>,
 }
@@ -61,15 +66,16 @@ pub(crate) struct Member {
 impl Member {
     /// It reports a stall once it has waited for `patience` in all.
     pub fn new(
-        job: &Job,
+        work: &OpenJob,
         session: Session<Made>,
         accusations: Receiver<qm_proof::Evidence>,
         midway: Receiver<RunWords>,
         patience: Duration,
     ) -> Self {
+        let (job, follows) = (&work.job, work.follows());
         let stopwatch = matches!(job.task, Task::Run(_)).then(Stopwatch::default);
         let (job, slot, waits) = (job.id, job.slot, Waits::new(patience));
-        Self { job, slot, session, accusations, midway, asked_permit: None, waits, stopwatch }
+        Self { job, slot, session, accusations, midway, asked_permit: None, waits, follows, stopwatch }
     }
 
     fn take_evidence(&mut self) -> impl Iterator<Item = Evidence> {
@@ -80,6 +86,11 @@ impl Member {
     fn obey(&mut self, order: Order) -> Option<Progress> {
         match order {
             Order::Receive(from, message) => self.session.receive(from, message),
+            Order::State(state) => {
+                self.follows = false;
+                self.stopwatch.iter_mut().for_each(|it| *it = Stopwatch::default());
+                self.session.give_state(state);
+            }
             Order::Grant(transcript) => self.session.grant(transcript),
             Order::Overhear(header) => self.session.overhear(header),
             Order::FindDemand => return self.session.demand().map(Progress::Demand),
@@ -119,7 +130,7 @@ impl Core for Member {
         }
         // A poll that did any work has something to send, and so wants another at once.
         let is_idle = !self.session.is_finished() && self.session.wake_at().is_none_or(|at| at > now);
-        if is_idle {
+        if is_idle && !self.follows {
             self.waits.begin(now, self.session.waiting_for(), self.session.is_deadlocked());
         }
         self.stopwatch.iter_mut().for_each(|it| it.note(now, from, self.session.rounds(), is_idle));

@@ -131,6 +131,7 @@ impl Jobs {
             }
         }
         store.expect(self.posts.values().filter_map(|post| post.is_about_to_make(cx)).collect());
+        self.hand_on_states(cx, store);
 
         let is_hushed = self.hush.pass(cx);
         let gathering = std::mem::take(&mut self.gathering);
@@ -160,6 +161,20 @@ impl Jobs {
         }
     }
 
+    /// A full crew's words are right, so a node that has finished a run knows the only result that the ledger can take,
+    /// and the next run need not wait for it to. Any other node takes the ledger's word.
+    fn hand_on_states(&mut self, cx: &mut Context, store: &mut Store) {
+        for attempt in cx.ledger.slots().filter_map(|record| record.attempt.as_ref()) {
+            let own = |last| Some(self.posts.get(&last)?.claim()?.state);
+            let digest = attempt.follows.map_or(Some(attempt.parent.digest), own);
+            if let Some(post) = self.posts.get_mut(&attempt.job).filter(|post| post.lacks_state && post.is_working())
+                && let Some((label, digest)) = Label::of_state(&attempt.parent).zip(digest)
+            {
+                post.hand_on(cx, store, Label { digest, ..label });
+            }
+        }
+    }
+
     fn try_to_start(
         &mut self,
         cx: &mut Context,
@@ -182,8 +197,7 @@ impl Jobs {
             _ => (work, None),
         };
         let own_keys = keys.of_node(played.job.epoch)?.clone();
-        let (prepared, posts) = (&mut self.prepared, &self.posts);
-        let mut supplies = Supplies { cx, keys, store, lotteries, prepared, posts, urgency };
+        let mut supplies = Supplies { cx, keys, store, lotteries, prepared: &mut self.prepared, urgency };
         let Some(plan) = supplies.plan(played) else {
             let failure = supplies.failure(played).filter(|_| !work.has_reported(cx.seat))?;
             cx.say(work.job.epoch, Says::Failed(work.job.id, failure));
@@ -255,7 +269,7 @@ fn member(
     let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations, midway };
     Some(Member::new(
-        job,
+        work,
         Session::new(setup, |link| bench.play(link, plan)),
         accused,
         passed,

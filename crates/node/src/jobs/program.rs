@@ -70,6 +70,8 @@ pub(super) struct ProvePlan {
 /// The state that a run starts from.
 pub(super) enum Parent {
     Opening,
+    /// The run that will leave it is under way, so only its masks are known.
+    Running(Arc<Shares>),
     /// The keys are those of the tape's own epoch.
     Run {
         words: Words,
@@ -156,16 +158,17 @@ impl Bench {
         let RunPlan { attempt, tape, pads, parent, lottery, rerun } = plan;
         let RunInputs { packets, public } = attempt.inputs(&self.venue, lottery.digest).map_err(|_| MISFIT)?;
         let (state, state_masks) = match parent {
-            Parent::Run { words, masks, .. } => (words, masks),
+            Parent::Run { words, masks, .. } => (Some(words), masks),
+            Parent::Running(masks) => (None, masks),
             Parent::Opening => {
-                (self.venue.opening_state().into(), Arc::new(Shares::zeros(self.venue.matching.state_len())))
+                (Some(self.venue.opening_state().into()), Arc::new(Shares::zeros(self.venue.matching.state_len())))
             }
         };
-        let (state, state_masks, rerun) = (&*state, &**state_masks, rerun.as_deref());
+        let (state, state_masks, rerun) = (state.as_deref(), &**state_masks, rerun.as_deref());
         let inputs = Inputs { state, state_masks, packets: &packets, pads: &pads, public: &public, rerun };
         let mut midway = rerun.is_none().then_some(&self.midway);
         let watch = |words: &RunWords| {
-            let is_midway = |_: &mut _| 2 * words.state_so_far().map(<[_]>::len).sum::<usize>() > state.len();
+            let is_midway = |_: &mut _| 2 * words.state_so_far().map(<[_]>::len).sum::<usize>() > state_masks.len();
             midway.take_if(is_midway).into_iter().for_each(|midway| drop(midway.send(words.clone())));
         };
         let run = qm_mpc::run_watched(link, self.venue.circuit_of(attempt.tape), tape, inputs, watch).await?;
@@ -176,7 +179,7 @@ impl Bench {
             epoch: attempt.epoch,
             slot: attempt.slot,
             attempt: attempt.job,
-            parent: attempt.parent.digest,
+            parent: if attempt.follows.is_some() { run.parent } else { attempt.parent.digest },
             state: state_digest,
             outcomes: outcomes_root,
             lottery: lottery.digest,
@@ -202,6 +205,7 @@ impl Bench {
                 Some(ParentState { words, masks, prss: &parent_prss })
             }
             Parent::Opening => None,
+            Parent::Running(_) => return Err(MISFIT),
         };
         let (tape_prss, sheet_prss) = (keys.prss(attempt.tape), keys.prss(attempt.sheet));
         let witness = SlotWitness { tape: (tape, &tape_prss), sheet: (pads, &sheet_prss), words, parent };

@@ -152,7 +152,7 @@ impl Venue {
             let (state, packets, public) = (state.clone(), packets.clone(), public.clone());
             async move {
                 let (state, state_masks, packets, pads, public) = (&state, &masks, &packets, &pads, &public);
-                let inputs = Inputs { state, state_masks, packets, pads, public, rerun: None };
+                let inputs = Inputs { state: Some(state), state_masks, packets, pads, public, rerun: None };
                 Ok(run(&mut link, &circuit, tape, inputs).await?.words)
             }
         });
