@@ -28,10 +28,9 @@ pub(super) fn schedule(entries: &mut [Entry]) -> usize {
     place(entries, |_, _| 0);
     let words: usize = entries.iter().filter(|entry| entry.is_gate()).map(|entry| entry.tensor.len).sum();
     let idle_words = words.div_ceil(rounds.max(1) * IDLE_SHARE).max(1);
-    let wanted = entries
-        .iter()
-        .zip(&due)
-        .map(|(it, due)| (it.tensor.len / idle_words).min(due.saturating_sub(it.tensor.ready + 1)));
+    let to_travel = |words: usize| (words / idle_words).max((4 * words >= idle_words).into());
+    let wanted =
+        entries.iter().zip(&due).map(|(it, due)| to_travel(it.tensor.len).min(due.saturating_sub(it.tensor.ready + 1)));
     let wanted = Vec::from_iter(wanted);
     // By tensor, the most that a gate which reads it wants. The two share their slack, or the first could take it all.
     let mut behind = vec![0; entries.len()];

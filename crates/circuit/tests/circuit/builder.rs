@@ -140,7 +140,7 @@ fn a_monomial_of_a_wire_is_refused() {
 #[test]
 fn two_large_gates_in_a_row_share_their_slack() {
     let builder = Builder::default();
-    let (small, first) = (builder.input(1, 1).wire(), builder.carry(1_000).wire());
+    let (small, first) = (builder.input(1, 1).wire(), builder.words(&[1_000]).wire());
     let second = first.times(&first).wire();
     let chain = (0..7).fold(small, |x, _| x.times(&x).wire());
     chain.reshape(&[1]).times_each(&second.reshape(&[1, 1_000])).state();
@@ -152,12 +152,21 @@ fn two_large_gates_in_a_row_share_their_slack() {
 #[test]
 fn a_large_gate_beside_the_longest_chain_is_put_off_until_it_is_needed() {
     let builder = Builder::default();
-    let (small, large) = (builder.input(1, 1).wire(), builder.carry(1_000).wire());
+    let (small, large) = (builder.input(1, 1).wire(), builder.words(&[1_000]).wire());
     let chain = (0..4).fold(small, |x, _| x.times(&x).wire());
     chain.reshape(&[1]).times_each(&large.reshape(&[1, 1_000])).state();
     let circuit = builder.finish(1);
     let rounds = Vec::from_iter(circuit.gates().map(|(id, gate)| (circuit[id].ready, gate.round)));
     assert_eq!(rounds, [(0, 0), (0, 4), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
+}
+
+#[test]
+fn the_carry_is_first_read_in_the_last_round_that_makes_the_run_no_longer() {
+    let builder = Builder::default();
+    let chain = (0..4).fold(builder.input(1, 1).wire(), |x, _| x.times(&x).wire());
+    chain.reshape(&[1]).times(&builder.carry(1).wire()).state();
+    let circuit = builder.finish(1);
+    assert_eq!((circuit.carry_round(), circuit.rounds), (4, 6));
 }
 
 #[test]
