@@ -140,7 +140,8 @@ fn a_monomial_of_a_wire_is_refused() {
 #[test]
 fn two_large_gates_in_a_row_share_their_slack() {
     let builder = Builder::default();
-    let (small, first) = (builder.input(1, 1).wire(), builder.words(&[1_000]).wire());
+    let input = builder.input(1, 1_000);
+    let (small, first) = (input.slice(1, 0..1).wire(), input.reshape(&[1_000]).wire());
     let second = first.times(&first).wire();
     let chain = (0..7).fold(small, |x, _| x.times(&x).wire());
     chain.reshape(&[1]).times_each(&second.reshape(&[1, 1_000])).state();
@@ -152,7 +153,8 @@ fn two_large_gates_in_a_row_share_their_slack() {
 #[test]
 fn a_large_gate_beside_the_longest_chain_is_put_off_until_it_is_needed() {
     let builder = Builder::default();
-    let (small, large) = (builder.input(1, 1).wire(), builder.words(&[1_000]).wire());
+    let input = builder.input(1, 1_000);
+    let (small, large) = (input.slice(1, 0..1).wire(), input.reshape(&[1_000]).wire());
     let chain = (0..4).fold(small, |x, _| x.times(&x).wire());
     chain.reshape(&[1]).times_each(&large.reshape(&[1, 1_000])).state();
     let circuit = builder.finish(1);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, SigningKey, Time, Words};
 
 use super::exchange::{Exchange, Shared};
-use super::{Committee, Crew, Fault, Header, JobId, Link, Message, Part};
+use super::{Committee, Crew, Fault, Header, JobId, Link, Message, Part, hash_words};
 use crate::{Demand, Evidence};
 
 /// A running program.
@@ -180,7 +180,7 @@ impl<T> Session<T> {
 
     /// Gives the parent state to a run that [began without it](crate::Inputs::state).
     pub fn give_state(&mut self, state: Words) {
-        self.shared.lock().state = Some(state);
+        self.shared.lock().state = Some((hash_words(&state), state));
     }
 
     /// Gives up on the program, unless it has finished.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, SMALL_CREW, Words};
 
 use super::chase::Chase;
-use super::exchange::{Exchange, Round, after_opening};
+use super::exchange::{Exchange, Round, after_opening, after_state};
 use super::folds::FOLDS_NEEDED;
 use super::polynomial::{Basis, Polynomial};
 use super::{Fault, Mode, Opening, Setup, Want};
@@ -84,7 +84,10 @@ impl Exchange {
         let next = self.rounds.get(&(chase.round + 1)).filter(|_| setup.place().1.mode == Mode::Vouched);
         let attested = next.and_then(Round::attested);
         let is_vouched = |polynomial: &Polynomial| {
-            let is_attested = attested.is_some_and(|it| it == after_opening(self.transcript, polynomial.digest));
+            let is_attested = attested.is_some_and(|next| {
+                let opened = after_opening(self.transcript, polynomial.digest);
+                next == opened || self.state.as_ref().is_some_and(|&(state, _)| next == after_state(opened, state))
+            });
             round.fitting(polynomial).len() + usize::from(is_attested) >= quorum
         };
         if let Some(found) = search(&setup, round, chase, (usable, folded), is_vouched) {

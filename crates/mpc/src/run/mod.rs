@@ -104,17 +104,19 @@ pub async fn run_watched(
     }
     let (tape, offsets) = tape.spend();
     link.absorb(&("run", tape.name(), inputs.digests()));
+    if let Some(state) = inputs.state {
+        link.has_state(hash_words(state));
+    }
     let (mut evaluation, mut digests) = (Evaluation::new(circuit, &tape, offsets, inputs), Vec::new());
     let mut parent = Digest::default();
     for round in 0..circuit.rounds {
         if round == circuit.carry_round() {
-            let given = if inputs.state.is_none() { link.state().await? } else { Words::default() };
+            let given;
+            (parent, given) = link.absorb_state().await?;
             let state = inputs.state.unwrap_or(&given);
             if state.len() != inputs.state_masks.len() {
                 return Err(Fault::Unfit("the state is for another circuit"));
             }
-            parent = hash_words(state);
-            link.absorb(&("state", parent));
             evaluation.take_state(state);
         }
         link.offer(evaluation.shares(round)).await?;
