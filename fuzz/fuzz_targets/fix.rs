@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use qm_gateway::fix::{Decoder, Logon, Message, Numbers, Output, Request, Session};
+use qm_gateway::fix::{Decoder, Logon, Message, Numbers, Output, Profile, Request, Session};
 use qm_primitives::Time;
 
 const HEADER: &str = "49=F|56=Q|52=20270115-08:00:00.000";
@@ -16,7 +16,8 @@ const SEED: &str = "A|34=1|98=0|108=30\nR|34=2|131=q|146=1|55=ACME|54=1|38=5\nH|
 fn frame(line: &[u8]) -> Vec<u8> {
     let text = String::from_utf8_lossy(line);
     let header = HEADER.split('|').filter(|field| !text.contains(&format!("|{}", &field[..3])));
-    let body = format!("35={text}|{}", String::from_iter(header.map(|field| format!("{field}|"))));
+    let header = String::from_iter(header.map(|field| format!("|{field}")));
+    let body = format!("35={text}|").replacen('|', &format!("{header}|"), 1);
     let framed = format!("8=FIX.4.4|9={}|{body}", body.len()).replace('|', "\x01");
     format!("{framed}10={:03}\x01", framed.bytes().fold(0, u8::wrapping_add)).into()
 }
@@ -28,11 +29,11 @@ fn converse(input: &[u8]) -> Option<()> {
     }
     let logon = Logon::read(&decoder.next()?.ok()?, "Q", now).ok()?;
     let (mut session, mut kept, mut last) = (Session::open(logon, Numbers::default(), now), Vec::new(), 0);
-    for found in decoder {
+    while let Some(found) = session.take_early(now).map(Ok).or_else(|| decoder.next()) {
         if let Some(message) = session.hear(found, now) {
             let number: u64 = message.get(34).unwrap().parse().unwrap();
             assert!(std::mem::replace(&mut last, number) < number);
-            match Request::read(&message, &listing) {
+            match Request::read(&message, &listing, &Profile::default()) {
                 Ok(Request::Order { request, .. }) => assert!(request.order(&listing).is_ok()),
                 Ok(Request::Refused(answer)) => session.send(answer, now),
                 Ok(_) => session.send(Message::new("8"), now),

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_gateway::fix::{Acceptor, FixSettings};
+use qm_gateway::fix::{Acceptor, FixSettings, Profile};
 use qm_gateway::http::{self, Access, Token};
-use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, RuleSet, Setup};
+use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, RuleSet, Setup, Users};
 use qm_market::{Account, MakerId, TraderId};
 use qm_net::{Meter, make_private_folder, write_privately};
 use qm_primitives::{Digest, VerifyingKey, encode};
@@ -162,6 +162,8 @@ impl Premises {
         let listener = self.listen("--listen", address).await?;
         let file = self.folder.join("token");
         let token = Token::read_or_make(&file).with_context(|| format!("cannot use {}", file.display()))?;
+        let file = self.folder.join("tokens.json");
+        let users = Users::read(file.clone()).with_context(|| format!("cannot use {}", file.display()))?;
         let account = find_account(&folder, &venue, &secrets).await?;
         let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
         let relays = relays.into_iter().map(RelayId).collect();
@@ -169,6 +171,7 @@ impl Premises {
         let setup = Setup {
             venue,
             secrets,
+            home: self.folder.clone(),
             folder: folder.data(),
             relays,
             archives: folder.archives()?,
@@ -179,7 +182,7 @@ impl Premises {
         Ok(Opened {
             account,
             setup,
-            access: Access { token, pass: Token::random(), names: self.host_names.clone() },
+            access: Access { token, pass: Token::random(), users, names: self.host_names.clone() },
             listener,
         })
     }
@@ -230,7 +233,13 @@ impl RunTrader {
         let Opened { account, setup, access, listener } = self.premises.open(TRADER_ADDRESS).await?;
         let Account::Trader(trader) = account else { bail!("that is the key of {account}: run `quillmark maker`") };
         let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
-        let fix = FixSettings { name: self.fix_name.clone(), token: access.token.clone() };
+        let profile = read_profile(&self.premises.folder.join("fix.toml"), &Listing::of(&venue.genesis))?.into();
+        let fix = FixSettings {
+            name: self.fix_name.clone(),
+            token: access.token.clone(),
+            users: access.users.clone(),
+            profile,
+        };
         let desk = Desk::start(setup, trader)?;
         let mut serving = self.premises.serve(desk.clone(), (&venue, &meter), (listener, access), http::trader)?;
         if let Some(address) = &self.fix {
@@ -310,6 +319,11 @@ pub fn read_rules(file: &Path, listing: &Listing) -> Result<RuleSet> {
     let rules = RuleSet::from_toml(&read_text(file)?)
         .and_then(|rules| rules.check(listing, &Default::default()).map(|_| rules));
     rules.with_context(|| format!("{} is wrong", file.display()))
+}
+
+fn read_profile(file: &Path, listing: &Listing) -> Result<Profile> {
+    let text = if file.exists() { read_text(file)? } else { String::new() };
+    Profile::from_toml(&text, listing).with_context(|| format!("{} is wrong", file.display()))
 }
 
 async fn find_account(folder: &Folder, venue: &Arc<Venue>, secrets: &Secrets) -> Result<Account> {

@@ -144,7 +144,8 @@ async fn another_engine_trades_through_cuts_and_restarts_and_gets_each_report_on
     engine.ask(&order("x", FILLS)).await.is("11=x|39=8|103=1", "rejected for good");
     engine.ask(&order("y", "55=ACME|54=1|38=1|44=1.001")).await.is("11=y|39=8", "too many decimals");
     engine.ask("H|11=z|55=ACME|54=1").await.is("150=I|39=8|103=5", "no order");
-    engine.ask("F|41=x|11=y|55=ACME|54=1|60=20270104-12:00:00").await.is("35=j|380=3", "cannot be called back");
+    engine.ask("F|41=x|11=y|55=ACME|54=1|60=20270104-12:00:00").await.is("35=9|102=1", "no order");
+    engine.ask("AF|584=m|585=7").await.is("35=j|380=3", "AF is not supported");
     unruly::each_is_told_what_to_change(home).await;
 
     let filled = "150=F|39=2|32=10|14=10|151=0";

@@ -25,10 +25,13 @@ mod store;
 mod succession;
 #[cfg(test)]
 mod testing;
+mod users;
 mod views;
 
 pub use console::Console;
-pub use desk::{Blotter, Desk, OrderRequest, OrderState, Proof, Reason, Ticket};
+pub use desk::{
+    Blotter, Cancel, Cancellation, Desk, Limit, OrderRequest, OrderState, Proof, Reason, Selection, Ticket,
+};
 pub use indication::{AssetQuotes, BandQuote, Quotes};
 pub use listing::Listing;
 pub use maker::{BandOffer, Cap, Inventory, Offer};
@@ -37,4 +40,5 @@ pub use office::{Keeper, Office, Setup, SetupError};
 pub use problem::{Code, Problem};
 pub use store::StoreError;
 pub use succession::{SuccessionError, carry_records, check_records};
+pub use users::{Grant, Issued, Role, User, Users};
 pub use views::*;

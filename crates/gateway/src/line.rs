@@ -119,6 +119,7 @@ impl Line {
             new_floor: None,
             trouble: None,
             alarm: None,
+            desk_halt: None,
             halted: mark.void_from.map(|void_from| Refusal::Halted(Halt { void_from }).to_string()),
         };
         Ok(Self {
@@ -355,6 +356,15 @@ impl Line {
     fn alarm(&mut self, alarm: String) {
         error!(alarm, "stop trading, and have the slot audited");
         self.mark.alarm.get_or_insert(alarm);
+        self.events.push(Event::Status(self.status()));
+    }
+
+    pub(crate) fn desk_halt(&self) -> Option<&str> {
+        self.status.desk_halt.as_deref()
+    }
+
+    pub(crate) fn set_desk_halt(&mut self, halt: Option<String>) {
+        self.status.desk_halt = halt;
         self.events.push(Event::Status(self.status()));
     }
 
@@ -612,7 +622,16 @@ impl Line {
         Holdings { cash, lots: self.listing.assets().map(lots).collect() }
     }
 
+    /// An asset's reference, if it is fresh enough to be shown.
+    pub(crate) fn reference(&self, asset: qm_market::Asset) -> Option<qm_market::Price> {
+        self.fresh_references().ok()?.1.get(asset)
+    }
+
     pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
+        self.fresh_references().map(|(slot, references)| self.spreads.indication(&self.listing, slot, references))
+    }
+
+    fn fresh_references(&self) -> Result<(Slot, &ReferencePrices), Problem> {
         let none_yet = || Code::NotReady.because("no reference prices have come yet: try again in a few slots");
         let &(Slot(slot), ref references) = self.references.as_ref().ok_or_else(none_yet)?;
         // A FIX session has no other way to ask whether a daemon that has started takes orders yet.
@@ -629,6 +648,6 @@ impl Line {
                 Code::NotReady.because(format!("the last references are from slot {slot}, and too old: {advice}"))
             );
         }
-        Ok(self.spreads.indication(&self.listing, Slot(slot), references))
+        Ok((Slot(slot), references))
     }
 }

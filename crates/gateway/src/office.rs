@@ -39,6 +39,8 @@ pub struct Setup {
     pub venue: Arc<Venue>,
     /// The account's keys.
     pub secrets: Secrets,
+    /// The folder with its settings, such as a trader's limits.
+    pub home: PathBuf,
     /// Where it keeps its records. Only its owner can enter it.
     pub folder: PathBuf,
     /// The relays that it uses, all at once.
@@ -113,7 +115,7 @@ impl<K: Keeper> Office<K> {
     pub(crate) fn open(
         setup: Setup,
         account: Account,
-        keeper: impl FnOnce(&mut Line) -> Result<K, StoreError>,
+        keeper: impl FnOnce(&mut Line) -> Result<K, SetupError>,
     ) -> Result<Self, SetupError> {
         qm_net::make_private_folder(&setup.folder)?;
         let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
@@ -165,20 +167,19 @@ impl<K: Keeper> Office<K> {
 
     /// Does the work, and answers with how things stand once the client has taken the commands that it left. By then a
     /// packet that they came too late for is known to have gone.
-    pub(crate) async fn command<R: Send + 'static>(
+    pub(crate) async fn command<T: Send + 'static, R: Send + 'static>(
         &self,
-        work: impl FnOnce(&mut K, &mut Line) -> Result<(), Problem> + Send + 'static,
-        view: fn(&K, &Line) -> R,
+        work: impl FnOnce(&mut K, &mut Line) -> Result<T, Problem> + Send + 'static,
+        view: fn(&K, &Line, T) -> R,
     ) -> Result<R, Problem> {
         let (answer, answered) = oneshot::channel();
-        let sequel: Call<K> = Box::new(move |clerk| {
-            let seen = view(&clerk.keeper, &clerk.line);
-            Box::new(move || _ = answer.send(seen))
-        });
-        let begun = self.ask(|clerk| {
-            work(&mut clerk.keeper, &mut clerk.line)?;
+        let begun = self.ask(move |clerk| {
+            let done = work(&mut clerk.keeper, &mut clerk.line)?;
             clerk.line.prompt_commands.push(Command::Echo);
-            clerk.sequel = Some(sequel);
+            clerk.sequel = Some(Box::new(move |clerk| {
+                let seen = view(&clerk.keeper, &clerk.line, done);
+                Box::new(move || _ = answer.send(seen))
+            }));
             Ok(())
         });
         begun.await?;

@@ -28,6 +28,14 @@ pub enum Code {
     BadSize,
     /// A rule is out of the venue's bounds.
     BadRule,
+    /// The order breaks a limit of the desk's, which the message names.
+    OverLimit,
+    /// The desk is halted, and takes no orders.
+    DeskHalted,
+    /// The order can no longer be replaced.
+    TooLate,
+    /// A file in the daemon's folder cannot be written. The message says what holds meanwhile.
+    NotSaved,
     /// The client order id names a different order, or may be that of one which the records had lost.
     IdInUse,
     /// There is no such order, and none with that id has traded. From the console: there is no such evidence.
@@ -38,7 +46,7 @@ pub enum Code {
     WrongMethod,
     /// The token is missing or wrong.
     Unauthorized,
-    /// The request came from another site, or under another name.
+    /// The request came from another site, or under another name, or its token may not do that.
     Forbidden,
     /// The caller took too long to send or to read.
     TooSlow,

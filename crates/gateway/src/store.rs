@@ -87,6 +87,9 @@ pub struct Mark {
     pub orders: Pending,
     /// If the venue has been halted, the first slot whose result is void.
     pub void_from: Option<Slot>,
+    /// What a trader's limit for the day rests on.
+    #[serde(default)]
+    pub traded: crate::desk::Traded,
     /// The first alarm that nobody has cleared.
     pub alarm: Option<String>,
     /// What keeps a maker from quoting.

@@ -125,6 +125,7 @@ pub fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
     Setup {
         venue: stage.venue,
         secrets: stage.keyring.trader(0),
+        home: folder.into(),
         folder: folder.join("data"),
         relays: vec![RelayId(0)],
         archives: Vec::new(),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Fill, Problem, Quotes, Quoting, Ticket};
+use crate::{Cancellation, Fill, Problem, Quotes, Quoting, Ticket};
 
 /// How a daemon stands. Nothing in it depends on an order.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -44,6 +44,8 @@ pub struct Status {
     pub alarm: Option<String>,
     /// If the venue has been halted for good, from which slot on its results are void.
     pub halted: Option<String>,
+    /// If this trader's own desk is halted, by whom and when. It takes no order until that is ended, though it is `ready`.
+    pub desk_halt: Option<String>,
 }
 
 /// What the account holds. The venue states one balance in each slot, so a new daemon takes a few to learn them all.
@@ -72,6 +74,11 @@ pub enum Event {
     Status(Status),
     /// An order has changed.
     Order(Ticket),
+    /// The answer to this subscriber's own cancel or replace. If it is `pending`, the order's events tell the rest.
+    Cancel {
+        /// One for each order that it was for.
+        orders: Vec<Cancellation>,
+    },
     /// A balance has changed, or become known.
     Balances(Holdings),
     /// A result has come, with its references.

@@ -7,6 +7,8 @@ const SHOWN_ORDERS = 50;
 const CURRENT_SLOTS = 10;
 const PATIENCE_MS = 4000;
 const NO_ANSWER = "The daemon did not answer.";
+// The page asks before it sends a limit that is further than this from the reference.
+const FAR_PERCENT = 3;
 const LARGEST_NUMBER = 2 ** 32 - 1;
 
 // The daemon's pass, which is worth nothing once that daemon has stopped, comes
@@ -33,6 +35,10 @@ let slotMs = 1000;
 let lastSent = null;
 // The last indications, and the moment at which they are too old to show.
 let quotes = null;
+// The token's name and role, once they are known.
+let me = {};
+// The order that the ticket is to replace.
+let replacing = null;
 
 const isWorking = (order) => ["queued", "placed", "unknown"].includes(order.state);
 const withId = (id) => [...orders.values()].find((order) => order.id === id);
@@ -44,9 +50,9 @@ function newId() {
   return `${date}web-${Array.from(crypto.getRandomValues(new Uint32Array(2)), (part) => part.toString(36)).join("")}`;
 }
 
-async function exchange(path, body) {
+async function exchange(path, body, moreMs = 0) {
   const headers = { authorization: `Bearer ${sessionStorage.token ?? ""}` };
-  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const signal = AbortSignal.timeout(PATIENCE_MS + moreMs);
   const answer = await fetch(`v1/${path}`, { headers, signal, ...(body && { method: "POST", body: JSON.stringify(body) }) });
   const value = await answer.json();
   if (!answer.ok) throw value;
@@ -94,13 +100,19 @@ function showStatus(status) {
     for (const key of Object.keys(localStorage)) if (key.startsWith(owner)) recall(key.slice(owner.length));
     showUnanswered();
   }
-  $("subtitle").textContent = `${status.account} · ${status.venue}`;
-  if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
+  $("subtitle").textContent = [status.account, status.venue, me.role !== "owner" && me.name].filter(Boolean).join(" · ");
+  $("halt").hidden = me.role === "read" || !!status.desk_halt;
+  $("unhalt").hidden = me.role !== "owner" || !status.desk_halt;
+  if (status.desk_halt) showLink("bad", "halted");
+  else if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
-  say("notice", status.halted ?? status.alarm ?? status.trouble);
-  $("send").disabled = !status.ready;
+  say("notice", status.halted ?? status.alarm ?? status.desk_halt ?? status.trouble);
+  $("send").disabled = !status.ready || !!status.desk_halt;
   if (!form.symbol.length) form.symbol.append(...status.symbols.map((symbol) => el("option", "", symbol)));
+  if (me.role === "halt") return;
   call("traffic").then(showTraffic, () => {});
+  const cells = (it) => [it.name, grouped(it.bound), grouped(it.used ?? "")];
+  call("limits").then((all) => rows("limits", all.map(cells), "There are none."), () => {});
 }
 
 function showTraffic(slots) {
@@ -116,7 +128,64 @@ function showBalances({ cash, lots }) {
 function takeQuotes(latest) {
   quotes = { ...latest, lapses: performance.now() + CURRENT_SLOTS * slotMs };
   showQuotes();
+  showWorth();
 }
+
+const referenceOf = (symbol) => quotes?.assets.find((it) => it.symbol === symbol)?.reference;
+
+function showWorth() {
+  const { symbol, size, limit } = Object.fromEntries(new FormData(form));
+  const reference = performance.now() < quotes?.lapses && referenceOf(symbol);
+  const worth = size * limit > 0 && size * limit < 1e21 ? ` At its limit it comes to about ${grouped(Math.round(size * limit))}.` : "";
+  $("worth").textContent = (reference ? `The reference is ${reference}.` : "There is no fresh reference.") + worth;
+}
+
+// Asks the person, if the limit is far from the last reference.
+function isMeant(order) {
+  const reference = referenceOf(order.symbol);
+  const percent = (100 * (order.limit - reference)) / reference;
+  if (!reference || !(Math.abs(percent) > FAR_PERCENT)) return true;
+  const distance = `${Math.abs(percent).toFixed(1)}% ${percent > 0 ? "above" : "below"}`;
+  return confirm(`The limit ${order.limit} is ${distance} the reference, ${reference}. Do you mean to ${named(order)} with it?`);
+}
+
+function edit(order) {
+  replacing = order;
+  $("send").textContent = order ? `Replace ${named(order)}, limit ${order.limit}` : "Send";
+  $("keep").hidden = !order;
+  if (!order) return;
+  for (const field of ["side", "size", "symbol", "limit", "retry_slots"]) form[field].value = order[field];
+  form.limit.focus();
+  showWorth();
+}
+
+// Sends a halt or a cancel of all orders, and says what it achieved.
+async function brake(path, what) {
+  say("brake", `${what} is on its way…`);
+  try {
+    const results = (await exchange(path, {}, 3 * slotMs)).value.map((it) => it.result);
+    const counts = [["cancelled", "cancelled"], ["too_late", "too late"], ["pending", "may still fill"]]
+      .map(([result, words]) => [results.filter((it) => it === result).length, words]).filter(([count]) => count);
+    say("brake", [`${what} was taken`, counts.map((it) => it.join(" ")).join(", ")].filter(Boolean).join(": ") + ".");
+  } catch (problem) {
+    say("brake", problem.error ? problem.message : `${NO_ANSWER} ${what} may not have got through: press again.`);
+  }
+}
+
+$("halt").onclick = () => brake("halt", "The halt");
+$("cancel-all").onclick = () => brake("cancel", "The cancel");
+$("unhalt").onclick = () => {
+  if (!confirm("Take orders again, from every user and program?")) return;
+  call("unhalt", {}).then(() => say("brake"), (problem) => say("brake", problem.error ? problem.message : NO_ANSWER));
+};
+$("keep").onclick = () => {
+  edit(null);
+  form.size.value = "";
+};
+form.oninput = ({ target }) => {
+  if (["side", "symbol"].includes(target.name)) form.limit.value = "";
+  showWorth();
+};
 
 function showQuotes() {
   const assets = performance.now() < quotes?.lapses ? quotes.assets : [];
@@ -128,10 +197,10 @@ function showQuotes() {
 }
 
 function outcome(order) {
-  if (order.state === "filled") return `at ${order.price}${order.stopped ? ": the stop came too late" : ""}`;
+  if (order.state === "filled") return `at ${order.price}${order.stopped ? ": the cancel came too late" : ""}`;
   // Records of format 1 have only the reason.
   if (order.state === "unfilled") return order.why ?? order.reason.replace("_", " ");
-  if (order.state === "void") return "its fill was undone when the venue was halted";
+  if (order.state === "void") return "any fill that it had was undone when the venue was halted";
   if (order.state === "unknown" || order.state === "lost") return `${order.stopped ? "stopped, but " : ""}it may have filled: do not replace it`;
   if (order.stopped) return "stopped, but its last try may still fill";
   if (order.tries > 1) return `try ${order.tries}, as ${order.why}`;
@@ -157,8 +226,10 @@ async function stop(id, line) {
 }
 
 function addWorking(order) {
-  const [button, news, trouble] = [el("button", "", "stop trying"), el("p", "note"), Object.assign(el("p", "bad"), { hidden: true })];
-  const line = { news, trouble, row: el("li", "", el("b", "", `${named(order)}, limit ${order.limit}`), button, news, trouble) };
+  const [button, news, trouble] = [el("button", "", "cancel"), el("p", "note"), Object.assign(el("p", "bad"), { hidden: true })];
+  const change = Object.assign(el("button", "", "replace"), { onclick: () => edit(order) });
+  button.hidden = change.hidden = me.role === "read";
+  const line = { news, trouble, row: el("li", "", el("b", "", `${named(order)}, limit ${order.limit}`), button, change, news, trouble) };
   button.onclick = () => stop(order.id, line);
   // The line may move while it is pressed.
   button.onpointerdown = ({ pointerId }) => button.setPointerCapture(pointerId);
@@ -177,6 +248,7 @@ function showWorking(all) {
     working.get(order.id).news.textContent = [`${order.state} for slot ${grouped(order.slot)}`, outcome(order)].filter(Boolean).join(": ");
   }
   $("none-working").hidden = all.length > 0;
+  $("cancel-all").hidden = !all.length || me.role === "read";
 }
 
 function showOrders(...changed) {
@@ -192,7 +264,7 @@ function showOrders(...changed) {
   const shown = latest.filter((order) => orders.has(order.number));
   const cells = (it) => [
     el("span", "faint", new Date(it.taken_ms).toLocaleTimeString("en-GB")), grouped(it.slot), named(it),
-    it.limit, pill(TONES[it.state] ?? "faint", it.state), outcome(it), it.proof ? pill(TONES[it.proof] ?? "faint", it.proof) : "",
+    it.limit, pill(TONES[it.state] ?? "faint", it.state), outcome(it), it.proof ? pill(TONES[it.proof] ?? "faint", it.proof) : "", it.user ?? "",
   ];
   rows("blotter", shown.map(cells), "No orders yet. Cover goes out in every slot all the same.");
   showWorking(shown.filter(isWorking).reverse());
@@ -222,6 +294,7 @@ form.addEventListener("submit", async (event) => {
   } catch (advice) {
     return say("refusal", advice);
   }
+  if (!isMeant({ side, size, symbol, limit })) return say("refusal", "Nothing was sent.");
   // An order that is typed anew is the same, however its numbers are written and however long it may try.
   const terms = `${side} ${size} ${symbol}, limit ${Number(limit)}`;
   recall(terms);
@@ -235,14 +308,17 @@ form.addEventListener("submit", async (event) => {
   own.sends++;
   lastSent = own.id;
   say("refusal");
+  say("brake");
   say("answer", "Sending…");
   try {
-    const { value, status } = await exchange("orders", { id: own.id, side, size, symbol, limit: limit.trim(), retry_slots });
-    showOrders(value);
+    const order = { id: own.id, side, size, symbol, limit: limit.trim(), retry_slots };
+    const { value, status } = await (replacing ? exchange(`orders/${replacing.id}/replace`, order, 3 * slotMs) : exchange("orders", order));
+    showOrders(value.replacement ?? value);
+    edit(null);
     forget(terms, own);
     // The form cannot be sent without a size, so a double click places no second order.
     form.size.value = "";
-    if (status === 201) {
+    if (status === 201 || value.replacement) {
       say("refusal");
     } else {
       const taken = new Date(value.taken_ms).toLocaleString("en-GB");
@@ -267,7 +343,11 @@ form.addEventListener("submit", async (event) => {
 
 // Returns once the stream has closed, and fails once the daemon does not answer.
 async function follow() {
+  me = await call("me");
+  $("entry").hidden = me.role === "read";
+  $("desk").hidden = me.role === "halt";
   showStatus(await call("status"));
+  while (me.role === "halt") await pause(1000).then(() => call("status")).then(showStatus);
   const socket = new WebSocket(new URL("v1/stream", location.href.replace(/^http/, "ws")), ["bearer", sessionStorage.token]);
   const show = { status: showStatus, order: showOrders, balances: showBalances, quotes: takeQuotes };
   let heard = performance.now();
@@ -306,7 +386,8 @@ for (;;) {
   }
   showLink("bad", problem?.error === "too_many" ? "the daemon has too many calls" : "the daemon does not answer");
   if (problem?.error) say("notice", problem.message);
-  // No bound on calls applies to this one, nor to a stop.
+  $("halt").hidden = me.role === "read";
+  // No bound on calls applies to this one, nor to a cancel or a halt.
   await call("working").then((all) => {
     for (const order of orders.values()) if (isWorking(order)) orders.delete(order.number);
     showOrders(...all);

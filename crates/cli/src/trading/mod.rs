@@ -1,9 +1,11 @@
 //! The commands that talk to a trader's or a maker's own daemon.
 
+mod controls;
 mod order;
 pub mod remote;
 mod rule;
 pub mod show;
+mod token;
 
 use anyhow::Result;
 use qm_gateway::{Code, Fill, OrderRequest, Quotes, Status, Ticket};
@@ -16,6 +18,11 @@ pub enum Trading {
     ///
     /// It exits with 0 if the order filled, and with 3 if it did not.
     Order(order::Order),
+    #[command(flatten)]
+    Controls(controls::Controls),
+    /// Make, list or revoke the named tokens with which colleagues and programs call a daemon
+    #[command(subcommand)]
+    Token(token::Token),
     /// Make an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill
     StopTrying {
         /// The order's id
@@ -67,6 +74,8 @@ impl Trading {
     fn run_blocking(self) -> Result<()> {
         match self {
             Self::Order(order) => order.run(),
+            Self::Controls(controls) => controls.run(),
+            Self::Token(token) => token.run(),
             Self::StopTrying { id, target } => {
                 OrderRequest::check_id(&id)?;
                 let ticket: Ticket =

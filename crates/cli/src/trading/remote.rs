@@ -22,7 +22,7 @@ pub enum Owner {
 
 #[derive(clap::Args)]
 pub struct Target {
-    /// The folder of the running daemon
+    /// The folder of the running daemon. With a named token in QUILLMARK_TOKEN, it may be HOST:PORT instead
     #[arg(long, env = "QUILLMARK_DAEMON", default_value = ".")]
     pub daemon: PathBuf,
     /// Print JSON, one value on a line
@@ -33,25 +33,63 @@ pub struct Target {
 pub struct Remote {
     agent: ureq::Agent,
     address: String,
-    pass: Pass,
+    secret: Secret,
+}
+
+/// What a call shows.
+enum Secret {
+    Pass(Pass),
+    /// A named token. Its holder cannot tell who has the daemon's port.
+    Named(String),
+}
+
+impl Secret {
+    fn expose(&self) -> &str {
+        match self {
+            Self::Pass(pass) => pass.secret.expose(),
+            Self::Named(token) => token,
+        }
+    }
+
+    fn is_live(&self) -> bool {
+        !matches!(self, Self::Pass(pass) if !pass.is_live())
+    }
 }
 
 impl Target {
     pub fn connect(&self) -> Result<Remote> {
-        // A pass that is still live later shows that the address, read after it, is its own daemon's.
-        let pass = Pass::read(&self.daemon);
+        let (address, secret) = match std::env::var_os("QUILLMARK_TOKEN") {
+            Some(token) => (self.address()?, Secret::Named(token.to_string_lossy().trim().into())),
+            None => self.address_and_pass()?,
+        };
+        // A proxy named in the environment must not see orders.
+        let config =
+            ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
+        Ok(Remote { agent: config.build().into(), address, secret })
+    }
+
+    fn address(&self) -> Result<String> {
+        let given = self.daemon.to_string_lossy();
+        let is_address =
+            !given.contains('/') && given.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if is_address && !self.daemon.is_dir() {
+            return Ok(given.into());
+        }
         let address = std::fs::read_to_string(self.daemon.join("address")).ok().with_context(|| {
             format!(
                 "no daemon has run in {:?}: start one, and name its folder with --daemon or QUILLMARK_DAEMON",
                 self.daemon
             )
         })?;
+        Ok(address.trim().into())
+    }
+
+    fn address_and_pass(&self) -> Result<(String, Secret)> {
+        // A pass that is still live later shows that the address, read after it, is its own daemon's.
+        let (pass, address) = (Pass::read(&self.daemon), self.address()?);
         let pass = pass
             .with_context(|| format!("cannot use the pass in {:?}: check that the daemon is running", self.daemon))?;
-        // A proxy named in the environment must not see orders.
-        let config =
-            ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
-        Ok(Remote { agent: config.build().into(), address: address.trim().to_owned(), pass })
+        Ok((address, Secret::Pass(pass)))
     }
 
     pub fn trader(&self) -> Result<Remote> {
@@ -105,16 +143,16 @@ impl Remote {
 
     /// If the daemon refuses, the error is a [`Problem`].
     pub fn text(&self, path: &str, body: Option<String>) -> Result<String> {
-        let (url, bearer) = (format!("http://{}{path}", self.address), format!("Bearer {}", self.pass.secret.expose()));
+        let (url, bearer) = (format!("http://{}{path}", self.address), format!("Bearer {}", self.secret.expose()));
         let silent = || format!("no answer from {}: check that the daemon is running", self.address);
-        ensure!(self.pass.is_live(), silent());
+        ensure!(self.secret.is_live(), silent());
         let sent = match body {
             Some(body) => self.agent.post(url).header("authorization", bearer).send(body),
             None => self.agent.get(url).header("authorization", bearer).call(),
         };
         let mut response = sent.with_context(silent)?;
         let text = response.body_mut().read_to_string().with_context(silent)?;
-        ensure!(self.pass.is_live(), silent());
+        ensure!(self.secret.is_live(), silent());
         if response.status().is_success() {
             return Ok(text);
         }
@@ -123,6 +161,6 @@ impl Remote {
 
     /// A browser does not send the part after `#`, so the pass reaches no log.
     pub fn page(&self) -> String {
-        format!("http://{}/#{}", self.address, self.pass.secret.expose())
+        format!("http://{}/#{}", self.address, self.secret.expose())
     }
 }

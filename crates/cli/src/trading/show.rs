@@ -1,6 +1,6 @@
 //! A daemon's answers, in words and tables.
 
-use qm_gateway::{Fill, Holdings, Offer, OrderState, Proof, Quotes, Quoting, Sides, Standing, Ticket};
+use qm_gateway::{Cancel, Fill, Holdings, Offer, OrderState, Proof, Quotes, Quoting, Sides, Standing, Ticket};
 use qm_market::Side;
 
 /// Columns are set to the right, but for those whose heads start with `<`.
@@ -96,7 +96,7 @@ pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
         }
         OrderState::Unknown => ("unknown", "no word yet. It may have filled, so do not replace it".into()),
         OrderState::Lost => ("lost", "its outcome cannot be read: three or more nodes are corrupt".into()),
-        OrderState::Void => ("void", "its fill was undone when the venue was halted".into()),
+        OrderState::Void => ("void", "any fill that it had was undone when the venue was halted".into()),
         OrderState::Unfilled => ("unfilled", why_unfilled(ticket).unwrap_or_default()),
         OrderState::Filled => {
             let price = or_dash(&ticket.price);
@@ -115,9 +115,21 @@ pub fn orders(tickets: &[Ticket]) -> String {
             Proof::Unchecked => "unchecked",
         });
         let order = format!("{side} {size} {symbol}");
-        [number.to_string(), id.clone(), slot.to_string(), order, limit.clone(), state.into(), proof.into(), words]
+        let too_late = if ticket.cancel == Some(Cancel::TooLate) { ": the cancel came too late" } else { "" };
+        let words = words + too_late;
+        [
+            number.to_string(),
+            id.clone(),
+            slot.to_string(),
+            order,
+            limit.clone(),
+            state.into(),
+            proof.into(),
+            or_dash(&ticket.user),
+            words,
+        ]
     };
-    table(["no.", "<id", "slot", "<order", "limit", "<state", "<proof", "<"], tickets.iter().rev().map(row))
+    table(["no.", "<id", "slot", "<order", "limit", "<state", "<proof", "<user", "<"], tickets.iter().rev().map(row))
 }
 
 pub fn fill(fill: &Fill) -> String {

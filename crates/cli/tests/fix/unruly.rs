@@ -81,8 +81,8 @@ async fn garbler(home: &Path) {
     caller.socket.write_all(&bytes).await.unwrap();
     caller.hears("a garbled message was ignored: CheckSum (10)").await;
     caller.next -= 1;
-    caller.send("D", "11=a|55=ACME|54=1|40=2|").await;
-    caller.hears("|45=2|371=38|372=D|373=1|58=OrderQty (38) is missing").await;
+    caller.send("D", "11=a|55=ACME|54=1|38=1|").await;
+    caller.hears("|45=2|371=40|372=D|373=1|58=OrdType (40) is missing").await;
 }
 
 async fn flooder(home: &Path) {

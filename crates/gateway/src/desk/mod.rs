@@ -1,7 +1,12 @@
 //! A trader's order desk. Every door, whatever it speaks, goes through this.
 
 mod blotter;
+mod cancel;
 mod claim;
+mod halt;
+mod intake;
+mod limits;
+mod open;
 #[cfg(test)]
 mod schedules;
 #[cfg(test)]
@@ -9,14 +14,25 @@ mod tests;
 mod ticket;
 pub(crate) mod unlisted;
 
+use std::time::Duration;
+
 use qm_market::{Account, TraderId};
 use qm_primitives::Time;
 
 pub use blotter::Blotter;
 pub(crate) use blotter::Pending;
+pub use cancel::{Cancel, Cancellation, Selection};
+pub(crate) use intake::Origin;
+pub use limits::Limit;
+pub(crate) use limits::Traded;
 pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
 
-use crate::{Office, Problem, Setup, SetupError, Status};
+use crate::line::Line;
+use crate::{Office, Problem, Setup, SetupError, Status, User};
+
+/// How long a cancel waits for the outcome of a try that had gone.
+const CANCEL_WAIT_SLOTS: u64 = 3;
+const LONGEST_CANCEL_WAIT: Duration = Duration::from_secs(20);
 
 /// A running trader: it sends cover in every slot, and verifies all that it is told.
 ///
@@ -26,16 +42,20 @@ pub type Desk = Office<Blotter>;
 impl Desk {
     /// Starts the trader's client, and finds out what became of the orders that an earlier life left open.
     pub fn start(setup: Setup, trader: TraderId) -> Result<Self, SetupError> {
+        let home = setup.home.clone();
         Self::open(setup, Account::Trader(trader), |line| {
             crate::fix::take_over_journal(line)?;
-            Blotter::load(trader, line)
+            let mut blotter = Blotter::load(trader, line)?;
+            blotter.obey(line, home)?;
+            Ok(blotter)
         })
     }
 
     /// Takes an order, and answers once it is on disk. Asking again with the same id and terms, even after a crash,
     /// gives that order as it now stands. The flag says whether the order is new.
-    pub async fn submit(&self, request: OrderRequest) -> Result<(Ticket, bool), Problem> {
-        self.call(|blotter, line| blotter.submit(line, Time::now(), request)).await
+    pub async fn submit(&self, request: OrderRequest, user: &User) -> Result<(Ticket, bool), Problem> {
+        let origin = Origin { user: Some(user.name.clone()), ..Origin::default() };
+        self.call(|blotter, line| blotter.take(line, Time::now(), request, origin)).await
     }
 
     /// The order with this id. It is `NotFound` only if none can have traded, whatever records have been put back.
@@ -45,10 +65,79 @@ impl Desk {
 
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
     /// By the time of the answer an order that could be called back has ended.
-    pub async fn stop_retrying(&self, id: String) -> Result<Ticket, Problem> {
-        let stopped = id.clone();
-        self.command(move |blotter, line| blotter.stop_retrying(line, &stopped).map(drop), |_, _| ()).await?;
-        self.order(id).await
+    pub async fn cancel(&self, id: String, user: &User) -> Result<Cancellation, Problem> {
+        let mut all = self.brake(user, |blotter, line, user| blotter.cancel(line, &id, user).map(|_| vec![id])).await?;
+        Ok(all.remove(0))
+    }
+
+    /// The same for each working order, oldest first.
+    pub async fn cancel_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
+        self.brake(user, move |blotter, line, user| blotter.cancel_all(line, &which, user)).await
+    }
+
+    /// Cancels an order, and takes one that is sent only if that succeeds. Asking again is as safe as with [`Self::submit`].
+    pub async fn replace(&self, id: String, request: OrderRequest, user: &User) -> Result<Cancellation, Problem> {
+        let replace = |blotter: &mut Blotter, line: &mut Line, user: &str| {
+            let origin = Origin { user: Some(user.into()), replaces: Some(id.clone()), ..Origin::default() };
+            blotter.take(line, Time::now(), request, origin).map(|_| vec![id])
+        };
+        Ok(self.brake(user, replace).await?.remove(0))
+    }
+
+    /// Cancels every order, and takes no more until [`Self::unhalt`], across restarts too.
+    pub async fn halt(&self, user: &User) -> Result<Vec<Cancellation>, Problem> {
+        let (desk, user) = (self.clone(), user.clone());
+        // A caller that hangs up must not leave the halt unwritten.
+        let halt = tokio::spawn(async move {
+            let orders = desk.brake(&user, |blotter, line, user| blotter.halt(line, Time::now(), user)).await?;
+            desk.call(|blotter, line| blotter.keep_halt(line)).await.map(|()| orders)
+        });
+        halt.await.map_err(|_| crate::office::stopped())?
+    }
+
+    /// Takes orders again.
+    pub async fn unhalt(&self) -> Result<Status, Problem> {
+        self.call(|blotter, line| blotter.unhalt(line).map(|()| line.status())).await
+    }
+
+    /// Does work that stops the orders whose ids it gives, and says how they stand once the client has heard of it.
+    async fn brake(
+        &self,
+        user: &User,
+        work: impl FnOnce(&mut Blotter, &mut Line, &str) -> Result<Vec<String>, Problem> + Send + 'static,
+    ) -> Result<Vec<Cancellation>, Problem> {
+        let user = user.name.clone();
+        let view =
+            |_: &_, line: &Line, ids: Vec<String>| ids.iter().map(|id| Blotter::cancellation(line, id)).collect();
+        self.command(move |blotter, line| work(blotter, line, &user), view).await?
+    }
+
+    /// Waits a few slots for those that are pending.
+    pub async fn conclude(&self, mut orders: Vec<Cancellation>) -> Result<Vec<Cancellation>, Problem> {
+        let mut events = self.subscribe();
+        let patience = self.call(|_, line| Ok(line.span(CANCEL_WAIT_SLOTS))).await?;
+        let deadline = tokio::time::Instant::now() + patience.min(LONGEST_CANCEL_WAIT);
+        loop {
+            orders = self
+                .call(move |_, line| orders.iter().map(|it| Blotter::cancellation(line, &it.order.id)).collect())
+                .await?;
+            let is_pending = orders.iter().any(|order| order.result == Cancel::Pending);
+            if !is_pending || tokio::time::Instant::now() >= deadline {
+                return Ok(orders);
+            }
+            _ = tokio::time::timeout_at(deadline, events.recv()).await;
+            events = events.resubscribe();
+        }
+    }
+
+    /// The limits that are in force.
+    pub async fn limits(&self) -> Result<Vec<Limit>, Problem> {
+        self.call(|blotter, line| Ok(blotter.limits(line))).await
+    }
+
+    /// Reads their file again. Orders that are working go on.
+    pub async fn reload_limits(&self) -> Result<Vec<Limit>, Problem> {
+        self.call(|blotter, line| blotter.read_limits(line).map(|()| blotter.limits(line))).await
     }
 
     /// Every order whose outcome is still to come, newest first.

@@ -6,10 +6,11 @@ use qm_market::{Lots, Order, Side, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Code, Listing, Problem};
+use crate::{Cancel, Code, Listing, Problem};
 
 const LONGEST_ID: usize = 64;
-const MAX_RETRY_SLOTS: u32 = 3600;
+/// A week, at the usual length.
+pub(super) const MAX_RETRY_SLOTS: u32 = 604_800;
 
 /// A request to trade. It fills whole, at the limit or better, or not at all.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -114,6 +115,23 @@ pub struct Ticket {
     /// Whether a stop came while it was working. A try that could not be called back may fill all the same.
     #[serde(default)]
     pub stopped: bool,
+    /// The name of the token that it was sent with, or `owner`. Null for an order that was found.
+    pub user: Option<String>,
+    /// The SenderCompID, if it came over FIX.
+    pub session: Option<String>,
+    /// What a cancel, a stop, a replace or a halt achieved, if one came while it was working.
+    pub cancel: Option<Cancel>,
+    /// The user who asked for that.
+    pub cancelled_by: Option<String>,
+    /// The id of the order whose place it takes.
+    pub replaces: Option<String>,
+    /// The id of the order that takes its place, if it ends unfilled.
+    pub replaced_by: Option<String>,
+    /// For FIX's Day and GTD: it is sent in no slot that closes after this time, in milliseconds since 1970.
+    pub expires_ms: Option<u64>,
+    /// Whether it ended because that time had come.
+    #[serde(default)]
+    pub timed_out: bool,
     /// For each lot, if it filled.
     pub price: Option<String>,
     /// The asset's reference price in the slot of the latest try that has ended.

@@ -14,7 +14,7 @@ use tracing::warn;
 
 use super::conversation::{Conversation, FixSettings, Next};
 use super::wire::{Decoder, Message};
-use crate::{Desk, Problem};
+use crate::{Desk, Problem, User};
 
 /// More wait to be accepted. Those that do not log on make room within seconds.
 const MAX_CONNECTIONS: usize = 256;
@@ -66,8 +66,8 @@ impl Acceptor {
     async fn attend(self: Arc<Self>, mut socket: TcpStream) {
         _ = socket.set_nodelay(true);
         match self.admit(&mut socket).await {
-            Ok((_seat, conversation)) => {
-                if let Err(problem) = self.hold(&mut socket, conversation).await {
+            Ok((_seat, user, conversation)) => {
+                if let Err(problem) = self.hold(&mut socket, &user, conversation).await {
                     warn!(%problem, "a FIX connection is dropped");
                 }
             }
@@ -82,23 +82,25 @@ impl Acceptor {
         _ = timeout(PATIENCE, close).await;
     }
 
-    async fn admit(&self, socket: &mut TcpStream) -> Result<(Seat<'_>, Conversation), String> {
+    async fn admit(&self, socket: &mut TcpStream) -> Result<(Seat<'_>, User, Conversation), String> {
         let mut decoder = Decoder::default();
         let late = |_| Err(format!("send a whole Logon (35=A) within {} s of connecting", PATIENCE.as_secs()));
         let first = timeout(PATIENCE, first_message(socket, &mut decoder)).await.unwrap_or_else(late)?;
-        let logon = self.settings.admit(&first, Time::now())?;
+        let (logon, visitor) = self.settings.admit(&first, Time::now())?;
         if !self.logged_on().insert(logon.client.clone()) {
             return Err("that SenderCompID (49) is logged on: close its other connection, or use another name".into());
         }
         let seat = Seat(self, logon.client.clone());
-        let opened = self.desk.call(|_, line| Conversation::open(line, logon, decoder, Time::now()));
-        Ok((seat, opened.await.map_err(|problem| problem.message)?))
+        let user = visitor.user.clone();
+        let opened = self.desk.call(|_, line| Conversation::open(line, logon, visitor, decoder, Time::now()));
+        Ok((seat, user, opened.await.map_err(|problem| problem.message)?))
     }
 
     /// Returns when the connection should be closed. The client misses nothing that it cannot ask for again.
-    async fn hold(&self, socket: &mut TcpStream, mut conversation: Conversation) -> Result<(), Problem> {
+    async fn hold(&self, socket: &mut TcpStream, user: &User, mut conversation: Conversation) -> Result<(), Problem> {
         let mut bytes = [0; READ_BYTES];
         loop {
+            self.settings.users.check(user)?;
             let mut events = self.desk.subscribe();
             let turn =
                 self.desk.call(|blotter, line| Ok((conversation.turn(blotter, line, Time::now())?, conversation)));

@@ -9,42 +9,50 @@
 //! under new numbers and with PossResend.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qm_primitives::Time;
-use subtle::ConstantTimeEq;
 
-use super::dealer::{Dealer, Turn};
+use super::dealer::{Dealer, Visitor};
+use super::profile::Profile;
 use super::reports;
 use super::session::{Logon, Output, Session};
 use super::tables::{KEPT_NUMBERS, MAX_SESSIONS, Progress, SENT, SESSIONS};
 use super::tag;
+use super::turn::Turn;
 use super::wire::{Decoder, Garbled, Message};
 use crate::http::Token;
 use crate::line::Line;
 use crate::store::Change;
-use crate::{Blotter, Code, Problem, StoreError};
+use crate::{Blotter, Code, Problem, Role, StoreError, Users};
 
 const MESSAGES_A_SECOND: u32 = 200;
+/// Rejections come in runs, and are given again to whoever asks. So those of this long share a TestRequest.
+const REJECTIONS_WAIT: Duration = Duration::from_secs(5);
 const RESENT_AT_ONCE: usize = 256;
 
 /// Who may log on.
 pub struct FixSettings {
     /// The acceptor's own CompID.
     pub name: String,
-    /// What a Logon's Password must be.
+    /// What a Logon's Password must be,
     pub token: Token,
+    /// or one of these.
+    pub users: Users,
+    /// What orders may call the account and its assets.
+    pub profile: Arc<Profile>,
 }
 
 impl FixSettings {
     /// Reads a connection's first message, or says what to change.
-    pub(crate) fn admit(&self, message: &Message, now: Time) -> Result<Logon, String> {
+    pub(crate) fn admit(&self, message: &Message, now: Time) -> Result<(Logon, Visitor), String> {
         let logon = Logon::read(message, &self.name, now)?;
         let shown = message.get(tag::PASSWORD).unwrap_or_default();
-        if !bool::from(shown.as_bytes().ct_eq(self.token.expose().as_bytes())) {
-            return Err("Password (554) must be the contents of the file `token` in the daemon's folder".into());
-        }
-        Ok(logon)
+        let user = self.users.identify(shown, &[&self.token]).filter(|user| user.role != Role::Halt).ok_or(
+            "Password (554) must be the contents of the file `token` in the daemon's folder, or a token that may read or trade",
+        )?;
+        Ok((logon, Visitor { user, profile: self.profile.clone() }))
     }
 }
 
@@ -77,6 +85,8 @@ pub struct Conversation {
     unread_from: u64,
     /// No ending has a higher number.
     last_ending: u64,
+    /// The uptime from which the client is to be asked whether it has read that.
+    asks_at: Duration,
     was_slow: bool,
     /// The uptime at which the present second began, and the messages read in it.
     second: (Duration, u32),
@@ -84,7 +94,7 @@ pub struct Conversation {
 
 impl Conversation {
     /// Answers a Logon that has been admitted. `decoder` holds what came after it.
-    pub fn open(line: &Line, logon: Logon, decoder: Decoder, now: Time) -> Result<Self, Problem> {
+    pub fn open(line: &Line, logon: Logon, visitor: Visitor, decoder: Decoder, now: Time) -> Result<Self, Problem> {
         let (client, resets) = (logon.client.clone(), logon.resets);
         let stored = SESSIONS.get(&line.store, &client, 0)?;
         if stored.is_none() && SESSIONS.count(&line.store)? >= MAX_SESSIONS {
@@ -92,11 +102,16 @@ impl Conversation {
             return Err(Code::TooMany.because(advice));
         }
         let stored = match stored {
+            // Whoever may only read must not take a trading session's reports from it.
+            Some(stored) if stored.owed.copy_from.is_some() != visitor.is_copy() => {
+                let advice = "a SenderCompID (49) is a drop copy's or a trader's for good: use another, or the other kind of token";
+                return Err(Code::Forbidden.because(advice));
+            }
             Some(stored) => stored,
-            None => Progress { owed: Dealer::owed_at_first(line, now)?, ..Progress::default() },
+            None => Progress { owed: Dealer::owed_at_first(line, &visitor, now)?, ..Progress::default() },
         };
         let mut conversation = Self {
-            dealer: Dealer::new(&logon, line.uptime, stored.owed.clone()),
+            dealer: Dealer::new(&logon, visitor, line.uptime, stored.owed.clone()),
             session: Session::open(logon, stored.numbers, now),
             client,
             decoder,
@@ -105,6 +120,7 @@ impl Conversation {
             changes: Vec::new(),
             unread_from: stored.unread_from,
             last_ending: stored.numbers.next_out - 1,
+            asks_at: Duration::ZERO,
             was_slow: stored.was_slow,
             second: (line.uptime, 0),
             stored,
@@ -137,15 +153,18 @@ impl Conversation {
             next = self.converse(blotter, line, now)?;
             self.session.tick(now);
         }
-        let mut outputs = self.keep();
+        let mut outputs = self.keep(line.uptime);
         if self.session.is_over() && self.session.read_before() == 0 {
             // These wait in the records until the client's next Logon shows it that it lacks them.
             self.say_again(line, now)?;
             self.unread_from = self.stored.numbers.next_out;
-            self.keep();
-        } else if self.session.is_confirmed() && self.last_ending > self.session.read_before() {
+            self.keep(line.uptime);
+        } else if self.session.is_confirmed()
+            && self.last_ending > self.session.read_before()
+            && line.uptime >= self.asks_at
+        {
             self.session.ask_if_read(now);
-            outputs.extend(self.keep());
+            outputs.extend(self.keep(line.uptime));
         }
         self.record(line);
         self.outbox.extend(outputs);
@@ -168,9 +187,11 @@ impl Conversation {
     /// Tells what is due, and then hears messages until one has changed what the next would read in the records.
     fn converse(&mut self, blotter: &mut Blotter, line: &mut Line, now: Time) -> Result<Next, Problem> {
         let mut turn = Turn::new(blotter, line, &mut self.session, &mut self.changes, now);
+        turn.is_copy = self.dealer.is_copy();
         let (mut is_told, mut is_first) = (false, true);
         loop {
-            self.waiting = self.waiting.take().or_else(|| self.decoder.next());
+            self.waiting =
+                self.waiting.take().or_else(|| turn.session.take_early(now).map(Ok)).or_else(|| self.decoder.next());
             let coming = self.waiting.as_ref().and_then(|found| found.as_ref().ok());
             coming.inspect(|message| turn.session.confirm(message));
             if !is_told && turn.session.is_confirmed() {
@@ -231,7 +252,7 @@ impl Conversation {
     }
 
     /// Takes the session's outputs, and has those kept that may be asked for again.
-    fn keep(&mut self) -> Vec<Output> {
+    fn keep(&mut self, uptime: Duration) -> Vec<Output> {
         let outputs = self.session.take();
         for output in &outputs {
             if let Output::Fresh(sent) = output
@@ -239,7 +260,11 @@ impl Conversation {
             {
                 self.changes.push(SENT.put(&self.client, sent.number, sent));
                 if reports::is_ending(&sent.body) {
-                    self.last_ending = sent.number;
+                    let is_rejection = sent.body.get(tag::ORDER_ID) == Some("NONE");
+                    let due = if is_rejection { uptime + REJECTIONS_WAIT } else { uptime };
+                    let is_first = self.last_ending <= self.session.read_before();
+                    (self.last_ending, self.asks_at) =
+                        (sent.number, if is_first { due } else { due.min(self.asks_at) });
                 }
             }
         }

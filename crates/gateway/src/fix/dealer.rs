@@ -4,28 +4,34 @@
 //! [`Dealer::catch_up`] finds between the records and what the session has been told. Neither needs to think of crashes,
 //! resends or other sessions: a [`Turn`] has the desk to itself, and all that it does and says is one transaction.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qm_market::Slot;
 use qm_primitives::Time;
 
+use super::amend::{self, Amendment, Obstacle};
+use super::denial::{Denial, deny, refuse};
+use super::market;
+use super::notes::{Notes, way_back};
+use super::profile::Profile;
 use super::reports::{self, Refusal, Subject, Told};
 use super::request::Request;
 use super::session::{CLOCK_TOLERANCE, Logon, Session};
-use super::tables::{FILLS, Fill, Owed, PUT_OFF, PutOff};
+use super::tables::{FILLS, Fill, NOTES, Owed, PUT_OFF, PutOff};
 use super::tag;
+use super::turn::Turn;
 use super::wire::Message;
-use crate::desk::unlisted::{self, FINDS, REJECTIONS, Rejection};
+use crate::desk::Origin;
+use crate::desk::unlisted::{FINDS, FOUND};
 use crate::line::Line;
-use crate::store::Change;
-use crate::{Blotter, Code, OrderRequest, OrderState, Problem, StoreError, Ticket};
+use crate::{Blotter, Code, OrderRequest, OrderState, Problem, Role, Selection, StoreError, Ticket, User};
 
 /// An engine resends every order that a backup lacks, which may be thousands. A turn looks at so many of them.
 const PUT_OFF_AT_ONCE: usize = 64;
-/// A request for a status waits only while its session has fewer ids waiting.
-const MAX_PUT_OFF: usize = 1024;
+/// A drop copy that was away may have days of orders to hear of.
+const COPIES_AT_ONCE: u64 = 256;
 /// A daemon with an empty folder finds its whole history.
 const FINDS_AT_ONCE: usize = 256;
 /// A session that the records lack may be one that a backup has lost. It hears of what was found this recently.
@@ -35,98 +41,31 @@ const OLDEST_ORDER: Duration = Duration::from_secs(120);
 /// An engine may give its times in whole seconds.
 const COARSEST_TIME: Duration = Duration::from_secs(1);
 
-/// What a dealer has to hand in one turn.
-pub struct Turn<'a> {
-    pub session: &'a mut Session,
-    pub line: &'a mut Line,
-    blotter: &'a mut Blotter,
-    changes: &'a mut Vec<Change>,
-    /// The rows of [`FILLS`] among those changes.
-    fills: BTreeMap<u64, Fill>,
-    now: Time,
+/// Who has logged on, and what they may call things.
+pub struct Visitor {
+    pub user: User,
+    pub profile: Arc<Profile>,
 }
 
-impl<'a> Turn<'a> {
-    pub fn new(
-        blotter: &'a mut Blotter,
-        line: &'a mut Line,
-        session: &'a mut Session,
-        changes: &'a mut Vec<Change>,
-        now: Time,
-    ) -> Self {
-        Self { session, line, blotter, changes, fills: BTreeMap::new(), now }
+#[cfg(test)]
+impl Default for Visitor {
+    fn default() -> Self {
+        Self { user: User::owner(), profile: Arc::default() }
     }
+}
 
-    /// Whether the records are behind what this turn has done, so that it must answer nothing more.
-    pub fn has_written(&self) -> bool {
-        self.line.has_rows_to_write() || !self.changes.is_empty()
-    }
-
-    fn send(&mut self, message: Message) {
-        self.session.send(message, self.now);
-    }
-
-    /// What the session knows of a fill in this slot.
-    fn fill(&self, slot: u64) -> Result<Option<Fill>, StoreError> {
-        match self.fills.get(&slot) {
-            Some(fill) => Ok(Some(fill.clone())),
-            None => FILLS.get(&self.line.store, self.session.client(), slot),
-        }
-    }
-
-    fn note(&mut self, slot: u64, fill: Fill) {
-        self.changes.push(FILLS.put(self.session.client(), slot, &fill));
-        self.fills.insert(slot, fill);
-    }
-
-    /// The id gets its answer now, and not later.
-    fn stop_waiting(&mut self, id: &str) {
-        let key = PutOff::key(id);
-        self.changes.push(PUT_OFF.clear(self.session.client(), key..key + 1));
-    }
-
-    fn is_waiting(&self, id: &str) -> Result<bool, StoreError> {
-        Ok(PUT_OFF.get(&self.line.store, self.session.client(), PutOff::key(id))?.is_some())
-    }
-
-    /// Keeps the fill of an order that the session is told of, or sends its Trade Cancel if it is void and has had none.
-    /// The records may be a backup, so the client may have had the fill whatever they say.
-    fn follow_fill(&mut self, subject: &Subject) -> Result<(), StoreError> {
-        let slot = subject.ticket.slot;
-        match subject.ticket.state {
-            OrderState::Filled if self.fill(slot)?.is_none() => {
-                self.note(slot, Fill::Stands(reports::fill(subject, slot)))
-            }
-            OrderState::Void => match self.fill(slot)? {
-                Some(Fill::Undone) => {}
-                Some(Fill::Stands(report)) => self.undo(slot, &report),
-                None => self.undo(slot, &reports::fill(subject, slot)),
-            },
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// A packet holds only a label of its ClOrdID, and nothing of its session. So the fill of an order that was found is
-    /// told under the id it was found by.
-    fn tell_find(&mut self, ticket: &Ticket) -> Result<(), StoreError> {
-        if ticket.state == OrderState::Filled && self.fill(ticket.slot)?.is_none() {
-            let report = reports::fill(&Subject::of(self.line, ticket)?, ticket.slot);
-            self.send(reports::perhaps_again(report.clone()));
-            self.note(ticket.slot, Fill::Stands(report));
-        }
-        Ok(())
-    }
-
-    fn undo(&mut self, slot: u64, fill: &Message) {
-        let cancel = reports::trade_cancel(fill, slot, self.now);
-        self.send(if self.line.precedes_this_life(Slot(slot)) { reports::perhaps_again(cancel) } else { cancel });
-        self.note(slot, Fill::Undone);
+impl Visitor {
+    /// Whether its session is a drop copy, which hears of every order and sends none.
+    pub fn is_copy(&self) -> bool {
+        self.user.role == Role::Read
     }
 }
 
 /// See the module.
 pub struct Dealer {
+    visitor: Visitor,
+    /// The desk's own halt, as this connection was last told.
+    desk_halt: Option<String>,
     owed: Owed,
     /// Where in [`PUT_OFF`] the next turn goes on.
     put_off_from: u64,
@@ -142,8 +81,10 @@ pub struct Dealer {
 }
 
 impl Dealer {
-    pub fn new(logon: &Logon, uptime: Duration, owed: Owed) -> Self {
+    pub fn new(logon: &Logon, visitor: Visitor, uptime: Duration, owed: Owed) -> Self {
         Self {
+            visitor,
+            desk_halt: None,
             owed,
             put_off_from: 0,
             halt: None,
@@ -154,10 +95,14 @@ impl Dealer {
     }
 
     /// What a session is owed that the records do not have.
-    pub fn owed_at_first(line: &Line, now: Time) -> Result<Owed, StoreError> {
+    pub fn owed_at_first(line: &Line, visitor: &Visitor, now: Time) -> Result<Owed, StoreError> {
         let finds = FINDS.range(&line.store, "", 0..=u64::MAX, usize::MAX)?;
         let old = finds.iter().take_while(|&&(_, found_ms)| now.since(Time(1000 * found_ms)) > RECENT_FINDS);
-        Ok(Owed { finds_from: old.last().map_or(0, |(number, _)| number + 1), ..Owed::default() })
+        Ok(Owed {
+            finds_from: old.last().map_or(0, |(number, _)| number + 1),
+            copy_from: visitor.is_copy().then_some(0),
+            ..Owed::default()
+        })
     }
 
     pub fn owed(&mut self, session: &Session) -> &Owed {
@@ -171,6 +116,7 @@ impl Dealer {
         for void in Vec::from_iter(turn.line.voids()) {
             undo_known_fills(turn, void.start.0..=void.end.0 - 1)?;
         }
+        self.watch_new_orders(turn)?;
         let mut tickets = Vec::new();
         for id in self.owed.watched.keys() {
             tickets.extend(turn.line.store.named::<Ticket>(id)?);
@@ -186,7 +132,7 @@ impl Dealer {
         tickets.sort_by_key(|ticket| (ticket.slot.min(latest), ticket.number));
         for ticket in &tickets {
             if self.owed.watched.contains_key(&ticket.id) {
-                self.tell(turn, &Subject::of(turn.line, ticket)?)?;
+                self.tell(turn, &turn.subject(ticket)?)?;
             } else {
                 turn.tell_find(ticket)?;
             }
@@ -197,7 +143,32 @@ impl Dealer {
             turn.session.notify(news, turn.now);
         }
         self.tell_of_a_halt(turn)?;
+        if self.desk_halt.as_deref() != turn.line.desk_halt() {
+            self.desk_halt = turn.line.desk_halt().map(str::to_owned);
+            turn.session.notify(self.desk_halt.as_deref().unwrap_or("the desk takes orders again"), turn.now);
+        }
         self.answer_put_off(turn)
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.visitor.is_copy()
+    }
+
+    /// A drop copy watches the orders that were working at its first Logon, and all later ones, from any door.
+    fn watch_new_orders(&mut self, turn: &Turn) -> Result<(), StoreError> {
+        let Some(from) = self.owed.copy_from else { return Ok(()) };
+        let next = turn.line.mark.entries + 1;
+        let (tickets, end) = if from == 0 {
+            (turn.blotter.working(), next)
+        } else {
+            let end = next.min(from + COPIES_AT_ONCE);
+            ((from..end).map(|number| turn.line.store.entry(number)).collect::<Result<_, _>>()?, end)
+        };
+        for ticket in tickets.into_iter().filter(|ticket| ticket.user.is_some() || !ticket.id.starts_with(FOUND)) {
+            self.owed.watched.entry(ticket.id).or_insert(Told::Nothing);
+        }
+        self.owed.copy_from = Some(end);
+        Ok(())
     }
 
     fn answer_put_off(&mut self, turn: &mut Turn) -> Result<(), Problem> {
@@ -210,7 +181,7 @@ impl Dealer {
             match turn.line.store.named(&row.id)? {
                 Some(ticket) => self.show(turn, &ticket, &row.rejection)?,
                 None => match deny(turn, &row)? {
-                    Denial::Final(answer) => turn.send(answer),
+                    Denial::Final(answer) => turn.send(amend::in_kind(turn, answer)?),
                     Denial::Pending(_) => continue,
                 },
             }
@@ -221,13 +192,32 @@ impl Dealer {
 
     /// Call it only after [`Self::catch_up`], and if the turn has written nothing.
     pub fn answer(&mut self, turn: &mut Turn, message: &Message) -> Result<(), Problem> {
+        turn.route = Some(way_back(message));
+        self.carry_out(turn, message)?;
+        turn.route = None;
+        Ok(())
+    }
+
+    fn carry_out(&mut self, turn: &mut Turn, message: &Message) -> Result<(), Problem> {
         let now = turn.now;
-        match Request::read(message, &turn.line.listing) {
+        match Request::read(message, &turn.line.listing, &self.visitor.profile) {
             Err(flaw) => turn.session.reject(message, &flaw, now),
+            Ok(Request::Order { .. } | Request::BadOrder { .. } | Request::Cancel { .. } | Request::CancelAll(_))
+                if self.is_copy() =>
+            {
+                turn.send(reports::not_authorized(message));
+            }
+            Ok(Request::Cancel { id, order }) => self.cancel(turn, id, &order)?,
+            Ok(Request::CancelAll(which)) => self.cancel_all(turn, message, which),
+            Ok(Request::Securities) => {
+                turn.send(market::security_list(message, &turn.line.listing, &self.visitor.profile, now))
+            }
             Ok(Request::Refused(answer)) => turn.send(answer),
-            Ok(Request::Order { request, first_sent }) => self.order(turn, message, request, first_sent)?,
+            Ok(Request::Order { request, first_sent, expires }) => {
+                self.order(turn, message, request, first_sent, expires)?
+            }
             Ok(Request::BadOrder { id, why, advice }) => match turn.line.store.named(&id)? {
-                Some(other) => turn.send(reports::duplicate(message, &other, now)),
+                Some(other) => refuse_duplicate(turn, message, &other)?,
                 None => refuse(turn, PutOff::new(&id, None, reports::rejection(message, why, &advice, now)))?,
             },
             Ok(Request::Status(id)) => {
@@ -239,8 +229,8 @@ impl Dealer {
                 }
             }
             Ok(Request::Quote { symbol, side, size }) => {
-                let quote = turn.line.quotes().and_then(|all| reports::quote(message, &all, (&symbol, side, size)));
-                turn.send(quote.unwrap_or_else(|problem| reports::no_quote(message, &problem)));
+                let quote = turn.line.quotes().and_then(|all| market::quote(message, &all, (&symbol, side, size)));
+                turn.send(quote.unwrap_or_else(|problem| market::no_quote(message, &problem)));
             }
         }
         Ok(())
@@ -252,6 +242,7 @@ impl Dealer {
         message: &Message,
         request: OrderRequest,
         first_sent: Time,
+        expires: Option<Time>,
     ) -> Result<(), Problem> {
         let (id, terms, now) = (request.id.clone(), request.order(&turn.line.listing).ok(), turn.now);
         let known = turn.line.store.named::<Ticket>(&id)?;
@@ -267,21 +258,66 @@ impl Dealer {
                 && opened.since(first_sent) <= CLOCK_TOLERANCE;
             return refuse(turn, PutOff { may_have_ended, ..row });
         }
-        match (turn.blotter.submit(turn.line, now, request), known) {
+        let origin = Origin {
+            user: Some(self.visitor.user.name.clone()),
+            session: Some(turn.session.client().into()),
+            replaces: message.get(tag::ORIG_CL_ORD_ID).map(str::to_owned),
+            expires,
+        };
+        match (turn.blotter.take(turn.line, now, request, origin), known) {
             // The order is on the line, so nothing after this may fail.
             (Ok((ticket, true)), _) => {
-                turn.send(reports::taken(&ticket, now));
+                let subject = Subject { ticket: &ticket, account: None, traded: now, notes: Notes::of(message) };
+                turn.changes.push(NOTES.put(&id, 0, &subject.notes));
+                turn.send(reports::taken(&subject, now));
                 self.owed.watched.insert(id, Told::Taken);
             }
             (Ok((ticket, false)), _) => self.show(turn, &ticket, message)?,
             (Err(problem), _) if problem.code == Code::Stopped => return Err(problem),
             // The client must not think the other order rejected.
-            (Err(_), Some(other)) => turn.send(reports::duplicate(message, &other, now)),
+            (Err(_), Some(other)) => refuse_duplicate(turn, message, &other)?,
             (Err(Problem { code, message: advice }), None) => {
                 refuse(turn, PutOff::new(&id, terms, reports::rejection(message, code.into(), &advice, now)))?;
             }
         }
         Ok(())
+    }
+
+    fn cancel(&mut self, turn: &mut Turn, id: String, order: &str) -> Result<(), Problem> {
+        let answer = match Blotter::find(turn.line, order) {
+            Err(problem) => amend::unfound(turn, &id, order, &problem)?,
+            Ok(ticket) if !ticket.state.is_working() => Amendment::Cancel.too_late(&id, &ticket),
+            Ok(ticket)
+                if ticket.replaced_by.is_some() || self.owed.cancels.get(order).is_some_and(|other| *other != id) =>
+            {
+                let advice = "a cancel or a replace of it is pending already";
+                amend::about(Amendment::Cancel.reject(&id, order, Obstacle::Pending, advice), &ticket)
+            }
+            Ok(ticket) => {
+                let pending = reports::pending_cancel(&turn.subject(&ticket)?, turn.now);
+                let answer = amend::answering(pending, &id, &ticket);
+                turn.blotter.cancel(turn.line, order, &self.visitor.user.name)?;
+                self.owed.watched.entry(ticket.id.clone()).or_insert(Told::all_of(&ticket));
+                match self.owed.cancels.insert(ticket.id, id) {
+                    Some(_) => reports::restate(answer),
+                    None => answer,
+                }
+            }
+        };
+        turn.send(answer);
+        Ok(())
+    }
+
+    fn cancel_all(&self, turn: &mut Turn, message: &Message, which: Result<Selection, Problem>) {
+        // After a restore an engine resends all that it ever sent, and today's orders were never meant.
+        let first_sent = message.time(tag::ORIG_SENDING_TIME).ok();
+        let stopped = if first_sent.is_some_and(|time| self.may_precede_this_life(message, time)) {
+            Err(Code::Malformed
+                .because("it was first sent before the daemon started, which stopped every order. Send it afresh"))
+        } else {
+            which.and_then(|which| turn.blotter.cancel_all(turn.line, &which, &self.visitor.user.name))
+        };
+        turn.send(amend::mass_report(message, stopped.map(|ids| ids.len()), turn.now));
     }
 
     /// Why an order that the records lack must not be taken. They may be a backup, which lacks one that an earlier life
@@ -310,7 +346,7 @@ impl Dealer {
 
     /// Gives an order's status. From then on the session hears what becomes of it, whoever sent it.
     fn show(&mut self, turn: &mut Turn, ticket: &Ticket, asked: &Message) -> Result<(), StoreError> {
-        let subject = Subject::of(turn.line, ticket)?;
+        let subject = turn.subject(ticket)?;
         // A request for the status names an order without making it the session's own.
         if !ticket.done && !reports::is_about_status(asked) {
             self.owed.watched.entry(ticket.id.clone()).or_insert(Told::all_of(ticket));
@@ -324,11 +360,44 @@ impl Dealer {
     fn tell(&mut self, turn: &mut Turn, subject: &Subject) -> Result<(), StoreError> {
         let ticket = subject.ticket;
         let told = self.owed.watched.remove(&ticket.id).unwrap_or(Told::Nothing);
+        let mut due = Vec::new();
+        match self.replaced_by(turn, ticket, told)? {
+            None => due = self.follow(turn, subject, told)?,
+            Some(old)
+                if old.state.is_working() || self.owed.watched.get(&old.id).is_some_and(|&it| it < Told::Outcome) =>
+            {
+                self.owed.watched.insert(ticket.id.clone(), told);
+            }
+            Some(old) if old.state == OrderState::Unfilled => {
+                due.push(reports::replaced(subject, turn.now));
+                due.extend(self.follow(turn, subject, Told::Placed)?);
+            }
+            Some(old) => due.push(Amendment::Replace.too_late(&ticket.id, &old).with_all(subject.notes.route.clone())),
+        }
+        if self.owed.watched.get(&ticket.id).is_none_or(|&told| told >= Told::Outcome)
+            && let Some(id) = self.owed.cancels.remove(&ticket.id)
+        {
+            amend::conclude(turn, &mut due, &id, ticket)?;
+        }
+        let is_old = turn.line.precedes_this_life(Slot(ticket.try_slot));
+        for report in due {
+            turn.send(if is_old && reports::is_ending(&report) { reports::perhaps_again(report) } else { report });
+        }
+        Ok(())
+    }
+
+    /// The order whose place this one is to take, until the session has been told whether it did.
+    fn replaced_by(&self, turn: &Turn, ticket: &Ticket, told: Told) -> Result<Option<Ticket>, StoreError> {
+        ticket.replaces.as_ref().filter(|_| told < Told::Placed).map_or(Ok(None), |id| turn.line.store.named(id))
+    }
+
+    /// Gives the reports on an order's own progress, and goes on watching it until it is done.
+    fn follow(&mut self, turn: &mut Turn, subject: &Subject, told: Told) -> Result<Vec<Message>, StoreError> {
+        let ticket = subject.ticket;
         if !ticket.done {
             self.owed.watched.insert(ticket.id.clone(), told.max(Told::all_of(ticket)));
         }
         turn.follow_fill(subject)?;
-        let is_old = turn.line.precedes_this_life(Slot(ticket.try_slot));
         // An earlier life may have seen the order fill in a void slot that has not been read.
         let is_unread = match ticket.state {
             OrderState::Unknown => ticket.retry_slots == 0 && turn.blotter.is_undone(turn.line, ticket.number),
@@ -337,7 +406,7 @@ impl Dealer {
             OrderState::Unfilled => subject.account.is_none() && ticket.reason.is_some_and(|it| !it.is_served()),
             _ => false,
         };
-        let due = if is_unread && told < Told::Outcome && turn.line.is_void(Slot(ticket.last_slot)) {
+        let mut due = if is_unread && told < Told::Outcome && turn.line.is_void(Slot(ticket.last_slot)) {
             self.owed.watched.remove(&ticket.id);
             let slots = Vec::from_iter((ticket.try_slot..=ticket.last_slot).filter(|&it| turn.line.is_void(Slot(it))));
             slots.iter().for_each(|&slot| turn.note(slot, Fill::Undone));
@@ -345,10 +414,16 @@ impl Dealer {
         } else {
             reports::due(told, subject, turn.now)
         };
-        for report in due {
-            turn.send(if is_old && reports::is_ending(&report) { reports::perhaps_again(report) } else { report });
+        // Its ending is the first report of its replacement, which a drop copy comes to by itself.
+        if let Some(id) =
+            ticket.replaced_by.clone().filter(|_| ticket.state == OrderState::Unfilled && told < Told::Outcome)
+        {
+            due.retain(|report| !reports::is_ending(report));
+            if !self.is_copy() {
+                self.owed.watched.entry(id).or_insert(Told::Nothing);
+            }
         }
-        Ok(())
+        Ok(due)
     }
 
     /// Records that were put back do not know who was told of an earlier life's fill, so every session gets its Trade Cancel.
@@ -368,7 +443,7 @@ impl Dealer {
         self.halt = Some((void_from, unended));
         void.sort_by_key(|ticket| ticket.slot);
         for ticket in &void {
-            turn.follow_fill(&Subject::of(turn.line, ticket)?)?;
+            turn.follow_fill(&turn.subject(ticket)?)?;
         }
         if looked_until.is_none() {
             let news = format!("the venue is halted, and every fill of slot {void_from} or later is void");
@@ -378,77 +453,15 @@ impl Dealer {
     }
 }
 
-/// How long after a time, by the client's clock, a message was sent.
-fn waited(message: &Message, since: Time) -> Duration {
-    message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(since))
-}
-
-/// What is said of an id that the records lack.
-enum Denial {
-    Final(Message),
-    /// The desk cannot tell yet.
-    Pending(Message),
-}
-
-fn refuse(turn: &mut Turn, row: PutOff) -> Result<(), Problem> {
-    let is_status = reports::is_about_status(&row.rejection);
-    let answer = match deny(turn, &row)? {
-        Denial::Final(answer) => answer,
-        // A request for the status does not take the place of an order.
-        Denial::Pending(answer) if is_status && turn.is_waiting(&row.id)? => answer,
-        Denial::Pending(answer)
-            if is_status && PUT_OFF.has_at_least(&turn.line.store, turn.session.client(), MAX_PUT_OFF)? =>
-        {
-            let doubt = answer.get(tag::TEXT).unwrap_or_default();
-            let text = format!("{doubt}. {MAX_PUT_OFF} ids are waiting, so no answer will follow by itself");
-            answer.set(tag::TEXT, text)
-        }
-        Denial::Pending(answer) => {
-            turn.changes.push(PUT_OFF.put(turn.session.client(), PutOff::key(&row.id), &row));
-            answer
-        }
-    };
-    turn.send(answer);
+fn refuse_duplicate(turn: &mut Turn, message: &Message, other: &Ticket) -> Result<(), Problem> {
+    let answer = reports::duplicate(message, &turn.subject(other)?, turn.now);
+    turn.send(amend::in_kind(turn, reports::echo(answer, message, &[tag::ORIG_CL_ORD_ID]))?);
     Ok(())
 }
 
-/// The answer for an id that the records lack. It is the `rejection` only if no such order can have traded, and that of
-/// an order is then the ending of its id.
-fn deny(turn: &mut Turn, &PutOff { ref id, terms, ref rejection, may_have_ended }: &PutOff) -> Result<Denial, Problem> {
-    if OrderRequest::check_id(id).is_err() {
-        return Ok(Denial::Final(rejection.clone()));
-    }
-    let is_order = !reports::is_about_status(rejection);
-    let end = |ending: &Rejection| {
-        let answer = reports::final_rejection(rejection.clone(), ending);
-        Ok(Denial::Final(if may_have_ended { reports::restate(answer) } else { answer }))
-    };
-    if let Some(ending) = REJECTIONS.get(&turn.line.store, id, 0)? {
-        return end(&ending);
-    }
-    let suspects = unlisted::suspects(turn.line, id, terms)?;
-    // Whoever resumes a daemon vouches for the ids that are sent afresh. An engine resends old ones by itself.
-    let reason = rejection.number(tag::ORD_REJ_REASON).map_or(Refusal::Other as u8, |reason| reason as u8);
-    let is_fresh = is_order && reason != Refusal::Stale as u8;
-    let problem = match Blotter::look_for(turn.line, id, terms, is_fresh) {
-        Err(problem) if problem.code == Code::Stopped => return Err(problem),
-        Err(problem) if problem.code == Code::NotReady || suspects.may_have_filled() => problem,
-        _ if is_order => {
-            let canceled = suspects.tickets.last().filter(|found| terms.is_some() && reports::is_canceled(found));
-            let advice = match (canceled, suspects.check()) {
-                (Some(_), Err(found)) => found.message,
-                _ => rejection.get(tag::TEXT).unwrap_or_default().to_owned(),
-            };
-            let ending = Rejection { reason, advice, was_canceled: canceled.is_some() };
-            turn.changes.push(REJECTIONS.put(id, 0, &ending));
-            return end(&ending);
-        }
-        _ => return Ok(Denial::Final(rejection.clone())),
-    };
-    suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket))?;
-    let doubt = reports::doubt(rejection, terms.map(|order| order.size.0), &problem);
-    let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
-    Ok(if problem.code == Code::NotReady || may_find_more { Denial::Pending(doubt) } else { Denial::Final(doubt) })
+/// How long after a time, by the client's clock, a message was sent.
+fn waited(message: &Message, since: Time) -> Duration {
+    message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(since))
 }
 
 /// It asks nothing of the desk, as a fill's being void follows from its slot.

@@ -70,7 +70,7 @@ impl Engine {
 
     /// While it is not logged on, the message is only kept.
     pub fn send(&mut self, text: &str, now: Time) {
-        if text.starts_with(['D', 'H']) {
+        if text.starts_with(['D', 'F', 'G', 'H', 'q']) {
             self.sent.insert(self.next_out, (text.into(), now));
         }
         if self.is_on {
@@ -80,7 +80,9 @@ impl Engine {
     }
 
     fn wrap(&self, text: &str, number: u64, now: Time) -> Message {
-        message(text).with(49, &self.name).with(56, "QUILLMARK").with(34, number).with(52, timestamp(now))
+        let body = message(text);
+        let header = Message::new(&body.kind).with(49, &self.name).with(56, "QUILLMARK").with(34, number);
+        header.with(52, timestamp(now)).with_all(body.fields)
     }
 
     pub fn read(&mut self, bytes: &[u8], now: Time) {
@@ -97,6 +99,7 @@ impl Engine {
     }
 
     fn hear(&mut self, message: Message, now: Time) {
+        super::dictionary::check(&message).unwrap();
         let (number, expected) = (message.number(34).unwrap(), self.next_in);
         if message.kind == "5" {
             // Whatever its number.

@@ -4,8 +4,10 @@
 //! | --- | --- |
 //! | `wire` | finds messages in a stream |
 //! | `session` | numbers them, and keeps the heartbeat |
-//! | `request`, `reports` | read what a client asks, and word the answers |
-//! | `dealer` | carries requests out at the desk, and works out which reports are due |
+//! | `dictionary` | holds them against the standard |
+//! | `request`, `profile` | read what a client asks |
+//! | `reports`, `amend`, `market`, `notes` | word the answers |
+//! | `dealer`, `turn`, `denial` | carry requests out at the desk, and work out which reports are due |
 //! | `conversation` | joins those into turns, for one connection |
 //! | `tables` | what they keep, in the desk's own records |
 //! | `acceptor` | the only part with a socket or a clock |
@@ -18,11 +20,17 @@
 //! has none, and is made after the next Logon.
 
 mod acceptor;
+mod amend;
 mod conversation;
 mod dealer;
+mod denial;
+mod dictionary;
 #[cfg(test)]
 pub(crate) mod engine;
 mod format1;
+mod market;
+mod notes;
+mod profile;
 mod reports;
 mod request;
 mod session;
@@ -30,6 +38,7 @@ mod tables;
 mod tag;
 #[cfg(test)]
 mod tests;
+mod turn;
 mod wire;
 
 pub use acceptor::Acceptor;
@@ -37,6 +46,7 @@ pub use conversation::FixSettings;
 #[cfg(test)]
 pub(crate) use conversation::{Conversation, Next};
 pub(crate) use format1::take_over_journal;
+pub use profile::Profile;
 pub use reports::Refusal;
 pub use request::Request;
 pub use session::{Logon, Numbers, Output, Sent, Session};

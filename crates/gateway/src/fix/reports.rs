@@ -4,20 +4,25 @@ use qm_market::{Side, Slot};
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 
-use super::tables::FORMAT_1_ORDERS;
+use super::notes::Notes;
+use super::tables::{FORMAT_1_ORDERS, NOTES};
 use super::tag::{self, kind};
 use super::wire::{Message, timestamp};
 use crate::desk::unlisted::{FOUND, Rejection};
 use crate::line::Line;
-use crate::{Code, OrderState, Problem, Proof, Quotes, Reason, StoreError, Ticket};
+use crate::{Cancel, Code, OrderState, Problem, Proof, Reason, StoreError, Ticket};
 
 // OrdStatus (39) and ExecType (150) share most of their values.
 const NEW: char = '0';
 const FILLED: char = '2';
-const CANCELED: char = '4';
-const REJECTED: char = '8';
+pub const CANCELED: char = '4';
+const REPLACED: char = '5';
+const PENDING_CANCEL: char = '6';
+pub const REJECTED: char = '8';
 const SUSPENDED: char = '9';
 const PENDING_NEW: char = 'A';
+const EXPIRED: char = 'C';
+const PENDING_REPLACE: char = 'E';
 const TRADE: char = 'F';
 const TRADE_CANCEL: char = 'H';
 const ORDER_STATUS: char = 'I';
@@ -38,8 +43,8 @@ pub enum Told {
 impl Told {
     pub fn all_of(ticket: &Ticket) -> Self {
         match ticket.state {
-            OrderState::Queued => Self::Taken,
-            OrderState::Placed => Self::Placed,
+            OrderState::Queued if ticket.tries == 1 => Self::Taken,
+            OrderState::Queued | OrderState::Placed => Self::Placed,
             OrderState::Unknown => Self::Late,
             OrderState::Filled | OrderState::Unfilled | OrderState::Lost => Self::Outcome,
             OrderState::Void => Self::Void,
@@ -54,6 +59,7 @@ pub enum Refusal {
     UnknownSymbol = 1,
     Closed = 2,
     ExceedsLimit = 3,
+    TooLate = 4,
     UnknownOrder = 5,
     Duplicate = 6,
     Stale = 8,
@@ -66,8 +72,10 @@ impl From<Code> for Refusal {
     fn from(code: Code) -> Self {
         match code {
             Code::UnknownSymbol => Self::UnknownSymbol,
-            Code::NotReady => Self::Closed,
-            Code::TooMany => Self::ExceedsLimit,
+            Code::NotReady | Code::DeskHalted => Self::Closed,
+            Code::TooMany | Code::OverLimit => Self::ExceedsLimit,
+            Code::TooLate => Self::TooLate,
+            Code::NotFound => Self::UnknownOrder,
             Code::BadSize => Self::Quantity,
             _ => Self::Other,
         }
@@ -81,13 +89,24 @@ pub struct Subject<'a> {
     pub account: Option<String>,
     /// When its slot closed.
     pub traded: Time,
+    pub notes: Notes,
 }
 
 impl<'a> Subject<'a> {
-    pub fn of(line: &Line, ticket: &'a Ticket) -> Result<Self, StoreError> {
+    /// As the session with this name is to see it.
+    pub fn of(line: &Line, ticket: &'a Ticket, session: &str) -> Result<Self, StoreError> {
         let is_format_1 = Some(ticket.number) <= FORMAT_1_ORDERS.get(&line.store, "", 0)?;
         let account = (!is_format_1 || ticket.id.starts_with(FOUND)).then(|| line.alias(Slot(ticket.try_slot)));
-        Ok(Self { ticket, account, traded: line.close(Slot(ticket.slot)).unwrap_or(Time(1000 * ticket.taken_ms)) })
+        let mut notes = NOTES.get(&line.store, &ticket.id, 0)?.unwrap_or_default();
+        if ticket.session.as_deref() != Some(session) {
+            notes.route.clear();
+        }
+        Ok(Self {
+            ticket,
+            account,
+            notes,
+            traded: line.close(Slot(ticket.slot)).unwrap_or(Time(1000 * ticket.taken_ms)),
+        })
     }
 
     /// An account has one order in each slot. So records that have lost an order give its fill the same name.
@@ -101,18 +120,34 @@ fn exec_id(ticket: &Ticket, event: &str) -> String {
 }
 
 /// An order's first report.
-pub fn taken(ticket: &Ticket, now: Time) -> Message {
-    report(ticket, exec_id(ticket, "taken"), PENDING_NEW, PENDING_NEW, now)
+pub fn taken(subject: &Subject, now: Time) -> Message {
+    let replaces = subject.ticket.replaces.as_ref();
+    let status = if replaces.is_some() { PENDING_REPLACE } else { PENDING_NEW };
+    report(subject, exec_id(subject.ticket, "taken"), status, status, now).with_any(tag::ORIG_CL_ORD_ID, replaces)
+}
+
+/// Says that an order has taken another's place. That is the other's ending.
+pub fn replaced(subject: &Subject, now: Time) -> Message {
+    let ticket = subject.ticket;
+    report(subject, exec_id(ticket, "replaced"), REPLACED, NEW, now)
+        .with_any(tag::ORIG_CL_ORD_ID, ticket.replaces.as_ref())
+        .set(tag::TEXT, format!("slot {}: replaced", ticket.slot))
+}
+
+/// The first answer to a request to cancel.
+pub fn pending_cancel(subject: &Subject, now: Time) -> Message {
+    report(subject, exec_id(subject.ticket, "cancel"), PENDING_CANCEL, PENDING_CANCEL, now)
 }
 
 /// The reports that take a client from what it has been told to how the order stands, but for a [`trade_cancel`].
 pub fn due(told: Told, subject: &Subject, now: Time) -> Vec<Message> {
     let (ticket, stage) = (subject.ticket, Told::all_of(subject.ticket));
-    let event = |name: &str, status| report(ticket, exec_id(ticket, name), status, status, now);
-    let mut reports = Vec::from_iter((told < Told::Taken).then(|| taken(ticket, now)));
+    let event = |name: &str, status| report(subject, exec_id(ticket, name), status, status, now);
+    let mut reports = Vec::from_iter((told < Told::Taken).then(|| taken(subject, now)));
     let was_placed = stage == Told::Placed || ticket.state == OrderState::Filled || ticket.receipts >= 3;
     if told < Told::Placed && was_placed && stage != Told::Void {
-        reports.push(event("placed", NEW));
+        let placed = event("placed", NEW);
+        reports.push(if ticket.cancel.is_some() { placed.set(tag::ORD_STATUS, pending(ticket)) } else { placed });
     }
     if told < Told::Outcome && ticket.state == OrderState::Filled {
         reports.push(fill(subject, ticket.slot));
@@ -132,7 +167,7 @@ pub fn due(told: Told, subject: &Subject, now: Time) -> Vec<Message> {
 /// The report of an order's fill in a slot.
 pub fn fill(subject: &Subject, slot: u64) -> Message {
     let Subject { ticket, traded, .. } = *subject;
-    let report = report(ticket, subject.fill_id(slot), TRADE, FILLED, traded);
+    let report = report(subject, subject.fill_id(slot), TRADE, FILLED, traded);
     report.with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, ticket.price.as_ref())
 }
 
@@ -158,59 +193,64 @@ pub fn cancels_of_any_fill(subject: &Subject, slots: &[u64], now: Time) -> Vec<M
     };
     let mut reports = Vec::from_iter(slots.iter().map(undo));
     reports.dedup_by_key(|report| report.get(tag::EXEC_REF_ID).map(str::to_owned));
-    reports.push(report(ticket, exec_id(ticket, "canceled"), CANCELED, CANCELED, now));
+    reports.push(report(subject, exec_id(ticket, "canceled"), CANCELED, CANCELED, now));
     let text = format!("slot {}: the venue was halted, and any fill of this order is undone", ticket.try_slot);
     reports.into_iter().map(|report| report.set(tag::TEXT, &text)).collect()
 }
 
-/// Whether a message says how an order has ended, or that its fill is undone. A client must not miss one.
+/// Whether a message says how an order, or a request to change it, has ended, or that its fill is undone. A client must not miss one.
 pub fn is_ending(message: &Message) -> bool {
     let what = message.get(tag::EXEC_TYPE).and_then(|what| what.parse().ok());
-    what.is_some_and(|what| [TRADE, TRADE_CANCEL, CANCELED, REJECTED, SUSPENDED].contains(&what))
+    what.is_some_and(|what| [TRADE, TRADE_CANCEL, CANCELED, REPLACED, EXPIRED, REJECTED, SUSPENDED].contains(&what))
+        || message.kind == kind::ORDER_CANCEL_REJECT
 }
 
-/// Has the client look whether it has had this ExecID. The flag belongs to the header, so it goes first.
-pub fn perhaps_again(mut report: Message) -> Message {
-    if !report.flag(tag::POSS_RESEND) {
-        report.fields.insert(0, (tag::POSS_RESEND, "Y".into()));
-    }
-    report
+/// Has the client look whether it has had this ExecID.
+pub fn perhaps_again(report: Message) -> Message {
+    report.set(tag::POSS_RESEND, "Y")
 }
 
 /// How an order stands. It is not an event, so the standard gives it ExecID 0.
 pub fn status(subject: &Subject, now: Time) -> Message {
     let Subject { ticket, traded, .. } = *subject;
     let time = if ticket.state == OrderState::Filled { traded } else { now };
-    report(ticket, "0".into(), ORDER_STATUS, standing(ticket), time)
+    report(subject, "0".into(), ORDER_STATUS, standing(ticket), time)
 }
 
 /// Refuses other terms under an order's ClOrdID. The rest of it describes that order, which is unharmed.
-pub fn duplicate(message: &Message, ticket: &Ticket, now: Time) -> Message {
-    report(ticket, refusal_id(message, now), REJECTED, standing(ticket), now)
+pub fn duplicate(message: &Message, subject: &Subject, now: Time) -> Message {
+    report(subject, refusal_id(message, now), REJECTED, standing(subject.ticket), now)
         .with(tag::ORD_REJ_REASON, Refusal::Duplicate as u8)
         .set(tag::TEXT, "that ClOrdID (11) names an order with other terms: give this one a new id")
 }
 
 /// The number alone would not do, as records that were put back or lost give it to another order.
-fn order_id(ticket: &Ticket) -> String {
+pub fn order_id(ticket: &Ticket) -> String {
     format!("{}-{}", ticket.number, ticket.taken_ms)
 }
 
-fn standing(ticket: &Ticket) -> char {
+/// The status of an order that a cancel has come for.
+fn pending(ticket: &Ticket) -> char {
+    if ticket.replaced_by.is_some() { PENDING_REPLACE } else { PENDING_CANCEL }
+}
+
+/// An order's OrdStatus.
+pub fn standing(ticket: &Ticket) -> char {
     match (ticket.state, ticket.reason) {
-        (OrderState::Queued, _) => PENDING_NEW,
-        (OrderState::Unknown, _) if ticket.receipts < 3 => PENDING_NEW,
-        (OrderState::Placed | OrderState::Unknown, _) => NEW,
+        _ if ticket.cancel == Some(Cancel::Pending) => pending(ticket),
+        (OrderState::Queued | OrderState::Unknown, _) if ticket.receipts < 3 && ticket.tries == 1 => PENDING_NEW,
+        (OrderState::Queued | OrderState::Placed | OrderState::Unknown, _) => NEW,
         (OrderState::Filled, _) => FILLED,
         (OrderState::Unfilled, Some(Reason::Unfunded | Reason::Invalid)) => REJECTED,
+        (OrderState::Unfilled, _) if ticket.timed_out => EXPIRED,
         (OrderState::Unfilled | OrderState::Void, _) => CANCELED,
         (OrderState::Lost, _) => SUSPENDED,
     }
 }
 
-fn report(ticket: &Ticket, id: String, what: char, status: char, now: Time) -> Message {
-    let is_working = matches!(status, PENDING_NEW | NEW | SUSPENDED);
-    Message::new(kind::EXECUTION_REPORT)
+fn report(Subject { ticket, notes, .. }: &Subject, id: String, what: char, status: char, now: Time) -> Message {
+    let is_working = matches!(status, PENDING_NEW | NEW | SUSPENDED | PENDING_CANCEL | PENDING_REPLACE);
+    let report = Message::new(kind::EXECUTION_REPORT)
         .with(tag::ORDER_ID, order_id(ticket))
         .with(tag::CL_ORD_ID, &ticket.id)
         .with(tag::EXEC_ID, id)
@@ -221,12 +261,13 @@ fn report(ticket: &Ticket, id: String, what: char, status: char, now: Time) -> M
         .with(tag::ORDER_QTY, ticket.size)
         .with(tag::ORD_TYPE, 2)
         .with(tag::PRICE, &ticket.limit)
-        .with(tag::TIME_IN_FORCE, 4)
+        .with_any(tag::TIME_IN_FORCE, (ticket.retry_slots == 0).then_some(4))
         .with(tag::LEAVES_QTY, if is_working { ticket.size } else { 0 })
         .with(tag::CUM_QTY, if status == FILLED { ticket.size } else { 0 })
         .with(tag::AVG_PX, ticket.price.as_deref().filter(|_| status == FILLED).unwrap_or("0"))
         .with(tag::TRANSACT_TIME, timestamp(now))
-        .with(tag::TEXT, format!("slot {}: {}", ticket.slot, explain(ticket, status)))
+        .with(tag::TEXT, format!("slot {}: {}", ticket.slot, explain(ticket, status)));
+    notes.add_to(report)
 }
 
 fn explain(ticket: &Ticket, status: char) -> String {
@@ -240,6 +281,7 @@ fn explain(ticket: &Ticket, status: char) -> String {
         _ if ticket.state == OrderState::Unknown => "the answer is late. It may have filled: do not replace it".into(),
         _ if ticket.state == OrderState::Void => VOID.into(),
         (PENDING_NEW, _) => "queued".into(),
+        (PENDING_CANCEL | PENDING_REPLACE, _) => "a try that has gone may still fill".into(),
         (NEW, _) => "placed".into(),
         (SUSPENDED, _) => "its outcome cannot be read: three or more nodes are corrupt. It may have filled".into(),
         (FILLED, _) | (_, None) => format!("filled{proof}"),
@@ -260,7 +302,8 @@ pub fn rejection(message: &Message, why: Refusal, advice: &str, now: Time) -> Me
         .with(tag::EXEC_TYPE, if is_status { ORDER_STATUS } else { REJECTED })
         .with(tag::ORD_STATUS, REJECTED)
         .with(tag::ORD_REJ_REASON, why as u8);
-    echo(report, message, &[tag::CL_ORD_ID, tag::SYMBOL, tag::SIDE])
+    echo(Notes::of(message).add_to(report), message, &[tag::CL_ORD_ID, tag::ORIG_CL_ORD_ID, tag::SIDE])
+        .with(tag::SYMBOL, message.get(tag::SYMBOL).unwrap_or("[N/A]"))
         .with(tag::LEAVES_QTY, 0)
         .with(tag::CUM_QTY, 0)
         .with(tag::AVG_PX, 0)
@@ -293,6 +336,11 @@ pub fn is_about_status(message: &Message) -> bool {
     message.kind == kind::ORDER_STATUS_REQUEST || message.get(tag::EXEC_TYPE) == Some(&ORDER_STATUS.to_string())
 }
 
+/// The OrdStatus of an id that the records lack, and that may have traded.
+pub fn standing_in_doubt(problem: &Problem) -> char {
+    if problem.code == Code::IdInUse { SUSPENDED } else { PENDING_NEW }
+}
+
 /// What is said in place of a rejection, of an order that records which were put back may have lost. It is pending while the
 /// desk has slots to read, and suspended if one of them held what may be this order.
 pub fn doubt(rejection: &Message, size: Option<u32>, problem: &Problem) -> Message {
@@ -300,7 +348,7 @@ pub fn doubt(rejection: &Message, size: Option<u32>, problem: &Problem) -> Messa
         .with(tag::ORDER_ID, "NONE")
         .with(tag::EXEC_ID, "0")
         .with(tag::EXEC_TYPE, ORDER_STATUS)
-        .with(tag::ORD_STATUS, if problem.code == Code::IdInUse { SUSPENDED } else { PENDING_NEW });
+        .with(tag::ORD_STATUS, standing_in_doubt(problem));
     echo(report, rejection, &[tag::CL_ORD_ID, tag::SYMBOL, tag::SIDE, tag::ORD_STATUS_REQ_ID, tag::TRANSACT_TIME])
         .with(tag::LEAVES_QTY, size.unwrap_or(0))
         .with(tag::CUM_QTY, 0)
@@ -308,72 +356,20 @@ pub fn doubt(rejection: &Message, size: Option<u32>, problem: &Problem) -> Messa
         .with(tag::TEXT, &problem.message)
 }
 
-/// An indication for a size, or for the smallest sizes if none is given. A side on which the trader has no recent
-/// fill is left out, as a router would take any price there for one that can be had.
-pub fn quote(
-    message: &Message,
-    quotes: &Quotes,
-    (symbol, side, size): (&str, Option<Side>, Option<u32>),
-) -> Result<Message, Problem> {
-    let asset = quotes.assets.iter().find(|asset| asset.symbol == symbol);
-    let bands = asset.map_or(&[][..], |asset| &asset.bands);
-    let band = bands.iter().find(|band| band.up_to >= size.unwrap_or(1)).ok_or_else(|| {
-        Code::BadSize.because(format!("OrderQty (38) may be at most {}", bands.last().map_or(0, |band| band.up_to)))
-    })?;
-    let stale =
-        || Code::NotFound.because("the venue has no fresh reference price for it, so nothing trades: ask again later");
-    let reference = asset.and_then(|asset| asset.reference.as_ref()).ok_or_else(stale)?;
-    let mut text = format!("indicative, from slot {}'s reference", quotes.slot);
-    let sides =
-        [("bid", &band.bid, band.bid_spread_bps, Side::Buy), ("offer", &band.ask, band.ask_spread_bps, Side::Sell)];
-    let [bid, offer] = sides.map(|(name, price, spread, other_side)| {
-        if side == Some(other_side) {
-            return None;
-        }
-        text += &match spread {
-            Some(spread) => format!("; the {name} is {spread} bps out, as your recent fills were"),
-            None => format!("; there is no {name}, as you have no recent fill there"),
-        };
-        price.as_ref()
-    });
-    if bid.or(offer).is_none() {
-        let why = "makers' quotes are sealed, and you have no recent fill of that side and size to judge by";
-        return Err(Code::NotFound.because(format!("{why}. The reference is {reference}, and orders are taken")));
-    }
-    let (size, number) = (size.unwrap_or(band.up_to), message.get(tag::MSG_SEQ_NUM).unwrap_or_default());
-    Ok(echo(Message::new(kind::QUOTE), message, &[tag::QUOTE_REQ_ID])
-        .with(tag::QUOTE_ID, format!("{}-{number}", quotes.slot))
-        .with(tag::QUOTE_TYPE, 0)
-        .with(tag::SYMBOL, symbol)
-        .with_any(tag::BID_PX, bid)
-        .with_any(tag::OFFER_PX, offer)
-        .with_any(tag::BID_SIZE, bid.map(|_| size))
-        .with_any(tag::OFFER_SIZE, offer.map(|_| size))
-        .with(tag::MID_PX, reference)
-        .with(tag::TEXT, text))
-}
-
-pub fn no_quote(message: &Message, problem: &Problem) -> Message {
-    let reason = match problem.code {
-        Code::UnknownSymbol => 1,
-        Code::NotReady => 2,
-        Code::BadSize => 3,
-        Code::NotFound => 8,
-        _ => 99,
-    };
-    echo(Message::new(kind::QUOTE_REQUEST_REJECT), message, &[tag::QUOTE_REQ_ID])
-        .with(tag::QUOTE_REQUEST_REJECT_REASON, reason)
-        .with(tag::NO_RELATED_SYM, 1)
-        .with_any(tag::SYMBOL, message.get(tag::SYMBOL))
-        .with(tag::TEXT, &problem.message)
-}
-
 pub fn unsupported(message: &Message) -> Message {
-    let advice = "send QuoteRequest (R), NewOrderSingle (D) or OrderStatusRequest (H). An order cannot be called back";
+    let advice = format!("MsgType {} is not supported: send D, F, G, H, R, q or x", message.kind);
+    business_reject(message, 3, &advice)
+}
+
+pub fn not_authorized(message: &Message) -> Message {
+    business_reject(message, 6, "this session is a drop copy, as its token may only read")
+}
+
+fn business_reject(message: &Message, reason: u8, advice: &str) -> Message {
     Message::new(kind::BUSINESS_MESSAGE_REJECT)
         .with_any(tag::REF_SEQ_NUM, message.get(tag::MSG_SEQ_NUM))
         .with(tag::REF_MSG_TYPE, &message.kind)
-        .with(tag::BUSINESS_REJECT_REASON, 3)
+        .with(tag::BUSINESS_REJECT_REASON, reason)
         .with(tag::TEXT, advice)
 }
 

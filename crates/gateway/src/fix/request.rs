@@ -1,29 +1,34 @@
 //! What an application message asks of the desk.
 //!
-//! A message that lacks a field gets a session-level Reject. One that is well formed, but asks for what the venue
+//! A message that lacks a field which its type always needs gets a session-level Reject. One that is well formed, but asks for what the venue
 //! does not do, gets the refusal of its own kind.
 
 use qm_market::Side;
 use qm_primitives::Time;
 
+use super::market;
+use super::profile::Profile;
 use super::reports::{self, Refusal};
 use super::tag::{self, kind};
-use super::wire::{Flaw, Message, Why, digits};
-use crate::{Code, Listing, OrderRequest, Problem};
+use super::wire::{Flaw, Message, Why, digits, read_time};
+use crate::{Code, Listing, OrderRequest, Problem, Selection};
 
+const DAY_US: u64 = 86_400_000_000;
 /// A refusal names up to this many.
 const NAMED_FIELDS: usize = 8;
 
 /// An application message, read.
 pub enum Request {
-    /// A NewOrderSingle that the venue could take.
+    /// A NewOrderSingle, or a request to replace one, that the venue could take.
     Order {
         /// Its terms.
         request: OrderRequest,
         /// When the client's engine first sent it, or tried to.
         first_sent: Time,
+        /// Until when it tries, if not just once.
+        expires: Option<Time>,
     },
-    /// A NewOrderSingle that it could not.
+    /// One that it could not.
     BadOrder {
         /// Its ClOrdID.
         id: String,
@@ -32,6 +37,17 @@ pub enum Request {
         /// What to change.
         advice: String,
     },
+    /// An OrderCancelRequest.
+    Cancel {
+        /// Its ClOrdID.
+        id: String,
+        /// The order's.
+        order: String,
+    },
+    /// An OrderMassCancelRequest, with the orders that it is for, or why those cannot be told.
+    CancelAll(Result<Selection, Problem>),
+    /// A SecurityListRequest.
+    Securities,
     /// An OrderStatusRequest, with its ClOrdID.
     Status(String),
     /// A QuoteRequest for a listed asset.
@@ -49,12 +65,23 @@ pub enum Request {
 
 impl Request {
     /// Reads a message that a [`Session`](super::Session) has passed.
-    pub fn read(message: &Message, listing: &Listing) -> Result<Self, Flaw> {
+    pub fn read(message: &Message, listing: &Listing, profile: &Profile) -> Result<Self, Flaw> {
         match &*message.kind {
-            kind::NEW_ORDER_SINGLE => order(message, listing),
-            kind::QUOTE_REQUEST => quote(message, listing),
+            kind::NEW_ORDER_SINGLE => order(message, listing, profile),
+            kind::ORDER_REPLACE_REQUEST => {
+                message.required(tag::ORIG_CL_ORD_ID).and_then(|_| order(message, listing, profile))
+            }
+            kind::ORDER_CANCEL_REQUEST => Ok(Self::Cancel {
+                id: message.required(tag::CL_ORD_ID)?.into(),
+                order: message.required(tag::ORIG_CL_ORD_ID)?.into(),
+            }),
+            kind::MASS_CANCEL_REQUEST => mass_cancel(message, profile),
+            kind::QUOTE_REQUEST => quote(message, listing, profile),
+            kind::SECURITY_LIST_REQUEST => {
+                message.required(tag::SECURITY_REQ_ID)?;
+                message.required(tag::SECURITY_LIST_REQUEST_TYPE).map(|_| Self::Securities)
+            }
             kind::ORDER_STATUS_REQUEST => {
-                message.required(tag::SYMBOL)?;
                 _ = side(message.required(tag::SIDE)?)?;
                 Ok(Self::Status(message.required(tag::CL_ORD_ID)?.into()))
             }
@@ -63,42 +90,75 @@ impl Request {
     }
 }
 
-fn order(message: &Message, listing: &Listing) -> Result<Request, Flaw> {
-    let (id, symbol) = (message.required(tag::CL_ORD_ID)?.to_owned(), message.required(tag::SYMBOL)?.into());
-    let (side, size) = (side(message.required(tag::SIDE)?)?, message.required(tag::ORDER_QTY)?);
-    let side = match side {
-        Ok(side) => side,
-        Err(problem) => return Ok(Request::BadOrder { id, why: Refusal::Unsupported, advice: problem.message }),
+fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Request, Flaw> {
+    let (id, side) = (message.required(tag::CL_ORD_ID)?, side(message.required(tag::SIDE)?)?);
+    let (kind, first_sent) = (message.required(tag::ORD_TYPE)?, first_sent(message)?);
+    let (size, limit) = (message.optional(tag::ORDER_QTY)?, message.optional(tag::PRICE)?);
+    let read = || {
+        let side = side?;
+        if kind != "2" {
+            return Err(Code::Malformed.because("only limit orders are taken: send OrdType (40=2)"));
+        }
+        check_honoured(message).and(profile.check(message))?;
+        let (expires, symbol, size) =
+            (expiry(message, first_sent)?, profile.symbol(message)?, lots(size.unwrap_or_default())?);
+        if message.get(tag::MIN_QTY).is_some_and(|least| !least.parse().is_ok_and(|least: f64| least <= size.into())) {
+            return Err(Code::BadSize.because("MinQty (110) must be at most OrderQty (38)"));
+        }
+        let limit = limit.ok_or_else(|| Code::BadPrice.because("a limit order needs a Price (44)"))?.into();
+        let request = OrderRequest { id: id.into(), side, size, symbol, limit, retry_slots: 0 };
+        request.order(listing).map(|_| Request::Order { request, first_sent, expires })
     };
-    if (message.required(tag::ORD_TYPE)?, message.optional(tag::TIME_IN_FORCE)?) != ("2", Some("4")) {
-        let advice = "only fill-or-kill limit orders are taken: send OrdType (40=2) and TimeInForce (59=4)";
-        return Ok(Request::BadOrder { id, why: Refusal::Unsupported, advice: advice.into() });
-    }
-    if let Err(problem) = check_honoured(message) {
-        return Ok(Request::BadOrder { id, why: Refusal::Unsupported, advice: problem.message });
-    }
-    let (limit, first_sent) = (message.required(tag::PRICE)?.into(), first_sent(message)?);
-    let request = lots(size).map(|size| OrderRequest { id: id.clone(), side, size, symbol, limit, retry_slots: 0 });
-    Ok(match request.and_then(|request| request.order(listing).map(|_| request)) {
-        Ok(request) => Request::Order { request, first_sent },
-        Err(problem) => Request::BadOrder { id, why: problem.code.into(), advice: problem.message },
-    })
+    Ok(read().unwrap_or_else(|Problem { code, message: advice }| {
+        let why = if code == Code::Malformed { Refusal::Unsupported } else { code.into() };
+        Request::BadOrder { id: id.into(), why, advice }
+    }))
 }
 
-fn quote(message: &Message, listing: &Listing) -> Result<Request, Flaw> {
+/// An order fills whole or not at all, so immediate-or-cancel is fill-or-kill. A day is one of UTC.
+fn expiry(message: &Message, first_sent: Time) -> Result<Option<Time>, Problem> {
+    let end_of_day = |time: Time| Time(time.0 - time.0 % DAY_US + DAY_US - 1);
+    let refuse = |advice| Err(Code::Malformed.because(advice));
+    let date = message.get(tag::EXPIRE_DATE).map(|date| read_time(&format!("{date}-00:00:00")));
+    match (message.get(tag::TIME_IN_FORCE).unwrap_or("0"), message.get(tag::EXPIRE_TIME).map(read_time), date) {
+        ("3" | "4", None, None) => Ok(None),
+        ("0", None, None) => Ok(Some(end_of_day(first_sent))),
+        ("6", Some(Some(time)), None) => Ok(Some(time)),
+        ("6", None, Some(Some(date))) => Ok(Some(end_of_day(date))),
+        ("6", ..) => {
+            refuse("good till date (59=6) needs either ExpireTime (126), or ExpireDate (432) such as 20270104")
+        }
+        ("0" | "3" | "4", ..) => refuse("ExpireTime (126) and ExpireDate (432) need good till date (59=6)"),
+        _ => {
+            refuse("TimeInForce (59) must be day (0), immediate or cancel (3), fill or kill (4) or good till date (6)")
+        }
+    }
+}
+
+fn mass_cancel(message: &Message, profile: &Profile) -> Result<Request, Flaw> {
+    message.required(tag::CL_ORD_ID)?;
+    let side = message.optional(tag::SIDE)?.map(side).transpose()?.transpose();
+    let symbol = match message.required(tag::MASS_CANCEL_REQUEST_TYPE)? {
+        "1" => profile.symbol(message).map(Some),
+        "7" => Ok(None),
+        _ => Err(Code::Malformed.because("MassCancelRequestType (530) must be 1 for a security, or 7 for all orders")),
+    };
+    Ok(Request::CancelAll(symbol.and_then(|symbol| Ok(Selection { symbol, side: side? }))))
+}
+
+fn quote(message: &Message, listing: &Listing, profile: &Profile) -> Result<Request, Flaw> {
     message.required(tag::QUOTE_REQ_ID)?;
     if message.number(tag::NO_RELATED_SYM)? != 1 {
-        return Err(Why::OutOfRange.at(tag::NO_RELATED_SYM, "must be 1: send one request for each symbol"));
+        let problem = Code::Malformed.because("NoRelatedSym (146) must be 1: send one request for each symbol");
+        return Ok(Request::Refused(market::no_quote(message, &problem)));
     }
-    let (symbol, side) = (message.required(tag::SYMBOL)?, message.optional(tag::SIDE)?.map(side).transpose()?);
-    let size = message.optional(tag::ORDER_QTY)?;
-    let terms = check_honoured(message)
-        .and(listing.asset(symbol))
-        .and_then(|_| Ok((side.transpose()?, size.map(lots).transpose()?)));
-    Ok(match terms {
-        Ok((side, size)) => Request::Quote { symbol: symbol.into(), side, size },
-        Err(problem) => Request::Refused(reports::no_quote(message, &problem)),
-    })
+    let (side, size) = (message.optional(tag::SIDE)?.map(side).transpose()?, message.optional(tag::ORDER_QTY)?);
+    let read = || {
+        let symbol = check_honoured(message).and(profile.check(message)).and(profile.symbol(message))?;
+        listing.asset(&symbol)?;
+        Ok(Request::Quote { symbol, side: side.transpose()?, size: size.map(lots).transpose()? })
+    };
+    Ok(read().unwrap_or_else(|problem| Request::Refused(market::no_quote(message, &problem))))
 }
 
 fn check_honoured(message: &Message) -> Result<(), Problem> {

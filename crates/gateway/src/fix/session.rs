@@ -1,14 +1,18 @@
 //! The session layer: logon, sequence numbers, heartbeats, resending and logout. It has no socket, disk or clock.
 //!
 //! Its driver must put the [`Numbers`], and each [`Output`] that is kept, on disk before it writes anything out.
-//! A message that comes early is dropped, since the request to resend has no end and so brings it again.
+//! A message that comes early waits for its turn. One that finds no room, or waits too long, is dropped, since the request
+//! to resend has no end and so brings it again.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 
+use super::dictionary;
+use super::notes::way_back;
 use super::tag::{self, kind};
 use super::wire::{Flaw, Garbled, Message, Why, digits, timestamp};
 
@@ -16,6 +20,7 @@ use super::wire::{Flaw, Garbled, Message, Why, digits, timestamp};
 pub(super) const CLOCK_TOLERANCE: Duration = Duration::from_secs(120);
 const HEARTBEAT_SECONDS: RangeInclusive<u64> = 1..=600;
 const LONGEST_NAME: usize = 64;
+const MAX_EARLY: usize = 256;
 const MAX_GARBLED_IN_A_ROW: u32 = 3;
 
 /// The next sequence number in each direction.
@@ -47,7 +52,16 @@ impl Sent {
     /// Whether it is sent again on request. A gap fill takes the place of the rest, as an old quote would mislead.
     pub fn is_kept(&self) -> bool {
         use kind::*;
-        matches!(&*self.body.kind, EXECUTION_REPORT | REJECT | BUSINESS_MESSAGE_REJECT | QUOTE_REQUEST_REJECT)
+        matches!(
+            &*self.body.kind,
+            EXECUTION_REPORT
+                | ORDER_CANCEL_REJECT
+                | MASS_CANCEL_REPORT
+                | SECURITY_LIST
+                | REJECT
+                | BUSINESS_MESSAGE_REJECT
+                | QUOTE_REQUEST_REJECT
+        )
     }
 }
 
@@ -119,6 +133,8 @@ pub struct Session {
     is_testing: bool,
     /// The number that showed a gap, and when the gap was last asked for.
     gap: Option<(u64, Time)>,
+    /// By number, the messages beyond the gap. `None` has been acted on, and only waits to be counted.
+    early: BTreeMap<u64, Option<Message>>,
     /// The number of the TestRequest whose answer is awaited.
     asked: Option<u64>,
     /// That of the last one that was answered.
@@ -146,6 +162,7 @@ impl Session {
             spoke: now,
             is_testing: false,
             gap: None,
+            early: BTreeMap::new(),
             asked: None,
             read_before: 0,
             has_skipped: false,
@@ -258,10 +275,10 @@ impl Session {
     pub fn reject(&mut self, message: &Message, flaw: &Flaw, now: Time) {
         let reject = Message::new(kind::REJECT)
             .with(tag::REF_SEQ_NUM, message.number(tag::MSG_SEQ_NUM).unwrap_or(0))
-            .with(tag::REF_TAG_ID, flaw.tag)
+            .with(tag::REF_TAG_ID, flaw.tag as i32)
             .with(tag::REF_MSG_TYPE, &message.kind)
             .with(tag::SESSION_REJECT_REASON, flaw.reason as u8);
-        self.send(reject.with(tag::TEXT, &flaw.advice), now);
+        self.send(reject.with(tag::TEXT, &flaw.advice).with_all(way_back(message)), now);
         if matches!(flaw.reason, Why::CompId | Why::Clock) {
             self.log_out(&flaw.advice, now);
         }
@@ -277,14 +294,26 @@ impl Session {
         (self.heard, self.is_testing, self.garbled) = (now, false, 0);
         self.confirm(&message);
         let is_ours = self.sequence(&message, number, now).map_err(|flaw| self.reject(&message, &flaw, now));
+        self.early = self.early.split_off(&self.numbers.next_in);
+        while let Some(None) = self.early.get(&self.numbers.next_in) {
+            self.numbers.next_in += 1;
+        }
         self.gap = self.gap.filter(|&(end, _)| self.numbers.next_in <= end);
         is_ours.unwrap_or(false).then_some(message)
+    }
+
+    /// A message that came early, and whose turn has come. It is to be heard before any other.
+    pub fn take_early(&mut self, now: Time) -> Option<Message> {
+        let message = self.early.remove(&self.numbers.next_in)??;
+        check_header(&message, &self.logon.client, &self.logon.own_name, now).ok().map(|()| message)
     }
 
     /// Its number is not used up, so the next message shows a gap, and it is asked for again.
     fn ignore(&mut self, garbled: Garbled, now: Time) {
         self.garbled += 1;
-        if self.garbled < MAX_GARBLED_IN_A_ROW {
+        if garbled == Garbled::Version {
+            self.log_out(&garbled.to_string(), now);
+        } else if self.garbled < MAX_GARBLED_IN_A_ROW {
             self.notify(&format!("a garbled message was ignored: {garbled}"), now);
         } else {
             self.log_out(&format!("{MAX_GARBLED_IN_A_ROW} garbled messages in a row: {garbled}"), now);
@@ -300,14 +329,19 @@ impl Session {
         }
         check_header(message, &self.logon.client, &self.logon.own_name, now)?;
         if number == expected || is_reset {
+            dictionary::check(message)?;
             return self.act(message, now);
         }
         if number < expected && !message.flag(tag::POSS_DUP_FLAG) {
             self.too_low(number, now);
         } else if number > expected {
             // These are never sent again, and if both sides have gaps each must serve the other first.
-            if matches!(&*message.kind, kind::RESEND_REQUEST | kind::TEST_REQUEST | kind::LOGOUT) {
+            let is_urgent = matches!(&*message.kind, kind::RESEND_REQUEST | kind::LOGOUT);
+            if is_urgent {
                 self.act(message, now)?;
+            }
+            if self.early.len() < MAX_EARLY {
+                self.early.insert(number, (!is_urgent).then(|| message.clone()));
             }
             if self.gap.is_none() && !self.is_over {
                 self.ask_again(number, now);
@@ -396,7 +430,7 @@ impl Session {
             self.test(now);
         } else if let Some((end, _)) = self.gap.filter(|&(_, asked)| now.since(asked) >= 2 * patience) {
             self.ask_again(end, now);
-        } else if now.since(self.spoke) >= heartbeat {
+        } else if !self.is_testing && now.since(self.spoke) >= heartbeat {
             self.send(Message::new(kind::HEARTBEAT), now);
         }
     }
@@ -426,8 +460,9 @@ impl Session {
         if again.is_some() {
             message = message.with(tag::POSS_DUP_FLAG, "Y").with(tag::ORIG_SENDING_TIME, timestamp(first));
         }
-        message.fields.extend_from_slice(&sent.body.fields);
-        message.encode()
+        let is_header = |(tag, _): &(u32, String)| *tag == tag::POSS_RESEND || tag::ROUTES.as_flattened().contains(tag);
+        let (header, body): (Vec<_>, Vec<_>) = sent.body.fields.iter().cloned().partition(is_header);
+        message.with_all(header).with_all(body).encode()
     }
 }
 

@@ -6,6 +6,7 @@ use qm_market::Order;
 use qm_primitives::Digest;
 use serde::{Deserialize, Serialize};
 
+use super::notes::Notes;
 use super::reports::Told;
 use super::session::{Numbers, Sent};
 use super::wire::Message;
@@ -19,6 +20,8 @@ pub const SENT: Shelf<Sent> = Shelf::new("fix sent");
 pub const FILLS: Shelf<Fill> = Shelf::new("fix fills");
 /// By the [key](PutOff::key) of a ClOrdID.
 pub const PUT_OFF: Shelf<PutOff> = Shelf::new("fix put off");
+/// With a ClOrdID for its name, and under the number 0.
+pub const NOTES: Shelf<Notes> = Shelf::new("fix notes");
 /// With no name, and under the number 0: how many orders format 1 took. Their fills keep the ExecIDs that it gave.
 pub const FORMAT_1_ORDERS: Shelf<u64> = Shelf::new("fix format 1");
 
@@ -48,6 +51,11 @@ pub struct Owed {
     /// Until this time by its own clock, in microseconds, it may have been told what the records lack.
     #[serde(default)]
     pub forgotten_until_us: u64,
+    /// By a watched order's ClOrdID, that of the request to cancel it.
+    #[serde(default)]
+    pub cancels: BTreeMap<String, String>,
+    /// Only for a drop copy: the number of the first order that it has yet to watch, or 0 at its beginning.
+    pub copy_from: Option<u64>,
 }
 
 /// A rejection that waits until the desk knows that no such order has traded.

@@ -8,20 +8,25 @@ macro_rules! tags {
         pub fn name(tag: u32) -> String {
             match tag {
                 $($number => format!("{} ({tag})", stringify!($name)),)*
-                _ => format!("tag {tag}"),
+                _ => format!("tag {}", tag as i32),
             }
         }
     };
 }
 
 tags! {
+    ACCOUNT Account 1,
     AVG_PX AvgPx 6,
     BEGIN_SEQ_NO BeginSeqNo 7,
     CL_ORD_ID ClOrdID 11,
     CUM_QTY CumQty 14,
+    CURRENCY Currency 15,
     END_SEQ_NO EndSeqNo 16,
     EXEC_ID ExecID 17,
+    EXEC_INST ExecInst 18,
     EXEC_REF_ID ExecRefID 19,
+    SECURITY_ID_SOURCE SecurityIDSource 22,
+    LAST_MKT LastMkt 30,
     LAST_PX LastPx 31,
     LAST_QTY LastQty 32,
     NO_LINES_OF_TEXT NoLinesOfText 33,
@@ -31,9 +36,11 @@ tags! {
     ORDER_QTY OrderQty 38,
     ORD_STATUS OrdStatus 39,
     ORD_TYPE OrdType 40,
+    ORIG_CL_ORD_ID OrigClOrdID 41,
     POSS_DUP_FLAG PossDupFlag 43,
     PRICE Price 44,
     REF_SEQ_NUM RefSeqNum 45,
+    SECURITY_ID SecurityID 48,
     SENDER_COMP_ID SenderCompID 49,
     SENDING_TIME SendingTime 52,
     SIDE Side 54,
@@ -44,12 +51,17 @@ tags! {
     TRANSACT_TIME TransactTime 60,
     POSS_RESEND PossResend 97,
     ENCRYPT_METHOD EncryptMethod 98,
+    EX_DESTINATION ExDestination 100,
+    CXL_REJ_REASON CxlRejReason 102,
     ORD_REJ_REASON OrdRejReason 103,
     HEART_BT_INT HeartBtInt 108,
+    MIN_QTY MinQty 110,
     TEST_REQ_ID TestReqID 112,
     QUOTE_ID QuoteID 117,
     ORIG_SENDING_TIME OrigSendingTime 122,
     GAP_FILL_FLAG GapFillFlag 123,
+    EXPIRE_TIME ExpireTime 126,
+    DELIVER_TO_COMP_ID DeliverToCompID 128,
     QUOTE_REQ_ID QuoteReqID 131,
     BID_PX BidPx 132,
     OFFER_PX OfferPx 133,
@@ -60,24 +72,40 @@ tags! {
     HEADLINE Headline 148,
     EXEC_TYPE ExecType 150,
     LEAVES_QTY LeavesQty 151,
+    SECURITY_EXCHANGE SecurityExchange 207,
+    SECURITY_REQ_ID SecurityReqID 320,
+    SECURITY_RESPONSE_ID SecurityResponseID 322,
     REF_TAG_ID RefTagID 371,
     REF_MSG_TYPE RefMsgType 372,
     SESSION_REJECT_REASON SessionRejectReason 373,
     BUSINESS_REJECT_REASON BusinessRejectReason 380,
+    TOT_NO_RELATED_SYM TotNoRelatedSym 393,
+    EXPIRE_DATE ExpireDate 432,
+    CXL_REJ_RESPONSE_TO CxlRejResponseTo 434,
+    PARTY_ID PartyID 448,
     TEST_MESSAGE_INDICATOR TestMessageIndicator 464,
+    MASS_CANCEL_REQUEST_TYPE MassCancelRequestType 530,
+    MASS_CANCEL_RESPONSE MassCancelResponse 531,
+    MASS_CANCEL_REJECT_REASON MassCancelRejectReason 532,
+    TOTAL_AFFECTED_ORDERS TotalAffectedOrders 533,
     QUOTE_TYPE QuoteType 537,
     PASSWORD Password 554,
+    SECURITY_LIST_REQUEST_TYPE SecurityListRequestType 559,
+    SECURITY_REQUEST_RESULT SecurityRequestResult 560,
+    ROUND_LOT RoundLot 561,
     MID_PX MidPx 631,
     QUOTE_REQUEST_REJECT_REASON QuoteRequestRejectReason 658,
     NEXT_EXPECTED_MSG_SEQ_NUM NextExpectedMsgSeqNum 789,
     ORD_STATUS_REQ_ID OrdStatusReqID 790,
+    COPY_MSG_INDICATOR CopyMsgIndicator 797,
+    LAST_FRAGMENT LastFragment 893,
 }
 
 /// The tags that an order or a request for a quote may have, whatever their values. Either they are read, or they say
 /// nothing of what is to be traded, for whom, when or at what price. Any other might, so it is refused.
 #[rustfmt::skip]
 const UNDERSTOOD: &[u32] = &[
-    // The header and the trailer, less what would pass the message on to another firm, or hide fields.
+    // The header and the trailer, less what would hide fields.
     MSG_SEQ_NUM, POSS_DUP_FLAG, SENDER_COMP_ID, SENDING_TIME, TARGET_COMP_ID, POSS_RESEND, ORIG_SENDING_TIME,
     50, 57, 142, 143,   // the sender's and the target's SubID and LocationID
     115, 116, 144,      // OnBehalfOfCompID, and the same
@@ -86,6 +114,11 @@ const UNDERSTOOD: &[u32] = &[
     89, 93,             // Signature
     // The terms.
     CL_ORD_ID, SYMBOL, SIDE, ORDER_QTY, ORD_TYPE, PRICE, TIME_IN_FORCE, TRANSACT_TIME, QUOTE_REQ_ID, NO_RELATED_SYM,
+    ORIG_CL_ORD_ID, ORDER_ID, EXPIRE_TIME, EXPIRE_DATE, MIN_QTY,
+    586,                // OrigOrdModTime
+    // What the profile checks.
+    ACCOUNT, CURRENCY, SECURITY_ID, SECURITY_ID_SOURCE, EX_DESTINATION, SECURITY_EXCHANGE, DELIVER_TO_COMP_ID,
+    129, 145,           // DeliverToSubID and LocationID
     // The sender's own notes.
     TEXT, 354, 355,     // EncodedText
     21,                 // HandlInst
@@ -104,8 +137,16 @@ const USUAL: [(u32, &str); 5] = [
 
 /// Whether the venue does all that this field of a request can mean.
 pub fn is_honoured(tag: u32, value: &str) -> bool {
-    UNDERSTOOD.contains(&tag) || USUAL.contains(&(tag, value))
+    // Not held, held, and all or none.
+    let is_usual_instruction = tag == EXEC_INST && value.split(' ').all(|it| ["1", "5", "G"].contains(&it));
+    UNDERSTOOD.contains(&tag) || PARTIES.contains(&tag) || USUAL.contains(&(tag, value)) || is_usual_instruction
 }
+
+/// The repeating group Parties.
+pub const PARTIES: [u32; 7] = [453, PARTY_ID, 447, 452, 802, 523, 803];
+
+/// The header's routing tags. An answer has each under the other of its pair.
+pub const ROUTES: [[u32; 2]; 5] = [[50, 57], [142, 143], [115, DELIVER_TO_COMP_ID], [116, 129], [144, 145]];
 
 /// The tags that give the length of a field of raw data, each with that field's tag. Raw data may hold a separator.
 pub const RAW_DATA: [(u32, u32); 16] = [
@@ -136,12 +177,19 @@ pub mod kind {
     pub const SEQUENCE_RESET: &str = "4";
     pub const LOGOUT: &str = "5";
     pub const EXECUTION_REPORT: &str = "8";
+    pub const ORDER_CANCEL_REJECT: &str = "9";
     pub const LOGON: &str = "A";
     pub const NEWS: &str = "B";
     pub const NEW_ORDER_SINGLE: &str = "D";
+    pub const ORDER_CANCEL_REQUEST: &str = "F";
+    pub const ORDER_REPLACE_REQUEST: &str = "G";
     pub const ORDER_STATUS_REQUEST: &str = "H";
     pub const QUOTE_REQUEST: &str = "R";
     pub const QUOTE: &str = "S";
     pub const BUSINESS_MESSAGE_REJECT: &str = "j";
+    pub const MASS_CANCEL_REQUEST: &str = "q";
+    pub const MASS_CANCEL_REPORT: &str = "r";
+    pub const SECURITY_LIST_REQUEST: &str = "x";
+    pub const SECURITY_LIST: &str = "y";
     pub const QUOTE_REQUEST_REJECT: &str = "AG";
 }

@@ -36,13 +36,18 @@ pub struct Flaw {
 /// The values of SessionRejectReason (373).
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Why {
+    NoSuchTag = 0,
     Missing = 1,
+    NotInMessage = 2,
     Empty = 4,
     OutOfRange = 5,
     Format = 6,
     CompId = 9,
     Clock = 10,
+    NoSuchType = 11,
     Repeated = 13,
+    OutOfOrder = 14,
+    GroupCount = 16,
 }
 
 impl Why {
@@ -70,6 +75,11 @@ impl Message {
 
     pub(super) fn without(mut self, tag: u32) -> Self {
         self.fields.retain(|field| field.0 != tag);
+        self
+    }
+
+    pub(super) fn with_all(mut self, fields: impl IntoIterator<Item = (u32, String)>) -> Self {
+        self.fields.extend(fields);
         self
     }
 
@@ -107,9 +117,8 @@ impl Message {
     }
 
     pub(super) fn time(&self, tag: u32) -> Result<Time, Flaw> {
-        let time = NaiveDateTime::parse_from_str(self.required(tag)?, "%Y%m%d-%H:%M:%S%.f").ok();
-        let micros = time.and_then(|time| u64::try_from(time.and_utc().timestamp_micros()).ok());
-        micros.map(Time).ok_or_else(|| Why::Format.at(tag, "must be in UTC, and look like 20270104-09:30:00.000"))
+        read_time(self.required(tag)?)
+            .ok_or_else(|| Why::Format.at(tag, "must be in UTC, and look like 20270104-09:30:00.000"))
     }
 
     /// With its length and checksum.
@@ -127,6 +136,11 @@ pub fn timestamp(time: Time) -> impl Display {
     DateTime::from_timestamp_micros(time.0 as i64).unwrap_or_default().format("%Y%m%d-%H:%M:%S%.3f")
 }
 
+pub(super) fn read_time(text: &str) -> Option<Time> {
+    let time = NaiveDateTime::parse_from_str(text, "%Y%m%d-%H:%M:%S%.f").ok()?;
+    u64::try_from(time.and_utc().timestamp_micros()).ok().map(Time)
+}
+
 fn trailer(bytes: &[u8]) -> String {
     format!("10={:03}\x01", bytes.iter().fold(0u8, |sum, &byte| sum.wrapping_add(byte)))
 }
@@ -142,6 +156,8 @@ pub(super) fn digits<T: FromStr>(text: &[u8]) -> Option<T> {
 pub enum Garbled {
     #[error("a message must start with 8=FIX.4.4 and then BodyLength (9), with byte 1 after each field")]
     Beginning,
+    #[error("BeginString (8) must be FIX.4.4")]
+    Version,
     #[error("BodyLength (9) must count the bytes from tag 35 up to tag 10, and be at most {LONGEST_BODY}")]
     Length,
     #[error("CheckSum (10) must be the sum of all the bytes before it, modulo 256, in three digits")]
@@ -190,7 +206,9 @@ fn may_begin(bytes: &[u8]) -> bool {
 /// The first message's body and its whole length, once all of it has come.
 fn frame(bytes: &[u8]) -> Result<Option<(&[u8], usize)>, Garbled> {
     let Some(rest) = bytes.strip_prefix(BEGINNING) else {
-        return if may_begin(bytes) { Ok(None) } else { Err(Garbled::Beginning) };
+        let is_another_version = bytes.starts_with(b"8=FIX") && !bytes.starts_with(b"8=FIX.4.4");
+        let garbled = if is_another_version { Garbled::Version } else { Garbled::Beginning };
+        return if may_begin(bytes) { Ok(None) } else { Err(garbled) };
     };
     let Some(width) = rest.iter().take(LONGEST_LENGTH + 1).position(|&byte| byte == SEPARATOR) else {
         return if rest.len() > LONGEST_LENGTH { Err(Garbled::Length) } else { Ok(None) };
@@ -210,7 +228,9 @@ fn parse(mut body: &[u8]) -> Option<Message> {
     let mut fields: Vec<(u32, String)> = Vec::new();
     while !body.is_empty() {
         let (tag, rest) = body.split_at(body.iter().position(|&byte| byte == b'=')?);
-        let (tag, rest) = (digits(tag)?, &rest[1..]);
+        // A negative tag is well formed, and is rejected as any other that the standard lacks.
+        let tag: i32 = tag.strip_prefix(b"-").map_or_else(|| digits(tag), |tag| digits(tag).map(|it: i32| -it))?;
+        let (tag, rest) = (tag as u32, &rest[1..]);
         let length = match fields.last() {
             Some((before, length)) if tag::RAW_DATA.contains(&(*before, tag)) => digits(length.as_bytes())?,
             _ => rest.iter().position(|&byte| byte == SEPARATOR)?,

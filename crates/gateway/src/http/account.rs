@@ -10,7 +10,7 @@ use utoipa::OpenApi;
 use super::extract::LARGEST_BODY;
 use super::guard::Guard;
 use super::stream::{self, Streamed};
-use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Traffic};
+use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Traffic, User};
 
 #[derive(OpenApi)]
 #[openapi(paths(status, clear_alarm, balances, quotes, traffic, stream))]
@@ -75,6 +75,9 @@ async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<
 ///
 /// A trader may send it what `POST /v1/orders` takes, and a maker what `POST /v1/rules` takes. A browser gives the
 /// token by offering two protocols: `bearer`, and the token.
+///
+/// A trader may also send `{"type": "cancel", "id"}`, `{"type": "replace", "id", "order"}`, `{"type": "halt"}`, and
+/// `{"type": "cancel_all"}`, which may have a `symbol` and a `side`. Each is answered by a `cancel` event.
 #[utoipa::path(get, path = "/v1/stream", responses(
     (status = 101, body = Event, description = "Each message"),
     (status = "default", body = Problem, description = "What to change"),
@@ -82,6 +85,7 @@ async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<
 async fn stream<K: Streamed>(
     State(office): State<Office<K>>,
     Extension(guard): Extension<Arc<Guard>>,
+    Extension(user): Extension<User>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Problem> {
     let upgrade =
@@ -90,7 +94,7 @@ async fn stream<K: Streamed>(
     let (place, events) = (guard.admit_stream()?, office.subscribe());
     let upgrade = upgrade.protocols(["bearer"]).max_message_size(LARGEST_BODY).max_frame_size(LARGEST_BODY);
     Ok(upgrade.on_upgrade(async move |socket| {
-        stream::run(socket, office, events, guard).await;
+        stream::run(socket, office, events, guard, user).await;
         drop(place);
     }))
 }

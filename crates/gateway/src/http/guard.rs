@@ -1,5 +1,6 @@
 //! Who may call, and how often.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::net::IpAddr;
@@ -11,13 +12,12 @@ use std::time::Duration;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, header, uri::Authority};
 use axum::{middleware::Next, response::Response};
-use subtle::ConstantTimeEq;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use zeroize::Zeroizing;
 
 use super::extract::{LARGEST_BODY, parse};
-use crate::{Code, Problem, RuleSet};
+use crate::{Code, Problem, Role, RuleSet, User, Users};
 
 pub(super) const CALLS_A_SECOND: u32 = 200;
 const MAX_STREAMS: usize = 64;
@@ -66,31 +66,34 @@ impl Token {
 pub struct Access {
     /// What they must show: this, which lasts,
     pub token: Token,
-    /// or this, which is good only until the daemon stops.
+    /// or this, which is good only until the daemon stops,
     pub pass: Token,
+    /// or one of these.
+    pub users: Users,
     /// The names that they may call it by, besides `localhost` and any IP address.
     pub names: Vec<String>,
 }
 
 pub(super) struct Guard {
     access: Access,
-    /// When all the calls so far would have been made, at the allowed rate. It may run a second ahead.
-    paid_until: Mutex<Instant>,
+    /// When each user's calls so far would have been made, at the allowed rate. It may run a second ahead.
+    paid_until: Mutex<BTreeMap<String, Instant>>,
     streams: Arc<Semaphore>,
 }
 
 impl Guard {
     pub fn new(access: Access) -> Arc<Self> {
-        Arc::new(Self {
-            access,
-            paid_until: Mutex::new(Instant::now()),
-            streams: Arc::new(Semaphore::new(MAX_STREAMS)),
-        })
+        Arc::new(Self { access, paid_until: Mutex::default(), streams: Arc::new(Semaphore::new(MAX_STREAMS)) })
     }
 
-    /// Counts one call against the rate.
-    pub fn pace(&self) -> Result<(), Problem> {
-        let (mut paid_until, now) = (self.paid_until.lock().unwrap_or_else(PoisonError::into_inner), Instant::now());
+    pub fn users(&self) -> &Users {
+        &self.access.users
+    }
+
+    /// Counts one call against a user's rate.
+    pub fn pace(&self, user: &User) -> Result<(), Problem> {
+        let (mut all, now) = (self.paid_until.lock().unwrap_or_else(PoisonError::into_inner), Instant::now());
+        let paid_until = all.entry(user.name.clone()).or_insert(now);
         if *paid_until >= now + Duration::from_secs(1) {
             let advice =
                 format!("over {CALLS_A_SECOND} calls a second: nothing was done, so slow down, or use /v1/stream");
@@ -106,14 +109,19 @@ impl Guard {
     }
 }
 
-/// Lets a pull, a stop, or a look at what there is to stop past a `bound`. Those are needed when the owner's own program has
+/// Lets a pull, a halt, a cancel, a revocation, or a look at what there is to stop past a `bound`. Those are needed when the owner's own program has
 /// run away, so no bound that such a program can reach applies to them.
 pub(super) async fn spare_brakes(request: Request, bound: Result<(), Problem>) -> Result<Request, Problem> {
     let Err(refusal) = bound else { return Ok(request) };
     let (head, body) = request.into_parts();
     let Ok(body) = axum::body::to_bytes(body, LARGEST_BODY).await else { return Err(refusal) };
     let is_brake = match (&head.method, &Vec::from_iter(head.uri.path().split('/'))[..]) {
-        (&Method::POST, ["", "v1", "pull"] | ["", "v1", "orders", _, "stop"]) => true,
+        (
+            &Method::POST,
+            ["", "v1", "pull" | "halt" | "cancel"]
+            | ["", "v1", "orders", _, "stop" | "cancel"]
+            | ["", "v1", "tokens", _, "revoke"],
+        ) => true,
         (&Method::GET, ["", "v1", "working"]) => true,
         (&Method::POST, ["", "v1", "rules"]) => only_stops(&body),
         _ => false,
@@ -124,6 +132,18 @@ pub(super) async fn spare_brakes(request: Request, bound: Result<(), Problem>) -
 /// Whether a body, or a message on a stream, stops some of a maker's assets and does nothing else.
 pub(super) fn only_stops(message: &[u8]) -> bool {
     parse(message).is_ok_and(|rules: RuleSet| rules.only_stops())
+}
+
+/// Who may make a call, besides the owner.
+fn roles(method: &Method, path: &str) -> &'static [Role] {
+    match (method, &Vec::from_iter(path.split('/').skip(2))[..]) {
+        (&Method::GET, ["status" | "me"]) => &[Role::Read, Role::Trade, Role::Halt],
+        (&Method::GET, ["tokens"]) => &[],
+        (&Method::GET, _) => &[Role::Read, Role::Trade],
+        (&Method::POST, ["halt" | "pull"]) => &[Role::Trade, Role::Halt],
+        (&Method::POST, ["orders", ..] | ["cancel" | "rules"]) => &[Role::Trade],
+        _ => &[],
+    }
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
@@ -169,11 +189,11 @@ pub(super) async fn check_token(
     let advice =
         "send `Authorization: Bearer <token>`, with the contents of the file `pass` or `token` in the daemon's folder";
     let (_, shown) = shown.ok_or_else(|| Code::Unauthorized.because(format!("there is no token: {advice}")))?;
-    let is = |secret: &Token| shown.trim().as_bytes().ct_eq(secret.expose().as_bytes());
-    if !bool::from(is(&guard.access.token) | is(&guard.access.pass)) {
-        return Err(Code::Unauthorized.because(format!("the token is wrong: {advice}")));
-    }
-    let mut request = spare_brakes(request, guard.pace()).await?;
+    let user = guard.users().identify(shown.trim(), &[&guard.access.token, &guard.access.pass]);
+    let user = user.ok_or_else(|| Code::Unauthorized.because(format!("the token is wrong: {advice}")))?;
+    user.check(roles(request.method(), request.uri().path()))?;
+    let mut request = spare_brakes(request, guard.pace(&user)).await?;
+    request.extensions_mut().insert(user);
     request.extensions_mut().insert(guard);
     Ok(next.run(request).await)
 }

@@ -1,13 +1,13 @@
 //! A maker's own paths.
 
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::{Json, Router, routing::get, routing::post};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, Options, Page};
-use crate::{Code, Fill, Maker, Problem, Quoting, RuleSet};
+use crate::{Code, Fill, Maker, Problem, Quoting, Role, RuleSet, User};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -52,8 +52,13 @@ async fn replace(State(maker): State<Maker>, Body(rules): Body<RuleSet>) -> Resu
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn pull(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
-    maker.pull().await.map(Json)
+async fn pull(State(maker): State<Maker>, Extension(user): Extension<User>) -> Result<Json<Quoting>, Problem> {
+    let mut quoting = maker.pull().await?;
+    if user.role == Role::Halt {
+        quoting.rules.clear();
+        quoting.not_live.clear();
+    }
+    Ok(Json(quoting))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -3,12 +3,14 @@
 //! | what could go wrong | what stops it | where |
 //! | --- | --- | --- |
 //! | another user of the machine calls | a bearer token. There are no cookies, so a browser adds nothing by itself | `guard` |
+//! | a colleague does more than was meant | a named token has a role, and can be revoked | `guard`, `tokens` |
 //! | a web page calls from another site | its `Origin` is refused | `guard` |
 //! | a web page's name is rebound to this machine | its `Host` is refused | `guard` |
 //! | a caller floods | a rate for calls with the token, and a bound on connections and streams. A pull is held to none | `guard`, `serve` |
 //! | a caller is slow to send or to read | deadlines. A stream that falls behind is told, and closed | `serve`, `stream` |
 
 mod account;
+mod controls;
 mod extract;
 mod guard;
 mod maker;
@@ -17,6 +19,7 @@ mod serve;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod trader;
 
 use axum::http::StatusCode;
@@ -34,8 +37,8 @@ use crate::{Code, Desk, Maker, Problem};
 
 /// A trader's interface and page.
 pub fn trader(desk: Desk, access: Access) -> Router {
-    let routes = trader::routes().merge(account::routes()).with_state(desk);
-    assemble(routes, pages::trader(), trader::Api::openapi(), access)
+    let routes = trader::routes().merge(controls::routes()).merge(account::routes()).with_state(desk);
+    assemble(routes, pages::trader(), trader::Api::openapi().merge_from(controls::Api::openapi()), access)
 }
 
 /// A maker's interface.
@@ -45,6 +48,7 @@ pub fn maker(maker: Maker, access: Access) -> Router {
 
 fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, access: Access) -> Router {
     api.merge(account::Api::openapi());
+    api.merge(tokens::Api::openapi());
     api.info.license = None;
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     api.components.get_or_insert_default().add_security_scheme("token", bearer);
@@ -52,6 +56,7 @@ fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, a
 
     let guard = guard::Guard::new(access);
     private
+        .merge(tokens::routes())
         .route_layer(middleware::from_fn_with_state(guard.clone(), guard::check_token))
         .merge(pages)
         .route("/openapi.json", get(async || Json(api)))
@@ -69,8 +74,10 @@ impl IntoResponse for Problem {
             // A caller may take any 404 to mean that its order never traded.
             Code::Malformed | Code::UnknownPath => StatusCode::BAD_REQUEST,
             Code::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
-            Code::UnknownSymbol | Code::BadPrice | Code::BadSize | Code::BadRule => StatusCode::UNPROCESSABLE_ENTITY,
-            Code::IdInUse => StatusCode::CONFLICT,
+            Code::UnknownSymbol | Code::BadPrice | Code::BadSize | Code::BadRule | Code::OverLimit => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
+            Code::IdInUse | Code::DeskHalted | Code::TooLate => StatusCode::CONFLICT,
             Code::NotFound => StatusCode::NOT_FOUND,
             Code::Unauthorized => {
                 return (StatusCode::UNAUTHORIZED, [("www-authenticate", "Bearer")], Json(self)).into_response();
@@ -78,7 +85,7 @@ impl IntoResponse for Problem {
             Code::Forbidden => StatusCode::FORBIDDEN,
             Code::TooSlow => StatusCode::REQUEST_TIMEOUT,
             Code::TooMany => StatusCode::TOO_MANY_REQUESTS,
-            Code::NotReady | Code::Stopped => StatusCode::SERVICE_UNAVAILABLE,
+            Code::NotReady | Code::NotSaved | Code::Stopped => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, Json(self)).into_response()
     }

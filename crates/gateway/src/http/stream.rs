@@ -14,26 +14,65 @@ use tokio::time::timeout;
 use super::extract::{LARGEST_BODY, parse};
 use super::guard::{Guard, only_stops};
 use super::serve::PATIENCE;
-use crate::{Blotter, Code, Event, Keeper, Office, Problem, Quoter};
+use crate::{Blotter, Code, Event, Keeper, Office, OrderRequest, Problem, Quoter, Role, Selection, User};
 
 /// How long a stream that is over waits for its subscriber to read why.
 const LINGER: Duration = Duration::from_secs(60);
 
 /// What a subscriber's own messages mean.
 pub trait Streamed: Keeper + Sized {
+    /// Whether one only stops something, so that no rate applies to it.
+    fn is_brake(message: &[u8]) -> bool;
+
     /// Carries one out, and gives the answer if no event will.
-    fn obey(office: &Office<Self>, message: &[u8]) -> impl Future<Output = Result<Option<Event>, Problem>> + Send;
+    fn obey(
+        office: &Office<Self>,
+        message: &[u8],
+        user: &User,
+    ) -> impl Future<Output = Result<Option<Event>, Problem>> + Send;
+}
+
+/// What a trader may send besides an order, which has no `type`.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+enum Instruction {
+    Cancel { id: String },
+    CancelAll(Selection),
+    Replace { id: String, order: OrderRequest },
+    Halt {},
+}
+
+#[derive(Deserialize)]
+struct Typed {
+    r#type: Option<serde::de::IgnoredAny>,
 }
 
 impl Streamed for Blotter {
-    async fn obey(desk: &Office<Self>, message: &[u8]) -> Result<Option<Event>, Problem> {
-        let (ticket, is_new) = desk.submit(parse(message)?).await?;
-        Ok((!is_new).then_some(Event::Order(ticket)))
+    fn is_brake(message: &[u8]) -> bool {
+        parse(message).is_ok_and(|instruction| !matches!(instruction, Instruction::Replace { .. }))
+    }
+
+    async fn obey(desk: &Office<Self>, message: &[u8], user: &User) -> Result<Option<Event>, Problem> {
+        if parse::<Typed>(message)?.r#type.is_none() {
+            let (ticket, is_new) = desk.submit(parse(message)?, user).await?;
+            return Ok((!is_new).then_some(Event::Order(ticket)));
+        }
+        let orders = match parse(message)? {
+            Instruction::Cancel { id } => vec![desk.cancel(id, user).await?],
+            Instruction::CancelAll(which) => desk.cancel_all(which, user).await?,
+            Instruction::Replace { id, order } => vec![desk.replace(id, order, user).await?],
+            Instruction::Halt {} => desk.halt(user).await?,
+        };
+        Ok(Some(Event::Cancel { orders }))
     }
 }
 
 impl Streamed for Quoter {
-    async fn obey(maker: &Office<Self>, message: &[u8]) -> Result<Option<Event>, Problem> {
+    fn is_brake(message: &[u8]) -> bool {
+        only_stops(message)
+    }
+
+    async fn obey(maker: &Office<Self>, message: &[u8], _: &User) -> Result<Option<Event>, Problem> {
         maker.stream(parse(message)?).await.map(|quoting| Some(Event::Rules(quoting)))
     }
 }
@@ -43,8 +82,14 @@ struct Named {
     id: String,
 }
 
-pub async fn run<K: Streamed>(mut socket: WebSocket, office: Office<K>, events: Receiver<Event>, guard: Arc<Guard>) {
-    if let Some(problem) = converse(&mut socket, office, events, guard).await {
+pub async fn run<K: Streamed>(
+    mut socket: WebSocket,
+    office: Office<K>,
+    events: Receiver<Event>,
+    guard: Arc<Guard>,
+    user: User,
+) {
+    if let Some(problem) = converse(&mut socket, office, events, guard, user).await {
         _ = timeout(LINGER, take_leave(socket, problem)).await;
     }
 }
@@ -55,31 +100,36 @@ async fn converse<K: Streamed>(
     office: Office<K>,
     mut events: Receiver<Event>,
     guard: Arc<Guard>,
+    user: User,
 ) -> Option<Problem> {
     loop {
         let event = tokio::select! {
-            event = events.recv() => match event {
-                Ok(event) => event,
-                Err(RecvError::Closed) => return Some(crate::office::stopped()),
-                Err(RecvError::Lagged(_)) => return Some(too_slow()),
-            },
-            message = socket.recv() => match message? {
-                Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
-                    let bytes = message.into_data();
-                    let paced = guard.pace().or_else(|refusal| only_stops(&bytes).then_some(()).ok_or(refusal));
-                    match async { paced?; K::obey(&office, &bytes).await }.await {
-                        Ok(Some(answer)) => answer,
-                        Ok(None) => continue,
-                        Err(problem) => Event::Error { id: parse(&bytes).ok().map(|Named { id }| id), problem },
-                    }
-                }
-                Ok(_) => continue,
-                Err(error) => {
-                    let advice = format!("{error}. Open another stream, and send JSON of under {LARGEST_BODY} bytes");
-                    return Some(Code::Malformed.because(advice));
-                }
-            },
-        };
+                   event = events.recv() => match event {
+                       Ok(event) => event,
+                       Err(RecvError::Closed) => return Some(crate::office::stopped()),
+                       Err(RecvError::Lagged(_)) => return Some(too_slow()),
+                   },
+                   message = socket.recv() => match message? {
+                       Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
+                           let bytes = message.into_data();
+                           let paced = guard.pace(&user).or_else(|refusal| K::is_brake(&bytes).then_some(()).ok_or(refusal));
+        let allowed = guard.users().check(&user).and(user.check(&[Role::Trade])).and(paced);
+                           match async { allowed?; K::obey(&office, &bytes, &user).await }.await {
+                               Ok(Some(answer)) => answer,
+                               Ok(None) => continue,
+                               Err(problem) => Event::Error { id: parse(&bytes).ok().map(|Named { id }| id), problem },
+                           }
+                       }
+                       Ok(_) => continue,
+                       Err(error) => {
+                           let advice = format!("{error}. Open another stream, and send JSON of under {LARGEST_BODY} bytes");
+                           return Some(Code::Malformed.because(advice));
+                       }
+                   },
+               };
+        if let Err(revoked) = guard.users().check(&user) {
+            return Some(revoked);
+        }
         match event {
             Event::Error { problem, .. } if problem.code == Code::Stopped => return Some(problem),
             event => match timeout(PATIENCE, socket.send(in_json(&event)?)).await {

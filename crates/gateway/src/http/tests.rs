@@ -42,7 +42,12 @@ impl Daemon {
             (Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());
         let setup = first_trader(stage, folder.path());
         let token = Token::read_or_make(&folder.path().join("token")).unwrap();
-        let access = Access { token: token.clone(), pass: Token::random(), names: vec!["desk.example".into()] };
+        let access = Access {
+            token: token.clone(),
+            pass: Token::random(),
+            users: Default::default(),
+            names: vec!["desk.example".into()],
+        };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(listen("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
@@ -120,10 +125,13 @@ fn a_wrong_method_or_path_is_never_answered_as_an_order_that_is_not_found() {
 fn every_described_path_exists_and_needs_the_token() {
     let daemon = Daemon::start();
     let description = daemon.description();
-    assert_eq!(description["paths"].as_object().unwrap().len(), 11);
+    assert_eq!(description["paths"].as_object().unwrap().len(), 21);
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
-            let request = daemon.request(&format!("{} {}", method.to_uppercase(), path.replace("{id}", "a")), "");
+            let request = daemon.request(
+                &format!("{} {}", method.to_uppercase(), path.replace("{id}", "a").replace("{name}", "a")),
+                "",
+            );
             assert!(!daemon.send(&request).contains("see /openapi.json"), "{path}");
             daemon.expect(&request.replace("Authorization", "Cookie"), 401, "there is no token");
             daemon.expect(&request.replace(&daemon.token, &daemon.token[1..]), 401, "the token is wrong");
@@ -177,9 +185,10 @@ async fn a_flood_is_refused_until_it_slows() {
     let guard = guard::Guard::new(Access {
         token: Token::read_or_make(&folder.path().join("token")).unwrap(),
         pass: Token::random(),
+        users: Default::default(),
         names: vec![],
     });
-    let allowed = || (0..1000).filter(|_| guard.pace().is_ok()).count() as u32;
+    let allowed = || (0..1000).filter(|_| guard.pace(&crate::User::owner()).is_ok()).count() as u32;
     assert_eq!(allowed(), guard::CALLS_A_SECOND);
     tokio::time::advance(Duration::from_millis(500)).await;
     assert_eq!(allowed(), guard::CALLS_A_SECOND / 2);
@@ -249,8 +258,13 @@ fn a_daemon_dials_its_proxy_and_never_the_relay_itself() {
 async fn a_pull_is_taken_though_the_rate_is_used_up() {
     use hyper::service::Service;
     let token = Token::random();
-    let guard = guard::Guard::new(Access { token: token.clone(), pass: Token::random(), names: vec![] });
-    while guard.pace().is_ok() {}
+    let guard = guard::Guard::new(Access {
+        token: token.clone(),
+        pass: Token::random(),
+        users: Default::default(),
+        names: vec![],
+    });
+    while guard.pace(&crate::User::owner()).is_ok() {}
     let routes = Router::new().fallback(async || ()).layer(middleware::from_fn_with_state(guard, guard::check_token));
     let service = hyper_util::service::TowerToHyperService::new(routes);
     for (path, shown, status) in
@@ -266,8 +280,13 @@ async fn a_pull_is_taken_though_the_rate_is_used_up() {
 async fn an_asset_is_stopped_though_the_rate_is_used_up() {
     use hyper::service::Service;
     let token = Token::random();
-    let guard = guard::Guard::new(Access { token: token.clone(), pass: Token::random(), names: vec![] });
-    while guard.pace().is_ok() {}
+    let guard = guard::Guard::new(Access {
+        token: token.clone(),
+        pass: Token::random(),
+        users: Default::default(),
+        names: vec![],
+    });
+    while guard.pace(&crate::User::owner()).is_ok() {}
     let routes = Router::new().fallback(async |body: String| assert_eq!(body, STOP));
     let routes = routes.layer(middleware::from_fn_with_state(guard, guard::check_token));
     let service = hyper_util::service::TowerToHyperService::new(routes);
@@ -299,8 +318,13 @@ fn a_pull_is_taken_though_every_connection_is() {
 async fn working_orders_are_listed_and_stopped_though_the_rate_is_used_up() {
     use hyper::service::Service;
     let token = Token::random();
-    let guard = guard::Guard::new(Access { token: token.clone(), pass: Token::random(), names: vec![] });
-    while guard.pace().is_ok() {}
+    let guard = guard::Guard::new(Access {
+        token: token.clone(),
+        pass: Token::random(),
+        users: Default::default(),
+        names: vec![],
+    });
+    while guard.pace(&crate::User::owner()).is_ok() {}
     let routes = Router::new().fallback(async || ()).layer(middleware::from_fn_with_state(guard, guard::check_token));
     let service = hyper_util::service::TowerToHyperService::new(routes);
     for (method, path, status) in
@@ -379,4 +403,93 @@ fn the_page_keeps_an_id_just_while_an_order_with_it_may_have_got_through() {
     };
     node.stdin.take().unwrap().write_all(include_bytes!("../../web/trader.js")).unwrap();
     assert!(node.wait().unwrap().success());
+}
+
+impl Daemon {
+    fn issue(&self, name: &str, role: &str) -> String {
+        let answer = self.send(&self.request("POST /v1/tokens", &format!(r#"{{"name": "{name}", "role": "{role}"}}"#)));
+        serde_json::from_str::<crate::Issued>(answer.split_once("\r\n\r\n").unwrap().1).unwrap().token
+    }
+}
+
+#[test]
+fn each_role_is_let_through_to_its_own_paths_and_no_others() {
+    let trades = "/cancel /halt /orders /orders/{id}/cancel /orders/{id}/replace /orders/{id}/stop";
+    for (mut daemon, trades, halts) in
+        [(Daemon::start(), trades, "/halt"), (Daemon::start_maker(), "/pull /rules", "/pull")]
+    {
+        let description = daemon.description();
+        for (token, role, changes) in
+            [("read", ""), ("trade", trades), ("halt", halts)].map(|(it, changes)| (daemon.issue(it, it), it, changes))
+        {
+            daemon.token = token;
+            let mut allowed = Vec::new();
+            for (path, methods) in description["paths"].as_object().unwrap() {
+                for method in methods.as_object().unwrap().keys() {
+                    let line = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
+                    let is_allowed = !daemon.send(&daemon.request(&line, "")).starts_with("HTTP/1.1 403");
+                    let may_see =
+                        if role == "halt" { ["/v1/status", "/v1/me"].contains(&&**path) } else { path != "/v1/tokens" };
+                    assert!(method != "get" || is_allowed == may_see, "{role}: {line}");
+                    allowed.extend((method != "get" && is_allowed).then_some(&path["/v1".len()..]));
+                }
+            }
+            allowed.sort_unstable();
+            assert_eq!(allowed.join(" "), changes);
+        }
+    }
+}
+
+#[test]
+fn a_revoked_token_ends_its_stream_and_stays_revoked_though_its_name_is_used_again() {
+    let mut daemon = Daemon::start();
+    let [reader, trader] = [("eve", "read"), ("ann", "trade")].map(|(name, role)| daemon.issue(name, role));
+    let owner = std::mem::replace(&mut daemon.token, reader);
+    let mut reading = daemon.stream();
+    daemon.token = trader.clone();
+    let mut trading = daemon.stream();
+    let answers = [&mut reading, &mut trading].map(|socket| {
+        socket.send(Message::text(r#"{"type": "cancel_all", "side": "buy"}"#)).unwrap();
+        socket.read().unwrap().into_text().unwrap()
+    });
+    assert!(answers[0].contains("forbidden") && answers[1] == r#"{"type":"cancel","orders":[]}"#, "{answers:?}");
+    daemon.token = owner;
+    daemon.expect(&daemon.request("POST /v1/tokens/ann/revoke", ""), 200, r#"[{"name":"eve","role":"read"}]"#);
+    daemon.issue("ann", "trade");
+    trading.send(Message::text(r#"{"type": "halt"}"#)).unwrap();
+    assert_eq!(last_words(trading)["error"], "unauthorized");
+    daemon.expect(&daemon.request("GET /v1/status", ""), 200, r#""desk_halt":null"#);
+    daemon.token = trader;
+    daemon.expect(&daemon.request("GET /v1/status", ""), 401, "the token is wrong");
+}
+
+#[test]
+fn named_tokens_outlast_a_restart_in_a_file_that_holds_no_secret() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("tokens.json");
+    let users = crate::Users::read(file.clone()).unwrap();
+    let issue =
+        |name: &str| users.issue(crate::Grant { name: name.into(), role: crate::Role::Read }).map(|it| it.token);
+    let tokens = ["ann", "bob"].map(|name| issue(name).unwrap());
+    assert!(["Ann", "owner", "", "a/b", "=1"].into_iter().all(|name| issue(name).is_err()));
+    users.revoke("bob").unwrap();
+    assert!(!std::fs::read_to_string(&file).unwrap().contains(&tokens[0]));
+    let users = crate::Users::read(file).unwrap();
+    assert_eq!(tokens.map(|token| users.identify(&token, &[]).is_some()), [true, false]);
+}
+
+#[test]
+fn a_halt_is_taken_though_every_connection_is_and_refuses_orders_until_it_is_ended() {
+    let daemon = Daemon::start();
+    let leaked =
+        Vec::from_iter((0..CONNECTIONS + serve::TURNING_AWAY).map(|_| TcpStream::connect(daemon.address).unwrap()));
+    daemon.expect(&daemon.request("POST /v1/halt", ""), 200, "[]");
+    assert!(daemon._folder.path().join("halted").exists());
+    drop(leaked);
+
+    let daemon = Daemon::start();
+    daemon.expect(&daemon.request("POST /v1/cancel?symbol=ACME", ""), 400, "symbol");
+    daemon.expect(&daemon.request("POST /v1/halt", ""), 200, "[]");
+    daemon.expect(&daemon.request("POST /v1/orders", ORDER), 409, "halted by owner");
+    daemon.expect(&daemon.request("POST /v1/unhalt", ""), 200, r#""desk_halt":null"#);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::extract::{Path, State};
+use axum::extract::{Extension, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -10,7 +10,7 @@ use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, Options, Page};
-use crate::{Desk, Event, OrderRequest, Problem, Status, Ticket};
+use crate::{Desk, Event, OrderRequest, Problem, Status, Ticket, User};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
@@ -38,9 +38,10 @@ pub fn routes() -> Router<Desk> {
 ))]
 async fn submit(
     State(desk): State<Desk>,
+    Extension(user): Extension<User>,
     Body(request): Body<OrderRequest>,
 ) -> Result<(StatusCode, Json<Ticket>), Problem> {
-    let (ticket, is_new) = desk.submit(request).await?;
+    let (ticket, is_new) = desk.submit(request, &user).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(ticket)))
 }
 
@@ -98,8 +99,12 @@ async fn order(
     (status = 200, body = Ticket, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn stop(State(desk): State<Desk>, Path(id): Path<String>) -> Result<Json<Ticket>, Problem> {
-    desk.stop_retrying(id).await.map(Json)
+async fn stop(
+    State(desk): State<Desk>,
+    Extension(user): Extension<User>,
+    Path(id): Path<String>,
+) -> Result<Json<Ticket>, Problem> {
+    Ok(Json(desk.cancel(id, &user).await?.order))
 }
 
 /// Has a daemon take any id though it lacks slots from before its start. It cannot know the ids that traded in them, so

@@ -32,13 +32,13 @@ impl Maker {
     /// Starts the maker's client. `rules` stand for as long as it runs.
     pub fn start(setup: Setup, maker: MakerId, rules: &RuleSet) -> Result<Self, SetupError> {
         let rules = rules.checked(&crate::Listing::of(&setup.venue.genesis))?;
-        Self::open(setup, Account::Maker(maker), |line| Quoter::load(maker, rules, line))
+        Self::open(setup, Account::Maker(maker), |line| Ok(Quoter::load(maker, rules, line)?))
     }
 
     /// Replaces the rules for some assets, from the next packet. They lapse if whatever sends them dies, and the
     /// daemon's own rules then come back. The bounds of those hold all along, and a rule with no fills never lapses.
     pub async fn stream(&self, rules: RuleSet) -> Result<Quoting, Problem> {
-        self.command(move |quoter, line| quoter.stream(line, Time::now(), &rules).map(drop), Quoter::view).await
+        self.command(move |quoter, line| quoter.stream(line, Time::now(), &rules).map(drop), view).await
     }
 
     /// Quotes nothing from the next packet on, across restarts too, until it is [reset](Self::reset).
@@ -47,14 +47,13 @@ impl Maker {
             quoter.pull(line, Time::now());
             Ok(())
         };
-        self.command(pull, Quoter::view).await
+        self.command(pull, view).await
     }
 
     /// Quotes again after a pull or a cap, and starts the caps' windows afresh. With a symbol, it instead accepts that
     /// asset's present reference after a jump.
     pub async fn reset(&self, symbol: Option<String>) -> Result<Quoting, Problem> {
-        self.command(move |quoter, line| quoter.reset(line, Time::now(), symbol.as_deref()).map(drop), Quoter::view)
-            .await
+        self.command(move |quoter, line| quoter.reset(line, Time::now(), symbol.as_deref()).map(drop), view).await
     }
 
     /// The rules, what they quote, and why any does not.
@@ -66,4 +65,8 @@ impl Maker {
     pub async fn fills(&self, before: Option<u64>, most: usize) -> Result<Vec<Fill>, Problem> {
         self.call(move |_, line| Ok(Quoter::fills(line, before.unwrap_or(u64::MAX), most)?)).await
     }
+}
+
+fn view(quoter: &Quoter, line: &Line, (): ()) -> Quoting {
+    quoter.view(line)
 }

@@ -67,7 +67,7 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
         let turns =
             served.iter().filter(|(other, _)| words.tickets.iter().any(|(_, it)| it.id == **other && !is_alike(it)));
         let turns = turns.flat_map(|(_, tries)| slots(tries)).filter(|&slot| slot >= unheard.0);
-        let last_slot = last_slot(first, follows_its_like, turns.collect());
+        let last_slot = last_slot(first, follows_its_like || first.replaces.is_some(), turns.collect());
         require!(slots(tries_of(id)).iter().all(|&slot| slot <= last_slot), "{id} went after slot {last_slot}");
         // The slot that was next when it was taken is not shown, so allow for its whole wait in the queue.
         let left = last_slot.saturating_sub(schedule.open_slot(taken).0).min(super::LONGEST_SPAN);
@@ -105,7 +105,7 @@ fn last_slot(first: &Ticket, follows_its_like: bool, turns: BTreeSet<u64>) -> u6
 fn is_true(listing: &Listing, ticket: &Ticket, tries: &[(Slot, Outcome)]) -> bool {
     let Some(&(slot, outcome)) = tries.last() else {
         let was_unserved = matches!(ticket.reason, Some(Reason::Missed | Reason::Refused))
-            || (ticket.reason == Some(Reason::Cancelled) && ticket.stopped);
+            || (ticket.reason == Some(Reason::Cancelled) && (ticket.stopped || ticket.replaces.is_some()));
         return ticket.state.is_working() || (ticket.state == OrderState::Unfilled && was_unserved);
     };
     let (state, reason) = match outcome.status {

@@ -12,6 +12,7 @@ use tempfile::TempDir;
 
 use super::fix::Connection;
 use super::rig::Rig;
+use crate::desk::Origin;
 use crate::line::Line;
 use crate::office::ROUNDS;
 use crate::{Blotter, Code, Event, Keeper, OrderRequest, Ticket};
@@ -22,6 +23,10 @@ pub enum Input {
     /// A request whose order has reached the market.
     Repeat(OrderRequest),
     Stop(String),
+    Replace(String, OrderRequest),
+    CancelAll,
+    Halt,
+    Unhalt,
     /// A turn for the FIX session of this name.
     Turn(String),
 }
@@ -44,6 +49,12 @@ pub struct Words {
     /// By id, the first slot that it had not heard of when it took the order.
     pub unheard: BTreeMap<String, Slot>,
     pub given: Vec<(Slot, Order, String)>,
+    /// The desk has said that it is halted, and not since that it is not.
+    pub is_halted: bool,
+    /// The ids that were given meanwhile.
+    pub given_in_a_halt: Vec<String>,
+    /// Why orders were refused.
+    pub refusals: Vec<Code>,
     /// The endings that came after one of a later slot, and not from an archive, each with that slot.
     pub out_of_order: Vec<(Ticket, u64)>,
 }
@@ -62,7 +73,7 @@ pub struct Daemon {
     /// When the office was last down, stopped or waiting for the disk.
     pub held_up: Vec<Time>,
     pub office: Option<Office>,
-    folder: TempDir,
+    pub folder: TempDir,
 }
 
 pub struct Office {
@@ -75,7 +86,7 @@ pub struct Office {
     started: Time,
     /// When the write under way ends, and how many rounds of this turn follow it.
     writing: Option<(Time, usize)>,
-    stop: Option<Ticket>,
+    stop: Vec<Ticket>,
     idle_until: Time,
     /// The slot of each ending in the records, by the order's number.
     ended: BTreeMap<u64, u64>,
@@ -108,7 +119,8 @@ impl Daemon {
         self.kill(rig);
         let records = self.folder.path().join("records");
         let mut line = Line::open(&rig.venue, Account::Trader(self.trader), &records).unwrap();
-        let blotter = Blotter::load(self.trader, &mut line).unwrap();
+        let mut blotter = Blotter::load(self.trader, &mut line).unwrap();
+        blotter.obey(&mut line, self.folder.path().into()).unwrap();
         self.has_archives = !archives.is_empty();
         if self.resumes {
             line.waive_doubts();
@@ -116,7 +128,7 @@ impl Daemon {
         let config = Config { archives, ..line.client_config() };
         rig.start(self.machine, rig.traders(self.trader.0..self.trader.0 + 1), config, Some(&self.journal));
         let (started, inputs) = (rig.world.now(), VecDeque::new());
-        let (is_frozen, writing, stop) = (false, None, None);
+        let (is_frozen, writing, stop) = (false, None, Vec::new());
         let tickets = line.store.latest::<Ticket>(u64::MAX, usize::MAX).unwrap();
         let ended = tickets.iter().filter(|it| !it.state.is_working()).map(|it| (it.number, it.slot)).collect();
         self.office = Some(Office {
@@ -184,7 +196,7 @@ impl Daemon {
                         self.words.tickets.push((now, ticket));
                     }
                     office.connections.values_mut().for_each(Connection::write);
-                    self.words.stops.extend(office.stop.take());
+                    self.words.stops.append(&mut office.stop);
                     rounds
                 }
                 None if office.inputs.is_empty() && now < office.idle_until => return,
@@ -201,6 +213,7 @@ impl Daemon {
             for command in office.line.prompt_commands.drain(..) {
                 if let Command::Order { order, slot: Some(slot), .. } = command {
                     self.words.given.push((slot, order, office.blotter.id_out_in(slot)));
+                    self.words.given_in_a_halt.extend(self.words.is_halted.then(|| office.blotter.id_out_in(slot)));
                 }
                 rig.tell(self.machine, command);
             }
@@ -222,6 +235,17 @@ impl Office {
         words.out_of_order.extend(later.filter(|_| is_new && !self.is_recovering).map(|later| (ticket.clone(), later)));
     }
 
+    fn take(&mut self, clock: Time, request: OrderRequest, replaces: Option<String>, words: &mut Words) {
+        let id = request.id.clone();
+        words.unheard.insert(id.clone(), self.line.mark.next.unwrap_or_default());
+        if let Err(problem) =
+            self.blotter.take(&mut self.line, clock, request, Origin { replaces, ..Origin::default() })
+        {
+            words.refused.push(id);
+            words.refusals.push(problem.code);
+        }
+    }
+
     fn take_input(&mut self, clock: Time, resumes: bool, words: &mut Words) {
         self.is_recovering = matches!(self.inputs.front(), Some(Input::Report(Report::Recovered(_))));
         let (blotter, line) = (&mut self.blotter, &mut self.line);
@@ -230,11 +254,17 @@ impl Office {
         }
         match self.inputs.pop_front() {
             Some(Input::Report(report)) => line.take_in(blotter, clock, &report),
-            Some(Input::Submit(request)) => {
-                let id = request.id.clone();
-                words.unheard.insert(id.clone(), line.mark.next.unwrap_or_default());
-                words.refused.extend(blotter.submit(line, clock, request).is_err().then_some(id));
+            Some(Input::Submit(request)) => self.take(clock, request, None, words),
+            Some(Input::Replace(id, request)) => self.take(clock, request, Some(id), words),
+            Some(Input::CancelAll) => {
+                blotter.cancel_all(line, &Default::default(), "owner").unwrap();
+                self.stop = blotter.working();
             }
+            Some(Input::Halt) => {
+                blotter.halt(line, clock, "owner").and_then(|_| blotter.keep_halt(line)).unwrap();
+                (self.stop, words.is_halted) = (blotter.working(), true);
+            }
+            Some(Input::Unhalt) => words.is_halted = blotter.unhalt(line).is_err(),
             Some(Input::Repeat(_)) if resumes && line.mark.gaps.count() > 0 => {}
             Some(Input::Repeat(request)) => {
                 let id = request.id.clone();
@@ -242,7 +272,7 @@ impl Office {
                     .retaken
                     .extend(blotter.submit(line, clock, request).is_ok_and(|(_, is_new)| is_new).then_some(id));
             }
-            Some(Input::Stop(id)) => self.stop = blotter.stop_retrying(line, &id).ok(),
+            Some(Input::Stop(id)) => self.stop.extend(blotter.stop_retrying(line, &id)),
             Some(Input::Turn(name)) => self.connections.get_mut(&name).unwrap().turn(blotter, line, clock),
             None => {}
         }

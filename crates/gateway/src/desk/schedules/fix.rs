@@ -34,7 +34,8 @@ pub struct Connection {
 impl Connection {
     pub fn turn(&mut self, blotter: &mut Blotter, line: &mut Line, clock: Time) {
         if let Some(logon) = self.logon.take() {
-            self.conversation = Some(Conversation::open(line, logon, Decoder::default(), clock).unwrap());
+            self.conversation =
+                Some(Conversation::open(line, logon, Default::default(), Decoder::default(), clock).unwrap());
         }
         let conversation = self.conversation.as_mut().unwrap();
         conversation.feed(&std::mem::take(&mut self.inbox));
@@ -107,6 +108,25 @@ impl Firm {
                 order + "|97=Y",
             ));
         }
+        self.sent.push(id);
+    }
+
+    /// Sends an order that rests, and soon after cancels it, replaces it, or cancels all.
+    fn manage(&mut self, step: u64, now: Time, listing: &Listing) {
+        let (dice, number) = (&mut self.dice, self.sent.len() as u64);
+        let until = timestamp(now + Duration::from_secs(8));
+        let [terms, other_terms] = [0, 1].map(|more| {
+            let limit = listing.cash(if dice.random() { 1100 } else { 500 } + 2 * number + more);
+            format!("55={}|54=1|38=5|40=2|44={limit}|59=6|126={until}", listing.symbols[0])
+        });
+        let (id, later) = (format!("order-{number}"), step + dice.random_range(0..3 * STEPS_IN_A_SLOT));
+        let change = match dice.random_range(0..6) {
+            0 => format!("q|11=all-{number}|530=7"),
+            1 | 2 => format!("F|11=cancel-{number}|41={id}"),
+            _ => format!("G|11=new-{number}|41={id}|{other_terms}"),
+        };
+        self.later
+            .extend([(step, 0, format!("D|11={id}|{terms}")), (later, usize::from(dice.random_ratio(1, 4)), change)]);
         self.sent.push(id);
     }
 
@@ -226,6 +246,20 @@ impl Firm {
 
         let mut names = BTreeMap::new();
         for Caller { engine, .. } in &self.callers {
+            for answer in &engine.told {
+                let dead = match (answer.get(150), answer.get(434), answer.get(102)) {
+                    (Some("4" | "5"), ..) => answer.get(41),
+                    (_, Some("2"), reason) if reason != Some("6") => answer.get(11),
+                    _ => None,
+                };
+                require!(
+                    dead.is_none_or(|id| !standing.contains(&id)),
+                    "{}, and it filled",
+                    show(answer, &[11, 41, 150, 58])
+                );
+                *seen.entry("replaced").or_default() += usize::from(answer.get(150) == Some("5"));
+                *seen.entry("too late").or_default() += usize::from(answer.get(102) == Some("0"));
+            }
             for report in engine.told.iter().filter(|it| it.kind == "8") {
                 let (id, name) = (report.get(11).unwrap(), report.get(17).unwrap());
                 let said = || {
@@ -276,7 +310,7 @@ fn ending(report: &Fix) -> Option<bool> {
 }
 
 /// The promises that were broken in one venue, and how often each thing happened that the checks are about.
-fn play(seed: u64) -> (Vec<String>, BTreeMap<&'static str, usize>) {
+fn play(seed: u64, order: fn(&mut Firm, u64, Time, &Listing)) -> (Vec<String>, BTreeMap<&'static str, usize>) {
     let mut venue = Venue::new(seed);
     let (schedule, listing) = (venue.rig.schedule(), Listing::of(&venue.rig.venue.genesis));
     let mut firms = Vec::from_iter((rig::TRADERS..rig::TRADERS + DAEMONS).map(|id| Firm::new(&mut venue, id)));
@@ -296,7 +330,7 @@ fn play(seed: u64) -> (Vec<String>, BTreeMap<&'static str, usize>) {
                 firm.trader.trouble(&mut venue);
                 firm.trouble(step);
                 if firm.once_in(3) {
-                    firm.order(step, now, &listing);
+                    order(firm, step, now, &listing);
                 }
             } else if step == peace && !firm.trader.daemon.has_archives {
                 let archives = venue.endpoints();
@@ -325,12 +359,22 @@ fn play(seed: u64) -> (Vec<String>, BTreeMap<&'static str, usize>) {
 
 #[test]
 fn every_word_that_a_fix_engine_is_given_is_what_the_ledger_settled() {
+    play_all("0..4", Firm::order, &["fills", "rejections", "void", "found", "again"]);
+}
+
+#[test]
+fn every_answer_to_a_fix_cancel_or_replace_is_what_the_ledger_settled() {
+    play_all("0..2", Firm::manage, &["fills", "replaced", "too late"]);
+}
+
+fn play_all(usually: &str, order: fn(&mut Firm, u64, Time, &Listing), wanted: &[&str]) {
     let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
-    let (broken, seen): (Vec<_>, Vec<_>) =
-        pool.install(|| Vec::from_iter(venues("0..4")).into_par_iter().with_max_len(1).map(play).unzip());
+    let (broken, seen): (Vec<_>, Vec<_>) = pool.install(|| {
+        Vec::from_iter(venues(usually)).into_par_iter().with_max_len(1).map(|seed| play(seed, order)).unzip()
+    });
     println!("{seen:?}");
     assert!(broken.iter().all(Vec::is_empty), "{:#?}", broken.concat());
-    for what in ["fills", "rejections", "void", "found", "again"] {
+    for what in wanted {
         assert!(seen.iter().filter_map(|counts| counts.get(what)).sum::<usize>() > 0, "no {what}: {seen:?}");
     }
 }

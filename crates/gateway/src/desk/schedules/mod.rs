@@ -7,6 +7,7 @@
 
 #[macro_use]
 mod checks;
+mod controls;
 mod daemon;
 mod fix;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
@@ -323,12 +324,23 @@ impl Trader {
 
 /// The promises that were broken in one venue, and how many orders filled in it.
 fn play(seed: u64) -> (Vec<String>, usize) {
+    let (venue, _, broken) = play_with(seed, |_, _| {}, Trader::call);
+    (broken, venue.rig.backstage().nodes.served.values().filter(|(_, outcome)| outcome.fill.is_some()).count())
+}
+
+/// Each trader is given to `prepare` before its first start, and to `call` in each troubled step.
+fn play_with(
+    seed: u64,
+    prepare: fn(&Trader, &Venue),
+    call: fn(&mut Trader, &Listing),
+) -> (Venue, Vec<Trader>, Vec<String>) {
     let mut venue = Venue::new(seed);
     let (schedule, listing) = (venue.rig.schedule(), Listing::of(&venue.rig.venue.genesis));
     let mut traders = Vec::from_iter(
         (rig::TRADERS..rig::TRADERS + DAEMONS)
             .map(|id| Trader::new(&mut venue, id, Duration::from_millis(if id % 4 == 0 { 200 } else { 0 }))),
     );
+    traders.iter().for_each(|trader| prepare(trader, &venue));
     traders.iter_mut().for_each(|trader| trader.start(&mut venue));
     let peace = TROUBLED_SLOTS * STEPS_IN_A_SLOT;
     for step in 0..peace + PEACEFUL_SLOTS * STEPS_IN_A_SLOT {
@@ -342,7 +354,7 @@ fn play(seed: u64) -> (Vec<String>, usize) {
             trader.heal(&mut venue, if step < peace { step } else { u64::MAX });
             if step < peace {
                 trader.trouble(&mut venue);
-                trader.call(&listing);
+                call(trader, &listing);
                 if step % REPEAT_STEPS == 0 {
                     trader.repeat(&venue.rig);
                 }
@@ -369,7 +381,7 @@ fn play(seed: u64) -> (Vec<String>, usize) {
         Some(format!("venue {seed}, trader {}: {why}", daemon.trader.0))
     });
     let broken = broken.collect();
-    (broken, venue.rig.backstage().nodes.served.values().filter(|(_, outcome)| outcome.fill.is_some()).count())
+    (venue, traders, broken)
 }
 
 fn venues(usually: &str) -> std::ops::Range<u64> {

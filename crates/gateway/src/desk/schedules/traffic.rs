@@ -11,7 +11,7 @@ const WATCHED: u32 = 6;
 const SLOTS: u64 = 40;
 
 /// What the daemons' links carried, and how many orders were served. The caller has dice of its own.
-fn observe(seed: u64, has_orders: bool) -> (Vec<Transmission>, usize) {
+fn observe(seed: u64, call: fn(&mut Trader, &Listing)) -> (Vec<Transmission>, usize) {
     let (mut venue, mut callers_dice) = (Venue::new(seed), ChaCha8Rng::seed_from_u64(!seed));
     let listing = Listing::of(&venue.rig.venue.genesis);
     venue.rig.schedule();
@@ -41,11 +41,9 @@ fn observe(seed: u64, has_orders: bool) -> (Vec<Transmission>, usize) {
                 let harm = *[Down, Frozen, CutOff, Clock, FullJournal].choose(&mut trader.dice).unwrap();
                 trader.harm(&mut venue, harm);
             }
-            if has_orders {
-                std::mem::swap(&mut trader.dice, &mut callers_dice);
-                (0..3).for_each(|_| trader.call(&listing));
-                std::mem::swap(&mut trader.dice, &mut callers_dice);
-            }
+            std::mem::swap(&mut trader.dice, &mut callers_dice);
+            (0..3).for_each(|_| call(trader, &listing));
+            std::mem::swap(&mut trader.dice, &mut callers_dice);
             trader.daemon.work(&mut venue.rig);
         }
         venue.rig.run_for(STEP_MS + 1);
@@ -64,11 +62,13 @@ fn observe(seed: u64, has_orders: bool) -> (Vec<Transmission>, usize) {
 fn a_daemons_traffic_is_the_same_with_orders_and_without_through_drawn_faults() {
     let mut differences = Vec::new();
     for seed in venues("0..1") {
-        let [(idle, _), (busy, served)] = [false, true].map(|has_orders| observe(seed, has_orders));
-        assert!(served > 0, "venue {seed} shows nothing");
-        println!("venue {seed}: {} messages, {served} orders served", idle.len());
-        let first = (0..idle.len().max(busy.len())).find(|&at| idle.get(at) != busy.get(at));
-        differences.extend(first.map(|at| format!("venue {seed}: {:?}, but {:?}", idle.get(at), busy.get(at))));
+        let (idle, _) = observe(seed, |_, _| {});
+        for (busy, served) in [Trader::call, Trader::manage].map(|call| observe(seed, call)) {
+            assert!(served > 0, "venue {seed} shows nothing");
+            println!("venue {seed}: {} messages, {served} orders served", idle.len());
+            let first = (0..idle.len().max(busy.len())).find(|&at| idle.get(at) != busy.get(at));
+            differences.extend(first.map(|at| format!("venue {seed}: {:?}, but {:?}", idle.get(at), busy.get(at))));
+        }
     }
     assert!(differences.is_empty(), "{differences:#?}");
 }

@@ -11,7 +11,7 @@ use crate::{Blotter, Code, OrderRequest};
 
 pub type Desk = crate::testing::Rig<Blotter>;
 
-const ME: TraderId = TraderId(0);
+pub const ME: TraderId = TraderId(0);
 const FILLED: Outcome = Outcome { status: Status::Filled, fill: Some(Fill { price: Price(10_010) }) };
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -60,14 +60,21 @@ pub struct Caller {
     skew: i64,
     /// What the daemon writes is lost.
     is_deaf: bool,
+    pub visitor: fn() -> dealer::Visitor,
 }
 
 impl Caller {
     pub fn new(name: &str, habit: Habit) -> Self {
-        Self { engine: Engine::new(name, habit), conversation: None, skew: 0, is_deaf: false }
+        Self {
+            engine: Engine::new(name, habit),
+            conversation: None,
+            skew: 0,
+            is_deaf: false,
+            visitor: Default::default,
+        }
     }
 
-    fn logged_on(desk: &mut Desk, name: &str, habit: Habit) -> Self {
+    pub fn logged_on(desk: &mut Desk, name: &str, habit: Habit) -> Self {
         let mut caller = Self::new(name, habit);
         caller.log_on(desk);
         caller
@@ -79,7 +86,8 @@ impl Caller {
 
     fn connect(&mut self, desk: &Desk) {
         let logon = Logon::read(&self.engine.log_on("108=30", self.clock(desk)), "QUILLMARK", desk.now).unwrap();
-        self.conversation = Some(Conversation::open(&desk.line, logon, Decoder::default(), desk.now).unwrap());
+        self.conversation =
+            Some(Conversation::open(&desk.line, logon, (self.visitor)(), Decoder::default(), desk.now).unwrap());
         self.is_deaf = false;
     }
 
@@ -114,7 +122,7 @@ impl Caller {
         self.engine.told[before..].to_vec()
     }
 
-    fn ask(&mut self, desk: &mut Desk, texts: &[&str]) -> Vec<Message> {
+    pub fn ask(&mut self, desk: &mut Desk, texts: &[&str]) -> Vec<Message> {
         texts.iter().for_each(|text| self.engine.send(text, self.clock(desk)));
         self.hear(desk)
     }
@@ -249,7 +257,7 @@ fn a_flood_waits_its_turn_and_is_told_so_once_in_each_second() {
     let mut desk = desk();
     let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
     desk.line.uptime += SECOND;
-    let told = [caller.ask(&mut desk, &["x"; 250]), caller.hear(&mut desk)].concat();
+    let told = [caller.ask(&mut desk, &["V"; 250]), caller.hear(&mut desk)].concat();
     assert_eq!(brief(&told, &[]), [vec!["j"; 200], vec!["B"]].concat());
     desk.line.uptime += SECOND;
     assert_eq!(brief(&caller.hear(&mut desk), &[]), ["j"; 50]);
@@ -598,7 +606,13 @@ async fn the_acceptor_sends_nothing_to_a_logon_that_it_refuses_nor_once_the_reco
     let desk = crate::Desk::start(crate::testing::first_trader(stage, folder.path()), ME).unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, password) = (listener.local_addr().unwrap(), token.expose().to_string());
-    tokio::spawn(Acceptor::new(desk.clone(), FixSettings { name: "QUILLMARK".into(), token }).serve(listener));
+    tokio::spawn(
+        Acceptor::new(
+            desk.clone(),
+            FixSettings { name: "QUILLMARK".into(), token, users: Default::default(), profile: Default::default() },
+        )
+        .serve(listener),
+    );
     let log_on = async |name: &str, password: &str, now: Time| {
         let logon = Engine::new(name, Habit::Asks).log_on(&format!("108=600|554={password}"), now);
         let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();

@@ -1,6 +1,7 @@
 //! The codec and the session layer, on virtual time. The program's own tests run them against another engine.
 
 mod conversations;
+mod management;
 mod upgrade;
 
 use std::time::Duration;
@@ -22,7 +23,8 @@ fn decode(bytes: &[u8]) -> Vec<Result<Message, Garbled>> {
 }
 
 fn from_client(text: &str, now: Time) -> Message {
-    message(text).with(49, "FUND").with(56, "QUILLMARK").with(52, timestamp(now))
+    let body = message(text);
+    Message::new(&body.kind).with(49, "FUND").with(56, "QUILLMARK").with(52, timestamp(now)).with_all(body.fields)
 }
 
 struct Rig {
@@ -235,7 +237,7 @@ fn an_order_is_read_exactly_or_refused_with_what_to_change() {
         let changed = message(&format!("D|{change}")).fields;
         order.fields.retain(|field| changed.iter().all(|it| it.0 != field.0));
         order.fields.extend(changed);
-        match Request::read(&order, &Listing::example()) {
+        match Request::read(&order, &Listing::example(), &Profile::default()) {
             Ok(Request::Order { request, .. }) => format!("{} at {}", request.size, request.limit),
             Ok(Request::BadOrder { why, advice, .. }) => format!("103={}: {advice}", why as u8),
             Ok(_) => unreachable!(),
@@ -248,7 +250,10 @@ fn an_order_is_read_exactly_or_refused_with_what_to_change() {
         ("44=101.255", "103=99: \"101.255\" has too many decimals"),
         ("38=2.5", "103=13: OrderQty (38) must be a whole number"),
         ("38=70000", "103=13"),
-        ("59=0", "103=11: only fill-or-kill"),
+        ("59=1", "103=11: TimeInForce (59) must be"),
+        ("40=1", "103=11: only limit orders"),
+        ("59=6", "103=11: good till date (59=6) needs"),
+        ("110=251", "103=13: MinQty"),
         ("54=5", "103=11: Side (54) must be 1"),
         ("54=Z", "373=5: Side (54) must be 1"),
         ("44=1|44=2", "373=13: Price (44) comes more than once"),
@@ -259,19 +264,24 @@ fn an_order_is_read_exactly_or_refused_with_what_to_change() {
 }
 
 fn read_order(more: &str) -> Result<Request, Flaw> {
-    Request::read(&from_client(&format!("D|11=a|55=ACME|54=1|38=1|40=2|44=5|59=4|{more}"), START), &Listing::example())
+    Request::read(
+        &from_client(&format!("D|11=a|55=ACME|54=1|38=1|40=2|44=5|59=4|{more}"), START),
+        &Listing::example(),
+        &Profile::default(),
+    )
 }
 
 #[test]
 fn an_order_with_a_field_that_is_not_honoured_is_rejected_by_its_name() {
     let fields = "167=OPT 65=PRA 15=JPY 48=JP3633400001 423=9 126=20200101-00:00:00 168=20990101-00:00:00 1=FUND \
-                  18=6 99=4 128=OTHER 152=100 453=1 854=1 63=6 9999=x";
+                  18=6 99=4 128=OTHER 152=100 78=1 854=1 63=6 9999=x";
     for field in fields.split(' ') {
         let Ok(Request::BadOrder { advice, .. }) = read_order(&format!("167=CS|{field}")) else { panic!("{field}") };
-        assert!(advice.contains(&format!("tag {}:", field.split('=').next().unwrap())), "{advice}");
+        assert!(advice.contains(&tag::name(field.split('=').next().unwrap().parse().unwrap())), "{advice}");
     }
     assert!(matches!(read_order("21=1|50=desk|58=hello|60=20200101-00:00:00|167=CS|423=2"), Ok(Request::Order { .. })));
-    let quote = Request::read(&from_client("R|131=q|146=1|55=ACME|167=OPT", START), &Listing::example());
+    let quote =
+        Request::read(&from_client("R|131=q|146=1|55=ACME|167=OPT", START), &Listing::example(), &Profile::default());
     assert!(matches!(quote, Ok(Request::Refused(answer)) if answer.get(58).unwrap().contains("tag 167")));
 }
 
@@ -306,6 +316,14 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
         reason,
         why: None,
         stopped: false,
+        user: None,
+        session: None,
+        cancel: None,
+        cancelled_by: None,
+        replaces: None,
+        replaced_by: None,
+        expires_ms: None,
+        timed_out: false,
         price: (state == OrderState::Filled).then(|| "1.50".into()),
         reference: None,
         proof: None,
@@ -315,7 +333,7 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
 }
 
 fn subject(ticket: &Ticket) -> Subject<'_> {
-    Subject { ticket, account: Some("me".into()), traded: START }
+    Subject { ticket, account: Some("me".into()), traded: START, notes: Default::default() }
 }
 
 fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {

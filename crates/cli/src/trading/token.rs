@@ -1,0 +1,48 @@
+//! `quillmark token`.
+
+use anyhow::Result;
+use qm_gateway::{Grant, Issued};
+use serde_json::json;
+
+use super::remote::Target;
+use super::show::table;
+
+#[derive(clap::Subcommand)]
+pub enum Token {
+    /// Make one, and print it. It cannot be shown again
+    Add {
+        /// Whose it is. Each order that is sent with it records this
+        name: String,
+        /// `read` changes nothing, `trade` also sends, cancels and halts, and `halt` only halts
+        #[arg(long, value_parser = ["read", "trade", "halt"])]
+        role: String,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Show their names and roles
+    List(Target),
+    /// End one, with its streams and FIX connections. Its orders go on
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+impl Token {
+    pub fn run(self) -> Result<()> {
+        let show =
+            |all: &Vec<Grant>| table(["<name", "<role"], all.iter().map(|it| [it.name.clone(), it.role.to_string()]));
+        match self {
+            Self::Add { name, role, target } => {
+                let issued: Issued = target.connect()?.post("/v1/tokens", &json!({"name": name, "role": role}))?;
+                target.print(&issued, |it| format!("{}\n", it.token))
+            }
+            Self::List(target) => target.print(&target.connect()?.get("/v1/tokens")?, show),
+            Self::Revoke { name, target } => {
+                Grant::check_name(&name)?;
+                target.print_done(&target.connect()?.post(&format!("/v1/tokens/{name}/revoke"), &())?, show)
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Cancels and replacements.
+//!
+//! A cancel only stops an order. What it achieved is read off the order's ending, so the answer and the record agree.
+//! A replacement is an order of its own, which is taken in the write that stops the old one, and is sent only once that
+//! has ended unfilled. No later life sends either, so at most one of them fills, whatever is restored.
+
+use qm_market::{Order, Side, TraderId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::open::Open;
+use crate::line::Line;
+use crate::{Blotter, Code, OrderState, Problem, Ticket};
+
+/// What a cancel achieved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Cancel {
+    /// The order did not trade, and never will.
+    Cancelled,
+    /// It filled all the same, or had ended already.
+    TooLate,
+    /// It will not be sent again, but a try has gone whose outcome is not known yet.
+    Pending,
+}
+
+impl Cancel {
+    /// For an order that was working when the cancel came.
+    pub(super) fn of(state: OrderState) -> Self {
+        match state {
+            OrderState::Unfilled => Self::Cancelled,
+            _ if state.is_working() => Self::Pending,
+            _ => Self::TooLate,
+        }
+    }
+}
+
+/// The answer to a cancel or a replace.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Cancellation {
+    /// What it achieved.
+    pub result: Cancel,
+    /// The order that it was for.
+    pub order: Ticket,
+    /// The one that takes its place, if any. It is sent only if the result is `cancelled`.
+    pub replacement: Option<Ticket>,
+}
+
+/// Which of the working orders to cancel. With neither field, all.
+#[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Selection {
+    /// Only this asset's.
+    pub symbol: Option<String>,
+    /// Only those on this side.
+    #[schema(value_type = Option<String>, pattern = "^(buy|sell)$")]
+    pub side: Option<Side>,
+}
+
+impl Open {
+    pub fn cancel(&mut self, line: &mut Line, trader: TraderId, user: Option<&str>) {
+        if self.ticket.state.is_working() && self.ticket.cancel.is_none() {
+            (self.ticket.cancel, self.ticket.cancelled_by) = (Some(Cancel::Pending), user.map(str::to_owned));
+        }
+        self.ticket.stopped |= self.sending.is_some();
+        self.stop(line, trader);
+        self.publish(line);
+    }
+}
+
+impl Blotter {
+    #[cfg(test)]
+    pub(crate) fn stop_retrying(&mut self, line: &mut Line, id: &str) -> Result<Ticket, Problem> {
+        self.cancel(line, id, "owner")
+    }
+
+    pub(crate) fn cancel(&mut self, line: &mut Line, id: &str, user: &str) -> Result<Ticket, Problem> {
+        let Some(open) = self.open.iter_mut().find(|open| open.ticket.id == id) else { return Self::find(line, id) };
+        open.cancel(line, self.trader, Some(user));
+        Ok(open.ticket.clone())
+    }
+
+    /// Gives the ids of the orders that it was for, oldest first.
+    pub(crate) fn cancel_all(
+        &mut self,
+        line: &mut Line,
+        which: &Selection,
+        user: &str,
+    ) -> Result<Vec<String>, Problem> {
+        let asset = which.symbol.as_deref().map(|symbol| line.listing.asset(symbol)).transpose()?;
+        let mut ids = Vec::new();
+        for open in self.open.iter_mut().filter(|open| open.ticket.state.is_working()) {
+            let order = open.claim.order;
+            if asset.is_none_or(|asset| asset == order.asset) && which.side.is_none_or(|side| side == order.side) {
+                open.cancel(line, self.trader, Some(user));
+                ids.push(open.ticket.id.clone());
+            }
+        }
+        Ok(ids)
+    }
+
+    /// How a cancel of this order stands, by what is on disk.
+    pub(crate) fn cancellation(line: &Line, id: &str) -> Result<Cancellation, Problem> {
+        let order = Self::find(line, id)?;
+        let replacement = order.replaced_by.as_deref().map(|id| Self::find(line, id)).transpose()?;
+        Ok(Cancellation { result: order.cancel.unwrap_or(Cancel::TooLate), order, replacement })
+    }
+
+    /// The place of the order with this id, if `order` can replace it.
+    pub(super) fn replaceable(&self, line: &Line, id: &str, order: Order) -> Result<usize, Problem> {
+        let too_late = |why: &str| {
+            Code::TooLate.because(format!("it is too late to replace {id}, which {why}. Nothing was changed"))
+        };
+        let Some(at) = self.open.iter().position(|open| open.ticket.id == id && open.ticket.state.is_working()) else {
+            let has_filled = Self::find(line, id)?.state == OrderState::Filled;
+            return Err(too_late(if has_filled { "has filled" } else { "has ended" }));
+        };
+        let Open { claim, sending, .. } = &self.open[at];
+        match sending {
+            None => Err(too_late("is from before the daemon started, and may have filled")),
+            Some(sending) if sending.is_stopped => Err(too_late("is being cancelled or replaced already")),
+            // It would end at once, and let its own replacement go while the first order may still fill.
+            Some(sending) if sending.follows.is_some() => Err(Code::NotReady
+                .because(format!("{id} has yet to take another's place. Nothing was changed: try again in a moment"))),
+            _ if (claim.order.asset, claim.order.side) != (order.asset, order.side) => {
+                Err(Code::Malformed.because("a replacement keeps the symbol and the side. Nothing was changed"))
+            }
+            _ => Ok(at),
+        }
+    }
+
+    /// Lets a replacement go, or stops it, once the order that it replaces has ended.
+    pub(super) fn follow_replaced(&mut self, line: &mut Line, index: usize) {
+        let (older, [open, ..]) = self.open.split_at_mut(index) else { return };
+        let Some(sending) = &mut open.sending else { return };
+        match older.iter().find(|older| Some(older.claim.number) == sending.follows).map(|older| older.ticket.state) {
+            Some(OrderState::Unfilled) => sending.follows = None,
+            Some(state) if !state.is_working() => open.stop(line, self.trader),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Looks an id up, and takes a new order. Every door's orders pass through here, and so through the halt and the limits.
+
+use qm_client::Label;
+use qm_market::{Order, Slot};
+use qm_primitives::Time;
+
+use super::claim::{Claim, Fact};
+use super::open::{Open, Sending, new_ticket};
+use super::ticket::MAX_RETRY_SLOTS;
+use super::unlisted;
+use crate::line::{IN_DOUBT, Line};
+use crate::{Blotter, Code, OrderRequest, Problem, Ticket};
+
+/// A trader has one order in each slot, so this is also about the longest that one waits for its turn.
+pub(super) const MAX_WORKING: usize = 32;
+/// An order's claim has this many more slots than it has tries, in case it comes just too late for its first.
+const SPARE_SLOTS: u64 = 1;
+/// The most slots that an order which tries again gets back for those that other orders have had.
+const TURN_SLOTS: u64 = 128;
+/// An order has this many more slots if it must hear of a verdict before it goes, as that may be late.
+const VERDICT_SLOTS: u64 = 4;
+/// The most that orders with the same terms may lengthen an order's claim.
+const MAX_WAIT_SLOTS: u64 = MAX_WORKING as u64 * (1 + SPARE_SLOTS);
+const UNREAD: &str = "the records have no order with that id, but they may be a backup, and the daemon has yet to read slots from \
+    before its start. If it was sent before, it may have filled: do not replace it, and ask again";
+
+/// What a door knows of an order besides its request.
+#[derive(Clone, Default)]
+pub struct Origin {
+    /// The name of the token that it came with.
+    pub user: Option<String>,
+    /// Its FIX session.
+    pub session: Option<String>,
+    /// The id of the order whose place it takes.
+    pub replaces: Option<String>,
+    /// It tries in the slots that close by then, whatever its `retry_slots`.
+    pub expires: Option<Time>,
+}
+
+impl Blotter {
+    pub(crate) fn find(line: &Line, id: &str) -> Result<Ticket, Problem> {
+        // A mistyped id must not be said never to have traded.
+        OrderRequest::check_id(id)?;
+        Self::look_for(line, id, None, false)
+    }
+
+    /// The records may be an old copy, so it says that there is no such order only if none can have reached the market. An
+    /// id that `is_sent` came with an order, which may have been sent before. That has `terms`, if they are valid.
+    pub(crate) fn look_for(line: &Line, id: &str, terms: Option<Order>, is_sent: bool) -> Result<Ticket, Problem> {
+        if let Some(ticket) = line.store.named(id)? {
+            return Ok(ticket);
+        }
+        let suspects = unlisted::suspects(line, id, terms)?;
+        if suspects.may_have_filled() {
+            suspects.check()?;
+        }
+        check_no_fact(line, Label::of(id), terms)?;
+        // A person who waives the doubts sends no old id again, and may well ask after one.
+        let gaps = if is_sent { &line.mark.doubts } else { &line.mark.gaps };
+        if line.may_lack_an_order(OrderRequest::earliest_slot(id), gaps) {
+            return Err(Code::NotReady.because(UNREAD));
+        }
+        suspects.check()?;
+        Err(Code::NotFound.because("no order has that id: see the history"))
+    }
+
+    #[cfg(test)]
+    pub(crate) fn submit(
+        &mut self,
+        line: &mut Line,
+        now: Time,
+        request: OrderRequest,
+    ) -> Result<(Ticket, bool), Problem> {
+        self.take(line, now, request, Origin::default())
+    }
+
+    /// The flag says whether the order is new. If it fails, nothing has changed, for an order that it would replace either.
+    pub(crate) fn take(
+        &mut self,
+        line: &mut Line,
+        now: Time,
+        mut request: OrderRequest,
+        Origin { user, session, replaces, expires }: Origin,
+    ) -> Result<(Ticket, bool), Problem> {
+        let order = request.order(&line.listing)?;
+        let expires_ms = expires.map(|time| time.0 / 1000);
+        if let Some(known) = line.store.named::<Ticket>(&request.id)? {
+            let same = (known.side, known.size, &known.symbol) == (request.side, request.size, &request.symbol)
+                && known.limit == line.listing.cash(order.limit.0)
+                && (known.expires_ms, &known.replaces) == (expires_ms, &replaces)
+                && (expires.is_some() || known.retry_slots == request.retry_slots);
+            let in_use = || Code::IdInUse.because("that id names an order with other terms: give this one a new id");
+            return same.then_some((known, false)).ok_or_else(in_use);
+        }
+        let label = Label::of(&request.id);
+        unlisted::check_not_rejected(line, &request.id)?;
+        unlisted::suspects(line, &request.id, Some(order))?.check()?;
+        check_no_fact(line, label, Some(order))?;
+        super::halt::check(line)?;
+        let replaced = replaces.as_deref().map(|id| self.replaceable(line, id, order)).transpose()?;
+        let working = self.slots_in_use().filter(|&slot| !line.mark.gaps.contains(slot)).count();
+        if working >= MAX_WORKING + usize::from(replaced.is_some()) {
+            let advice = format!("{MAX_WORKING} orders are working, and one goes in each slot: wait for one to end");
+            return Err(Code::TooMany.because(advice));
+        }
+        let (first, index) = (line.next_for_an_order(now)?, self.open.len());
+        let earliest = OrderRequest::earliest_slot(&request.id);
+        if earliest > first {
+            return Err(
+                Code::Malformed.because("that id names a slot that is still to come: use `settled` of the status")
+            );
+        }
+        if line.mark.doubts.meets(&(earliest..first)) {
+            return Err(Code::NotReady.because(format!("{IN_DOUBT}. Nothing was sent")));
+        }
+        // At most one of an order and its replacement fills.
+        let others =
+            self.open.iter().enumerate().filter(|&(at, open)| open.ticket.state.is_working() && Some(at) != replaced);
+        self.limits.check(line, first, order, &Vec::from_iter(others.map(|(_, open)| open.claim.order)))?;
+        let last = expires.map(|time| last_slot_by(line, first, time)).transpose()?;
+        if let Some(last) = last {
+            request.retry_slots = (last.0 + 1 - first.0) as u32;
+        }
+        let slot = self.free_slot(index, first.max(self.windows_end(index, order)));
+        let usual_last = self.free_slot(index, first).0 + u64::from(request.retry_slots);
+        if slot.0 > usual_last + MAX_WAIT_SLOTS {
+            return Err(Code::TooMany.because(format!(
+                "an earlier order with these very terms has the slots before {slot}, and their fills could not be told \
+                 apart: change the size or the limit. Nothing was sent"
+            )));
+        }
+        // A window that no order is trying in ends only once its last slot has been heard of.
+        let is_idle = |older: &Open| older.sending.as_ref().is_none_or(|sending| sending.is_stopped);
+        let awaits_verdict =
+            self.alike(index, order).any(|older| is_idle(older) && older.claim.window_end() < older.claim.slots().end);
+        let spare = SPARE_SLOTS + if awaits_verdict || replaced.is_some() { VERDICT_SLOTS } else { 0 };
+        let end = Slot(usual_last.max(slot.0) + spare + 1);
+        let turns = if request.retry_slots > 0 { TURN_SLOTS } else { 0 };
+        let room = Slot((end.0 + turns).max(self.claimed_until(index, order).0 + SPARE_SLOTS + 1));
+        let taken = line.mark.next.unwrap_or_default();
+        let claim =
+            Claim::new(line.number(), order, label, request.retry_slots, taken, first..end, slot).with_room_until(room);
+        // Its retries follow its wait for the orders with its terms. Only others' turns put this end off.
+        let end = Slot(slot.0 + u64::from(request.retry_slots) + spare + 1).min(claim.slots().end);
+        let deadline = line.uptime + line.span(end.0 - first.0 + line.reach_slots);
+        let follows = replaced.map(|at| self.open[at].claim.number);
+        let sending =
+            Sending { is_out: false, is_accepted: false, is_stopped: false, end, deadline, refusal: None, follows };
+        let ticket = new_ticket(line, now, request.id, &claim, request.retry_slots);
+        let last_slot = last.map_or(ticket.last_slot, |last| last.0);
+        let why = self.why_waiting(index, order, first);
+        let ticket = Ticket { why, last_slot, user, session, replaces, expires_ms, ..ticket };
+        if let Some(at) = replaced {
+            self.open[at].ticket.replaced_by = Some(ticket.id.clone());
+            self.open[at].cancel(line, self.trader, ticket.user.as_deref());
+        }
+        let mut open = Open { claim, ticket, told: None, sending: Some(sending) };
+        open.publish(line);
+        let ticket = open.ticket.clone();
+        self.open.push(open);
+        Ok((ticket, true))
+    }
+}
+
+/// The last slot that closes by this time, for an order whose `first` is known.
+fn last_slot_by(line: &Line, first: Slot, time: Time) -> Result<Slot, Problem> {
+    let close = line.close(first).filter(|&close| close <= time);
+    let close =
+        close.ok_or_else(|| Code::Malformed.because("it expires before the next slot closes. Nothing was sent"))?;
+    let slots = time.since(close).as_micros() / line.span(1).as_micros();
+    if slots >= MAX_RETRY_SLOTS.into() {
+        return Err(Code::Malformed.because(format!("an order must expire within {MAX_RETRY_SLOTS} slots")));
+    }
+    Ok(Slot(first.0 + slots as u64))
+}
+
+/// Fails if a slot that no order has taken in yet held one with this label, and with these terms if any are given.
+fn check_no_fact(line: &Line, label: Label, terms: Option<Order>) -> Result<(), Problem> {
+    let fits = |fact: &Fact| fact.label == Some(label) && terms.is_none_or(|terms| fact.order == Some(terms));
+    if line.mark.orders.facts.iter().any(fits) { Err(Code::NotReady.because(UNREAD)) } else { Ok(()) }
+}

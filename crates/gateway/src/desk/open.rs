@@ -1,0 +1,216 @@
+//! One order that may still change, and how its ticket is written.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use qm_client::Command;
+use qm_market::{Lots, Order, Slot, TraderId};
+use qm_primitives::Time;
+use qm_protocol::Refusal;
+
+use super::claim::{Claim, Fact};
+use crate::line::Line;
+use crate::store::Entry;
+use crate::{Cancel, Event, OrderState, Proof, Reason, Ticket};
+
+pub struct Open {
+    pub claim: Claim,
+    pub ticket: Ticket,
+    /// The ticket as it was last written and told.
+    pub told: Option<Ticket>,
+    /// Only while an order that this life took is working.
+    pub sending: Option<Sending>,
+}
+
+pub struct Sending {
+    /// The client has been given the order for the ticket's slot, and may have sent it.
+    pub is_out: bool,
+    /// The client has put it in that slot's packet. Otherwise receipts may be for cover.
+    pub is_accepted: bool,
+    pub is_stopped: bool,
+    /// It is given for no slot from this one on.
+    pub end: Slot,
+    /// By this [uptime](Line::uptime) the last of its slots has closed, whatever the wall clock says.
+    pub deadline: Duration,
+    /// Why the latest slot that it had a try in was refused.
+    pub refusal: Option<Refusal>,
+    /// The number of the order that it replaces, until that has ended unfilled. It is not sent meanwhile.
+    pub follows: Option<u64>,
+}
+
+impl Open {
+    /// The slots that may hold the order, and have not been taken in.
+    pub fn doubt(&self, horizon: Option<Slot>) -> Range<Slot> {
+        let Range { start, end } = self.claim.slots();
+        start..match &self.sending {
+            Some(sending) if sending.is_out => start.next(),
+            None if self.ticket.state.is_working() && self.claim.allows(start) => {
+                horizon.map_or(end, |horizon| horizon.min(end))
+            }
+            _ => start,
+        }
+    }
+
+    /// Whether it is an earlier life's, and all that is left to learn is if it had a fill that a halt has undone.
+    pub fn is_undone(&self, line: &Line, horizon: Option<Slot>) -> bool {
+        let doubt = self.doubt(horizon);
+        self.sending.is_none() && !doubt.is_empty() && line.is_void(doubt.start)
+    }
+
+    /// Gives the order back the slots that others have had.
+    pub fn count_turns(&mut self, line: &Line, horizon: Option<Slot>) {
+        let doubt = Some(self.doubt(horizon)).filter(|doubt| !doubt.is_empty()).map_or(Slot(u64::MAX), |it| it.start);
+        let is_heard = |slots: Range<Slot>| !line.awaits(Slot(slots.end.0 - 1)) && !line.mark.gaps.meets(&slots);
+        let turns = self.claim.count_turns(doubt, is_heard);
+        if let Some(sending) = &mut self.sending {
+            let end = Slot(sending.end.0 + turns).min(self.claim.slots().end);
+            sending.deadline += line.span(end.0.saturating_sub(sending.end.0));
+            sending.end = end;
+        }
+    }
+
+    /// Why the try that it would end by did not fill.
+    pub fn why_unfilled(&self) -> Option<String> {
+        let Fact { reason, reference, .. } = self.claim.ending;
+        Some(match (reason?, self.sending.as_ref().and_then(|sending| sending.refusal)) {
+            (Reason::NoQuote, _) if reference.is_none() => "the venue had no fresh reference price for it".into(),
+            (Reason::Refused, Some(refusal)) => format!("{}, as {refusal}", Reason::Refused),
+            (reason, _) => reason.to_string(),
+        })
+    }
+
+    pub fn stop(&mut self, line: &mut Line, trader: TraderId) {
+        let Some(sending) = self.sending.as_mut().filter(|sending| !sending.is_stopped) else { return };
+        sending.is_stopped = true;
+        self.ticket.last_slot = self.ticket.try_slot;
+        line.prompt_commands.extend(sending.is_out.then_some(Command::Cancel(trader, Slot(self.ticket.try_slot))));
+    }
+
+    /// The try that was out is over.
+    pub fn take_back(&mut self) {
+        let Some(sending) = &mut self.sending else { return };
+        (sending.is_out, sending.is_accepted) = (false, false);
+        self.claim.skip_to(Slot(self.ticket.try_slot).next());
+    }
+
+    /// The try that was out went as cover. If it was the last it has its slot's verdict, which may say why.
+    pub fn hold_back(&mut self) {
+        match &mut self.sending {
+            Some(sending) if Slot(self.ticket.try_slot).next() >= sending.end => sending.is_accepted = false,
+            _ => self.take_back(),
+        }
+    }
+
+    /// `slot` is the last whose verdict the ending rests on.
+    pub fn end(&mut self, line: &mut Line, slot: Slot) {
+        let (why, ticket, mut ending) = (self.why_unfilled(), &mut self.ticket, self.claim.ending);
+        let was_called_back = ticket.stopped && self.claim.tries < ticket.tries;
+        let was_held = self.sending.as_ref().is_some_and(|sending| sending.follows.is_some());
+        ticket.why = match why.filter(|_| ending.state() == OrderState::Unfilled) {
+            Some(_) if was_held && !ticket.stopped => {
+                ending.reason = Some(Reason::Cancelled);
+                Some("it was never sent, as the order that it replaces was not cancelled in time".into())
+            }
+            Some(_) if was_called_back && !ending.is_served() => {
+                ending.reason = Some(Reason::Cancelled);
+                Some(Reason::Cancelled.to_string())
+            }
+            Some(why) if ticket.stopped => Some(format!("{}, after a try in which {why}", Reason::Cancelled)),
+            why => why,
+        };
+        self.sending = None;
+        self.claim.close();
+        (ticket.state, ticket.try_slot, ticket.tries) = (ending.state(), ending.slot.0, self.claim.tries.max(1));
+        (ticket.slot, ticket.reason, ticket.receipts) = (slot.0, ending.reason, ending.receipts);
+        [ticket.price, ticket.reference] = [ending.price, ending.reference].map(|it| Some(line.listing.cash(it?.0)));
+        note_spread(line, ticket);
+        if let Some(price) = ending.price {
+            super::limits::count_fill(line, ending.slot, u64::from(price.0) * u64::from(ticket.size));
+        }
+    }
+
+    /// Writes and tells the ticket, if it has changed.
+    pub fn publish(&mut self, line: &mut Line) {
+        let ticket = &mut self.ticket;
+        if ticket.state.is_working() {
+            ticket.slot = ticket.try_slot.max(self.claim.slots().start.0);
+        } else if !ticket.done {
+            ticket.proof = self.claim.ending.proof;
+            ticket.done = ticket.proof != Some(Proof::Pending);
+        }
+        void(line, ticket);
+        ticket.cancel = ticket.cancel.map(|_| Cancel::of(ticket.state));
+        if self.told.as_ref() != Some(ticket) {
+            publish(line, ticket);
+            self.told = Some(ticket.clone());
+        }
+    }
+}
+
+pub fn new_ticket(line: &Line, now: Time, id: String, claim: &Claim, retry_slots: u32) -> Ticket {
+    let order = claim.order;
+    Ticket {
+        number: claim.number,
+        id,
+        side: order.side,
+        size: order.size.0,
+        symbol: line.listing.symbol(order.asset).to_owned(),
+        limit: line.listing.cash(order.limit.0),
+        retry_slots,
+        taken_ms: now.since(Time(0)).as_millis() as u64,
+        state: OrderState::Queued,
+        slot: claim.ending.slot.0,
+        try_slot: claim.ending.slot.0,
+        last_slot: claim.slots().end.0 - 1,
+        tries: 1,
+        receipts: 0,
+        reason: None,
+        why: None,
+        stopped: false,
+        user: None,
+        session: None,
+        cancel: None,
+        cancelled_by: None,
+        replaces: None,
+        replaced_by: None,
+        expires_ms: None,
+        timed_out: false,
+        price: None,
+        reference: None,
+        proof: None,
+        revision: 0,
+        done: false,
+    }
+}
+
+pub fn publish(line: &mut Line, ticket: &mut Ticket) {
+    ticket.revision += 1;
+    line.entries.push(Entry::new(ticket.number, Some(&ticket.id), ticket));
+    line.events.push(Event::Order(ticket.clone()));
+}
+
+/// Applies a halt to an order that has ended, and says whether that undid a fill. No proof comes after a halt.
+pub fn void(line: &Line, ticket: &mut Ticket) -> bool {
+    if ticket.state.is_working() || !line.is_void(Slot(ticket.try_slot)) {
+        return false;
+    }
+    let was_filled = ticket.state == OrderState::Filled;
+    if was_filled {
+        ticket.state = OrderState::Void;
+    }
+    if !ticket.done {
+        (ticket.proof, ticket.done) = (Some(Proof::Unchecked), true);
+    }
+    was_filled
+}
+
+/// Adds a filled order to the indication.
+pub fn note_spread(line: &mut Line, ticket: &Ticket) -> Option<()> {
+    let listing = &line.listing;
+    let [price, reference] = [&ticket.price, &ticket.reference].map(|text| listing.price(text.as_deref()?).ok());
+    let (asset, price) = (listing.asset(&ticket.symbol).ok()?, price?);
+    let book =
+        listing.limits.book_of(&Order { asset, side: ticket.side, size: Lots(ticket.size), limit: price }).ok()?;
+    line.spreads.add(Slot(ticket.try_slot), book, price, reference?);
+    Some(())
+}

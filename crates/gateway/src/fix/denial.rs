@@ -1,0 +1,84 @@
+//! The answers for a ClOrdID that the records lack, and under which no order is taken.
+
+use super::amend;
+use super::reports::{self, Refusal};
+use super::tables::{PUT_OFF, PutOff};
+use super::tag;
+use super::turn::Turn;
+use super::wire::Message;
+use crate::desk::unlisted::{self, REJECTIONS, Rejection};
+use crate::{Blotter, Code, OrderRequest, Problem};
+
+/// A request for a status waits only while its session has fewer ids waiting.
+const MAX_PUT_OFF: usize = 1024;
+
+/// What is said of an id that the records lack.
+pub enum Denial {
+    Final(Message),
+    /// The desk cannot tell yet.
+    Pending(Message),
+}
+
+pub fn refuse(turn: &mut Turn, row: PutOff) -> Result<(), Problem> {
+    let is_status = reports::is_about_status(&row.rejection);
+    let answer = match deny(turn, &row)? {
+        Denial::Final(answer) => amend::in_kind(turn, answer)?,
+        // A request for the status does not take the place of an order.
+        Denial::Pending(answer) if is_status && turn.is_waiting(&row.id)? => answer,
+        Denial::Pending(answer)
+            if is_status && PUT_OFF.has_at_least(&turn.line.store, turn.session.client(), MAX_PUT_OFF)? =>
+        {
+            let doubt = answer.get(tag::TEXT).unwrap_or_default();
+            let text = format!("{doubt}. {MAX_PUT_OFF} ids are waiting, so no answer will follow by itself");
+            answer.set(tag::TEXT, text)
+        }
+        Denial::Pending(answer) => {
+            turn.changes.push(PUT_OFF.put(turn.session.client(), PutOff::key(&row.id), &row));
+            answer
+        }
+    };
+    turn.send(answer);
+    Ok(())
+}
+
+/// The answer for an id that the records lack. It is the `rejection` only if no such order can have traded, and that of
+/// an order is then the ending of its id.
+pub fn deny(
+    turn: &mut Turn,
+    &PutOff { ref id, terms, ref rejection, may_have_ended }: &PutOff,
+) -> Result<Denial, Problem> {
+    if OrderRequest::check_id(id).is_err() {
+        return Ok(Denial::Final(rejection.clone()));
+    }
+    let is_order = !reports::is_about_status(rejection);
+    let end = |ending: &Rejection| {
+        let answer = reports::final_rejection(rejection.clone(), ending);
+        Ok(Denial::Final(if may_have_ended { reports::restate(answer) } else { answer }))
+    };
+    if let Some(ending) = REJECTIONS.get(&turn.line.store, id, 0)? {
+        return end(&ending);
+    }
+    let suspects = unlisted::suspects(turn.line, id, terms)?;
+    // Whoever resumes a daemon vouches for the ids that are sent afresh. An engine resends old ones by itself.
+    let reason = rejection.number(tag::ORD_REJ_REASON).map_or(Refusal::Other as u8, |reason| reason as u8);
+    let is_fresh = is_order && reason != Refusal::Stale as u8;
+    let problem = match Blotter::look_for(turn.line, id, terms, is_fresh) {
+        Err(problem) if problem.code == Code::Stopped => return Err(problem),
+        Err(problem) if problem.code == Code::NotReady || suspects.may_have_filled() => problem,
+        _ if is_order => {
+            let canceled = suspects.tickets.last().filter(|found| terms.is_some() && reports::is_canceled(found));
+            let advice = match (canceled, suspects.check()) {
+                (Some(_), Err(found)) => found.message,
+                _ => rejection.get(tag::TEXT).unwrap_or_default().to_owned(),
+            };
+            let ending = Rejection { reason, advice, was_canceled: canceled.is_some() };
+            turn.changes.push(REJECTIONS.put(id, 0, &ending));
+            return end(&ending);
+        }
+        _ => return Ok(Denial::Final(rejection.clone())),
+    };
+    suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket))?;
+    let doubt = reports::doubt(rejection, terms.map(|order| order.size.0), &problem);
+    let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
+    Ok(if problem.code == Code::NotReady || may_find_more { Denial::Pending(doubt) } else { Denial::Final(doubt) })
+}

@@ -1,0 +1,240 @@
+//! What an order management system does besides sending a fill-or-kill order.
+
+use qm_client::{Report, TraderOutcome};
+use qm_market::{Outcome, Slot, Status};
+
+use super::conversations::{Caller, Desk, ME, brief, desk, order, request, settle};
+use super::*;
+use crate::fix::dealer::Visitor;
+use crate::fix::engine::Habit;
+use crate::{Grant, Role, Users};
+
+const PROFILE: &str =
+    "accounts = ['FUND-1']\ncurrency = 'USD'\nexchanges = ['XQMK']\n[asset.ACME]\nisin = 'US0000000001'";
+const STATES: &[u32] = &[11, 41, 150, 39, 434, 102];
+
+fn visitor(role: Role) -> Visitor {
+    let users = Users::default();
+    let user = users.identify(&users.issue(Grant { name: "oms".into(), role }).unwrap().token, &[]).unwrap();
+    Visitor { user, profile: Profile::from_toml(PROFILE, &Listing::example()).unwrap().into() }
+}
+
+fn call(desk: &mut Desk, name: &str, visitor: fn() -> Visitor) -> Caller {
+    let mut caller = Caller::new(name, Habit::Asks);
+    caller.visitor = visitor;
+    caller.log_on(desk);
+    caller
+}
+
+fn start() -> (Desk, Caller) {
+    let mut desk = desk();
+    let caller = call(&mut desk, "FUND", || visitor(Role::Trade));
+    (desk, caller)
+}
+
+/// The day order "a", for one lot, has gone in slot 10.
+fn resting() -> (Desk, Caller) {
+    let (mut desk, mut caller) = start();
+    caller.ask(&mut desk, &[&order("a", 1).replace("59=4", "59=0")]);
+    desk.hear(Report::Queued(ME, Slot(10)));
+    desk.sent(10);
+    desk.hear(Report::Placed(Slot(10), vec![qm_client::Placed { trader: ME, receipts: 3 }]));
+    caller.hear(&mut desk);
+    (desk, caller)
+}
+
+fn no_quote(desk: &mut Desk, slot: u64) {
+    let (order, outcome) = (request("a", 1).order(&desk.line.listing).ok(), Outcome::unfilled(Status::NoQuote));
+    desk.sent(slot);
+    desk.settle(slot, |it| {
+        it.traders.push(TraderOutcome { trader: ME, order, label: None, outcome, receipts: 7, statement: None })
+    });
+}
+
+fn replace(id: &str, old: &str, size: u32) -> String {
+    format!("G|41={old}{}", &order(id, size)[1..])
+}
+
+#[test]
+fn an_orders_account_security_parties_and_route_are_checked_and_are_in_each_of_its_reports() {
+    let (mut desk, mut caller) = start();
+    let notes = "|1=FUND-1|15=USD|48=US0000000001|22=4|100=XQMK|453=2|448=ann|447=D|452=11|448=firm|447=D|452=1|115=CLIENT|50=desk";
+    let whole = order("a", 1) + notes;
+    for (nth, (from, to, cause)) in [
+        ("FUND-1", "FUND-2", "Account (1) is FUND-2"),
+        ("USD", "JPY", "Currency (15)"),
+        ("XQMK", "XNYS", "ExDestination (100)"),
+        ("US0000000001", "US0000000002", "SecurityID (48)"),
+        ("ACME", "BOLT", "is ACME's"),
+        ("|44=101.25", "", "Price (44)"),
+        ("|38=1", "", "OrderQty (38)"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let told = caller.ask(&mut desk, &[&whole.replace(from, to).replace("11=a", &format!("11={nth}"))]);
+        assert_eq!(brief(&told, &[150, 128, 448]), ["8|150=8|128=CLIENT|448=ann"]);
+        assert!(told[0].get(58).unwrap().contains(cause), "{cause}");
+    }
+    let mut told = caller.ask(&mut desk, &[&whole.replace("ACME", "[N/A]")]);
+    let mut desk = desk.crash(11);
+    settle(&mut desk, 10, Some(("a", 1)));
+    told.extend(caller.log_on(&mut desk));
+    let echo = "55=ACME|1=FUND-1|15=USD|48=US0000000001|30=XQMK|453=2|448=ann|128=CLIENT|57=desk";
+    assert_eq!(
+        brief(&told, &[150, 55, 1, 15, 48, 30, 453, 448, 128, 57]),
+        ["A", "0", "F"].map(|it| format!("8|150={it}|{echo}"))
+    );
+    let ticket = crate::Blotter::find(&desk.line, "a").unwrap();
+    assert_eq!([ticket.user.unwrap(), ticket.session.unwrap()], ["oms", "FUND"]);
+}
+
+#[test]
+fn an_order_tries_for_as_long_as_its_time_in_force_says() {
+    let until = format!("59=6|126={}", timestamp(desk().line.close(Slot(12)).unwrap()));
+    for (force, tries, ending) in
+        [("59=3", 1, "8|150=4|59=3"), (&*until, 3, "8|150=C|59=6"), ("59=0", 60, "8|150=0|59=0"), ("", 60, "8|150=0")]
+    {
+        let (mut desk, mut caller) = start();
+        caller.ask(&mut desk, &[&order("a", 1).replace("59=4", force)]);
+        (10..10 + tries).for_each(|slot| no_quote(&mut desk, slot));
+        assert_eq!(brief(&caller.ask(&mut desk, &["0"]), &[150, 59]).last().unwrap(), ending);
+        assert_eq!(desk.commands.len() as u64, tries + u64::from(tries == 60));
+    }
+}
+
+#[test]
+fn a_cancel_is_pending_and_then_ends_its_order_or_is_too_late() {
+    for (fills, last) in
+        [(false, &["8|11=x|41=a|150=4|39=4"][..]), (true, &["8|11=a|150=F|39=2", "9|11=x|41=a|39=2|434=1|102=0"])]
+    {
+        let (mut desk, mut caller) = resting();
+        let told = caller.ask(&mut desk, &["F|11=x|41=a", "F|11=y|41=a", "F|11=z|41=none"]);
+        assert_eq!(
+            brief(&told, STATES),
+            ["8|11=x|41=a|150=6|39=6", "9|11=y|41=a|39=6|434=1|102=3", "9|11=z|41=none|39=8|434=1|102=1"]
+        );
+        if fills {
+            settle(&mut desk, 10, Some(("a", 1)))
+        } else {
+            no_quote(&mut desk, 10)
+        }
+        let mut desk = desk.crash(11);
+        assert_eq!(brief(&caller.log_on(&mut desk), STATES), last);
+        assert_eq!(brief(&caller.ask(&mut desk, &["F|11=w|41=a"]), &[102]), ["9|102=0"]);
+    }
+}
+
+#[test]
+fn a_replace_is_pending_and_then_takes_the_orders_place_or_is_too_late() {
+    let (replaced, late) =
+        (["8|11=b|41=a|150=5|39=0", "8|11=b|150=F|39=2"], ["8|11=a|150=F|39=2", "9|11=b|41=a|39=2|434=2|102=0"]);
+    for (fills, last) in [(false, replaced), (true, late)] {
+        let (mut desk, mut caller) = resting();
+        let told = caller.ask(&mut desk, &[&replace("bad", "a", 70_000), &replace("a", "a", 2), &replace("b", "a", 2)]);
+        assert_eq!(
+            brief(&told, STATES),
+            ["9|11=bad|41=a|39=0|434=2|102=99", "9|11=a|41=a|39=0|434=2|102=6", "8|11=b|41=a|150=E|39=E"]
+        );
+        if fills {
+            settle(&mut desk, 10, Some(("a", 1)))
+        } else {
+            no_quote(&mut desk, 10)
+        }
+        settle(&mut desk, 11, (!fills).then_some(("b", 2)));
+        assert_eq!(brief(&caller.hear(&mut desk), STATES), last);
+        assert!(caller.log_on(&mut desk).is_empty());
+    }
+}
+
+#[test]
+fn a_replace_that_a_backup_lacks_is_not_rejected_if_its_order_may_have_filled() {
+    let (mut desk, mut caller) = resting();
+    let backup = desk.backup();
+    caller.ask(&mut desk, &[&replace("b", "a", 2)]);
+    let mut desk = desk.restore(&backup, 13);
+    let mut told = caller.log_on(&mut desk);
+    (10..14).for_each(|slot| settle(&mut desk, slot, (slot == 11).then_some(("b", 2))));
+    told.extend(caller.ask(&mut desk, &["F|11=x|41=b"]));
+    told.retain(|it| it.get(11) != Some("a"));
+    assert_eq!(brief(&told, &[11, 39]), ["8|11=b|39=A", "8|11=found:11:07070707|39=2", "8|11=b|39=9", "9|11=x|39=9"]);
+}
+
+#[test]
+fn a_mass_cancel_stops_the_orders_that_it_selects_unless_it_is_from_before_the_start() {
+    let (mut desk, mut caller) = resting();
+    let old = format!("q|11=old|530=7|43=Y|122={}", timestamp(desk.now - Duration::from_secs(60)));
+    let told = caller.ask(&mut desk, &[&old, "q|11=m|530=1|55=NOPE", "q|11=n|530=7|54=2", "q|11=o|530=1|55=ACME"]);
+    assert_eq!(brief(&told, &[531, 532, 533]), ["r|531=0|532=0", "r|531=0|532=1", "r|531=7|533=0", "r|531=1|533=1"]);
+    no_quote(&mut desk, 10);
+    assert_eq!(brief(&caller.hear(&mut desk), STATES), ["8|11=a|150=4|39=4"]);
+}
+
+#[test]
+fn the_security_list_has_every_asset_or_the_one_that_is_named() {
+    let (mut desk, mut caller) = start();
+    let told =
+        caller.ask(&mut desk, &["x|320=s|559=4", "x|320=s|559=0|55=BOLT", "x|320=s|559=0|55=NOPE", "x|320=s|559=2"]);
+    let lists = ["y|560=0|146=2|55=ACME|48=US0000000001|15=USD", "y|560=0|146=1|55=BOLT|15=USD", "y|560=2", "y|560=1"];
+    assert_eq!(brief(&told, &[560, 146, 55, 48, 15]), lists);
+}
+
+#[test]
+fn a_drop_copy_hears_of_the_orders_of_every_door_even_while_it_is_away_and_can_change_none() {
+    let (mut desk, _) = resting();
+    let mut copy = call(&mut desk, "RISK", || visitor(Role::Read));
+    let told = copy.ask(&mut desk, &[&order("x", 1), "F|11=x|41=a", &replace("x", "a", 2), "q|11=x|530=7"]);
+    assert_eq!(brief(&told, &[380]), ["j|380=6"; 4]);
+    desk.keeper.submit(&mut desk.line, desk.now, request("http", 2)).unwrap();
+    desk.commit();
+    settle(&mut desk, 10, Some(("a", 1)));
+    settle(&mut desk, 11, Some(("http", 2)));
+    let mut desk = desk.crash(12);
+    let reports = ["a|150=F", "http|150=A", "http|150=0", "http|150=F"].map(|it| format!("8|11={it}|797=Y"));
+    assert_eq!(brief(&copy.log_on(&mut desk), &[11, 150, 797]), reports);
+
+    let logon = Logon::read(&from_client("A|34=1|98=0|108=30|141=Y", desk.now), "QUILLMARK", desk.now).unwrap();
+    assert!(Conversation::open(&desk.line, logon, visitor(Role::Read), Decoder::default(), desk.now).is_err());
+}
+
+#[test]
+fn a_session_hears_of_the_desks_halt_and_of_the_limit_that_its_order_breaks() {
+    let (mut desk, mut caller) = start();
+    std::fs::write(desk.folder.path().join("limits.toml"), "order_lots = 5").unwrap();
+    desk.keeper.read_limits(&desk.line).unwrap();
+    let refusal = caller.ask(&mut desk, &[&order("a", 6)]).remove(0);
+    assert!(refusal.get(103) == Some("3") && refusal.get(58).unwrap().contains("order_lots = 5"));
+    desk.keeper.halt(&mut desk.line, desk.now, "risk").unwrap();
+    assert_eq!(brief(&caller.ask(&mut desk, &[&order("b", 5)]), &[150, 103]), ["B", "8|150=8|103=2"]);
+}
+
+#[test]
+fn a_message_is_held_to_the_dictionary() {
+    let mut rig = Rig::logged_on();
+    for (number, (text, flaw)) in (2..).zip([
+        ("0|999=x", "999|373=0"),
+        ("0|55=ACME", "55|373=2"),
+        ("D|115=", "115|373=4"),
+        ("D|21=4", "21|373=5"),
+        ("D|38=+200", "38|373=6"),
+        ("D|126=20040415", "126|373=6"),
+        ("*|", "35|373=11"),
+        ("D|40=1|40=2", "40|373=13"),
+        ("D|448=ann", "448|373=14"),
+        ("D|453=2|448=ann|452=11", "453|373=16"),
+    ]) {
+        let text = text.replacen('|', &format!("|34={number}|"), 1);
+        assert_eq!(rig.answers(&text), [format!("3|34={}|371={flaw}", number + 1)]);
+    }
+    assert_eq!(rig.answers("D|11=a|34=12"), ["3|34=13|371=34|373=14"]);
+}
+
+#[test]
+fn a_message_that_comes_early_is_heard_once_the_gap_is_filled_unless_that_passes_over_it() {
+    let mut rig = Rig::logged_on();
+    assert!(!rig.passes("D|34=3|11=a") && !rig.passes("D|34=5|11=b") && rig.session.take_early(START).is_none());
+    assert!(rig.passes("D|34=2"));
+    let early = rig.session.take_early(START).unwrap();
+    assert_eq!(rig.session.hear(Ok(early), START).unwrap().get(11), Some("a"));
+    assert!(!rig.passes("4|34=4|123=Y|36=6") && rig.session.take_early(START).is_none());
+}

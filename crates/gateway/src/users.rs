@@ -1,0 +1,181 @@
+//! Named tokens, each with a role. The daemon keeps only their hashes.
+//!
+//! They are in a file beside the records and not in them, so a backup of those brings back no token that was revoked.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use qm_primitives::Digest;
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+use utoipa::ToSchema;
+
+use crate::http::Token;
+use crate::{Code, Problem};
+
+const OWNER: &str = "owner";
+const LONGEST_NAME: usize = 64;
+const MAX_USERS: usize = 256;
+
+/// What a token may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// See orders, fills and balances, and change nothing.
+    Read,
+    /// That, and send, cancel and halt. For a maker: send rules, and pull.
+    Trade,
+    /// Only halt a trader or pull a maker's quotes, and see the status.
+    Halt,
+    /// Everything. Only the daemon's own `pass` and `token` have it.
+    Owner,
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// A name and its role.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// Up to 64 letters, digits and `-_.@`, of which the first is a letter or a digit.
+    pub name: String,
+    /// What it may do.
+    pub role: Role,
+}
+
+impl Grant {
+    /// Whether a token could have this name. One that can is safe in a path.
+    pub fn check_name(name: &str) -> Result<(), Problem> {
+        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte));
+        if is_plain && name.len() <= LONGEST_NAME && name.starts_with(|first: char| first.is_ascii_alphanumeric()) {
+            return Ok(());
+        }
+        let advice =
+            format!("a name must be up to {LONGEST_NAME} letters, digits and -_.@, and begin with a letter or a digit");
+        Err(Code::Malformed.because(advice))
+    }
+}
+
+/// A new token. It is shown only this once.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Issued {
+    /// The secret.
+    pub token: String,
+}
+
+/// A caller who has shown a token.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct User {
+    pub(crate) name: String,
+    pub(crate) role: Role,
+    /// It tells a token from a later one with its name.
+    hash: String,
+}
+
+impl User {
+    /// Whoever has the daemon's own secrets.
+    pub fn owner() -> Self {
+        Self { name: OWNER.into(), role: Role::Owner, hash: String::new() }
+    }
+
+    pub(crate) fn grant(&self) -> Grant {
+        Grant { name: self.name.clone(), role: self.role }
+    }
+
+    /// Fails unless it is the owner, or has one of these roles.
+    pub(crate) fn check(&self, roles: &[Role]) -> Result<(), Problem> {
+        let Self { name, role, .. } = self;
+        if *role == Role::Owner || roles.contains(role) {
+            return Ok(());
+        }
+        Err(Code::Forbidden
+            .because(format!("{name}'s token has the role `{role}`, which may not do that. Nothing was done")))
+    }
+}
+
+/// The named tokens of one daemon. Clones share them. The default has no file.
+#[derive(Clone, Default)]
+pub struct Users {
+    file: Option<PathBuf>,
+    named: Arc<Mutex<Vec<User>>>,
+}
+
+fn hash(token: &str) -> String {
+    hex::encode(Digest::of("quillmark named token", token).0)
+}
+
+impl Users {
+    /// A missing file holds none.
+    pub fn read(file: PathBuf) -> io::Result<Self> {
+        let named: Vec<User> = match std::fs::read(&file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            read => serde_json::from_slice(&read?)?,
+        };
+        Ok(Self { file: Some(file), named: Arc::new(named.into()) })
+    }
+
+    /// Whose a secret is. The `own` ones are the owner's.
+    pub(crate) fn identify(&self, shown: &str, own: &[&Token]) -> Option<User> {
+        if own.iter().any(|secret| shown.as_bytes().ct_eq(secret.expose().as_bytes()).into()) {
+            return Some(User::owner());
+        }
+        let hash = hash(shown);
+        self.named().iter().find(|user| user.hash == hash).cloned()
+    }
+
+    /// Fails once a user's token has been revoked. A connection that lasts asks before each thing that it does.
+    pub(crate) fn check(&self, user: &User) -> Result<(), Problem> {
+        let holds = user.hash.is_empty() || self.named().contains(user);
+        if holds { Ok(()) } else { Err(Code::Unauthorized.because("this token has been revoked")) }
+    }
+
+    pub(crate) fn list(&self) -> Vec<Grant> {
+        self.named().iter().map(User::grant).collect()
+    }
+
+    pub(crate) fn issue(&self, Grant { name, role }: Grant) -> Result<Issued, Problem> {
+        Grant::check_name(&name)?;
+        let token = Token::random().expose().to_owned();
+        self.change(|named| {
+            if role == Role::Owner {
+                Err("the role must be read, trade or halt".into())
+            } else if named.iter().map(|user| &*user.name).chain([OWNER]).any(|it| it.eq_ignore_ascii_case(&name)) {
+                Err(format!("{name} has a token already: revoke it first, or choose another name"))
+            } else if named.len() >= MAX_USERS {
+                Err(format!("there are {MAX_USERS} tokens: revoke one first"))
+            } else {
+                named.push(User { name, role, hash: hash(&token) });
+                Ok(())
+            }
+        })?;
+        Ok(Issued { token })
+    }
+
+    pub(crate) fn revoke(&self, name: &str) -> Result<(), Problem> {
+        self.change(|named| {
+            let at = named.iter().position(|user| user.name == name);
+            at.map(|at| drop(named.remove(at))).ok_or(format!("no token is named {name:?}: see `quillmark token list`"))
+        })
+    }
+
+    fn change(&self, edit: impl FnOnce(&mut Vec<User>) -> Result<(), String>) -> Result<(), Problem> {
+        let mut named = self.named();
+        let mut changed = named.clone();
+        edit(&mut changed).map_err(|advice| Code::Malformed.because(advice))?;
+        if let Some(file) = &self.file {
+            let write = || qm_net::write_privately(file, &[&serde_json::to_vec_pretty(&changed)?]);
+            write().map_err(|error| Code::NotSaved.because(format!("the tokens are as they were: {error}")))?;
+        }
+        *named = changed;
+        Ok(())
+    }
+
+    fn named(&self) -> MutexGuard<'_, Vec<User>> {
+        self.named.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
