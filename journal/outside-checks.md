@@ -574,3 +574,12 @@ Tests of public rules, which went with those rules, and changes that only follow
 **`blackbox.py` against the test that it replaces.** It has the same scenarios and limits, and asks more, but for three things. It cannot tell from a trader's fill who the maker
 was, and checks each maker's own reports instead. Near an outage any of the makers may lack quotes, since quotes now last one slot. And a maker that comes back has one more second for each
 sixteen slots that it missed, which was allowed after two runs had failed.
+
+## The 22 refusals that the check missed
+In r109 every server lost its power, and four nodes came back 25 s after the rest. The check excused every refusal for 30 s after an outage, whatever its reason, and did not say that it had. So it passed over three nodes that were up, and could not use their stock.
+
+An outage now excuses what nodes that are still starting can cause, and not a lack of stock while three or four are up. The stock counts as used by the slots that were served, and no longer by the time that has passed. The report gives each excuse with its count.
+A planted copy of that history passes the old rule, and fails the new one. `three-come-back` stages it on real processes.
+
+Only 28 of the breaches that the check can name had a plant. All have one now, and a run fails if a name in `promises.py` lacks one. The first plant of the 22 refusals was "noticed" by the old rule too, as it also broke another check of the same name, so that breach has its own name.
+The breaches that a scenario sees by itself, such as "an id is safe", are not judged from the history, and have no plant.
