@@ -45,7 +45,7 @@ impl Cores {
                 Ok((index, Request::Propose { ticket, ancestors })) => {
                     self.leader = Some((index, ticket, now, ancestors));
                 }
-                Ok((_, Request::Allow(_))) => {}
+                Ok((_, Request::Allow(_) | Request::Finalising { .. })) => {}
                 Ok((index, Request::Vet { ticket, .. })) => {
                     self.desks[index].reply(Reply::Vetted { ticket, sound: true });
                 }

@@ -22,6 +22,8 @@ use super::{Entry, Hash, Payload, Runtime, Scheme, VIEW_TIMEOUT};
 
 /// The most ancestors that a proposer is shown. Repeating a transaction from an older one does no harm.
 const MAX_ANCESTORS: usize = 16;
+/// A vote to finalise is nearly always for the last proposal.
+const KEPT_PROPOSALS: usize = 4;
 /// A validator whose core is more than this many final blocks behind neither proposes nor votes for blocks.
 const MAX_LAG_BLOCKS: u64 = 64;
 /// One that has voted for none of so many blocks is not taking part.
@@ -45,6 +47,8 @@ struct State<B> {
     open: BTreeMap<u64, oneshot::Sender<Reply<B>>>,
     /// Blocks that the core has been given and has not stored. Marshal bounds their number.
     unstored: VecDeque<(u64, Exact)>,
+    /// The latest blocks that it has made or been asked about, with their hashes and heights.
+    proposals: VecDeque<(Hash, u64, Arc<B>)>,
     /// The highest block known to be final.
     tip: Option<u64>,
     /// The view of its finalization.
@@ -89,6 +93,7 @@ impl<B: Payload> Desk<B> {
             tickets: 0,
             open: BTreeMap::new(),
             unstored: VecDeque::new(),
+            proposals: VecDeque::new(),
             tip: None,
             tip_view: 0,
             finalized: BTreeSet::new(),
@@ -121,9 +126,20 @@ impl<B: Payload> Desk<B> {
         Standing { is_voting, slowdown: state.slowdown }
     }
 
-    pub(super) fn note_vote(&self) {
-        let mut state = self.0.lock();
+    /// Takes this validator's own vote to finalise. The engine reports one only once it is on disk, and reports no peer's
+    /// vote under another's name.
+    pub(super) fn note_vote(&self, view: u64, payload: Hash) {
+        let state = &mut *self.0.lock();
         state.voted_at = Some(state.known());
+        if let Some((_, height, block)) = state.proposals.iter().find(|(hash, ..)| *hash == payload).cloned() {
+            (state.ask)(Request::Finalising { view, height, block });
+        }
+    }
+
+    fn note_proposal(&self, entry: &Digested<Entry<B>>) {
+        let proposals = &mut self.0.lock().proposals;
+        proposals.extend(entry.inner().block.clone().map(|block| (entry.digest(), entry.height().get(), block)));
+        proposals.drain(..proposals.len().saturating_sub(KEPT_PROPOSALS));
     }
 
     pub(super) fn note_slowdown(&self, slowdown: u32) {
@@ -206,11 +222,14 @@ impl<E: Runtime, B: Payload> Application<E> for Desk<B> {
         let Reply::Proposed { block, .. } = self.ask(|ticket| Request::Propose { ticket, ancestors }).await? else {
             return None;
         };
-        Some(Digested::compute(Entry::after(parent.height(), parent.digest(), block)?, &Sequential).await)
+        let entry = Digested::compute(Entry::after(parent.height(), parent.digest(), block)?, &Sequential).await;
+        self.note_proposal(&entry);
+        Some(entry)
     }
 
     async fn verify(&mut self, (context, _): (E, Self::Context), ancestry: impl Ancestry<Entry<B>>) -> bool {
         let Some(block) = ancestry.peek().and_then(|entry| entry.inner().block.clone()) else { return false };
+        ancestry.peek().into_iter().for_each(|entry| self.note_proposal(entry));
         while self.0.lock().lags() {
             context.sleep(Duration::from_millis(10)).await;
         }

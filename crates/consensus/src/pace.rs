@@ -123,7 +123,9 @@ impl<E: Runtime, B: Payload> Reporter for Pace<E, B> {
         let mut state = self.0.lock();
         match activity {
             Activity::Nullify(vote) if Some(vote.signer()) == state.me => state.gave_up(vote.view().get()),
-            Activity::Finalize(vote) if Some(vote.signer()) == state.me => state.desk.note_vote(),
+            Activity::Finalize(vote) if Some(vote.signer()) == state.me => {
+                state.desk.note_vote(vote.view().get(), vote.proposal.payload)
+            }
             Activity::Finalization(finalization) => state.finalized(finalization.view().get()),
             _ => {}
         }

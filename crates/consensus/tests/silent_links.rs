@@ -40,7 +40,7 @@ async fn core(desk: Desk<Block>, mut requests: mpsc::UnboundedReceiver<Request<B
                 Reply::Proposed { ticket, block: Arc::new(Block { time: Time(ticket), transactions: Vec::new() }) }
             }
             Request::Vet { ticket, .. } => Reply::Vetted { ticket, sound: true },
-            Request::Allow(_) => continue,
+            Request::Allow(_) | Request::Finalising { .. } => continue,
             Request::Final { height, .. } => {
                 highest.send_modify(|highest| *highest = height.max(*highest));
                 Reply::Stored(height)

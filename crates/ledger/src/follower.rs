@@ -18,10 +18,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_primitives::{ClockStep, Digest, Time};
-use qm_protocol::{Abridged, Body, Certificate};
+use qm_protocol::{Abridged, Block, Body, Certificate, Header};
 use qm_protocol::{Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, Transaction, ValidatorId, Venue};
 
-use crate::{Ledger, Rejection};
+use crate::{Applied, Ledger, Rejection};
 
 /// Blocks are asked of this many sources at once, so that losing one costs no time.
 const STREAMS: usize = 2;
@@ -56,6 +56,8 @@ pub struct Follower {
     turn: usize,
     silence: Duration,
     ahead: BTreeMap<u64, FinalBlock>,
+    /// Whether the last block was applied on validators' pledges, and its certificate has yet to come.
+    awaits_certificate: bool,
     /// Whether a block has come that was too far ahead to keep, since the last was applied.
     is_overrun: bool,
     pending: Vec<Pending>,
@@ -143,6 +145,7 @@ impl Follower {
             turn: 0,
             silence: SILENCE,
             ahead: BTreeMap::new(),
+            awaits_certificate: false,
             is_overrun: false,
             pending: Vec::new(),
             applied: None,
@@ -271,6 +274,13 @@ impl Follower {
                 let is_new = (height + 1..=height + REORDER_BLOCKS).contains(&at) && !self.ahead.contains_key(&at);
                 if is_new && block.verify(self.ledger.venue()).is_ok() {
                     self.ahead.insert(at, block);
+                } else if self.awaits_certificate
+                    && at == height
+                    && block.certificate.header.digest() == self.ledger.head()
+                    && block.certificate.verify(self.ledger.venue()).is_ok()
+                {
+                    self.awaits_certificate = false;
+                    note_seen(&mut self.seen, &block.certificate);
                 }
                 self.is_overrun |= height > 0 && at > height + REORDER_BLOCKS;
                 // The slower of two streams only ever repeats blocks, and is worth keeping as long as it is close.
@@ -364,20 +374,44 @@ impl Follower {
             )));
             return Vec::new();
         }
+        self.awaits_certificate = false;
+        note_seen(&mut self.seen, &next.certificate);
+        let ended = self.note_applied(now, &next.block, &applied, out);
+        if let Some(state) = applied.snapshot {
+            self.checkpoint = Some(Arc::new(Snapshot { certificate: next.certificate.clone(), state }));
+        }
+        [Followed::Block(next)].into_iter().chain(ended).collect()
+    }
+
+    /// Whether it has no certificate for its last block.
+    pub fn awaits_certificate(&self) -> bool {
+        self.awaits_certificate
+    }
+
+    /// Applies the next block, which its owner knows to be final though it has no certificate. The next block's vouches for
+    /// the header that this gives.
+    pub fn apply_pledged<N>(&mut self, now: Time, block: &Block, out: &mut Vec<Action<N>>) -> Header {
+        let applied = self.ledger.apply(block);
+        self.awaits_certificate = true;
+        self.note_applied(now, block, &applied, out);
+        applied.header
+    }
+
+    /// Gives the owner's transactions that a block has ended.
+    fn note_applied<N>(
+        &mut self,
+        now: Time,
+        block: &Block,
+        applied: &Applied,
+        out: &mut Vec<Action<N>>,
+    ) -> Vec<Followed> {
         (self.applied, self.silence, self.is_overrun) = (Some(now), SILENCE, false);
         self.tell_time(now, out);
         for source in &mut self.sources {
             source.offer.take_if(|(snapshot, _)| snapshot.certificate.header.height <= applied.header.height);
         }
-        let is_later = self.seen.as_ref().is_none_or(|seen| seen.header.height < applied.header.height);
-        if is_later && next.certificate.is_short() {
-            self.seen = Some(next.certificate.clone());
-        }
-        if let Some(state) = applied.snapshot {
-            self.checkpoint = Some(Arc::new(Snapshot { certificate: next.certificate.clone(), state }));
-        }
-        let mut followed = vec![Followed::Block(next.clone())];
-        for (at, transaction) in next.block.transactions.iter().enumerate() {
+        let mut followed = Vec::new();
+        for (at, transaction) in block.transactions.iter().enumerate() {
             let rejection = applied.rejected.iter().find(|(place, _)| *place == at).map(|(_, why)| why.clone());
             if rejection.as_ref().is_none_or(Rejection::is_final) {
                 let ended = self.pending.extract_if(.., |pending| pending.transaction == *transaction);
@@ -468,6 +502,12 @@ impl Follower {
 
     fn connected_peers(&self) -> Vec<Peer> {
         self.sources.iter().filter(|source| source.connected).map(|source| source.peer).collect()
+    }
+}
+
+fn note_seen(seen: &mut Option<Certificate>, certificate: &Certificate) {
+    if seen.as_ref().is_none_or(|seen| seen.header.height < certificate.header.height) && certificate.is_short() {
+        *seen = Some(certificate.clone());
     }
 }
 

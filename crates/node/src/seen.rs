@@ -58,7 +58,7 @@ pub(crate) struct Seen {
     /// Which of the files has the later mark.
     file: usize,
     /// How far that one had come.
-    written: (u64, Slot),
+    written: (u64, Slot, bool),
     writing: Option<Later<()>>,
 }
 
@@ -72,9 +72,10 @@ impl Mark {
         Ok(read.filter(|(mark, checksum)| mark.checksum() == *checksum).unwrap_or_default().0)
     }
 
-    /// A node signs only for seals and jobs, so other blocks are not worth a write.
-    fn progress(&self) -> (u64, Slot) {
-        (self.lineage.count(), self.next_seal)
+    /// A node signs only for seals and jobs, so other blocks are not worth a write. But a seal's certificate comes after it.
+    fn progress(&self) -> (u64, Slot, bool) {
+        let is_certified = self.certificate.as_ref().is_none_or(|it| it.header.height >= self.height);
+        (self.lineage.count(), self.next_seal, is_certified)
     }
 }
 

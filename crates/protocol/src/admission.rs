@@ -76,6 +76,8 @@ pub enum Kind {
     Rewind,
     Block,
     Abridged,
+    /// A pledge, or a block with one signature.
+    Forerunner,
     Snapshot,
     Attest,
     Accuse,
@@ -124,6 +126,7 @@ impl Kind {
             [10, 11 | 13, ..] => Self::PastNotice,
             [10, 15, ..] => Self::HowFar,
             [10, 16, ..] => Self::Reached,
+            [10, 17 | 18, ..] => Self::Forerunner,
             [11, ..] => Self::Fetch,
             [12, ..] => Self::Fetched,
             [13, ..] => Self::Body,
@@ -145,7 +148,17 @@ impl Kind {
         use Kind::*;
         matches!(
             self,
-            Certificate | Missed | Submit | Block | Abridged | Snapshot | Accuse | Seen | Recalled | Evidence
+            Certificate
+                | Missed
+                | Submit
+                | Block
+                | Abridged
+                | Forerunner
+                | Snapshot
+                | Accuse
+                | Seen
+                | Recalled
+                | Evidence
         )
     }
 }
@@ -190,6 +203,7 @@ impl Message {
             Self::Ledger(LedgerMessage::PastNotice(_) | LedgerMessage::OtherHistory) => Kind::PastNotice,
             Self::Ledger(LedgerMessage::HowFar(_)) => Kind::HowFar,
             Self::Ledger(LedgerMessage::Reached(_)) => Kind::Reached,
+            Self::Ledger(LedgerMessage::Pledge(_) | LedgerMessage::Signed(_)) => Kind::Forerunner,
             Self::Fetch(_) => Kind::Fetch,
             Self::Fetched(..) => Kind::Fetched,
             Self::Body(..) => Kind::Body,
@@ -216,7 +230,8 @@ impl Recipient {
         match (self, from) {
             (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
             (Self::Node, Peer::Validator(_)) => {
-                is_for_followers || matches!(kind, Abridged | Missed | Wanted | PastNotice | Fetch | Fetched | Kept)
+                is_for_followers
+                    || matches!(kind, Abridged | Forerunner | Missed | Wanted | PastNotice | Fetch | Fetched | Kept)
             }
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
             (Self::Node, Peer::Guest(_)) => kind == Fetch,
@@ -234,7 +249,7 @@ impl Recipient {
             (Self::Relay, Peer::Node(_)) => {
                 matches!(kind, Receipt | BareReceipt | Body | Vote | Release | Proof | Fetched)
             }
-            (Self::Relay, Peer::Validator(_)) => is_for_followers || matches!(kind, Abridged | Reached),
+            (Self::Relay, Peer::Validator(_)) => is_for_followers || matches!(kind, Abridged | Forerunner | Reached),
             (Self::Relay, Peer::Guest(_)) => {
                 matches!(kind, Carry | TradersPackets | MakersPackets | Position | Submit | Follow | HowFar | Fetch)
             }
@@ -343,6 +358,7 @@ impl Admission {
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
             Seen => crate::Certificate::SHORT_BYTES,
+            Forerunner => crate::Abridged::SHORT_BYTES,
             Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),
             MakersPackets => MAKERS_PER_MESSAGE * sizes.makers_packet,
             Batch => sizes.batch,

@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_primitives::{ClockStep, Digest, NodeId, NodeSet, Time, Words};
 
 use crate::{Action, Bulletin, FinalBlock, FullReceipt, Message, PacketTable, Peer, SlotResult, Transaction};
-use crate::{TableLayout, Venue};
+use crate::{Block, Seal, TableLayout, Venue};
 
 const BEARERS: usize = 2;
 /// How long a body may trail the first signature on it, before that signer is asked.
@@ -160,45 +160,96 @@ fn make_whole(bare: Message, body: Body) -> Option<Message> {
 pub struct Abridged(pub FinalBlock);
 
 impl Abridged {
+    /// The most bytes of one that every validator sends ahead of its certificate.
+    pub const SHORT_BYTES: usize = 128 << 10;
+
     /// `None` if there is nothing to leave out.
     pub fn of(whole: &FinalBlock) -> Option<Self> {
+        Some(Self(FinalBlock { block: whole.block.abridged()?, certificate: whole.certificate.clone() }))
+    }
+
+    /// Puts back the bodies, if `held` has them all. The block is still to be [verified](FinalBlock::verify).
+    pub fn restore(self, held: impl Fn(&Digest) -> Option<Body>) -> Option<FinalBlock> {
+        let FinalBlock { certificate, block } = self.0;
+        let table = |seal: &Seal| {
+            certificate
+                .header
+                .bulletins
+                .iter()
+                .find_map(|bulletin| match bulletin {
+                    Bulletin::Sealed { slot, packets, .. } if *slot == seal.slot => Some(packets),
+                    _ => None,
+                })
+                .and_then(&held)
+        };
+        Some(FinalBlock { block: restore(block, table, &held)?, certificate })
+    }
+}
+
+/// A validator's word to the nodes that it has voted to finalise a block. It is not signed, as it goes no further.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pledge {
+    /// The view of the vote. Votes from different views do not add up, as each of those may be skipped.
+    pub view: u64,
+    /// The hash of the header before the block's.
+    pub parent: Digest,
+    /// The hash of the whole block.
+    pub digest: Digest,
+    /// The block, without its bodies.
+    pub abridged: Arc<Block>,
+}
+
+impl Pledge {
+    /// `None` unless the block has a seal or a result.
+    pub fn of(view: u64, parent: Digest, block: &Block) -> Option<Self> {
+        Some(Self { view, parent, abridged: block.abridged()?, digest: block.digest() })
+    }
+
+    /// The block that it names, if `held` has its bodies.
+    pub fn restore(&self, held: impl Fn(&Digest) -> Option<Body>) -> Option<Arc<Block>> {
+        let table = |seal: &Seal| seal.receipts.iter().find_map(|sealed| held(&sealed.receipt.body.root));
+        restore(self.abridged.clone(), table, &held).filter(|block| block.digest() == self.digest)
+    }
+}
+
+impl Block {
+    fn abridged(&self) -> Option<Arc<Self>> {
         let has_body = |it: &Transaction| matches!(it, Transaction::Seal(_) | Transaction::Result(_));
-        let mut abridged = whole.block.transactions.iter().any(has_body).then(|| whole.clone())?;
-        for transaction in &mut Arc::make_mut(&mut abridged.block).transactions {
+        let mut abridged = self.transactions.iter().any(has_body).then(|| self.clone())?;
+        for transaction in &mut abridged.transactions {
             match transaction {
                 Transaction::Seal(seal) => seal.packets = Arc::new(PacketTable::new(TableLayout::default())),
                 Transaction::Result(result) => result.outcomes = Words::default(),
                 _ => {}
             }
         }
-        Some(Self(abridged))
+        Some(abridged.into())
     }
+}
 
-    /// Puts back the bodies, if `held` has them all. The block is still to be [verified](FinalBlock::verify), which hashes
-    /// them. So it may have only one seal and one result, as a final block does, or a few bytes would cost gigabytes.
-    pub fn restore(self, held: impl Fn(&Digest) -> Option<Body>) -> Option<FinalBlock> {
-        let FinalBlock { certificate, mut block } = self.0;
-        let mut kinds = Vec::new();
-        for transaction in &mut Arc::make_mut(&mut block).transactions {
-            let kind = std::mem::discriminant(transaction);
-            match transaction {
-                _ if kinds.contains(&kind) => return None,
-                Transaction::Seal(seal) => {
-                    let root = certificate.header.bulletins.iter().find_map(|bulletin| match bulletin {
-                        Bulletin::Sealed { slot, packets, .. } if *slot == seal.slot => Some(packets),
-                        _ => None,
-                    });
-                    let Body::Table(table) = held(root?)? else { return None };
-                    seal.packets = table;
-                }
-                Transaction::Result(result) => {
-                    let Body::Outcomes(outcomes) = held(&result.claim.outcomes)? else { return None };
-                    result.outcomes = outcomes;
-                }
-                _ => continue,
+/// The block will be hashed. So it may have only one seal and one result, as a final block does, or a few bytes would cost
+/// gigabytes.
+fn restore(
+    mut block: Arc<Block>,
+    table: impl Fn(&Seal) -> Option<Body>,
+    held: impl Fn(&Digest) -> Option<Body>,
+) -> Option<Arc<Block>> {
+    let mut kinds = Vec::new();
+    for transaction in &mut Arc::make_mut(&mut block).transactions {
+        let kind = std::mem::discriminant(transaction);
+        match transaction {
+            _ if kinds.contains(&kind) => return None,
+            Transaction::Seal(seal) => {
+                let Body::Table(table) = table(seal)? else { return None };
+                seal.packets = table;
             }
-            kinds.push(kind);
+            Transaction::Result(result) => {
+                let Body::Outcomes(outcomes) = held(&result.claim.outcomes)? else { return None };
+                result.outcomes = outcomes;
+            }
+            _ => continue,
         }
-        Some(FinalBlock { certificate, block })
+        kinds.push(kind);
     }
+    Some(block)
 }

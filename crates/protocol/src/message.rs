@@ -133,6 +133,10 @@ pub enum LedgerMessage {
     HowFar(Digest),
     /// The answer to [`LedgerMessage::HowFar`].
     Reached(Signed<Reached>),
+    /// From a validator to the nodes, with its vote to finalise a seal or a result.
+    Pledge(crate::Pledge),
+    /// From a validator to the relays, as soon as it has signed for a result: the block, with its own signature alone.
+    Signed(Abridged),
 }
 
 impl Message {

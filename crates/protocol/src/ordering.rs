@@ -1,9 +1,10 @@
 //! All that passes between a validator's core and whatever orders its blocks.
 //!
 //! In a real process that is `qm-consensus`. The simulator puts a seeded service in its place, which has to keep
-//! four promises:
+//! five promises:
 //! - Every validator is given the same block at each height, and a quorum found that block sound.
 //! - A [`Request::Final`] block is durable. After a restart it is given again, unless [`Reply::Stored`] covered it.
+//! - If more honest validators than can be corrupt are told [`Request::Finalising`] for one view, that block will be final.
 //! - It may skip blocks that a quorum has certified. The core then fetches them from its peers.
 //! - No block is given that is more than `UNSTORED_BLOCKS` beyond the last that the core has stored.
 
@@ -37,6 +38,15 @@ pub enum Request<B> {
         /// Repeated in the answer.
         ticket: u64,
         /// The proposal.
+        block: Arc<B>,
+    },
+    /// A block, and this validator's vote to finalise it, are on its disk. It will never vote to skip that view.
+    Finalising {
+        /// The view of the vote.
+        view: u64,
+        /// The height that the block would have.
+        height: u64,
+        /// The block.
         block: Arc<B>,
     },
     /// A block is final. They come in order, but may come again.

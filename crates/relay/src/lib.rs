@@ -19,6 +19,7 @@ mod proofs;
 mod reading;
 mod relay;
 mod serving;
+mod signatures;
 
 pub use mandates::Mandates;
 pub use relay::Relay;

@@ -16,6 +16,7 @@ use crate::mandates::{CHECKER, Checker};
 use crate::passing::Passing;
 use crate::proofs::Proofs;
 use crate::reading::Held;
+use crate::signatures::Signatures;
 use crate::{Config, Note, Out, Status};
 
 /// The relay's core.
@@ -24,6 +25,7 @@ pub struct Relay {
     pub(crate) config: Config,
     pub(crate) follower: Follower,
     pub(crate) shelf: Shelf,
+    pub(crate) signatures: Signatures,
     pub(crate) guests: Guests,
     linked: NodeSet,
     /// There is one once the venue has opened.
@@ -72,6 +74,7 @@ impl Relay {
         Self {
             follower: follower.keeping_history(venue.genesis.validators.len() - venue.quorum()),
             shelf: Shelf::default(),
+            signatures: Signatures::default(),
             guests: Guests::default(),
             linked: NodeSet::EMPTY,
             intake: None,

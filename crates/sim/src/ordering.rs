@@ -90,7 +90,13 @@ impl Ordering {
                 let (block, votes) = self.proposal.as_mut()?;
                 *votes += 1;
                 if *votes == QUORUM {
-                    self.chain.push(block.clone());
+                    let (block, height) = (block.clone(), self.chain.len() as u64 + 1);
+                    // Votes to finalise are cast a hop before the block is final.
+                    for voter in self.in_touch(world) {
+                        let vote = Request::Finalising { view: ticket, height, block: block.clone() };
+                        world.tell(self.machines[voter], Note::Request(vote), Duration::ZERO);
+                    }
+                    self.chain.push(block);
                     self.next_view(world);
                     return self.chain.last().cloned();
                 }

@@ -37,6 +37,8 @@ const OPEN_PROPOSALS: usize = 4;
 pub(crate) struct Turn {
     ticket: u64,
     since: Time,
+    /// Until then only a seal or a result is worth a block.
+    held_until: Time,
     transactions: BTreeSet<Digest>,
     seals: Vec<Slot>,
     results: Vec<JobId>,
@@ -68,6 +70,7 @@ impl Turn {
         Self {
             ticket,
             since: now,
+            held_until: now,
             transactions: ancestors.iter().flat_map(|block| pooled_ids(block)).collect(),
             seals: ancestors.iter().flat_map(|block| seals(block)).map(|seal| seal.slot).collect(),
             results: ancestors.iter().flat_map(|block| results(block)).map(|result| result.claim.attempt).collect(),
@@ -86,13 +89,19 @@ impl Validator {
     /// When to propose, unless something comes first.
     pub(crate) fn propose_at(&self) -> Option<Time> {
         let turn = self.turn.as_ref().filter(|_| self.may_lead())?;
-        if self.pool.has_urgent(&turn.transactions) || self.new_result(turn).is_some() {
-            return Some(turn.since);
-        }
-        self.seal_at(turn).into_iter().chain([turn.since + IDLE]).min()
+        let other = if self.pool.has_urgent(&turn.transactions) { turn.since } else { turn.since + IDLE };
+        self.awaited_at(turn).into_iter().chain([other.max(turn.held_until)]).min()
+    }
+
+    /// When it has a block that traders wait for.
+    fn awaited_at(&self, turn: &Turn) -> Option<Time> {
+        self.new_result(turn).map(|_| turn.since).or(self.seal_at(turn))
     }
 
     pub(crate) fn propose(&mut self, now: Time, out: &mut Out) {
+        if let Some(turn) = &mut self.turn {
+            turn.held_until = self.clearway.reserved_until(now, turn.since, &self.ledger).unwrap_or(turn.since);
+        }
         let is_due = self.propose_at().is_some_and(|at| at <= now);
         let Some(turn) = self.turn.take_if(|_| is_due) else { return };
         // The seal goes last, so that it fixes the rules and references that came with it.
@@ -106,6 +115,7 @@ impl Validator {
         }
         let block = Arc::new(Block { time: now, transactions });
         self.last_life.note_proposed(&block);
+        self.clearway.note_proposed(&block);
         self.trace_block(&block, [Step::SealProposed, Step::ResultProposed], out);
         out.push(Action::Report(Note::Reply(Reply::Proposed { ticket: turn.ticket, block })));
     }

@@ -5,8 +5,9 @@
 //!
 //! A block's way through the core:
 //! 1. `intake` checks what peers send. It waits in `pool`, `sealing` or `tally`, and `conflicts` sees it pass.
-//! 2. `leading` makes a block of it, or vets another leader's.
+//! 2. `leading` makes a block of it, or vets another leader's. `clearway` keeps it out of a seal's or a result's way.
 //! 3. Once the block is final, `chain` executes it, and `attest` gathers the signatures on its header.
+//!    `forerunners` spares nodes and relays the wait for that.
 //! 4. `history` sends it to followers, and `archive` puts it on disk. `trail` keeps its fingerprint for far longer.
 //!
 //! Beside these, `judging` checks the evidence that is too slow for a block, and `states` keeps the masked
@@ -17,8 +18,10 @@
 mod archive;
 mod attest;
 mod chain;
+mod clearway;
 mod clock;
 mod conflicts;
+mod forerunners;
 mod history;
 mod intake;
 mod judging;

@@ -31,6 +31,8 @@ struct Record {
     /// The last block that each was given.
     given: [u64; 4],
     proposals: u64,
+    /// Who has been told of its vote to finalise, by height, view and block.
+    finalising: BTreeMap<(u64, u64, u64), BTreeSet<usize>>,
     /// Whose proposals the others find unsound.
     distrusted: Option<usize>,
     /// The last header that validator 0 signs, if it is hostile.
@@ -228,7 +230,14 @@ async fn count_blocks(
                 desk.reply(Reply::Vetted { ticket, sound: record.distrusted != Some(*block as usize % 4) });
             }
             Request::Allow(_) => {}
+            Request::Finalising { view, height, block } => {
+                record.finalising.entry((height, view, *block)).or_default().insert(index);
+            }
             Request::Final { height, block } => {
+                let votes = record.finalising.range((height, 0, 0)..(height + 1, 0, 0));
+                for (&(.., pledged), _) in votes.filter(|(_, voters)| voters.len() >= 3) {
+                    assert_eq!(pledged, *block, "a quorum pledged another block at height {height}");
+                }
                 let signs_up_to = record.signs_up_to;
                 let (first, given, _) = record.chain.entry(height).or_insert((*block, [].into(), context.current()));
                 assert_eq!(*first, *block, "two blocks are final at height {height}");
@@ -255,6 +264,15 @@ fn with_venue<F: Future<Output = ()>>(test: impl Fn(Venue) -> F) {
         let venue = Venue::start(context, Arc::default(), &[0, 1, 2, 3]);
         assert!(venue.blocks_in(3 * SECOND).await >= 20);
         test(venue).await;
+    });
+}
+
+#[test]
+fn a_quorum_is_told_of_its_votes_to_finalise_nearly_every_block() {
+    with_venue(|venue| async move {
+        let record = venue.record.lock();
+        let pledged = record.finalising.values().filter(|voters| voters.len() >= 3).count();
+        assert!(10 * pledged >= 9 * record.chain.len(), "{pledged} of {}", record.chain.len());
     });
 }
 
