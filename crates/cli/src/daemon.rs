@@ -54,7 +54,7 @@ pub struct Premises {
     #[arg(long, value_delimiter = ',')]
     relays: Vec<u16>,
     /// How long before each close to send. Less takes orders until later, and needs a true clock and near relays
-    /// [default: `send_lead_ms` in config.toml, or half a slot]
+    /// [default: `send_lead_ms` in config.toml, or as late as its clock and its relays allow]
     #[arg(long)]
     send_lead_ms: Option<u64>,
     // Off by default. Its gain, why it is off and when to set it are as for `monitor` in folder.rs. See

@@ -54,7 +54,8 @@ pub struct Config {
     pub threads: Option<usize>,
     /// How many callers may be connected, besides the venue's own servers.
     pub guests: Option<usize>,
-    /// For a trader or a maker: how many milliseconds before each close it sends. By default, half a slot.
+    // Off by default: `send_lead` in client/src/client.rs says what it gains and costs. See journal/the-lead.md.
+    /// For a trader or a maker: how many milliseconds before each close it sends. By default it finds that out.
     pub send_lead_ms: Option<u64>,
     // With one, a daemon recovers what it missed, a server raises an alarm if the archive falls behind, and an archive
     // fills its holes. Eleven daemons that lost their disks had all 287 fills again within 10 s. Empty by default, as

@@ -75,6 +75,8 @@ pub enum Report {
     /// The client has its keys for this committee, which also says when slots close, unless they are
     /// [rescheduled](Self::Rescheduled).
     Ready(Arc<Committee>),
+    /// From the next slot on, the client sends so long before the close.
+    Lead(std::time::Duration),
     /// The ledger's time has been set back, and slots now close by this schedule.
     Rescheduled(qm_protocol::Schedule),
     /// Packets may hold orders and quotes from this slot on, as no earlier life can have put any under their pads. It is

@@ -8,7 +8,7 @@
 //! | three quarters of a slot before it sends | drafts cover for every trader, and makes the pads | `outbox` |
 //! | whenever an order comes | overwrites that trader's cover | `outbox` |
 //! | a fiftieth of a slot before it sends | freezes the packets, with their pads and tags | `sending` |
-//! | half a slot before the close, or as it is set | sends, and then has a worker reserve the next slots | `sending`, `journal` |
+//! | its lead before the close | sends, and then has a worker reserve the next slots | `sending`, `lead`, `journal` |
 //! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
 //! | once it has them all | unmasks every account's outcome | `reading` |
 //! | once receipts or a result hold a packet of this life's | lets orders and quotes into its packets | `clearance` |
@@ -29,6 +29,7 @@ mod hearing;
 mod inbox;
 mod journal;
 mod keys;
+mod lead;
 mod outbox;
 mod quoting;
 mod reading;

@@ -20,13 +20,13 @@ pub struct Timetable {
 }
 
 impl Timetable {
-    /// `lead` is [`Config::send_lead`](crate::Config::send_lead).
+    /// `lead` is [`Config::send_lead`](crate::Config::send_lead). Without one a client starts at half a slot.
     pub fn new(schedule: Schedule, lead: Option<Duration>) -> Self {
         Self { schedule, lead: lead.unwrap_or(schedule.slot_length() / 2) }
     }
 
-    /// The leads that work with slots of this length. Relays pass packets on for the last time an eighth of a slot
-    /// before the close, and a slot is drafted only after the one before has gone.
+    /// The fixed leads that work with slots of this length. They must do for a busy relay, and a slot is drafted only
+    /// after the one before has gone.
     pub fn leads(slot: Duration) -> std::ops::RangeInclusive<Duration> {
         slot * 3 / 16..=slot * 3 / 4
     }

@@ -110,6 +110,7 @@ impl Line {
             ready: false,
             relays: 0,
             slot_ms: venue.genesis.terms.slot_ms,
+            send_lead_ms: None,
             sent: None,
             settled: None,
             proved: None,
@@ -265,7 +266,10 @@ impl Line {
             Report::Ready(committee) => {
                 _ = self.timetable.get_or_insert(Timetable::new(committee.schedule, self.send_lead))
             }
-            Report::Rescheduled(schedule) => self.timetable = Some(Timetable::new(*schedule, self.send_lead)),
+            Report::Rescheduled(schedule) => {
+                self.timetable.get_or_insert(Timetable::new(*schedule, self.send_lead)).schedule = *schedule
+            }
+            Report::Lead(lead) => self.timetable.iter_mut().for_each(|timetable| timetable.lead = *lead),
             Report::Cleared(slot) => self.cleared_from = Some(*slot),
             Report::Bounded(slot) => self.bound = Some(*slot),
             Report::Life(life) => self.is_shown |= life.is_own,
@@ -608,6 +612,7 @@ impl Line {
             // A restarted client goes back for its proofs, and the records do not.
             settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),
             relays: self.links.len(),
+            send_lead_ms: self.timetable.map(|timetable| timetable.lead.as_millis() as u64),
             missing_slots: self.lacked().count(),
             alarm: self.mark.alarm.clone(),
             ..self.status.clone()

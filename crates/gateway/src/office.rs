@@ -49,7 +49,7 @@ pub struct Setup {
     pub archives: Vec<qm_protocol::Endpoint>,
     /// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
     pub via: BTreeMap<String, String>,
-    /// How long before each close it sends, if not half a slot.
+    /// How long before each close it sends, unless it is to find that out.
     pub send_lead: Option<Duration>,
     /// Counts what passes on its links.
     pub meter: Meter,

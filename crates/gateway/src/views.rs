@@ -23,6 +23,8 @@ pub struct Status {
     pub relays: usize,
     /// The length of a slot.
     pub slot_ms: u32,
+    /// How long before the next close it sends, once it knows when slots close.
+    pub send_lead_ms: Option<u64>,
     /// The last slot that it sent for.
     pub sent: Option<u64>,
     /// The last slot whose verdict it has checked.

@@ -92,6 +92,7 @@ pub enum Kind {
     Evidence,
     Progress,
     Kept,
+    Transit,
 }
 
 impl Kind {
@@ -104,7 +105,7 @@ impl Kind {
             [0, 3, ..] => Self::Position,
             [1, 0, ..] => Self::Certificate,
             [1, 2, ..] => Self::Openings,
-            [1, 1 | 3..=6, ..] => Self::ShortToClient,
+            [1, 1 | 3..=7, ..] => Self::ShortToClient,
             [2, ..] => Self::Batch,
             [3, ..] => Self::Receipt,
             [4 | 8 | 16..=18, ..] => Self::ShortToNode,
@@ -139,6 +140,7 @@ impl Kind {
             [21, 1, ..] => Self::Evidence,
             [21, 2, ..] => Self::Progress,
             [22, ..] => Self::Kept,
+            [23, ..] => Self::Transit,
             _ => return None,
         })
     }
@@ -178,6 +180,7 @@ impl Message {
                 | ToClient::Nonces(..)
                 | ToClient::KeptFrom(_)
                 | ToClient::CarryAgain
+                | ToClient::Margin(..)
                 | ToClient::Grievance(_),
             ) => Kind::ShortToClient,
             Self::Packets(_) => Kind::Batch,
@@ -216,6 +219,7 @@ impl Message {
             Self::FromArchive(FromArchive::Evidence(_)) => Kind::Evidence,
             Self::FromArchive(FromArchive::Progress(_)) => Kind::Progress,
             Self::Kept(_) => Kind::Kept,
+            Self::Transit(_) => Kind::Transit,
         }
     }
 }
@@ -247,7 +251,7 @@ impl Recipient {
             (Self::Validator, Peer::Guest(_)) => is_for_validators || matches!(kind, Receipt | Vote | Fetch),
 
             (Self::Relay, Peer::Node(_)) => {
-                matches!(kind, Receipt | BareReceipt | Body | Vote | Release | Proof | Fetched)
+                matches!(kind, Receipt | BareReceipt | Body | Vote | Release | Proof | Fetched | Transit)
             }
             (Self::Relay, Peer::Validator(_)) => is_for_followers || matches!(kind, Abridged | Forerunner | Reached),
             (Self::Relay, Peer::Guest(_)) => {
@@ -354,7 +358,7 @@ impl Admission {
             return 0;
         }
         let growing_part = match kind {
-            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Kept => 0,
+            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Kept | Transit => 0,
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
             Seen => crate::Certificate::SHORT_BYTES,

@@ -60,6 +60,8 @@ pub enum Message {
     FromArchive(FromArchive),
     /// From a validator to a triple: the masked state with this hash, which their candidate left, is on its disk.
     Kept(Digest),
+    /// From a node to a relay, after a slot's last batch: the most microseconds that one of them came after its point.
+    Transit(u32),
 }
 
 /// A node's request for the keys that it was dealt.
@@ -161,6 +163,7 @@ impl Message {
             | Self::Fetch(_)
             | Self::Fetched(..)
             | Self::Kept(_)
+            | Self::Transit(_)
             | Self::Wanted(_) => None,
             Self::KeysWanted(_) | Self::Handover(..) => None,
             Self::ToArchive(_) | Self::FromArchive(_) => None,

@@ -77,6 +77,8 @@ impl QuotePacket {
 pub struct PacketBatch {
     /// The slot that they are for.
     pub slot: Slot,
+    /// Which of that slot's [forwarding points](crate::Schedule::forward_times) it is from.
+    pub point: u8,
     /// Traders' packets, each with its tag for that node.
     pub packets: Vec<(TraderId, PacketWords, Tag)>,
     /// Makers' packets, likewise.

@@ -5,14 +5,13 @@
 //! order: in every slot it sends its packets and its [`Position`], and it asks for nothing else.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Slot};
 use qm_mpc::Reveals;
-use qm_primitives::{Signature, Signed, Statement, Time, VerifyingKey};
+use qm_primitives::{Signature, Signed, Statement, VerifyingKey};
 
-use crate::{Certificate, Epoch, Openings, Packet, QuotePacket, Receipt, Schedule};
+use crate::{Certificate, Epoch, Openings, Packet, QuotePacket, Receipt};
 
 /// The most accounts that one message speaks of. A link that carries more sends several.
 pub const ACCOUNTS_PER_MESSAGE: usize = 1024;
@@ -74,6 +73,8 @@ pub enum ToClient {
     CarryAgain,
     /// The client sent something that the relay could not take.
     Grievance(Grievance),
+    /// By how many microseconds the link's packets for this slot could have been later, and still reached the nodes in good time.
+    Margin(Slot, i32),
 }
 
 /// Why a relay did not take something.
@@ -121,34 +122,7 @@ impl ToClient {
             Self::Receipts(slot, receipts) => Some((*slot, receipts.len())),
             Self::Openings(openings) => Some((openings.slot, openings.accounts.len())),
             Self::Nonces(slot, _) => Some((*slot, 1)),
-            Self::Certificate(_) | Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) => None,
+            Self::Certificate(_) | Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) | Self::Margin(..) => None,
         }
-    }
-}
-
-/// The fixed points of a slot, before its close.
-impl Schedule {
-    /// When traders and makers send, each by its own clock.
-    pub fn send_time(&self, slot: Slot) -> Time {
-        self.close(slot) - self.eighths(4)
-    }
-
-    /// When relays pass on what they have. A packet that misses the last has missed the slot.
-    pub fn forward_times(&self, slot: Slot) -> [Time; 3] {
-        [3, 2, 1].map(|before| self.close(slot) - self.eighths(before))
-    }
-
-    /// When nodes send their tables ahead. The last packets have had half of their time to arrive.
-    pub fn table_time(&self, slot: Slot) -> Time {
-        self.close(slot) - self.eighths(1) / 2
-    }
-
-    /// When the packets are in and the previous slot is usually over, so that work which can wait delays nobody.
-    pub fn quiet_time(&self, slot: Slot) -> Time {
-        self.close(slot) - self.eighths(2)
-    }
-
-    fn eighths(&self, count: u32) -> Duration {
-        self.slot_length() * count / 8
     }
 }

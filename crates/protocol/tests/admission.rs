@@ -49,6 +49,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let packet = Packet { slot, trader: TraderId(0), words: [0; 3], tags: [tag; NODES] };
     let quote_packet = QuotePacket { slot, maker: MakerId(0), words: quotes.clone(), tags: [tag; NODES] };
     let batch = PacketBatch {
+        point: 0,
         slot,
         packets: traders.map(|trader| (trader, [0; 3], tag)).collect(),
         quotes: makers.map(|maker| (maker, quotes.clone(), tag)).collect(),
@@ -104,6 +105,8 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
             Message::ToRelay(ToRelay::Position(Position { accounts: 1, epochs, next: Some(slot), unproved })),
         ),
         (Node, RELAY, Message::Packets(batch)),
+        (Relay, Peer::Node(node), Message::Transit(0)),
+        (Client, RELAY, Message::ToClient(ToClient::Margin(slot, -1))),
         (Relay, Peer::Node(node), Message::Receipt(receipt)),
         (Relay, Peer::Node(node), Message::Body(slot, Body::Table(table))),
         (Validator, Peer::Node(node), Message::Body(slot, Body::Outcomes(outcomes))),

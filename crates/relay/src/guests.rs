@@ -36,6 +36,8 @@ pub(crate) struct Guest {
     pub synced: bool,
     /// What it lacks of this slot and later ones is taken to be on its way.
     pub live_from: Slot,
+    /// What its latest packets had to spare, until it has been told.
+    pub margin: Option<(Slot, i32)>,
     pub spent: Spent,
 }
 
@@ -69,6 +71,7 @@ impl Guests {
             position: None,
             synced: false,
             live_from: Slot(0),
+            margin: None,
             spent: Spent::default(),
         };
         self.links.entry(link).or_insert(guest);
@@ -133,6 +136,11 @@ impl Guests {
         if spent.grievances >= MAX_GRIEVANCES + 2 * more_messages {
             self.hang_up(link, out);
         }
+    }
+
+    pub fn tell_margins(&mut self, out: &mut Out) {
+        let margins = self.links.iter_mut().filter_map(|(&link, guest)| Some((link, guest.margin.take()?)));
+        out.extend(margins.map(|(link, (slot, margin))| tell(link, ToClient::Margin(slot, margin))));
     }
 
     pub fn renew_allowances(&mut self) {

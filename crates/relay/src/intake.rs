@@ -2,10 +2,12 @@
 //!
 //! Every point sends every node a batch, even an empty one. So a relay's traffic depends only on who is connected.
 
+use std::time::Duration;
+
 use qm_market::Slot;
-use qm_primitives::{MODULUS, NodeId, Time};
+use qm_primitives::{ClockStep, FULL_CREW, MODULUS, NODES, NodeId, Time};
 use qm_protocol::{
-    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, Schedule, Step, TableLayout,
+    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peak, Peer, QuotePacket, Schedule, Step, TableLayout,
 };
 
 use crate::Out;
@@ -18,6 +20,8 @@ pub(crate) struct Intake {
     /// How many of the slot's forwarding points have passed.
     forwarded: usize,
     trays: [Tray; 2],
+    /// How long each node says that batches take to reach it, by its own clock.
+    transits: [Peak; NODES],
 }
 
 struct Tray {
@@ -32,7 +36,7 @@ impl Intake {
         let seen = vec![false; layout.traders as usize + usize::from(layout.makers)];
         let trays =
             std::array::from_fn(|_| Tray { seen: seen.clone(), waiting: Vec::new(), waiting_quotes: Vec::new() });
-        Self { schedule, layout, slot: schedule.open_slot(now), forwarded: 0, trays }
+        Self { schedule, layout, slot: schedule.open_slot(now), forwarded: 0, trays, transits: Default::default() }
     }
 
     /// Takes a packet from the link that carries its trader.
@@ -61,6 +65,21 @@ impl Intake {
         let seen = tray.seen.get_mut(sender).filter(|seen| !**seen);
         *seen.ok_or(Grievance::Repeated(slot))? = true;
         Ok(tray)
+    }
+
+    pub fn note_transit(&mut self, node: NodeId, transit: Duration) {
+        self.transits[node.index()].note(transit.min(self.schedule.slot_length() / 2));
+    }
+
+    /// How many microseconds a packet that comes now is ahead of the last point from which it would be in the nodes' tables
+    /// when they send those ahead. The slowest two may be lying, so they get only a tenth of a slot.
+    pub fn margin(&self, now: Time, slot: Slot) -> Option<i32> {
+        (slot.0.abs_diff(self.slot.0) <= 1).then_some(())?;
+        let (mut transits, points) = (self.transits, self.schedule.forward_times(slot));
+        transits.sort();
+        let transit = transits[NODES - 1].0.min(self.schedule.slot_length() / 10).max(transits[FULL_CREW - 1].0);
+        let aim = points.into_iter().rfind(|&point| point + transit <= self.schedule.table_time(slot));
+        ClockStep::between(now, aim.unwrap_or(points[0])).0.try_into().ok()
     }
 
     /// Goes back to the present slot, if the clock was ahead.
@@ -100,7 +119,12 @@ impl Intake {
             let packets = waiting.iter().map(|packet| (packet.trader, packet.words, packet.tags[node.index()]));
             let quotes =
                 waiting_quotes.iter().map(|packet| (packet.maker, packet.words.clone(), packet.tags[node.index()]));
-            let batch = PacketBatch { slot: self.slot, packets: packets.collect(), quotes: quotes.collect() };
+            let batch = PacketBatch {
+                slot: self.slot,
+                point: self.forwarded as u8,
+                packets: packets.collect(),
+                quotes: quotes.collect(),
+            };
             out.push(Action::Send(vec![Peer::Node(node)], Message::Packets(batch)));
         }
         out.extend(Step::PacketsSent.of(self.slot, (!waiting.is_empty()).then_some(self.schedule)));
@@ -114,5 +138,22 @@ impl Intake {
         self.trays[0].waiting_quotes.clear();
         self.trays.swap(0, 1);
         (self.slot, self.forwarded) = (self.slot.next(), 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packets_are_wanted_as_much_earlier_as_batches_take_but_two_nodes_get_only_a_tenth_of_a_slot() {
+        let (schedule, slot) = (Schedule::new(Time(10_000_000), 1000), Slot(0));
+        let aim_ms = |transits_ms: [u64; NODES]| {
+            let mut intake = Intake::new(schedule, TableLayout::default(), schedule.send_time(slot));
+            NodeId::all().zip(transits_ms).for_each(|(node, ms)| intake.note_transit(node, Duration::from_millis(ms)));
+            intake.margin(schedule.close(slot), slot).unwrap() / 1000
+        };
+        let transits = [[1; NODES], [60; NODES], [1, 1, 1, 1, 1, 900, 900], [1, 1, 1, 1, 200, 900, 900]];
+        assert_eq!(transits.map(aim_ms), [-50, -105, -150, -250]);
     }
 }

@@ -170,6 +170,7 @@ impl Relay {
                 vec![Item::Common(ToClient::Certificate(certificate)), Item::Tree(Subject::Fingerprints, pages.into())];
             record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, self.guests.clients(), out));
         }
+        self.guests.tell_margins(out);
         let (links, accounts) = self.guests.counts();
         out.push(Action::Report(Note::Status(Status {
             height: self.follower.ledger().height(),

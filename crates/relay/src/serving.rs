@@ -50,6 +50,11 @@ impl Relay {
     ) -> Result<(), Grievance> {
         // After a pause, messages may come before the tick that is due.
         self.intake.iter_mut().for_each(|intake| intake.tick(now, out));
+        if let (Some(intake), Some(guest), Some((slot, _))) =
+            (&self.intake, self.guests.get_mut(link), packets.first().map(&sender))
+        {
+            guest.margin = intake.margin(now, slot).map(|margin| (slot, margin));
+        }
         let take = |packet: P| match (sender(&packet), &mut self.intake) {
             ((_, account), _) if !self.guests.carries(link, account) => Err(Grievance::NotCarried(account)),
             (_, Some(intake)) => keep(intake, packet),

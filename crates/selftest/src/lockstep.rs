@@ -80,7 +80,7 @@ impl Lockstep {
                 Some((maker, words, tag))
             };
             let quotes = (0..self.senders.makers.into()).map(quote).collect::<Option<_>>()?;
-            let batch = Message::Packets(PacketBatch { slot, packets, quotes });
+            let batch = Message::Packets(PacketBatch { slot, point: 0, packets, quotes });
             self.events.push_back(((seat, None), Event::Message(Peer::Relay(RelayId(0)), batch)));
         }
         Some(())

@@ -78,6 +78,10 @@ pub struct Plan {
     // then have no orders. Turn it on to test clients that crash. See journal/simulator.md.
     /// Whether clients hold their orders and quotes back until they are cleared, as real ones do.
     pub client_secrets: bool,
+    // Tries the lead that a daemon has by default. Off, as plans step clocks by up to 3/8 of a slot and expect no order to
+    // be missed, which takes a lead of half a slot. Turn it on for a test of the lead. See journal/the-lead.md.
+    /// Whether clients find their own leads.
+    pub short_leads: bool,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
     pub openings: u8,
     // Its gain is that the real program can check a run's evidence. Off by default for its cost. Neither was measured.
@@ -182,6 +186,7 @@ impl Plan {
             coins: false,
             keys: true,
             client_secrets: false,
+            short_leads: false,
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,

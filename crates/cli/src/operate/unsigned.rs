@@ -87,8 +87,8 @@ impl Unsigned {
         count - self.prices.len()
     }
 
-    /// Takes out the prices of the earliest slot, if that is due. They are signed when traders send, so that both are
-    /// as fresh as each other at the seal. One that came after its slot's signing goes with the next.
+    /// Takes out the prices of the earliest slot, if that is due. They are signed half a slot before its close, to be
+    /// on the ledger by the seal. One that came after its slot's signing goes with the next.
     pub fn take_due(&mut self, schedule: Schedule, now: Moment) -> Option<References> {
         let first_free = self.last_slot.map_or(Slot(0), Slot::next);
         let slot_of = |read: Moment| schedule.open_slot(read.earliest(now)).max(first_free);

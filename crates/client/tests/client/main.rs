@@ -6,6 +6,7 @@ mod archives;
 mod bad_input;
 mod clocks;
 mod hostile_relay;
+mod lead;
 mod making;
 mod pads;
 mod privacy;

@@ -17,7 +17,7 @@ pub fn tagged(bench: &Bench, slot: u64, trader: u32, words: PacketWords) -> Entr
 }
 
 pub fn forward(bench: &mut Bench, slot: u64, packets: Vec<Entry>) {
-    let batch = PacketBatch { slot: Slot(slot), packets, quotes: Vec::new() };
+    let batch = PacketBatch { slot: Slot(slot), point: 0, packets, quotes: Vec::new() };
     bench.give(Event::Message(Peer::Relay(RelayId(0)), Message::Packets(batch)));
 }
 
@@ -73,7 +73,7 @@ fn a_receipt_lists_each_makers_first_whole_packet_with_a_good_tag() {
         tagged(1, 2, 1, MODULUS, rows),
         tagged(1, 2, u16::MAX, 6, rows),
     ];
-    let batch = PacketBatch { slot: Slot(2), packets: Vec::new(), quotes };
+    let batch = PacketBatch { slot: Slot(2), point: 0, packets: Vec::new(), quotes };
     bench.give(Event::Message(Peer::Relay(RelayId(0)), Message::Packets(batch)));
     bench.run(1000);
     let table = bench.receipt(Slot(2)).unwrap().table.clone();

@@ -212,8 +212,10 @@ impl Site<'_> {
         name: &str,
         start: impl FnOnce(Folder) -> Result<P>,
     ) -> Result<Watched<P>> {
-        let lead_ms = u64::from(self.venue.genesis.terms.slot_ms) / 2 + 2 * (self.started + 1);
-        let send_lead_ms = self.staggers.then_some(lead_ms);
+        let lead_ms =
+            u64::from(self.venue.genesis.terms.slot_ms) / 2 + if self.staggers { 2 * (self.started + 1) } else { 0 };
+        // The measures are from the moment of sending, so that must stand still.
+        let send_lead_ms = Some(lead_ms);
         let mut config = Config { genesis: "../genesis.json".into(), send_lead_ms, ..Config::default() };
         let watch = Watch::calls(name, &self.venue.genesis.relays, &mut config.via)?;
         let secrets = match account {

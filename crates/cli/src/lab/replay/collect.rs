@@ -32,6 +32,7 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
     fs::copy(recorder.0.join("genesis.json"), record.join("genesis.json"))?;
     let history = History::write(&venue, &recorder.ledger(), slots, record)?;
     let (terms, schedule) = (&venue.genesis.terms, history.schedule);
+    let leads = write_trace(&authors, slots, record)?;
     let run = json!({
         "slot_ms": terms.slot_ms,
         "peak": peak,
@@ -41,7 +42,8 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
         "silence_slots": terms.silence_slots(),
         "bond": terms.bond,
         "sealed_rules": true,
-        "send_lead_ms": schedule.close(Slot(0)).since(schedule.send_time(Slot(0))).as_millis() as u64,
+        "send_lead_ms": leads.get(leads.len() / 2),
+        "packets": history.packets,
     });
     fs::write(record.join("run.json"), format!("{run:#}\n"))?;
 
@@ -51,7 +53,6 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
     concatenate(&authors, record, "views", "client,slot,digest")?;
     write_traffic(&authors, slots, record)?;
     write_usage(&authors, schedule, slots, record)?;
-    write_trace(&authors, slots, record)?;
     remark!("{}", trace::summary(&trace::read(record)?).trim_end());
 
     // A machine may have been lost for good. Any three nodes will do.
@@ -98,14 +99,21 @@ fn write_traffic(authors: &Authors, slots: u64, record: &Path) -> Result<()> {
     Ok(table.flush()?)
 }
 
-/// The servers' traces, and then how long the quickest, the median and the slowest order of each slot waited.
-fn write_trace(authors: &Authors, slots: u64, record: &Path) -> Result<()> {
+/// The servers' traces, the traders' leads, and how long the quickest, the median and the slowest order of each slot
+/// waited. It gives those leads, sorted.
+fn write_trace(authors: &Authors, slots: u64, record: &Path) -> Result<Vec<i64>> {
     let mut table = table(record, "trace", "slot,process,step,ms")?;
-    let mut waits = BTreeMap::<u64, Vec<f64>>::new();
+    let (mut waits, mut leads) = (BTreeMap::<u64, Vec<f64>>::new(), Vec::new());
     for (&member, part) in authors {
         for (slot, step, ms) in part.rows::<(u64, String, f64)>("trace", member)? {
             if slot < slots {
                 table.serialize((slot, member, step, ms))?;
+            }
+        }
+        for (slot, ms) in part.rows::<(u64, i64)>("leads", member)? {
+            if slot < slots && member.role == Role::Traders {
+                table.serialize((slot, member, "packets_sent", -ms))?;
+                leads.push(ms);
             }
         }
         for (slot, .., wait) in part.rows::<(u64, String, String, String, String, Option<f64>)>("outcomes", member)? {
@@ -118,7 +126,9 @@ fn write_trace(authors: &Authors, slots: u64, record: &Path) -> Result<()> {
             table.serialize((slot, "orders", step, waits[rank]))?;
         }
     }
-    Ok(table.flush()?)
+    table.flush()?;
+    leads.sort_unstable();
+    Ok(leads)
 }
 
 fn write_usage(authors: &Authors, schedule: Schedule, slots: u64, record: &Path) -> Result<()> {

@@ -21,6 +21,8 @@ const RESULTS_WITH_PROOFS: usize = 10;
 pub struct History {
     pub ledger: Ledger,
     pub schedule: Schedule,
+    /// How many traders' packets the workload's slots were sealed with.
+    pub packets: usize,
 }
 
 impl History {
@@ -33,7 +35,7 @@ impl History {
         let (mut clerk, mut references) = (Clerk::new(venue), ReferencePrices::default());
         let mut market = table(record, "market", "slot,asset,reference")?;
         let mut slashings = table(record, "slashings", "slot,node,offence,amount,evidence")?;
-        let (mut verdicts, mut proved) = (Vec::new(), BTreeMap::<Slot, Time>::new());
+        let (mut verdicts, mut proved, mut packets) = (Vec::new(), BTreeMap::<Slot, Time>::new(), 0);
         for block in recorded.blocks_from(1)? {
             let block = block?;
             let header = ledger.apply(&block.block).header;
@@ -54,6 +56,9 @@ impl History {
                             market.serialize((slot, asset, prices.get(asset).unwrap_or(Price(0))))?;
                         }
                         references = prices;
+                    }
+                    Bulletin::Sealed { slot, .. } if slot.0 < slots => {
+                        packets += ledger.slot(slot).map_or(0, |record| record.packets.count())
                     }
                     Bulletin::Proved { slot, .. } => {
                         proved.entry(slot).or_insert(header.time);
@@ -82,6 +87,6 @@ impl History {
             proofs_from_slot = slot.0;
         }
         copy.put_manifest(&Manifest { proofs_from_slot, proofs_through_height: ledger.height(), ..copy.manifest()? })?;
-        Ok(Self { ledger, schedule })
+        Ok(Self { ledger, schedule, packets })
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qm_client::{Command, Feed, Label, Note, Report};
+use qm_client::{Command, Feed, Label, Note, Report, Timetable};
 use qm_market::{Account, MakerId, Quote, Slot, TraderId};
 use qm_net::{Meter, Notes, Shell};
 use qm_primitives::Time;
@@ -33,6 +33,8 @@ struct Crowd {
     /// One for all the accounts, or one for each.
     clients: Vec<Notes<Note>>,
     schedule: Option<Schedule>,
+    /// The first client's, once it has learnt one.
+    lead: Option<Duration>,
     next_cue: Slot,
     /// The first slot whose references have not been posted, or whose rules have not been read.
     next_prices: Slot,
@@ -70,7 +72,10 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
         tokio::spawn(async move {
             loop {
                 let report = next_report(&mut client).await;
-                if matches!(report, Ok(Report::Sent(_) | Report::Placed(..))) {
+                if matches!(
+                    (&report, number),
+                    (Ok(Report::Sent(_) | Report::Lead(_)), 1..) | (Ok(Report::Placed(..)), _)
+                ) {
                     continue;
                 }
                 if reporter.send((number, Time::now(), report)).await.is_err() {
@@ -81,8 +86,18 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
     }
     let next_prices = if price_source.is_some() { first } else { Slot(0) };
     let (rules, assets) = (BTreeMap::new(), venue.genesis.limits.assets.into());
-    let mut crowd =
-        Crowd { script, price_source, clients, schedule: None, next_cue: first, next_prices, rules, assets, diary };
+    let mut crowd = Crowd {
+        script,
+        price_source,
+        clients,
+        schedule: None,
+        lead: None,
+        next_cue: first,
+        next_prices,
+        rules,
+        assets,
+        diary,
+    };
     // The first slots' references are announced as the venue opens.
     crowd.post_references(Slot(first.0 + POSTED_AHEAD - 1)).await?;
     while !crowd.diary.as_ref().is_some_and(Diary::is_complete) {
@@ -149,6 +164,12 @@ impl Crowd {
     async fn hear(&mut self, client: usize, at: Time, report: Report) -> Result<()> {
         match report {
             Report::Ready(committee) => self.schedule = Some(committee.schedule),
+            Report::Lead(lead) => self.lead = Some(lead),
+            Report::Sent(slot) => {
+                if let (Some(diary), Some(schedule)) = (&mut self.diary, self.schedule) {
+                    diary.note_lead(slot.next(), Timetable::new(schedule, self.lead).lead)?;
+                }
+            }
             Report::References(announced) => self.quote(announced.slot).await?,
             Report::Settled(settled) => {
                 let wait = at.since(self.schedule.map_or(at, |schedule| schedule.close(settled.slot)));

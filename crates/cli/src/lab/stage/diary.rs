@@ -24,11 +24,12 @@ use tokio::sync::watch;
 use super::{Cue, Member, Part};
 
 /// Each table, and which of its columns is the slot.
-const TABLES: [(&str, usize); 4] = [("outcomes", 0), ("reports", 0), ("rules", 0), ("views", 1)];
+const TABLES: [(&str, usize); 5] = [("leads", 0), ("outcomes", 0), ("reports", 0), ("rules", 0), ("views", 1)];
 
 /// The rows of a recorded run, and what is still to come.
 pub struct Diary {
     pub slots: u64,
+    leads: csv::Writer<File>,
     outcomes: csv::Writer<File>,
     reports: csv::Writer<File>,
     /// The makers' quotes as their clients read them out of each result, as changes from the result before. The diary is
@@ -51,7 +52,7 @@ impl Diary {
     pub fn open(part: &Part, member: Member, slots: u64, clients: usize, ladder: &Ladder) -> Result<Self> {
         let bookmark = part.0.join(format!("bookmark.{member}"));
         let next = std::fs::read_to_string(&bookmark).map_or(Ok(0), |text| text.parse())?;
-        let [outcomes, reports, rules, views] = TABLES.map(|(table, column)| {
+        let [leads, outcomes, reports, rules, views] = TABLES.map(|(table, column)| {
             let slot = |row: &str| row.split(',').nth(column)?.parse::<u64>().ok();
             part.retain(table, member, |row| slot(row).is_some_and(|slot| slot < next))?;
             part.writer(table, member)
@@ -62,7 +63,20 @@ impl Diary {
         tokio::spawn(keep_bookmark(bookmark, files.collect::<Result<_, _>>()?, moved));
         let agreement = Agreement::new(clients, *next.borrow());
         let (ladder, quoted, unproved) = (ladder.clone(), BTreeMap::new(), BTreeSet::new());
-        Ok(Self { slots, outcomes, reports, rules, views, ladder, quoted, member, agreement, next, unproved })
+        Ok(Self {
+            slots,
+            leads: leads?,
+            outcomes,
+            reports,
+            rules,
+            views,
+            ladder,
+            quoted,
+            member,
+            agreement,
+            next,
+            unproved,
+        })
     }
 
     /// The first slot that some client has not reported.
@@ -76,6 +90,11 @@ impl Diary {
 
     pub fn proved(&mut self, client: usize, slot: Slot) {
         self.unproved.remove(&(client, slot));
+    }
+
+    pub fn note_lead(&mut self, slot: Slot, lead: Duration) -> Result<()> {
+        self.leads.serialize((slot, lead.as_millis()))?;
+        Ok(self.leads.flush()?)
     }
 
     /// An order in the slot's `cue` has a row even if the client was not running to be given it.
