@@ -22,6 +22,7 @@ use qm_net::{PASS_BYTES, Pass, PassKey};
 use qm_primitives::{Digest, Time};
 
 use super::clock::Steady;
+use super::pieces::InPieces;
 use super::{Config, LINK_LABEL, Runtime};
 
 /// For the calls whose passes have yet to come.
@@ -91,11 +92,11 @@ impl<E: Runtime> Network for Steady<E, Arc<Passes>> {
         })
     }
 
-    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, Placed<StreamOf<E>>), Error> {
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
         let (mut sink, stream) = self.inner.dial(socket).await?;
         let stamp = Time(self.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64);
         sink.send(self.calls.issue(socket, stamp).to_vec()).await?;
-        Ok((sink, Placed { stream, lost: None }))
+        Ok((InPieces(sink), InPieces(Placed { stream, lost: None })))
     }
 }
 
@@ -172,11 +173,11 @@ pub(super) struct Door<L: Listener> {
 }
 
 impl<L: Listener> Listener for Door<L> {
-    type Sink = L::Sink;
-    type Stream = Placed<L::Stream>;
+    type Sink = InPieces<L::Sink>;
+    type Stream = InPieces<Placed<L::Stream>>;
 
     /// It is safe to cancel.
-    async fn accept(&mut self) -> Result<(SocketAddr, L::Sink, Self::Stream), Error> {
+    async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
         let (pass, sink, stream) = loop {
             let reading = self.reading.get_mut();
             let spoken = async {
@@ -205,7 +206,7 @@ impl<L: Listener> Listener for Door<L> {
         });
         let entrance = entrance.unwrap_or_default();
         let address = Ipv4Addr::new(10, (entrance >> 8) as u8, entrance as u8, 1);
-        Ok(((address, 0).into(), sink, self.places[entrance].add(stream, PLACES)))
+        Ok(((address, 0).into(), InPieces(sink), InPieces(self.places[entrance].add(stream, PLACES))))
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {

@@ -20,6 +20,7 @@ mod leap;
 mod links;
 mod pace;
 mod patience;
+mod pieces;
 mod rejoin;
 mod remains;
 mod service;

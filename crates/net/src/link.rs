@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
 use crate::budget::{Allowance, Holding};
+use crate::congestion::{self, Bursts};
 use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PREFIX};
 use crate::links::Links;
 use crate::tls::Stream;
@@ -146,9 +147,26 @@ impl Link {
 
     /// Moves one lane's frames both ways until the link ends. The socket is from now on watched by the caller's runtime.
     pub async fn serve(self: Arc<Self>, links: Arc<Links>, lane: Lane, mut stream: Stream, drain: Drain) {
-        match adopt(stream.get_mut().0.get_mut(), self.holding.is_some()) {
-            Ok(()) => self.move_frames(&links, lane, stream, drain).await,
-            Err(error) => links.end(&self, &error.into()),
+        let socket = stream.get_mut().0.get_mut();
+        if let Err(error) = adopt(socket, self.holding.is_some()) {
+            return links.end(&self, &error.into());
+        }
+        if lane == Lane::Urgent && self.bulk.is_some() && self.holding.is_none() {
+            tokio::spawn(self.ended.clone().run_until_cancelled_owned(self.clone().keep_fresh(Bursts::on(socket))));
+        } else {
+            congestion::choose(socket);
+        }
+        self.move_frames(&links, lane, stream, drain).await;
+    }
+
+    /// A lane with a backlog carries a steady flow, which BBR is left to pace.
+    async fn keep_fresh(self: Arc<Self>, bursts: Bursts) {
+        let mut beat = self.beat();
+        loop {
+            beat.tick().await;
+            if self.urgent.bytes.load(Relaxed) == 0 {
+                bursts.refresh();
+            }
         }
     }
 

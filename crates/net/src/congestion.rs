@@ -1,0 +1,72 @@
+//! How the kernel is to send on each connection. `journal/sockets.md` has the measurements.
+//!
+//! All use BBR, as a control that takes every loss for congestion cannot carry a slot's bytes on a path that loses any. But
+//! BBR paces a burst at the rate that it has seen, and a run is a train of bursts with a wait after each. So it would spread
+//! each round over a round trip, and every ten seconds all but stop for 200 ms to measure the path. While it is starting up it
+//! does neither. So on a connection that traders wait for it is started afresh on each beat, with the window that it has.
+
+use std::os::fd::AsFd;
+
+use socket2::{SockRef, Socket};
+
+/// The first band of Linux's default queue, and the highest that any process may choose.
+#[cfg(target_os = "linux")]
+const INTERACTIVE: u32 = 6;
+
+/// Chooses BBR, and says whether the kernel allows that.
+pub(crate) fn choose(socket: &impl AsFd) -> bool {
+    set(&SockRef::from(socket), "bbr")
+}
+
+/// A connection between servers that carries what traders wait for.
+#[derive(Debug)]
+pub(crate) struct Bursts(Option<Socket>);
+
+impl Bursts {
+    /// Also puts its packets ahead of all others in this machine's queue.
+    pub fn on(socket: &impl AsFd) -> Self {
+        #[cfg(target_os = "linux")]
+        let _ = SockRef::from(socket).set_priority(INTERACTIVE);
+        let has_bbr = choose(socket);
+        if !has_bbr {
+            static ONCE: std::sync::Once = std::sync::Once::new();
+            ONCE.call_once(|| tracing::warn!("the kernel does not allow BBR, so a link that loses packets will be too slow: see deploy/sysctl.conf"));
+        }
+        Self(has_bbr.then(|| SockRef::from(socket).try_clone().ok()).flatten())
+    }
+
+    /// Call it a few times a second, while nothing is waiting to be sent.
+    pub fn refresh(&self) {
+        if let Some(socket) = &self.0 {
+            // Every process may choose Reno.
+            let _ = set(socket, "reno") && set(socket, "bbr");
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn set(socket: &Socket, name: &str) -> bool {
+    socket.set_tcp_congestion(name.as_bytes()).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set(_: &Socket, _: &str) -> bool {
+    false
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use socket2::{Domain, Type};
+
+    use super::*;
+
+    #[test]
+    fn a_refreshed_connection_has_bbr_or_else_the_systems_choice_and_goes_first() {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let bursts = Bursts::on(&socket);
+        let before = socket.tcp_congestion().unwrap();
+        assert_eq!(before.starts_with(b"bbr"), bursts.0.is_some());
+        bursts.refresh();
+        assert_eq!((socket.tcp_congestion().unwrap(), socket.priority().unwrap()), (before, INTERACTIVE));
+    }
+}
