@@ -50,7 +50,7 @@ pub struct Premises {
     /// A name by which callers may reach it, besides localhost and IP addresses
     #[arg(long = "host-name")]
     host_names: Vec<String>,
-    /// The relays to use, by their places in the genesis file [default: two, chosen by the account's number]
+    /// The relays to use, by their places in the genesis file. For a trader, all but the first stand by [default: two, chosen by the account's number]
     #[arg(long, value_delimiter = ',')]
     relays: Vec<u16>,
     /// How long before each close to send. Less takes orders until later, and needs a true clock and near relays
@@ -356,5 +356,5 @@ fn usual_relays(venue: &Venue, account: Account) -> Vec<u16> {
         Account::Trader(trader) => trader.0 as usize,
         Account::Maker(maker) => maker.0.into(),
     };
-    [0, 1].map(|nth| ((2 * number + nth) % venue.genesis.relays.len()) as u16).to_vec()
+    qm_client::Config::usual_relays(venue, number).into_iter().map(|relay| relay.0).collect()
 }

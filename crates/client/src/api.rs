@@ -72,6 +72,8 @@ pub enum Command {
 pub enum Report {
     /// A link to a relay went up or down.
     Link(RelayId, bool),
+    /// The first relay has failed the client, and the others send it each slot too; or they stand by again.
+    AllRelays(bool),
     /// The client has its keys for this committee, which also says when slots close, unless they are
     /// [rescheduled](Self::Rescheduled).
     Ready(Arc<Committee>),

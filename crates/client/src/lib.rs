@@ -1,6 +1,6 @@
 //! The library that traders and makers use. It trusts only the genesis file.
 //!
-//! A [`Client`] is a [`Core`](qm_protocol::Core) that holds one account or thousands, and uses two relays at once. It
+//! A [`Client`] is a [`Core`](qm_protocol::Core) that holds one account or thousands, and has links to two relays. It
 //! takes [`Command`]s and gives [`Report`]s. In each slot:
 //!
 //! | when | what | where |
@@ -13,6 +13,7 @@
 //! | once it has them all | unmasks every account's outcome | `reading` |
 //! | once receipts or a result hold a packet of this life's | lets orders and quotes into its packets | `clearance` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
+//! | if its first relay fails it | has the others send it the slot too | `standby` |
 //! | if no relay has a slot | asks an archive for it | `recall`, `gaps` |
 //! | if a node's receipts disagree | brings them to the ledger | `witness` |
 //!
@@ -37,6 +38,7 @@ mod recall;
 mod reckoning;
 mod sending;
 mod settling;
+mod standby;
 mod tally;
 mod timetable;
 mod witness;

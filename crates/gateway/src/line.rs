@@ -269,6 +269,8 @@ impl Line {
             Report::Rescheduled(schedule) => {
                 self.timetable.get_or_insert(Timetable::new(*schedule, self.send_lead)).schedule = *schedule
             }
+            Report::AllRelays(true) => warn!("the first relay is down, late or false, so the others serve too"),
+            Report::AllRelays(false) => tracing::info!("the first relay serves alone again"),
             Report::Lead(lead) => self.timetable.iter_mut().for_each(|timetable| timetable.lead = *lead),
             Report::Cleared(slot) => self.cleared_from = Some(*slot),
             Report::Bounded(slot) => self.bound = Some(*slot),

@@ -43,7 +43,7 @@ pub struct Setup {
     pub home: PathBuf,
     /// Where it keeps its records. Only its owner can enter it.
     pub folder: PathBuf,
-    /// The relays that it uses, all at once.
+    /// The relays that it uses. For a trader, all but the first stand by.
     pub relays: Vec<RelayId>,
     /// Where it asks for the slots that its relays no longer have.
     pub archives: Vec<qm_protocol::Endpoint>,

@@ -54,6 +54,8 @@ pub struct Position {
     pub next: Option<Slot>,
     /// Results whose fingerprints it has not checked, in order.
     pub unproved: Vec<Slot>,
+    /// Another relay sends it each slot, and this one is only to [offer](ToClient::Offer) them.
+    pub stands_by: bool,
 }
 
 /// From a relay to a client.
@@ -75,6 +77,8 @@ pub enum ToClient {
     Grievance(Grievance),
     /// By how many microseconds the link's packets for this slot could have been later, and still reached the nodes in good time.
     Margin(Slot, i32),
+    /// From a relay that stands by: it has had the whole of this slot for a moment, so the client should have it too.
+    Offer(Slot),
 }
 
 /// Why a relay did not take something.
@@ -122,7 +126,12 @@ impl ToClient {
             Self::Receipts(slot, receipts) => Some((*slot, receipts.len())),
             Self::Openings(openings) => Some((openings.slot, openings.accounts.len())),
             Self::Nonces(slot, _) => Some((*slot, 1)),
-            Self::Certificate(_) | Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) | Self::Margin(..) => None,
+            Self::Certificate(_)
+            | Self::KeptFrom(_)
+            | Self::CarryAgain
+            | Self::Grievance(_)
+            | Self::Margin(..)
+            | Self::Offer(_) => None,
         }
     }
 }

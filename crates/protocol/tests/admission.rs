@@ -102,10 +102,17 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (
             Relay,
             GUEST,
-            Message::ToRelay(ToRelay::Position(Position { accounts: 1, epochs, next: Some(slot), unproved })),
+            Message::ToRelay(ToRelay::Position(Position {
+                accounts: 1,
+                epochs,
+                next: Some(slot),
+                unproved,
+                stands_by: true,
+            })),
         ),
         (Node, RELAY, Message::Packets(batch)),
         (Relay, Peer::Node(node), Message::Transit(0)),
+        (Client, RELAY, Message::ToClient(ToClient::Offer(slot))),
         (Client, RELAY, Message::ToClient(ToClient::Margin(slot, -1))),
         (Relay, Peer::Node(node), Message::Receipt(receipt)),
         (Relay, Peer::Node(node), Message::Body(slot, Body::Table(table))),

@@ -21,6 +21,8 @@ use crate::guests::{Guest, tell};
 pub(crate) enum Item {
     /// The same for every client.
     Common(ToClient),
+    /// The same, but only for a client that is being caught up, which may have reason to doubt its other relay.
+    Spare(ToClient),
     /// Each account gets its own opening.
     Tree(Subject, Arc<Pages>),
     /// A node's table that is not the slot's. Only the traders marked here need it for their third receipt.
@@ -87,7 +89,7 @@ impl Archive {
         let items = self.records.values().flat_map(|record| record.settlement.items.iter().chain(&record.proof.items));
         let bytes = |item: &Item| match item {
             Item::Tree(_, pages) | Item::Table(pages, _) => pages.bytes().len(),
-            Item::Common(_) => 0,
+            Item::Common(_) | Item::Spare(_) => 0,
         };
         items.map(bytes).sum()
     }
@@ -103,7 +105,7 @@ impl Item {
     /// Sends this to some links. A link that carries many accounts gets what is common to them once.
     pub fn send<'a>(&self, venue: &Venue, slot: Slot, to: impl Iterator<Item = (u64, &'a Guest)>, out: &mut Out) {
         let (subject, pages, only) = match self {
-            Self::Common(message) => {
+            Self::Common(message) | Self::Spare(message) => {
                 let peers = Vec::from_iter(to.map(|(link, _)| Peer::Guest(link)));
                 return out
                     .extend((!peers.is_empty()).then(|| Action::Send(peers, Message::ToClient(message.clone()))));

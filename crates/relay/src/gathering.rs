@@ -3,7 +3,7 @@
 //! | when | published |
 //! | --- | --- |
 //! | three receipts have one root | those receipts, and each account's path |
-//! | the seal is final | the other receipts; paths in the sealed table if it differs; paths in a node's own table to the traders that still lack three receipts |
+//! | the seal is final | nothing, if it bears those out. Otherwise the other receipts, paths in the sealed table, and paths in a node's own table to the traders that still lack three receipts |
 //! | three nodes vote for one set of outcomes | each party's path. Consensus is still at work, so this takes nobody's time |
 //! | the verdict is final | the certificate, which waits a moment for the nonces |
 //! | three nodes have released | the nonces |
@@ -88,9 +88,11 @@ impl Gathering {
         // A node that was sealed with another receipt than the one published has both shown.
         let is_told = |receipt: &&Signed<Receipt>| self.told.contains(&receipt.body.node) && self.has(receipt);
         let untold = Vec::from_iter(receipts.clone().filter(|it| !is_told(it)).cloned());
-        let mut items =
-            Vec::from_iter((!untold.is_empty()).then_some(Item::Common(ToClient::Receipts(seal.slot, untold))));
         let root = seal.packets.root();
+        let has_enough = self.told.iter().any(|node| self.receipts[node].body.root == root);
+        let adds_nothing = |it: &Signed<Receipt>| it.body.root == root && !self.told.contains(&it.body.node);
+        let publish = if has_enough && untold.iter().all(adds_nothing) { Item::Spare } else { Item::Common };
+        let mut items = Vec::from_iter((!untold.is_empty()).then(|| publish(ToClient::Receipts(seal.slot, untold))));
         items.extend(self.table(&seal.packets));
 
         let mut signers = BTreeMap::<Digest, Vec<NodeId>>::new();

@@ -56,6 +56,11 @@ impl Guest {
         self.accounts.len() - self.accounts.partition_point(|account| matches!(account, Account::Trader(_)))
     }
 
+    /// Whether its client gets its slots from another relay.
+    pub fn stands_by(&self) -> bool {
+        self.position.as_ref().is_some_and(|position| position.stands_by)
+    }
+
     /// Whether it may still lack this slot's verdict.
     pub fn awaits(&self, slot: Slot) -> bool {
         self.position.as_ref().is_some_and(|position| position.next.is_none_or(|next| next <= slot))
@@ -99,6 +104,11 @@ impl Guests {
     /// The links that have said where they are, and so are clients.
     pub fn clients(&self) -> impl Iterator<Item = (u64, &Guest)> + Clone {
         self.links.iter().filter(|(_, guest)| guest.position.is_some()).map(|(&link, guest)| (link, guest))
+    }
+
+    /// The clients that are sent each slot as it comes.
+    pub fn served(&self) -> impl Iterator<Item = (u64, &Guest)> + Clone {
+        self.clients().filter(|(_, guest)| !guest.stands_by())
     }
 
     pub fn carries(&self, link: u64, account: Account) -> bool {

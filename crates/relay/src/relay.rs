@@ -43,6 +43,8 @@ pub struct Relay {
     pub(crate) seats: [Option<VerifyingKey>; NODES],
     pub(crate) allowance: Allowance,
     pub(crate) held: Held,
+    /// When to offer this slot to the links that stand by.
+    pub(crate) offer: Option<(Time, Slot)>,
     quiet_at: Time,
 }
 
@@ -87,6 +89,7 @@ impl Relay {
             seats: [None; NODES],
             allowance: Allowance::new(&venue),
             held: Held::default(),
+            offer: None,
             quiet_at: Time(0),
             venue,
             config,
@@ -132,7 +135,7 @@ impl Relay {
         self.passing.clock_set(step);
         self.archive.clock_set(step);
         self.held.release(out);
-        step.shift([&mut self.quiet_at]);
+        step.shift(self.offer.iter_mut().map(|(at, _)| at).chain([&mut self.quiet_at]));
     }
 
     fn tick(&mut self, now: Time, out: &mut Out) {
@@ -144,6 +147,10 @@ impl Relay {
         }
         if self.held.until().is_some_and(|at| at <= now) {
             self.held.release(out);
+        }
+        if let Some((_, slot)) = self.offer.take_if(|(at, _)| *at <= now) {
+            let standing_by = self.guests.clients().filter(|(_, guest)| guest.stands_by() && guest.awaits(slot));
+            Item::Common(ToClient::Offer(slot)).send(&self.venue, slot, standing_by, out);
         }
         self.shelf.ask(now, out);
         self.feed_followers(now, out);
@@ -168,7 +175,7 @@ impl Relay {
             record.proof.finished = Some(now);
             record.proof.items =
                 vec![Item::Common(ToClient::Certificate(certificate)), Item::Tree(Subject::Fingerprints, pages.into())];
-            record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, self.guests.clients(), out));
+            record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, self.guests.served(), out));
         }
         self.guests.tell_margins(out);
         let (links, accounts) = self.guests.counts();
@@ -211,6 +218,7 @@ impl Core for Relay {
 
     fn wake_at(&self) -> Option<Time> {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
-        wakes.into_iter().flatten().chain(self.shelf.wake_at()).chain(self.held.until()).chain([self.quiet_at]).min()
+        let more = [self.shelf.wake_at(), self.held.until(), self.offer.map(|(at, _)| at), Some(self.quiet_at)];
+        wakes.into_iter().chain(more).flatten().min()
     }
 }

@@ -5,7 +5,8 @@
 //!
 //! A client that is only slow is sent nothing twice. If it were, a relay that had once fallen behind with thousands of
 //! them would have three times the work, and stay behind. So what a link was sent live is sent again only once its
-//! position stands still, or is so far back that the client will have had no room for it.
+//! position stands still, or is so far back that the client will have had no room for it. A link that stands by is
+//! answered in the same way, and so is sent a slot only if its first relay has left it without.
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
@@ -17,8 +18,9 @@ use crate::guests::{BUNCHED_SLOTS, tell};
 use crate::intake::Intake;
 use crate::{Out, Relay};
 
-/// A client sends one position in each slot, and one when its link comes up.
-const ANSWERED_POSITIONS: u32 = 3;
+/// A client sends one position in each slot, one when its link comes up, and one when it turns to a standby relay.
+/// Each of the last two counts twice.
+const ANSWERED_POSITIONS: u32 = 5;
 const ASSURED_SLOTS: usize = 2;
 
 impl Relay {
@@ -71,6 +73,7 @@ impl Relay {
         if !position.unproved.is_sorted_by(|a, b| a < b) {
             return Err(Grievance::Unexpected);
         }
+        guest.synced &= position.stands_by || !guest.stands_by();
         guest.spent.positions += 1;
         if guest.spent.positions > ANSWERED_POSITIONS {
             guest.position = Some(position);
@@ -92,10 +95,11 @@ impl Relay {
         position.unproved.iter().for_each(|&slot| self.proofs.want(slot));
         let (decided, last) = (self.follower.ledger().next_verdict(), guest.position.as_ref());
         let is_far_back = position.next.is_some_and(|next| decided.0.saturating_sub(next.0) >= CATCH_UP_SLOTS);
-        if is_far_back || last.is_none_or(|last| last.next == position.next) {
+        if is_far_back || position.stands_by || last.is_none_or(|last| last.next == position.next) {
             guest.live_from = guest.live_from.max(decided);
         }
-        let lacks_proof = last.is_none_or(|last| last.unproved.first() == position.unproved.first());
+        let lacks_proof =
+            position.stands_by || last.is_none_or(|last| last.unproved.first() == position.unproved.first());
         guest.position = Some(position);
         if guest.synced {
             // What was finished a moment ago is still on its way, and a client may put off fingerprints for a slot.

@@ -8,7 +8,7 @@ use qm_client::{Client, Config, Note, Report};
 use qm_market::{Account, Slot};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::SigningKey;
-use qm_protocol::{Recipient, RelayId, Secrets, Venue};
+use qm_protocol::{Recipient, Secrets, Venue};
 
 /// Starts a client that reports every slot from the first. Clients with different `spread`s use different pairs of
 /// relays.
@@ -31,7 +31,7 @@ pub fn new_client(
     meter: &Meter,
     via: BTreeMap<String, String>,
 ) -> Result<(Client, Settings)> {
-    let relays = [0, 1].map(|nth| RelayId(((2 * spread + nth) % venue.genesis.relays.len()) as u16)).to_vec();
+    let relays = Config::usual_relays(venue, spread);
     let config =
         Config { relays, resume: Some(first), send_invalid_orders: true, has_no_secrets: true, ..Config::default() };
     let link = SigningKey::from_seed(&rand::random());

@@ -88,14 +88,16 @@ fn keys(rig: &Rig, account: Account) -> Vec<(Account, Secrets)> {
 #[test]
 fn no_life_raises_the_alarm_for_what_an_earlier_one_sent_for_the_same_slot() {
     let mut orders_in_its_place = 0;
-    for (account, has_backup) in [(ALICE, true), (ALICE, false), (MAKER, true), (MAKER, false)] {
+    let cases = [(ALICE, true), (ALICE, false), (MAKER, true), (MAKER, false)];
+    let leads = |case| [crate::rig::sending_early(), Config::default()].map(|first| (case, first));
+    for ((account, has_backup), first) in cases.into_iter().flat_map(leads) {
         for (fast_ms, later_ms, ended_ms) in
             [(900, -400, -300), (1400, -400, 400), (1900, 0, -300), (4900, -1900, -300)]
         {
             let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
             let machine = if account == MAKER { rig.lone_maker() } else { rig.machine() };
             rig.has_secrets = true;
-            rig.start(machine, keys(&rig, account), Config::default(), Some(&disk));
+            rig.start(machine, keys(&rig, account), first.clone(), Some(&disk));
             (0..20).filter(|_| account == ALICE).for_each(|slot| rig.order(machine, slot, buy(1)));
             rig.run_to(5, 0);
             let disk = if has_backup { disk.copy() } else { MemoryDisk::default() };

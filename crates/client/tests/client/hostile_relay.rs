@@ -23,7 +23,7 @@ where
     };
     let (rig, alice) = play(1);
     assert_eq!(rig.statuses(alice), [1, 2, 3].map(|slot| (slot, Status::Filled)));
-    assert!(rig.answers(alice).iter().all(|(_, answer)| answer.receipts == 7));
+    assert!(rig.answers(alice).iter().all(|(_, answer)| answer.receipts >= 3));
     rig.assert_settled(alice, 0..4);
     assert!(rig.troubles(alice).iter().all(|it| matches!(it, Trouble::Relay { relay: RelayId(0), .. })));
 

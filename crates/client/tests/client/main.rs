@@ -14,4 +14,5 @@ mod recovery;
 mod replays;
 mod rig;
 mod sending;
+mod standby;
 mod trading;

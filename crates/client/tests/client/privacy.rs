@@ -88,16 +88,18 @@ fn a_trader_sends_the_same_bytes_at_the_same_point_of_every_slot() {
 }
 
 #[test]
-fn at_full_size_a_trader_gets_under_5_kb_from_each_relay_in_a_slot() {
-    let shape = qm_matching::Shape::for_peak(40_000, 1, 32, 8).unwrap();
+fn at_full_size_a_trader_gets_under_400_mb_a_day_from_its_relays_together() {
+    const TLS_RECORD_BYTES: usize = 22;
+    let shape = qm_matching::Shape::for_peak(40_000, 120, 32, 8).unwrap();
     let mut rig = Rig::listing(32, shape, 3, Weather::FAIR);
     let alice = rig.alice(Config::default(), None);
-    rig.run_to(0, -100);
-    rig.world.tap();
     rig.run_to(1, -100);
-    assert_eq!(rig.proved(alice), [0]);
-    let got = rig.world.trace().iter().filter(|sent| (sent.from, sent.to) == (rig.relays[0], alice));
-    let (messages, bytes) = (got.clone().count(), got.map(|sent| sent.bytes).sum::<usize>());
-    println!("{bytes} bytes in {messages} messages");
-    assert!(bytes + 4 * messages <= 5000);
+    rig.world.tap();
+    rig.run_to(2, -100);
+    assert_eq!(rig.proved(alice), [0, 1]);
+    let got = rig.world.trace().iter().filter(|sent| sent.to == alice);
+    let writes = BTreeSet::from_iter(got.clone().map(|sent| (sent.from, sent.at))).len();
+    let bytes = got.clone().map(|sent| 4 + sent.bytes).sum::<usize>() + TLS_RECORD_BYTES * writes;
+    println!("{bytes} bytes in {writes} writes: {:?}", Vec::from_iter(got.map(|sent| sent.bytes)));
+    assert!(bytes * 86_400 <= 400_000_000);
 }

@@ -34,6 +34,11 @@ pub fn buy(size: u32) -> Order {
     Order { asset: Asset(0), side: Side::Buy, size: Lots(size), limit: Price(1100) }
 }
 
+/// A client that keeps its first lead, half a slot.
+pub fn sending_early() -> Config {
+    Config { send_lead: Some(Duration::from_millis(500)), ..Config::default() }
+}
+
 /// On this rung in all the first asset's books.
 pub fn quotes(assets: u8, rung: u8) -> Vec<Quote> {
     (0..8 * usize::from(assets)).map(|book| Quote { rung, fills: if book < 8 { 4 } else { 0 } }).collect()

@@ -1,0 +1,100 @@
+//! A trader gets its slots from its first relay, and what it costs when that one fails.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use qm_client::{Config, Report};
+use qm_market::{Slot, Status};
+use qm_protocol::{Message, Subject, ToClient};
+use qm_sim::world::MachineId;
+
+use crate::rig::{Rig, buy, sending_early};
+
+/// The standby relay's delay, a beat, and a round trip.
+const MOST_EXTRA_MS: u128 = 63 + 125 + 10;
+
+fn waits_ms(rig: &mut Rig, client: MachineId) -> Vec<u128> {
+    let schedule = rig.schedule();
+    rig.settled(client).iter().map(|it| it.heard.since(schedule.close(it.slot)).as_millis()).collect()
+}
+
+fn turns(rig: &Rig, client: MachineId) -> Vec<bool> {
+    rig.picked(client, |it| if let Report::AllRelays(all) = it { Some(*all) } else { None })
+}
+
+fn withholding(is_withheld: impl Fn(&ToClient) -> bool) -> impl FnMut(Message) -> Vec<Message> {
+    move |message| Vec::from_iter(Some(message).filter(|it| !matches!(it, Message::ToClient(it) if is_withheld(it))))
+}
+
+/// Trader 0 orders in ten slots, and `harm` comes just before slot 2 closes.
+fn play(prepare: impl FnOnce(&mut Rig), harm: impl FnOnce(&mut Rig)) -> (Vec<u128>, Vec<bool>) {
+    let mut rig = Rig::new();
+    prepare(&mut rig);
+    let alice = rig.alice(sending_early(), None);
+    (0..10).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(2, -10);
+    rig.world.tap();
+    harm(&mut rig);
+    rig.run_to(13, -100);
+
+    assert_eq!(rig.statuses(alice), Vec::from_iter((0..10).map(|slot| (slot, Status::Filled))));
+    assert!(rig.answers(alice).iter().all(|(_, answer)| answer.receipts >= 3));
+    assert!(rig.proved(alice).len() >= 10);
+    let schedule = rig.schedule();
+    for sent in rig.world.trace().iter().filter(|sent| sent.from == alice) {
+        assert!(sent.at == schedule.send_time(schedule.open_slot(sent.at)) || sent.at.0 % 125_000 == 0);
+    }
+    (waits_ms(&mut rig, alice), turns(&rig, alice))
+}
+
+#[test]
+fn a_first_relay_that_dies_hangs_or_withholds_delays_one_slot_by_a_beat_or_two() {
+    let (healthy, turns) = play(|_| {}, |_| {});
+    assert!(turns.is_empty());
+    let usual = healthy.into_iter().max().unwrap();
+    let corrupt =
+        |is_withheld: fn(&ToClient) -> bool| play(|rig| rig.corrupt_relay(0, withholding(is_withheld)), |_| {});
+    let runs = [
+        play(|_| {}, |rig| rig.world.kill(rig.relays[0])),
+        play(|_| {}, |rig| rig.world.pause(rig.relays[0])),
+        corrupt(|it| matches!(it, ToClient::Nonces(Slot(2..), _))),
+        corrupt(|it| matches!(it, ToClient::Receipts(Slot(2), _))),
+        corrupt(|it| matches!(it, ToClient::Openings(it) if (it.slot, it.subject) == (Slot(2), Subject::Outcomes))),
+    ];
+    for (waits, turns) in runs {
+        let late = Vec::from_iter(waits.iter().filter(|&&wait| wait > usual + 5));
+        assert!(turns[0] && late.len() <= 1 && late.iter().all(|&&wait| wait <= usual + MOST_EXTRA_MS), "{waits:?}");
+    }
+}
+
+#[test]
+fn fingerprints_that_the_first_relay_withholds_come_from_the_other() {
+    let is_fingerprint = |it: &ToClient| matches!(it, ToClient::Openings(it) if it.subject == Subject::Fingerprints);
+    play(|rig| rig.corrupt_relay(0, withholding(is_fingerprint)), |_| {});
+}
+
+#[test]
+fn false_offers_cost_no_time() {
+    let boast = |message| match message {
+        Message::ToClient(ToClient::Offer(_)) => vec![Message::ToClient(ToClient::Offer(Slot(u64::MAX)))],
+        other => vec![other],
+    };
+    let [healthy, boasted] = [play(|_| {}, |_| {}), play(|rig| rig.corrupt_relay(1, boast), |_| {})];
+    assert!(boasted.1[0] && boasted.0.iter().max() <= healthy.0.iter().max().map(|wait| wait + 5).as_ref());
+}
+
+#[test]
+fn a_first_relay_that_withholds_whenever_it_serves_alone_gets_ever_fewer_chances() {
+    let (mut rig, is_alone) = (Rig::new(), Arc::new(AtomicBool::new(true)));
+    let knows = is_alone.clone();
+    let is_outcome = |it: &ToClient| matches!(it, ToClient::Openings(it) if it.subject == Subject::Outcomes);
+    rig.corrupt_relay(0, withholding(move |it| is_outcome(it) && knows.load(Relaxed)));
+    let alice = rig.alice(Config::default(), None);
+    for slot in 0..64 {
+        rig.run_to(slot, -10);
+        is_alone.store(turns(&rig, alice).last() != Some(&true), Relaxed);
+    }
+    let waits = waits_ms(&mut rig, alice);
+    let usual = waits.iter().min().unwrap() + 60;
+    assert_eq!(Vec::from_iter((0..waits.len()).filter(|&slot| waits[slot] > usual)), [0, 4, 12, 28, 60]);
+}
