@@ -69,6 +69,8 @@ pub struct Record {
     pub on_the_wire: Vec<Broken>,
     /// What an observer of every link saw, if the plan asked for it.
     pub trace: Vec<Transmission>,
+    /// When any server took each step of each slot's trace.
+    pub steps: BTreeMap<(Slot, qm_protocol::Step), Vec<Time>>,
     /// The bytes on each disk, slot by slot, if the plan limits their history.
     pub disk_bytes: Vec<BTreeMap<Role, usize>>,
     /// The nodes that were named to prove each slot.
@@ -124,6 +126,7 @@ impl Record {
         let (verdicts, runs, proved, slashings, asked, reports, halts, on_the_wire, trace) = Default::default();
         let (dossiers, balances, clerk) = (Vec::new(), None, Clerk::new(ledger.venue()));
         Self {
+            steps: BTreeMap::new(),
             dossiers,
             opening: ledger.venue().genesis.accounts().map(|(account, (_, held))| (account, held.clone())).collect(),
             balances,

@@ -168,6 +168,7 @@ impl Run {
         self.record.loot = std::mem::take(&mut self.cast.loot.lock().unwrap_or_else(PoisonError::into_inner));
         self.record.proofs = self.cast.proofs();
         self.record.objections = self.ordering.objections;
+        self.record.steps = std::mem::take(&mut self.world.steps);
         self.record.trace = self.world.trace().to_vec();
         for unlisted in &self.world.unlisted {
             self.wire.see_unlisted(&self.record, self.cast.roles(), unlisted);

@@ -13,8 +13,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
+use qm_market::Slot;
 use qm_primitives::{ClockStep, Time, VerifyingKey};
-use qm_protocol::{Admission, Core, Kind, Message, Peer, WorkerId};
+use qm_protocol::{Admission, Core, Kind, Message, Peer, Step, WorkerId};
 use rand::RngExt;
 
 use chance::Chance;
@@ -119,6 +120,7 @@ pub struct World {
     /// What each machine's shell would take. Its core is given the rest too, as it must be safe without that help.
     pub(crate) admissions: BTreeMap<MachineId, Admission>,
     pub(crate) unlisted: Vec<Unlisted>,
+    pub(crate) steps: BTreeMap<(Slot, Step), Vec<Time>>,
 }
 
 type Listener = Box<dyn FnMut(MachineId, Time, &Input)>;
@@ -150,6 +152,7 @@ impl World {
             listener: None,
             admissions: BTreeMap::new(),
             unlisted: Vec::new(),
+            steps: BTreeMap::new(),
         };
         world.enter(start, Entry::Dial);
         world
@@ -358,6 +361,7 @@ impl World {
                     self.give(id, core, input, lag);
                 }
                 Effect::Report(note) => self.happenings.push(Happening::Report(id, note)),
+                Effect::Trace(slot, step) => self.steps.entry((slot, step)).or_default().push(self.now),
                 Effect::Halt(why) => {
                     self.happenings.push(Happening::Halt(id, why));
                     return self.kill(id);

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use qm_market::Slot;
 use qm_primitives::{ClockStep, Time, VerifyingKey};
-use qm_protocol::{Action, Core, Event, Message, Peer, Urgency, WorkerId};
+use qm_protocol::{Action, Core, Event, Message, Peer, Step, Urgency, WorkerId};
 
 use super::AnyNote;
 
@@ -25,6 +26,7 @@ pub enum Effect {
     Hangup(Peer),
     Give(Option<WorkerId>, Input),
     Report(AnyNote),
+    Trace(Slot, Step),
     Halt(String),
 }
 
@@ -54,7 +56,7 @@ impl<Note: Send + 'static> Hosted<Note> {
             Action::Hangup(peer) => Effect::Hangup(peer),
             // Simulated links are never full, so no message is in another's way.
             Action::Hush(_) => return None,
-            Action::Trace(..) => return None,
+            Action::Trace(slot, step, _) => Effect::Trace(slot, step),
             Action::Spawn(worker, urgency, new) => {
                 self.urgencies.insert(worker, urgency);
                 self.cores.insert(Some(worker), new);

@@ -1,0 +1,55 @@
+//! How many hops there are around a run, on links that all take the same time and machines that take none.
+
+use qm_market::Slot;
+use qm_protocol::Step;
+use qm_sim::world::Weather;
+use qm_sim::{Harm, Plan, Record, Role};
+
+use crate::costs_no_slot;
+
+const HOP_MS: u64 = 10;
+
+fn far_apart(slots: u64) -> Plan {
+    Plan { weather: Weather { delay_us: 1000 * HOP_MS, jitter_us: 1, ..Weather::FAIR }, ..Plan::calm(1, slots) }
+}
+
+/// Milliseconds from the close until the median server took the step, in the median slot.
+fn at(record: &Record, step: Step) -> u64 {
+    let median = |mut times: Vec<u64>| {
+        times.sort_unstable();
+        times[times.len() / 2]
+    };
+    let in_slot = |slot| {
+        let close = record.ledger.schedule().expect("the venue has opened").close(slot);
+        median(record.steps[&(slot, step)].iter().map(|at| at.since(close).as_millis() as u64).collect())
+    };
+    median((1..record.plan.slots).map(Slot).map(in_slot).collect())
+}
+
+/// The simulator's consensus takes none of these hops. The real one takes two from a proposal to its pledges, and one more
+/// until it is final.
+#[test]
+fn a_run_starts_three_hops_after_the_close_and_is_released_three_after_its_end_beside_those_of_consensus() {
+    let record = costs_no_slot(&far_apart(4));
+    let hops = |ms: u64| (ms + HOP_MS / 4) / HOP_MS;
+    assert_eq!(hops(at(&record, Step::RunStarted)), 3, "the receipts, the pledges and the lottery");
+    let after = at(&record, Step::Released) - at(&record, Step::RunEnded);
+    assert_eq!(hops(after), 3, "the votes, the pledges and the nonces, in {after} ms");
+}
+
+#[test]
+fn a_node_that_is_40_ms_late_puts_the_seal_off_by_no_more() {
+    let late = far_apart(4).with(0..5000, [Role::Node(qm_primitives::NodeId::new(3).unwrap())], Harm::Lag(40));
+    let [healthy, late] = [far_apart(4), late].map(|plan| at(&costs_no_slot(&plan), Step::Lottery));
+    assert!(late <= healthy + 42, "{late} ms, against {healthy}");
+}
+
+#[test]
+fn leads_shorten_to_suit_the_links_and_no_packet_is_missed() {
+    let record = costs_no_slot(&Plan { short_leads: true, ..far_apart(13) });
+    let sent = &record.steps[&(Slot(12), Step::PacketsSent)];
+    let close = record.ledger.schedule().unwrap().close(Slot(12));
+    assert!(sent.iter().all(|&at| close.since(at).as_millis() == 85), "{sent:?}");
+    let packets = |slot| record.slots[&Slot(slot)].packets.count();
+    assert!(packets(1) > 0 && (1..13).all(|slot| packets(slot) == packets(1)));
+}
