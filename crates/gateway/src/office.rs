@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use qm_client::{Client, Command, Config, Note, Report, Timetable};
 use qm_market::{Account, Slot};
-use qm_net::{FolderDisk, Meter, Settings, Shell};
+use qm_net::{Meter, PostscriptDisk, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
 use qm_protocol::{Recipient, RelayId, Secrets, Venue};
 use tokio::sync::{broadcast, mpsc, oneshot};
@@ -123,7 +123,7 @@ impl<K: Keeper> Office<K> {
         let keeper = keeper(&mut line)?;
         let config = Config { relays: setup.relays.clone(), archives: setup.archives.clone(), ..line.client_config() };
         let (link, journal) =
-            (SigningKey::from_seed(&rand::random()), Arc::new(FolderDisk::open(setup.folder.join("journal"))?));
+            (SigningKey::from_seed(&rand::random()), Arc::new(PostscriptDisk::open(setup.folder.join("journal"))?));
         let accounts = vec![(account, setup.secrets.clone())];
         let client = Client::new(setup.venue.clone(), link.public(), accounts, config, Some(journal), rand::random())?;
         let (meter, via) = (setup.meter.clone(), setup.via.clone());

@@ -2,13 +2,17 @@
 //!
 //! All of them change in one transaction. So after a crash each slot is either wholly in the records or is reported
 //! again, and no copy has a door's word without the order that it is about. The file is locked, which keeps a second daemon off the same folder, and so off the same pads.
+//!
+//! In most slots only the mark changes, and it is then written as a [`Postscript`] to the last transaction.
 
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::ops::{Range, RangeInclusive};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use qm_market::{Balances, Slot};
+use qm_net::Postscript;
 use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -193,13 +197,42 @@ pub fn read_table<K: redb::Key, V: redb::Value>(
     }
 }
 
-pub struct Store(Database);
+/// A mark as a transaction has it. No two are alike, so a postscript is never read beside an earlier transaction's rows.
+#[derive(Serialize)]
+struct Base<'a> {
+    #[serde(flatten)]
+    mark: &'a Mark,
+    nonce: u64,
+}
+
+/// The database, its file, and the postscript to its last transaction unless a write has failed.
+pub struct Store(Database, PathBuf, Mutex<Option<Postscript>>);
+
+/// All the files of the records in `folder`.
+#[cfg(test)]
+pub fn back_up(folder: &Path) -> Vec<u8> {
+    let file = folder.join("records");
+    let postscript = serde_json::to_vec(&Postscript::paths(&file).map(|path| std::fs::read(path).unwrap())).unwrap();
+    [postscript, std::fs::read(file).unwrap()].join(&b'\n')
+}
+
+#[cfg(test)]
+pub fn restore(folder: &Path, backup: &[u8]) {
+    let (file, mut parts) = (folder.join("records"), backup.splitn(2, |&byte| byte == b'\n'));
+    let postscript: [Vec<u8>; 2] = serde_json::from_slice(parts.next().unwrap()).unwrap();
+    Postscript::paths(&file).iter().zip(postscript).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    std::fs::write(file, parts.next().unwrap()).unwrap();
+}
 
 impl Store {
     pub fn open(file: &Path, owner: String) -> Result<(Self, Mark), StoreError> {
-        let store = Self(open_database(file, CACHE_BYTES)?);
+        let store = Self(open_database(file, CACHE_BYTES)?, file.into(), Mutex::default());
         let found = match read_table(&store.0, MARK)? {
-            Some(table) => table.get(()).map_err(disk)?.map(|json| decode(json.value())).transpose()?,
+            Some(table) => table
+                .get(())
+                .map_err(disk)?
+                .map(|json| decode(&Postscript::read(file, json.value().into()).map_err(disk)?))
+                .transpose()?,
             None => None,
         };
         let mark = found.unwrap_or_else(|| Mark { owner: owner.clone(), ..Mark::default() });
@@ -211,6 +244,23 @@ impl Store {
 
     /// Once this returns, the change survives a power cut.
     pub fn commit(&self, mark: &Mark, changed: &[Entry], shelved: &[Change]) -> Result<(), StoreError> {
+        let mut kept = self.2.lock().unwrap_or_else(PoisonError::into_inner);
+        *kept = Some(match kept.take().filter(|_| changed.is_empty() && shelved.is_empty()) {
+            Some(mut postscript) => {
+                postscript.write(&serde_json::to_vec(mark).map_err(|_| StoreError::Damaged)?).map_err(disk)?;
+                postscript
+            }
+            None => {
+                let base =
+                    serde_json::to_vec(&Base { mark, nonce: rand::random() }).map_err(|_| StoreError::Damaged)?;
+                self.transact(&base, changed, shelved)?;
+                Postscript::after(&self.1, &base).map_err(disk)?
+            }
+        });
+        Ok(())
+    }
+
+    fn transact(&self, mark: &[u8], changed: &[Entry], shelved: &[Change]) -> Result<(), StoreError> {
         let transaction = self.0.begin_write().map_err(disk)?;
         {
             let mut entries = transaction.open_table(ENTRIES).map_err(disk)?;
@@ -229,8 +279,7 @@ impl Store {
                 }
                 .map_err(disk)?;
             }
-            let json = serde_json::to_vec(mark).map_err(|_| StoreError::Damaged)?;
-            transaction.open_table(MARK).map_err(disk)?.insert((), json.as_slice()).map_err(disk)?;
+            transaction.open_table(MARK).map_err(disk)?.insert((), mark).map_err(disk)?;
         }
         transaction.commit().map_err(disk)
     }

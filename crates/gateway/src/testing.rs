@@ -42,13 +42,13 @@ impl<K: Keeper> Rig<K> {
     }
 
     pub fn backup(&self) -> Vec<u8> {
-        std::fs::read(self.folder.path().join("records")).unwrap()
+        crate::store::back_up(self.folder.path())
     }
 
     /// As [`Self::crash`], with other records.
     pub fn restore(self, backup: &[u8], sent: u64) -> Self {
         drop(self.line);
-        std::fs::write(self.folder.path().join("records"), backup).unwrap();
+        crate::store::restore(self.folder.path(), backup);
         Self::open(self.folder, self.venue, self.account, self.make, sent)
     }
 

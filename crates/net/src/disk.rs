@@ -72,7 +72,7 @@ impl FolderDisk {
     }
 
     /// A name may hold slashes, but never leads out of the folder.
-    fn path(&self, name: &str) -> io::Result<PathBuf> {
+    pub(crate) fn path(&self, name: &str) -> io::Result<PathBuf> {
         let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_./".contains(&byte));
         if !plain || name.is_empty() || name.starts_with('.') || name.ends_with(UNFINISHED) {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{name:?} cannot name a file")));

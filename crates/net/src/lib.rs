@@ -28,6 +28,7 @@ mod meter;
 mod monitor;
 mod pass;
 mod ports;
+mod postscript;
 mod shell;
 mod task;
 #[cfg(test)]
@@ -42,5 +43,6 @@ pub use meter::{Meter, SlotTraffic};
 pub use monitor::{Health, serve_monitor};
 pub use pass::{PASS_BYTES, Pass, PassKey};
 pub use ports::Ports;
+pub use postscript::{Postscript, PostscriptDisk};
 pub use shell::{Bounds, Halted, Notes, Settings, Shell};
 pub use traces::Traces;

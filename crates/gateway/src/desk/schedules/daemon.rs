@@ -154,12 +154,12 @@ impl Daemon {
     }
 
     pub fn back_up(&self) -> Backup {
-        Backup(std::fs::read(self.folder.path().join("records")).unwrap(), self.journal.copy())
+        Backup(crate::store::back_up(self.folder.path()), self.journal.copy())
     }
 
     pub fn restore(&mut self, rig: &mut Rig, Backup(records, journal): &Backup) {
         self.kill(rig);
-        std::fs::write(self.folder.path().join("records"), records).unwrap();
+        crate::store::restore(self.folder.path(), records);
         self.journal = journal.copy();
         self.journal.set_full(false);
     }
