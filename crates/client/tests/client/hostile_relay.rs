@@ -1,5 +1,9 @@
 //! One hostile relay costs nothing. Two can only withhold: the client then says that it does not know.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
 use qm_client::{Config, RelayFault, Report, Trouble};
 use qm_market::{Slot, Status};
 use qm_primitives::Pages;
@@ -74,11 +78,15 @@ fn a_wrong_or_short_path_is_not_believed() {
 
 #[test]
 fn outcomes_under_the_relays_own_roots_count_for_nothing_and_crowd_nothing_out() {
+    let unused = Cell::new(0);
     let rig = withstands(Some(RelayFault::Roots), |rig| {
+        // Each relay has roots of its own, as only the first to name one is charged for it.
+        let first = unused.replace(unused.get() + 20);
         let (venue, paging) = (rig.venue.clone(), Subject::Outcomes.paging(&rig.venue));
         move |message| match message {
             Message::ToClient(ToClient::Openings(Openings { slot, subject: Subject::Outcomes, accounts, .. })) => {
-                let pages = (0..20).map(|byte| Pages::new(vec![byte; paging.total_bytes], paging.page_bytes));
+                let pages =
+                    (first..first + 20).map(|byte| Pages::new(vec![byte; paging.total_bytes], paging.page_bytes));
                 let forged =
                     pages.map(|pages| Openings::cut(&venue, slot, Subject::Outcomes, &pages, accounts.clone()));
                 forged.map(|openings| Message::ToClient(ToClient::Openings(openings))).collect()
@@ -101,9 +109,12 @@ fn the_first_slot_cannot_be_replayed_as_a_later_one() {
     });
     nobody_settles(&rig, 1);
 
+    // A relay that stood by in the first slot has that slot's openings from the other.
+    let first = Arc::new(Mutex::new(BTreeMap::new()));
     let rig = withstands(None, |_| {
-        let mut first = std::collections::BTreeMap::new();
+        let first = first.clone();
         on_openings(Subject::Outcomes, move |it| {
+            let mut first = first.lock().unwrap();
             *it = Openings { slot: it.slot, ..first.entry(it.accounts.clone()).or_insert(it.clone()).clone() };
         })
     });
