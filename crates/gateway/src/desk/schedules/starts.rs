@@ -8,7 +8,7 @@ use qm_market::{Side, Slot, TraderId};
 use qm_protocol::{Message, ToRelay};
 
 use super::daemon::{Daemon, Input};
-use super::rig::{Rig, Tampering};
+use super::rig::{Rig, Tampering, sending_early};
 use crate::{Blotter, Code, Listing, OrderRequest, Reason};
 
 const ME: TraderId = TraderId(0);
@@ -49,7 +49,7 @@ fn start_behind_the_ledger(is_refused_at_once: bool) -> Daemon {
     let order = request.order(&Listing::of(&rig.venue.genesis)).unwrap();
     rig.has_secrets = true;
     let kept = Arc::new(Mutex::new(None));
-    let (first, keeper) = (rig.client(daemon.machine, rig.traders(0..1), Config::default(), None), kept.clone());
+    let (first, keeper) = (rig.client(daemon.machine, rig.traders(0..1), sending_early(), None), kept.clone());
     let keep = move |message: Message| {
         if slot_of(&message) == Some(Slot(14)) {
             *keeper.lock().unwrap() = Some(message.clone());
