@@ -53,8 +53,8 @@ impl Client {
         let needs = self.relays.values().filter(|state| state.up && state.need.margins > 0);
         let needs = needs.map(|state| if state.need.margins < LEAST_MARGINS { length } else { state.need.peak.0 });
         // A clock that is fast would need less, but may be put right at any moment.
-        let [.., last_point] = schedule.forward_times(frozen);
-        let needed = needs.max().unwrap_or(length).max(schedule.close(frozen).since(last_point));
+        let needed =
+            needs.max().unwrap_or(length).max(schedule.close(frozen).since(schedule.last_forward_time(frozen)));
         let (wanted, step) = (needed + length.max(Duration::from_secs(1)) / SLACK_PART, length / STEPS);
         let lead = (step * wanted.as_nanos().div_ceil(step.as_nanos()) as u32).min(length / 2);
         if std::mem::replace(&mut clock.timetable.lead, lead) != lead {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use qm_market::Slot;
 use qm_primitives::Time;
 
-use crate::Schedule;
+use crate::{PacketBatch, Schedule};
 
 /// In thousandths of a slot before the close.
 const FORWARDING_POINTS: [u32; 9] = [375, 250, 190, 150, 125, 105, 85, 65, 50];
@@ -26,7 +26,12 @@ impl Schedule {
         FORWARDING_POINTS.map(|point| self.before_close(slot, point))
     }
 
-    /// When nodes send their tables ahead. A later packet still counts, but the table must then be sent again.
+    /// The last of those.
+    pub fn last_forward_time(&self, slot: Slot) -> Time {
+        self.forward_times(slot)[FORWARDING_POINTS.len() - 1]
+    }
+
+    /// When nodes send their tables ahead, at the latest. A later packet still counts, but the table must then be sent again.
     pub fn table_time(&self, slot: Slot) -> Time {
         self.before_close(slot, 30)
     }
@@ -38,6 +43,13 @@ impl Schedule {
 
     fn before_close(&self, slot: Slot, thousandths: u32) -> Time {
         self.close(slot) - self.slot_length() * thousandths / 1000
+    }
+}
+
+impl PacketBatch {
+    /// Whether its relay has no more for that slot.
+    pub fn is_last(&self) -> bool {
+        usize::from(self.point) == FORWARDING_POINTS.len() - 1
     }
 }
 

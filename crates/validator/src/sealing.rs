@@ -5,7 +5,7 @@
 //! honest node's. That follows the nodes' clocks and load, and not this validator's. Without three receipts the cutoff
 //! is a fixed time after the start.
 //!
-//! A leader seals at the cutoff, or as soon as it holds the receipts of all the nodes that it expects: those in the
+//! A leader seals at the cutoff, or from the close on as soon as it holds the receipts of all the nodes that it expects: those in the
 //! last seal, and those that were in time for the last cutoff. So a dead node costs one slot one grace, and one that
 //! is back is in again after one slot.
 //!
@@ -132,8 +132,12 @@ impl Sealing {
     /// When a leader seals the next slot, unless another receipt comes first.
     pub fn due(&self, schedule: &Schedule) -> Time {
         if self.nodes().covers(self.required | self.returning) {
-            // Three receipts include an honest node's word that the slot has closed.
-            self.since.max(schedule.close(self.slot) - EARLIEST)
+            // Three receipts include an honest node's word that the relays' last point has passed, and so that the close is at
+            // most `ahead`. If this clock is far from that, it is not waited for.
+            let close = schedule.close(self.slot);
+            let ahead = close.since(schedule.last_forward_time(self.slot));
+            let all_in = self.receipts().map(|&(_, arrived)| arrived).max().filter(|&at| close <= at + 2 * ahead);
+            self.since.max(all_in.map_or(close - EARLIEST, |at| close.min(at + ahead)))
         } else {
             self.cutoff(schedule)
         }

@@ -13,35 +13,37 @@ fn far_apart(slots: u64) -> Plan {
     Plan { weather: Weather { delay_us: 1000 * HOP_MS, jitter_us: 1, ..Weather::FAIR }, ..Plan::calm(1, slots) }
 }
 
-/// Milliseconds from the close until the median server took the step, in the median slot.
-fn at(record: &Record, step: Step) -> u64 {
-    let median = |mut times: Vec<u64>| {
-        times.sort_unstable();
-        times[times.len() / 2]
-    };
+/// Milliseconds until the median server took a step, from an earlier one or the close, in the slot where that is least.
+fn between(record: &Record, earlier: Option<Step>, later: Step) -> u64 {
     let in_slot = |slot| {
+        let median = |step| {
+            let times = &record.steps[&(slot, step)];
+            times[times.len() / 2]
+        };
         let close = record.ledger.schedule().expect("the venue has opened").close(slot);
-        median(record.steps[&(slot, step)].iter().map(|at| at.since(close).as_millis() as u64).collect())
+        median(later).since(earlier.map_or(close, median)).as_millis() as u64
     };
-    median((1..record.plan.slots).map(Slot).map(in_slot).collect())
+    (1..record.plan.slots).map(Slot).map(in_slot).fold(u64::MAX, u64::min)
 }
 
 /// The simulator's consensus takes none of these hops. The real one takes two from a proposal to its pledges, and one more
 /// until it is final.
 #[test]
-fn a_run_starts_three_hops_after_the_close_and_is_released_three_after_its_end_beside_those_of_consensus() {
+fn a_run_starts_two_hops_after_the_close_and_is_released_three_after_its_end_beside_those_of_consensus() {
     let record = costs_no_slot(&far_apart(4));
     let hops = |ms: u64| (ms + HOP_MS / 4) / HOP_MS;
-    assert_eq!(hops(at(&record, Step::RunStarted)), 3, "the receipts, the pledges and the lottery");
-    let after = at(&record, Step::Released) - at(&record, Step::RunEnded);
+    assert_eq!(hops(between(&record, None, Step::RunStarted)), 2, "the pledges and the lottery");
+    let after = between(&record, Some(Step::RunEnded), Step::Released);
     assert_eq!(hops(after), 3, "the votes, the pledges and the nonces, in {after} ms");
 }
 
 #[test]
-fn a_node_that_is_40_ms_late_puts_the_seal_off_by_no_more() {
-    let late = far_apart(4).with(0..5000, [Role::Node(qm_primitives::NodeId::new(3).unwrap())], Harm::Lag(40));
-    let [healthy, late] = [far_apart(4), late].map(|plan| at(&costs_no_slot(&plan), Step::Lottery));
-    assert!(late <= healthy + 42, "{late} ms, against {healthy}");
+fn a_node_that_is_40_ms_late_is_in_every_seal_and_puts_none_off() {
+    let late = Plan::calm(1, 4).with(0..5000, [Role::Node(qm_primitives::NodeId::new(3).unwrap())], Harm::Lag(40));
+    let [healthy, late] = [Plan::calm(1, 4), late].map(|plan| costs_no_slot(&plan));
+    assert!((1..4).all(|slot| late.slots[&Slot(slot)].receipts == qm_primitives::NodeSet::ALL));
+    let [healthy, late] = [healthy, late].map(|record| between(&record, None, Step::Lottery));
+    assert!(healthy > 0 && late <= healthy + 2, "{late} ms, against {healthy}");
 }
 
 #[test]
