@@ -116,3 +116,20 @@ fn books_of_format_1_open_whole() {
     assert_eq!(Vec::from_iter(fates.into_iter().map(|(number, (_, fate))| (number, fate))), expected);
     assert_eq!(Books::parse(text.as_bytes(), Digest::default()).unwrap_err(), BooksError::OtherVenue);
 }
+
+#[test]
+fn a_successors_books_forget_the_verdicts_that_a_halt_voided_and_are_closed_to_the_old_venue() {
+    let (stage, _) = honest_venue();
+    let (old, new, mut text) = (stage.venue.id, Digest([9; 32]), String::new());
+    let (mut books, mut estate) = (Books::parse(&[], old).unwrap(), stage.ledger.estate().unwrap());
+    books.note_verdicts(&stage.ledger);
+    books.note_paid(1);
+    assert_eq!(books.succeed(&estate, new), Err(BooksError::OldEstate), "it would be owed again");
+
+    (estate.money.unpaid, estate.end.void_from) = (Vec::new(), Some(Slot(0)));
+    books.succeed(&estate, new).unwrap();
+    books.write_with(|lines| std::fmt::Write::write_str(&mut text, lines)).unwrap();
+    let read = Books::parse(text.as_bytes(), new).unwrap();
+    assert_eq!((read.last_slot(), read.has_paid(1)), (None, true));
+    assert_eq!(Books::parse(text.as_bytes(), old).err(), Some(BooksError::OtherVenue));
+}

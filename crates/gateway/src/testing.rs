@@ -7,6 +7,7 @@ use qm_ledger::testing::Stage;
 use qm_market::{Account, Slot};
 use qm_mpc::JobId;
 use qm_primitives::{Digest, Time};
+use qm_protocol::estate::{Estate, LastBalances};
 use qm_protocol::{Epoch, RelayId, Roster, Schedule, Venue, Verdict};
 use tempfile::TempDir;
 
@@ -39,6 +40,17 @@ impl<K: Keeper> Rig<K> {
     pub fn crash(self, sent: u64) -> Self {
         drop(self.line);
         Self::open(self.folder, self.venue, self.account, self.make, sent)
+    }
+
+    /// Starts again at the successor of this estate, whose slots are twice as long, as the client sends for its first.
+    pub fn succeed(self, estate: Estate, are_latest: bool) -> Self {
+        drop(self.line);
+        let genesis = Stage::new(|it| it.terms.slot_ms = 2000).venue.genesis.clone();
+        let venue = Arc::new(Venue::new(genesis.succeeding(estate)).unwrap());
+        for _ in 0..2 {
+            crate::carry_records(self.folder.path(), &venue, self.account, are_latest).unwrap();
+        }
+        Self::open(self.folder, venue.clone(), self.account, self.make, venue.first_slot().0)
     }
 
     pub fn backup(&self) -> Vec<u8> {
@@ -102,6 +114,17 @@ impl<K: Keeper> Rig<K> {
         fill_in(&mut settled);
         settled
     }
+}
+
+/// That of a rig's venue, with its last result in one slot, and no verdict from another on.
+pub fn estate(last_result: u64, end: u64) -> Estate {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    stage.until(|ledger| ledger.backlog() == 0);
+    let mut estate = stage.ledger.estate().unwrap();
+    let LastBalances::Masked(state) = &mut estate.balances else { panic!("it has traded") };
+    (state.slot, estate.end.next_verdict, estate.end.next_seal) = (Slot(last_result), Slot(end), Slot(end));
+    estate
 }
 
 /// One with no outcomes.

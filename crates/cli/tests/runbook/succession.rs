@@ -1,0 +1,147 @@
+//! `docs/succession.md`, on the folders that release 5c40f285 left in `crates/selftest/specimen`.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+
+use qm_protocol::estate::Estate;
+use qm_protocol::{Disk, Secrets};
+use serde_json::{Value, json};
+
+use crate::site::{SPECIMEN, Site, servers};
+
+const ENDORSED: &str = "--genesis genesis.json --endorsement validator0.says validator1.says validator2.says";
+const OTHERS: [(&str, &str); 5] =
+    [("custodian", "custodian"), ("prices", "prices"), ("trader", "alice"), ("trader", "bob"), ("maker", "maker")];
+
+/// Every folder is as the specimen left it, at this site's addresses. Only validator3 is new, as the old one is lost for
+/// good. `genesis.json` is the successor's, which has more room and a third asset.
+fn stopped_specimen() -> (Site, Estate) {
+    let (site, specimen) = (Site::described(""), Path::new(SPECIMEN));
+    let estate = Estate::from_json(&fs::read_to_string(specimen.join("estate.json")).unwrap()).unwrap();
+    let old = &estate.venue;
+    let parties = servers().chain(OTHERS.map(|(role, name)| (role, name.to_owned())));
+    for (role, name) in parties.filter(|(_, name)| name != "validator3") {
+        let (folder, data) = (site.path(&name), site.path(&name).join("data"));
+        fs::create_dir_all(folder.join(if role == "custodian" { "audit" } else { "data" })).unwrap();
+        let state = fs::read_dir(specimen).unwrap().map(Result::unwrap);
+        let state = state.filter(|file| role == "node" && file.file_name().to_string_lossy().starts_with("state-"));
+        for file in fs::read_dir(specimen.join(&name)).unwrap().map(Result::unwrap).chain(state) {
+            let place = match file.file_name().to_str().unwrap() {
+                "key" | "books.jsonl" => folder.clone(),
+                "report.json" => folder.join("audit"),
+                _ => data.clone(),
+            };
+            fs::write(place.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+        }
+        if !["custodian", "prices"].contains(&role) {
+            fs::write(data.join(format!("venue-{}", old.id)), "").unwrap();
+        }
+        let genesis = json!({"name": old.name, "validators": old.validators, "build": {}});
+        site.write(&format!("{name}/genesis.json"), &genesis.to_string());
+
+        let secrets = Secrets::from_seed(&hex::FromHex::from_hex(site.read(&format!("{name}/key")).trim()).unwrap());
+        let address = format!("127.0.0.1:{}", site.port(&name));
+        let keys = match role {
+            "node" => json!(secrets.operator(address)),
+            "validator" | "relay" => json!(secrets.endpoint(address)),
+            _ => json!(secrets.account_keys()),
+        };
+        site.write(&format!("{name}.json"), &json!({role: keys}).to_string());
+    }
+    let described =
+        site.read("venue.toml").replace("\"BOLT\"]", "\"BOLT\", \"CORK\"]").replace("traders = 8", "traders = 210");
+    site.write("estate.json", &estate.to_json());
+    site.write(
+        "venue.toml",
+        &format!("predecessor = \"estate.json\"\n{}", described.split_once("\n[[traders]]").unwrap().0),
+    );
+    site.ok("genesis venue.toml");
+    (site, estate)
+}
+
+fn endorse(site: &Site, validator: &str) {
+    site.write(
+        &format!("{validator}.says"),
+        &site.ok(&format!("succeed {validator} --genesis genesis.json --ledger copy")),
+    );
+}
+
+#[test]
+fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_what_it_owed_once() {
+    let (mut site, _) = stopped_specimen();
+    ["validator0", "validator1", "validator2"].into_iter().for_each(|name| endorse(&site, name));
+    let rest = servers().filter(|(role, _)| *role != "validator").map(|(_, name)| name);
+    for name in rest.chain(OTHERS.map(|(_, name)| name.to_owned())) {
+        site.ok(&format!("succeed {name} {ENDORSED}"));
+    }
+    ["validator3", "archive"].into_iter().for_each(|name| site.hand_genesis_to(name));
+    site.open();
+
+    site.ok("rule reset --daemon maker");
+    assert!(site.run("prices prices", "ACME 100.00\nBOLT 25.00\n").0);
+    let order = |terms: &str| -> Value {
+        let told = site.ok(&format!("order {terms} --retry-slots 8 --daemon alice --json"));
+        serde_json::Deserializer::from_str(&told).into_iter().last().unwrap().unwrap()
+    };
+    let old = order("sell 50 ACME --limit 99.00 --id alice-3");
+    assert_eq!(json!([old["slot"], old["price"], old["taken_ms"]]), json!([13, "99.95", 1_799_406_829_753_u64]));
+    let new = order("sell 1 ACME --limit 99.00 --id alice-4");
+    let cents = 7_875_044 + new["price"].as_str().unwrap().replace('.', "").parse::<u64>().unwrap();
+    let holds = |daemon: &str, cash: &str, [acme, bolt]: [u64; 2]| {
+        let expected = json!({"cash": cash, "lots": {"ACME": acme, "BOLT": bolt, "CORK": 0}});
+        let shown = || serde_json::from_str::<Value>(&site.ok(&format!("balances --daemon {daemon} --json"))).unwrap();
+        site.until(&format!("{daemon} to hold {expected}"), || shown() == expected);
+    };
+    holds("alice", &format!("{}.{:02}", cents / 100, cents % 100), [199, 0]);
+    holds("bob", "1999.25", [25, 7]);
+
+    // A repeat leaves a running successor's data alone.
+    assert_eq!(site.ok("succeed validator0 --genesis genesis.json"), site.read("validator0.says"));
+    assert!(site.path("validator0/data/ledger").is_dir() && !site.path("validator0/founding").exists());
+
+    site.write("consent", &site.ok("consent maker withdraw 100 BOLT --number 6"));
+    let withdraw = || site.run("custodian custodian withdraw maker0 100 BOLT --consent consent", "");
+    assert!(withdraw().1.contains("Pay instruction 6 once"));
+    assert!(!withdraw().1.contains("Pay instruction 6 once"));
+    assert!(site.ok("custodian custodian transfers").contains("9.99 cash to trader 3: credited"));
+}
+
+#[test]
+fn no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was_cut_short_is_repeated() {
+    let (site, mut estate) = stopped_specimen();
+    (estate.end.height, estate.end.next_verdict, estate.end.next_instruction) = (1000, qm_market::Slot(8), 6);
+    site.write("estate.json", &estate.to_json());
+    site.ok("genesis venue.toml --out rival.json");
+    let ledger = qm_net::FolderDisk::open(site.path("validator0/data/ledger")).unwrap();
+    ledger.write("blocks-00000000000000000001-1-0", b"x").unwrap();
+    fs::remove_file(site.path("validator0/founding")).unwrap();
+    for party in ["validator0", "node0", "alice", "maker", "custodian"] {
+        site.refuses(&format!("succeed {party} --genesis rival.json --check"), "the estate is too old");
+    }
+
+    let running = TcpListener::bind(("127.0.0.1", site.port("validator0"))).unwrap();
+    site.refuses("succeed validator0 --genesis genesis.json", "stop this folder's process");
+    drop(running);
+    // It fails after it has set its ledger aside.
+    fs::create_dir(site.path("validator0/founding")).unwrap();
+    let (moved, endorsement, _) = site.run("succeed validator0 --genesis genesis.json", "");
+    assert!(!moved && endorsement.is_empty() && !site.path("validator0/data/ledger").exists());
+    fs::remove_dir(site.path("validator0/founding")).unwrap();
+    site.refuses("succeed validator0 --genesis rival.json", "has gone to another successor");
+    ["validator0", "validator1"].into_iter().for_each(|name| endorse(&site, name));
+    assert!(site.path(&format!("validator0/data/predecessors/{}/ledger", estate.venue.id)).is_dir());
+
+    site.write("validator2.says", &site.read("validator1.says"));
+    site.refuses(&format!("succeed node0 {ENDORSED}"), "3 of the old validators, and these are from 2");
+    site.write("node0/data/keys-1", "an earlier epoch's");
+    site.ok(&format!("succeed node0 {ENDORSED} --lost-validators"));
+    let set_aside = fs::read_dir(site.path(&format!("node0/data/predecessors/{}", estate.venue.id))).unwrap();
+    assert_eq!(Vec::from_iter(set_aside.map(|file| file.unwrap().file_name())), ["seen-1"]);
+    assert!(site.path("node0/data/keys-2").exists() && !site.path("node0/data/keys-1").exists());
+
+    // Whoever writes an estate could name validators of its own in it.
+    endorse(&site, "validator2");
+    site.write("bob/genesis.json", &json!({"name": estate.venue.name, "validators": estate.venue.relays}).to_string());
+    site.refuses(&format!("succeed bob {ENDORSED}"), "does not belong to the venue that this one succeeds");
+}
