@@ -157,6 +157,20 @@ fn three_operators_give_the_balances_of_format_1_from_a_successor_that_never_had
     assert_eq!(Successor::new(nodes([1, 2, 6]), NodeSet::EMPTY, nodes([2])).balances(), expected(0));
 }
 
+#[test]
+fn three_operators_release_a_result_of_format_1_and_its_withdrawal_has_the_verdict_that_it_had_there() {
+    let mut estate = estate();
+    let told = Vec::from_iter(estate.money.settled.iter().copied().filter(|it| it.instructed.sequence == 6));
+    estate.unfinished = serde_json::from_slice(&std::fs::read(path("unreleased.json")).unwrap()).unwrap();
+    let successor = Successor::new(nodes([1, 2, 6]), NodeSet::EMPTY, NodeSet::EMPTY);
+    let given = successor.operators.iter().map(|(secrets, disk)| qm_node::late_releases(&estate, secrets, &**disk).unwrap());
+    let mut genesis = successor.ledger().venue().genesis.clone().succeeding(estate.clone());
+    assert_eq!(genesis.late_verdicts(), None);
+    genesis.conclusion.nonces = estate.gather_releases(&Vec::from_iter(given)).0;
+    assert!(told[0].took_effect);
+    assert_eq!(genesis.late_verdicts(), Some(told));
+}
+
 /// A node whose first circuit differed would send wrong shares, and lose its bond.
 #[test]
 fn a_successors_known_answers_cover_its_first_circuit() {

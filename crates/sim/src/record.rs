@@ -293,7 +293,7 @@ impl Record {
     }
 
     fn note_jobs(&mut self) {
-        self.making_proofs.extend(self.ledger.stock().map(|item| (item.id, item.makings[0].proof)));
+        self.making_proofs.extend(self.ledger.stock().filter_map(|item| Some((item.id, item.makings.first()?.proof))));
         for (&id, history) in self.jobs.iter_mut().filter(|(_, history)| history.ended.is_none()) {
             history.ended = self.ledger.job(id).is_none().then(|| self.ledger.time());
         }

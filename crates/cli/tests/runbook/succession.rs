@@ -101,9 +101,9 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
     assert!(site.path("validator0/data/ledger").is_dir() && !site.path("validator0/founding").exists());
 
     site.write("consent", &site.ok("consent maker withdraw 100 BOLT --number 6"));
-    let withdraw = || site.run("custodian custodian withdraw maker0 100 BOLT --consent consent", "");
-    assert!(withdraw().1.contains("Pay instruction 6 once"));
-    assert!(!withdraw().1.contains("Pay instruction 6 once"));
+    let told = [(); 2].map(|()| site.ok("custodian custodian withdraw maker0 100 BOLT --consent consent"));
+    assert!(told[0].contains("Pay instruction 6 once"));
+    assert_eq!(told.map(|words| words.contains("You have been told this before")), [false, true]);
     assert!(site.ok("custodian custodian transfers").contains("9.99 cash to trader 3: credited"));
 }
 
@@ -139,6 +139,11 @@ fn no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was
     let set_aside = fs::read_dir(site.path(&format!("node0/data/predecessors/{}", estate.venue.id))).unwrap();
     assert_eq!(Vec::from_iter(set_aside.map(|file| file.unwrap().file_name())), ["seen-1"]);
     assert!(site.path("node0/data/keys-2").exists() && !site.path("node0/data/keys-1").exists());
+
+    site.ok("estate genesis.json --never-started");
+    site.ok("genesis venue.toml --out mended.json");
+    site.ok("succeed validator0 --genesis mended.json");
+    site.refuses("succeed validator0 --genesis genesis.json", "yet another venue");
 
     // Whoever writes an estate could name validators of its own in it.
     endorse(&site, "validator2");

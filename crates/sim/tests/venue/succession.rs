@@ -27,7 +27,8 @@ fn takes_over(old: &Plan, dies: fn(&Ledger) -> bool, new: impl FnOnce(u64) -> Pl
         assert_eq!(held.chain(deposits).sum::<u64>(), ledger.total(holding), "{holding}");
     }
     let transfers = ledger.settled_transfers().count() + ledger.queued_transfers().len();
-    assert_eq!(transfers as u64, ledger.next_instruction() - 1, "every instruction but the first is a transfer");
+    let admissions_and_epochs = 1 + old.plan.new_epoch.iter().count();
+    assert_eq!((transfers + admissions_and_epochs) as u64, ledger.next_instruction(), "a transfer is lost");
     new
 }
 

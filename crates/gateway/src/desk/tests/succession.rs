@@ -66,3 +66,13 @@ fn records_that_have_a_later_verdict_or_an_earlier_halt_refuse_an_estate() {
     assert!(matches!(check(estate(9, 10)), Err(SuccessionError::Verdict(Slot(10)))));
     assert!(matches!(check(estate(12, 15)), Err(SuccessionError::Halt(Slot(10)))));
 }
+
+/// A known issue: only the predecessor's own program can read that slot.
+#[test]
+#[should_panic(expected = "it is unknown for good")]
+fn an_order_in_a_result_that_its_daemon_missed_gets_its_ending_at_the_successor() {
+    let mut old = rig();
+    old.submit(request("a", 0)).unwrap();
+    let new = old.succeed(estate(12, 15), true);
+    assert!(!new.ticket("a").state.is_working() || new.line.lacked().contains(Slot(10)), "it is unknown for good");
+}
