@@ -41,3 +41,11 @@ An archive whose last segment is deleted passes for one that stopped sooner. An 
 **Three backups and an archive passed for enough.** The validators' copies ended at block 410 and the archive at 876, and no `--no-other-copy` was asked for. But the balances then rested on the archive alone, which may lack the last two seconds.
 One of any three validators is honest and has signed the last block, so at most two copies that end before it now count. To count none of them would refuse a validator that had only stopped early.
 The same copies are refused since, and `three_copies_that_all_end_before_an_archive_do_not_show_that_nothing_came_later` checks the count.
+
+## The rest: an old estate
+If every copy was an old backup, `estate` wrote an old state when given the genesis file or a trader's folder. It also said nothing of a deposit that the books lacked.
+
+A daemon's records do say how far it has heard, so `estate` now checks them, and with the custodian's folder it warns of such a deposit. The genesis file alone still has nothing to go by, and cannot have.
+What mends the kind is that an estate does nothing until `succeed` takes it. Each validator works it out again with its own data, and three must endorse it, so one that is honest has signed the true last block and refuses.
+So does every node, archive, daemon and custodian that has seen more. `no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was_cut_short_is_repeated` tries all but the archive.
+The cost is one more reading of the ledger at each validator. A successor keeps the unknown deposit, and pays nobody until a person accepts it.

@@ -81,12 +81,12 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
     site.ok("rule reset --daemon maker");
     assert!(site.run("prices prices", "ACME 100.00\nBOLT 25.00\n").0);
     let order = |terms: &str| -> Value {
-        let told = site.ok(&format!("order {terms} --retry-slots 8 --daemon alice --json"));
+        let told = site.ok(&format!("order {terms} --daemon alice --json"));
         serde_json::Deserializer::from_str(&told).into_iter().last().unwrap().unwrap()
     };
-    let old = order("sell 50 ACME --limit 99.00 --id alice-3");
+    let old = order("sell 50 ACME --limit 99.00 --id alice-3 --retry-slots 8");
     assert_eq!(json!([old["slot"], old["price"], old["taken_ms"]]), json!([13, "99.95", 1_799_406_829_753_u64]));
-    let new = order("sell 1 ACME --limit 99.00 --id alice-4");
+    let new = order("sell 1 ACME --limit 99.00 --id alice-4 --retry-slots 25");
     let cents = 7_875_044 + new["price"].as_str().unwrap().replace('.', "").parse::<u64>().unwrap();
     let holds = |daemon: &str, cash: &str, [acme, bolt]: [u64; 2]| {
         let expected = json!({"cash": cash, "lots": {"ACME": acme, "BOLT": bolt, "CORK": 0}});
