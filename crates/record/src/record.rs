@@ -99,7 +99,7 @@ impl Record {
         if !self.store.has(MANIFEST)? || self.manifest()?.venue == venue.to_string() {
             return Ok(self);
         }
-        Ok(self.within(&format!("venue-{venue}")))
+        Ok(self.within(&format!("successor-{venue}")))
     }
 
     /// The records of the successors that are kept in the same store.
@@ -108,7 +108,7 @@ impl Record {
             .store
             .list("")?
             .iter()
-            .filter(|name| name.starts_with("venue-"))
+            .filter(|name| name.starts_with("successor-"))
             .map(|name| self.within(name))
             .collect())
     }

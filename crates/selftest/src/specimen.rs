@@ -163,7 +163,8 @@ fn three_operators_release_a_result_of_format_1_and_its_withdrawal_has_the_verdi
     let told = Vec::from_iter(estate.money.settled.iter().copied().filter(|it| it.instructed.sequence == 6));
     estate.unfinished = serde_json::from_slice(&std::fs::read(path("unreleased.json")).unwrap()).unwrap();
     let successor = Successor::new(nodes([1, 2, 6]), NodeSet::EMPTY, NodeSet::EMPTY);
-    let given = successor.operators.iter().map(|(secrets, disk)| qm_node::late_releases(&estate, secrets, &**disk).unwrap());
+    let given =
+        successor.operators.iter().map(|(secrets, disk)| qm_node::late_releases(&estate, secrets, &**disk).unwrap());
     let mut genesis = successor.ledger().venue().genesis.clone().succeeding(estate.clone());
     assert_eq!(genesis.late_verdicts(), None);
     genesis.conclusion.nonces = estate.gather_releases(&Vec::from_iter(given)).0;

@@ -11,8 +11,14 @@ use serde_json::{Value, json};
 use crate::site::{SPECIMEN, Site, servers};
 
 const ENDORSED: &str = "--genesis genesis.json --endorsement validator0.says validator1.says validator2.says";
-const OTHERS: [(&str, &str); 5] =
-    [("custodian", "custodian"), ("prices", "prices"), ("trader", "alice"), ("trader", "bob"), ("maker", "maker")];
+const OTHERS: [(&str, &str); 6] = [
+    ("archive", "archive"),
+    ("custodian", "custodian"),
+    ("prices", "prices"),
+    ("trader", "alice"),
+    ("trader", "bob"),
+    ("maker", "maker"),
+];
 
 /// Every folder is as the specimen left it, at this site's addresses. Only validator3 is new, as the old one is lost for
 /// good. `genesis.json` is the successor's, which has more room and a third asset.
@@ -34,7 +40,7 @@ fn stopped_specimen() -> (Site, Estate) {
             };
             fs::write(place.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
         }
-        if !["custodian", "prices"].contains(&role) {
+        if !["archive", "custodian", "prices"].contains(&role) {
             fs::write(data.join(format!("venue-{}", old.id)), "").unwrap();
         }
         let genesis = json!({"name": old.name, "validators": old.validators, "build": {}});
@@ -44,7 +50,7 @@ fn stopped_specimen() -> (Site, Estate) {
         let address = format!("127.0.0.1:{}", site.port(&name));
         let keys = match role {
             "node" => json!(secrets.operator(address)),
-            "validator" | "relay" => json!(secrets.endpoint(address)),
+            "validator" | "relay" | "archive" => json!(secrets.endpoint(address)),
             _ => json!(secrets.account_keys()),
         };
         site.write(&format!("{name}.json"), &json!({role: keys}).to_string());
@@ -75,7 +81,7 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
     for name in rest.chain(OTHERS.map(|(_, name)| name.to_owned())) {
         site.ok(&format!("succeed {name} {ENDORSED}"));
     }
-    ["validator3", "archive"].into_iter().for_each(|name| site.hand_genesis_to(name));
+    site.hand_genesis_to("validator3");
     site.open();
 
     site.ok("rule reset --daemon maker");
@@ -97,6 +103,7 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
     holds("bob", "1999.25", [25, 7]);
 
     // A repeat leaves a running successor's data alone.
+    site.ok("succeed archive --genesis genesis.json");
     assert_eq!(site.ok("succeed validator0 --genesis genesis.json"), site.read("validator0.says"));
     assert!(site.path("validator0/data/ledger").is_dir() && !site.path("validator0/founding").exists());
 
@@ -116,7 +123,9 @@ fn no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was
     let ledger = qm_net::FolderDisk::open(site.path("validator0/data/ledger")).unwrap();
     ledger.write("blocks-00000000000000000001-1-0", b"x").unwrap();
     fs::remove_file(site.path("validator0/founding")).unwrap();
-    for party in ["validator0", "node0", "alice", "maker", "custodian"] {
+    fs::create_dir_all(site.path("archive/data/blocks/00000000")).unwrap();
+    site.write("archive/data/blocks/00000000/000000001706-000000001741-000000000016", "");
+    for party in ["validator0", "archive", "node0", "alice", "maker", "custodian"] {
         site.refuses(&format!("succeed {party} --genesis rival.json --check"), "the estate is too old");
     }
 
