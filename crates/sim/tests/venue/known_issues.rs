@@ -55,14 +55,17 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
 }
 
 /// H2, what is left. Two operators are being replaced. A third holds up runs, and a fourth is late towards one member of
-/// each triple, and has that one suspected with it. About three draws in ten cost more than two slots.
+/// each triple, and has that one suspected with it. That shows only if the first triple is not the sound one, so each
+/// draw gives the two other seats.
 #[test]
 #[should_panic(expected = "though three nodes could finish")]
 fn the_one_sound_triple_among_five_is_found_within_two_slots() {
-    for seed in 2695..2720 {
+    let five = [6, 2, 0, 3, 4];
+    let pairs = five.into_iter().flat_map(|dragger| five.map(|late| (late, dragger))).filter(|(a, b)| a != b);
+    for (seed, (late, dragger)) in (2695..2720).zip(pairs.cycle()) {
         let plan = Plan { stock_slots: 24, weather: Weather::JITTERY, ..Plan::calm(seed, 20) }
-            .with(3581..17_226, Role::nodes([6]), Harm::Misbehave(Drag(Ambush, 40)))
-            .with(1140..19_703, Role::nodes([2]), Harm::Misbehave(Drag(InRuns, 3000)));
+            .with(3581..17_226, Role::nodes([late]), Harm::Misbehave(Drag(Ambush, 40)))
+            .with(1140..19_703, Role::nodes([dragger]), Harm::Misbehave(Drag(InRuns, 3000)));
         may_refuse(&Plan { new_epoch: Some((2, seats(&[1, 5]))), ..plan }, 3..18, 12).assert_promises_kept();
     }
 }
