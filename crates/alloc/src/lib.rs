@@ -11,14 +11,18 @@
 //! Small blocks are the system's, and are wiped when they are freed or moved. A key is wiped when it is dropped, but a
 //! growing list, a rebalanced tree or the buffer of a hash would otherwise leave copies that outlast its epoch.
 //!
-//! This is the only unsafe code in the project.
+//! This is the only unsafe code in the project, so [`never_yield`] is here too.
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
+
+mod yielding;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr::{self, null_mut};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub use yielding::never_yield;
 
 /// Smaller and larger blocks are the system's.
 const SMALLEST_BYTES: usize = 64 << 10;

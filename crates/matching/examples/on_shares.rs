@@ -43,6 +43,7 @@ fn play<T>(what: &str, mut network: Network<T>) -> Result<T, Fault> {
 }
 
 fn main() -> Outcome<()> {
+    rayon::broadcast(|_| qm_alloc::never_yield());
     // From inside the pool, a parallel step need not wait for a sleeping thread before it can start.
     rayon::scope(|_| measure())
 }

@@ -84,10 +84,9 @@ pub(crate) fn spawn_in_pool(name: String, urgency: Urgency, work: impl FnOnce() 
     let pool = ThreadPoolBuilder::new()
         .num_threads(threads)
         .thread_name(move |_| name.clone())
-        .start_handler(move |_| {
-            if urgency == Urgency::Background {
-                lower_priority();
-            }
+        .start_handler(move |_| match urgency {
+            Urgency::Now => qm_alloc::never_yield(),
+            Urgency::Background => lower_priority(),
         })
         // The worker has already halted the process.
         .panic_handler(drop);
