@@ -121,6 +121,8 @@ impl Signer {
             // One validator may be corrupt, and no more.
             Transaction::Finding(finding) => self.sign(Some(&self.keyring.validator(0).identity), finding),
             Transaction::Payment(payment) => self.sign(Some(&self.keyring.custodian().identity), payment),
+            Transaction::Decree(decree) => self.sign(Some(&self.keyring.trustee().identity), decree),
+            Transaction::Veto(veto) => self.sign(Some(&self.keyring.trader(0).identity), veto),
             Transaction::SetBack => {}
         }
     }

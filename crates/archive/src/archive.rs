@@ -47,6 +47,8 @@ pub struct Archive {
     serving: Serving,
     /// Whom it knows as the holder of each seat.
     seats: [Option<VerifyingKey>; NODES],
+    /// The edition of the relays that it knows.
+    relays_known: u64,
     status_at: Time,
     /// The checkpoint that its last life jumped to, until a later block is stored.
     hole_shows_after: Option<u64>,
@@ -61,6 +63,7 @@ impl Archive {
         Ok(Self {
             proofs: Proofs::open(record.clone(), config.keep_proofs)?,
             serving: Serving::default(),
+            relays_known: 0,
             seats: [None; NODES],
             status_at: Time(0),
             hole_shows_after: None,
@@ -136,6 +139,7 @@ impl Archive {
         self.proofs.follow(self.copier.ledger());
         self.copier.lists.drain(..).for_each(|list| self.proofs.want(now, list));
         self.know_nodes(out);
+        self.copier.ledger().posts().relays.introduce(&mut self.relays_known, true, out);
         self.proofs.advance(now, out)?;
         if self.status_at <= now {
             self.status_at = now + STATUS_EVERY;

@@ -46,6 +46,8 @@ struct Feed {
     connected: BTreeSet<Peer>,
     /// The latest epoch whose nodes it dials.
     epoch: Option<Epoch>,
+    /// The edition of the relays that it knows.
+    relays_known: u64,
     /// The height that the auditor wants, once it has asked.
     wanted: Option<u64>,
     /// Certified blocks from that height on, with no hole.
@@ -95,6 +97,7 @@ impl Live {
             venue,
             now: Time::default(),
             connected: BTreeSet::new(),
+            relays_known: 0,
             epoch: None,
             wanted: None,
             blocks: VecDeque::new(),
@@ -222,8 +225,10 @@ impl Feed {
             return;
         }
         for bulletin in &header.bulletins {
-            if let Bulletin::Committee(committee) = bulletin {
-                self.know_nodes(committee, out);
+            match bulletin {
+                Bulletin::Committee(committee) => self.know_nodes(committee, out),
+                Bulletin::Standing(standing) => standing.relays.introduce(&mut self.relays_known, true, out),
+                _ => {}
             }
         }
         self.stream.iter_mut().filter(|stream| stream.peer == peer).for_each(|stream| stream.heard = self.now);

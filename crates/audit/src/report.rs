@@ -3,6 +3,7 @@
 //! Every judgement rests on [`Report::covered`], to which a slot is added only once it has been checked. Findings
 //! explain why a slot is not there. So a fault that nobody foresaw leaves a slot uncovered, and the audit fails.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -35,6 +36,9 @@ pub struct Report {
     pub last_result: Option<Slot>,
     /// The slashings in its blocks.
     pub slashings: Vec<Slashed>,
+    /// The decrees, measures and vetoes in its blocks, and the new keys that followed, each after its block's height.
+    #[serde(default)]
+    pub changes: BTreeSet<(u64, String)>,
     /// All that it has ever found wrong, in the order found.
     pub findings: Vec<Finding>,
     /// The gaps that a person has accepted.

@@ -233,7 +233,7 @@ impl Viewer {
     }
 
     fn keys_for(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<PartyKeys> {
-        let (registered, public) = (ledger.account(self.account)?, ledger.epoch(epoch)?.keys.as_ref()?);
+        let (registered, public) = (ledger.account_in(self.account, epoch)?, ledger.epoch(epoch)?.keys.as_ref()?);
         if let Some(key) = self.untried.remove(&epoch) {
             match key.verify(public, ledger.venue().matching.party(self.account), &registered.exchange) {
                 Ok(keys) => _ = self.keys.insert(epoch, keys),
@@ -279,7 +279,8 @@ impl Viewer {
         match account {
             Account::Trader(trader) => {
                 let (mut outcome, _) = matching.read_outcome(&words)?;
-                let served = order.filter(|_| !is_refused && record.packets.get(trader).is_some());
+                let is_read = record.attempt.as_ref().is_some_and(|attempt| attempt.reads(account));
+                let served = order.filter(|_| !is_refused && is_read && record.packets.get(trader).is_some());
                 if !follows_rules(matching, &record.references, served, outcome) {
                     return Err(ViewError::Rules);
                 }

@@ -4,17 +4,16 @@ use std::fs::File;
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_gateway::fix::{Acceptor, FixSettings, Profile};
 use qm_gateway::http::{self, Access, Token};
+use qm_gateway::standing::{RELAYS_FILE, read_relays};
 use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, RuleSet, Setup, Users};
-use qm_market::{Account, MakerId, TraderId};
-use qm_net::{Meter, make_private_folder, write_privately};
-use qm_primitives::{Digest, VerifyingKey, encode};
-use qm_protocol::{RelayId, Secrets, Venue};
+use qm_market::Account;
+use qm_net::Meter;
+use qm_protocol::{RelayId, Venue};
 use tokio::net::TcpListener;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::task::JoinSet;
@@ -23,7 +22,6 @@ use tracing::info;
 use crate::folder::{Folder, read_text, read_venue};
 use crate::gauges::Gauges;
 use crate::output::{self, tell};
-use crate::reader::Reader;
 use crate::trading::show;
 
 pub const TRADER_ADDRESS: &str = "127.0.0.1:7700";
@@ -164,11 +162,12 @@ impl Premises {
         let token = Token::read_or_make(&file).with_context(|| format!("cannot use {}", file.display()))?;
         let file = self.folder.join("tokens.json");
         let users = Users::read(file.clone()).with_context(|| format!("cannot use {}", file.display()))?;
-        let account = find_account(&folder, &venue, &secrets).await?;
+        let (account, tenure) = crate::own_account::find(&folder, &venue, secrets.identity.public()).await?;
         let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
         let relays = relays.into_iter().map(RelayId).collect();
         let (via, send_lead) = (config.via, self.send_lead_ms.or(config.send_lead_ms).map(Duration::from_millis));
         let setup = Setup {
+            tenure,
             venue,
             secrets,
             home: self.folder.clone(),
@@ -217,7 +216,10 @@ impl Premises {
                         ];
                         let alarm = status.alarm.map(|_| "the account has been wronged: see `alarm` in /v1/status");
                         let halted = status.halted.map(|_| "the venue is halted: see `halted` in /v1/status");
-                        let trouble = halted.or(alarm).or((!status.ready).then_some("not in touch with the venue"));
+                        let new_key =
+                            status.new_key.map(|_| "the account is going to a new key: see `new_key` in /v1/status");
+                        let trouble =
+                            halted.or(new_key).or(alarm).or((!status.ready).then_some("not in touch with the venue"));
                         gauges.set(status.settled.map_or(0, |slot| slot + 1), trouble, &readings);
                     }
                     Err(_) => gauges.set(0, Some("the records cannot be kept"), &[]),
@@ -292,11 +294,12 @@ impl RunMaker {
 impl RunConsole {
     pub async fn start(&self) -> Result<Serving> {
         let (venue, meter) = (read_venue(&self.genesis)?, Meter::default());
+        let relays = read_relays(&self.genesis.with_extension(RELAYS_FILE), venue.id);
         let (gauges, console) = (Gauges::serve(&venue, &meter, self.monitor.as_deref())?, Console::new(venue));
         let archives = self.archives.iter().map(|card| crate::operate::read_archive(card)).collect::<Result<_>>()?;
         let mut serving = start_serving(http::listen(&self.listen).await?, console.routes())?;
         serving.tasks.spawn(async move {
-            Err(console.follow(archives, meter, |height| gauges.set(height, None, &[])).await.into())
+            Err(console.follow(archives, relays, meter, |height| gauges.set(height, None, &[])).await.into())
         });
         Ok(serving)
     }
@@ -324,30 +327,6 @@ pub fn read_rules(file: &Path, listing: &Listing) -> Result<RuleSet> {
 fn read_profile(file: &Path, listing: &Listing) -> Result<Profile> {
     let text = if file.exists() { read_text(file)? } else { String::new() };
     Profile::from_toml(&text, listing).with_context(|| format!("{} is wrong", file.display()))
-}
-
-async fn find_account(folder: &Folder, venue: &Arc<Venue>, secrets: &Secrets) -> Result<Account> {
-    let (genesis, key) = (&venue.genesis, secrets.identity.public());
-    let [trader, maker] =
-        [&genesis.traders, &genesis.makers].map(|all| all.iter().position(|(keys, _)| keys.identity == key));
-    let founding =
-        trader.map(|at| Account::Trader(TraderId(at as u32))).or(maker.map(|at| Account::Maker(MakerId(at as u16))));
-    if let Some(account) = founding {
-        return Ok(account);
-    }
-    // The ledger is asked only once, so that a later start needs no validator.
-    let (file, owner) = (folder.data().join("account"), (venue.id, key));
-    let kept =
-        std::fs::read(&file).ok().and_then(|bytes| borsh::from_slice::<((Digest, VerifyingKey), Account)>(&bytes).ok());
-    if let Some((_, account)) = kept.filter(|(of, _)| *of == owner) {
-        return Ok(account);
-    }
-    let account = Reader::connect(venue, folder.config()?.via).await?.account_of(&key);
-    let account =
-        account.context("the venue has no account with this folder's key: have the custodian admit its public.json")?;
-    make_private_folder(&folder.data())?;
-    write_privately(&file, &[&encode(&(owner, account))])?;
-    Ok(account)
 }
 
 /// Spreads accounts over the relays.

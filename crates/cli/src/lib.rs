@@ -16,6 +16,7 @@ mod observer;
 mod older;
 mod operate;
 mod output;
+mod own_account;
 mod pass;
 mod reader;
 mod server;
@@ -87,6 +88,12 @@ enum Command {
     Release(succeed::Release),
     /// Move your folder from a stopped venue to its successor. It can be repeated
     Succeed(succeed::Succeed),
+    /// Replace the price source, a relay or the custodian's key, with the trustee's offline key
+    Decree(operate::Decrees),
+    /// Refuse the new key that the custodian has announced for your account
+    Veto(operate::CastVeto),
+    /// Ask the validators where the relays are, if all of a daemon's were replaced while it was away
+    Relays(operate::FindRelays),
     /// Sign reference prices, and put them on the ledger
     Prices(operate::Prices),
     /// Run a compute node
@@ -202,6 +209,9 @@ impl Command {
             Self::Estate(estate) => estate.run().await,
             Self::Release(release) => release.run().await,
             Self::Succeed(succeed) => succeed.run().await,
+            Self::Decree(decree) => decree.run().await,
+            Self::Veto(veto) => veto.run().await,
+            Self::Relays(relays) => relays.run().await,
             Self::Prices(prices) => prices.run().await,
             Self::Node { home, self_test: true } => {
                 let folder = Folder(home.folder);

@@ -231,9 +231,9 @@ impl Server {
         let role = &*format!("{recipient:?}").to_lowercase();
         let key = self.secrets.identity.public();
         let in_genesis = listed.find(|endpoint| endpoint.key == key).map(|endpoint| endpoint.address.clone());
-        // Only a node can join later.
+        // A node can join later, and so can a relay by decree.
         ensure!(
-            in_genesis.is_some() || role == "node",
+            in_genesis.is_some() || role == "node" || (role == "relay" && self.venue.genesis.trustee.is_some()),
             "the genesis file lists no {role} with this folder's key: check both"
         );
         let address = self.config.listen.clone().or(in_genesis).with_context(|| {

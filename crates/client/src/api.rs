@@ -139,6 +139,9 @@ pub enum Report {
     Slashed(Slashing),
     /// The custodian has given notice of a new floor of traders.
     Floor(Floor),
+    /// Halted assets, frozen accounts, notices of new keys, and new relays. It comes every few slots, once there have
+    /// been any.
+    Standing(Arc<qm_protocol::Standing>),
     /// The transaction with this hash has gone to the relays.
     Submitted(Digest),
     /// A relay says that the transaction with this hash will never be applied, or that it has let go of it. That is

@@ -282,12 +282,16 @@ impl Books {
 
     /// The deposits that were not given from them, and that no person has accepted. Whoever has the custodian's key
     /// can also make the ledger forget a verdict, so while any is lacking, an instruction that they know nothing of
-    /// counts as a deposit.
+    /// counts as a deposit. So does a new key for an account, which hands its balance to somebody.
     pub fn unaccepted(&self, ledger: &Ledger) -> Numbers {
         let is_whole = self.lacking(ledger) == 0;
         let may_credit =
             |taken: Option<Instructed>| taken.map_or(!is_whole, |it| it.transfer.direction == Direction::Deposit);
-        let deposits = self.given_elsewhere(ledger).filter(|&(_, taken)| may_credit(taken));
+        let measures = ledger.measures();
+        let new_keys = measures.notices.values().map(|(_, new)| new).chain(measures.rekeyed.values());
+        let rekeyings = BTreeSet::from_iter(new_keys.map(|new| new.sequence));
+        let deposits =
+            self.given_elsewhere(ledger).filter(|&(number, taken)| may_credit(taken) || rekeyings.contains(&number));
         self.without_accepted(deposits.map(|(number, _)| number..=number).collect())
     }
 

@@ -133,3 +133,13 @@ fn a_successors_books_forget_the_verdicts_that_a_halt_voided_and_are_closed_to_t
     assert_eq!((read.last_slot(), read.has_paid(1)), (None, true));
     assert_eq!(Books::parse(text.as_bytes(), old).err(), Some(BooksError::OtherVenue));
 }
+
+#[test]
+fn an_accounts_new_key_that_these_books_did_not_give_holds_up_payments_as_a_deposit_does() {
+    let (mut stage, mut books) = honest_venue();
+    let rekey = qm_protocol::Measure::Rekey(Account::Trader(TraderId(2)), stage.keyring.trader(20).account_keys());
+    stage.block(vec![stage.measure(rekey)]);
+    assert_eq!(may_pay(&stage, &books, Course::Moving), Err(Hold::Unaccepted([2..=2].into())));
+    books.note_taken(2);
+    assert_eq!(may_pay(&stage, &books, Course::Moving), Ok(()));
+}

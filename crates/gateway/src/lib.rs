@@ -21,6 +21,7 @@ mod listing;
 mod maker;
 mod office;
 mod problem;
+pub mod standing;
 mod store;
 mod succession;
 #[cfg(test)]

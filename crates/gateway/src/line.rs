@@ -18,6 +18,7 @@ use tracing::{error, info, warn};
 
 use crate::indication::Spreads;
 use crate::maker::Anchor;
+use crate::standing::{self, RELAYS_FILE};
 use crate::store::{Change, Entry, Mark, Store, disk};
 use crate::succession::Earlier;
 use crate::{Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
@@ -36,7 +37,7 @@ pub struct Line {
     pub(crate) store: Store,
     venue: String,
     /// The slots before this one were its predecessors'.
-    first_slot: Slot,
+    pub(crate) first_slot: Slot,
     /// Where the records are.
     pub(crate) folder: PathBuf,
     /// Only a maker has one.
@@ -62,6 +63,8 @@ pub struct Line {
     /// The slot after the latest whose verdict this life has heard.
     heard: Slot,
     account: Account,
+    /// The venue's id, and what its file of relays holds.
+    new_relays: (qm_primitives::Digest, qm_protocol::NewRelays),
     /// The account is in the genesis file, or has been in a result's roster.
     takes_part: bool,
     /// The first slot that this life has sent for.
@@ -118,6 +121,8 @@ impl Line {
             symbols: listing.symbols.clone(),
             decimals: listing.decimals,
             new_floor: None,
+            new_key: None,
+            restrictions: Vec::new(),
             trouble: None,
             alarm: None,
             desk_halt: None,
@@ -140,6 +145,7 @@ impl Line {
             began_from: mark.next.unwrap_or_default(),
             uptime: Duration::ZERO,
             reach_slots: 2 * u64::from(venue.genesis.terms.deadline_slots) + 2,
+            new_relays: (venue.id, standing::read_relays(&file.with_file_name(RELAYS_FILE), venue.id)),
             heard: venue.first_slot(),
             account,
             takes_part: venue.genesis.accounts().any(|(founder, _)| founder == account),
@@ -185,7 +191,8 @@ impl Line {
     /// How the client must be set up to report all that these records lack.
     pub(crate) fn client_config(&self) -> Config {
         let (resume, gaps) = (self.resume(), self.lacked());
-        Config { resume, whole_history: true, gaps, send_lead: self.send_lead, ..Config::default() }
+        let new_relays = self.new_relays.1.clone();
+        Config { new_relays, resume, whole_history: true, gaps, send_lead: self.send_lead, ..Config::default() }
     }
 
     /// Takes in one of the client's reports.
@@ -250,6 +257,23 @@ impl Line {
             _ => self.mark.outage_from.filter(|&from| settled.slot < from),
         };
         self.takes_part |= matches!(settled.verdict, Verdict::Result { roster, .. } if roster.covers(self.account));
+    }
+
+    fn take_standing(&mut self, now: Time, standing: &qm_protocol::Standing) {
+        let new_key = standing::new_key(standing, self.account);
+        let restrictions = standing::restrictions(standing, self.account, &self.listing);
+        if (&new_key, &restrictions) != (&self.status.new_key, &self.status.restrictions) {
+            new_key.iter().for_each(|notice| error!("{notice}"));
+            warn!(?restrictions, "the custodian has taken or ended a measure");
+            (self.status.new_key, self.status.restrictions) = (new_key, restrictions);
+            self.events.push(Event::Status(self.status()));
+        }
+        if self.new_relays.1.edition < standing.relays.edition {
+            match standing::write_relays(&self.folder.join(RELAYS_FILE), self.new_relays.0, &standing.relays) {
+                Ok(()) => self.new_relays.1 = standing.relays.clone(),
+                Err(error) => self.trouble(now, format!("cannot note the new relays for the next start: {error}")),
+            }
+        }
     }
 
     fn mismatch(&mut self, slot: Slot) {
@@ -336,6 +360,7 @@ impl Line {
                 self.trouble(now, format!("no relay or archive has supplied slots {first} to {last}. {advice}"));
                 self.is_trouble_a_gap = true;
             }
+            Report::Standing(standing) => self.take_standing(now, standing),
             Report::Floor(floor) => {
                 let notice =
                     format!("from slot {}, orders are served among {} traders or more", floor.from, floor.traders);

@@ -35,6 +35,8 @@ const HUSH_PART: u32 = 25;
 
 /// What a daemon needs.
 pub struct Setup {
+    /// See [`Config::tenure`].
+    pub tenure: Option<(qm_protocol::Epoch, qm_market::Slot)>,
     /// The only thing that it trusts.
     pub venue: Arc<Venue>,
     /// The account's keys.
@@ -120,8 +122,14 @@ impl<K: Keeper> Office<K> {
         qm_net::make_private_folder(&setup.folder)?;
         let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
         line.send_lead = setup.send_lead;
+        line.first_slot = setup.tenure.map_or(line.first_slot, |(_, first)| first);
         let keeper = keeper(&mut line)?;
-        let config = Config { relays: setup.relays.clone(), archives: setup.archives.clone(), ..line.client_config() };
+        let config = Config {
+            tenure: setup.tenure,
+            relays: setup.relays.clone(),
+            archives: setup.archives.clone(),
+            ..line.client_config()
+        };
         let (link, journal) =
             (SigningKey::from_seed(&rand::random()), Arc::new(PostscriptDisk::open(setup.folder.join("journal"))?));
         let accounts = vec![(account, setup.secrets.clone())];

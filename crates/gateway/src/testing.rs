@@ -146,6 +146,7 @@ pub fn result(slot: u64, heard: Time) -> Settled {
 
 pub fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
     Setup {
+        tenure: None,
         venue: stage.venue,
         secrets: stage.keyring.trader(0),
         home: folder.into(),

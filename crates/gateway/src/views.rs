@@ -35,6 +35,11 @@ pub struct Status {
     pub missing_slots: u64,
     /// The last change of the floor of traders that the custodian has given notice of while the daemon ran.
     pub new_floor: Option<String>,
+    /// The custodian's notice that this account will get a new key, unless this one vetoes it.
+    pub new_key: Option<String>,
+    /// A line for each halted asset, and one if this account is frozen.
+    #[serde(default)]
+    pub restrictions: Vec<String>,
     /// The assets.
     pub symbols: Vec<String>,
     /// The most digits that a price has after the point.

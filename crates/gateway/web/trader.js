@@ -106,7 +106,7 @@ function showStatus(status) {
   if (status.desk_halt) showLink("bad", "halted");
   else if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
-  say("notice", status.halted ?? status.alarm ?? status.desk_halt ?? status.trouble);
+  say("notice", status.halted ?? status.new_key ?? status.alarm ?? status.desk_halt ?? status.trouble ?? status.restrictions?.join("; "));
   $("send").disabled = !status.ready || !!status.desk_halt;
   if (!form.symbol.length) form.symbol.append(...status.symbols.map((symbol) => el("option", "", symbol)));
   if (me.role === "halt") return;

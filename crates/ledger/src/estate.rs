@@ -6,7 +6,7 @@ use qm_market::Account;
 use qm_protocol::estate::{
     Charter, End, Estate, FORMAT, Keys, LastBalances, MaskedState, Penalty, SinceFormat1, Stake, Unfinished, Unreleased,
 };
-use qm_protocol::{Slashing, Venue};
+use qm_protocol::{Posts, Slashing, Venue};
 
 use crate::{EpochRecord, Ledger, SlotRecord};
 
@@ -32,7 +32,7 @@ impl Ledger {
         let bonds = self.state.accountability.bonds();
         Ok(Estate {
             format: FORMAT,
-            venue: charter(&self.venue),
+            venue: charter(&self.venue, self.posts()),
             end: self.end(),
             balances: self.last_balances()?,
             epochs: self.epochs().iter().filter(|record| needed.contains(&record.epoch)).map(keys).collect(),
@@ -50,7 +50,13 @@ impl Ledger {
 
     fn since_format_1(&self) -> SinceFormat1 {
         let spares = &self.state.registry.spares;
-        SinceFormat1 { spare_keys: spares.keys.clone(), left_keys: spares.left.clone() }
+        SinceFormat1 {
+            spare_keys: spares.keys.clone(),
+            left_keys: spares.left.clone(),
+            payments: self.state.registry.payments().collect(),
+            measures: self.measures().clone(),
+            revoked: self.posts().revoked.clone(),
+        }
     }
 
     fn end(&self) -> End {
@@ -99,7 +105,7 @@ impl Ledger {
     }
 }
 
-fn charter(venue: &Venue) -> Charter {
+fn charter(venue: &Venue, posts: &Posts) -> Charter {
     let genesis = &venue.genesis;
     Charter {
         id: venue.id,
@@ -112,9 +118,9 @@ fn charter(venue: &Venue) -> Charter {
         proof: genesis.proof,
         slot_ms: genesis.terms.slot_ms,
         validators: genesis.validators.clone(),
-        relays: genesis.relays.clone(),
-        custodian: genesis.custodian,
-        price_source: genesis.price_source,
+        relays: posts.relays.all(genesis).cloned().collect(),
+        custodian: posts.custodian,
+        price_source: posts.price_source,
     }
 }
 

@@ -103,7 +103,9 @@ impl Ledger {
             Transaction::Result(result) => safety.check_result(cx, result),
             Transaction::LateReceipt(receipt) => self.check_late_receipt(receipt),
             Transaction::Notice(notice) => self.check_notice(notice),
-            Transaction::References(references) => registry.references.check(cx.venue, safety.next_seal(), references),
+            Transaction::References(references) => {
+                registry.references.check(cx.venue, &registry.posts.price_source, safety.next_seal(), references)
+            }
             Transaction::Instruction { instruction, consents } => {
                 valid_if(safety.halt().is_none(), "the venue is halted")?;
                 registry.check_instruction(cx.venue, instruction, consents)
@@ -111,6 +113,8 @@ impl Ledger {
             Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
             Transaction::Finding(finding) => accountability.check_finding(cx, safety, finding),
             Transaction::Payment(payment) => registry.check_payment(cx.venue, payment),
+            Transaction::Decree(decree) => registry.check_decree(cx.venue, decree),
+            Transaction::Veto(veto) => registry.check_veto(cx.venue, veto),
             Transaction::SetBack => valid_if(false, "only a leader sets the time back, in a block of its own"),
         }
     }
@@ -187,6 +191,8 @@ impl Ledger {
             Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
             Transaction::Payment(payment) => self.state.registry.record_payment(&payment.body),
+            Transaction::Decree(decree) => self.state.registry.record_decree(&self.venue, &decree.body.appointment),
+            Transaction::Veto(veto) => self.state.registry.record_veto(&veto.body),
             Transaction::SetBack => {}
         }
         self.dispatch();
@@ -235,7 +241,7 @@ impl Ledger {
             // A late seal must not cost the makers their quotes in a later slot, so it is waited for only so long.
             let waited_for = schedule.open_slot(*time - schedule.slot_length() / 2).max(safety.next_seal());
             let slots = safety.next_seal()..Slot(waited_for.0 + ANNOUNCED_AHEAD);
-            registry.references.announce(&self.venue, slots, &mut self.effects);
+            registry.references.announce(&self.venue, slots, &registry.measures.halted, &mut self.effects);
             self.dispatch();
         }
     }
@@ -246,6 +252,7 @@ impl Ledger {
         let (cx, safety, _, out) = self.parts();
         let skipped = safety.skip_outage(cx, out);
         self.state.checkpoint.1.0 += skipped;
+        self.state.registry.end_notices(self.state.safety.next_seal(), skipped);
         self.dispatch();
     }
 

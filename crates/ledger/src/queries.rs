@@ -139,6 +139,31 @@ impl Ledger {
         self.state.registry.is_unpaid(sequence)
     }
 
+    /// The keys that an account has in an epoch.
+    pub fn account_in(&self, account: Account, epoch: Epoch) -> Option<&AccountKeys> {
+        self.state.registry.account_in(&self.venue, account, epoch)
+    }
+
+    /// The account that has or had this identity key, and for which epochs.
+    pub fn tenure(&self, key: &qm_primitives::VerifyingKey) -> Option<(Account, std::ops::Range<Epoch>)> {
+        self.state.registry.tenure(&self.venue, key)
+    }
+
+    /// The accounts that take no part in a slot, as they are frozen or between two keys.
+    pub fn barred(&self, slot: Slot) -> std::collections::BTreeSet<Account> {
+        self.state.registry.barred(slot)
+    }
+
+    /// Who the custodian, the price source, the relays and the trustee are.
+    pub fn posts(&self) -> &qm_protocol::Posts {
+        &self.state.registry.posts
+    }
+
+    /// Halted assets, frozen accounts and new keys.
+    pub fn measures(&self) -> &qm_protocol::Measures {
+        &self.state.registry.measures
+    }
+
     /// The payment that stands for a withdrawal, if it is among the latest.
     pub fn payment(&self, sequence: u64) -> Option<qm_protocol::Payment> {
         self.state.registry.payment(sequence)

@@ -273,6 +273,17 @@ impl Stage {
         Transaction::Payment(self.keyring.custodian().identity.sign(&self.venue.id, payment))
     }
 
+    /// The first trustee's next decree.
+    pub fn decree(&self, appointment: qm_protocol::Appointment) -> Transaction {
+        let decree = qm_protocol::Decree { number: self.ledger.posts().next_decree, appointment };
+        Transaction::Decree(self.keyring.trustee().identity.sign(&self.venue.id, decree))
+    }
+
+    /// The custodian's next instruction, which is a measure.
+    pub fn measure(&self, measure: qm_protocol::Measure) -> Transaction {
+        self.instruct(Command::Measure(measure), &[])
+    }
+
     /// A validator's finding.
     pub fn finding(&self, validator: u8, accusation: &Arc<Accusation>, holds: bool) -> Transaction {
         let finding = Finding { validator: ValidatorId(validator), accusation: accusation.clone(), holds };

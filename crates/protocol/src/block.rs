@@ -136,6 +136,8 @@ pub enum Bulletin {
     Halted(Halt),
     /// These slots closed while the ledger was down. None is sealed, and the verdict on each is [`Refusal::Outage`].
     Skipped(Range<Slot>),
+    /// Once there has been a measure or a new relay, this comes with a verdict every few slots.
+    Standing(Arc<crate::Standing>),
 }
 
 impl Bulletin {
@@ -178,6 +180,8 @@ pub struct Committee {
     pub nodes: [Operator; NODES],
     /// The 21 public keys.
     pub keys: PairKeys,
+    /// The accounts that have been given new keys at this venue by this epoch, and from which.
+    pub rekeyed: Vec<(qm_market::Account, Epoch)>,
 }
 
 impl Committee {

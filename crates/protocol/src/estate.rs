@@ -7,7 +7,7 @@
 //! Every later program must read every estate, so each type here is a stored format. `docs/succession.md` describes the
 //! file, and `crates/selftest/specimen` pins one of format 1.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Balances, Holding, Ladder, Limits, Slot};
@@ -68,6 +68,15 @@ pub struct SinceFormat1 {
     /// The keys that were left for the seats that missed their making.
     #[serde(with = "json::hex")]
     pub left_keys: BTreeMap<(Epoch, NodeId), LeftKeys>,
+    /// The custodian's latest payments and retractions.
+    #[serde(with = "json::hex")]
+    pub payments: Vec<crate::Payment>,
+    /// Halted assets, frozen accounts and new keys.
+    #[serde(with = "json::hex")]
+    pub measures: crate::Measures,
+    /// The keys that decrees have replaced.
+    #[serde(with = "json::hex")]
+    pub revoked: BTreeSet<VerifyingKey>,
 }
 
 impl SinceFormat1 {
@@ -86,7 +95,7 @@ pub struct LeftKeys {
     pub handovers: BTreeMap<NodeId, Handover>,
 }
 
-/// The parts of a [genesis file](crate::Genesis) that a successor must know.
+/// The parts of a [genesis file](crate::Genesis) that a successor must know, as decrees have left them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs, reason = "the fields are the genesis file's")]

@@ -83,6 +83,7 @@ impl Blueprint {
             relays: endpoints("relay", self.relays),
             custodian: keyring.custodian().identity.public(),
             price_source: keyring.price_source().identity.public(),
+            trustee: Some(crate::Trustee(keyring.trustee().identity.public())),
             traders: accounts("trader", self.traders),
             makers: accounts("maker", self.makers),
             predecessor: None,
@@ -136,6 +137,11 @@ impl Keyring {
     /// The price source's secrets.
     pub fn price_source(&self) -> Secrets {
         self.of("price source", 0)
+    }
+
+    /// The trustee's secrets.
+    pub fn trustee(&self) -> Secrets {
+        self.of("trustee", 0)
     }
 
     fn of(&self, role: &str, index: usize) -> Secrets {

@@ -48,6 +48,9 @@ pub struct Genesis {
     /// Signs reference prices.
     #[serde(with = "json::hex")]
     pub price_source: VerifyingKey,
+    /// Can replace those two keys, and the relays.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trustee: Option<Trustee>,
     /// The first traders, and their opening balances.
     #[serde(with = "json::accounts")]
     pub traders: Vec<(AccountKeys, Balances)>,
@@ -63,6 +66,10 @@ pub struct Genesis {
     /// What every program that joins the venue must compute.
     pub build: Build,
 }
+
+/// The identity key that signs [decrees](crate::Decree).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Trustee(#[serde(with = "json::hex")] pub VerifyingKey);
 
 /// The known answers of the program that founded a venue. The `qm-selftest` crate records and checks them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -103,6 +110,8 @@ pub struct Terms {
     pub floor_traders: u32,
     /// How long after it is announced a new floor takes effect.
     pub floor_notice_slots: u32,
+    /// For how long, of a running ledger, an account can veto a new key.
+    pub rekey_notice_slots: u32,
     /// New keys are made once an epoch has served this long.
     pub rotation_slots: u32,
     /// What each operator stands to lose.
@@ -126,6 +135,7 @@ impl Terms {
             stock_slots: 120,
             floor_traders: 2,
             floor_notice_slots: slots_in(3_600_000, 1),
+            rekey_notice_slots: slots_in(3 * 86_400_000, 16),
             rotation_slots: slots_in(86_400_000, 1),
             bond: 1_000_000,
         }

@@ -42,6 +42,10 @@ pub enum Transaction {
     /// Put alone in a block by a validator, when wrong clocks have carried the ledger's time ahead. That goes back to the
     /// block's, and the schedule with it. The numbers of slots only rise, and [some](crate::Terms::set_back_skip) are skipped.
     SetBack,
+    /// Signed by the trustee. A halted venue still takes it.
+    Decree(Signed<crate::Decree>),
+    /// Signed by an account that has notice of a new key.
+    Veto(Signed<crate::Veto>),
 }
 
 impl Transaction {
@@ -161,6 +165,8 @@ pub enum Command {
     NewEpoch(Vec<(NodeId, Operator)>),
     /// Changes the floor of traders, after the notice that the terms ask for.
     SetFloor(u32),
+    /// Acts on one asset or account.
+    Measure(crate::Measure),
 }
 
 /// Something that a node tells the ledger.

@@ -125,6 +125,7 @@ impl Genesis {
         let accounts = self.accounts().flat_map(|(_, (keys, _))| [keys.identity.0, keys.exchange.0]);
         let mut keys: Vec<_> = self.endpoints().map(|endpoint| endpoint.key.0).chain(accounts).collect();
         keys.extend(self.nodes.iter().map(|node| node.exchange.0));
+        keys.extend(self.trustee.iter().flat_map(|trustee| [trustee.0.0, self.custodian.0, self.price_source.0]));
         keys.sort_unstable();
         keys.windows(2).find(|two| two[0] == two[1]).map_or(Ok(()), |two| Err(GenesisError::SharedKey(two[0])))
     }
@@ -144,6 +145,7 @@ impl Terms {
         need(self.tolerance_slots > 0, "terms.tolerance_slots: at least 1")?;
         need(self.reference_life_slots > 0, "terms.reference_life_slots: at least 1")?;
         need(self.floor_notice_slots > 0, "terms.floor_notice_slots: at least 1")?;
+        need(self.rekey_notice_slots >= 16, "terms.rekey_notice_slots: at least 16, so that daemons hear of it")?;
         need(self.rotation_slots > 0, "terms.rotation_slots: at least 1")?;
         need(self.backlog_slots > 0, "terms.backlog_slots: at least 1")?;
         need(

@@ -47,9 +47,9 @@ impl Relay {
         if named.len() > ACCOUNTS_PER_MESSAGE {
             return Err(Grievance::TooLong);
         }
-        let (mut claims, mut unknown) = (Vec::new(), None);
+        let (ledger, mut claims, mut unknown) = (self.follower.ledger(), Vec::new(), None);
         for &(account, signature) in named.iter().filter(|(account, _)| !self.guests.carries(link, *account)) {
-            match self.follower.ledger().account(account) {
+            match ledger.account_in(account, ledger.epoch_of(ledger.next_verdict()).epoch) {
                 Some(keys) => claims.push((account, keys.identity, signature)),
                 None => unknown = Some(Grievance::UnknownAccount(account)),
             }

@@ -26,6 +26,8 @@ mod engine;
 mod ledger;
 mod lockstep;
 mod node;
+#[cfg(test)]
+mod rekeying;
 mod script;
 #[cfg(test)]
 mod specimen;

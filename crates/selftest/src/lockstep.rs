@@ -27,6 +27,8 @@ pub(crate) struct Lockstep {
     pub stage: Stage,
     /// The accounts that send packets.
     pub senders: Roster,
+    /// The traders among them that have other secrets than the keyring's.
+    pub rekeyed: BTreeMap<TraderId, Secrets>,
     /// For the next block, by their authors and their bytes.
     pub notices: BTreeMap<(NodeId, Vec<u8>), Transaction>,
     cores: BTreeMap<Address, Box<dyn Core<Note = Note>>>,
@@ -52,8 +54,8 @@ impl Lockstep {
             let links = links.map(|(peer, key)| Event::Connected { peer, key });
             events.extend([Event::Start].into_iter().chain(links).map(|event| ((seat, None), event)));
         }
-        let (senders, (notices, receipts, votes)) = (stage.ledger.roster(), Default::default());
-        Some(Self { stage, senders, notices, cores, events, receipts, votes })
+        let (senders, (rekeyed, notices, receipts, votes)) = (stage.ledger.roster(), Default::default());
+        Some(Self { stage, senders, rekeyed, notices, cores, events, receipts, votes })
     }
 
     /// The first traders and makers send something for the open slot. Any words will do, as they are under a pad.
@@ -68,7 +70,8 @@ impl Lockstep {
         for (seat, operator) in NodeId::all().zip(&venue.genesis.nodes) {
             let packet = |index: usize| {
                 let (trader, words) = (TraderId(index as u32), [index as u32 + 1; _]);
-                let key = keyring.trader(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
+                let secrets = self.rekeyed.get(&trader).cloned().unwrap_or_else(|| keyring.trader(index));
+                let key = secrets.exchange.mac_key(&venue.id, &operator.exchange).ok()?;
                 Some((trader, words, key.tag(&Packet::tagged(epoch, slot, trader, words))))
             };
             let packets = (0..self.senders.traders as usize).map(packet).collect::<Option<_>>()?;

@@ -28,13 +28,15 @@ fn staged() -> Stage {
         let terms = &mut blueprint.terms;
         (terms.opening_stock_slots, terms.stock_slots) = (4, 4);
         (terms.tolerance_slots, terms.reference_life_slots) = (1, 4);
-        terms.floor_notice_slots = 2;
+        (terms.floor_notice_slots, terms.rekey_notice_slots) = (2, 16);
     });
     stage.step();
     deal_falsely(&mut stage);
     let mut stage = stage.open();
     trade(&mut stage);
     fail(&mut stage);
+    intervene(&mut stage);
+    stage.slots(5);
     lie(&mut stage);
     rotate(&mut stage);
     // Every process was down for a while.
@@ -124,7 +126,6 @@ fn fail(stage: &mut Stage) {
         let notices = [(0, Says::Demand(demand))].into_iter().chain(answer);
         stage.block(notices.map(|(seat, says)| stage.says(FIRST, node(seat), says)).collect());
     }
-    stage.slots(5);
 }
 
 /// Evidence that holds, and evidence that does not.
@@ -185,6 +186,21 @@ fn rotate(stage: &mut Stage) {
     stage.slots(8);
 }
 
+/// Measures, of which one new key is vetoed and one is given some slots later, and then decrees.
+fn intervene(stage: &mut Stage) {
+    let (keyring, trader) = (stage.keyring.clone(), |id| Account::Trader(TraderId(id)));
+    let veto = Veto { account: trader(1), sequence: stage.ledger.next_instruction() };
+    let rekey = |id| Measure::Rekey(trader(id), keyring.trader(10 + id as usize).account_keys());
+    for measure in [rekey(1), rekey(2), Measure::HaltAsset(Asset(1)), Measure::Freeze(trader(3))] {
+        stage.block(vec![stage.measure(measure)]);
+    }
+    stage.block(vec![Transaction::Veto(keyring.trader(1).identity.sign(&stage.venue.id, veto))]);
+    let relay = Appointment::Relay(RelayId(0), keyring.relay(2).endpoint("new:1"));
+    for appointment in [relay, Appointment::PriceSource(keyring.trader(13).identity.public())] {
+        stage.block(vec![stage.decree(appointment); 2]);
+    }
+}
+
 /// A message of one word.
 fn header(stage: &Stage, job: JobId, seat: usize, kind: Kind, share: u32) -> Signed<Header> {
     let hashes = hash_chunks(&[Word::new(share)]);
@@ -205,6 +221,7 @@ mod tests {
         }
         let transfers = Vec::from_iter(stage.ledger.settled_transfers().map(|settled| settled.took_effect));
         assert_eq!(transfers, [true, true, false, true]);
+        assert_eq!((stage.ledger.measures().rekeyed.len(), stage.ledger.posts().next_decree), (1, 2));
         let by_later_epoch = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { epoch, .. }) if *epoch > FIRST);
         assert!(stage.bulletins().any(by_later_epoch) && !stage.refusals().is_empty() && !stage.snapshots.is_empty());
     }

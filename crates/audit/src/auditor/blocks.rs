@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use qm_ledger::Ledger;
 use qm_market::Slot;
-use qm_protocol::{Bulletin, FinalBlock, Halt, Refusal, Slashing, Snapshot, Verdict};
+use qm_primitives::Signed;
+use qm_protocol::{Bulletin, Command, FinalBlock, Halt, Refusal, Slashing, Snapshot, Transaction, Verdict};
 use qm_record::Record;
 
 use super::{Auditor, Event, Pending, Place, Reading};
@@ -73,6 +74,7 @@ impl Auditor {
             return Err(io::Error::other(format!("the next block is missing, and block {} comes", header.height)));
         }
         let (before, slot) = (self.ledger.time(), self.ledger.next_verdict());
+        let notices = Vec::from_iter(self.ledger.measures().notices.values().map(|(_, new)| new.sequence));
         let applied = self.ledger.apply(&block.block);
         if applied.header != *header {
             let detail =
@@ -84,6 +86,8 @@ impl Auditor {
         self.clock += header.time.since(before).min(self.ledger.venue().genesis.terms.span(1));
         self.report.blocks.insert(header.height..=header.height);
         self.report.time_micros = header.time.0;
+        let is_taken = |(at, _): &(usize, _)| applied.rejected.binary_search_by_key(at, |(at, _)| *at).is_err();
+        self.note_changes(block.block.transactions.iter().enumerate().filter(is_taken).map(|(_, it)| it), &notices);
 
         for bulletin in &header.bulletins {
             match *bulletin {
@@ -107,6 +111,24 @@ impl Auditor {
             self.next_place = Some((self.ledger.next_verdict(), Arc::new(place)));
         }
         Ok(())
+    }
+
+    /// `notices` are the numbers of those that stood before these transactions.
+    fn note_changes<'a>(&mut self, taken: impl Iterator<Item = &'a Transaction>, notices: &[u64]) {
+        let asked = taken.filter_map(|transaction| match transaction {
+            Transaction::Decree(signed) => Some(signed.body.to_string()),
+            Transaction::Veto(Signed { body, .. }) => {
+                Some(format!("{} vetoes instruction {}", body.account, body.sequence))
+            }
+            Transaction::Instruction { instruction: Signed { body, .. }, .. } => {
+                let Command::Measure(measure) = &body.command else { return None };
+                Some(format!("instruction {}: {}", body.sequence, measure.in_words(&self.ledger.venue().genesis)))
+            }
+            _ => None,
+        });
+        let given = self.ledger.measures().rekeyed.iter().filter(|(_, new)| notices.contains(&new.sequence));
+        let given = given.map(|((account, from), _)| format!("{account} has its new key from epoch {}", from.0));
+        self.report.changes.extend(asked.chain(given).map(|change| (self.ledger.height(), change)));
     }
 
     /// An earlier life may have seen a later one.

@@ -172,12 +172,15 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
         }
         None => estate.balances.clone(),
     };
+    let (later, named_later) = (&own.since_format_1, &named.since_format_1);
     let parts = [
         ("genesis file", (own.format, &own.venue) == (named.format, &named.venue)),
         ("balances", state(own) == state(named) && own.unfinished == named.unfinished),
         ("accounts", (&own.traders, &own.makers) == (&named.traders, &named.makers)),
         ("transfers", own.money == named.money && own.end.next_instruction == named.end.next_instruction),
         ("bonds", (&own.bonds, &own.penalties) == (&named.bonds, &named.penalties)),
+        ("measures", (&later.measures, &later.revoked) == (&named_later.measures, &named_later.revoked)),
+        ("payments", later.payments == named_later.payments),
         ("halt", own.end.void_from == named.end.void_from),
         ("last block", own.end.height != named.end.height),
     ];

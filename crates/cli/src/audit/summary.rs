@@ -89,6 +89,7 @@ fn as_json(venue: &Venue, report: &Report) -> Value {
         "blocks": report.blocks,
         "last_block_time": timestamp(Time(report.time_micros)),
         "slashings": report.slashings,
+        "changes": report.changes,
         "findings": Vec::from_iter(report.findings.iter().map(finding)),
         "accepted": report.accepted,
     })
@@ -111,6 +112,7 @@ fn in_words(venue: &Venue, report: &Report) -> Vec<String> {
     for it in &report.slashings {
         lines.push(format!("           {} lost {} after slot {}: {}", it.node, it.amount, it.slot, it.evidence));
     }
+    lines.extend(report.changes.iter().map(|(height, change)| format!("change     in block {height}, {change}")));
     for finding in &report.findings {
         let heading = match report.standing(finding) {
             Standing::Open if finding.kind.is_omission() => "UNVERIFIED",

@@ -60,13 +60,18 @@ impl MakeViewingKey {
             Some(archive) => latest_ledger(&venue, archive)?,
             None => Reader::connect_even_if_stalled(&venue, folder.config()?.via).await?.ledger,
         };
-        let own = ledger.accounts().find(|(_, keys)| keys.identity == secrets.identity.public());
-        let (account, _) = own.context("this folder's key has no account at the venue")?;
+        let own = ledger.tenure(&secrets.identity.public());
+        let (account, tenure) = own.context("this folder's key has no account at the venue")?;
 
-        let serving = u64::from(ledger.epoch_of(ledger.next_seal()).epoch.0);
-        let Some(epochs) = self.epochs.clone().or(serving.checked_sub(1).map(|last| 0..=last)) else {
-            bail!("no epoch has ended yet. `--epochs 0` gives a key that also reads what you do until epoch 0 ends");
+        let [since, until, serving] =
+            [tenure.start, tenure.end, ledger.epoch_of(ledger.next_seal()).epoch].map(|it| u64::from(it.0));
+        let ended = (since < serving).then(|| since..=serving.min(until) - 1);
+        let Some(epochs) = self.epochs.clone().or(ended) else {
+            bail!(
+                "no epoch has ended yet. `--epochs {since}` gives a key that also reads what you do until epoch {since} ends"
+            );
         };
+        ensure!(since <= *epochs.start() && *epochs.end() < until, "{account} had another key in some of those epochs");
         let first_own = u64::from(venue.first_epoch().0);
         let mut parts = Vec::from_iter(self.earlier_part(&venue, &secrets.identity.public(), &epochs)?);
         if first_own <= *epochs.end() {

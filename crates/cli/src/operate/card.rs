@@ -17,6 +17,7 @@ pub enum Party {
     Archive,
     Custodian,
     Prices,
+    Trustee,
     Trader,
     Maker,
 }
@@ -31,6 +32,7 @@ pub enum Card {
     Archive(Endpoint),
     Custodian(AccountKeys),
     Prices(AccountKeys),
+    Trustee(AccountKeys),
     Trader(AccountKeys),
     Maker(AccountKeys),
 }
@@ -50,6 +52,7 @@ impl Card {
             }
             (Party::Custodian, None) => Self::Custodian(secrets.account_keys()),
             (Party::Prices, None) => Self::Prices(secrets.account_keys()),
+            (Party::Trustee, None) => Self::Trustee(secrets.account_keys()),
             (Party::Trader, None) => Self::Trader(secrets.account_keys()),
             (Party::Maker, None) => Self::Maker(secrets.account_keys()),
         })

@@ -178,6 +178,7 @@ pub fn describe(venue: &Venue, Instruction { sequence, command, .. }: &Instructi
                 Direction::Withdrawal => format!("withdraw {sum} from {account}"),
             }
         }
+        Command::Measure(measure) => measure.in_words(&venue.genesis),
         Command::SetFloor(traders) => format!("set the floor to {traders} traders"),
         Command::NewEpoch(newcomers) => newcomers.iter().fold("start a new epoch".into(), |text, (seat, operator)| {
             format!("{text}, with {} as {seat}", operator.endpoint.address)

@@ -8,6 +8,8 @@
 //! `audit/`. The ledger is told first, and takes that once, so only one command is the first to say it, whichever copy
 //! of the books each has.
 
+mod measures;
+
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -100,6 +102,8 @@ enum Task {
     },
     /// Change the fewest traders among whom orders are served. It takes effect after the notice in the genesis file
     Floor { traders: u32 },
+    #[command(flatten)]
+    Measure(measures::Task),
     /// Have the nodes make new keys now, and seat any new operators
     NewEpoch {
         #[command(flatten)]
@@ -128,12 +132,12 @@ impl Custodian {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
         let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
+        let mut reader = Reader::open(&venue, folder.config()?.via, &Disks::open(&venue, &self.ledger)?).await?;
         ensure!(
-            key.public() == venue.genesis.custodian,
+            key.public() == reader.ledger.posts().custodian,
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let mut reader = Reader::open(&venue, folder.config()?.via, &Disks::open(&venue, &self.ledger)?).await?;
         let turn =
             if matches!(self.task, Task::Transfers) { None } else { Some(take_turn(&folder, &mut reader).await?) };
         let mut books = books::open(&folder.0, &venue)?;
@@ -165,6 +169,7 @@ impl Custodian {
             Task::Transfers => session.list_transfers(),
             Task::Accept { numbers, decision } => session.accept(&numbers, decision),
             Task::Floor { traders } => session.set_floor(traders).await,
+            Task::Measure(task) => session.take_measure(task).await,
             Task::NewEpoch { seats, consents } => {
                 let consents = consents.iter().map(|path| Consent::read(path)).collect::<Result<Vec<_>>>()?;
                 session.new_epoch(seats.read()?, &consents).await

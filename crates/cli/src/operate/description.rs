@@ -55,6 +55,7 @@ struct Description {
     relays: Vec<PathBuf>,
     custodian: PathBuf,
     prices: PathBuf,
+    trustee: Option<PathBuf>,
     capacity: Capacity,
     /// Those of [`Terms`] that are not the usual ones.
     #[serde(default)]
@@ -126,6 +127,11 @@ impl MakeGenesis {
             for result in estate.unfinished.iter().filter(|result| !result.is_proved) {
                 tell!("  UNPROVED  slot {}, which is taken on its signers' word", result.slot);
             }
+        }
+        if venue.genesis.trustee.is_none() {
+            tell!(
+                "  trustee   none, so only a succession can replace a relay, the price source or the custodian's key"
+            );
         }
         tell!("  version   {}", venue.genesis.build.version);
         tell!("  hash      {}", hex::encode(venue.id.0));
@@ -210,6 +216,7 @@ impl Description {
         check_longest_file(circuit.state_len().max(circuit.cost().tape_words).max(circuit.cost().run_words))?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
 
+        let trustee = self.trustee.map(|it| card!(folder.join(it), Trustee)).transpose()?;
         let nodes = each(&self.nodes, |it| card!(folder.join(it), Node))?;
         let Ok(nodes) = nodes.try_into() else { bail!("nodes: list exactly {NODES}") };
         let genesis = Genesis {
@@ -219,6 +226,7 @@ impl Description {
             relays: each(&self.relays, |it| card!(folder.join(it), Relay))?,
             custodian: card!(folder.join(&self.custodian), Custodian)?.identity,
             price_source: card!(folder.join(&self.prices), Prices)?.identity,
+            trustee: trustee.map(|keys| qm_protocol::Trustee(keys.identity)),
             traders: each(&self.traders, |it| it.account(card!(folder.join(&it.keys), Trader)?, &listing))?,
             makers: each(&self.makers, |it| it.account(card!(folder.join(&it.keys), Maker)?, &listing))?,
             terms,

@@ -79,7 +79,7 @@ pub fn read_estate(path: &Path) -> Result<Estate> {
 
 fn check_against_owner(ledger: &Ledger, estate: &Estate, folder: &Folder) -> Result<()> {
     let (venue, own) = (ledger.venue(), folder.secrets()?.identity.public());
-    if own == venue.genesis.custodian {
+    if own == ledger.posts().custodian {
         let report = AuditFolder::of_custodian(folder).report(venue)?;
         let books = books::open(&folder.0, venue)?;
         check_against_custodian(ledger, &books, &report)?;

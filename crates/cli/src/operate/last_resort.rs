@@ -90,13 +90,13 @@ impl LastResort {
         let (Step::Request { folder } | Step::Share { folder, .. } | Step::Balances { folder, .. }) = &self.step;
         let folder = Folder(folder.clone());
         let (venue, secrets) = (folder.venue()?, folder.secrets()?);
-        let is_custodian = secrets.identity.public() == venue.genesis.custodian;
+        let ledger = self.copies.read(&venue, folder.config()?.via).await?;
+        let is_custodian = secrets.identity.public() == ledger.posts().custodian;
         ensure!(
             is_custodian || matches!(self.step, Step::Share { .. }),
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let ledger = self.copies.read(&venue, folder.config()?.via).await?;
         match ledger.hidden_state().slot {
             Some(slot) => remark!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
             None => remark!("At block {} of the ledger, no slot has had a result.", ledger.height()),
@@ -139,7 +139,7 @@ fn share(ledger: &Ledger, folder: &Folder, operator: &Secrets, request: &Path, o
     let (venue, state) = (ledger.venue(), ledger.hidden_state().digest);
     let signed = hex::decode(read_text(request)?.trim()).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
     let signed: Signed<Request> = signed.with_context(|| format!("{} is not a request", request.display()))?;
-    let request = signed.verify(&venue.id, &venue.genesis.custodian).context("the request is not the custodian's")?;
+    let request = signed.verify(&venue.id, &ledger.posts().custodian).context("the request is not the custodian's")?;
     ensure!(
         request.state == state,
         "the request is for other balances than the last on this ledger. If the venue is still trading, give no share. \

@@ -51,8 +51,6 @@ impl Prices {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
         let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
-        let is_source = key.public() == venue.genesis.price_source;
-        ensure!(is_source, "{} does not hold this venue's price source key", folder.0.display());
         let meter = Meter::default();
         let gauges = Gauges::serve(&venue, &meter, folder.config()?.monitor.as_deref())?;
         let mut source = Source {
@@ -87,6 +85,9 @@ impl Prices {
                     source.note_answer(id, rejection);
                 },
                 _ = looks.tick() => {
+                    let is_known = source.has_been_at_tip || venue.genesis.trustee.is_none();
+                    let is_source = !is_known || source.key.public() == source.reader.ledger.posts().price_source;
+                    ensure!(is_source, "{} does not hold this venue's price source key", folder.0.display());
                     source.sign().await?;
                     source.show(&gauges);
                 }
@@ -143,7 +144,9 @@ impl Source {
         let ledger = &self.reader.ledger;
         let life = u64::from(ledger.venue().genesis.terms.reference_life_slots);
         let is_stale = |asset: &Asset| self.taken.get(asset).is_none_or(|from| from.0 + life <= ledger.next_seal().0);
-        let stale = self.listing.assets().filter(is_stale).count() as u64;
+        let stale =
+            self.listing.assets().filter(|asset| is_stale(asset) && !ledger.measures().halted.contains(asset)).count()
+                as u64;
         let readings = [
             ("stale_references", "Assets for which this process has no fresh price on the ledger", stale),
             ("price_failures", "Lines that could not be read, and updates that were not taken", self.failures),

@@ -7,10 +7,11 @@ use anyhow::{Context, Result, ensure};
 use qm_gateway::Listing;
 use qm_ledger::Ledger;
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, Time};
-use qm_protocol::{Task, Verdict};
+use qm_protocol::{Task, ValidatorId, Verdict};
 use serde::Serialize;
 
 use super::custodian::handover;
+use super::in_force::InForce;
 use super::roll_call::silent_validators;
 use crate::folder::read_venue;
 use crate::reader::Reader;
@@ -29,6 +30,9 @@ pub struct ShowStatus {
     /// Fail if there is an alarm
     #[arg(long)]
     check: bool,
+    /// A validator that has left for good, such as validator3. Its silence is then no alarm
+    #[arg(long, value_name = "VALIDATOR", value_parser = parse_validator)]
+    departed: Vec<ValidatorId>,
 }
 
 #[derive(Serialize)]
@@ -73,6 +77,8 @@ struct Status {
     nodes: Vec<Seat>,
     former_operators: Vec<FormerOperator>,
     slashings: Vec<Penalty>,
+    #[serde(flatten)]
+    in_force: InForce,
     alarms: Vec<Alarm>,
 }
 
@@ -119,7 +125,8 @@ impl ShowStatus {
         let reader = Reader::connect_even_if_stalled(&venue, Default::default()).await?;
         let mut status = Status::of(&reader.ledger, reader.is_stalled);
         if !reader.is_stalled {
-            status.alarms.extend(silent_validators(&reader.ledger).await?.into_iter().map(|id| Alarm {
+            let silent = silent_validators(&reader.ledger).await?.into_iter();
+            status.alarms.extend(silent.filter(|id| !self.departed.contains(id)).map(|id| Alarm {
                 name: "ValidatorSilent",
                 detail: format!("validator{} signs no block, or cannot be reached from here", id.0),
             }));
@@ -132,6 +139,10 @@ impl ShowStatus {
         );
         Ok(())
     }
+}
+
+fn parse_validator(name: &str) -> Result<ValidatorId> {
+    name.strip_prefix("validator").and_then(|id| id.parse().ok()).map(ValidatorId).context("name one as validator3")
 }
 
 impl Status {
@@ -180,6 +191,7 @@ impl Status {
             nodes: NodeId::all().map(|seat| Seat::of(ledger, seat)).collect(),
             former_operators: FormerOperator::all(ledger),
             slashings: ledger.slashings().iter().map(penalty).collect(),
+            in_force: InForce::of(ledger),
             alarms: Vec::new(),
         };
         status.alarms = status.find_alarms(ledger, is_stalled);
@@ -226,7 +238,9 @@ impl Status {
         let is_behind = 2 * self.backlog > self.backlog_limit as usize;
         raise("ProofsBehind", is_behind, format!("{} results have no proof", self.backlog));
         let listing = Listing::of(&ledger.venue().genesis);
-        let stale = listing.assets().filter(|&asset| last.references.get(asset).is_none());
+        let stale = listing
+            .assets()
+            .filter(|&asset| last.references.get(asset).is_none() && !ledger.measures().halted.contains(&asset));
         let stale = Vec::from_iter(stale.map(|asset| listing.symbol(asset))).join(", ");
         raise("ReferenceStale", !stale.is_empty(), format!("there is no fresh price for {stale}"));
         alarms
@@ -295,6 +309,7 @@ impl fmt::Display for Status {
         writeln!(f, "proofs    {} results await theirs. Slots are refused above {}", self.backlog, self.backlog_limit)?;
         let Self { tolerance_slots, silence_slots, .. } = self;
         writeln!(f, "silence   the tolerance is {tolerance_slots} slots. A node is fined after {silence_slots}")?;
+        write!(f, "{}", self.in_force)?;
         writeln!(f, "\n{:<10}{:<11}{:>12}{:>10}  address", "seat", "state", "bond", "absences")?;
         for Seat { seat, address, state, bond, absences } in &self.nodes {
             writeln!(f, "node{seat:<6}{state:<11}{bond:>12}{absences:>10}  {address}")?;

@@ -20,7 +20,8 @@ pub const PAID_AND_VOID: &str =
 pub fn unaccepted(numbers: &Numbers) -> String {
     format!(
         "UNKNOWN DEPOSIT: pay nothing. The ledger has deposits that were not given from these books (instructions: {}), \
-         so the custodian's key may have been copied. `quillmark custodian FOLDER transfers` lists them. If you hold \
+         so the custodian's key may have been copied. `quillmark custodian FOLDER transfers` lists them. An account's \
+         new key counts as one, and `quillmark status` lists those. If you hold \
          the money for one, as after a restore of the books, run `quillmark custodian FOLDER accept NUMBER --by NAME \
          --reason WHY`",
         list(numbers)

@@ -27,7 +27,8 @@ pub enum Role {
     Archive,
     Daemon(Account),
     Custodian,
-    Prices,
+    /// The price source or the trustee.
+    Signer,
 }
 
 impl Role {
@@ -40,7 +41,7 @@ impl Role {
             genesis.relays.iter().any(|it| it.key == key).then_some(Self::Relay),
             account.map(|(account, _)| Self::Daemon(account)),
             (genesis.custodian == key).then_some(Self::Custodian),
-            (genesis.price_source == key).then_some(Self::Prices),
+            (genesis.price_source == key || genesis.trustee.is_some_and(|it| it.0 == key)).then_some(Self::Signer),
             matches!(Card::read(&folder.0.join("public.json")), Ok(Card::Archive(_))).then_some(Self::Archive),
         ];
         roles.into_iter().flatten().next().context(
@@ -55,7 +56,7 @@ impl Role {
         let (Party { folder, estate, .. }, key) = (party, party.secrets.identity.public());
         Ok(match self {
             _ if moving.is_over() => Box::new(()),
-            Self::Daemon(_) | Self::Prices => Box::new(()),
+            Self::Daemon(_) | Self::Signer => Box::new(()),
             Self::Custodian => {
                 let locks = books::Turn::take(&folder.0)?.zip(AuditFolder::of_custodian(folder).take()?);
                 Box::new(locks.context("stop the custodian's auditor, and any of its commands, first")?)
@@ -98,7 +99,7 @@ impl Role {
                 }
                 Ok(())
             }
-            Self::Relay | Self::Prices => Ok(()),
+            Self::Relay | Self::Signer => Ok(()),
         }
     }
 
@@ -138,7 +139,7 @@ impl Role {
                 books::write(&folder.0, &mut books::inherited(&folder.0, venue)?)?;
                 AuditFolder::of_custodian(folder).succeed(venue)?;
             }
-            Self::Relay | Self::Archive | Self::Prices => {}
+            Self::Relay | Self::Archive | Self::Signer => {}
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod clocks;
 mod hostile_relay;
 mod lead;
 mod making;
+mod measures;
 mod pads;
 mod privacy;
 mod recovery;

@@ -50,10 +50,16 @@ impl Console {
     }
 
     /// Follows the ledger until it is dropped, and tells `on_block` each height. Older evidence comes from `archives`.
-    pub async fn follow(&self, archives: Vec<Endpoint>, meter: Meter, on_block: impl Fn(u64)) -> Halted {
+    pub async fn follow(
+        &self,
+        archives: Vec<Endpoint>,
+        new_relays: qm_protocol::NewRelays,
+        meter: Meter,
+        on_block: impl Fn(u64),
+    ) -> Halted {
         let settings =
             Settings { meter, ..Settings::new(SigningKey::from_seed(&rand::random()), &self.venue, Recipient::Reader) };
-        let mut reader = match Shell::start(Reader::new(self.venue.clone(), archives), settings) {
+        let mut reader = match Shell::start(Reader::new(self.venue.clone(), archives, new_relays), settings) {
             Ok(reader) => reader,
             Err(error) => return Halted(error.to_string()),
         };

@@ -8,7 +8,8 @@ use qm_audit::Dossier;
 use qm_ledger::{Followed, Follower, Ledger};
 use qm_primitives::Time;
 use qm_protocol::{
-    Action, ArchiveId, Core, Endpoint, Event, FinalBlock, FromArchive, Message, Peer, RelayId, ToArchive, Venue,
+    Action, ArchiveId, Core, Endpoint, Event, FinalBlock, FromArchive, Message, NewRelays, Peer, RelayId, ToArchive,
+    Venue,
 };
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
@@ -25,6 +26,10 @@ pub enum Read {
 
 pub struct Reader {
     follower: Follower,
+    /// The edition of the relays that it knows.
+    relays_known: u64,
+    /// Those that it was told of at its start.
+    new_relays: NewRelays,
     archives: Vec<Endpoint>,
     /// For each archive: the height of the last evidence that it sent, and whether it owes an answer.
     read_through: BTreeMap<Peer, (u64, bool)>,
@@ -33,10 +38,18 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(venue: Arc<Venue>, archives: Vec<Endpoint>) -> Self {
+    pub fn new(venue: Arc<Venue>, archives: Vec<Endpoint>, new_relays: NewRelays) -> Self {
         let relays = (0..venue.genesis.relays.len()).map(|relay| Peer::Relay(RelayId(relay as u16)));
         let follower = Follower::new(Ledger::new(venue), relays);
-        Self { follower, archives, read_through: BTreeMap::new(), requests: 0, ask_at: Time(0) }
+        Self {
+            follower,
+            new_relays,
+            archives,
+            read_through: BTreeMap::new(),
+            relays_known: 0,
+            requests: 0,
+            ask_at: Time(0),
+        }
     }
 
     fn consult_archives(&mut self, now: Time, event: &Event<Read>, out: &mut Vec<Action<Read>>) {
@@ -82,6 +95,7 @@ impl Core for Reader {
                     endpoint,
                     dial: true,
                 }));
+                self.new_relays.introduce(&mut self.relays_known, true, out);
             }
             Event::Tick => followed = follower.tick(now, out),
             Event::ClockSet(step) => {
@@ -101,7 +115,7 @@ impl Core for Reader {
             }
             followed = follower.advance(now, out);
             if followed.is_empty() {
-                return;
+                return follower.ledger().posts().relays.introduce(&mut self.relays_known, true, out);
             }
         }
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Direction, Holding, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{Signature, Signed, Time, VerifyingKey};
-use qm_protocol::{AccountKeys, Command, Genesis, Instruction, Payment, Roster, Venue, estate};
+use qm_protocol::{AccountKeys, Command, Epoch, Genesis, Instruction, Payment, Roster, Venue, estate};
 pub use qm_protocol::{Instructed, SettledTransfer};
 
 use super::Registry;
@@ -60,11 +60,12 @@ impl Accounts {
             unpaid: Arc::default(),
             payments: Arc::default(),
         };
-        if let Some(estate::Estate { money, end, .. }) = genesis.predecessor.as_deref() {
+        if let Some(estate::Estate { money, end, since_format_1, .. }) = genesis.predecessor.as_deref() {
             accounts.totals.extend(money.totals.iter().map(|total| (total.holding, total.now)));
             (accounts.next_instruction, accounts.queued) = (end.next_instruction, money.queued.clone());
             accounts.settled = Arc::new(money.settled.iter().copied().collect());
             (accounts.forgotten, accounts.booked) = (money.forgotten, money.booked);
+            accounts.payments = Arc::new(since_format_1.payments.iter().copied().collect());
             accounts.unpaid = Arc::new(money.unpaid.iter().copied().collect());
         }
         accounts
@@ -81,8 +82,13 @@ impl Registry {
         }
     }
 
-    /// An account's public keys.
+    /// An account's latest public keys.
     pub fn account<'a>(&'a self, venue: &'a Venue, account: Account) -> Option<&'a AccountKeys> {
+        self.account_in(venue, account, Epoch(u32::MAX))
+    }
+
+    /// Those that it came with.
+    pub(super) fn first_keys<'a>(&'a self, venue: &'a Venue, account: Account) -> Option<&'a AccountKeys> {
         let (first, later, index) = match account {
             Account::Trader(id) => (&venue.genesis.traders, &self.accounts.traders, id.0 as usize),
             Account::Maker(id) => (&venue.genesis.makers, &self.accounts.makers, id.0.into()),
@@ -142,9 +148,14 @@ impl Registry {
         }
     }
 
+    /// The latest payments and retractions, oldest first.
+    pub fn payments(&self) -> impl DoubleEndedIterator<Item = Payment> {
+        self.accounts.payments.iter().copied()
+    }
+
     /// The payment that stands for a withdrawal, if it is among the latest.
     pub fn payment(&self, sequence: u64) -> Option<Payment> {
-        self.accounts.payments.iter().copied().rfind(|it| it.sequence == sequence).filter(|it| !it.is_retraction)
+        self.payments().rfind(|it| it.sequence == sequence).filter(|it| !it.is_retraction)
     }
 
     pub fn check_payment(&self, venue: &Venue, signed: &Signed<Payment>) -> Checked {
@@ -158,7 +169,7 @@ impl Registry {
             obsolete_if(is_paid, "that instruction has been paid, or is no withdrawal")?;
             obsolete_if(self.accounts.payments.contains(&signed.body), "that payment has been retracted")?;
         }
-        let by_custodian = signed.verify(&venue.id, &venue.genesis.custodian).is_ok();
+        let by_custodian = signed.verify(&venue.id, &self.posts.custodian).is_ok();
         valid_if(by_custodian, "the payment is not signed by the custodian")?;
         early_if(!has_passed, "no instruction has that number yet")
     }
@@ -241,10 +252,22 @@ impl Registry {
 
     /// Links are authenticated by identity key, so no two parties may share one.
     pub fn key_is_taken(&self, venue: &Venue, key: &VerifyingKey) -> bool {
-        let genesis = &venue.genesis;
+        let (genesis, posts) = (&venue.genesis, &self.posts);
         self.operators.contains(key)
-            || genesis.validators.iter().chain(&genesis.relays).any(|endpoint| endpoint.key == *key)
-            || self.accounts(venue).any(|(_, keys)| keys.identity == *key)
+            || genesis.validators.iter().chain(posts.relays.all(genesis)).any(|endpoint| endpoint.key == *key)
+            || [posts.custodian, posts.price_source]
+                .iter()
+                .chain(&posts.trustee)
+                .chain(&posts.revoked)
+                .any(|it| it == key)
+            || self.all_account_keys(venue).any(|keys| keys.identity == *key)
+    }
+
+    /// Those that accounts have, have had, or have notice of.
+    fn all_account_keys<'a>(&'a self, venue: &'a Venue) -> impl Iterator<Item = &'a AccountKeys> {
+        let (later, measures) = (&self.accounts, &self.measures);
+        let new = measures.notices.values().map(|(_, new)| new).chain(measures.rekeyed.values()).map(|new| &new.keys);
+        venue.genesis.accounts().map(|(_, (keys, _))| keys).chain(&*later.traders).chain(&*later.makers).chain(new)
     }
 
     pub fn check_instruction(&self, venue: &Venue, signed: &Signed<Instruction>, consents: &[Signature]) -> Checked {
@@ -253,7 +276,7 @@ impl Registry {
             instruction.sequence < self.next_instruction(),
             "an instruction with that number has been applied",
         )?;
-        let by_custodian = signed.verify(&venue.id, &venue.genesis.custodian).is_ok();
+        let by_custodian = signed.verify(&venue.id, &self.posts.custodian).is_ok();
         valid_if(by_custodian, "the instruction is not signed by the custodian")?;
         early_if(instruction.sequence > self.next_instruction(), "an instruction with a lower number is missing")?;
         match &instruction.command {
@@ -261,6 +284,7 @@ impl Registry {
             Command::Transfer(transfer) => self.check_transfer(venue, transfer),
             Command::SetFloor(traders) => self.check_floor(venue, *traders),
             Command::NewEpoch(newcomers) => self.check_new_epoch(venue, newcomers),
+            Command::Measure(measure) => self.check_measure(venue, measure),
         }?;
         self.check_consents(venue, instruction, consents)
     }
@@ -273,9 +297,13 @@ impl Registry {
         };
         valid_if(has_room, "the venue has no room for another account of that kind")?;
         valid_if(account == next, &format!("the next account of that kind is {next}"))?;
+        self.check_account_keys(venue, keys)
+    }
+
+    pub(super) fn check_account_keys(&self, venue: &Venue, keys: &AccountKeys) -> Checked {
         valid_if(keys.verify().is_ok(), "the account has not shown that it holds its exchange key")?;
         let shared = self.key_is_taken(venue, &keys.identity)
-            || self.accounts(venue).any(|(_, it)| it.exchange == keys.exchange);
+            || self.all_account_keys(venue).any(|it| it.exchange == keys.exchange);
         valid_if(!shared, "those keys are registered already")
     }
 
@@ -310,6 +338,7 @@ impl Registry {
             }
             Command::NewEpoch(newcomers) => self.record_rotation(newcomers, out),
             Command::SetFloor(traders) => self.record_floor(venue, now, *traders, out),
+            Command::Measure(measure) => self.record_measure(venue, now, *sequence, measure),
         }
     }
 }

@@ -357,10 +357,17 @@ impl Registry {
                 (Schedule::new(whole_millisecond(ready - earlier), terms.slot_ms), venue.first_slot())
             }
         };
+        let rekeyed = self.rekeyed_by(venue, self.latest_epoch().epoch);
         let Some(record) = self.epochs.last_mut() else { return };
         let Some(keys) = record.keys.clone() else { return };
-        let committee =
-            Arc::new(Committee { epoch: record.epoch, first_slot, schedule, nodes: record.nodes.clone(), keys });
+        let committee = Arc::new(Committee {
+            epoch: record.epoch,
+            first_slot,
+            schedule,
+            nodes: record.nodes.clone(),
+            keys,
+            rekeyed,
+        });
         record.committee = Some(Arc::clone(&committee));
         self.schedule = Some(schedule);
         out.push(Bulletin::Committee(committee).into());

@@ -1,16 +1,19 @@
-//! Who takes part, and under which keys: accounts, committees and their key ceremonies, the floor of traders, and reference prices.
+//! Who takes part, and under which keys: accounts, committees and their key ceremonies, the floor of traders, decrees, measures, and reference prices.
 //!
 //! It reads no other part of the ledger.
 
 mod accounts;
 mod ceremony;
 mod consents;
+mod decrees;
 mod epochs;
 mod floor;
+mod measures;
 mod references;
 mod spares;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use accounts::Accounts;
 pub use accounts::{Instructed, SettledTransfer};
@@ -21,7 +24,7 @@ use epochs::Departure;
 pub use epochs::EpochRecord;
 use qm_market::Slot;
 use qm_primitives::VerifyingKey;
-use qm_protocol::{Epoch, Floor, Schedule, Venue};
+use qm_protocol::{Epoch, Floor, Measures, Posts, Schedule, Venue};
 use references::ReferenceBook;
 pub use spares::LeftKeys;
 use spares::Spares;
@@ -41,6 +44,10 @@ pub(crate) struct Registry {
     /// The identity key of every operator that has ever been given a seat.
     operators: BTreeSet<VerifyingKey>,
     accounts: Accounts,
+    pub posts: Arc<Posts>,
+    pub measures: Arc<Measures>,
+    /// Whether clients have ever had to hear of a measure or a new relay.
+    has_standing: bool,
     pub references: ReferenceBook,
     pub spares: Spares,
 }
@@ -49,7 +56,11 @@ impl Registry {
     pub fn new(venue: &Venue) -> Self {
         let (genesis, inherited) = (&venue.genesis, EpochRecord::inherited(venue));
         let earlier = venue.predecessor().into_iter().flat_map(|estate| &estate.bonds).map(|bond| bond.operator);
+        let measures = venue.predecessor().map(|estate| estate.since_format_1.measures.clone()).unwrap_or_default();
         let mut registry = Self {
+            posts: Arc::new(decrees::first_posts(venue)),
+            has_standing: measures != Measures::default(),
+            measures: Arc::new(measures),
             schedule: None,
             holding: inherited.as_ref().map_or(venue.first_epoch(), |record| record.epoch),
             departure: inherited.as_ref().map_or_else(Departure::default, |record| Departure::after(record.epoch)),
@@ -70,7 +81,11 @@ impl Registry {
             Effect::Ejected(key) => self.unseat(*key, out),
             Effect::Settled(attempt) => self.dequeue(&attempt.transfers),
             Effect::Transferred(transfer) => self.settle(*transfer),
-            Effect::Voided(from, transfers) => self.take_back(*from, transfers),
+            Effect::Voided(from, transfers) => {
+                self.take_back(*from, transfers);
+                // Nobody is bound to watch a halted venue.
+                Arc::make_mut(&mut self.measures).notices.clear();
+            }
             _ => {}
         }
     }

@@ -3,12 +3,12 @@
 //!
 //! The order in which they reach the ledger does not matter: for each asset, the one for the latest slot stands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Asset, PRICE_BOUND, Price, ReferencePrices, Slot};
-use qm_primitives::Signed;
+use qm_primitives::{Signed, VerifyingKey};
 use qm_protocol::{Announced, Bulletin, References, Venue};
 
 use crate::context::Effect;
@@ -36,13 +36,13 @@ impl ReferenceBook {
     }
 
     /// Fixes the references of `slots`, unless they have been. The first is the next to be sealed.
-    pub fn announce(&mut self, venue: &Venue, slots: Range<Slot>, out: &mut Vec<Effect>) {
+    pub fn announce(&mut self, venue: &Venue, slots: Range<Slot>, halted: &BTreeSet<Asset>, out: &mut Vec<Effect>) {
         self.announced = self.announced.split_off(&slots.start);
         for slot in (slots.start.0 + self.announced.len() as u64..slots.end.0).map(Slot) {
             let due = self.waiting.extract_if(..(slot.next(), Asset(0)), |_, _| true);
             self.standing.extend(due.map(|((from, asset), price)| (asset, (from, price))));
             let fresh = |asset| {
-                let &(from, price) = self.standing.get(&Asset(asset))?;
+                let &(from, price) = self.standing.get(&Asset(asset)).filter(|_| !halted.contains(&Asset(asset)))?;
                 let age = u32::try_from(slot.0 - from.0).ok()?;
                 (age < venue.genesis.terms.reference_life_slots).then_some((price, age))
             };
@@ -52,6 +52,11 @@ impl ReferenceBook {
             self.announced.insert(slot, prices.clone());
             out.push(Bulletin::References(Announced { slot, prices, ages }).into());
         }
+    }
+
+    /// The price source has changed. A thief of the old key may have posted far ahead.
+    pub fn drop_unannounced(&mut self) {
+        (self.standing, self.waiting) = Default::default();
     }
 
     /// What was announced for a slot. One that is sealed unannounced has no references, and so no quotes.
@@ -64,7 +69,7 @@ impl ReferenceBook {
             && !self.waiting.contains_key(&(from, asset))
     }
 
-    pub fn check(&self, venue: &Venue, next_seal: Slot, signed: &Signed<References>) -> Checked {
+    pub fn check(&self, venue: &Venue, source: &VerifyingKey, next_seal: Slot, signed: &Signed<References>) -> Checked {
         let (References { from, prices }, genesis) = (&signed.body, &venue.genesis);
         valid_if(each_once(prices.iter().map(|it| it.0)), "give at least one price, and at most one for an asset")?;
         valid_if(prices.iter().all(|(asset, _)| asset.0 < genesis.limits.assets), "an asset is not listed")?;
@@ -72,7 +77,7 @@ impl ReferenceBook {
         valid_if(in_range, &format!("a reference must be at least 1 and below {PRICE_BOUND}"))?;
         let wanted = prices.iter().any(|&(asset, _)| self.wants(*from, asset));
         obsolete_if(!wanted, "the ledger has references for that slot, or a later one")?;
-        let by_source = signed.verify(&venue.id, &genesis.price_source).is_ok();
+        let by_source = signed.verify(&venue.id, source).is_ok();
         valid_if(by_source, "the references are not signed by the price source")?;
         early_if(from.0 > next_seal.0 + HORIZON, "that slot is too far ahead")
     }

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{ReferencePrices, Slot};
+use qm_market::{Account, ReferencePrices, Slot};
 use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
@@ -69,6 +69,8 @@ pub struct Attempt {
     pub sheet: JobId,
     /// The accounts that both cover. Any other trader's packet counts as cover.
     pub roster: Roster,
+    /// Those of them whose packets it does not read. Honest nodes leave those out of their receipts, and others may not.
+    pub barred: std::collections::BTreeSet<Account>,
     /// Too few of them sent packets to hide each other. It then reads no packet, and only applies its transfers.
     pub below_floor: bool,
     /// The balances that it starts from. While it `follows` a run, only their slot and tape are known.
@@ -175,7 +177,8 @@ impl Safety {
         let (roster, sheet) = (self.covered_from(slot, unused.roster), sheet.id);
         // Only traders who take part hide each other.
         let taking_part = packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
-        let floor = cx.registry.floor_of(slot) as usize;
+        let (floor, barred) = (cx.registry.floor_of(slot) as usize, cx.registry.barred(slot));
+        let taking_part = taking_part.filter(|&(trader, _)| !barred.contains(&Account::Trader(trader)));
         let below_floor = taking_part.take(floor).count() < floor;
         valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
         valid_if(!self.is_backlogged(cx), "too many results lack their proofs")?;
@@ -210,6 +213,7 @@ impl Safety {
             tape,
             sheet,
             roster,
+            barred,
             below_floor,
             parent,
             follows,

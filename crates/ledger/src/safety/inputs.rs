@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use qm_market::{MakerId, TraderId};
+use qm_market::{Account, MakerId, TraderId};
 use qm_matching::{PACKET_WORDS, Sealed, SealedError};
 use qm_mpc::{JobId, PartyKeys, Revealed};
 use qm_primitives::{Digest, NodeSet, Word, Words};
@@ -37,7 +37,12 @@ pub struct ProofInputs {
 impl Attempt {
     /// The traders' packets that its run reads.
     pub fn served_packets(&self) -> impl Iterator<Item = (TraderId, PacketWords)> {
-        self.packets.packets().take_while(|(trader, _)| !self.below_floor && trader.0 < self.roster.traders)
+        self.packets.packets().filter(|&(trader, _)| self.reads(Account::Trader(trader)))
+    }
+
+    /// Whether its run reads a packet from this account.
+    pub fn reads(&self, account: Account) -> bool {
+        !self.below_floor && self.roster.covers(account) && !self.barred.contains(&account)
     }
 
     /// Its inputs, given the hash that draws the slot's lotteries. The ledger admits nothing that makes this fail.
@@ -50,7 +55,9 @@ impl Attempt {
             (present[trader.0 as usize], orders[trader.0 as usize]) = (true, words.map(Word::new));
         }
         for (maker, rows) in (0..self.roster.makers).zip(quotes.chunks_mut(layout.maker_rows.into())) {
-            if let Some(words) = self.packets.quotes(MakerId(maker)).filter(|_| !self.below_floor) {
+            if let Some(words) =
+                self.packets.quotes(MakerId(maker)).filter(|_| self.reads(Account::Maker(MakerId(maker))))
+            {
                 quoting[usize::from(maker)] = true;
                 rows.iter_mut().zip(words).for_each(|(row, words)| *row = words.map(Word::new));
             }

@@ -133,6 +133,7 @@ impl Safety {
         self.slots.entry(slot).and_modify(|record| record.verdict = Some(verdict.clone()));
         out.push(Bulletin::Verdict(slot, verdict).into());
         out.extend(cx.registry.coming_floor(slot).map(|floor| Bulletin::Floor(floor).into()));
+        out.extend(cx.registry.standing(slot).map(Effect::from));
     }
 
     /// All the nonces of a settled slot, once they have been released.

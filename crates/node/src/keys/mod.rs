@@ -45,6 +45,8 @@ pub(crate) struct Keys {
 pub(crate) struct MacKeys {
     pub traders: Vec<MacKey>,
     pub makers: Vec<MacKey>,
+    /// How many new keys accounts had been given when these were agreed.
+    rekeyed: usize,
 }
 
 struct EpochKeys {
@@ -140,15 +142,18 @@ impl Keys {
         if let Some(macs) = self.more_macs.as_ref().and_then(Later::get) {
             (self.macs, self.more_macs) = (macs.clone(), None);
         }
-        let roster = cx.ledger.roster();
+        let (roster, rekeyed) = (cx.ledger.roster(), cx.ledger.measures().rekeyed.len());
+        // A new key comes with a new epoch, beside which it is little work to agree them all again.
+        let earlier = if self.macs.rekeyed == rekeyed { self.macs.clone() } else { Arc::default() };
         let (traders, makers) =
-            (self.macs.traders.len() as u32..roster.traders, self.macs.makers.len() as u16..roster.makers);
+            (earlier.traders.len() as u32..roster.traders, earlier.makers.len() as u16..roster.makers);
         if (traders.is_empty() && makers.is_empty()) || self.more_macs.is_some() {
             return;
         }
-        let traders = Vec::from_iter(exchange_keys(cx.ledger, traders.map(|id| Account::Trader(TraderId(id)))));
-        let makers = Vec::from_iter(exchange_keys(cx.ledger, makers.map(|id| Account::Maker(MakerId(id)))));
-        let (own, earlier, is_opening) = (cx.own.clone(), self.macs.clone(), cx.ledger.schedule().is_none());
+        let latest = Epoch(u32::MAX);
+        let traders = Vec::from_iter(exchange_keys(cx.ledger, latest, traders.map(|id| Account::Trader(TraderId(id)))));
+        let makers = Vec::from_iter(exchange_keys(cx.ledger, latest, makers.map(|id| Account::Maker(MakerId(id)))));
+        let (own, is_opening) = (cx.own.clone(), cx.ledger.schedule().is_none());
         self.more_macs = Some(cx.vital_chore("keys", Urgency::Background, move || {
             // A venue that has opened has had this checked by five nodes, and a node that restarts is in a hurry.
             if is_opening && earlier.traders.is_empty() {
@@ -162,6 +167,7 @@ impl Keys {
             Ok(Arc::new(MacKeys {
                 traders: extend(&earlier.traders, &traders)?,
                 makers: extend(&earlier.makers, &makers)?,
+                rekeyed,
             }))
         }));
     }
@@ -223,7 +229,7 @@ impl EpochKeys {
         }
         let is_behind = self.agreed.as_ref().is_none_or(|agreed| agreed.roster != cx.ledger.roster());
         if let Some(keys) = self.node.as_ref().filter(|_| is_behind && self.agreeing.is_none()) {
-            self.agreeing = Some(agree(cx, keys.clone(), self.agreed.clone()));
+            self.agreeing = Some(agree(cx, record.epoch, keys.clone(), self.agreed.clone()));
         }
     }
 }
@@ -246,11 +252,12 @@ pub(crate) fn keys_on_disk(
 }
 
 /// Agrees keys with the accounts that `earlier` lacks. That is 15 multiplications on the curve for each.
-fn agree(cx: &mut Context, keys: NodeKeys, earlier: Option<Agreed>) -> Later<Agreed> {
+fn agree(cx: &mut Context, epoch: Epoch, keys: NodeKeys, earlier: Option<Agreed>) -> Later<Agreed> {
     let (from, roster) = (earlier.as_ref().map_or(NOBODY, |agreed| agreed.roster), cx.ledger.roster());
     let traders = (from.traders..roster.traders).map(|id| Account::Trader(TraderId(id)));
     let makers = (from.makers..roster.makers).map(|id| Account::Maker(MakerId(id)));
-    let (newcomers, venue) = (Vec::from_iter(exchange_keys(cx.ledger, traders.chain(makers))), cx.own.venue.clone());
+    let (newcomers, venue) =
+        (Vec::from_iter(exchange_keys(cx.ledger, epoch, traders.chain(makers))), cx.own.venue.clone());
     cx.vital_chore("keys", Urgency::Background, move || {
         let empty = || Accounts::new(keys, venue.matching.parties());
         let mut accounts = earlier.map_or_else(empty, |agreed| Arc::unwrap_or_clone(agreed.accounts));
@@ -260,9 +267,13 @@ fn agree(cx: &mut Context, keys: NodeKeys, earlier: Option<Agreed>) -> Later<Agr
 }
 
 /// Each account's party number and exchange key.
-fn exchange_keys(ledger: &Ledger, accounts: impl Iterator<Item = Account>) -> impl Iterator<Item = (usize, Point)> {
+fn exchange_keys(
+    ledger: &Ledger,
+    epoch: Epoch,
+    accounts: impl Iterator<Item = Account>,
+) -> impl Iterator<Item = (usize, Point)> {
     let matching = &ledger.venue().matching;
-    accounts.filter_map(|account| Some((matching.party(account), ledger.account(account)?.exchange)))
+    accounts.filter_map(move |account| Some((matching.party(account), ledger.account_in(account, epoch)?.exchange)))
 }
 
 fn unusable_account(error: qm_mpc::KeyError) -> String {

@@ -1,0 +1,89 @@
+//! The part of `quillmark status` that shows what decrees and measures have done.
+
+use std::fmt;
+
+use qm_ledger::Ledger;
+use qm_market::Account;
+use qm_protocol::{Endpoint, NewKey};
+use serde::Serialize;
+
+/// Keys are in hex, as in each `public.json`.
+#[derive(Serialize)]
+pub struct InForce {
+    trustee: Option<String>,
+    next_decree: u64,
+    custodian: String,
+    price_source: String,
+    relays: Vec<Endpoint>,
+    halted_assets: Vec<String>,
+    frozen: Vec<String>,
+    new_keys: Vec<Rekeying>,
+}
+
+#[derive(Serialize)]
+struct Rekeying {
+    account: String,
+    key: String,
+    instruction: u64,
+    #[serde(flatten)]
+    stage: Stage,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Stage {
+    VetoUntilSlot(u64),
+    FromEpoch(u32),
+}
+
+impl InForce {
+    pub fn of(ledger: &Ledger) -> Self {
+        let (genesis, posts, measures) = (&ledger.venue().genesis, ledger.posts(), ledger.measures());
+        let name = |account: &Account| account.to_string().replace(' ', "");
+        let rekeying = |account, new: &NewKey, stage| Rekeying {
+            account: name(account),
+            key: hex::encode(new.keys.identity.0),
+            instruction: new.sequence,
+            stage,
+        };
+        let given = measures.rekeyed.iter().map(|((it, from), new)| rekeying(it, new, Stage::FromEpoch(from.0)));
+        let noticed = measures.notices.iter().map(|(it, (ends, new))| rekeying(it, new, Stage::VetoUntilSlot(ends.0)));
+        Self {
+            trustee: posts.trustee.map(|key| hex::encode(key.0)),
+            next_decree: posts.next_decree,
+            custodian: hex::encode(posts.custodian.0),
+            price_source: hex::encode(posts.price_source.0),
+            relays: posts.relays.all(genesis).cloned().collect(),
+            halted_assets: measures.halted.iter().map(|asset| genesis.symbols[asset.index()].clone()).collect(),
+            frozen: measures.frozen.keys().map(name).collect(),
+            new_keys: given.chain(noticed).collect(),
+        }
+    }
+}
+
+impl fmt::Display for InForce {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.trustee {
+            Some(key) => writeln!(f, "trustee   {key}. Next decree {}", self.next_decree)?,
+            None => writeln!(f, "trustee   none")?,
+        }
+        if self.next_decree > 0 {
+            writeln!(f, "custodian {}\nprices    {}", self.custodian, self.price_source)?;
+            for (id, relay) in self.relays.iter().enumerate() {
+                writeln!(f, "relay{id:<5}{} at {:?}", hex::encode(relay.key.0), relay.address)?;
+            }
+        }
+        for (heading, names) in [("halted", &self.halted_assets), ("frozen", &self.frozen)] {
+            if !names.is_empty() {
+                writeln!(f, "{heading:<10}{}", names.join(" "))?;
+            }
+        }
+        self.new_keys.iter().try_for_each(|Rekeying { account, key, instruction, stage }| {
+            write!(f, "new key   {key} for {account}, by instruction {instruction}, ")?;
+            match stage {
+                Stage::VetoUntilSlot(slot) => writeln!(f, "unless it is vetoed before slot {slot}"),
+                Stage::FromEpoch(epoch) => writeln!(f, "from epoch {epoch}"),
+            }
+        })
+    }
+}

@@ -1,0 +1,65 @@
+//! Which account a daemon's key is for.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use borsh::BorshDeserialize;
+use qm_gateway::standing::{RELAYS_FILE, write_relays};
+use qm_ledger::Ledger;
+use qm_market::{Account, Slot};
+use qm_net::{make_private_folder, write_privately};
+use qm_primitives::{Digest, VerifyingKey, encode};
+use qm_protocol::{Epoch, Venue};
+use tracing::info;
+
+use crate::folder::Folder;
+use crate::reader::Reader;
+
+/// In `data/`. Each begins with the venue's id and the key.
+const ACCOUNT: &str = "account";
+const TENURE: &str = "tenure";
+
+/// The account, and its [tenure](qm_client::Config::tenure) if it had another key before. Such a key waits here until
+/// it can trade. The ledger is asked only once, so that a later start needs no validator.
+pub async fn find(folder: &Folder, venue: &Arc<Venue>, key: VerifyingKey) -> Result<(Account, Option<(Epoch, Slot)>)> {
+    let owner = (venue.id, key);
+    let founding = venue.genesis.accounts().find(|(_, (keys, _))| keys.identity == key).map(|(account, _)| account);
+    if let Some(account) = founding.or_else(|| kept(folder, ACCOUNT, owner)) {
+        return Ok((account, kept(folder, TENURE, owner)));
+    }
+    let mut reader = Reader::connect(venue, folder.config()?.via).await?;
+    if let Err(why) = wait_is_over(&reader.ledger, &key) {
+        info!("{why}");
+        reader.until(|ledger| wait_is_over(ledger, &key)).await?;
+    }
+    let ledger = &reader.ledger;
+    let (account, epochs) = ledger
+        .tenure(&key)
+        .filter(|_| reader.account_of(&key).is_some())
+        .context("the venue has no account with this folder's key: have the custodian admit its public.json")?;
+    // If that epoch was overtaken, or is forgotten, a later one's first slot serves.
+    let first = ledger.epochs().iter().filter(|it| it.epoch >= epochs.start).find_map(|it| it.first_slot());
+    let tenure = first.filter(|_| epochs.start > venue.first_epoch()).map(|first| (epochs.start, first));
+    make_private_folder(&folder.data())?;
+    write_relays(&folder.data().join(RELAYS_FILE), venue.id, &ledger.posts().relays)?;
+    tenure.iter().try_for_each(|it| write_privately(&folder.data().join(TENURE), &[&encode(&(owner, it))]))?;
+    write_privately(&folder.data().join(ACCOUNT), &[&encode(&(owner, account))])?;
+    Ok((account, tenure))
+}
+
+fn kept<T: BorshDeserialize>(folder: &Folder, name: &str, owner: (Digest, VerifyingKey)) -> Option<T> {
+    let (of, kept): ((Digest, VerifyingKey), T) =
+        borsh::from_slice(&std::fs::read(folder.data().join(name)).ok()?).ok()?;
+    (of == owner).then_some(kept)
+}
+
+fn wait_is_over(ledger: &Ledger, key: &VerifyingKey) -> Result<(), String> {
+    let (measures, serving) = (ledger.measures(), ledger.epoch_of(ledger.next_verdict()).epoch);
+    if let Some((account, (ends, _))) = measures.notices.iter().find(|(_, (_, new))| new.keys.identity == *key) {
+        return Err(format!("waiting for {account}'s notice of this key to end, at slot {ends}"));
+    }
+    match measures.rekeyed.iter().find(|((_, from), new)| new.keys.identity == *key && serving < *from) {
+        Some(((account, from), _)) => Err(format!("waiting for epoch {}, in which {account} has this key", from.0)),
+        None => Ok(()),
+    }
+}

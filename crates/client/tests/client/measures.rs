@@ -1,0 +1,44 @@
+//! What a client makes of the custodian's measures and the trustee's decrees.
+
+use qm_client::{Config, Report};
+use qm_market::{Account, Status, TraderId};
+use qm_protocol::{Appointment, Command, Decree, Measure, RelayId, Transaction};
+use qm_relay::Relay;
+
+use crate::rig::{Rig, buy};
+
+const ALICE: Account = Account::Trader(TraderId(0));
+
+/// The rig's nodes sign for its packets all the same.
+#[test]
+fn a_frozen_trader_is_told_so_and_misses_its_slots_with_no_alarm_until_it_is_thawed() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config::default(), None);
+    for (slot, measure) in [(0, Measure::Freeze(ALICE)), (9, Measure::Thaw(ALICE))] {
+        rig.run_to(slot, 400);
+        rig.instruct(Command::Measure(measure));
+        rig.run_to(slot + 4, -600);
+        rig.order(alice, slot + 4, buy(7));
+    }
+    rig.run_to(17, 0);
+    assert_eq!(rig.statuses(alice), [(4, Status::Missed), (13, Status::Filled)]);
+    let frozen = rig.picked(alice, |it| if let Report::Standing(it) = it { Some(it.frozen.clone()) } else { None });
+    assert!(frozen.ends_with(&[vec![ALICE], vec![]]) && rig.troubles(alice).is_empty(), "{frozen:?}");
+}
+
+#[test]
+fn a_trader_hears_of_a_new_relay_through_the_other_and_then_trades_through_it_alone() {
+    let mut rig = Rig::new();
+    let (alice, heir) = (rig.alice(Config::default(), None), rig.keyring.relay(2).endpoint("new:1"));
+    rig.run_to(1, 400);
+    rig.world.kill(rig.relays[0]);
+    rig.relays[0] = rig.world.add_machine(heir.key);
+    rig.world.start(rig.relays[0], Relay::new(rig.venue.clone(), Default::default()));
+    let decree = Decree { number: 0, appointment: Appointment::Relay(RelayId(0), heir) };
+    rig.backstage().pool.push(Transaction::Decree(rig.keyring.trustee().identity.sign(&rig.venue.id, decree)));
+    rig.run_to(11, 400);
+    rig.world.kill(rig.relays[1]);
+    rig.order(alice, 13, buy(7));
+    rig.run_to(14, 0);
+    assert_eq!(rig.statuses(alice), [(13, Status::Filled)]);
+}

@@ -1,0 +1,68 @@
+//! What a daemon makes of the venue's [`Standing`]: notices for its owner, and where to find the relays at its next start.
+
+use std::io;
+use std::path::Path;
+
+use qm_market::Account;
+use qm_primitives::{Digest, encode};
+use qm_protocol::{NewRelays, Standing};
+
+use crate::Listing;
+
+/// The relays that have replaced those of a genesis file. A daemon keeps it beside its records.
+pub const RELAYS_FILE: &str = "relays";
+
+/// A file that is missing, damaged or another venue's names none.
+pub fn read_relays(file: &Path, venue: Digest) -> NewRelays {
+    let kept = std::fs::read(file).ok().and_then(|bytes| borsh::from_slice::<(Digest, NewRelays)>(&bytes).ok());
+    kept.filter(|(of, _)| *of == venue).map(|(_, relays)| relays).unwrap_or_default()
+}
+
+/// Writes such a file.
+pub fn write_relays(file: &Path, venue: Digest, relays: &NewRelays) -> io::Result<()> {
+    qm_net::write_atomically(file, &[&encode(&(venue, relays))])
+}
+
+/// Why this account's orders or quotes may not trade.
+pub(crate) fn restrictions(standing: &Standing, account: Account, listing: &Listing) -> Vec<String> {
+    let frozen = standing.frozen.contains(&account).then(|| "this account is frozen, and misses every slot".into());
+    let halted = standing.halted.iter().map(|&asset| format!("{} is halted", listing.symbol(asset)));
+    frozen.into_iter().chain(halted).collect()
+}
+
+pub(crate) fn new_key(standing: &Standing, account: Account) -> Option<String> {
+    let (_, ends) = standing.notices.iter().find(|(noticed, _)| *noticed == account)?;
+    Some(format!(
+        "at slot {ends} this account goes to a new key. If you did not ask for that, run `quillmark veto FOLDER` now"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_client::Report;
+    use qm_market::{Asset, Slot, TraderId};
+    use qm_protocol::RelayId;
+
+    use super::*;
+    use crate::desk::Blotter;
+    use crate::testing::Rig;
+
+    #[test]
+    fn a_daemon_says_what_concerns_its_account_and_remembers_new_relays_across_a_crash() {
+        let [own, other] = [0, 1].map(|id| Account::Trader(TraderId(id)));
+        let mut rig = Rig::new(own, |line| Blotter::load(TraderId(0), line).unwrap());
+        let relays = NewRelays { edition: 1, replaced: [(RelayId(0), rig.venue.genesis.validators[0].clone())].into() };
+        let mut status_after = |account| {
+            let (halted, frozen, notices) = (vec![Asset(1)], vec![account], vec![(account, Slot(900))]);
+            rig.hear(Report::Standing(
+                Standing { slot: Slot(8), halted, frozen, notices, relays: relays.clone() }.into(),
+            ));
+            rig.line.status()
+        };
+        let status = status_after(own);
+        assert!(status.new_key.unwrap().starts_with("at slot 900") && status.restrictions[0].contains("frozen"));
+        let status = status_after(other);
+        assert_eq!((status.new_key, status.restrictions), (None, vec!["BOLT is halted".into()]));
+        assert_eq!(rig.crash(10).line.client_config().new_relays, relays);
+    }
+}

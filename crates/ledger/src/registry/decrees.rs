@@ -1,0 +1,66 @@
+//! The trustee's decrees. Each takes effect at once, and drops what the old key had set going for later.
+
+use std::sync::Arc;
+
+use qm_primitives::Signed;
+use qm_protocol::{Appointment, Decree, NewRelays, Posts, Venue};
+
+use super::Registry;
+use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
+
+/// Every client is sent a new relay's address again and again.
+const MAX_ADDRESS_BYTES: usize = 259;
+
+pub(super) fn first_posts(venue: &Venue) -> Posts {
+    let genesis = &venue.genesis;
+    Posts {
+        next_decree: 0,
+        trustee: genesis.trustee.map(|trustee| trustee.0),
+        custodian: genesis.custodian,
+        price_source: genesis.price_source,
+        relays: NewRelays::default(),
+        revoked: venue.predecessor().map(|estate| estate.since_format_1.revoked.clone()).unwrap_or_default(),
+    }
+}
+
+impl Registry {
+    pub fn check_decree(&self, venue: &Venue, signed: &Signed<Decree>) -> Checked {
+        let (Decree { number, appointment }, posts) = (&signed.body, &self.posts);
+        obsolete_if(*number < posts.next_decree, "a decree with that number has been applied")?;
+        let by_trustee = posts.trustee.is_some_and(|key| signed.verify(&venue.id, &key).is_ok());
+        valid_if(by_trustee, "the decree is not signed by this venue's trustee")?;
+        early_if(*number > posts.next_decree, "a decree with a lower number is missing")?;
+        let mut only_moves = false;
+        if let Appointment::Relay(id, endpoint) = appointment {
+            let holder = posts.relays.all(&venue.genesis).nth(id.0.into());
+            valid_if(holder.is_some(), "the venue has no such relay")?;
+            let is_address = endpoint.has_port() && endpoint.address.len() <= MAX_ADDRESS_BYTES;
+            valid_if(is_address, "the relay's address is not host:port")?;
+            only_moves = holder.is_some_and(|holder| holder.key == endpoint.key);
+        }
+        valid_if(only_moves || !self.key_is_taken(venue, &appointment.key()), "that key is in use, or has been")
+    }
+
+    pub fn record_decree(&mut self, venue: &Venue, appointment: &Appointment) {
+        let posts = Arc::make_mut(&mut self.posts);
+        posts.next_decree += 1;
+        let replaced = match appointment {
+            Appointment::PriceSource(key) => {
+                self.references.drop_unannounced();
+                Some(std::mem::replace(&mut posts.price_source, *key))
+            }
+            Appointment::Custodian(key) => {
+                Arc::make_mut(&mut self.measures).notices.clear();
+                Some(std::mem::replace(&mut posts.custodian, *key))
+            }
+            Appointment::Relay(id, endpoint) => {
+                let holder = posts.relays.all(&venue.genesis).nth(id.0.into()).map(|holder| holder.key);
+                posts.relays.replaced.insert(*id, endpoint.clone());
+                (posts.relays.edition, self.has_standing) = (posts.relays.edition + 1, true);
+                holder
+            }
+            Appointment::Trustee(key) => posts.trustee.replace(*key),
+        };
+        posts.revoked.extend(replaced.filter(|&key| key != appointment.key()));
+    }
+}

@@ -1,0 +1,85 @@
+//! The trustee replaces keys and relays.
+
+use qm_ledger::testing::Stage;
+use qm_market::{Account, Asset, Price, Slot, TraderId};
+use qm_protocol::estate::Estate;
+use qm_protocol::*;
+
+use crate::{accept, is_early, is_invalid};
+
+fn price(stage: &Stage, source: &Secrets, from: u64, price: u16) -> Transaction {
+    let references = References { from: Slot(from), prices: vec![(Asset(0), Price(price.into()))] };
+    Transaction::References(source.identity.sign(&stage.venue.id, references))
+}
+
+#[test]
+fn only_the_trustee_decrees_in_order_and_never_for_a_key_that_has_been_in_use() {
+    let mut stage = Stage::opened();
+    let (keyring, venue) = (stage.keyring.clone(), stage.venue.id);
+    let decree = |by: &Secrets, number, heir: &Secrets| {
+        let appointment = Appointment::Trustee(heir.identity.public());
+        Transaction::Decree(by.identity.sign(&venue, Decree { number, appointment }))
+    };
+    let (first, [second, third]) = (keyring.trustee(), [20, 21].map(|index| keyring.trader(index)));
+    assert!(
+        is_invalid(&stage, &decree(&keyring.custodian(), 0, &second)) && is_early(&stage, &decree(&first, 1, &second))
+    );
+    for taken in [keyring.custodian(), keyring.price_source(), keyring.relay(0), keyring.node(0), keyring.trader(0)] {
+        assert!(is_invalid(&stage, &decree(&first, 0, &taken)));
+    }
+    accept(&mut stage, decree(&first, 0, &second));
+    assert!(is_invalid(&stage, &decree(&first, 1, &third)) && is_invalid(&stage, &decree(&second, 1, &first)));
+    accept(&mut stage, decree(&second, 1, &third));
+}
+
+#[test]
+fn a_new_price_source_ends_the_prices_that_the_old_key_had_posted_ahead() {
+    let mut stage = Stage::opened();
+    let (thief, heir) = (stage.keyring.price_source(), stage.keyring.trader(20));
+    assert_eq!(stage.block((0..60).map(|slot| price(&stage, &thief, slot, 97)).collect()).rejected, []);
+    let reference_after = |stage: &mut Stage, slots| {
+        stage.slots(slots);
+        stage.ledger.slots().next_back().unwrap().references.get(Asset(0))
+    };
+    assert_eq!(reference_after(&mut stage, 5), Some(Price(97)));
+    let decree = stage.decree(Appointment::PriceSource(heir.identity.public()));
+    accept(&mut stage, decree);
+    assert!(is_invalid(&stage, &price(&stage, &thief, 61, 97)));
+    assert_eq!(reference_after(&mut stage, 4), None);
+    let fresh = price(&stage, &heir, 9, 100);
+    accept(&mut stage, fresh);
+    assert_eq!(reference_after(&mut stage, 4), Some(Price(100)));
+}
+
+#[test]
+fn a_new_custodian_ends_the_old_keys_instructions_payments_and_notices() {
+    let mut stage = Stage::opened();
+    let [heir, thief] = [20, 21].map(|index| stage.keyring.trader(index));
+    let notice = stage.measure(Measure::Rekey(Account::Trader(TraderId(0)), thief.account_keys()));
+    let decree = stage.decree(Appointment::Custodian(heir.identity.public()));
+    [notice, decree].into_iter().for_each(|it| accept(&mut stage, it));
+    assert!(stage.ledger.measures().notices.is_empty());
+    assert!(is_invalid(&stage, &stage.instruct(Command::SetFloor(3), &[])) && is_invalid(&stage, &stage.payment(1)));
+    let instruction = heir.identity.sign(&stage.venue.id, Instruction::new(1, Command::SetFloor(3)));
+    accept(&mut stage, Transaction::Instruction { instruction, consents: Vec::new() });
+}
+
+#[test]
+fn a_relay_can_move_or_be_replaced_and_no_successor_can_bring_its_old_key_back() {
+    let mut stage = Stage::opened();
+    let relay = |stage: &Stage, place, key, address| {
+        stage.decree(Appointment::Relay(RelayId(place), stage.keyring.relay(key).endpoint(address)))
+    };
+    for (place, key, address) in [(2, 2, "new:1"), (0, 1, "new:1"), (0, 2, "portless")] {
+        assert!(is_invalid(&stage, &relay(&stage, place, key, address)));
+    }
+    for (place, key, address) in [(0, 0, "moved:1"), (1, 2, "new:1")] {
+        let decree = relay(&stage, place, key, address);
+        accept(&mut stage, decree);
+    }
+    let estate = Estate::from_json(&stage.ledger.estate().unwrap().to_json()).unwrap();
+    let (relays, genesis) = (estate.venue.relays.clone(), stage.venue.genesis.clone().succeeding(estate));
+    assert_eq!(Vec::from_iter(relays.iter().map(|relay| &relay.address)), ["moved:1", "new:1"]);
+    assert!(Venue::new(genesis.clone()).unwrap_err().to_string().contains("a decree has replaced"));
+    Venue::new(Genesis { relays, ..genesis }).unwrap();
+}
