@@ -21,13 +21,15 @@ impl Ports {
 
     /// Claims a block in which every port is free, until this is dropped.
     pub fn claim() -> io::Result<Self> {
-        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
-        let claim = |held: u16| {
-            let ports = Self { first: held + 1, _claim: bind(held)? };
-            (0..Self::COUNT).all(|nth| bind(ports.port(nth)).is_some()).then_some(ports)
-        };
-        let ports = CLAIMED.step_by(usize::from(Self::COUNT) + 1).find_map(claim);
+        let ports = CLAIMED.step_by(usize::from(Self::COUNT) + 1).find_map(|held| Self::claim_from(held + 1));
         ports.ok_or_else(|| io::Error::new(io::ErrorKind::AddrInUse, "no free ports on loopback"))
+    }
+
+    /// Claims the block that begins with this port, if all of it is free.
+    pub fn claim_from(first: u16) -> Option<Self> {
+        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let ports = Self { first, _claim: bind(first.checked_sub(1)?)? };
+        (first..first.checked_add(Self::COUNT)?).all(|port| bind(port).is_some()).then_some(ports)
     }
 
     /// One of them, counted from 0. They are consecutive.

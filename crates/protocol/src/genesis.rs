@@ -141,12 +141,12 @@ impl Terms {
         }
     }
 
-    /// The usual floor for a venue that opens with this many traders: a quarter of them.
+    /// The usual floor for a venue that opens with this many traders: a quarter of them, rounded up.
     ///
     /// Relays can shut out all but the floor, so it should be well above the number of accounts that one party could
     /// control. But the venue stops when fewer are connected.
     pub fn usual_floor(traders: u32) -> u32 {
-        (traders / 4).max(2).min(traders)
+        traders.div_ceil(4).max(2).min(traders)
     }
 
     /// The beat at which a node that has not been heard is fined: five tolerances and two.

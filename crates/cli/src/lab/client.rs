@@ -18,22 +18,21 @@ pub fn start_client(
     spread: usize,
     meter: &Meter,
 ) -> Result<Shell<Note>> {
-    let (client, settings) = new_client(venue, accounts, spread, Slot(0), meter, BTreeMap::new())?;
+    let (client, settings) = new_client(venue, accounts, spread, Some(Slot(0)), meter, BTreeMap::new())?;
     Ok(Shell::start(client, settings)?)
 }
 
-/// A client that reports from `first` on, and dials other addresses in place of its relays' own.
+/// A client that reports from `first` on, or else from the present, and dials other addresses in place of its relays' own.
 pub fn new_client(
     venue: &Arc<Venue>,
     accounts: Vec<(Account, Secrets)>,
     spread: usize,
-    first: Slot,
+    first: Option<Slot>,
     meter: &Meter,
     via: BTreeMap<String, String>,
 ) -> Result<(Client, Settings)> {
     let relays = Config::usual_relays(venue, spread);
-    let config =
-        Config { relays, resume: Some(first), send_invalid_orders: true, has_no_secrets: true, ..Config::default() };
+    let config = Config { relays, resume: first, send_invalid_orders: true, has_no_secrets: true, ..Config::default() };
     let link = SigningKey::from_seed(&rand::random());
     let client = Client::new(venue.clone(), link.public(), accounts, config, None, rand::random())?;
     Ok((client, Settings { meter: meter.clone(), via, ..Settings::new(link, venue, Recipient::Client) }))

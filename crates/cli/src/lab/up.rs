@@ -1,5 +1,7 @@
 //! `quillmark up`: a whole venue on this machine.
 
+use std::any::Any;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -7,14 +9,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use qm_gateway::Desk;
 use qm_market::{Balances, Holding, TraderId};
+use qm_net::Ports;
 use qm_protocol::{Keyring, Secrets};
-use tempfile::TempDir;
 
 use crate::archive::run_archive;
 use crate::daemon::{
     CONSOLE_ADDRESS, FIX_ADDRESS, FIX_NAME, MAKER_ADDRESS, Premises, RunConsole, RunMaker, RunTrader, TRADER_ADDRESS,
 };
-use crate::folder::{Config, Folder, read_text};
+use crate::folder::{Config, Folder, read_text, read_venue};
 use crate::lab::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
 use crate::operate::Card;
 use crate::output::tell;
@@ -25,6 +27,8 @@ use crate::status_line::StatusLine;
 const CLAIM_TO_THE_USUAL_ADDRESSES: &str = "127.0.0.1:7699";
 /// From the folder of any other process.
 const ARCHIVE_CARD: &str = "../../archive/public.json";
+/// The last file that a new trial is given.
+const RULES: &str = "maker/rules.toml";
 /// How often a trial's disk is measured, and the share of its limit that is left for what it writes in between.
 const MEASURE_EVERY: Duration = Duration::from_secs(10);
 const DISK_MARGIN: f64 = 0.05;
@@ -36,7 +40,7 @@ pub struct Up {
     /// The length of a slot, in milliseconds [default: 1000, or 2000 with fewer than four cores]
     #[arg(long, value_parser = clap::value_parser!(u32).range(20..))]
     slot_ms: Option<u32>,
-    /// Keep the processes' folders, with their logs, here [default: a temporary folder]
+    /// Keep the processes' folders, with their logs, here. If it holds a trial, that goes on, at its own size [default: a temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
     /// End the trial before it takes more disk than this. Its archive keeps every block, so it never stops growing
@@ -49,14 +53,12 @@ pub struct Up {
     faults: Vec<Fault>,
 }
 
-/// A running venue with a made-up market, and one more funded trader whom nobody plays. Dropping it stops it.
+/// A running venue with a made-up market. Dropping it stops it.
 pub struct LocalVenue {
     pub host: Host,
-    pub trader: (TraderId, Secrets),
     pub folder: PathBuf,
     // Fields are dropped in order, so the processes are gone before their ports and folders are let go.
-    _layout: Layout,
-    _scratch: TempDir,
+    _premises: Box<dyn Any>,
 }
 
 /// Even the smallest venue takes about two and a half cores at one slot a second.
@@ -65,8 +67,20 @@ pub fn local_slot_ms() -> u32 {
 }
 
 impl LocalVenue {
-    pub fn start(size: MarketSize, staging: Staging, dir: Option<&Path>) -> Result<Self> {
-        Self::play(&Workload::synthetic(size, 1), &Keyring::new(&rand::random()), size, staging, dir)
+    /// It comes with one more funded trader, whom nobody plays.
+    pub fn start(size: MarketSize, staging: Staging, dir: Option<&Path>) -> Result<(Self, (TraderId, Secrets))> {
+        let keyring = Keyring::new(&rand::random());
+        let local = Self::play(&Workload::synthetic(size, 1), &keyring, size, staging, dir)?;
+        Ok((local, (TraderId(size.traders), keyring.trader(size.traders as usize))))
+    }
+
+    /// Starts one again, on the ports in its genesis file.
+    fn resume(folder: PathBuf) -> Result<Self> {
+        let first =
+            read_venue(&folder.join("genesis.json"))?.genesis.validators[0].address.parse::<SocketAddr>()?.port();
+        let ports = Ports::claim_from(first)
+            .with_context(|| format!("this trial's ports, from {first}, are in use: is it running, or another?"))?;
+        Ok(Self { host: Host::start(&folder)?, folder, _premises: Box::new(ports) })
     }
 
     fn play(
@@ -83,17 +97,13 @@ impl LocalVenue {
         if staging.archive.is_some() {
             make_archive(&folder.with_file_name("archive"), layout.spare_port())?;
         }
-        let trader = (TraderId(size.traders), keyring.trader(size.traders as usize));
-        Ok(Self { host: Host::start(&folder)?, trader, folder, _layout: layout, _scratch: scratch })
+        Ok(Self { host: Host::start(&folder)?, folder, _premises: Box::new((layout, scratch)) })
     }
 }
 
 impl Up {
     pub async fn run(self) -> Result<()> {
-        let (staging, keyring) =
-            (Staging::with_slots_of(self.slot_ms.unwrap_or_else(local_slot_ms)), Keyring::new(&rand::random()));
-        let staging = Staging { archive: Some(ARCHIVE_CARD.into()), ..staging };
-        let mut local = LocalVenue::play(&self.workload(), &keyring, self.size, staging, self.dir.as_deref())?;
+        let mut local = self.start_or_resume()?;
         let folder = std::path::absolute(&local.folder)?;
         tell!("The genesis file, and each process's folder and log: {}", folder.display());
         for member in &local.host.plan.members {
@@ -106,7 +116,6 @@ impl Up {
         let mut archive = tokio::task::JoinSet::new();
         archive.spawn(run_archive(Folder(archive_folder.clone())));
 
-        self.make_homes(&folder, &keyring)?;
         let claim = std::net::TcpListener::bind(CLAIM_TO_THE_USUAL_ADDRESSES);
         let free_or_any = |usual| free_or_any(usual, claim.is_ok());
         let premises = |name, usual| Premises::at(folder.join(name), free_or_any(usual));
@@ -138,6 +147,7 @@ impl Up {
         tell!("  maker       http://{}/openapi.json", maker.address);
         tell!("  archive     {}, which `audit` reads", archive_folder.display());
         tell!("Their folders are `trader` and `maker`. `spare-trader` and `spare-maker` are funded, and yours to run.");
+        tell!("`custodian` and `trustee` have those keys. A withdrawal needs `--archive`, as no auditor is running.");
         tell!(
             "\nIn another terminal:\n  export QUILLMARK_DAEMON={folder}/trader QUILLMARK_GENESIS={folder}/genesis.json"
         );
@@ -158,6 +168,18 @@ impl Up {
             }
             status.show(&local.host.progress);
         }
+    }
+
+    fn start_or_resume(&self) -> Result<LocalVenue> {
+        if let Some(folder) = self.dir.as_ref().map(|dir| dir.join("local")).filter(|it| it.join(RULES).exists()) {
+            tell!("Going on with the trial that is there, with the market and the slots that it had.");
+            return LocalVenue::resume(folder);
+        }
+        let (staging, keyring) =
+            (Staging::with_slots_of(self.slot_ms.unwrap_or_else(local_slot_ms)), Keyring::new(&rand::random()));
+        let staging = Staging { archive: Some(ARCHIVE_CARD.into()), ..staging };
+        let local = LocalVenue::play(&self.workload(), &keyring, self.size, staging, self.dir.as_deref())?;
+        self.make_homes(&local.folder, &keyring).map(|()| local)
     }
 
     /// The made-up market, with two traders and two makers whom it does not play.
@@ -186,7 +208,9 @@ impl Up {
             Folder::create(folder.join(format!("{prefix}trader")), &config, &[keyring.trader(trader)])?;
             Folder::create(folder.join(format!("{prefix}maker")), &config, &[keyring.maker(maker)])?;
         }
-        Ok(std::fs::write(folder.join("maker/rules.toml"), include_str!("../../../../examples/rules.toml"))?)
+        Folder::create(folder.join("custodian"), &config, &[keyring.custodian()])?;
+        Folder::create(folder.join("trustee"), &config, &[keyring.trustee()])?;
+        Ok(std::fs::write(folder.join(RULES), include_str!("../../../../examples/rules.toml"))?)
     }
 }
 

@@ -395,6 +395,29 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_usual_floor_is_no_alarm_when_every_founding_trader_is_connected() {
+        let mut stage = Stage::new(|it| {
+            (it.shape, it.traders) = (Shape::for_peak(9, 3, 2, 2).unwrap(), vec![Balances::default(); 9]);
+            it.terms.floor_traders = qm_protocol::Terms::usual_floor(9);
+        })
+        .open();
+        stage.slots(2);
+        assert!(!raises(&stage, "FloorLow"));
+    }
+
+    #[test]
+    fn a_halted_asset_is_listed_and_its_lack_of_a_price_is_no_alarm() {
+        let mut stage = Stage::opened();
+        stage.slots(2);
+        for asset in [0, 1].map(qm_market::Asset) {
+            assert!(raises(&stage, "ReferenceStale"));
+            stage.block(vec![stage.measure(qm_protocol::Measure::HaltAsset(asset))]);
+        }
+        assert!(!raises(&stage, "ReferenceStale"));
+        assert!(Status::of(&stage.ledger, false).to_string().contains("halted    ACME BOLT"));
+    }
+
     /// Q8. No relay of this venue has ever run.
     #[test]
     #[should_panic(expected = "nothing is said of the relays")]

@@ -56,8 +56,8 @@ pub struct Seen {
 
 impl Audience {
     /// Waits for the venue to open.
-    pub async fn arrive(mut local: LocalVenue) -> Result<Self> {
-        let (venue, (trader, secrets), meter) = (local.host.venue.clone(), local.trader.clone(), Meter::default());
+    pub async fn arrive(mut local: LocalVenue, (trader, secrets): (TraderId, qm_protocol::Secrets)) -> Result<Self> {
+        let (venue, meter) = (local.host.venue.clone(), Meter::default());
         let client = start_client(&venue, vec![(Account::Trader(trader), secrets)], 0, &meter)?;
         let observer = start_observer(&venue, &Meter::default())?;
         let auditor = Auditor::new(venue.clone(), Scope::default(), Vec::new());

@@ -37,13 +37,13 @@ impl Demo {
     pub async fn run(self) -> Result<()> {
         let (began, slot_ms) = (Instant::now(), self.slot_ms.unwrap_or_else(local_slot_ms));
         let staging = Staging { stock: Some(STOCK), count_traffic: true, ..Staging::with_slots_of(slot_ms) };
-        let local = LocalVenue::start(SIZE, staging, self.dir.as_deref())?;
+        let (local, trader) = LocalVenue::start(SIZE, staging, self.dir.as_deref())?;
         tell!(
             "Started 7 nodes, 4 validators and 2 relays, each its own process, with {} makers and {} other traders.",
             SIZE.makers,
             SIZE.traders
         );
-        let mut audience = Audience::arrive(local).await?;
+        let mut audience = Audience::arrive(local, trader).await?;
         tell!("The nodes have made their keys, and the venue is open. You are trader {}.", audience.trader);
 
         tell!("\n1. An order fills");

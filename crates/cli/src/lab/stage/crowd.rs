@@ -60,12 +60,13 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
 
     let diary =
         plan.slots.map(|slots| Diary::open(part, member, slots, wallets.len(), &venue.genesis.ladder)).transpose()?;
-    let first = diary.as_ref().map_or(Slot(0), Diary::next);
+    let resume = diary.as_ref().map(Diary::next);
+    let first = resume.unwrap_or_default();
     let (reporter, mut reports) = mpsc::channel::<Heard>(1024);
     let (mut clients, via) = (Vec::new(), folder.config()?.via);
     let start = if wallets.len() > 1 { Shell::start_among_many } else { Shell::start };
     for (number, wallet) in wallets.into_iter().enumerate() {
-        let (client, settings) = new_client(&venue, wallet, member.index + number, first, meter, via.clone())?;
+        let (client, settings) = new_client(&venue, wallet, member.index + number, resume, meter, via.clone())?;
         let mut client = start(client, settings)?;
         let reporter = reporter.clone();
         clients.push(client.notes());
@@ -117,6 +118,16 @@ impl Crowd {
         Some(schedule.quiet_time(self.next_cue) - schedule.slot_length())
     }
 
+    /// A run that is not recorded joins in at the present, however long its venue was stopped.
+    fn begin(&mut self, schedule: Schedule) {
+        if self.schedule.replace(schedule).is_none() && self.diary.is_none() {
+            self.next_cue = schedule.open_slot(Time::now());
+            // One turn of the script sets every rule that it ever does.
+            let back = if self.price_source.is_some() { 0 } else { self.script.cues.len() as u64 };
+            self.next_prices = self.next_prices.max(Slot(self.next_cue.0.saturating_sub(back)));
+        }
+    }
+
     async fn play_cue(&mut self) -> Result<()> {
         let slot = self.next_cue;
         self.next_cue = slot.next();
@@ -163,7 +174,7 @@ impl Crowd {
 
     async fn hear(&mut self, client: usize, at: Time, report: Report) -> Result<()> {
         match report {
-            Report::Ready(committee) => self.schedule = Some(committee.schedule),
+            Report::Ready(committee) => self.begin(committee.schedule),
             Report::Lead(lead) => self.lead = Some(lead),
             Report::Sent(slot) => {
                 if let (Some(diary), Some(schedule)) = (&mut self.diary, self.schedule) {
