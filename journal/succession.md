@@ -51,3 +51,10 @@ A high bit would have kept the old ids, but first tapes would then sort last in 
 - Open accusations and demands do not carry over, so a liar in the predecessor's last slots keeps its bond.
 - The instructions that cannot wait for a succession: new keys for the price source, relays, the custodian and accounts, and halting an asset.
 - No successor has run in the simulator, on real processes, with a liar in its first slot, or at full size.
+
+## Auditing through it
+The auditor answers for one venue, and its ledger starts from the estate's commitments, so the link needed no new check. The command runs the predecessor's program twice, for its estate and for its audit, and that program does the same for its own predecessor.
+Doing a predecessor of today's format inside the process would have been a second path, and a format can have builds with other known answers.
+
+The first idea was to demand that the two estates have one hash. An archive lacks a stopped venue's last blocks, as the specimen's does, so that audit would nearly always have failed. They are compared part by part when their heights differ.
+The count of openings and the keys of a last epoch are then left out, so the validators' endorsements are what vouches for those.
