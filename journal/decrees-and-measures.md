@@ -38,4 +38,5 @@ Which key an account has in an epoch is in the committee's own announcement. A r
 Daemons that have lost both relays could ask the validators by themselves. But then any outage of the relays would have 40,000 daemons download a checkpoint each. So that is a command.
 
 ## What was run
-RUN
+The ledger's rules, the client's part and the daemon's notices have tests on virtual time, and seven real nodes in lockstep serve an account through a change of key. No seeded schedule of the simulator has a decree or a measure.
+On real processes the specimen of format 1 was succeeded with a trustee, and each command was given. That found that a founding account's daemon refused its new key, as the client checked it against the genesis file.

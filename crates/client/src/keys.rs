@@ -38,8 +38,8 @@ impl Wallet {
         Self { traders: accounts.iter().filter_map(trader).collect(), makers, accounts, secrets }
     }
 
-    /// Checks the accounts against the genesis file. Those admitted later are checked by the relays.
-    pub fn check(&self, venue: &Venue) -> Result<(), SetupError> {
+    /// Checks the accounts against the genesis file. New keys, and accounts that were admitted later, are checked by the relays.
+    pub fn check(&self, venue: &Venue, has_new_keys: bool) -> Result<(), SetupError> {
         let genesis = &venue.genesis;
         for (index, (&account, secrets)) in self.accounts.iter().zip(&self.secrets).enumerate() {
             if self.accounts.get(index + 1) == Some(&account) || Subject::Outcomes.stretch(venue, account).is_none() {
@@ -50,7 +50,7 @@ impl Wallet {
                 Account::Maker(maker) => genesis.makers.get(usize::from(maker.0)),
             };
             let own = (secrets.identity.public(), secrets.exchange.public());
-            if listed.is_some_and(|(keys, _)| (keys.identity, keys.exchange) != own) {
+            if !has_new_keys && listed.is_some_and(|(keys, _)| (keys.identity, keys.exchange) != own) {
                 return Err(SetupError::Keys(account));
             }
         }

@@ -1,8 +1,8 @@
 //! What a client makes of the custodian's measures and the trustee's decrees.
 
-use qm_client::{Config, Report};
-use qm_market::{Account, Status, TraderId};
-use qm_protocol::{Appointment, Command, Decree, Measure, RelayId, Transaction};
+use qm_client::{Client, Config, Report};
+use qm_market::{Account, Slot, Status, TraderId};
+use qm_protocol::{Appointment, Command, Decree, Epoch, Measure, RelayId, Transaction};
 use qm_relay::Relay;
 
 use crate::rig::{Rig, buy};
@@ -41,4 +41,14 @@ fn a_trader_hears_of_a_new_relay_through_the_other_and_then_trades_through_it_al
     rig.order(alice, 13, buy(7));
     rig.run_to(14, 0);
     assert_eq!(rig.statuses(alice), [(13, Status::Filled)]);
+}
+
+#[test]
+fn a_founding_accounts_client_takes_another_key_only_if_it_is_told_since_when() {
+    let rig = Rig::new();
+    let starts = |tenure| {
+        let (new, config) = (rig.keyring.trader(20), Config { tenure, ..Config::default() });
+        Client::new(rig.venue.clone(), new.identity.public(), vec![(ALICE, new)], config, None, [0; 32]).is_ok()
+    };
+    assert!(!starts(None) && starts(Some((Epoch(1), Slot(30)))));
 }
