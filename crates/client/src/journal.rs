@@ -1,6 +1,6 @@
 //! What a client keeps on disk, and the worker that writes it. The client's own thread never touches the disk.
 //!
-//! The journal is one file. It is rewritten after each slot's packets have gone and after each slot is reported, and
+//! The journal is one file. It is rewritten after each slot's packets have gone and, if need be, after each is reported. It
 //! is as long with an order as without.
 //!
 //! | it holds | so that a later run |
@@ -114,10 +114,12 @@ impl Journal {
         keep_latest(&mut self.unwritten);
     }
 
-    /// Starts a write, if there is something new and none is under way. A reservation is never taken back.
-    pub fn write(&mut self, marks: Marks, out: &mut Out) {
+    /// Starts a write, if there is something new and none is under way. A reservation is never taken back. The cursor
+    /// alone is not worth one if the embedder keeps its own.
+    pub fn write(&mut self, marks: Marks, needs_cursor: bool, out: &mut Out) {
         let marks = Marks { unreserved: marks.unreserved.max(self.given.unreserved), ..marks };
-        if !self.is_writing && (marks != self.given || !self.unwritten.is_empty()) {
+        let known = if needs_cursor { self.given } else { Marks { cursor: marks.cursor, ..self.given } };
+        if !self.is_writing && (marks != known || !self.unwritten.is_empty()) {
             (self.given, self.is_writing) = (marks, true);
             let work = JournalWork { marks, packets: std::mem::take(&mut self.unwritten), failure: None };
             out.push(Action::Tell(WRITER, Note::Journal(work)));
