@@ -6,8 +6,8 @@
 //! is a fixed time after the start.
 //!
 //! A leader seals at the cutoff, or from the close on as soon as it holds the receipts of all the nodes that it expects: those in the
-//! last seal, and those that were in time for the last cutoff. So a dead node costs one slot one grace, and one that
-//! is back is in again after one slot.
+//! last seal, and those that were in time for the last cutoff. So a node that fails costs one slot one grace at most,
+//! and one that is back is in again after one slot. It costs none if five receipts say that they have just **lost** it.
 //!
 //! A voter refuses a seal that lacks a receipt which it has held for a while. If a seal lacks a node of the last seal,
 //! the voter first waits for that node's receipt until nearly the cutoff. So a hostile leader can leave out only a node
@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_primitives::{ClockStep, NODES, NodeId, NodeSet, SMALL_CREW, Time};
+use qm_primitives::{ClockStep, FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{FullReceipt, Schedule, Seal, TableLayout};
 
 /// The longest wait for the other receipts, once there are three.
@@ -51,6 +51,8 @@ pub(crate) struct Sealing {
     required: NodeSet,
     /// Those that this one expects as well.
     returning: NodeSet,
+    /// Those that nobody heard in the last slot. If one still gives receipts, it is waited for as any other.
+    isolated: NodeSet,
     last_cutoff: Time,
     /// Checked, with the time of their arrival.
     held: BTreeMap<(Slot, NodeId), (FullReceipt, Time)>,
@@ -70,6 +72,7 @@ impl Sealing {
             since: now,
             required: NodeSet::ALL,
             returning: NodeSet::EMPTY,
+            isolated: NodeSet::EMPTY,
             last_cutoff: Time(0),
             held: BTreeMap::new(),
             last_heard: [now; NODES],
@@ -122,7 +125,7 @@ impl Sealing {
     /// Moves on to the slot after `slot`, and gives back the receipts that missed its seal.
     pub fn sealed(&mut self, now: Time, schedule: &Schedule, slot: Slot, nodes: NodeSet) -> Vec<FullReceipt> {
         self.last_cutoff = self.cutoff(schedule);
-        self.returning = self.nodes();
+        (self.returning, self.isolated) = (self.nodes(), self.unheard());
         self.required = if nodes.len() < SMALL_CREW { NodeSet::ALL } else { nodes };
         (self.slot, self.since) = (Slot(slot.0 + 1), now);
         let passed = self.held.extract_if(.., |&(at, _), _| at <= slot);
@@ -131,7 +134,7 @@ impl Sealing {
 
     /// When a leader seals the next slot, unless another receipt comes first.
     pub fn due(&self, schedule: &Schedule) -> Time {
-        if self.nodes().covers(self.required | self.returning) {
+        if (self.nodes() | self.lost()).covers(self.required | self.returning) {
             // Three receipts include an honest node's word that the relays' last point has passed, and so that the close is at
             // most `ahead`. If this clock is far from that, it is not waited for.
             let close = schedule.close(self.slot);
@@ -161,7 +164,7 @@ impl Sealing {
         let censored: Vec<_> = censored.map(|(full, _)| full.clone()).collect();
         if !censored.is_empty() {
             Judgement::Censors(censored)
-        } else if !nodes.covers(self.required) && now < cutoff - margin {
+        } else if !(nodes | self.lost()).covers(self.required) && now < cutoff - margin {
             Judgement::Wait(Some(cutoff - margin))
         } else if now < earliest {
             Judgement::Wait(Some(earliest))
@@ -176,6 +179,20 @@ impl Sealing {
 
     fn nodes(&self) -> NodeSet {
         self.receipts().map(|(full, _)| full.receipt.body.node).collect()
+    }
+
+    /// The nodes that no other hears, once enough have said whom they do to run the slot.
+    fn unheard(&self) -> NodeSet {
+        let heard = self.receipts().map(|(full, _)| full.receipt.body.heard - full.receipt.body.node.into());
+        if self.nodes().len() < FULL_CREW {
+            NodeSet::EMPTY
+        } else {
+            heard.fold(NodeSet::ALL, |rest, heard| rest - heard)
+        }
+    }
+
+    fn lost(&self) -> NodeSet {
+        self.unheard() - self.isolated
     }
 
     fn cutoff(&self, schedule: &Schedule) -> Time {
