@@ -9,6 +9,8 @@ use crate::{Circuit, Role, Source, Tensor};
 pub struct Cost {
     /// Words opened in the run. With the rounds, this is what a trader waits for.
     pub run_words: usize,
+    /// Those of them that a verifier reads in full: opened values, and outcomes.
+    pub published_words: usize,
     /// Words opened to make the tape: bits, inverses, monomials, and the products of gates.
     pub tape_words: usize,
     /// Masks and products of masks, which a node draws and commits to.
@@ -69,6 +71,7 @@ impl Cost {
         }
         if let Source::Gate(gate) = source {
             self.run_words += len;
+            self.published_words += if matches!(gate.role, Role::Wire | Role::State) { 0 } else { *len };
             self.rounds = self.rounds.max(gate.round + 1);
         }
         self

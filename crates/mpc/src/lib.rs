@@ -37,4 +37,4 @@ pub use memo::Memo;
 pub use random::{Label, Prss, Stream};
 pub use run::{Inputs, Run, RunWords, run, run_watched};
 pub use shares::{Shares, interpolate, lagrange, point};
-pub use tape::{Tape, TapeShares, TapeWords, carry_masks, make_tape, state_masks, unmask_state};
+pub use tape::{Tape, TapeShares, TapeWords, carry_masks, make_tape, rounds_fit, state_masks, unmask_state};

@@ -11,7 +11,7 @@ use qm_market::{BANDS, Balances, Ladder, Limits, Lots, Slot};
 use qm_matching::{Matching, Shape};
 use qm_primitives::{NODES, Word};
 use qm_proof::Params;
-use qm_protocol::{AccountKeys, Conclusion, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
+use qm_protocol::{AccountKeys, Conclusion, FalseProof, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
 use serde::Deserialize;
 
 use super::card::{Card, read_as};
@@ -212,8 +212,18 @@ impl Description {
         let terms = terms(self.terms, traders as u32).context("in [terms]")?;
         let ladder = self.ladder.ladder(&self.symbols)?;
         let shape = self.capacity.shape(limits, &ladder, terms.slot_ms)?;
-        let circuit = Matching::new(shape, limits, ladder.clone())?.circuit();
+        let matching = Matching::new(shape, limits, ladder.clone())?;
+        let circuit = matching.circuit();
         check_longest_file(circuit.state_len().max(circuit.cost().tape_words).max(circuit.cost().run_words))?;
+        ensure!(
+            qm_mpc::rounds_fit(&circuit),
+            "capacity: nodes would have to open too many words at once. Make room for fewer traders or makers, or lower \
+             the peak"
+        );
+        // A successor must have room for all of its predecessor's traders, however many those are.
+        if estate.as_ref().is_none_or(|estate| shape.traders > estate.venue.shape.traders) {
+            check_false_proof(&matching)?;
+        }
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
 
         let trustee = self.trustee.map(|it| card!(folder.join(it), Trustee)).transpose()?;
@@ -304,6 +314,26 @@ fn check_longest_file(words: usize) -> Result<()> {
     Ok(())
 }
 
+/// A false proof convicts its signers only if validators take it, along with its slot's packets, outcomes and seating.
+fn check_false_proof(matching: &Matching) -> Result<()> {
+    /// A party's fingerprint and its place in the seating.
+    const PARTY_WORDS: usize = 5;
+    /// The opened columns have less than a byte for so many committed words, and the rest of a proof is short.
+    const WORDS_A_BYTE: usize = 12;
+    const REST_BYTES: usize = 2 << 20;
+    let circuit = matching.circuit();
+    let words = circuit.input_len() + circuit.cost().published_words + PARTY_WORDS * circuit.parties;
+    let needed = words * size_of::<Word>() + circuit.cost().committed_words / WORDS_A_BYTE + REST_BYTES;
+    ensure!(
+        needed <= FalseProof::MAX_BYTES,
+        "capacity: a false proof could be {} MB long, and validators take none over {}. Make room for fewer traders or \
+         makers, or lower the peak",
+        needed.div_ceil(1 << 20),
+        FalseProof::MAX_BYTES >> 20
+    );
+    Ok(())
+}
+
 fn check_ports(genesis: &Genesis) -> Result<()> {
     let servers = genesis.nodes.iter().map(|node| &node.endpoint).chain(&genesis.validators).chain(&genesis.relays);
     let mut addresses = Vec::from_iter(servers.map(|it| it.address.clone()));
@@ -340,20 +370,34 @@ mod tests {
         assert_eq!(shape(8, 2_000, 250).unwrap().admits, 8, "nobody sends two orders");
     }
 
-    /// No card is there, so a capacity that will do is turned down for that.
+    /// Whether a capacity is turned down with these words. No card is there, so one that will do is turned down for that.
+    fn is_turned_down(capacity: Capacity, words: &str) -> bool {
+        let mut description: Description = toml::from_str(include_str!("../../../../deploy/venue.toml")).unwrap();
+        description.symbols = Vec::from_iter((0..32).map(|asset| format!("A{asset}")));
+        (description.capacity, description.ladder) = (capacity, LadderTable::default());
+        description.terms.insert("slot_ms".into(), 10_000.into());
+        format!("{:#}", description.genesis(Path::new("/nowhere")).err().unwrap()).contains(words)
+    }
+
+    #[test]
+    fn a_venue_whose_false_proofs_nobody_could_bring_is_turned_down() {
+        let capacity = |traders, peak| Capacity { traders, makers: 120, peak };
+        assert!(is_turned_down(capacity(280_000, 500), "a false proof"));
+        assert!(
+            is_turned_down(capacity(200_000, 500), "/nowhere") && is_turned_down(capacity(40_000, 4_096), "/nowhere")
+        );
+    }
+
+    #[test]
+    fn a_venue_whose_tapes_no_crew_could_make_is_turned_down() {
+        assert!(is_turned_down(Capacity { traders: 400_000, makers: 120, peak: 500 }, "too many words at once"));
+    }
+
     #[test]
     fn a_venue_whose_tapes_no_node_could_fetch_is_turned_down() {
-        let is_too_large = |traders, makers, peak| {
-            let mut description: Description = toml::from_str(include_str!("../../../../deploy/venue.toml")).unwrap();
-            description.symbols = Vec::from_iter((0..32).map(|asset| format!("A{asset}")));
-            (description.capacity, description.ladder) = (Capacity { traders, makers, peak }, LadderTable::default());
-            description.terms.insert("slot_ms".into(), 10_000.into());
-            let complaint = description.genesis(Path::new("/nowhere")).err().unwrap();
-            let is_too_large = complaint.to_string().contains("cannot send more than 255");
-            assert!(is_too_large || format!("{complaint:#}").contains("/nowhere"), "{complaint:#}");
-            is_too_large
-        };
-        assert!(is_too_large(240_000, 1_000, 1_556) && is_too_large(800_000, 120, 500));
+        let is_too_large =
+            |traders, makers, peak| is_turned_down(Capacity { traders, makers, peak }, "cannot send more than 255");
+        assert!(is_too_large(320_000, 1_000, 1_556) && is_too_large(800_000, 120, 500));
         assert!(!is_too_large(160_000, 1_000, 1_556) && !is_too_large(700_000, 120, 500));
     }
 }

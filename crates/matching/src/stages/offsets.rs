@@ -71,3 +71,41 @@ impl<'b> Offsets<'b> {
         self.first.shape().try_into().expect("expected [group, block, lane]")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use p3_field::PrimeCharacteristicRing;
+    use qm_circuit::Builder;
+    use qm_circuit::clear::{Loaded, evaluate};
+    use qm_primitives::Word;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// Any words, as the lanes of a spoilt block hold, must move just as one-hots do.
+    #[test]
+    fn both_ways_are_products_with_the_whole_matrix_of_seats_by_lanes() {
+        let sizes = [[1, 1, 1, 1, 1], [2, 3, 7, 4, 1], [3, 5, 4, 13, 2], [1, 4, 21, 500, 1], [2, 3, 36, 1500, 32]];
+        for [groups, blocks, seats, lanes, words] in sizes {
+            let builder = Builder::default();
+            let first = builder.words(&[groups, blocks, lanes]);
+            let shifts = Vec::from_iter((0..seats).map(|by| first.pad(2, by, 0).slice(2, 0..lanes)));
+            let matrix = Secret::stack(2, &shifts).reshape(&[groups, blocks * seats, lanes]);
+            let [by_seat, by_lane] = [blocks * seats, lanes].map(|rows| builder.words(&[groups * rows, words]));
+            let (left, right) = (builder.words(&[groups, lanes, 3]), builder.words(&[groups, 3, words]));
+            let offsets = Offsets::new(&first, seats);
+            let gates = [
+                offsets.to_seats(&by_lane),
+                matrix.matmul(&by_lane),
+                offsets.to_lanes(&by_seat) + offsets.in_tiles(&left, &right),
+                matrix.transpose().matmul(&by_seat) + left.matmul(&right),
+            ];
+            let gates = gates.map(|gate| gate.wire().tensor());
+            drop(offsets);
+            let mut dice = Loaded { rng: rand_chacha::ChaCha8Rng::seed_from_u64(1), ones: 0.5 };
+            let values = evaluate(&builder.finish(0), Vec::new(), &[], &[], &mut dice).values;
+            let [back, whole_back, forth, whole_forth] = gates.map(|gate| &values[gate.0]);
+            assert!(back == whole_back && forth == whole_forth && !forth.contains(&Word::ZERO), "{lanes} lanes");
+        }
+    }
+}

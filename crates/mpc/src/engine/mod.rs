@@ -31,6 +31,7 @@ mod products;
 mod session;
 mod vouch;
 
+pub(crate) use exchange::MAX_CHUNKS;
 pub use exchange::{after_gathering, after_terms};
 pub use folds::fold;
 pub use link::{Announcement, Link};

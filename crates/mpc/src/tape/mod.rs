@@ -25,6 +25,7 @@ use qm_circuit::{Circuit, TensorId};
 use qm_primitives::{Digest, SMALL_CREW, Word, Words};
 use rayon::prelude::*;
 
+use crate::engine::{CHUNK_WORDS, MAX_CHUNKS};
 use crate::shares::update;
 use crate::{Fault, JobId, Label, Link, NodeKeys, OutcomeShares, Prss, Shares, hash_words, interpolate};
 
@@ -63,6 +64,12 @@ impl TapeWords {
     pub fn digest(&self) -> Digest {
         Digest::of("quillmark tape words", &Vec::from_iter(self.0.iter().map(|words| hash_words(words))))
     }
+}
+
+/// Whether each round of a circuit's makings and runs is short enough for one header.
+pub fn rounds_fit(circuit: &Circuit) -> bool {
+    let in_run = circuit.gates_by_round().into_iter().map(|gates| gates.iter().map(|&id| circuit[id].len).sum());
+    Stage::all(circuit).iter().map(|stage| stage.len).chain(in_run).all(|words| words <= MAX_CHUNKS * CHUNK_WORDS)
 }
 
 /// Makes the tape of the link's job.
