@@ -109,7 +109,7 @@ The processor does not read ahead in forty lists of 4 KB. Asking it to took thos
 Unrolling the encoding's last six layers, two at a time, gained nothing again (95, 102), and is left out. Clearing memory has no large caller: the largest is 6 ms of 107.
 
 ## Not built
-- **Five senders for each slice of degree four**, not seven. It saves a sixth of a making's bytes, but seven makers could no longer name a liar at once, and traffic is under its target without it.
+- **Five senders for each slice of degree four**, not seven. It saves a sixth of a making's bytes, but seven makers could no longer name a liar at once, and traffic is under its target without it. [It has since been built](what-a-word-costs.md), and they still can.
 - **Running a tape without expanding it again**, about 150 ms a slot by our estimate. It needs over 40 MB for each tape in stock, or the newest tape to be used first, and then the reserve goes stale as accounts are admitted.
 - **Rate 1/2, and grinding.** They would halve the encoding. But even with 20 bits of grinding rate 1/2 needs 193 queries, and a slot's proofs are 7.3 MB of the 8 allowed.
 - **Proving a sheet along with a tape.** A sheet is 81 ms, and about half of that is deriving its pads.

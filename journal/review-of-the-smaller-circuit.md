@@ -93,8 +93,8 @@ A third model, which wrote none of them, read e614ee6f, 53834ed2 and bd035a16. I
 | the convolution's secrets are wiped | sound | Its points and sums are, unless it panics. Its result is a block of under 4 KB, which is left to the allocator |
 | no prefetch depends on a secret | sound | Addresses come from shapes and counters. `Pick` reads ahead by public inputs, in rows that it is about to read anyway |
 
-**Open, and met in no circuit that we know of.** `add_blocks` cuts its lists for each band even if a block is empty. Loops of `(count, from, to)` = `(0, 4800, 290), (290, 16, 1)` over empty lists would panic at the second band, where they did nothing before.
-It depends on a circuit's shape alone. Dropping empty blocks in `Strided::new` would close it.
+**Fixed since, and met in no circuit that we know of.** `add_blocks` cuts its lists for each band even if a block is empty. Loops of `(count, from, to)` = `(0, 4800, 290), (290, 16, 1)` over empty lists would panic at the second band, where they did nothing before.
+It depends on a circuit's shape alone. `Strided::new` now drops empty blocks, and a test that panicked before passes.
 
 ## The prototypes
 [The traders' side](the-traders-side.md) has two of the first review's findings: the proof that two sound changes made unsound, and why a venue without coins was taken out. These are the rest.
