@@ -43,3 +43,4 @@ A later life sends nothing, so no restore can fill both. One trap: replacing a h
 - **25 variants of a limits file:** 19 gave the same limits, 1 lacked a key on purpose, and 5 were refused. For a no-break space the message is the TOML library's, and only points at the place.
 - **QuickFIX's definitions:** 50 of 55 at first. Three failed on the TestRequest that followed each ending, since the rejection of a market order stands for their echo. Rejections now share one, within 5 s. A fill still gets its own at once.
   The two that are left are QuickFIX's habits: a BodyLength that is too long swallows the next message (2m), and a ResendRequest whose number is too low is served (8).
+  With that, 53 pass.

@@ -115,6 +115,7 @@ fn traders_and_makers_can_use_a_local_venue() {
         all.spawn(|| a_daemon_that_is_killed_over_and_over_trades_each_order_once(&home("spare-trader")));
         all.spawn(|| a_maker_is_told_that_its_bids_are_not_live(&home("spare-maker")));
         the_python_examples_work(&home("trader").0, &home("maker"));
+        a_desk_is_limited_and_halted_and_its_blocks_are_exported(&home("trader"));
     });
 }
 
@@ -126,6 +127,27 @@ fn an_order_is_shown_placed_then_filled_then_proved(trader: &Home) {
     assert_eq!(trader.run("order buy 1 ACME --limit 1 --no-proof").0, Some(3));
     assert_eq!(trader.run("viewing-key key.view --epochs 0").0, Some(0));
     assert!(qm_protocol::ViewingKeys::from_text(&fs::read_to_string(trader.0.join("key.view")).unwrap()).is_some());
+}
+
+fn a_desk_is_limited_and_halted_and_its_blocks_are_exported(trader: &Home) {
+    fs::write(trader.0.join("limits.toml"), "order_lots = 30").unwrap();
+    assert_eq!(trader.json("limits --reload")[0]["bound"], "30");
+    let refusal = trader.command("order buy 31 ACME --limit 110").output().unwrap();
+    assert_eq!((refusal.status.code(), refusal.stdout.len()), (Some(1), 0));
+
+    let block = trader.until("block buy 25 ACME --limit 110 --slice 10 --slots 300 --id block", Value::is_object);
+    assert_eq!((&block["state"], &block["legs"][0]["filled"]), (&"filled".into(), &25.into()));
+    // Midnight may have come between.
+    let now = chrono::DateTime::from_timestamp_micros(qm_primitives::Time::now().0 as i64).unwrap().date_naive();
+    let rows = [now.pred_opt().unwrap(), now].map(|date| trader.run(&format!("fills --csv --date {date}")).1).concat();
+    let slices = rows.iter().filter_map(|row| row.split_once(",block,owner,ACME,buy,")?.1.split(',').next());
+    assert_eq!(Vec::from_iter(slices), ["10", "10", "5"]);
+
+    let token = trader.json("token add risk --role halt")["token"].as_str().unwrap().to_owned();
+    let as_risk = |words| trader.command(words).env("QUILLMARK_TOKEN", &token).output().unwrap().status.code();
+    assert_eq!(["halt", "unhalt", "history"].map(as_risk), [Some(0), Some(1), Some(1)]);
+    let refusal = trader.command("order buy 1 ACME --limit 110").output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("halted by risk"));
 }
 
 fn a_script_gets_its_errors_in_json(trader: &Home) {

@@ -21,11 +21,13 @@ mod listing;
 mod maker;
 mod office;
 mod problem;
+mod slot_log;
 pub mod standing;
 mod store;
 mod succession;
 #[cfg(test)]
 mod testing;
+mod trades;
 mod users;
 mod views;
 
@@ -33,6 +35,7 @@ pub use console::Console;
 pub use desk::{
     Blotter, Cancel, Cancellation, Desk, Limit, OrderRequest, OrderState, Proof, Reason, Selection, Ticket,
 };
+pub use desk::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};
 pub use indication::{AssetQuotes, BandQuote, Quotes};
 pub use listing::Listing;
 pub use maker::{BandOffer, Cap, Inventory, Offer};
@@ -41,5 +44,6 @@ pub use office::{Keeper, Office, Setup, SetupError};
 pub use problem::{Code, Problem};
 pub use store::StoreError;
 pub use succession::{SuccessionError, carry_records, check_records};
+pub use trades::{Trade, read_trades};
 pub use users::{Grant, Issued, Role, User, Users};
 pub use views::*;

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qm_client::{
@@ -18,6 +19,7 @@ use tracing::{error, info, warn};
 
 use crate::indication::Spreads;
 use crate::maker::Anchor;
+use crate::slot_log::SlotLog;
 use crate::standing::{self, RELAYS_FILE};
 use crate::store::{Change, Entry, Mark, Store, disk};
 use crate::succession::Earlier;
@@ -35,6 +37,7 @@ pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start,
 pub struct Line {
     pub(crate) listing: Listing,
     pub(crate) store: Store,
+    pub(crate) slot_log: Arc<SlotLog>,
     venue: String,
     /// The slots before this one were its predecessors'.
     pub(crate) first_slot: Slot,
@@ -133,6 +136,7 @@ impl Line {
             venue: venue.id.to_string(),
             first_slot: venue.first_slot(),
             folder: file.with_file_name("."),
+            slot_log: SlotLog::open(&file.with_file_name("slots")).map_err(disk)?.into(),
             anchor: None,
             send_lead: None,
             timetable: None,
@@ -199,6 +203,7 @@ impl Line {
     pub(crate) fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
+        self.slot_log.note(report, |slot| self.close(slot));
         keeper.hear(self, now, report);
         match report {
             Report::Settled(settled) if settled.verdict.references().is_some() => {
@@ -500,10 +505,7 @@ impl Line {
 
     /// When a slot closed, which is the time of its trades. It is known from the first time that the venue is reached.
     pub(crate) fn close(&self, slot: Slot) -> Option<Time> {
-        match self.earlier_venue(slot) {
-            Some(earlier) => earlier.close(slot),
-            None => Some(Time(self.mark.first_close_us?) + self.span(slot.0)),
-        }
+        self.mark.close(slot, self.status.slot_ms)
     }
 
     /// Whether a slot that has been entered is the latest. Only then does it bear on the balances.

@@ -91,6 +91,9 @@ pub struct Mark {
     pub orders: Pending,
     /// If the venue has been halted, the first slot whose result is void.
     pub void_from: Option<Slot>,
+    /// The ids of a trader's parent orders that are working.
+    #[serde(default)]
+    pub parents: Vec<String>,
     /// What a trader's limit for the day rests on.
     #[serde(default)]
     pub traded: crate::desk::Traded,
@@ -103,6 +106,16 @@ pub struct Mark {
     /// The venues that came before the owner's, oldest first.
     #[serde(default)]
     pub earlier: Vec<crate::succession::Earlier>,
+}
+
+impl Mark {
+    /// When a slot closed, where the owner's own venue has slots of this length.
+    pub fn close(&self, slot: Slot, slot_ms: u32) -> Option<qm_primitives::Time> {
+        match self.earlier.iter().find(|venue| slot < venue.end) {
+            Some(earlier) => earlier.close(slot),
+            None => Some(qm_primitives::Time(self.first_close_us? + slot.0 * u64::from(slot_ms) * 1000)),
+        }
+    }
 }
 
 /// An entry to be written.
@@ -313,6 +326,16 @@ impl Store {
         let numbers = range.map(|row| row.map(|(name, number)| (name.value().to_owned(), number.value())));
         let numbers: Vec<_> = numbers.collect::<Result<_, _>>().map_err(disk)?;
         Ok(numbers.into_iter().map(|(name, number)| Ok((name, self.entry(number)?))))
+    }
+
+    /// Every entry as it is now, oldest first. It can be read on another thread while the records change.
+    pub fn snapshot<T: DeserializeOwned>(
+        &self,
+    ) -> Result<impl Iterator<Item = Result<T, StoreError>> + Send + use<T>, StoreError> {
+        let entries = self.0.begin_read().map_err(disk)?.open_table(ENTRIES).map_err(disk)?;
+        let count = entries.len().map_err(disk)?;
+        Ok((1..=count)
+            .map(move |number| decode(entries.get(number).map_err(disk)?.ok_or(StoreError::Damaged)?.value())))
     }
 
     /// The last `most` entries with numbers below `before`, newest first.

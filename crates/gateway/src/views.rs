@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Cancellation, Fill, Problem, Quotes, Quoting, Ticket};
+use crate::{Cancellation, Fill, Parent, Problem, Quotes, Quoting, Ticket};
 
 /// How a daemon stands. Nothing in it depends on an order.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -86,6 +86,8 @@ pub enum Event {
         /// One for each order that it was for.
         orders: Vec<Cancellation>,
     },
+    /// A block or a list has changed.
+    Parent(Parent),
     /// A balance has changed, or become known.
     Balances(Holdings),
     /// A result has come, with its references.

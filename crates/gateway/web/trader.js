@@ -23,6 +23,8 @@ const orders = new Map();
 const working = new Map();
 // The ids of those that were still working when they ceased to be among the latest.
 const outlasted = new Set();
+// By id: the line of each block or list that has worked while the page was open, and its revision.
+const parents = new Map();
 const form = $("ticket");
 // By an order's terms: its id, and how many of its sends have not been turned away. It is kept while any may have got through, so
 // sending the same again after a silence cannot trade twice. Otherwise it is dropped, as its date may be too old for good.
@@ -155,6 +157,7 @@ function edit(order) {
   $("keep").hidden = !order;
   if (!order) return;
   for (const field of ["side", "size", "symbol", "limit", "retry_slots"]) form[field].value = order[field];
+  form.slice.value = "";
   form.limit.focus();
   showWorth();
 }
@@ -228,7 +231,7 @@ async function stop(id, line) {
 function addWorking(order) {
   const [button, news, trouble] = [el("button", "", "cancel"), el("p", "note"), Object.assign(el("p", "bad"), { hidden: true })];
   const change = Object.assign(el("button", "", "replace"), { onclick: () => edit(order) });
-  button.hidden = change.hidden = me.role === "read";
+  button.hidden = change.hidden = me.role === "read" || !!order.parent;
   const line = { news, trouble, row: el("li", "", el("b", "", `${named(order)}, limit ${order.limit}`), button, change, news, trouble) };
   button.onclick = () => stop(order.id, line);
   // The line may move while it is pressed.
@@ -249,6 +252,22 @@ function showWorking(all) {
   }
   $("none-working").hidden = all.length > 0;
   $("cancel-all").hidden = !all.length || me.role === "read";
+}
+
+function showParent(parent) {
+  if (!parents.has(parent.id)) {
+    const [button, news] = [el("button", "", "cancel"), el("p", "note")];
+    const failed = (problem) => say("brake", problem.error ? problem.message : `${NO_ANSWER} Press again.`);
+    button.onclick = () => call(`parents/${parent.id}/cancel`, {}).then(showParent, failed);
+    $("parents").append(el("li", "", el("b", "", parent.legs.map((leg) => named(leg.terms)).join(", ")), button, news));
+    parents.set(parent.id, { button, news, revision: 0 });
+  }
+  const line = parents.get(parent.id);
+  if (parent.revision < line.revision) return;
+  const legs = parent.legs.map((it) => `${grouped(it.filled)} of ${grouped(it.terms.size)} ${it.terms.symbol}${it.average ? ` at ${it.average}` : ""}`);
+  line.revision = parent.revision;
+  line.news.textContent = [`${parent.state}: ${legs.join(", ")}`, parent.why].filter(Boolean).join("; ");
+  line.button.hidden = parent.state !== "working" || me.role === "read";
 }
 
 function showOrders(...changed) {
@@ -286,17 +305,20 @@ function whole(name, text) {
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const { side, symbol, limit, ...typed } = Object.fromEntries(new FormData(form));
-  let size, retry_slots;
+  let size, retry_slots, slice;
   lastSent = null;
   say("answer");
   try {
     [size, retry_slots] = [whole("Lots", typed.size), whole("The slots to try again for", typed.retry_slots || "0")];
+    slice = typed.slice?.trim() ? whole("The largest slice", typed.slice) : null;
+    if (slice !== null && replacing) throw "A block cannot replace an order. Nothing was sent.";
+    if (slice !== null && !retry_slots) throw "A block needs the slots to try for. Nothing was sent.";
   } catch (advice) {
     return say("refusal", advice);
   }
   if (!isMeant({ side, size, symbol, limit })) return say("refusal", "Nothing was sent.");
   // An order that is typed anew is the same, however its numbers are written and however long it may try.
-  const terms = `${side} ${size} ${symbol}, limit ${Number(limit)}`;
+  const terms = `${side} ${size} ${symbol}, limit ${Number(limit)}${slice === null ? "" : ", as a block"}`;
   recall(terms);
   const own = unanswered.get(terms) ?? { id: newId(), sends: 0 };
   try {
@@ -312,8 +334,15 @@ form.addEventListener("submit", async (event) => {
   say("answer", "Sending…");
   try {
     const order = { id: own.id, side, size, symbol, limit: limit.trim(), retry_slots };
-    const { value, status } = await (replacing ? exchange(`orders/${replacing.id}/replace`, order, 3 * slotMs) : exchange("orders", order));
-    showOrders(value.replacement ?? value);
+    const block = { id: own.id, legs: [{ side, size, symbol, limit: order.limit, slice }], slots: retry_slots };
+    const request = replacing ? [`orders/${replacing.id}/replace`, order, 3 * slotMs] : slice === null ? ["orders", order] : ["parents", block];
+    const { value, status } = await exchange(...request);
+    if (value.legs) {
+      showParent(value);
+      say("answer", `The block was taken. Mind that ${value.warning}.`);
+    } else {
+      showOrders(value.replacement ?? value);
+    }
     edit(null);
     forget(terms, own);
     // The form cannot be sent without a size, so a double click places no second order.
@@ -349,7 +378,7 @@ async function follow() {
   showStatus(await call("status"));
   while (me.role === "halt") await pause(1000).then(() => call("status")).then(showStatus);
   const socket = new WebSocket(new URL("v1/stream", location.href.replace(/^http/, "ws")), ["bearer", sessionStorage.token]);
-  const show = { status: showStatus, order: showOrders, balances: showBalances, quotes: takeQuotes };
+  const show = { status: showStatus, order: showOrders, parent: showParent, balances: showBalances, quotes: takeQuotes };
   let heard = performance.now();
   socket.onmessage = ({ data }) => {
     const event = JSON.parse(data);
@@ -359,9 +388,11 @@ async function follow() {
   socket.onopen = () => {
     // A daemon that was given a backup counts its orders and their revisions anew.
     orders.clear();
+    parents.clear();
+    $("parents").replaceChildren();
     call("quotes").then(takeQuotes, () => {});
     const lists = Promise.all([call(`orders?count=${SHOWN_ORDERS}`), call("working")]).then((both) => showOrders(...both.flat()));
-    Promise.all([call("balances").then(showBalances), lists]).catch(() => socket.close());
+    Promise.all([call("balances").then(showBalances), call("parents").then((all) => all.forEach(showParent)), lists]).catch(() => socket.close());
   };
   try {
     while (socket.readyState <= WebSocket.OPEN) {

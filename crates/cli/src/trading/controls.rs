@@ -79,7 +79,11 @@ impl Controls {
                 let which = json!({"symbol": symbol, "side": side});
                 let all: Vec<Cancellation> = target.brake(Owner::Trader, |remote| remote.post("/v1/cancel", &which))?;
                 target.print_done(&all, |all| {
-                    if all.is_empty() { "No such order was working.\n".into() } else { in_words(all) }
+                    if all.is_empty() {
+                        "No such order was working, and no such block or list goes on.\n".into()
+                    } else {
+                        in_words(all)
+                    }
                 })?;
                 exit_unless_cancelled(&all)
             }

@@ -1,7 +1,10 @@
 //! The commands that talk to a trader's or a maker's own daemon.
 
 mod controls;
+mod fills;
+mod list;
 mod order;
+mod parents;
 pub mod remote;
 mod rule;
 pub mod show;
@@ -20,6 +23,10 @@ pub enum Trading {
     Order(order::Order),
     #[command(flatten)]
     Controls(controls::Controls),
+    #[command(flatten)]
+    Parents(parents::Parents),
+    /// Show a trader's or a maker's fills of one day, with their costs and mark-outs. The daemon may be stopped
+    Fills(fills::Fills),
     /// Make, list or revoke the named tokens with which colleagues and programs call a daemon
     #[command(subcommand)]
     Token(token::Token),
@@ -76,6 +83,8 @@ impl Trading {
             Self::Order(order) => order.run(),
             Self::Controls(controls) => controls.run(),
             Self::Token(token) => token.run(),
+            Self::Parents(parents) => parents.run(),
+            Self::Fills(fills) => fills.run(),
             Self::StopTrying { id, target } => {
                 OrderRequest::check_id(&id)?;
                 let ticket: Ticket =

@@ -11,6 +11,9 @@ use crate::pass::Pass;
 
 /// Longer than the daemon's longest wait.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A day's fills take about 400 bytes each.
+const LARGEST_ANSWER: u64 = 1 << 30;
+const NAMED_TOKEN: &str = "QUILLMARK_TOKEN";
 const NOT_A_TRADER: &str = "that is a maker's daemon: name a trader's folder with --daemon";
 const NOT_A_MAKER: &str = "that is a trader's daemon: name a maker's folder with --daemon";
 
@@ -58,7 +61,7 @@ impl Secret {
 
 impl Target {
     pub fn connect(&self) -> Result<Remote> {
-        let (address, secret) = match std::env::var_os("QUILLMARK_TOKEN") {
+        let (address, secret) = match std::env::var_os(NAMED_TOKEN) {
             Some(token) => (self.address()?, Secret::Named(token.to_string_lossy().trim().into())),
             None => self.address_and_pass()?,
         };
@@ -66,6 +69,11 @@ impl Target {
         let config =
             ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
         Ok(Remote { agent: config.build().into(), address, secret })
+    }
+
+    /// Whether it names a folder in which no daemon is running.
+    pub fn is_stopped(&self) -> bool {
+        std::env::var_os(NAMED_TOKEN).is_none() && !Pass::read(&self.daemon).is_ok_and(|pass| pass.is_live())
     }
 
     fn address(&self) -> Result<String> {
@@ -151,7 +159,7 @@ impl Remote {
             None => self.agent.get(url).header("authorization", bearer).call(),
         };
         let mut response = sent.with_context(silent)?;
-        let text = response.body_mut().read_to_string().with_context(silent)?;
+        let text = response.body_mut().with_config().limit(LARGEST_ANSWER).read_to_string().with_context(silent)?;
         ensure!(self.secret.is_live(), silent());
         if response.status().is_success() {
             return Ok(text);

@@ -80,7 +80,7 @@ impl Blotter {
         Ok(open.ticket.clone())
     }
 
-    /// Gives the ids of the orders that it was for, oldest first.
+    /// Gives the ids of the orders that it was for, oldest first. A parent with such a leg stops whole.
     pub(crate) fn cancel_all(
         &mut self,
         line: &mut Line,
@@ -88,14 +88,16 @@ impl Blotter {
         user: &str,
     ) -> Result<Vec<String>, Problem> {
         let asset = which.symbol.as_deref().map(|symbol| line.listing.asset(symbol)).transpose()?;
+        let is_meant =
+            |order: Order| asset.is_none_or(|it| it == order.asset) && which.side.is_none_or(|it| it == order.side);
         let mut ids = Vec::new();
         for open in self.open.iter_mut().filter(|open| open.ticket.state.is_working()) {
-            let order = open.claim.order;
-            if asset.is_none_or(|asset| asset == order.asset) && which.side.is_none_or(|side| side == order.side) {
+            if is_meant(open.claim.order) {
                 open.cancel(line, self.trader, Some(user));
                 ids.push(open.ticket.id.clone());
             }
         }
+        self.cancel_parents(line, user, |_, leg| is_meant(leg))?;
         Ok(ids)
     }
 
@@ -115,8 +117,11 @@ impl Blotter {
             let has_filled = Self::find(line, id)?.state == OrderState::Filled;
             return Err(too_late(if has_filled { "has filled" } else { "has ended" }));
         };
-        let Open { claim, sending, .. } = &self.open[at];
+        let Open { claim, sending, ticket, .. } = &self.open[at];
         match sending {
+            _ if ticket.parent.is_some() => {
+                Err(Code::Malformed.because("a slice cannot be replaced: cancel its parent"))
+            }
             None => Err(too_late("is from before the daemon started, and may have filled")),
             Some(sending) if sending.is_stopped => Err(too_late("is being cancelled or replaced already")),
             // It would end at once, and let its own replacement go while the first order may still fill.

@@ -1,11 +1,12 @@
 //! Looks an id up, and takes a new order. Every door's orders pass through here, and so through the halt and the limits.
 
 use qm_client::Label;
-use qm_market::{Order, Slot};
+use qm_market::{Order, Price, Slot};
 use qm_primitives::Time;
 
 use super::claim::{Claim, Fact};
 use super::open::{Open, Sending, new_ticket};
+use super::slicing::PLANS;
 use super::ticket::MAX_RETRY_SLOTS;
 use super::unlisted;
 use crate::line::{IN_DOUBT, Line};
@@ -35,6 +36,8 @@ pub struct Origin {
     pub replaces: Option<String>,
     /// It tries in the slots that close by then, whatever its `retry_slots`.
     pub expires: Option<Time>,
+    /// For a slice, which has one try: its parent's id, and the reference when that was taken.
+    pub parent: Option<(String, Option<Price>)>,
 }
 
 impl Blotter {
@@ -50,6 +53,7 @@ impl Blotter {
         if let Some(ticket) = line.store.named(id)? {
             return Ok(ticket);
         }
+        check_no_parent(line, id)?;
         let suspects = unlisted::suspects(line, id, terms)?;
         if suspects.may_have_filled() {
             suspects.check()?;
@@ -80,7 +84,7 @@ impl Blotter {
         line: &mut Line,
         now: Time,
         mut request: OrderRequest,
-        Origin { user, session, replaces, expires }: Origin,
+        Origin { user, session, replaces, expires, parent }: Origin,
     ) -> Result<(Ticket, bool), Problem> {
         let order = request.order(&line.listing)?;
         let expires_ms = expires.map(|time| time.0 / 1000);
@@ -93,6 +97,7 @@ impl Blotter {
             return same.then_some((known, false)).ok_or_else(in_use);
         }
         let label = Label::of(&request.id);
+        check_no_parent(line, &request.id)?;
         unlisted::check_not_rejected(line, &request.id)?;
         unlisted::suspects(line, &request.id, Some(order))?.check()?;
         check_no_fact(line, label, Some(order))?;
@@ -104,21 +109,12 @@ impl Blotter {
             return Err(Code::TooMany.because(advice));
         }
         let (first, index) = (line.next_for_an_order(now)?, self.open.len());
-        let earliest = OrderRequest::earliest_slot(&request.id);
-        if earliest > first {
-            return Err(
-                Code::Malformed.because("that id names a slot that is still to come: use `settled` of the status")
-            );
-        }
-        if line.mark.doubts.meets(&(earliest..first)) {
-            return Err(Code::NotReady.because(format!("{IN_DOUBT}. Nothing was sent")));
-        }
+        check_dated(line, &request.id, first)?;
         // At most one of an order and its replacement fills.
-        let others =
-            self.open.iter().enumerate().filter(|&(at, open)| open.ticket.state.is_working() && Some(at) != replaced);
-        self.limits.check(line, first, order, &Vec::from_iter(others.map(|(_, open)| open.claim.order)))?;
+        let (parent, arrival) = parent.unzip();
+        self.limits.check(line, first, order, &self.committed(replaced, parent.as_deref()))?;
         let last = expires.map(|time| last_slot_by(line, first, time)).transpose()?;
-        if let Some(last) = last {
+        if let (Some(last), None) = (last, &parent) {
             request.retry_slots = (last.0 + 1 - first.0) as u32;
         }
         let slot = self.free_slot(index, first.max(self.windows_end(index, order)));
@@ -147,9 +143,10 @@ impl Blotter {
         let sending =
             Sending { is_out: false, is_accepted: false, is_stopped: false, end, deadline, refusal: None, follows };
         let ticket = new_ticket(line, now, request.id, &claim, request.retry_slots);
-        let last_slot = last.map_or(ticket.last_slot, |last| last.0);
+        let last_slot = last.map_or(ticket.last_slot, |last| last.0.min(ticket.last_slot));
+        let arrival = arrival.unwrap_or(line.reference(order.asset)).map(|price| line.listing.cash(price.0));
         let why = self.why_waiting(index, order, first);
-        let ticket = Ticket { why, last_slot, user, session, replaces, expires_ms, ..ticket };
+        let ticket = Ticket { why, last_slot, user, session, replaces, expires_ms, parent, arrival, ..ticket };
         if let Some(at) = replaced {
             self.open[at].ticket.replaced_by = Some(ticket.id.clone());
             self.open[at].cancel(line, self.trader, ticket.user.as_deref());
@@ -160,6 +157,18 @@ impl Blotter {
         self.open.push(open);
         Ok((ticket, true))
     }
+}
+
+/// Fails unless the records have every slot before `first` in which this id can have traded.
+pub fn check_dated(line: &Line, id: &str, first: Slot) -> Result<(), Problem> {
+    let earliest = OrderRequest::earliest_slot(id);
+    if earliest > first {
+        return Err(Code::Malformed.because("that id names a slot that is still to come: use `settled` of the status"));
+    }
+    if line.mark.doubts.meets(&(earliest..first)) {
+        return Err(Code::NotReady.because(format!("{IN_DOUBT}. Nothing was sent")));
+    }
+    Ok(())
 }
 
 /// The last slot that closes by this time, for an order whose `first` is known.
@@ -175,7 +184,16 @@ fn last_slot_by(line: &Line, first: Slot, time: Time) -> Result<Slot, Problem> {
 }
 
 /// Fails if a slot that no order has taken in yet held one with this label, and with these terms if any are given.
-fn check_no_fact(line: &Line, label: Label, terms: Option<Order>) -> Result<(), Problem> {
+pub fn check_no_fact(line: &Line, label: Label, terms: Option<Order>) -> Result<(), Problem> {
     let fits = |fact: &Fact| fact.label == Some(label) && terms.is_none_or(|terms| fact.order == Some(terms));
     if line.mark.orders.facts.iter().any(fits) { Err(Code::NotReady.because(UNREAD)) } else { Ok(()) }
+}
+
+fn check_no_parent(line: &Line, id: &str) -> Result<(), Problem> {
+    match PLANS.get(&line.store, id, 0)? {
+        Some(_) => {
+            Err(Code::IdInUse.because("that id names a block or a list: use `quillmark parent`, or /v1/parents"))
+        }
+        None => Ok(()),
+    }
 }

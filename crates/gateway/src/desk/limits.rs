@@ -219,9 +219,15 @@ impl Blotter {
         Ok(())
     }
 
+    /// All that may yet fill, but for the order at `replaced`, and the unsent part of this `parent`.
+    pub(super) fn committed(&self, replaced: Option<usize>, parent: Option<&str>) -> Vec<Order> {
+        let working =
+            self.open.iter().enumerate().filter(|&(at, open)| open.ticket.state.is_working() && Some(at) != replaced);
+        working.map(|(_, open)| open.claim.order).chain(self.unsent(parent)).collect()
+    }
+
     pub(crate) fn limits(&self, line: &Line) -> Vec<Limit> {
-        let orders = self.open.iter().filter(|open| open.ticket.state.is_working()).map(|open| open.claim.order);
-        let exposure = Exposure { line, slot: line.mark.next.unwrap_or_default(), orders: orders.collect() };
+        let exposure = Exposure { line, slot: line.mark.next.unwrap_or_default(), orders: self.committed(None, None) };
         let view = |(&(asset, kind), &bound): (&(Option<Asset>, Kind), &u64)| {
             let used = match (kind, asset) {
                 (Kind::DayValue, _) => exposure.day_value().ok(),

@@ -7,8 +7,10 @@ mod halt;
 mod intake;
 mod limits;
 mod open;
+mod parent;
 #[cfg(test)]
 mod schedules;
+mod slicing;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -25,6 +27,7 @@ pub use cancel::{Cancel, Cancellation, Selection};
 pub(crate) use intake::Origin;
 pub use limits::Limit;
 pub(crate) use limits::Traded;
+pub use parent::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};
 pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
 
 use crate::line::Line;
@@ -128,6 +131,36 @@ impl Desk {
             _ = tokio::time::timeout_at(deadline, events.recv()).await;
             events = events.resubscribe();
         }
+    }
+
+    /// Takes a block or a list, once every leg has passed its checks. Asking again is as safe as with [`Self::submit`].
+    pub async fn submit_parent(&self, request: ParentRequest, user: &User) -> Result<(Parent, bool), Problem> {
+        let user = user.name.clone();
+        self.call(move |blotter, line| blotter.take_parent(line, Time::now(), request, &user)).await
+    }
+
+    /// Makes those checks, and sends nothing.
+    pub async fn preview(&self, request: ParentRequest) -> Result<Preview, Problem> {
+        self.call(move |blotter, line| Ok(blotter.preview(line, Time::now(), &request)?.0)).await
+    }
+
+    /// The block or list with this id.
+    pub async fn parent(&self, id: String) -> Result<Parent, Problem> {
+        self.call(move |_, line| Blotter::find_parent(line, &id)).await
+    }
+
+    /// Those that are working, oldest first.
+    pub async fn working_parents(&self) -> Result<Vec<Parent>, Problem> {
+        self.call(|blotter, line| Ok(blotter.working_parents(line)?)).await
+    }
+
+    /// Makes no more slices of one, and cancels those that are out.
+    pub async fn cancel_parent(&self, id: String, user: &User) -> Result<Parent, Problem> {
+        let user = user.name.clone();
+        let cancel = move |blotter: &mut Blotter, line: &mut Line| {
+            Ok(blotter.cancel_parents(line, &user, |own, _| own == id).map(|()| id)?)
+        };
+        self.command(cancel, |_, line, id| Blotter::find_parent(line, &id)).await?
     }
 
     /// The limits that are in force.

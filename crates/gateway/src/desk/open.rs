@@ -175,6 +175,8 @@ pub fn new_ticket(line: &Line, now: Time, id: String, claim: &Claim, retry_slots
         replaced_by: None,
         expires_ms: None,
         timed_out: false,
+        parent: None,
+        arrival: None,
         price: None,
         reference: None,
         proof: None,

@@ -127,11 +127,15 @@ pub struct Ticket {
     pub replaces: Option<String>,
     /// The id of the order that takes its place, if it ends unfilled.
     pub replaced_by: Option<String>,
-    /// For FIX's Day and GTD: it is sent in no slot that closes after this time, in milliseconds since 1970.
+    /// For a slice, and FIX's Day and GTD: it is sent in no slot that closes after this time, in milliseconds since 1970.
     pub expires_ms: Option<u64>,
     /// Whether it ended because that time had come.
     #[serde(default)]
     pub timed_out: bool,
+    /// The id of the block or list that it is a slice of.
+    pub parent: Option<String>,
+    /// The asset's latest reference when it was taken, or when its parent was.
+    pub arrival: Option<String>,
     /// For each lot, if it filled.
     pub price: Option<String>,
     /// The asset's reference price in the slot of the latest try that has ended.

@@ -263,6 +263,7 @@ impl Dealer {
             session: Some(turn.session.client().into()),
             replaces: message.get(tag::ORIG_CL_ORD_ID).map(str::to_owned),
             expires,
+            parent: None,
         };
         match (turn.blotter.take(turn.line, now, request, origin), known) {
             // The order is on the line, so nothing after this may fail.

@@ -7,13 +7,13 @@ use axum::extract::{Extension, State};
 use axum::{Json, Router, response::Response, routing::delete, routing::get};
 use utoipa::OpenApi;
 
-use super::extract::LARGEST_BODY;
+use super::extract::{LARGEST_BODY, Options};
 use super::guard::Guard;
 use super::stream::{self, Streamed};
-use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Traffic, User};
+use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Trade, Traffic, User};
 
 #[derive(OpenApi)]
-#[openapi(paths(status, clear_alarm, balances, quotes, traffic, stream))]
+#[openapi(paths(status, clear_alarm, balances, quotes, traffic, trades, stream))]
 pub struct Api;
 
 pub fn routes<K: Streamed>() -> Router<Office<K>> {
@@ -23,6 +23,7 @@ pub fn routes<K: Streamed>() -> Router<Office<K>> {
         .route("/v1/balances", get(balances))
         .route("/v1/quotes", get(quotes))
         .route("/v1/traffic", get(traffic))
+        .route("/v1/trades", get(trades))
         .route("/v1/stream", get(stream))
 }
 
@@ -71,6 +72,26 @@ async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<
     office.traffic().await.map(Json)
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Day {
+    /// In UTC, such as 2027-01-04.
+    date: String,
+}
+
+/// A day's fills in the order of their slots, with their times, costs and mark-outs.
+#[utoipa::path(get, path = "/v1/trades", params(Day), responses(
+    (status = 200, body = [Trade], description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn trades<K: Keeper>(
+    State(office): State<Office<K>>,
+    Options(day): Options<Day>,
+) -> Result<Json<Vec<Trade>>, Problem> {
+    office.trades(day.date).await.map(Json)
+}
+
 /// A WebSocket of events, one JSON object in each message.
 ///
 /// A trader may send it what `POST /v1/orders` takes, and a maker what `POST /v1/rules` takes. A browser gives the
@@ -78,6 +99,7 @@ async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<
 ///
 /// A trader may also send `{"type": "cancel", "id"}`, `{"type": "replace", "id", "order"}`, `{"type": "halt"}`, and
 /// `{"type": "cancel_all"}`, which may have a `symbol` and a `side`. Each is answered by a `cancel` event.
+/// `{"type": "parent"}` with what `POST /v1/parents` takes, and `{"type": "cancel_parent", "id"}`, get a `parent` event.
 #[utoipa::path(get, path = "/v1/stream", responses(
     (status = 101, body = Event, description = "Each message"),
     (status = "default", body = Problem, description = "What to change"),

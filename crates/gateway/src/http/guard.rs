@@ -119,7 +119,7 @@ pub(super) async fn spare_brakes(request: Request, bound: Result<(), Problem>) -
         (
             &Method::POST,
             ["", "v1", "pull" | "halt" | "cancel"]
-            | ["", "v1", "orders", _, "stop" | "cancel"]
+            | ["", "v1", "orders" | "parents", _, "stop" | "cancel"]
             | ["", "v1", "tokens", _, "revoke"],
         ) => true,
         (&Method::GET, ["", "v1", "working"]) => true,
@@ -139,9 +139,9 @@ fn roles(method: &Method, path: &str) -> &'static [Role] {
     match (method, &Vec::from_iter(path.split('/').skip(2))[..]) {
         (&Method::GET, ["status" | "me"]) => &[Role::Read, Role::Trade, Role::Halt],
         (&Method::GET, ["tokens"]) => &[],
-        (&Method::GET, _) => &[Role::Read, Role::Trade],
+        (&Method::GET, _) | (&Method::POST, ["preview"]) => &[Role::Read, Role::Trade],
         (&Method::POST, ["halt" | "pull"]) => &[Role::Trade, Role::Halt],
-        (&Method::POST, ["orders", ..] | ["cancel" | "rules"]) => &[Role::Trade],
+        (&Method::POST, ["orders" | "parents", ..] | ["cancel" | "rules"]) => &[Role::Trade],
         _ => &[],
     }
 }

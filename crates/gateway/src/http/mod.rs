@@ -15,6 +15,7 @@ mod extract;
 mod guard;
 mod maker;
 pub(crate) mod pages;
+mod parents;
 mod serve;
 mod stream;
 #[cfg(test)]
@@ -37,8 +38,14 @@ use crate::{Code, Desk, Maker, Problem};
 
 /// A trader's interface and page.
 pub fn trader(desk: Desk, access: Access) -> Router {
-    let routes = trader::routes().merge(controls::routes()).merge(account::routes()).with_state(desk);
-    assemble(routes, pages::trader(), trader::Api::openapi().merge_from(controls::Api::openapi()), access)
+    let routes =
+        trader::routes().merge(controls::routes()).merge(parents::routes()).merge(account::routes()).with_state(desk);
+    assemble(
+        routes,
+        pages::trader(),
+        trader::Api::openapi().merge_from(controls::Api::openapi()).merge_from(parents::Api::openapi()),
+        access,
+    )
 }
 
 /// A maker's interface.

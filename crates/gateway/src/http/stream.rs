@@ -14,7 +14,9 @@ use tokio::time::timeout;
 use super::extract::{LARGEST_BODY, parse};
 use super::guard::{Guard, only_stops};
 use super::serve::PATIENCE;
-use crate::{Blotter, Code, Event, Keeper, Office, OrderRequest, Problem, Quoter, Role, Selection, User};
+use crate::{
+    Blotter, Code, Event, Keeper, Office, OrderRequest, ParentRequest, Problem, Quoter, Role, Selection, User,
+};
 
 /// How long a stream that is over waits for its subscriber to read why.
 const LINGER: Duration = Duration::from_secs(60);
@@ -40,6 +42,8 @@ enum Instruction {
     CancelAll(Selection),
     Replace { id: String, order: OrderRequest },
     Halt {},
+    Parent(ParentRequest),
+    CancelParent { id: String },
 }
 
 #[derive(Deserialize)]
@@ -49,7 +53,8 @@ struct Typed {
 
 impl Streamed for Blotter {
     fn is_brake(message: &[u8]) -> bool {
-        parse(message).is_ok_and(|instruction| !matches!(instruction, Instruction::Replace { .. }))
+        parse(message)
+            .is_ok_and(|instruction| !matches!(instruction, Instruction::Replace { .. } | Instruction::Parent(_)))
     }
 
     async fn obey(desk: &Office<Self>, message: &[u8], user: &User) -> Result<Option<Event>, Problem> {
@@ -61,6 +66,11 @@ impl Streamed for Blotter {
             Instruction::Cancel { id } => vec![desk.cancel(id, user).await?],
             Instruction::CancelAll(which) => desk.cancel_all(which, user).await?,
             Instruction::Replace { id, order } => vec![desk.replace(id, order, user).await?],
+            Instruction::Parent(request) => {
+                let (parent, is_new) = desk.submit_parent(request, user).await?;
+                return Ok((!is_new).then_some(Event::Parent(parent)));
+            }
+            Instruction::CancelParent { id } => return Ok(Some(Event::Parent(desk.cancel_parent(id, user).await?))),
             Instruction::Halt {} => desk.halt(user).await?,
         };
         Ok(Some(Event::Cancel { orders }))

@@ -125,7 +125,7 @@ fn a_wrong_method_or_path_is_never_answered_as_an_order_that_is_not_found() {
 fn every_described_path_exists_and_needs_the_token() {
     let daemon = Daemon::start();
     let description = daemon.description();
-    assert_eq!(description["paths"].as_object().unwrap().len(), 21);
+    assert_eq!(description["paths"].as_object().unwrap().len(), 26);
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let request = daemon.request(
@@ -414,7 +414,7 @@ impl Daemon {
 
 #[test]
 fn each_role_is_let_through_to_its_own_paths_and_no_others() {
-    let trades = "/cancel /halt /orders /orders/{id}/cancel /orders/{id}/replace /orders/{id}/stop";
+    let trades = "/cancel /halt /orders /orders/{id}/cancel /orders/{id}/replace /orders/{id}/stop /parents /parents/{id}/cancel";
     for (mut daemon, trades, halts) in
         [(Daemon::start(), trades, "/halt"), (Daemon::start_maker(), "/pull /rules", "/pull")]
     {
@@ -430,8 +430,9 @@ fn each_role_is_let_through_to_its_own_paths_and_no_others() {
                     let is_allowed = !daemon.send(&daemon.request(&line, "")).starts_with("HTTP/1.1 403");
                     let may_see =
                         if role == "halt" { ["/v1/status", "/v1/me"].contains(&&**path) } else { path != "/v1/tokens" };
-                    assert!(method != "get" || is_allowed == may_see, "{role}: {line}");
-                    allowed.extend((method != "get" && is_allowed).then_some(&path["/v1".len()..]));
+                    let only_reads = method == "get" || path == "/v1/preview";
+                    assert!(!only_reads || is_allowed == may_see, "{role}: {line}");
+                    allowed.extend((!only_reads && is_allowed).then_some(&path["/v1".len()..]));
                 }
             }
             allowed.sort_unstable();

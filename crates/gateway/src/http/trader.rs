@@ -66,9 +66,14 @@ async fn working(State(desk): State<Desk>) -> Result<Json<Vec<Ticket>>, Problem>
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Wait {
-    /// Wait, for up to 20 seconds, until the order is done or its revision is higher than this.
-    after: Option<u32>,
+pub struct Wait {
+    /// Wait, for up to 20 seconds, until it is done or its revision is higher than this.
+    pub after: Option<u32>,
+}
+
+pub async fn wait_for(mut events: tokio::sync::broadcast::Receiver<Event>, is_news: impl Fn(&Event) -> bool) {
+    let is_other = |event| !is_news(&event) && !matches!(event, Event::Error { .. });
+    _ = tokio::time::timeout(LONGEST_WAIT, async { while events.recv().await.is_ok_and(is_other) {} }).await;
 }
 
 /// One order.
@@ -81,14 +86,12 @@ async fn order(
     Path(id): Path<String>,
     Options(wait): Options<Wait>,
 ) -> Result<Json<Ticket>, Problem> {
-    let mut events = desk.subscribe();
+    let events = desk.subscribe();
     let ticket = desk.order(id.clone()).await?;
     if ticket.done || wait.after < Some(ticket.revision) {
         return Ok(Json(ticket));
     }
-    let is_news = |event| matches!(&event, Event::Order(it) if it.id == id) || matches!(event, Event::Error { .. });
-    let change = async { while events.recv().await.is_ok_and(|event| !is_news(event)) {} };
-    _ = tokio::time::timeout(LONGEST_WAIT, change).await;
+    wait_for(events, |event| matches!(event, Event::Order(it) if it.id == id)).await;
     desk.order(id).await.map(Json)
 }
 

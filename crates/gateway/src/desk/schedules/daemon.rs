@@ -15,7 +15,7 @@ use super::rig::Rig;
 use crate::desk::Origin;
 use crate::line::Line;
 use crate::office::ROUNDS;
-use crate::{Blotter, Code, Event, Keeper, OrderRequest, Ticket};
+use crate::{Blotter, Code, Event, Keeper, OrderRequest, Parent, ParentRequest, Ticket};
 
 pub enum Input {
     Report(Report),
@@ -24,6 +24,7 @@ pub enum Input {
     Repeat(OrderRequest),
     Stop(String),
     Replace(String, OrderRequest),
+    Parent(ParentRequest),
     CancelAll,
     Halt,
     Unhalt,
@@ -38,6 +39,7 @@ pub struct Backup(Vec<u8>, MemoryDisk);
 #[derive(Default)]
 pub struct Words {
     pub tickets: Vec<(Time, Ticket)>,
+    pub parents: Vec<Parent>,
     /// The answers to stops.
     pub stops: Vec<Ticket>,
     /// The ids of which it said that nothing was done.
@@ -191,6 +193,9 @@ impl Daemon {
                 Some((_, rounds)) => {
                     office.writing = None;
                     for event in office.line.commit().unwrap() {
+                        if let Event::Parent(parent) = &event {
+                            self.words.parents.push(parent.clone());
+                        }
                         let Event::Order(ticket) = event else { continue };
                         office.note_ending(&ticket, &mut self.words);
                         self.words.tickets.push((now, ticket));
@@ -265,7 +270,8 @@ impl Office {
                 (self.stop, words.is_halted) = (blotter.working(), true);
             }
             Some(Input::Unhalt) => words.is_halted = blotter.unhalt(line).is_err(),
-            Some(Input::Repeat(_)) if resumes && line.mark.gaps.count() > 0 => {}
+            Some(Input::Repeat(_) | Input::Parent(_)) if resumes && line.mark.gaps.count() > 0 => {}
+            Some(Input::Parent(request)) => _ = blotter.take_parent(line, clock, request, "owner"),
             Some(Input::Repeat(request)) => {
                 let id = request.id.clone();
                 words

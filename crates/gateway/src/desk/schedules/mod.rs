@@ -10,6 +10,7 @@ mod checks;
 mod controls;
 mod daemon;
 mod fix;
+mod parents;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
 #[path = "../../../../client/tests/client/rig/mod.rs"]
 mod rig;

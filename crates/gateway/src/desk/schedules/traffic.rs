@@ -63,7 +63,7 @@ fn a_daemons_traffic_is_the_same_with_orders_and_without_through_drawn_faults() 
     let mut differences = Vec::new();
     for seed in venues("0..1") {
         let (idle, _) = observe(seed, |_, _| {});
-        for (busy, served) in [Trader::call, Trader::manage].map(|call| observe(seed, call)) {
+        for (busy, served) in [Trader::call, Trader::manage, Trader::work_blocks].map(|call| observe(seed, call)) {
             assert!(served > 0, "venue {seed} shows nothing");
             println!("venue {seed}: {} messages, {served} orders served", idle.len());
             let first = (0..idle.len().max(busy.len())).find(|&at| idle.get(at) != busy.get(at));

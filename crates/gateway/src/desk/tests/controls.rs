@@ -7,7 +7,7 @@ use super::*;
 const NO_QUOTE: Outcome = Outcome { status: Status::NoQuote, fill: None };
 
 /// It holds 1,000 lots of each asset, whose references are 100.00. Its next order goes in slot 10.
-fn limited(limits: &str) -> Rig<Blotter> {
+pub fn limited(limits: &str) -> Rig<Blotter> {
     let mut rig = Rig::new(Account::Trader(ME), |line| {
         let mut blotter = Blotter::load(ME, line).unwrap();
         blotter.obey(line, line.folder.clone()).unwrap();
@@ -245,8 +245,9 @@ fn records_from_before_limits_and_users_open_whole() {
     rig.submit(request("a", 0)).unwrap();
     let (mut mark, mut ticket) =
         (serde_json::to_value(&rig.line.mark).unwrap(), serde_json::to_value(rig.ticket("a")).unwrap());
-    mark.as_object_mut().unwrap().remove("traded").unwrap();
-    for field in "user session cancel cancelled_by replaces replaced_by expires_ms timed_out".split(' ') {
+    ["traded", "parents"].into_iter().for_each(|field| _ = mark.as_object_mut().unwrap().remove(field).unwrap());
+    for field in "user session cancel cancelled_by replaces replaced_by expires_ms timed_out parent arrival".split(' ')
+    {
         ticket.as_object_mut().unwrap().remove(field).unwrap();
     }
     assert!(serde_json::from_value::<crate::store::Mark>(mark).unwrap() == rig.line.mark);

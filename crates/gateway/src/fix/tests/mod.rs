@@ -324,6 +324,8 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
         replaced_by: None,
         expires_ms: None,
         timed_out: false,
+        parent: None,
+        arrival: None,
         price: (state == OrderState::Filled).then(|| "1.50".into()),
         reference: None,
         proof: None,

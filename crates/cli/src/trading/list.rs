@@ -1,0 +1,105 @@
+//! A list's legs, from CSV as a spreadsheet saves it.
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use qm_gateway::LegRequest;
+use qm_market::Side;
+
+/// The last three are not read. Any other may be a limit that is misspelt.
+const COLUMNS: [&str; 9] = ["side", "size", "symbol", "limit", "limit_bps", "slice", "notes", "remarks", "comment"];
+
+pub fn read(text: &str) -> Result<Vec<LegRequest>> {
+    // No column's name has one of these in it.
+    let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let reader = ReaderBuilder::new()
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .trim(Trim::All)
+        .from_reader(text.as_bytes());
+    let rows: Vec<StringRecord> = reader.into_records().collect::<Result<_, _>>()?;
+    let mut rows = rows.iter().filter(|row| row.iter().any(|cell| !cell.is_empty()));
+    let header = rows.next().context("it is empty")?;
+    let names = Vec::from_iter(header.iter().map(|name| name.to_lowercase().replace(' ', "_")));
+    for (at, name) in names.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+        ensure!(
+            COLUMNS.contains(&&**name),
+            "its first row has {:?}, and must name columns among {}",
+            &header[at],
+            COLUMNS.join(", ")
+        );
+        ensure!(!names[..at].contains(name), "it has two columns named {name}");
+    }
+    let legs = (1..).zip(rows).map(|(nth, row)| leg(&names, row).with_context(|| format!("leg {nth}")));
+    let legs: Vec<_> = legs.collect::<Result<_>>()?;
+    ensure!(!legs.is_empty(), "it has no row under its header");
+    Ok(legs)
+}
+
+fn leg(names: &[String], row: &StringRecord) -> Result<LegRequest> {
+    // A comma in a number would move the cells after it.
+    let is_named = |(name, cell): (&String, &str)| !name.is_empty() || cell.is_empty();
+    ensure!(
+        row.len() == names.len() && names.iter().zip(row).all(is_named),
+        "its {} cells do not match the header's columns",
+        row.len()
+    );
+    let cell = |name| names.iter().position(|it| it == name).map(|at| &row[at]).filter(|cell| !cell.is_empty());
+    let whole = |name| {
+        let read = |text: &str| {
+            // Three zeros may be a thousand.
+            let digits = text.strip_suffix(".0").or(text.strip_suffix(".00")).unwrap_or(text);
+            digits.parse().ok().with_context(|| format!("its {name} is {text:?}: write a whole number in digits alone"))
+        };
+        cell(name).map(read).transpose()
+    };
+    let side = match &*cell("side").context("it has no side")?.to_lowercase() {
+        "buy" => Side::Buy,
+        "sell" => Side::Sell,
+        other => bail!("its side is {other:?}: write buy or sell"),
+    };
+    Ok(LegRequest {
+        side,
+        size: whole("size")?.context("it has no size")?,
+        symbol: cell("symbol").context("it has no symbol")?.into(),
+        limit: cell("limit").map(str::to_owned),
+        limit_bps: whole("limit_bps")?,
+        slice: whole("slice")?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLEAN: &str = "side,size,symbol,limit,slice\nbuy,1500,ACME,101.25,\n";
+
+    #[test]
+    fn a_list_reads_the_same_however_a_spreadsheet_saves_it() {
+        let leg = LegRequest {
+            side: Side::Buy,
+            size: 1500,
+            symbol: "ACME".into(),
+            limit: Some("101.25".into()),
+            limit_bps: None,
+            slice: None,
+        };
+        for text in [CLEAN, "\u{feff}Symbol;Side; Size ;Limit\r\n\r\n\"ACME\";BUY;1500.0;101.25\r\n;;;"] {
+            assert!(read(text).unwrap() == [leg.clone()], "{text}");
+        }
+    }
+
+    #[test]
+    fn a_list_that_could_be_misread_is_refused_with_the_cause() {
+        for (from, to, cause) in [
+            ("1500", "1,500", "leg 1: its 6 cells"),
+            ("1500", "1.000", "digits alone"),
+            ("slice", "slise", "\"slise\""),
+            ("slice", "size", "two columns"),
+            ("buy", "b", "buy or sell"),
+        ] {
+            let error = format!("{:#}", read(&CLEAN.replace(from, to)).err().unwrap());
+            assert!(error.contains(cause), "{error}");
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! A block or a list as its trader writes it, and as the desk shows it.
+
+use qm_market::{Holding, Lots, Order, PRICE_BOUND, Price, Side};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::ticket::MAX_RETRY_SLOTS;
+use crate::line::Line;
+use crate::{Cancel, Code, Listing, OrderRequest, Problem};
+
+pub(super) const WARNING: &str =
+    "asking in many slots helps those who would name a trader: use few slices, and a limit with room";
+const BPS: u64 = 10_000;
+
+/// A parent order, which the daemon works in slices. A block has one leg, and a list several. Each slice is an order.
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ParentRequest {
+    /// As an order's, with which it shares one space of names.
+    pub id: String,
+    /// One for each asset. Nothing is bought until every sale has filled.
+    pub legs: Vec<LegRequest>,
+    /// For how many slots it works. What is left then is not sent.
+    #[schema(example = 60)]
+    pub slots: u32,
+}
+
+/// What to trade of one asset. It needs a `limit`, a `limit_bps` or both, of which the tighter holds.
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LegRequest {
+    /// `buy` or `sell`.
+    #[schema(value_type = String, pattern = "^(buy|sell)$")]
+    pub side: Side,
+    /// In whole lots.
+    pub size: u32,
+    /// The asset.
+    pub symbol: String,
+    /// The worst price, as a decimal in a string.
+    pub limit: Option<String>,
+    /// The worst price, in basis points from the latest reference as each slice is made.
+    pub limit_bps: Option<u32>,
+    /// The largest slice. By default, the venue's largest order. One that finds no quote is followed by a smaller.
+    pub slice: Option<u32>,
+}
+
+impl ParentRequest {
+    /// Each leg as one order at its worst price, by the references that the line has now.
+    pub(super) fn orders(&self, line: &Line) -> Result<Vec<Order>, Problem> {
+        OrderRequest::check_id(&self.id)?;
+        if self.legs.is_empty() || !(1..MAX_RETRY_SLOTS).contains(&self.slots) {
+            return Err(Code::Malformed.because(format!("it needs a leg, and from 1 to {} slots", MAX_RETRY_SLOTS - 1)));
+        }
+        let order = |(at, leg): (usize, &LegRequest)| match self.legs[..at].iter().any(|it| it.symbol == leg.symbol) {
+            true => Err(Code::Malformed.because(format!("{} has two legs: make one of them", leg.symbol))),
+            false => leg.order(line).map_err(|problem| leg.blame(problem)),
+        };
+        self.legs.iter().enumerate().map(order).collect()
+    }
+}
+
+impl LegRequest {
+    pub(super) fn blame(&self, problem: Problem) -> Problem {
+        problem.code.because(format!("{} {} {}: {problem}", self.side, self.size, self.symbol))
+    }
+
+    pub(super) fn largest_slice(&self, listing: &Listing) -> u32 {
+        listing.limits.bands.iter().map(|top| top.0).max().into_iter().chain(self.slice).fold(self.size, u32::min)
+    }
+
+    pub(super) fn order(&self, line: &Line) -> Result<Order, Problem> {
+        let (asset, side) = (line.listing.asset(&self.symbol)?, self.side);
+        if self.size == 0 || self.slice == Some(0) || u64::from(self.size) >= Holding::Lots(asset).bound() {
+            return Err(Code::BadSize.because("its size and its slice must be from 1 lot to what an account can hold"));
+        }
+        let fixed = self.limit.as_deref().map(|limit| line.listing.price(limit)).transpose()?;
+        let floating = self.limit_bps.map(u64::from).map(|bps| {
+            if bps >= BPS {
+                return Err(Code::BadPrice.because(format!("limit_bps must be below {BPS}")));
+            }
+            let reference =
+                line.reference(asset).ok_or_else(|| Code::NotReady.because("there is no fresh reference price"))?;
+            let room = (u64::from(reference.0) * bps / BPS) as u32;
+            Ok(Price(if side == Side::Buy { (reference.0 + room).min(PRICE_BOUND - 1) } else { reference.0 - room }))
+        });
+        let limit = fixed.into_iter().chain(floating.transpose()?).min_by_key(|&price| side.cost(price));
+        Ok(Order {
+            asset,
+            side,
+            size: Lots(self.size),
+            limit: limit.ok_or_else(|| Code::BadPrice.because("it needs a limit, or a limit_bps"))?,
+        })
+    }
+}
+
+/// A parent order, and how far it has got.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Parent {
+    /// As in the request.
+    pub id: String,
+    /// Where it has got to.
+    pub state: ParentState,
+    /// What it waits for, or why it stopped.
+    pub why: Option<String>,
+    /// In the request's order.
+    pub legs: Vec<Leg>,
+    /// The name of the token that it was sent with.
+    pub user: String,
+    /// No slice is sent after it.
+    pub last_slot: u64,
+    /// What a cancel or a halt achieved, if one came while it was working. `cancelled` is of what was left.
+    pub cancel: Option<Cancel>,
+    /// Rises with each change.
+    pub revision: u32,
+    /// What working it costs in privacy.
+    pub warning: String,
+}
+
+/// Where a parent order has got to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ParentState {
+    /// More of it may fill.
+    Working,
+    /// The daemon has been restarted, and sends no more of it. More may have filled than it shows, so do not replace it.
+    Unknown,
+    /// Every leg has filled whole.
+    Filled,
+    /// No more of it will fill.
+    Stopped,
+}
+
+impl ParentState {
+    /// Whether its fills may yet grow.
+    pub fn is_working(self) -> bool {
+        matches!(self, Self::Working | Self::Unknown)
+    }
+}
+
+/// How far one leg has got.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Leg {
+    /// As in the request.
+    pub terms: LegRequest,
+    /// In lots.
+    pub filled: u32,
+    /// Of those, the lots that the records had lost. They were told by a short label, which one id in 4,096 shares.
+    pub found: u32,
+    /// What they came to.
+    pub value: String,
+    /// For each lot, to the nearest unit.
+    pub average: Option<String>,
+}
+
+/// What a parent order would do. It has passed every check, and nothing was sent.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    /// In the request's order.
+    pub legs: Vec<LegPreview>,
+    /// The purchases less the sales, at their worst prices, or zero.
+    pub cash_needed: String,
+    /// What working it costs in privacy.
+    pub warning: String,
+}
+
+/// What one leg would do.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct LegPreview {
+    /// As in the request.
+    pub terms: LegRequest,
+    /// The largest size of the band that its first slice is in.
+    pub band: u32,
+    /// The fewest slices that it takes. One goes in each slot.
+    pub slices: u32,
+    /// Null if it is not fresh.
+    pub reference: Option<String>,
+    /// By that reference, for a `limit_bps`.
+    pub worst_price: String,
+    /// All of it at that price.
+    pub value: String,
+}
+
+impl Preview {
+    /// Fails if a balance is known not to cover the legs.
+    pub(super) fn of(line: &Line, legs: &[LegRequest], orders: &[Order]) -> Result<Self, Problem> {
+        let (listing, value) = (&line.listing, |order: &Order| u64::from(order.size.0) * u64::from(order.limit.0));
+        let total = |side| orders.iter().filter(|order| order.side == side).map(value).sum::<u64>();
+        let cash = total(Side::Buy).saturating_sub(total(Side::Sell));
+        let sales = orders.iter().filter(|order| order.side == Side::Sell);
+        for (holding, needed) in
+            sales.map(|sale| (Holding::Lots(sale.asset), sale.size.0.into())).chain([(Holding::Cash, cash)])
+        {
+            if let Some(held) = line.tally.get(holding).filter(|&held| held < needed) {
+                let ([needed, held], name) =
+                    ([needed, held].map(|it| listing.amount(holding, it)), listing.holding(holding));
+                return Err(Code::BadSize
+                    .because(format!("it needs {needed} {name}, and the account has {held}. Nothing was sent")));
+            }
+        }
+        let leg = |(terms, order): (&LegRequest, &Order)| {
+            let slice = terms.largest_slice(listing);
+            LegPreview {
+                terms: terms.clone(),
+                band: listing.limits.bands.iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice),
+                slices: terms.size.div_ceil(slice),
+                reference: line.reference(order.asset).map(|price| listing.cash(price.0)),
+                worst_price: listing.cash(order.limit.0),
+                value: listing.cash(value(order)),
+            }
+        };
+        Ok(Self {
+            legs: legs.iter().zip(orders).map(leg).collect(),
+            cash_needed: listing.cash(cash),
+            warning: WARNING.into(),
+        })
+    }
+}

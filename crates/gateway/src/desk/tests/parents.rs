@@ -1,0 +1,134 @@
+//! Blocks and lists.
+
+use super::controls::limited;
+use super::*;
+
+fn leg(side: Side, size: u32, symbol: &str) -> LegRequest {
+    LegRequest { side, size, symbol: symbol.into(), limit: None, limit_bps: Some(20), slice: None }
+}
+
+/// It buys 250 ACME, in slices of 100.
+fn block() -> ParentRequest {
+    ParentRequest {
+        id: "block".into(),
+        legs: vec![LegRequest { slice: Some(100), ..leg(Side::Buy, 250, "ACME") }],
+        slots: 20,
+    }
+}
+
+impl Rig<Blotter> {
+    fn work(&mut self, request: ParentRequest) -> Result<bool, Problem> {
+        let taken = self.keeper.take_parent(&mut self.line, self.now, request, "ann");
+        self.commit();
+        taken.map(|(_, is_new)| is_new)
+    }
+
+    fn progress(&self) -> (ParentState, Vec<u32>) {
+        let parent = Blotter::find_parent(&self.line, "block").unwrap();
+        (parent.state, parent.legs.iter().map(|leg| leg.filled).collect())
+    }
+
+    /// Plays a venue that fills orders of up to `most` lots, and gives what each slot held.
+    fn serve(&mut self, slots: std::ops::Range<u64>, most: u32) -> Vec<TraderOutcome> {
+        let serve = |slot| {
+            let held = self.commands.iter().find_map(|command| match *command {
+                Command::Order { order, label, slot: Some(Slot(of)), .. } if of == slot => Some((order, label)),
+                _ => None,
+            });
+            let (order, label) = held.unzip();
+            let unfilled = Outcome::unfilled(if held.is_some() { Status::NoQuote } else { Status::Cover });
+            let outcome = order.filter(|it| it.size.0 <= most).map_or(unfilled, |it| Outcome::filled(it.limit));
+            let own = TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None };
+            self.sent(slot);
+            self.settle(slot, |it| it.traders.push(own));
+            own
+        };
+        slots.map(serve).collect()
+    }
+}
+
+fn terms(held: &[TraderOutcome]) -> Vec<String> {
+    held.iter().filter_map(|it| it.order).map(|it| format!("{} {} at {}", it.side, it.size.0, it.limit.0)).collect()
+}
+
+#[test]
+fn a_block_goes_down_to_a_band_that_is_quoted_and_fills_exactly_its_size() {
+    let mut rig = limited("collar_bps = 50");
+    let request = ParentRequest { legs: vec![leg(Side::Buy, 2500, "ACME")], ..block() };
+    assert_eq!([request.clone(), request].map(|it| rig.work(it)), [Ok(true), Ok(false)]);
+    assert_eq!(terms(&rig.serve(10..30, 1000)), [2500, 1000, 1000, 500].map(|size| format!("buy {size} at 10020")));
+    assert_eq!(rig.progress(), (ParentState::Filled, vec![2500]));
+    assert_eq!(
+        [rig.work(block()).map_err(|it| it.code), rig.submit(super::request("block", 0))],
+        [Err(Code::IdInUse); 2]
+    );
+    rig.hear(Report::Halted(qm_protocol::Halt { void_from: Slot(12) }));
+    assert_eq!(rig.progress(), (ParentState::Stopped, vec![1000]));
+}
+
+#[test]
+fn a_list_buys_only_once_its_sales_have_filled_and_sends_nothing_after_its_end() {
+    let purchase = LegRequest { limit: Some("100.05".into()), ..leg(Side::Buy, 5, "ACME") };
+    let list = ParentRequest { legs: vec![purchase, leg(Side::Sell, 9, "BOLT")], slots: 2, ..block() };
+    for (most, second, progress) in [
+        (9, "buy 5 at 10005", (ParentState::Filled, vec![5, 9])),
+        (5, "sell 9 at 9980", (ParentState::Stopped, vec![0, 0])),
+    ] {
+        let mut rig = limited("collar_bps = 50");
+        rig.work(list.clone()).unwrap();
+        assert_eq!(terms(&rig.serve(10..20, most)), ["sell 9 at 9980", second]);
+        assert_eq!(rig.progress(), progress);
+    }
+}
+
+#[test]
+fn a_list_with_one_bad_leg_names_it_and_sends_nothing() {
+    let mut rig = limited("order_lots = 2000\nday_value = 150000");
+    for (bad, cause) in [
+        (leg(Side::Buy, 1, "NOPE"), "buy 1 NOPE: \"NOPE\" is not listed"),
+        (leg(Side::Sell, 1, "ACME"), "ACME has two legs"),
+        (leg(Side::Sell, 1001, "BOLT"), "needs 1001 BOLT, and the account has 1000"),
+        (LegRequest { slice: Some(10), ..leg(Side::Buy, 2001, "BOLT") }, "order_lots = 2000"),
+        (leg(Side::Buy, 1400, "BOLT"), "day_value"),
+        (LegRequest { limit_bps: None, ..leg(Side::Buy, 1, "BOLT") }, "needs a limit"),
+    ] {
+        let refusal = rig.work(ParentRequest { legs: [block().legs, vec![bad]].concat(), ..block() }).unwrap_err();
+        assert!(refusal.message.contains(cause) && rig.commands.is_empty(), "{refusal}");
+    }
+}
+
+#[test]
+fn what_is_left_of_a_block_counts_against_the_limits_until_a_cancel_of_all_ends_it() {
+    let mut rig = limited("max_position = 1400");
+    rig.work(block()).unwrap();
+    assert_eq!(rig.submit(request("a", 0)), Err(Code::OverLimit));
+    rig.keeper.cancel_all(&mut rig.line, &Selection::default(), "bob").unwrap();
+    assert_eq!(terms(&rig.serve(10..15, 100)).len(), 1);
+    assert_eq!((rig.progress(), rig.submit(request("a", 0))), ((ParentState::Stopped, vec![100]), Ok(true)));
+}
+
+#[test]
+fn a_backup_sends_no_more_of_a_block_and_counts_or_names_the_slices_that_it_lacks() {
+    for has_the_block in [true, false] {
+        let mut rig = limited("collar_bps = 50");
+        let older = rig.backup();
+        rig.work(block()).unwrap();
+        let backup = if has_the_block { rig.backup() } else { older };
+        let held = rig.serve(10..12, 100);
+        let mut rig = rig.restore(&backup, 12);
+        for (slot, own) in (10..).zip(held) {
+            assert!(!has_the_block || rig.progress().0 == ParentState::Unknown);
+            rig.settle(slot, |it| it.traders.push(own));
+        }
+        let again = rig.work(block()).map_err(|problem| problem.code);
+        assert!(terms(&rig.serve(12..20, 100)).is_empty());
+        if has_the_block {
+            assert_eq!((again, rig.progress()), (Ok(false), (ParentState::Stopped, vec![200])));
+        } else {
+            assert_eq!(
+                (again, Blotter::find_parent(&rig.line, "block").err().unwrap().code),
+                (Err(Code::IdInUse), Code::IdInUse)
+            );
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! A day's fills, a trader's or a maker's, as a back office wants them. All of it comes from the daemon's own folder.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use chrono::{DateTime, NaiveDate};
+use qm_market::{Account, Price, Side, Slot};
+use qm_primitives::Time;
+use qm_protocol::Venue;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::line::Line;
+use crate::slot_log::SlotLog;
+use crate::store::Mark;
+use crate::{Code, Keeper, Listing, Office, Problem, Proof, StoreError};
+
+/// One fill. A figure is null if the daemon has not heard the references that it needs.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Trade {
+    /// When its slot closed, in UTC.
+    pub time: String,
+    /// The slot.
+    pub slot: u64,
+    /// The order's number, or a maker's fill's.
+    pub number: u64,
+    /// The order's id. A maker's fill has none, nor the next two.
+    pub id: Option<String>,
+    /// The id of its block or list.
+    pub parent: Option<String>,
+    /// Who sent it.
+    pub user: Option<String>,
+    /// The asset.
+    pub symbol: String,
+    /// The account's own side.
+    #[schema(value_type = String, pattern = "^(buy|sell)$")]
+    pub side: Side,
+    /// Its size.
+    pub lots: u32,
+    /// For each lot.
+    pub price: String,
+    /// For all of them.
+    pub value: String,
+    /// The latest reference when the order, or its parent, was taken.
+    pub arrival: Option<String>,
+    /// Its slot's reference.
+    pub reference: Option<String>,
+    /// How much worse its price was than `arrival`, in basis points.
+    pub arrival_cost_bps: Option<f64>,
+    /// How much worse than `reference`. A maker's is mostly negative.
+    pub cost_bps: Option<f64>,
+    /// How much better its price was than the reference one slot later.
+    pub markout_1_bps: Option<f64>,
+    /// Ten slots later.
+    pub markout_10_bps: Option<f64>,
+    /// Sixty slots later.
+    pub markout_60_bps: Option<f64>,
+    /// What is known of its slot's proof.
+    pub proof: Option<Proof>,
+    /// A halt of the venue has undone it.
+    pub void: bool,
+}
+
+/// What a [`Ticket`](crate::Ticket) and a maker's [`Fill`](crate::Fill) have of a trade.
+#[derive(Deserialize)]
+struct Entry {
+    number: u64,
+    slot: u64,
+    symbol: String,
+    side: Side,
+    #[serde(alias = "size")]
+    lots: u32,
+    price: Option<String>,
+    id: Option<String>,
+    parent: Option<String>,
+    user: Option<String>,
+    arrival: Option<String>,
+    reference: Option<String>,
+    proof: Option<Proof>,
+}
+
+/// What an export needs of the line, so that it holds up no order.
+struct Export {
+    date: NaiveDate,
+    listing: Listing,
+    log: Arc<SlotLog>,
+    mark: Mark,
+    slot_ms: u32,
+    voids: Vec<Range<Slot>>,
+}
+
+/// Gives the work, which may take a second or more.
+pub(crate) fn prepare(
+    line: &Line,
+    date: &str,
+) -> Result<impl FnOnce() -> Result<Vec<Trade>, StoreError> + Send + use<>, Problem> {
+    let parsed = NaiveDate::parse_from_str(date, "%F").ok().filter(|_| date.len() == "2027-01-04".len());
+    let export = Export {
+        date: parsed.ok_or_else(|| Code::Malformed.because(format!("{date:?} is no date: write one as 2027-01-04")))?,
+        listing: line.listing.clone(),
+        log: line.slot_log.clone(),
+        mark: line.mark.clone(),
+        slot_ms: line.span(1).as_millis() as u32,
+        voids: line.voids().collect(),
+    };
+    let entries = line.store.snapshot()?;
+    Ok(move || {
+        let trades = entries.filter_map(|entry| entry.map(|entry| export.trade(entry)).transpose());
+        let mut trades: Vec<Trade> = trades.collect::<Result<_, _>>()?;
+        trades.sort_by_key(|trade| trade.slot);
+        Ok(trades)
+    })
+}
+
+impl Export {
+    /// Nothing, unless it is a fill of this day.
+    fn trade(&self, entry: Entry) -> Option<Trade> {
+        let Entry { number, symbol, side, lots, id, parent, user, .. } = entry;
+        let (slot, listing) = (Slot(entry.slot), &self.listing);
+        let read = |text: &Option<String>| listing.price(text.as_deref()?).ok();
+        let price = read(&entry.price)?;
+        let Time(close) = self.log.close(slot).or_else(|| self.mark.close(slot, self.slot_ms))?;
+        let time = DateTime::from_timestamp_micros(close as i64).filter(|time| time.date_naive() == self.date)?;
+        let asset = listing.asset(&symbol).ok();
+        let reference_after = |slots| self.log.reference(Slot(slot.0 + slots), asset?);
+        let reference = read(&entry.reference).or_else(|| reference_after(0));
+        let gain = |against: Option<Price>, sign: i64| {
+            against
+                .map(|it| (1e6 * (sign * (side.cost(it) - side.cost(price))) as f64 / f64::from(it.0)).round() / 100.0)
+        };
+        let is_pending = self.mark.unproved.contains(&slot) || self.mark.unchecked.contains(slot);
+        Some(Trade {
+            time: time.format("%FT%T%.3fZ").to_string(),
+            slot: slot.0,
+            number,
+            id,
+            parent,
+            user,
+            symbol,
+            side,
+            lots,
+            price: listing.cash(price.0),
+            value: listing.cash(u64::from(price.0) * u64::from(lots)),
+            reference: reference.map(|it| listing.cash(it.0)),
+            arrival_cost_bps: gain(read(&entry.arrival), -1),
+            arrival: entry.arrival,
+            cost_bps: gain(reference, -1),
+            markout_1_bps: gain(reference_after(1), 1),
+            markout_10_bps: gain(reference_after(10), 1),
+            markout_60_bps: gain(reference_after(60), 1),
+            proof: entry.proof.or_else(|| self.log.proof(slot)).or(is_pending.then_some(Proof::Pending)),
+            void: self.voids.iter().any(|slots| slots.contains(&slot)),
+        })
+    }
+}
+
+impl<K: Keeper> Office<K> {
+    /// The fills of a day of UTC, such as `2027-01-04`, in the order of their slots.
+    pub async fn trades(&self, date: String) -> Result<Vec<Trade>, Problem> {
+        let export = self.call(move |_, line| prepare(line, &date)).await?;
+        Ok(tokio::task::spawn_blocking(export).await.map_err(|_| crate::office::stopped())??)
+    }
+}
+
+/// The same from the records in this folder, whose daemon is stopped.
+pub fn read_trades(venue: &Venue, account: Account, folder: &Path, date: &str) -> Result<Vec<Trade>, Problem> {
+    let file = folder.join("records");
+    if !file.exists() {
+        return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
+    }
+    let line = Line::open(venue, account, &file)?;
+    Ok(prepare(&line, date)?()?)
+}
