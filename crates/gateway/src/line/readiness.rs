@@ -1,0 +1,159 @@
+//! What the line can do now, why not, and what it shows of itself.
+
+use qm_client::Declined;
+use qm_market::{Account, Holding, ReferencePrices, Slot};
+use qm_primitives::Time;
+use qm_protocol::CURRENT_SLOTS;
+
+use super::{IN_DOUBT, Line};
+use crate::{Code, Holdings, Problem, Quotes, Status};
+
+/// A clock that is more slots than this past the last packet is not believed.
+const MOST_UNSENT_SLOTS: u64 = 12;
+/// For this long after its start a trader does not call itself ready if it takes only some ids.
+const EXPECTANT_SLOTS: u64 = 20;
+
+impl Line {
+    /// The first slot whose packets have yet to be frozen, once the client has begun to send.
+    pub(crate) fn first_unfrozen(&self, now: Time) -> Option<Slot> {
+        Some(Slot(self.status.sent?).next().max(self.timetable?.first_unfrozen(now)))
+    }
+
+    /// The same, if what is put in them can reach the venue.
+    pub(crate) fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
+        let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: try again in a moment"));
+        if let Some(halted) = &self.status.halted {
+            return Err(Code::NotReady
+                .because(format!("{halted}. Nothing was sent: ask the custodian for your final balances")));
+        }
+        if self.links.is_empty() {
+            return Err(not_ready("the daemon can reach none of its relays"));
+        }
+        if let Some(why) = self.silence {
+            return Err(not_ready(&why.to_string()));
+        }
+        self.first_unfrozen(now)
+            .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))
+    }
+
+    /// The slot that a maker's quotes are for. If the clock shows one that is far beyond the client's, it may be wrong.
+    pub(crate) fn next_to_quote(&self, now: Time) -> Option<Slot> {
+        let (after_sent, by_the_clock) = (Slot(self.status.sent?).next(), self.first_unfrozen(now)?);
+        Some(if by_the_clock.0 > after_sent.0 + MOST_UNSENT_SLOTS { after_sent } else { by_the_clock })
+    }
+
+    /// The first slot that has been neither frozen nor entered.
+    pub(crate) fn first_open(&self, now: Time) -> Slot {
+        self.first_unfrozen(now).max(self.mark.next).unwrap_or_default()
+    }
+
+    /// The same, if a new order can be taken for it.
+    pub(crate) fn next_for_an_order(&self, now: Time) -> Result<Slot, Problem> {
+        let slot = self.next_to_send(now)?.max(self.first_open(now));
+        match self.bars_orders(slot) {
+            Some(why) => Err(Code::NotReady.because(format!("{why}. Nothing was sent: try again later"))),
+            None => Ok(slot),
+        }
+    }
+
+    /// Why a trader that sends for this slot must not put an order in it.
+    fn bars_orders(&self, slot: Slot) -> Option<&'static str> {
+        let has_just_skipped = self.mark.gaps.ranges().last().is_some_and(|gap| Some(gap.end) == self.mark.next);
+        if self.is_behind || has_just_skipped {
+            Some("the daemon has earlier slots to hear of first")
+        } else if slot >= self.reach() {
+            Some("the daemon has heard of no recent slot: the venue has stalled, or this machine's clock is fast")
+        } else if self.journal_fails_until.is_some() {
+            Some("the disk failed, so only cover is sent until it works again: see whether it is full")
+        } else if let Some((_, Declined::Early(_))) = self.held_back {
+            Some("this machine's clock is seconds ahead of the ledger's, so only cover is sent: check the clock")
+        } else if self.held_back.is_some() {
+            Some("the disk is too slow, so only cover is sent until it has caught up")
+        } else if !self.takes_part {
+            Some("the account cannot take part yet: a new one waits until the venue's stock has turned over")
+        } else {
+            self.why_starting(slot)
+        }
+    }
+
+    /// As [`Self::too_soon`], and also while a slot may yet show an earlier life's order that the records lack.
+    fn why_starting(&self, slot: Slot) -> Option<&'static str> {
+        let unshown = "the daemon has only just started, and no result has held one of its packets yet";
+        // While slots are refused an order is taken all the same, and told so.
+        let unshown = (!self.is_shown && !self.is_refused).then_some(unshown);
+        let read_until = slot.min(self.mark.next.unwrap_or_default());
+        let unbounded = "the daemon has only just started, or slots have been refused ever since, so it cannot tell yet what \
+            it sent before its start";
+        let unbounded = self.bound.is_none_or(|bound| read_until < bound).then_some(unbounded);
+        self.too_soon(read_until).or(unshown).or(unbounded)
+    }
+
+    /// Whether a trader has doubts, and an archive may be about to end them. A caller who waits until it is ready is then
+    /// seldom refused for its id.
+    fn expects_an_archive(&self) -> bool {
+        let is_young =
+            self.first_sent.zip(self.status.sent).is_none_or(|(first, sent)| sent < first.0 + EXPECTANT_SLOTS);
+        self.doubts_ids() && is_young
+    }
+
+    fn doubts_ids(&self) -> bool {
+        matches!(self.account, Account::Trader(_)) && self.first_in_doubt().is_some()
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
+        let next = self.status.sent.filter(|_| matches!(self.account, Account::Trader(_))).map(|sent| Slot(sent + 1));
+        let bar = next.and_then(|slot| self.bars_orders(slot)).map(str::to_owned);
+        let why_not = self.silence.map(|why| why.to_string()).or(bar);
+        let doubt = self.doubts_ids().then(|| IN_DOUBT.to_owned());
+        let ready = ready && !self.expects_an_archive();
+        Status {
+            ready: ready && !self.is_behind && self.journal_fails_until.is_none() && why_not.is_none(),
+            trouble: why_not.or(doubt).or_else(|| self.status.trouble.clone()),
+            // A restarted client goes back for its proofs, and the records do not.
+            settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),
+            relays: self.links.len(),
+            send_lead_ms: self.timetable.map(|timetable| timetable.lead.as_millis() as u64),
+            missing_slots: self.lacked().count(),
+            alarm: self.mark.alarm.clone(),
+            ..self.status.clone()
+        }
+    }
+
+    pub(crate) fn holdings(&self) -> Holdings {
+        // A halt takes the balances back to before some trades and transfers, and no statement follows it.
+        let held = |holding| self.tally.get(holding).filter(|_| self.mark.void_from.is_none());
+        let lots = |asset| (self.listing.symbol(asset).to_owned(), held(Holding::Lots(asset)));
+        let cash = held(Holding::Cash).map(|units| self.listing.cash(units));
+        Holdings { cash, lots: self.listing.assets().map(lots).collect() }
+    }
+
+    /// An asset's reference, if it is fresh enough to be shown.
+    pub(crate) fn reference(&self, asset: qm_market::Asset) -> Option<qm_market::Price> {
+        self.fresh_references().ok()?.1.get(asset)
+    }
+
+    pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
+        self.fresh_references().map(|(slot, references)| self.spreads.indication(&self.listing, slot, references))
+    }
+
+    fn fresh_references(&self) -> Result<(Slot, &ReferencePrices), Problem> {
+        let none_yet = || Code::NotReady.because("no reference prices have come yet: try again in a few slots");
+        let &(Slot(slot), ref references) = self.references.as_ref().ok_or_else(none_yet)?;
+        // A FIX session has no other way to ask whether a daemon that has started takes orders yet.
+        let next = Slot(self.status.sent.map_or(0, |sent| sent + 1));
+        let why = self.why_starting(next).or(self.expects_an_archive().then_some(IN_DOUBT));
+        if let (Account::Trader(_), Some(why)) = (self.account, why) {
+            return Err(Code::NotReady.because(format!("{why}: try again in a moment")));
+        }
+        // A daemon that has fallen silent counts no slots.
+        let life = u64::from(CURRENT_SLOTS);
+        if self.status.sent > Some(slot + life) || self.uptime > self.references_at + self.span(life) {
+            let advice = "the daemon has lost its relays, or the venue has stalled. See `quillmark status`";
+            return Err(
+                Code::NotReady.because(format!("the last references are from slot {slot}, and too old: {advice}"))
+            );
+        }
+        Ok((Slot(slot), references))
+    }
+}
