@@ -47,5 +47,5 @@ If every copy was an old backup, `estate` wrote an old state when given the gene
 
 A daemon's records do say how far it has heard, so `estate` now checks them, and with the custodian's folder it warns of such a deposit. The genesis file alone still has nothing to go by, and cannot have.
 What mends the kind is that an estate does nothing until `succeed` takes it. Each validator works it out again with its own data, and three must endorse it, so one that is honest has signed the true last block and refuses.
-So does every node, archive, daemon and custodian that has seen more. `no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was_cut_short_is_repeated` tries all but the archive.
+So does every node, archive, daemon and custodian that has seen more. `no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was_cut_short_is_repeated` tries each.
 The cost is one more reading of the ledger at each validator. A successor keeps the unknown deposit, and pays nobody until a person accepts it.

@@ -43,10 +43,9 @@ impl Heirlooms {
     }
 
     /// Files these words, if they are the state.
-    pub fn offer_state(&self, disk: &dyn Disk, words: Option<Words>) -> io::Result<()> {
-        let state =
-            Label::of_state(&self.0).zip(words).filter(|(label, words)| qm_mpc::hash_words(words) == label.digest);
-        state.map_or(Ok(()), |(label, words)| disk.write(&label.file_name(), &encode(&words)))
+    pub fn offer_state(&self, disk: &dyn Disk, words: &Words) -> io::Result<()> {
+        let label = Label::of_state(&self.0).filter(|label| qm_mpc::hash_words(words) == label.digest);
+        label.map_or(Ok(()), |label| disk.write(&label.file_name(), &encode(words)))
     }
 }
 

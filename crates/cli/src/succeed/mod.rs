@@ -34,7 +34,7 @@ pub struct Succeed {
     #[arg(long = "endorsement", value_name = "FILE", num_args = 1..)]
     endorsements: Vec<PathBuf>,
     /// For a validator: the copies of the ledger that the estate was made from. For a node: validators' data folders
-    /// in which to look for the last state, if no node has it
+    /// or archives in which to look for the last state, if no node has it
     #[arg(long, value_name = "DATA")]
     ledger: Vec<PathBuf>,
     // Finds an estate that is too old while another can still be made. There is no gain to measure. Off by default, as

@@ -17,6 +17,7 @@ use super::{Move, Party};
 use crate::audit::AuditFolder;
 use crate::operate::{Card, LATER_COPY, books, estate_from, wording};
 use crate::output::remark;
+use crate::reader::Disks;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -108,6 +109,10 @@ impl Role {
         if !moving.is_over() && matches!(self, Self::Validator | Self::Node | Self::Relay | Self::Daemon(_)) {
             moving.fence()?;
         }
+        // That no node has it may show only once the successor has started.
+        if self == Self::Node {
+            find_state(party)?;
+        }
         match self {
             // Its owner's word may come later, and so may a backup of its records.
             Self::Daemon(account) => {
@@ -130,9 +135,6 @@ impl Role {
             Self::Node => {
                 let (heirlooms, disk) = (Heirlooms::of(venue), FolderDisk::open(folder.data())?);
                 heirlooms.erase_other_keys(&disk)?;
-                for copy in options.ledger.iter().filter(|copy| copy.join("ledger").is_dir()) {
-                    heirlooms.offer_state(&disk, qm_validator_process::read_state(copy, heirlooms.state())?)?;
-                }
                 moving.set_aside(|name| heirlooms.contains(name))?;
             }
             Self::Custodian => {
@@ -186,6 +188,21 @@ fn check_node(Party { folder, secrets, venue, estate, .. }: &Party) -> Result<()
             remark!("WARNING: this node lacks the last state. If all the others do too, add --ledger.");
         }
         share => _ = share?,
+    }
+    Ok(())
+}
+
+/// A triple leaves its state with the validators, and in format 1 with the archives.
+fn find_state(Party { folder, venue, estate, options, .. }: &Party) -> Result<()> {
+    let (heirlooms, mut disks) = (Heirlooms::of(venue), Disks::default());
+    for place in &options.ledger {
+        match place.to_str().filter(|place| Record::is_at(place)) {
+            Some(archive) => disks.archives.push(Record::open(archive)?.place_of(estate.venue.id)?),
+            None => disks.folders.push(place.clone()),
+        }
+    }
+    for words in disks.states(heirlooms.state()) {
+        heirlooms.offer_state(&FolderDisk::inspect(&folder.data())?, &words)?;
     }
     Ok(())
 }

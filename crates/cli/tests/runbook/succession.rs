@@ -79,7 +79,12 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
     ["validator0", "validator1", "validator2"].into_iter().for_each(|name| endorse(&site, name));
     let rest = servers().filter(|(role, _)| *role != "validator").map(|(_, name)| name);
     for name in rest.chain(OTHERS.map(|(_, name)| name.to_owned())) {
-        site.ok(&format!("succeed {name} {ENDORSED}"));
+        site.start(&format!("{name}-moves"), &format!("succeed {name} {ENDORSED}"));
+    }
+    for command in site.names() {
+        let (has_moved, said) = site.finish(&command);
+        assert!(has_moved, "{said}");
+        site.stop(&command);
     }
     site.hand_genesis_to("validator3");
     site.open();
@@ -148,6 +153,17 @@ fn no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was
     let set_aside = fs::read_dir(site.path(&format!("node0/data/predecessors/{}", estate.venue.id))).unwrap();
     assert_eq!(Vec::from_iter(set_aside.map(|file| file.unwrap().file_name())), ["seen-1"]);
     assert!(site.path("node0/data/keys-2").exists() && !site.path("node0/data/keys-1").exists());
+
+    let (disk, last) = (qm_net::FolderDisk::open(site.path("node0/data")).unwrap(), estate.masked().unwrap());
+    let (name, copy) = (disk.list("state-").unwrap().remove(0), site.path("kept/ledger"));
+    let state = disk.read(&name).unwrap().unwrap();
+    qm_net::FolderDisk::open(copy)
+        .unwrap()
+        .write(&format!("state-{:012}-{:012}", last.slot.0, last.tape.0), &state)
+        .unwrap();
+    disk.remove(&name).unwrap();
+    site.ok("succeed node0 --genesis genesis.json --ledger kept");
+    assert_eq!(disk.read(&name).unwrap(), Some(state), "a validator's copy of the state is not taken");
 
     site.ok("estate genesis.json --never-started");
     site.ok("genesis venue.toml --out mended.json");
