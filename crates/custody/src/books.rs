@@ -128,7 +128,8 @@ impl Books {
 
     /// Makes a stopped venue's books its successor's, unless they know of more than its estate has.
     pub fn succeed(&mut self, estate: &Estate, successor: Digest) -> Result<(), BooksError> {
-        let (end, is_paid) = (&estate.end, |number| self.has_paid(number));
+        // Format 1 could say to pay while its ledger was stalled, so that no ledger has the payment.
+        let (end, is_paid) = (&estate.end, |number| estate.format > 1 && self.has_paid(number));
         if self.last_slot() >= Some(end.next_verdict)
             || self.next_instruction() > end.next_instruction
             || estate.money.unpaid.iter().copied().any(is_paid)

@@ -125,6 +125,8 @@ fn a_successors_books_forget_the_verdicts_that_a_halt_voided_and_are_closed_to_t
     books.note_verdicts(&stage.ledger);
     books.note_paid(1);
     assert_eq!(books.succeed(&estate, new), Err(BooksError::OldEstate), "it would be owed again");
+    let of_format_1 = qm_protocol::estate::Estate { format: 1, ..estate.clone() };
+    assert_eq!(books.clone().succeed(&of_format_1, new), Ok(()), "that paid on a stalled ledger");
 
     (estate.money.unpaid, estate.end.void_from) = (Vec::new(), Some(Slot(0)));
     books.succeed(&estate, new).unwrap();

@@ -87,6 +87,12 @@ impl Role {
             Self::Custodian => {
                 AuditFolder::of_custodian(folder).inherited_report(venue)?;
                 let (books, ledger) = (books::inherited(&folder.0, venue)?, Ledger::new((*venue).clone()));
+                if books.lacking(&ledger) > 0 {
+                    remark!(
+                        "WARNING: the books lack old verdicts, which the successor cannot read back. Before you move this \
+                         folder, run the old venue's `custodian FOLDER transfers` with --ledger and --archive."
+                    );
+                }
                 let unaccepted = books.unaccepted(&ledger);
                 if !unaccepted.is_empty() {
                     remark!("WARNING: {}. The successor takes such deposits over.", wording::unaccepted(&unaccepted));
