@@ -73,6 +73,11 @@ impl Code {
         1 << self.twiddles.len()
     }
 
+    /// Where a column is among the words of an encoded row.
+    pub fn place(&self, column: usize) -> usize {
+        column % self.run() * Lanes::WIDTH + column / self.run()
+    }
+
     /// Encodes the row with these coefficients, whose number is a power of two.
     pub fn encode(&self, row: &[Word], values: &mut [Lanes]) {
         self.spread(row, values);

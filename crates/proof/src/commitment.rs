@@ -7,8 +7,8 @@
 //! A node commits to its *shares* of the words and the padding. Encoding is linear, so any three nodes' columns give
 //! the true column, and every other node's.
 //!
-//! The encoded rows are not kept. An opening works out the few columns that it needs again. The leaves can be
-//! kept, which saves encoding a block again for each proof that opens it.
+//! The proof that encodes a block reads its columns from the encoding. Only the leaves are kept for later proofs, which
+//! work out the few columns that they need.
 
 use std::sync::Arc;
 
@@ -52,6 +52,8 @@ pub struct Commitment {
     pub block: Block,
     /// The tree without its top levels. Nearly all of those are on the path of some query, so they are sent whole.
     subtrees: Vec<Tree>,
+    /// Each row, and then each word of the salts. There are none if the tree was built on kept leaves.
+    encoded: Vec<Encoded>,
 }
 
 /// The hash of each column of a secret block. They say nothing about it.
@@ -137,10 +139,10 @@ impl Block {
         let code = Code::of_length(params.columns());
         let (rows, wanted) = (0..self.shape(params).rows(), code.queries(queries));
         let rows = rows.into_par_iter().with_min_len(4 * rows_a_task(params)).map_init(
-            || Room::new(params),
-            |room, row| {
-                self.read_row(params, row, &mut room.coefficients);
-                code.columns(&room.coefficients, &wanted, &mut room.values)
+            || (Shares::zeros(params.row()), Encoded::zero(params, true)),
+            |(coefficients, room), row| {
+                self.read_row(params, row, coefficients);
+                code.columns(coefficients, &wanted, &mut room.values)
             },
         );
         let rows: Vec<_> = rows.collect();
@@ -149,7 +151,7 @@ impl Block {
 
     /// A commitment that has no true root, and cannot be opened.
     pub fn without_tree(self) -> Commitment {
-        Commitment { block: self, subtrees: Vec::new() }
+        Commitment { block: self, subtrees: Vec::new(), encoded: Vec::new() }
     }
 
     /// Encodes the block, and hashes its columns.
@@ -158,19 +160,21 @@ impl Block {
         // A column is its rows and then its salt, so the salts are hashed as if they were more rows.
         let height = shape.rows() + shape.salt();
         let mut hashers = vec![LeafHasher::new(height); params.columns() / LANES];
-        let mut rooms: Vec<_> = (0..BLOCK_WORDS.min(height)).map(|_| Room::new(params)).collect();
+        let (mut rooms, mut encoded) = (vec![Shares::zeros(params.row()); BLOCK_WORDS.min(height)], Vec::new());
         for first in (0..height.max(1)).step_by(BLOCK_WORDS) {
-            let rooms = &mut rooms[..BLOCK_WORDS.min(height - first)];
-            rooms.par_iter_mut().enumerate().with_min_len(rows_a_task(params)).for_each(|(i, room)| {
-                if let Some(word) = (first + i).checked_sub(shape.rows()) {
+            let rows = rooms.par_iter_mut().zip(first..height).with_min_len(rows_a_task(params));
+            encoded.par_extend(rows.map(|(coefficients, row)| {
+                let mut out = Encoded::zero(params, shape.secret);
+                if let Some(word) = row.checked_sub(shape.rows()) {
                     let salts = |at| Lanes::from_fn(|lane| self.salt(lane * code.run() + at)[word]);
-                    room.values.iter_mut().enumerate().for_each(|(at, value)| *value = salts(at));
+                    out.values.iter_mut().enumerate().for_each(|(at, value)| *value = salts(at));
                 } else {
-                    self.read_row(params, first + i, &mut room.coefficients);
-                    code.encode(&room.coefficients, &mut room.values);
+                    self.read_row(params, row, coefficients);
+                    code.encode(coefficients, &mut out.values);
                 }
-            });
-            let rows = Vec::from_iter(rooms.iter().map(|room| Lanes::unpack_slice(&room.values).as_chunks().0));
+                out
+            }));
+            let rows = Vec::from_iter(encoded[first..].iter().map(|row| row.words().as_chunks().0));
             let hashers = hashers.par_iter_mut().enumerate().with_min_len(256);
             hashers.for_each(|(at, hasher)| {
                 rows.iter().for_each(|row| prefetch(row, at + 2 * LINE_WORDS.div_ceil(LANES)));
@@ -178,11 +182,11 @@ impl Block {
             });
         }
         let leaf = |column: usize| {
-            let at = column % code.run() * Lanes::WIDTH + column / code.run();
+            let at = code.place(column);
             hashers[at / LANES].digest(at % LANES)
         };
         let leaves: Vec<_> = (0..params.columns()).into_par_iter().with_min_len(4096).map(leaf).collect();
-        self.under(params, &leaves)
+        Commitment { encoded, ..self.under(params, &leaves) }
     }
 
     /// As [`Self::commit`], but if any of the `known` leaves are this block's it uses those.
@@ -201,7 +205,8 @@ impl Block {
     }
 
     fn under(self, params: &Params, leaves: &[Digest]) -> Commitment {
-        Commitment { block: self, subtrees: leaves.par_chunks(subtree_leaves(params)).map(Tree::new).collect() }
+        let subtrees = leaves.par_chunks(subtree_leaves(params)).map(Tree::new).collect();
+        Commitment { block: self, subtrees, encoded: Vec::new() }
     }
 }
 
@@ -221,7 +226,15 @@ impl Commitment {
     /// Shows the columns at `queries`.
     pub fn open(&self, params: &Params, queries: &[usize]) -> Opening {
         let paths = self.unsalted_paths(params, queries).salted(self.block.salts_at(queries).collect());
-        Opening { columns: self.block.columns(params, queries), paths }
+        Opening { columns: self.columns(params, queries), paths }
+    }
+
+    fn columns(&self, params: &Params, queries: &[usize]) -> Words {
+        let Some(rows) = self.encoded.get(..self.block.shape(params).rows()) else {
+            return self.block.columns(params, queries);
+        };
+        let places = queries.iter().map(|&query| Code::of_length(params.columns()).place(query));
+        places.flat_map(|at| rows.iter().map(move |row| row.words()[at])).collect()
     }
 
     /// The paths to `queries`, which say nothing about any column.
@@ -310,26 +323,33 @@ impl Paths {
 
 /// The columns at `queries` of one row over the extension field.
 pub fn evaluate(params: &Params, row: View, queries: &[usize]) -> Vec<Ext> {
-    let (code, mut room) = (Code::of_length(params.columns()), Room::new(params));
-    let planes = row.0.map(|plane| code.columns(plane, &code.queries(queries), &mut room.values));
+    let (code, mut room) = (Code::of_length(params.columns()), Encoded::zero(params, false));
+    let wanted = code.queries(queries);
+    let planes = row.0.map(|plane| code.columns(plane, &wanted, &mut room.values));
     (0..queries.len()).map(|i| element(|c| planes[c][i])).collect()
 }
 
-/// Room to encode one row in.
-struct Room {
-    coefficients: Shares,
+/// One encoded row.
+struct Encoded {
     values: Vec<Lanes>,
+    secret: bool,
 }
 
-impl Room {
-    fn new(params: &Params) -> Self {
-        Self { coefficients: Shares::zeros(params.row()), values: Lanes::zero_vec(params.columns() / Lanes::WIDTH) }
+impl Encoded {
+    fn zero(params: &Params, secret: bool) -> Self {
+        Self { values: Lanes::zero_vec(params.columns() / Lanes::WIDTH), secret }
+    }
+
+    fn words(&self) -> &[Word] {
+        Lanes::unpack_slice(&self.values)
     }
 }
 
-impl Drop for Room {
+impl Drop for Encoded {
     fn drop(&mut self) {
-        wipe(&mut self.values);
+        if self.secret {
+            wipe(&mut self.values);
+        }
     }
 }
 
@@ -340,7 +360,7 @@ fn rows_a_task(params: &Params) -> usize {
 
 /// The leaves under each hash of the cap. A cap is the cheapest when it has about one hash for each query.
 fn subtree_leaves(params: &Params) -> usize {
-    params.columns() >> params.queries().ilog2()
+    params.columns() >> (params.queries() * 3 / 2).ilog2()
 }
 
 fn cap_root(cap: &[Digest]) -> Digest {
