@@ -69,6 +69,9 @@ pub enum Rejected {
     /// The sumcheck fails: a rule is broken, a message is wrong, or the proof is of something else.
     #[error("the committed words do not follow the rules of this statement")]
     Sum,
+    /// The queries were drawn without the work that makes it dear to draw them again.
+    #[error("the nonce does not show the work that the queries need")]
+    Work,
     /// An opened column is not what this node committed to.
     #[error("a column of {0} is not under its root")]
     Path(NodeId),

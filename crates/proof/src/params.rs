@@ -17,6 +17,9 @@ const FEWEST_OPENINGS: u8 = 3;
 /// Those three, two joins, two that corrupt nodes can waste, and two to spare, which triples may risk.
 const OPENINGS: u8 = FEWEST_OPENINGS + 2 + 4;
 
+/// The most bits of work that may stand in for queries. One more would save 1% of a proof, and double the 4 ms.
+const MAX_WORK_BITS: u32 = 17;
+
 /// A little under the logarithm of the number of challenges.
 const CHALLENGE_BITS: f64 = 123.99;
 
@@ -68,10 +71,19 @@ impl Params {
 
     /// A cheat who computes `h` hashes makes a false proof pass with a chance of at most `h / 2^bits`.
     pub fn soundness_bits(&self) -> f64 {
+        self.soundness_with(self.work_bits())
+    }
+
+    /// The bits of work before the queries are drawn: the fewest that make up for what the queries lack, if any do.
+    pub fn work_bits(&self) -> u32 {
+        (0..=MAX_WORK_BITS).find(|&bits| self.soundness_with(bits) >= SECURE_BITS).unwrap_or(0)
+    }
+
+    fn soundness_with(&self, work_bits: u32) -> f64 {
         // The two worst rounds: the queries, and a fold of rows, whose error does not grow with the number of rows.
         let (row, columns) =
             (f64::from(self.log_row).exp2(), (f64::from(self.log_row) + f64::from(self.log_blowup)).exp2());
-        let queries = ((1.0 + (row + 1.0) / columns) / 2.0).powi(self.queries.into());
+        let queries = ((1.0 + (row + 1.0) / columns) / 2.0).powi(self.queries.into()) / f64::from(work_bits).exp2();
         let worst_challenge = MAX_ARITY as f64 * (columns + 2.0) / CHALLENGE_BITS.exp2();
         -(queries + worst_challenge).log2()
     }
@@ -120,8 +132,8 @@ mod tests {
         let builder = qm_circuit::Builder::default();
         qm_circuit::Quadratic::from(builder.carry(4_500_000) + builder.words(&[4_500_000])).state();
         let params = Params::secure(&builder.finish(1));
-        assert_eq!(params, Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 148, openings: 9 });
-        assert_eq!(params.padding(), 1344);
+        assert_eq!(params, Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 123, openings: 9 });
+        assert_eq!((params.padding(), params.work_bits()), (1120, 17));
     }
 
     #[test]
@@ -136,8 +148,9 @@ mod tests {
     fn only_workable_parameters_of_a_hundred_bits_are_secure() {
         let full = Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 148, openings: 9 };
         assert!(full.is_secure() && (100.240..100.241).contains(&full.soundness_bits()));
+        assert_eq!([148, 147, 123].map(|queries| Params { queries, ..full }.work_bits()), [0, 1, 17]);
         let others = [
-            Params { queries: 147, ..full },
+            Params { queries: 122, ..full },
             Params { log_blowup: 1, ..full },
             Params { log_blowup: 0, ..full },
             Params { log_row: 11, ..full },

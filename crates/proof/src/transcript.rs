@@ -4,6 +4,7 @@
 
 use borsh::BorshSerialize;
 use qm_mpc::JobId;
+use qm_primitives::wide_hash::{BLOCK_WORDS, CHUNK_END, CHUNK_START, LANES, ROOT, compress, start};
 use qm_primitives::{Digest, MODULUS, Word};
 
 use crate::vector::{Ext, element};
@@ -57,9 +58,30 @@ impl Transcript {
         expand(&self.seed(), count)
     }
 
+    /// The least nonce that shows `bits` of work, so that every member of a crew finds the same one.
+    pub fn work(&self, bits: u32) -> u32 {
+        let (key, mut block) = (start(&self.work_key().0), [[0; LANES]; BLOCK_WORDS]);
+        let found = (0..=u32::MAX).step_by(LANES).find_map(|first| {
+            block[0] = std::array::from_fn(|lane| first + lane as u32);
+            let [starts, ..] = compress(&key, &block, 0, size_of::<u32>(), CHUNK_START | CHUNK_END | ROOT);
+            starts.as_array().iter().position(|start| start.trailing_zeros() >= bits).map(|lane| block[0][lane])
+        });
+        found.expect("thousands of the nonces will do")
+    }
+
+    /// Whether the hash of the proof so far and `nonce` starts with `bits` zeros.
+    pub fn shows_work(&self, bits: u32, nonce: u32) -> bool {
+        let hash = blake3::keyed_hash(&self.work_key().0, &nonce.to_le_bytes());
+        u32::from_le_bytes(hash.as_bytes().as_chunks().0[0]).trailing_zeros() >= bits
+    }
+
     /// Independent uniform numbers below `columns`, which is a power of two.
     pub fn queries(&mut self, count: usize, columns: usize) -> Vec<usize> {
         numbers(&self.seed()).take(count).map(|number| number as usize % columns).collect()
+    }
+
+    fn work_key(&self) -> Digest {
+        Digest::of("proof work", &self.state)
     }
 }
 

@@ -5,7 +5,8 @@
 //!    each share, and these must interpolate to the sum.
 //! 7. The **response** is a random combination of the three shares. The claim's value on it must be the same
 //!    combination of the three values.
-//! 8. At each query, every member's column must be under its root and on one polynomial with the others, and the same
+//! 8. A nonce that shows some work draws the queries.
+//!    At each query, every member's column must be under its root and on one polynomial with the others, and the same
 //!    combination of the columns must give the response's column.
 //!
 //! Combining the shares at random, and not just interpolating them, shows that *each member's own* commitment is close
@@ -22,6 +23,7 @@ use crate::layout::Layout;
 use crate::rules::{Rules, SlotRules, TapeRules};
 use crate::statement::Instance;
 use crate::sumcheck::message_len;
+use crate::transcript::Transcript;
 use crate::vector::{DEGREE, Ext, Vector, View, elements};
 use crate::{Params, Rejected, Roots, Setting, SlotCommitments, SlotStatement, Stock, fingerprint, need};
 
@@ -34,6 +36,8 @@ pub(crate) struct Proof {
     pub messages: Vec<Words>,
     pub values: Words,
     pub response: Words,
+    /// The work that was done for the queries.
+    pub nonce: u32,
     /// For each block, and then the kit.
     pub openings: Vec<Openings>,
 }
@@ -147,7 +151,8 @@ impl Proof {
         let (mix, response) = (reduced.member_weights(&self.values), View::of_planes(&self.response));
         let mixed = elements(&self.values).zip(&mix).map(|(value, &weight)| value * weight).sum();
         need(reduced.value(params, response).is_none_or(|value| value == mixed), Rejected::Sum)?;
-        let queries = reduced.queries(params, &self.response);
+        need(reduced.after_response(&self.response).shows_work(params.work_bits(), self.nonce), Rejected::Work)?;
+        let queries = reduced.queries(params, self.nonce);
 
         let kit = Shape { rows: (reduced.row_weights.len() - instance.rows()) as u32, secret: true };
         let blocks = instance.blocks.iter().map(|held| (held.shape, &held.roots)).chain([(kit, &self.kits)]);
@@ -207,8 +212,15 @@ impl Reduced {
         self.transcript.challenges(SMALL_CREW)
     }
 
-    pub fn queries(&mut self, params: &Params, response: &Words) -> Vec<usize> {
+    /// Takes in the response, and gives what the work is done on.
+    pub fn after_response(&mut self, response: &Words) -> &Transcript {
         self.transcript.absorb(response);
+        &self.transcript
+    }
+
+    /// The queries, once the response is in the transcript.
+    pub fn queries(&mut self, params: &Params, nonce: u32) -> Vec<usize> {
+        self.transcript.absorb(&nonce);
         self.transcript.queries(params.queries(), params.columns())
     }
 }

@@ -28,6 +28,7 @@ pub(crate) struct Argued {
 pub(crate) struct Drawn {
     values: Words,
     response: Words,
+    nonce: u32,
     pub queries: Vec<usize>,
 }
 
@@ -46,12 +47,13 @@ impl Argued {
         flatten(shares[..SMALL_CREW].iter().filter_map(value)).into()
     }
 
-    /// Mixes the response, and draws the queries.
-    pub fn draw(&mut self, shares: &[Words]) -> Drawn {
+    /// Mixes the response, and draws the queries after this many bits of work.
+    pub fn draw(&mut self, shares: &[Words], work_bits: u32) -> Drawn {
         let (params, values) = (&self.instance.params, self.values(shares));
         let first: Vec<_> = shares[..SMALL_CREW].iter().map(|share| View::of_planes(share)).collect();
         let response = Vector::combination(params.row(), &self.reduced.member_weights(&values), &first).to_words();
-        Drawn { queries: self.reduced.queries(params, &response), values, response }
+        let nonce = self.reduced.after_response(&response).work(work_bits);
+        Drawn { queries: self.reduced.queries(params, nonce), values, response, nonce }
     }
 
     /// Each block's shape, and the root that the member at `rank` has for it.
@@ -94,14 +96,14 @@ impl Argued {
     }
 
     /// The same, from each member's opening of each block.
-    pub(super) fn assemble(self, Drawn { values, response, .. }: Drawn, members: &[Vec<Opening>]) -> Proof {
+    pub(super) fn assemble(self, Drawn { values, response, nonce, .. }: Drawn, members: &[Vec<Opening>]) -> Proof {
         let openings = self.shapes().enumerate().map(|(block, shape)| {
             let mut each = members.iter().map(|openings| openings[block].clone());
             let first = each.by_ref().take(if shape.secret { SMALL_CREW } else { 1 }).collect();
             Openings { first, rest: each.filter(|_| shape.secret).map(|opening| opening.paths).collect() }
         });
         let openings = openings.collect();
-        Proof { kits: self.kits, messages: self.messages, values, response, openings }
+        Proof { kits: self.kits, messages: self.messages, values, response, nonce, openings }
     }
 }
 
@@ -113,7 +115,7 @@ impl Prover<'_> {
         if !argued.reduced.sums_up(&argued.instance, &argued.values(&shares)) {
             return Err(self.link.spoilt());
         }
-        let drawn = argued.draw(&shares);
+        let drawn = argued.draw(&shares, self.setting.params.work_bits());
         if self.link.is_guarded() {
             let paths = self.announce_paths(&argued, &shares, &drawn).await?;
             if self.link.announcements_are_fixed() {

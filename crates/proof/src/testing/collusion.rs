@@ -6,6 +6,7 @@ use qm_circuit::{Circuit, Role, Source, TensorId};
 use qm_mpc::{Fault, RunWords, lagrange};
 use qm_primitives::{SMALL_CREW, Word, Words};
 
+use super::Conduct;
 use crate::Prover;
 use crate::prover::Argued;
 use crate::vector::{Ext, coordinates, elements};
@@ -14,10 +15,12 @@ use crate::verifier::Proof;
 /// Changes the values of a gate. All later gates are worked out from the changed values.
 pub type Tamper<'a> = &'a mut dyn FnMut(TensorId, &mut [Word]);
 
-/// Finishes a proof, true or not, and checks no other member. If it `bends`, the response is made to meet the claim.
-pub(super) async fn persist(prover: &mut Prover<'_>, mut argued: Argued, bends: bool) -> Result<Proof, Fault> {
+/// Finishes a proof, true or not, and checks no other member.
+pub(super) async fn persist(prover: &mut Prover<'_>, mut argued: Argued, conduct: Conduct) -> Result<Proof, Fault> {
     let (params, mut shares) = (prover.setting.params, prover.respond(&argued).await?);
-    if bends && let Some((weights, sum)) = &argued.reduced.claim {
+    if conduct == Conduct::Persistent
+        && let Some((weights, sum)) = &argued.reduced.claim
+    {
         let first: Vec<_> = argued.instance.crew.iter().take(SMALL_CREW).collect();
         let value: Ext = elements(&argued.values(&shares)).zip(lagrange(&first, Word::ZERO)).map(|(a, b)| a * b).sum();
         let bend = (*sum - value) * weights.view().get(0).inverse();
@@ -28,7 +31,7 @@ pub(super) async fn persist(prover: &mut Prover<'_>, mut argued: Argued, bends: 
             *share = words.into();
         }
     }
-    let drawn = argued.draw(&shares);
+    let drawn = argued.draw(&shares, if conduct == Conduct::Idle { 0 } else { params.work_bits() });
     let shown = prover.show(&argued, &shares, drawn).await?;
     Ok(argued.into_proof(shown))
 }

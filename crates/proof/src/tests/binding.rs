@@ -126,7 +126,8 @@ fn each_challenge_covers_every_message_before_it() {
         claim.round(2, &message(4, 2));
         let mut reduced = claim.finish(Default::default(), &message(5, 2));
         reduced.member_weights(&message(6, 3));
-        reduced.queries(&SMALL, &message(7, SMALL.row()))
+        reduced.after_response(&message(7, SMALL.row()));
+        reduced.queries(&SMALL, 0)
     };
     assert_eq!((1..=7).find(|&changed| queries(changed) == queries(0)), None);
 }

@@ -190,7 +190,7 @@ async fn make_sheet(
     let spoilt = std::mem::replace(&mut argued.blocks[0].block, true_blocks().remove(0));
     let shares = prover.respond(&argued).await?;
     argued.blocks[0].block = spoilt;
-    let drawn = argued.draw(&shares);
+    let drawn = argued.draw(&shares, 0);
     let shown = prover.show(&argued, &shares, drawn).await?;
     Ok(ProvedStock { roots, proof: encode(&argued.into_proof(shown)) })
 }
