@@ -52,7 +52,7 @@ impl<'a> Adjoint<'a> {
     /// Adds to the weights on `tensor`.
     pub fn spread(&mut self, tensor: TensorId, spread: Spread) {
         if spread.is_compact() {
-            self.unread(tensor).push(spread);
+            spread.join(self.unread(tensor));
         } else if let Some(out) = self.on(tensor) {
             add_spreads(out, &[spread]);
         }

@@ -1,5 +1,8 @@
 //! The sums over a gate's rows and columns, and their transposes.
 
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,11 +15,11 @@ use qm_primitives::Word;
 use qm_primitives::vectors::prefetch;
 use rayon::prelude::*;
 
-use super::RuleWeights;
 use super::adjoint::Adjoint;
+use super::{RuleWeights, has_common_rows};
 use crate::vector::{DEGREE, Ext, Lanes, STRIPE, Terms, Vector, View, ViewMut};
 use crate::vector::{
-    add_combination, add_products, element, multiples, multiplier, par_chunks, subtract, times, update_plane,
+    add, add_combination, add_products, element, multiples, multiplier, par_chunks, times, update_plane,
 };
 
 /// The longest rows that [`add_narrow_rows`] takes.
@@ -35,48 +38,83 @@ pub struct Spread {
     rows: usize,
     c: Vector,
     cols: usize,
+    /// Whether `a` is the `u` that gates have in common.
+    is_common: bool,
 }
 
 /// The weights `u[b, i] * v[j]` on one gate's outputs.
 pub struct GateWeights<'a> {
-    gate: &'a Gate,
-    u: Arc<Vector>,
+    pub gate: &'a Gate,
+    rows: Outer<'a>,
+    /// `rows`, written out.
+    u: OnceCell<Arc<Vector>>,
     v: Vector,
 }
 
+/// Gives what `finish` makes of each product of `gates` and of its `sum_left`, in their order. Products that sum one
+/// left factor under the same `u` share one call of `sum_left`.
+pub fn map_products<'a, L: Clone, T: Send>(
+    weights: &RuleWeights,
+    gates: impl Iterator<Item = (TensorId, &'a Gate)>,
+    sum_left: impl Fn(&GateWeights, &Product) -> L + Sync,
+    finish: impl Fn(&GateWeights, &Product, L) -> T + Sync,
+) -> Vec<(TensorId, T)> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (id, gate) in gates {
+        for (place, product) in gate.products.iter().enumerate() {
+            let owner_of_u = (!has_common_rows(gate)).then_some(id);
+            let sum = (owner_of_u, product.left, gate.batch, gate.rows, product.inner, gate.carried);
+            groups.entry(sum).or_default().push((id, gate, place));
+        }
+    }
+    let mut all = Vec::from_par_iter(groups.into_par_iter().flat_map_iter(|(_, group)| {
+        let (id, gate, place) = group[0];
+        let sums = repeat_n(sum_left(&GateWeights::new(weights, id, gate), &gate.products[place]), group.len());
+        group.into_iter().zip(sums).map(|((id, gate, place), sum)| {
+            (id, place, finish(&GateWeights::new(weights, id, gate), &gate.products[place], sum))
+        })
+    }));
+    all.sort_unstable_by_key(|&(id, place, _)| (id, place));
+    all.into_iter().map(|(id, _, made)| (id, made)).collect()
+}
+
 impl<'a> GateWeights<'a> {
-    pub fn new(weights: &RuleWeights, id: TensorId, gate: &'a Gate) -> Self {
-        Self { gate, u: weights.rows(id, gate.batch * gate.rows).write_out().into(), v: weights.columns(id, gate.cols) }
+    pub fn new(weights: &'a RuleWeights, id: TensorId, gate: &'a Gate) -> Self {
+        Self { gate, rows: weights.rows(id, gate), u: OnceCell::new(), v: weights.columns(id, gate) }
+    }
+
+    fn u(&self) -> &Arc<Vector> {
+        self.u.get_or_init(|| self.rows.write_out().into())
     }
 
     /// `out[b, i, j] -= u[b, i] * v[j]`.
     pub fn subtract_outputs(&self, out: ViewMut) {
-        let (u, cols) = (self.u.view(), self.gate.cols);
+        let (v, cols) = (self.v.view(), self.gate.cols);
         if cols == 1 {
-            return subtract(out, u);
+            return add_outers(out, &[&self.rows.scaled(-v.get(0))]);
         }
-        let minus_v: Vector = (0..cols).map(|j| -self.v.view().get(j)).collect();
-        add_spreads(out, &[Spread { a: self.u.clone(), rows: u.len(), c: minus_v, cols }]);
+        let c = (0..cols).map(|j| -v.get(j)).collect();
+        add_spreads(out, &[Spread { a: self.u().clone(), rows: self.rows.len, c, cols, is_common: false }]);
     }
 
     /// `out[b, k] = sum(u[b, i] * left[b, i, k])`.
     pub fn sum_left(&self, product: &Product, left: &[Word]) -> Vector {
         let dims = Dims { batch: self.gate.batch, rows: 1, inner: self.gate.rows, cols: product.inner };
         if (dims.inner, dims.cols) == (1, 1) {
-            return scale(Vector::clone(&self.u), left);
+            return self.rows.times(left);
         }
         if dims.inner < DEGREE {
-            return each_plane(&self.u, dims.batch * dims.cols, |u, sums| add_matmul(dims, u, left, sums));
+            return each_plane(self.u(), dims.batch * dims.cols, |u, sums| add_matmul(dims, u, left, sums));
         }
         // The planes are the rows of one product, so that the factor is read once.
         let mut sums = Shares::zeros(dims.batch * DEGREE * dims.cols);
-        add_matmul(Dims { rows: DEGREE, ..dims }, &interleave(&self.u, dims.inner), left, &mut sums);
+        add_matmul(Dims { rows: DEGREE, ..dims }, &interleave(self.u(), dims.inner), left, &mut sums);
         deinterleave(&sums, dims.cols)
     }
 
     /// `out[b, k] = sum(right[b, k, j] * v[j])`.
     pub fn sum_right(&self, right: &[Word]) -> Vector {
-        if self.gate.cols == 1 {
+        if self.gate.cols == 1 && !has_common_rows(self.gate) {
             return right.to_vec().into();
         }
         let dims = Dims { batch: 1, rows: right.len() / self.gate.cols, inner: self.gate.cols, cols: DEGREE };
@@ -88,18 +126,19 @@ impl<'a> GateWeights<'a> {
     /// Adds `u[b, i] * sum(weights[b, k])` to the weights on `left[b, i, k]`.
     pub fn spread_left(&self, product: &Product, weights: &[&Outer], adjoint: &mut Adjoint) {
         if adjoint.matters(product.left) {
-            let c = written_out(weights);
-            adjoint.spread(product.left, Spread { a: self.u.clone(), rows: self.gate.rows, c, cols: product.inner });
+            let (a, c, is_common) = (self.u().clone(), written_out(weights), has_common_rows(self.gate));
+            adjoint.spread(product.left, Spread { a, rows: self.gate.rows, c, cols: product.inner, is_common });
         }
     }
 
     /// Adds `weights[b, k] * v[j]` to the weights on `right[b, k, j]`.
     pub fn spread_right(&self, product: &Product, weights: &Outer, adjoint: &mut Adjoint) {
         if self.gate.cols == 1 {
-            adjoint.on(product.right).into_iter().for_each(|out| add_outers(out, &[weights]));
+            let weights = weights.scaled(self.v.view().get(0));
+            adjoint.on(product.right).into_iter().for_each(|out| add_outers(out, &[&weights]));
         } else if adjoint.matters(product.right) {
             let (a, c) = (weights.write_out().into(), self.v.clone());
-            adjoint.spread(product.right, Spread { a, rows: weights.len, c, cols: self.gate.cols });
+            adjoint.spread(product.right, Spread { a, rows: weights.len, c, cols: self.gate.cols, is_common: false });
         }
     }
 }
@@ -119,8 +158,8 @@ impl Outer<'_> {
     }
 
     #[must_use]
-    pub fn negated(self) -> Self {
-        Self { tiles: self.tiles.into_iter().map(|weight| -weight).collect(), ..self }
+    pub fn scaled(&self, factor: Ext) -> Self {
+        Self { tiles: self.tiles.iter().map(|&weight| weight * factor).collect(), ..*self }
     }
 }
 
@@ -140,12 +179,6 @@ fn add_tile(out: ViewMut, tile: usize, outers: &[&Outer]) {
     add_combination(out, outers.iter().map(|outer| (outer.tiles[tile], outer.within_tile.slice(0..len))));
 }
 
-/// `out[i] = weights[i] * words[i]`.
-fn scale(mut weights: Vector, words: &[Word]) -> Vector {
-    par_chunks(weights.view_mut(), STRIPE).zip(words.par_chunks(STRIPE)).for_each(|(out, words)| multiply(out, words));
-    weights
-}
-
 fn multiply(out: ViewMut, words: &[Word]) {
     out.into_iter().for_each(|plane| update_plane(plane, words, |a, b| a * b, |a, b| a * b));
 }
@@ -161,7 +194,15 @@ pub fn add_pointwise(out: ViewMut, a: View, b: View) {
 impl Spread {
     /// Whether it is so much smaller than what it stands for that it is worth keeping.
     pub fn is_compact(&self) -> bool {
-        self.rows.min(self.cols) >= Lanes::WIDTH
+        self.is_common || self.rows.min(self.cols) >= Lanes::WIDTH
+    }
+
+    /// Puts it among others on the same tensor. Two that have the same `a` become one.
+    pub fn join(self, others: &mut Vec<Self>) {
+        match others.iter_mut().find(|other| self.is_common && other.is_common && self.shape() == other.shape()) {
+            Some(other) => add(other.c.view_mut(), self.c.view()),
+            None => others.push(self),
+        }
     }
 
     pub fn shape(&self) -> (usize, usize) {
@@ -221,7 +262,7 @@ fn add_narrow_rows(out: ViewMut, spreads: &[Spread]) {
 }
 
 /// Rows that fill little of a vector have both factors written out in full, and are multiplied entry by entry.
-fn add_short_rows(out: ViewMut, Spread { a, rows, c, cols }: &Spread) {
+fn add_short_rows(out: ViewMut, Spread { a, rows, c, cols, .. }: &Spread) {
     if (*rows, *cols) == (1, 1) {
         return add_pointwise(out, a.view(), c.view());
     }
@@ -307,7 +348,7 @@ mod tests {
             (5, 17, 93),
             (9, 2, STRIPE + 5),
         ] {
-            let spread = |_| Spread { a: vector(2 * rows).into(), rows, c: vector(2 * cols), cols };
+            let spread = |_| Spread { a: vector(2 * rows).into(), rows, c: vector(2 * cols), cols, is_common: false };
             let (spreads, before) = (Vec::from_iter((0..count).map(spread)), vector(2 * rows * cols));
             let mut out = before.clone();
             add_spreads(out.view_mut(), &spreads);

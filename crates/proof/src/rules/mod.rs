@@ -8,6 +8,9 @@
 //! the wires, and nothing costs as much as the product terms. Each such pair of vectors is a **segment** of `X` and
 //! `Y`, and starts on a new tile.
 //!
+//! A large left factor often serves many gates. So all gates with several rows have the same `u`, and differ in all of
+//! `v`. The factor is then summed once, and gets all their weights in one pass.
+//!
 //! After the sumcheck, each entry of `X` and `Y` has a known weight, and the equation is linear. One pass back through
 //! the circuit, as in reverse-mode differentiation, carries those weights to the committed words.
 
@@ -22,7 +25,7 @@ use std::ops::Range;
 
 use matrix::Outer;
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, TensorId};
+use qm_circuit::{Circuit, Gate, TensorId};
 use qm_primitives::Digest;
 pub use slot::{SlotBlocks, SlotRules};
 pub use tape::TapeRules;
@@ -77,15 +80,27 @@ impl RuleWeights {
         Self { seed, within_tile: expand(&seed, tile).into_iter().collect() }
     }
 
-    /// `u`: a weight for each of a tensor's first `len` rules, or each of a gate's rows.
-    fn rows(&self, tensor: TensorId, len: usize) -> Outer<'_> {
-        let tiles = self.expand("rows", tensor, len.div_ceil(self.within_tile.view().len()));
-        Outer { tiles, within_tile: self.within_tile.view(), len }
+    /// A weight for each of a tensor's first `len` rules.
+    fn entries(&self, tensor: TensorId, len: usize) -> Outer<'_> {
+        self.outer("rows", tensor, len)
     }
 
-    /// `v`: a weight for each of a gate's columns. The first is one, so that a gate with one column needs no work.
-    fn columns(&self, gate: TensorId, cols: usize) -> Vector {
-        [Ext::ONE].into_iter().chain(self.expand("columns", gate, cols.saturating_sub(1))).collect()
+    /// `u`: a weight for each of a gate's rows.
+    fn rows(&self, id: TensorId, gate: &Gate) -> Outer<'_> {
+        let len = gate.batch * gate.rows;
+        if has_common_rows(gate) { self.outer("common rows", TensorId(0), len) } else { self.entries(id, len) }
+    }
+
+    /// `v`: a weight for each of a gate's columns. If its rows have weights of their own then the first is one, so that
+    /// a gate with one column needs no work.
+    fn columns(&self, id: TensorId, gate: &Gate) -> Vector {
+        let one = (!has_common_rows(gate)).then_some(Ext::ONE);
+        one.into_iter().chain(self.expand("columns", id, gate.cols)).take(gate.cols).collect()
+    }
+
+    fn outer(&self, purpose: &str, tensor: TensorId, len: usize) -> Outer<'_> {
+        let tiles = self.expand(purpose, tensor, len.div_ceil(self.within_tile.view().len()));
+        Outer { tiles, within_tile: self.within_tile.view(), len }
     }
 
     /// A weight for each party's fingerprint.
@@ -96,6 +111,11 @@ impl RuleWeights {
     fn expand(&self, purpose: &str, tensor: TensorId, count: usize) -> Vec<Ext> {
         expand(&Digest::of("rule weights", &(self.seed, purpose, tensor.0 as u64)), count)
     }
+}
+
+/// Whether a gate's `u` is the one that gates have in common.
+fn has_common_rows(gate: &Gate) -> bool {
+    gate.rows >= 4
 }
 
 /// The weights that the sumcheck leaves on `X` and `Y`.

@@ -16,10 +16,9 @@ use p3_field::PrimeCharacteristicRing;
 use qm_circuit::{Circuit, Gate, Known, Product, Source, Sum, TensorId};
 use qm_mpc::{RunWords, Shares, TapeShares};
 use qm_primitives::Word;
-use rayon::prelude::*;
 
 use super::adjoint::{Adjoint, Home};
-use super::matrix::GateWeights;
+use super::matrix::{GateWeights, map_products};
 use super::wires::Wires;
 use super::{Functional, Point, RuleWeights, Rules, Segment};
 use crate::SlotCommitments;
@@ -81,7 +80,7 @@ impl Known for SlotRules<'_> {
 }
 
 impl SlotRules<'_> {
-    /// A node's shares of `X` and `Y`. Each product has two segments: `<w_left, v_right>`, and `<w_right, -m_left>`.
+    /// A node's shares of `X` and `Y`. Each product has two segments: `<w_left, v_right>`, and `<-w_right, m_left>`.
     pub fn factors(
         &self,
         weights: &RuleWeights,
@@ -90,27 +89,23 @@ impl SlotRules<'_> {
         [carry, carry_masks]: [&[Word]; 2],
     ) -> Vec<Segment> {
         let words = Wires::new(self.circuit, self, run, carry);
-        let gates: Vec<_> = self.circuit.gates().filter(|(_, gate)| !gate.products.is_empty()).collect();
-        let segments = gates.into_par_iter().flat_map_iter(|(id, gate)| {
-            let on = GateWeights::new(weights, id, gate);
-            let pair = |product: &Product| {
-                let (left, right) = (product.left, product.right);
-                let of_carry = |id| Shares::from(self.circuit.of_carry(id, self, carry_masks).into_owned());
-                let carried = gate.carried.then(|| [left, right].map(of_carry));
-                let [left_masks, right_masks] = carried
-                    .as_ref()
-                    .map_or([left, right].map(|id| tape.mask(id)), |masks| masks.each_ref().map(|it| &**it));
-                let values = words.of(right).iter().zip(right_masks).map(|(&word, &mask)| word - mask);
-                let minus_masks: Shares = left_masks.iter().map(|&mask| -mask).collect();
-                let values: Shares = values.collect();
-                [
-                    Segment { left: on.sum_left(product, words.of(left)), right: on.sum_right(&values) },
-                    Segment { left: on.sum_right(words.of(right)), right: on.sum_left(product, &minus_masks) },
-                ]
-            };
-            gate.products.iter().flat_map(pair).collect::<Vec<_>>()
+        let of_masks = |gate: &Gate, factor, sum: &dyn Fn(&[Word]) -> Vector| match gate.carried {
+            true => sum(&Shares::from(self.circuit.of_carry(factor, self, carry_masks).into_owned())),
+            false => sum(tape.mask(factor)),
+        };
+        let sum_left = |on: &GateWeights, product: &Product| {
+            let sum = |factor: &[Word]| on.sum_left(product, factor);
+            [sum(words.of(product.left)), of_masks(on.gate, product.left, &sum)]
+        };
+        let pairs = map_products(weights, self.circuit.gates(), sum_left, |on, product, [left_words, left_masks]| {
+            let mut right_words = on.sum_right(words.of(product.right));
+            let mut values = of_masks(on.gate, product.right, &|masks| on.sum_right(masks));
+            for (words, masks) in right_words.0.iter_mut().zip(&mut values.0) {
+                words.iter_mut().zip(masks).for_each(|(word, mask)| (*word, *mask) = (-*word, *word - *mask));
+            }
+            [Segment { left: left_words, right: values }, Segment { left: right_words, right: left_masks }]
         });
-        segments.collect()
+        pairs.into_iter().flat_map(|(_, pair)| pair).collect()
     }
 
     /// Where the weights on each tensor's masks go, and those on its words.
@@ -233,11 +228,11 @@ impl BackwardPass<'_> {
             self.segment -= 2;
             let (first, second) = (self.segment, self.segment + 1);
             // A weight on a mask is that weight on `m - w`, and the same again on the word.
-            let on_mask = point.right(second).negated();
+            let on_mask = point.right(second);
             on.spread_left(product, &[&point.left(first), &on_mask], &mut self.words);
             on.spread_left(product, &[&on_mask], &mut self.masks);
-            on.spread_right(product, &point.left(second), &mut self.words);
-            on.spread_right(product, &point.right(first).negated(), &mut self.masks);
+            on.spread_right(product, &point.left(second).scaled(Ext::NEG_ONE), &mut self.words);
+            on.spread_right(product, &point.right(first).scaled(Ext::NEG_ONE), &mut self.masks);
         }
         let mut minus_outputs = Vector::zero(self.rules.circuit[id].len);
         on.subtract_outputs(minus_outputs.view_mut());

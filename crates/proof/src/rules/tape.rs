@@ -5,12 +5,12 @@
 //! - a unit and its inverse have `m * m' = 1`. Units that have no inverses are not shown to be other than zero.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Facts, Gate, Product, Source, TensorId};
+use qm_circuit::{Circuit, Facts, Gate, Source, TensorId};
 use qm_mpc::TapeShares;
 use rayon::prelude::*;
 
 use super::adjoint::{Adjoint, Home};
-use super::matrix::{GateWeights, Outer, add_outers, add_pointwise};
+use super::matrix::{GateWeights, Outer, add_outers, add_pointwise, map_products};
 use super::{Functional, Point, RuleWeights, Rules, Segment, total};
 use crate::layout::Layout;
 use crate::vector::{Ext, Vector};
@@ -45,25 +45,20 @@ fn matrix_factors(source: &Source) -> Option<&Gate> {
 impl TapeRules<'_> {
     /// A node's shares of `X` and `Y`.
     pub fn factors(&self, weights: &RuleWeights, tape: &TapeShares) -> Vec<Segment> {
-        let segments = self.circuit.tensors.par_iter().enumerate().flat_map_iter(|(id, tensor)| {
-            let id = TensorId(id);
-            match (matrix_factors(&tensor.source), pointwise_factors(id, &tensor.source)) {
-                (_, Some([a, b])) => {
-                    let left = weights.rows(id, tensor.len).times(tape.mask(a));
-                    vec![Segment { left, right: tape.mask(b).to_vec().into() }]
-                }
-                (Some(gate), _) => {
-                    let on = GateWeights::new(weights, id, gate);
-                    let segment = |product: &Product| Segment {
-                        left: on.sum_left(product, tape.mask(product.left)),
-                        right: on.sum_right(tape.mask(product.right)),
-                    };
-                    gate.products.iter().map(segment).collect()
-                }
-                _ => Vec::new(),
-            }
-        });
-        segments.collect()
+        let tensors = || self.circuit.tensors.iter().enumerate().map(|(id, tensor)| (TensorId(id), &tensor.source));
+        let mut segments = map_products(
+            weights,
+            tensors().filter_map(|(id, source)| Some((id, matrix_factors(source)?))),
+            |on, product| on.sum_left(product, tape.mask(product.left)),
+            |on, product, left| Segment { left, right: on.sum_right(tape.mask(product.right)) },
+        );
+        let pointwise = Vec::from_iter(tensors().filter_map(|(id, source)| Some((id, pointwise_factors(id, source)?))));
+        segments.par_extend(pointwise.into_par_iter().map(|(id, [a, b])| {
+            let left = weights.entries(id, self.circuit[id].len).times(tape.mask(a));
+            (id, Segment { left, right: tape.mask(b).to_vec().into() })
+        }));
+        segments.sort_by_key(|&(id, _)| id);
+        segments.into_iter().map(|(_, segment)| segment).collect()
     }
 }
 
@@ -103,7 +98,7 @@ impl Rules for TapeRules<'_> {
             let (at, id) = (&self.layout.places[id], TensorId(id));
             if let Some([a, b]) = pointwise_factors(id, &tensor.source) {
                 segment -= 1;
-                let (rows, on_b) = (weights.rows(id, tensor.len), point.right(segment));
+                let (rows, on_b) = (weights.entries(id, tensor.len), point.right(segment));
                 let tiles = rows.tiles.iter().zip(point.left(segment).tiles).map(|(&rule, left)| rule * left).collect();
                 let on_a = Outer { tiles, within_tile: both.view(), len: tensor.len };
                 let mut terms = vec![(a, &on_a), (b, &on_b)];

@@ -1,7 +1,7 @@
 //! False statements have no proofs. One liar's honest partners stop before any column is opened, and if all collude
 //! and persist, the verifier refuses.
 
-use qm_circuit::{Role, Source, TensorId};
+use qm_circuit::{Builder, Quadratic, Role, Source, TensorId};
 use qm_mpc::{Fault, JobId, Pair, Stream, TapeWords};
 
 use super::honest::{cheated, verify_public_outcome};
@@ -30,6 +30,59 @@ fn an_error_in_any_gate_is_caught() {
     let roles: Vec<_> = roles.collect();
     assert!([Role::Wire, Role::State, Role::Open].iter().all(|role| roles.contains(role)));
     assert!(roles.iter().any(|role| matches!(role, Role::Outcome { .. })));
+}
+
+/// Four gates with one left factor, and so with the same weights on their rows. Two have one column, and two have three.
+fn gates_with_one_left_factor() -> (World, [TensorId; 4]) {
+    let builder = Builder::default();
+    let (left, input) = (builder.words(&[2, 5, 3]).wire(), builder.input(SENDERS, 2));
+    let gates = [1, 1, 3, 3].map(|cols| left.matmul(&builder.words(&[2, 3, cols]).wire()).wire().tensor());
+    Quadratic::from(builder.carry(SENDERS) + input.at(1, 0)).state();
+    (World::new(Dealer::new(1, SENDERS + 1), Arc::new(builder.finish(SENDERS + 1)), SMALL), gates)
+}
+
+#[test]
+fn errors_in_two_gates_with_the_same_weights_on_their_rows_do_not_cancel() {
+    let (world, gates) = gates_with_one_left_factor();
+    let play = play(&world, NodeSet::ALL, 0, bare_opening());
+    let run = honest_run(&world, &play);
+    let proving = world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest).unwrap();
+    assert_eq!(world.verify_slot(&play, &run.outcomes(), &proving), Ok(()));
+    for pair in gates.windows(2) {
+        let mut tamper = |at, values: &mut [Word]| {
+            values[0] += Word::from_bool(at == pair[0]) - Word::from_bool(at == pair[1]);
+        };
+        cannot_be_proved(&world, &play, &world.forge(&play, &mut tamper));
+    }
+}
+
+#[test]
+fn errors_in_two_products_of_masks_with_the_same_weights_on_their_rows_do_not_cancel() {
+    let (world, _) = gates_with_one_left_factor();
+    let job = world.next_job();
+    let honest = world.dealer.make_tape(&world.circuit, job).unwrap();
+    assert_eq!(Vec::from_iter(honest.0.iter().map(|stage| stage.len())), [10 + 10 + 30 + 30]);
+    for (up, down) in [(0, 0), (0, 10), (9, 19), (10, 20), (20, 50), (49, 79)] {
+        let mut words = honest.0[0].to_vec();
+        words[up] += Word::ONE;
+        words[down] -= Word::ONE;
+        let tape = world.prove_tape(job, NodeSet::ALL, &TapeWords(vec![words.into()]), Conduct::Persistent).unwrap();
+        let verdict = world.setting().verify_making(Stock::Tape, job, &tape.proved.roots, &tape.proved.proof);
+        assert_eq!(verdict, if up == down { Ok(()) } else { Err(Rejected::Response) }, "{up} and {down}");
+    }
+}
+
+#[test]
+fn provers_cannot_draw_their_queries_without_the_work() {
+    let params = Params { log_row: 10, openings: 3, ..SMALL }.with_enough_queries();
+    assert_eq!(params.work_bits(), 17);
+    let world = world(params);
+    let play = play(&world, NodeSet::ALL, 0, opening());
+    let run = honest_run(&world, &play);
+    for (conduct, verdict) in [(Conduct::Careless, Ok(())), (Conduct::Idle, Err(Rejected::Work))] {
+        let proving = world.prove_slot(nodes(&PROVERS), &play, &run, conduct).unwrap();
+        assert_eq!(world.verify_slot(&play, &run.outcomes(), &proving), verdict);
+    }
 }
 
 #[test]
