@@ -11,6 +11,7 @@ use std::sync::OnceLock;
 
 use p3_field::extension::{Complex, ComplexExtendable};
 use p3_field::{PackedValue, PrimeCharacteristicRing};
+use qm_circuit::lanes::{weight, weighted_sums};
 use qm_primitives::Word;
 
 use crate::vector::{Lanes, dot};
@@ -130,22 +131,30 @@ impl Code {
     /// Sums out the high bits, which leaves each lane the coefficients of the row on its own run.
     fn spread(&self, row: &[Word], values: &mut [Lanes]) {
         let (run, high) = (self.run(), &self.high);
-        // The usual cases take one pass: four runs with sixteen lanes, and two with eight.
+        // The usual cases take one pass.
         if row.len() == 2 * run {
             let (parts, high) = (row[..run].iter().zip(&row[run..]), high[1]);
             return values.iter_mut().zip(parts).for_each(|(value, (&first, &second))| *value = high * second + first);
         }
         if row.len() == 4 * run {
-            let (parts, high) =
-                (array::from_fn::<_, 3, _>(|i| &row[(i + 1) * run..][..run]), array::from_fn(|i| high[i + 1]));
-            for (at, (value, &first)) in values.iter_mut().zip(&row[..run]).enumerate() {
-                *value = Lanes::dot_product(&high, &parts.map(|part| part[at].into())) + first;
-            }
-            return;
+            return self.spread_runs::<4>(row, values);
+        }
+        if row.len() == 8 * run {
+            return self.spread_runs::<8>(row, values);
         }
         values.fill(Lanes::ZERO);
         for (part, &high) in row.chunks(run).zip(high) {
             values.iter_mut().zip(part).for_each(|(value, &word)| *value += high * word);
+        }
+    }
+
+    fn spread_runs<const RUNS: usize>(&self, row: &[Word], values: &mut [Lanes]) {
+        let (run, high) = (self.run(), &self.high[..RUNS]);
+        let parts: [_; RUNS] = array::from_fn(|i| &row[i * run..][..run]);
+        for (at, value) in values[..run].iter_mut().enumerate() {
+            let mut words = [weight(Word::ZERO); RUNS];
+            words.iter_mut().zip(parts).for_each(|(word, part)| *word = weight(part[at]));
+            [*value] = weighted_sums([&words], |i| high[i]);
         }
     }
 
@@ -220,7 +229,9 @@ mod tests {
     #[test]
     fn the_transform_evaluates_the_basis() {
         let (bits, code, all) = (12, Code::of_length(1 << 12), Vec::from_iter(0..1 << 12));
-        for (len, index) in [(1024, 0), (1024, 1), (1024, 2), (1024, 777), (1024, 1023), (2048, 2047), (64, 37)] {
+        for (len, index) in
+            [(1024, 0), (1024, 1), (1024, 2), (1024, 777), (1024, 1023), (2048, 600), (2048, 2047), (64, 37)]
+        {
             let (expected, mut row, mut values) =
                 (basis_function(bits, index), Word::zero_vec(len), Lanes::zero_vec(code.run()));
             row[index] = Word::ONE;

@@ -40,12 +40,15 @@ pub struct Params {
 }
 
 impl Params {
-    /// Parameters of at least 100 bits, with the row length that makes `circuit`'s proofs about the shortest.
+    /// Parameters of at least 100 bits, with a code that suits `circuit`'s size.
     pub fn secure(circuit: &Circuit) -> Self {
         // Columns shrink as rows grow, and the responses, paths and trees grow. They balance near this ratio.
         let words = Layout::of(circuit).tape_words().max(1);
-        let log_row = ((words * 32).ilog2() / 2).clamp(12, 15) as u8;
-        Self { log_row, log_blowup: 2, log_tile: 10, queries: 1, openings: OPENINGS }.with_enough_queries()
+        let log_columns = ((words * 512).ilog2() / 2).clamp(14, 17) as u8;
+        // A large venue is short of time before bytes. Rate 1/2 halves its encoding and hashing.
+        let log_blowup = if log_columns < 16 { 2 } else { 1 };
+        let log_row = log_columns - log_blowup;
+        Self { log_row, log_blowup, log_tile: 10, queries: 1, openings: OPENINGS }.with_enough_queries()
     }
 
     /// The same, with the fewest queries that give 100 bits, if any number does.
@@ -132,8 +135,8 @@ mod tests {
         let builder = qm_circuit::Builder::default();
         qm_circuit::Quadratic::from(builder.carry(4_500_000) + builder.words(&[4_500_000])).state();
         let params = Params::secure(&builder.finish(1));
-        assert_eq!(params, Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 123, openings: 9 });
-        assert_eq!((params.padding(), params.work_bits()), (1120, 17));
+        assert_eq!(params, Params { log_row: 15, log_blowup: 1, log_tile: 10, queries: 201, openings: 9 });
+        assert_eq!((params.padding(), params.work_bits()), (1824, 17));
     }
 
     #[test]

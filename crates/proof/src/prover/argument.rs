@@ -89,16 +89,18 @@ impl Argument {
         blocks: &[Commitment],
     ) -> Result<(Vec<Words>, Reduced), Fault> {
         let params = prover.setting.params;
-        let (functional, width) = (self.claim.publish(rules, folded), params.width());
+        let (mut functional, width) = (self.claim.publish(rules, folded), params.width());
         let rows: Vec<_> =
             blocks[..blocks.len() - 1].iter().flat_map(|commitment| commitment.block.rows(&params)).collect();
-        let weights: Vec<_> = functional.iter().flat_map(|block| block.view().tiles(width)).collect();
         let (arities, last) = self.claim.row_arities();
         let (blinder, mut pair) = (std::mem::take(&mut self.blinder), None);
         for (index, &arity) in arities.iter().chain([&last]).enumerate() {
-            let (mut left, right) = pair.as_ref().map_or_else(|| (rows.clone(), weights.clone()), Pair::tiles);
+            let weights = functional.iter().flat_map(|block| block.view().tiles(width)).collect();
+            let (mut left, right) = pair.as_ref().map_or_else(|| (rows.clone(), weights), Pair::tiles);
             left.extend((index == arities.len()).then_some(View::of_planes(&blinder)));
             pair = Some(Pair::folded(width, &self.round(prover, arity, &left, &right, false).await?, &left, &right));
+            // These are most of a prover's memory, and only the first round reads them.
+            functional.clear();
         }
         let (row, functional) = pair.as_ref().map(|pair| (pair.left.view(), pair.right.view())).unwrap_or_default();
         if !self.claim.is_hidden(functional) {

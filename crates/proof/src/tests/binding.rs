@@ -127,9 +127,9 @@ fn each_challenge_covers_every_message_before_it() {
         let mut reduced = claim.finish(Default::default(), &message(5, 2));
         reduced.member_weights(&message(6, 3));
         reduced.after_response(&message(7, SMALL.row()));
-        reduced.queries(&SMALL, 0)
+        reduced.queries(&SMALL, u32::from(changed == 8))
     };
-    assert_eq!((1..=7).find(|&changed| queries(changed) == queries(0)), None);
+    assert_eq!((1..=8).find(|&changed| queries(changed) == queries(0)), None);
 }
 
 #[test]
