@@ -13,8 +13,8 @@ use qm_protocol::{Epoch, Keyring, Message, Packet, QuotePacket, Venue, outcome_p
 use crate::Answers;
 use crate::ledger::Sample;
 
-/// The smallest at which padding and caps are laid out as they are in a real venue.
-const PARAMS: Params = Params { log_row: 10, log_blowup: 2, log_tile: 6, queries: 32, openings: 9 };
+/// The smallest at which padding and caps are laid out as they are in a real venue, and the queries need some work.
+const PARAMS: Params = Params { log_row: 10, log_blowup: 2, log_tile: 6, queries: 140, openings: 2 };
 const SLOT: u64 = 5;
 const TAPE: JobId = JobId(1);
 const SHEET: JobId = JobId(3);
