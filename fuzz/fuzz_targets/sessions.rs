@@ -48,7 +48,7 @@ fn prepare() -> impl FnMut(&mut Choices) {
                     let parent = world.prss(me, play.parent.tape.as_ref().unwrap().job);
                     let (state_masks, pads) = (&state_masks(&world.circuit, &parent), &world.pads(me, 1));
                     let (state, packets, public) = (&play.parent.words, &play.packets, &play.public);
-                    let inputs = Inputs { state, state_masks, packets, pads, public, rerun: None };
+                    let inputs = Inputs { state: Some(state), state_masks, packets, pads, public, rerun: None };
                     Ok(qm_mpc::run(&mut link, &world.circuit, world.expand(me, &play.tape), inputs).await?.words)
                 }
             })
