@@ -152,10 +152,11 @@ fn one_that_gives_up_for_less_than_half_of_the_window_is_absent_and_not_yet_fine
     assert!(record.slashings.iter().all(|it| Role::Node(it.node) != quitter.role));
 }
 
+/// The accomplice signs two receipts. Two votes would not do, as a node that is not among the five fastest may never vote.
 #[test]
 fn a_liar_on_tapes_is_caught_though_its_accomplice_gives_up_its_own_bond_first() {
     let plan = Plan { stock_slots: 12, costs: Some(Costs::with_runs_of(800)), ..Plan::calm(2994, 12) }
-        .with(3231..6998, Role::nodes([4]), Harm::Misbehave(Misbehaviour::VoteTwice))
+        .with(4231..6998, Role::nodes([4]), Harm::Misbehave(Misbehaviour::Equivocate))
         .with(3195..6486, Role::nodes([0]), Harm::Misbehave(Misbehaviour::LieOnTape))
         .with(5034..10_426, [Role::Relay(1)], KILL)
         .with(3229..7661, [Role::Traders(1)], Harm::Misbehave(Misbehaviour::Flood));
