@@ -44,3 +44,4 @@ A later life sends nothing, so no restore can fill both. One trap: replacing a h
 - **QuickFIX's definitions:** 50 of 55 at first. Three failed on the TestRequest that followed each ending, since the rejection of a market order stands for their echo. Rejections now share one, within 5 s. A fill still gets its own at once.
   The two that are left are QuickFIX's habits: a BodyLength that is too long swallows the next message (2m), and a ResendRequest whose number is too low is served (8).
   With that, 53 pass.
+- **Found by reading afterwards:** a Day order whose void slots never came would have had a Trade Cancel for each slot of the day. It gets 64 at most. The test of that showed that its first slot had two, which is mended.

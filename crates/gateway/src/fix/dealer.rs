@@ -30,6 +30,8 @@ use crate::{Blotter, Code, OrderRequest, OrderState, Problem, Role, Selection, S
 
 /// An engine resends every order that a backup lacks, which may be thousands. A turn looks at so many of them.
 const PUT_OFF_AT_ONCE: usize = 64;
+/// An order that rests has up to a week of slots. A fill in a later one that is never read has only the News.
+const UNREAD_CANCELS: usize = 64;
 /// A drop copy that was away may have days of orders to hear of.
 const COPIES_AT_ONCE: u64 = 256;
 /// A daemon with an empty folder finds its whole history.
@@ -398,7 +400,6 @@ impl Dealer {
         if !ticket.done {
             self.owed.watched.insert(ticket.id.clone(), told.max(Told::all_of(ticket)));
         }
-        turn.follow_fill(subject)?;
         // An earlier life may have seen the order fill in a void slot that has not been read.
         let is_unread = match ticket.state {
             OrderState::Unknown => ticket.retry_slots == 0 && turn.blotter.is_undone(turn.line, ticket.number),
@@ -409,10 +410,13 @@ impl Dealer {
         };
         let mut due = if is_unread && told < Told::Outcome && turn.line.is_void(Slot(ticket.last_slot)) {
             self.owed.watched.remove(&ticket.id);
-            let slots = Vec::from_iter((ticket.try_slot..=ticket.last_slot).filter(|&it| turn.line.is_void(Slot(it))));
+            let slots = Vec::from_iter(
+                (ticket.try_slot..=ticket.last_slot).filter(|&it| turn.line.is_void(Slot(it))).take(UNREAD_CANCELS),
+            );
             slots.iter().for_each(|&slot| turn.note(slot, Fill::Undone));
             reports::cancels_of_any_fill(subject, &slots, turn.now)
         } else {
+            turn.follow_fill(subject)?;
             reports::due(told, subject, turn.now)
         };
         // Its ending is the first report of its replacement, which a drop copy comes to by itself.

@@ -171,6 +171,16 @@ fn a_mass_cancel_stops_the_orders_that_it_selects_unless_it_is_from_before_the_s
 }
 
 #[test]
+fn a_day_order_whose_void_slots_never_come_gets_no_trade_cancel_for_each_slot_of_the_day() {
+    let (desk, mut caller) = resting();
+    let mut desk = desk.crash(12);
+    super::conversations::halt(&mut desk, 10);
+    desk.line.uptime = desk.line.span(60);
+    desk.commit();
+    assert_eq!(brief(&caller.log_on(&mut desk), &[150]), [vec!["8|150=H"; 64], vec!["8|150=4", "B"]].concat());
+}
+
+#[test]
 fn the_security_list_has_every_asset_or_the_one_that_is_named() {
     let (mut desk, mut caller) = start();
     let told =
