@@ -122,7 +122,8 @@ pub async fn filled_from(mut books: Books, archive: &Record, ledger: &Ledger) ->
 fn fill_from(books: &mut Books, archive: Record, latest: &Ledger) -> Result<()> {
     let venue = latest.venue();
     let mut ledger = latest.clone();
-    while books.lacking(&ledger) > 0 {
+    // A successor's first state may have forgotten some already.
+    while books.lacking(&ledger) > 0 && ledger.height() > 0 {
         ledger = match archive.snapshot_up_to(ledger.height() - 1)? {
             Some(checkpoint) if checkpoint.certificate.header.height < ledger.height() => {
                 Ledger::restore(venue.clone(), &checkpoint)?
@@ -180,7 +181,7 @@ mod tests {
     #[test]
     fn every_verdict_is_on_the_ledger_or_in_the_books_and_lost_books_get_theirs_from_an_archive() {
         let [folder, empty] = [(); 2].map(|()| TempDir::new().unwrap());
-        let stage = busy_venue(folder.path());
+        let mut stage = busy_venue(folder.path());
         let (ledger, books) = (&stage.ledger, open(folder.path(), &stage.venue).unwrap());
         assert_eq!(books.fate(ledger, 0).unwrap().1, Fate::Done(Slot(0)));
         assert!(
@@ -206,6 +207,12 @@ mod tests {
         }
         fill_from(&mut lost, archive, ledger).unwrap();
         assert!(check_whole(&lost, ledger).is_ok() && lost.fates(ledger) == books.fates(ledger));
+
+        stage.until(|ledger| ledger.backlog() == 0);
+        let genesis = stage.venue.genesis.clone().succeeding(stage.ledger.estate().unwrap());
+        let (successor, mut lost) = (Ledger::new(Venue::new(genesis).unwrap().into()), Books::default());
+        fill_from(&mut lost, Record::in_memory(successor.venue()).unwrap(), &successor).unwrap();
+        assert!(check_whole(&lost, &successor).is_err(), "a successor's record has no earlier verdict");
     }
 
     #[test]
