@@ -72,6 +72,7 @@ It does not know an operator's links: 1,500 orders are about 190 MB a slot.
 Reading the other limits showed that `genesis` allowed two kinds of venue that could not work. Both are reckoned, and were not run. It now turns them down.
 - **From about 350,000 traders no tape could be made,** as its first round has more words than a header can name.
 - **From about 250,000 a false proof could not be brought,** as it comes with 50 bytes for each trader, and validators take 16 MB. The check is cautious, and allows a little over 200,000. A successor must have room for all of its predecessor's traders, so it is let off unless it has room for more.
+  It also keeps its predecessor's short rows, which make columns longer, so one that grows from a tiny venue reaches the limit at about 35,000 traders. Our first check missed that.
   Raising the limit would have meant longer blocks, and a longer frame from any stranger.
 
 ## Not built

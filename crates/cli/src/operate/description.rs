@@ -220,9 +220,10 @@ impl Description {
             "capacity: nodes would have to open too many words at once. Make room for fewer traders or makers, or lower \
              the peak"
         );
+        let proof = estate.as_ref().map_or_else(|| Params::secure(&circuit), |estate| estate.venue.proof);
         // A successor must have room for all of its predecessor's traders, however many those are.
         if estate.as_ref().is_none_or(|estate| shape.traders > estate.venue.shape.traders) {
-            check_false_proof(&matching)?;
+            check_false_proof(&matching, proof)?;
         }
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
 
@@ -240,7 +241,7 @@ impl Description {
             traders: each(&self.traders, |it| it.account(card!(folder.join(&it.keys), Trader)?, &listing))?,
             makers: each(&self.makers, |it| it.account(card!(folder.join(&it.keys), Maker)?, &listing))?,
             terms,
-            proof: Params::secure(&circuit),
+            proof,
             name: self.name,
             symbols: self.symbols,
             cash_decimals: self.cash_decimals,
@@ -252,7 +253,7 @@ impl Description {
             build: Default::default(),
         };
         Ok(match estate {
-            Some(estate) => Genesis { proof: estate.venue.proof, ..genesis }.succeeding(estate),
+            Some(estate) => genesis.succeeding(estate),
             None => genesis,
         })
     }
@@ -315,15 +316,19 @@ fn check_longest_file(words: usize) -> Result<()> {
 }
 
 /// A false proof convicts its signers only if validators take it, along with its slot's packets, outcomes and seating.
-fn check_false_proof(matching: &Matching) -> Result<()> {
+fn check_false_proof(matching: &Matching, params: Params) -> Result<()> {
     /// A party's fingerprint and its place in the seating.
     const PARTY_WORDS: usize = 5;
-    /// The opened columns have less than a byte for so many committed words, and the rest of a proof is short.
-    const WORDS_A_BYTE: usize = 12;
+    /// A proof's paths, messages and response.
     const REST_BYTES: usize = 2 << 20;
     let circuit = matching.circuit();
     let words = circuit.input_len() + circuit.cost().published_words + PARTY_WORDS * circuit.parties;
-    let needed = words * size_of::<Word>() + circuit.cost().committed_words / WORDS_A_BYTE + REST_BYTES;
+    // A slot's proof shows three nodes' columns of masks and pads, and one copy of those of words. Both include the parent's.
+    let (cost, queries) = (circuit.cost(), usize::from(params.queries));
+    let secret = cost.committed_words + circuit.input_len() + circuit.state_len();
+    let width = 2usize.saturating_pow(params.log_row.into()).saturating_sub(queries * params.openings()).max(1);
+    let rows = (3 * secret + cost.run_words + circuit.state_len()).div_ceil(width);
+    let needed = (words + queries * rows) * size_of::<Word>() + REST_BYTES;
     ensure!(
         needed <= FalseProof::MAX_BYTES,
         "capacity: a false proof could be {} MB long, and validators take none over {}. Make room for fewer traders or \
@@ -386,6 +391,16 @@ mod tests {
         assert!(
             is_turned_down(capacity(200_000, 500), "/nowhere") && is_turned_down(capacity(40_000, 4_096), "/nowhere")
         );
+    }
+
+    #[test]
+    fn the_short_rows_that_a_small_predecessor_leaves_allow_fewer_traders() {
+        let shape = Shape::for_peak(100_000, 120, 32, 500).unwrap();
+        let matching = Matching::new(shape, Limits::default(), Ladder::usual(32)).unwrap();
+        let fits = |log_row| {
+            check_false_proof(&matching, Params { log_row, log_blowup: 2, log_tile: 10, queries: 148, openings: 9 })
+        };
+        assert!(fits(15).is_ok() && fits(12).is_err());
     }
 
     #[test]
