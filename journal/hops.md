@@ -1,0 +1,54 @@
+# Hops around the run
+
+**Problem.** Around a run's 34 hops there were 15 more, and nobody could say where one slot's time had gone. So [the trace](../docs/trace.md) came first. It charges each round's wait to the peer whose message ended it, so the charges add up, and a dead node
+that the run never needed is charged nothing.
+
+Real processes, 100 traders, 20 ms round trips on every link (`scripts/wan`), four cores. The median of 20 slots, in one run each:
+
+| ms | before | pledges, relays' certificates and a clear way |
+| --- | ---: | ---: |
+| close to the seal's proposal | 26 | 25 |
+| proposal to the nodes' having the seal | 52 | 27 |
+| close to the run's start | 96 | 67 |
+| the run | 411 | 410 |
+| result's proposal to the nodes' release | 52 | 27 |
+| result's proposal to the relays' certificate | 52 | 54 |
+| run's end to the client | 111 | 100 |
+| the wait; the slowest | 618; 640 | 577; 607 |
+
+## Pledges
+be665ae signed a block's header with the vote to finalise it. Since then three things have come to rest on "a header is signed only once its block and its finalization are on disk": the last resort, `HowFar`, and the rule that a validator
+which is shown a later certificate does not vote. With the last, a certificate from early signatures could stop the ledger for good: the block might be finalised only through a child, for which nobody would vote.
+
+| option | hops saved | why not |
+| --- | ---: | --- |
+| sign the header with the vote | 2 | the above; a view in each block; executing each block ahead |
+| signatures straight to every follower, once final | 1 | |
+| act on the notarisation | 3 | not final: two tables could meet on one tape |
+| **unsigned pledges to nodes, and signatures straight to relays** | 2 | chosen |
+
+A node needs to *know* that a block is final, and never to *show* it. Its links are authenticated, so a pledge needs no signature, and the node executes the block itself. The view goes in the pledge, which closes the hole that be665ae
+found (votes from two skipped views adding up). Relays do need a certificate, but only when the nonces come, a hop after the nodes act.
+
+It costs: a node runs one block beyond what it can check against a certified header, so a program that disagrees halts a block later. Its mark on disk is written once more, when the certificate comes.
+
+**A wrong guess.** The relays' certificate should have come a hop sooner, and in the run above it did not. From a result's pledge until consensus gave it as final took 26 ms there, against 16 for a seal, which hid the hop. We have not found why.
+
+## A clear way
+be665ae kept 120 ms clear, whatever the links. Now the stretch is twice the time that the leader's own last block took to reach its pledge, so it is next to nothing on near links. We could not measure a gain by itself: a small venue has few other blocks.
+
+## Not waiting for the slowest node
+be665ae sealed as soon as five receipts agreed, and had the ledger presume that the other two were up. We did not build that again. Today's rules on silence read the seal: a node that stays out of seals which can spare it is fined,
+a call binds only a node that is in them, and the evidence files quote them. An honest node that is 40 ms away would be fined, or a corrupt one freed, unless all of that learnt a second kind of presence.
+
+The seal is left whole instead, and the wait is taken away at both ends:
+- **Receipts leave early.** Nothing can change a table once every relay's last batch is in, about 48 ms before the close. be665ae turned this down, as it would move the close. So the leader still waits for the close. On virtual time a node that is 40 ms late then delays
+  the seal by nothing, where it did by 40 ms, and at 20 ms round trips the run starts a hop sooner. With a relay down, receipts go at the close.
+- **A node that five receipts have all just ceased to hear is not waited for.** That spares the seal after a crash its 250 ms. A machine that vanishes is noticed only after 800 ms, so it can still cost that. One that goes on signing is waited for again.
+
+A node that is later than that, or hostile, still delays every seal by up to 200 ms.
+
+## Left
+- A pledge is used only once the block before has its certificate. Pledging every block would lift that.
+- Tables and outcomes still cross consensus, though every validator has them.
+- A dead validator costs 200 ms if its turn comes in the half second before it is skipped.

@@ -1,0 +1,45 @@
+# Which congestion control
+
+**Problem.** At 20 ms round trips a full-size run waited 790 ms, of which its hops explain 340. And 1% loss at 10 ms must refuse no slot. be665ae had chosen warm CUBIC for urgent lanes, from paths that lost nothing.
+
+**Method.** Two processes exchange 34 rounds in step, 4.4 MB each way in uneven rounds of 1 KB to 1.2 MB, once a second: one link's part of a full-size run. A second pair stands for makings, with 12 MB a second in four rounds.
+Both use plain kernel sockets, with no TLS, under `scripts/wan`, on four shared cores. Several pairs ran side by side, so compare within a column. Each cell is the median and the slowest of 17 to 29 runs, in ms, or of 2 to 7 where a run took seconds.
+
+| round trip, loss, MTU | 2 ms, 0, 60,000 | 20 ms, 0, 60,000 | 20 ms, 0, 1,500 | 10 ms, 0.01% | 10 ms, 0.1% | 10 ms, 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| the hops alone | 34 | 340 | 340 | 170 | 170 | 170 |
+| BBR, as before | 53, 79 | 396, 453 | 386, 613 | 207, 232 | 299, 503 | 598, 873 |
+| CUBIC | 50, 54 | 376, 393 | 390, 395 | | | |
+| CUBIC, a beat every 100 ms | 48, 52 | 357, 372 | 372, 380 | 430, 705 | 1,135, 1,583 | **4,168, 4,546** |
+| the same, chosen after connecting | 53, 58 | 368, 378 | 381, 386 | | | |
+| BBR, started afresh before each run | 50, 54 | 361, 370 | 373, 392 | | | |
+| BBR, least RTO 20 ms | | | | | | 634, 1,048 |
+| BBR, a small packet after each round | | | | | | 648, 1,298 |
+| makings' 12 MB: BBR | | | | | 182, 427 | 223, 500 |
+| makings' 12 MB: CUBIC | | | | | 3,438, 3,538 | **9,749** |
+
+BBR's cells at 0.01% and 0.1% had the 100 ms beat too. **So CUBIC is wrong.** One loss in 10,000 doubles a run, and at one in 1,000 the stock cannot be made.
+
+We had meant to use CUBIC, and to change to BBR on seeing retransmissions. That needs `TCP_INFO`, and so unsafe code or netlink, and a threshold. But what BBR costs on a clean path is all in its settled state: it paces
+at the rate that it has seen, which for lock-step rounds is a round in each round trip, and every ten seconds it may hold its window at four packets for 200 ms (we take the 613 above to be that). Choosing Reno and then BBR again puts it back in its start-up,
+with the window that it has. So there is one choice for all paths. The shell does not know when a run starts, so we tried doing it by the clock:
+
+| | 20 ms, MTU 1,500, busier cores | 10 ms, 1% | 20 ms, 500 Mbit/s shared with makings, a 10 ms queue |
+| --- | --- | --- | --- |
+| BBR | 431, 704 | 545, 883 | 723, 960 |
+| warm CUBIC | 439, 519 | | 543, 576 |
+| BBR afresh every second | 432, 540 | 464, 707 | 501, 532 |
+| **BBR afresh every 250 ms** | 433, 529 | **403, 711** | **498, 546** |
+
+**What it costs.** On the full link it dropped 0.14% of the packets, where the others dropped none, and the makings took as long as before (515 ms). It is a rude neighbour, but its bytes are bounded by the run's. A lane with a
+backlog, such as one that is catching a follower up, is left alone. A kernel that does not allow BBR keeps its own choice, and the server warns.
+
+A small venue at 10 ms and 1% loss on every link refused none of 40 slots, with a median of 344 ms and a slowest of 504. Its nodes sent only 6 MB/s, so that says little about a large one.
+
+## Not changed
+- **Buffers.** Setting `SO_SNDBUF` or `SO_RCVBUF` turns off the kernel's own sizing, and is capped at 208 KB on many systems. Its own reaches 4 MB, which is over a round.
+- **Queues.** A run and a making already had a connection, a queue and threads each. They did share the machine's queue, so the urgent lane takes its first band. That was not measured: `scripts/wan` has no such queue.
+- **Consensus's sockets** are commonware's, and take the system's choice. A lone burst of 500 KB at 20 ms took 23 ms with BBR, 16 with BBR afresh, and 73 with CUBIC. Seven milliseconds did not seem worth our own sockets under it.
+
+## The timeout of consensus's links
+It was on a whole read or write, so a block of 32 MB needed 90 Mbit/s. `consensus/src/pieces.rs` moves 64 KB at a time. Its test uses a stand-in for the socket, and no real slow link was tried.

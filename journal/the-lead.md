@@ -1,0 +1,27 @@
+# The lead
+
+**Problem.** A packet left half a slot before the close. The wait that we measure does not count that, and a trader does.
+
+| option | why not |
+| --- | --- |
+| a fixed 150 ms (be665ae) | it missed 1.3% of packets at 20 ms round trips |
+| the client times its round trip | it sees neither its own clock's error, nor a relay's queue, nor the 30 to 60 ms that 40,000 packets take to reach the nodes |
+| relays move their last point to suit the nodes | a client with a fixed lead would be cut off |
+| **fixed points, and margins passed back from node to relay to client** | chosen |
+
+A lie can only lengthen a lead, as the client takes the greater need of its two relays. At a relay the slowest two nodes get a tenth of a slot at most, so two corrupt ones cost traders 100 ms, and not 400.
+Nodes time every batch and not only the last. Timing the last alone would show nothing until the lead was already too short for the load.
+
+The lead changes only at a freeze, from what relays have said, and relays saw the same packet whether it was an order or cover. A test compares every send, with orders and without.
+
+| `quillmark up`, 100 traders, 2 ms round trips, 34 orders by `scripts/call_to_fill.py` | lead | call to fill: least, median, most |
+| --- | ---: | --- |
+| before (beside a build) | 500 | 832, 1,339, 1,892 |
+| after, with tests running on the same four cores | 180 | 499, 1,135, 1,828 |
+| after, with that day's other work on hops and runs | 105 | 378, **837**, 1,386 |
+
+So the lead by itself gains 395 ms. At 20 ms round trips it was 120 ms, and at 10 ms with 1% loss, 210. Those two replays missed none of their 6,000 packets, but their traders share two links, so that does not show 1 in 10,000.
+
+**What it costs.** A new delay of over 40 ms on the way to both relays loses two slots' packets, where it took 375 ms. Relays send nine batches, and not three. The simulator's plans step clocks and expect no miss, so they keep half a slot unless they say otherwise.
+
+**Left.** The daemon keeps still for 40 ms before it sends. be665ae halved that, but it guards against timing, and we did not repeat the capture test.
