@@ -48,6 +48,16 @@ The seal is left whole instead, and the wait is taken away at both ends:
 
 A node that is later than that, or hostile, still delays every seal by up to 200 ms.
 
+## At full size
+40,000 traders on separate machines, at 20 ms round trips, in the median. The runs themselves also changed between the two, and the machines were others.
+
+| ms | with the trace alone | with all of the above but the last rule |
+| --- | ---: | ---: |
+| from the close until a node has the seal | 104 | 56 |
+| from the nodes' votes to the client | 150 | 123 |
+
+One seal of the 50 was proposed 407 ms late. One validator was then running 90 ms behind, on a host that stole its time, and the next in turn proposed. So its view probably timed out.
+
 ## Left
 - A pledge is used only once the block before has its certificate. Pledging every block would lift that.
 - Tables and outcomes still cross consensus, though every validator has them.

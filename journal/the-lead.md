@@ -22,6 +22,10 @@ The lead changes only at a freeze, from what relays have said, and relays saw th
 
 So the lead by itself gains 395 ms. At 20 ms round trips it was 120 ms, and at 10 ms with 1% loss, 210. Those two replays missed none of their 6,000 packets, but their traders share two links, so that does not show 1 in 10,000.
 
+**At full size it is slow to learn.** On separate machines at 20 ms round trips, the first dozen slots' batches took 150 to 230 ms to reach the nodes, and later ones 40 to 95. The relay's peak and the client's fade in series,
+so the lead was 425 ms in the median of 50 slots. It had come down to 355 by the end, and was still falling by 5 ms a slot. No packet was missed. With 868 ms from close to fill there, and half a slot's wait for the next freeze,
+950 ms from call to fill is out of reach at any lead. Keeping the maximum of a window, in place of a fading peak, would forget a bad start sooner.
+
 **What it costs.** A new delay of over 40 ms on the way to both relays loses two slots' packets, where it took 375 ms. Relays send nine batches, and not three. The simulator's plans step clocks and expect no miss, so they keep half a slot unless they say otherwise.
 
 **Left.** The daemon keeps still for 40 ms before it sends. be665ae halved that, but it guards against timing, and we did not repeat the capture test.
