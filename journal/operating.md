@@ -37,3 +37,7 @@ With 200 MB disks filled under a running node and validator, both stopped and na
 came back, and the node had 5 absences and its whole bond. A node that lost its epoch key sat out 36 slots unslashed,
 and served again after a rotation. A node that was still answering was replaced. With two validators down, `status` and
 `/health` said so, and a deposit went through once one was back.
+
+## What the units and alerts were tried with
+Run as the user `quillmark` under `strace`, each unit's command wrote only in its own folder, and opened only the kinds of socket that its unit allows.
+The alert rules were loaded into Prometheus against a live venue, where `ProcessDown`, `Unhealthy`, `NodeSilent`, `SlotsRefused` and `ReferenceStale` fired. `Slashed` fires in `promtool`, on the series of a node that was down for eleven minutes.

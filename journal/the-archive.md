@@ -71,3 +71,8 @@ On four cores, with real daemons: eight traders and three makers, in one-second 
 | then all eleven daemons lost their disks | within 10 s they had all 287 fills again, proved, and the makers had every price |
 | a second archive on an S3 server, which could reach only the first. It was killed four times, and a segment was deleted from its bucket | it filled the hole within 25 s, and an audit of the bucket verified all 69 results |
 | proofs kept for 30 slots, in a run of 130 | 69 MB of proofs were left. The audit passed, and named slots 0 to 100 as expired. Wiped daemons had those fills as `unchecked` |
+
+## Figures that the manual once had
+At f2952bd or before, in one run of 330 slots with 40,000 traders, an archive kept up on a tenth of a core, took in 10 MB/s, and stored 1.3 MB of blocks and about 8 MB of proofs a slot. A node's hour of proofs was 27 GB.
+The 1.5 MB of blocks is traders' packets 480 KB, makers' 370 KB, outcomes 600 KB and 60 KB else. The manual's table is now reckoned with 9.5 MB of proofs a slot.
+A trial at the default size wrote 14 MB a slot at the nodes, and 2.4 MB of proofs and 37 KB of blocks in its archive. Its nodes keep 3 minutes, its validators 12 and its archive's proofs 10, so it levelled off at about 5 GB and reached 10 GB after 33 hours.
