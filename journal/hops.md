@@ -60,5 +60,6 @@ One seal of the 50 was proposed 407 ms late. One validator was then running 90 m
 
 ## Left
 - A pledge is used only once the block before has its certificate. Pledging every block would lift that.
+- A node can now vote before some validator has executed the block that opened its run. That validator takes no note of a bare vote then, so it would not accuse a wrong one.
 - Tables and outcomes still cross consensus, though every validator has them.
 - A dead validator costs 200 ms if its turn comes in the half second before it is skipped.

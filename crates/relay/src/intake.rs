@@ -71,6 +71,11 @@ impl Intake {
         self.transits[node.index()].note(transit.min(self.schedule.slot_length() / 2));
     }
 
+    /// Only a node's own words make its transit fade, so one that is gone would keep the leads long.
+    pub fn forget_transit(&mut self, node: NodeId) {
+        self.transits[node.index()] = Peak::default();
+    }
+
     /// How many microseconds a packet that comes now is ahead of the last point from which it would be in the nodes' tables
     /// when they send those ahead. The slowest two may be lying, so they get only a tenth of a slot.
     pub fn margin(&self, now: Time, slot: Slot) -> Option<i32> {

@@ -200,7 +200,10 @@ impl Core for Relay {
             Event::ClockSet(step) => self.clock_set(now, step, out),
             Event::Connected { peer: Peer::Guest(link), key } => self.guests.connect(link, key),
             Event::Connected { peer: Peer::Node(node), .. } => self.linked.insert(node),
-            Event::Disconnected(Peer::Node(node)) => self.linked.remove(node),
+            Event::Disconnected(Peer::Node(node)) => {
+                self.linked.remove(node);
+                self.intake.iter_mut().for_each(|intake| intake.forget_transit(node));
+            }
             Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
             Event::Disconnected(Peer::Guest(link)) => self.guests.disconnect(link),
             Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),

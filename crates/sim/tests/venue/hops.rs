@@ -13,8 +13,8 @@ fn far_apart(slots: u64) -> Plan {
     Plan { weather: Weather { delay_us: 1000 * HOP_MS, jitter_us: 1, ..Weather::FAIR }, ..Plan::calm(1, slots) }
 }
 
-/// Milliseconds until the median server took a step, from an earlier one or the close, in the slot where that is least.
-fn between(record: &Record, earlier: Option<Step>, later: Step) -> u64 {
+/// Milliseconds until the median server took a step, from an earlier one or the close, in each slot but the first.
+fn between(record: &Record, earlier: Option<Step>, later: Step) -> Vec<u64> {
     let in_slot = |slot| {
         let median = |step| {
             let times = &record.steps[&(slot, step)];
@@ -23,7 +23,7 @@ fn between(record: &Record, earlier: Option<Step>, later: Step) -> u64 {
         let close = record.ledger.schedule().expect("the venue has opened").close(slot);
         median(later).since(earlier.map_or(close, median)).as_millis() as u64
     };
-    (1..record.plan.slots).map(Slot).map(in_slot).fold(u64::MAX, u64::min)
+    (1..record.plan.slots).map(Slot).map(in_slot).collect()
 }
 
 /// The simulator's consensus takes none of these hops. The real one takes two from a proposal to its pledges, and one more
@@ -31,10 +31,10 @@ fn between(record: &Record, earlier: Option<Step>, later: Step) -> u64 {
 #[test]
 fn a_run_starts_two_hops_after_the_close_and_is_released_three_after_its_end_beside_those_of_consensus() {
     let record = costs_no_slot(&far_apart(4));
-    let hops = |ms: u64| (ms + HOP_MS / 4) / HOP_MS;
-    assert_eq!(hops(between(&record, None, Step::RunStarted)), 2, "the pledges and the lottery");
+    let hops = |ms: &[u64]| (ms.iter().min().unwrap() + HOP_MS / 4) / HOP_MS;
+    assert_eq!(hops(&between(&record, None, Step::RunStarted)), 2, "the pledges and the lottery");
     let after = between(&record, Some(Step::RunEnded), Step::Released);
-    assert_eq!(hops(after), 3, "the votes, the pledges and the nonces, in {after} ms");
+    assert_eq!(hops(&after), 3, "the votes, the pledges and the nonces, in {after:?} ms");
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn a_node_that_is_40_ms_late_is_in_every_seal_and_puts_none_off() {
     let [healthy, late] = [Plan::calm(1, 4), late].map(|plan| costs_no_slot(&plan));
     assert!((1..4).all(|slot| late.slots[&Slot(slot)].receipts == qm_primitives::NodeSet::ALL));
     let [healthy, late] = [healthy, late].map(|record| between(&record, None, Step::Lottery));
-    assert!(healthy > 0 && late <= healthy + 2, "{late} ms, against {healthy}");
+    assert!(healthy.iter().zip(&late).all(|(&ms, &late)| ms > 0 && late <= ms + 2), "{late:?} ms, against {healthy:?}");
 }
 
 #[test]
