@@ -48,6 +48,8 @@ Twenty bits would save 3% more, for eight times the hashes.
 **The rate** is a real trade-off. We chose time, for tapes of 2^23 words or more: a full machine refuses slots, larger venues are capped by time, and 6 MB is missed at either rate.
 We compared them only in this example, and not in a venue, where a proof is also sent round and stored. `proof_costs 40000 120 32 500 15 2` runs the other, and a genesis file may name it.
 
+At 100,000 traders and 1,500 orders the three proofs verify, and are 4.49, 1.46 and 9.30 MB.
+
 ## Wrong guesses
 - *That a common `u` would halve the backward pass.* When we counted, left factors were read as 26.3 million words and were only 9.2 million. Twelve million of that gap were two Toeplitz matrices, which the circuit lost within the hour.
 - *That the kept encoding would save 90 ms.* That was from a first profile on a slower machine, at rate 1/4, and left out the cost of the memory.
@@ -59,7 +61,7 @@ These gains are reckoned from the table, for the mean node's 987 ms.
 | design | would give | what it needs |
 | --- | --- | --- |
 | **leave a tape's linear claim to its slot's proof.** Makers stop at step 3, and check the claim on their shares, with no backward pass. The slot's three provers add it to their own pass and second sumcheck | about 180 ms | the tape's messages and pads must reach the slot's provers. A making's proof would no longer show an outsider that a tape is right, so blame for a bad tape by five colluders must be designed again |
-| one proof for four tapes | about 130 ms, and 0.7 MB | the ledger's stock and openings, and four tapes in memory at once. One liar voids four |
+| one proof for four tapes | about 130 ms, and 0.7 MB | the ledger's stock and openings, and four tapes in memory at once. One liar voids four. Folding tapes together would scale `X`, `Y` and the linear terms differently, and so need three backward passes. One pass serves all only if each tape publishes its folded `Y` too, which needs a pad of its own |
 | a sheet proved with a tape, or eight in one making | 0.8 to 0.9 MB | the same ledger changes |
 | a kit's column hashed into its block's leaf, and one tree for a tape's two blocks | 1.3 MB | a second form of commitment beside format 1's, and new evidence |
 | queries reckoned at the Johnson bound | a third fewer at rate 1/4 | the proven gap has an error of about `N^2 / q`, which is under 100 bits here. A root would also stand for a list of decodings, and not for one |
