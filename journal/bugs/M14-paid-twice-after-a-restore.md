@@ -60,5 +60,6 @@ The same command, or else the next `withdraw`, retracts it. "Pay" still needs a 
 **Tests.** `a_payment_that_the_ledger_takes_after_its_command_gave_up_is_owed_and_then_paid_once` and `an_unknown_deposit_that_comes_just_before_a_payment_holds_it` both fail if `gave_up` is not written.
 `a_retraction_undoes_only_its_own_payment_and_neither_can_be_played_again` has the ledger's part.
 
-**Cost.** 4 KB in a checkpoint. A thief with the custodian's key can retract a true payment, which matters only if the books are lost too.
+**Cost.** 4 KB in a checkpoint. A thief with the custodian's key can retract a true payment, which matters if the books are then restored from a backup. At first nothing warned of that, as a review found.
+The ledger keeps a retraction until its withdrawal is paid again, and books that have no `gave_up` for it say that they may be behind: `a_backup_is_warned_of_a_payment_that_a_thief_has_retracted_however_many_follow`.
 After SIGKILL or a power cut the books are byte for byte those of a backup from just before "Pay", so that case stays in doubt.

@@ -263,6 +263,11 @@ impl Books {
         self.given_up.iter().filter_map(standing)
     }
 
+    /// Whether a payment of this withdrawal was retracted that they do not have as given up. It may have been made.
+    pub fn is_retracted_elsewhere(&self, ledger: &Ledger, number: u64) -> bool {
+        ledger.retractions().any(|it| it.sequence == number && !self.given_up.contains(&(number, it.reference)))
+    }
+
     /// The acceptance that covers an instruction.
     pub fn acceptance(&self, number: u64) -> Option<&Acceptance> {
         self.accepted.iter().find(|it| (it.first..=it.last).contains(&number))

@@ -64,7 +64,7 @@ pub struct Item {
     pub fate: Fate,
     /// For a deposit, this is always nobody.
     pub told: Told,
-    /// The ledger has this instruction or a later one from other books, which may know more of it.
+    /// The ledger has this instruction, a later one or a retraction from other books, which may know more of it.
     pub books_may_be_behind: bool,
 }
 
@@ -110,6 +110,8 @@ impl<'a> Review<'a> {
             Direction::Withdrawal if is_posted => Told::Elsewhere,
             _ => Told::Nobody,
         };
-        Item { instructed, fate, told, books_may_be_behind: self.last_given_elsewhere >= Some(number) }
+        let books_may_be_behind =
+            self.last_given_elsewhere >= Some(number) || self.books.is_retracted_elsewhere(self.ledger, number);
+        Item { instructed, fate, told, books_may_be_behind }
     }
 }

@@ -145,3 +145,23 @@ fn an_accounts_new_key_that_these_books_did_not_give_holds_up_payments_as_a_depo
     books.note_taken(2);
     assert_eq!(may_pay(&stage, &books, Course::Moving), Ok(()));
 }
+
+#[test]
+fn a_backup_is_warned_of_a_payment_that_a_thief_has_retracted_however_many_follow() {
+    let (mut stage, mut backup) = honest_venue();
+    give(&mut stage, Some(&mut backup), 1, Direction::Withdrawal);
+    let (key, venue, report) = (stage.keyring.custodian().identity, stage.venue.id, Report::default());
+    let paid_and_retracted = |sequence, reference| {
+        let payment = |is_retraction| qm_protocol::Payment { sequence, reference, is_retraction };
+        [false, true].map(|it| qm_protocol::Transaction::Payment(key.sign(&venue, payment(it))))
+    };
+    let is_warned = |stage: &Stage| {
+        Review::new(&stage.ledger, &backup, &report, Course::Moving).item(1).unwrap().books_may_be_behind
+    };
+    assert!(!is_warned(&stage));
+    let others = (0..300).flat_map(|reference| paid_and_retracted(2, reference));
+    assert_eq!(stage.block(paid_and_retracted(1, 0).into_iter().chain(others).collect()).rejected, []);
+    assert!(is_warned(&stage) && stage.ledger.retractions().count() < 150);
+    stage.block(vec![stage.payment(1)]);
+    assert!(is_warned(&stage), "`withdraw` asks once its own payment stands");
+}

@@ -164,6 +164,11 @@ impl Ledger {
         &self.state.registry.measures
     }
 
+    /// The latest retractions of payments, and the last for each withdrawal that has not been paid since.
+    pub fn retractions(&self) -> impl Iterator<Item = qm_protocol::Payment> {
+        self.state.registry.payments().filter(|payment| payment.is_retraction)
+    }
+
     /// The payment that stands for a withdrawal, if it is among the latest.
     pub fn payment(&self, sequence: u64) -> Option<qm_protocol::Payment> {
         self.state.registry.payment(sequence)

@@ -181,8 +181,11 @@ impl Registry {
         } else {
             unpaid.remove(&payment.sequence);
         }
+        // A retraction stays until its withdrawal is paid again, or a thief of the key could push it out of sight.
+        let last = BTreeMap::from_iter(payments.iter().map(|it| (it.sequence, *it)));
+        let mut old = 0..payments.len().saturating_sub(KEPT_PAYMENTS);
+        payments.retain(|it| old.next().is_none() || (it.is_retraction && last[&it.sequence] == *it));
         payments.push_back(*payment);
-        payments.drain(..payments.len().saturating_sub(KEPT_PAYMENTS));
     }
 
     /// Forgets old verdicts that the custodian has booked. A halt can still undo the results from `undoable_from` on.
