@@ -1,6 +1,6 @@
 # P55: after an outage longer than the stock, three or four nodes cannot trade
 
-**Open. Nothing below has been built,** so this is reasoning from the code, and no failed attempt.
+**Open.** [A cure](#the-prototype) works in the simulator. It is not in, as it changes which pad hides an order, and has had neither a review nor the other tests.
 
 **How it showed.** Stop everything with a full stock of 24, and start three nodes a minute later. Orders are refused for want of stock, while `status` shows 23 tapes and no sheet.
 `three_nodes_that_come_back_after_a_long_outage_trade_while_their_stock_lasts` shows it on virtual time, and `blackbox.py --scenario three-come-back` stages it on real processes.
@@ -26,6 +26,22 @@ It must be joined by nodes that missed it, like any stock.
 2. **The schedule jumps.** The reserve is for slots years ahead. The ledger skips to the first of them, and moves the schedule so that it closes now. Pads stay a function of the slot, and a daemon that has not heard sends for slots that are over, which is harmless.
    But a slot's time is then no longer a line through slot 0. Fills' times, notices, rotations and orders' expiry all count in slots, and each would have to learn of the jump.
 
-The first is the better: its changes are all about pads, and can be checked against one property, that no pad serves two slots. It wants a model of that, and a review, before it carries orders.
+## The prototype
+[P55-spare-sheets.patch](P55-spare-sheets.patch) builds the first, more simply than above.
+- A spare sheet's pad is numbered by the job that made it, and the sheet is given a slot once. So no pad serves two slots.
+- While no five nodes reach each other, the slot three seals ahead is given a spare if it has no sheet. Each verdict repeats that, so clients need no new message, and a result names its pad.
+- We first meant to put the pad under the tags. But one honest node that is behind would then let a stale packet into the seal, beside two corrupt ones. So each row marks its kind of pad in the free top bit of its first word, and the ledger bars
+  a packet of the wrong kind, as it does a frozen account's. Tags, receipts and sizes do not change.
+
+With a stock of 12, everything was down from slot 17 to slot 40, and four nodes until 56. The three refused three slots, served twelve, and then had used their stock up. The simulator found no promise broken, also with some traders cut off while spares were announced.
+Those two runs are all that it has had.
+
+**What it lacks.**
+- A test that shows a packet of the wrong kind being sealed and barred, and runs with clients that restart, a second outage, a rotation and new accounts.
+- The crates that the simulator does not use have not been compiled with it. Known answers, and the tests that count jobs, will move.
+- A slot proof's statement has the pad's number in place of the slot's. The job and the public inputs should still bind the slot, which wants checking.
+- One bit is enough only while a slot never gets a second spare. Nothing but the scheduler's order ensures that across a change of committee.
+- `status` and the alerts do not count spares. They double the sheets that a node keeps, and the sheets made in the first `stock_slots` of each epoch.
+- A barred trader's order may have been reported `placed`. A client that restarts cannot read back an order that went under a spare pad in a slot that was then refused.
 
 **Meanwhile** a larger stock covers a longer outage: one of an hour leaves three nodes half an hour's trading after half an hour down.
