@@ -1,0 +1,25 @@
+# Runs and background work starved each other
+
+Both were seen on 8-core machines, in one run each.
+
+## A burst of makings cost a slot
+In `two-down` at 40,000 traders, two nodes failed at slot 32, and the makings under way were lost. Four were opened together on the other five. One of those had come back three slots before, with cold memory.
+Its part of a run took 305, 517, 601, 1,168 and then 1,711 ms of computing. Among five everybody waits for it, so the others spent the run's two slots of allowance just before it ended, and slot 33 was refused.
+That build's runs still [yielded their cores](yielding.md), which is probably much of the cause.
+
+| option | |
+| --- | --- |
+| a slot begins two tapes at most | built first. A venue that had run out then stayed two tapes short for good, and `slow_machines_that_rotate_their_keys...` lost a slot |
+| **the same, only while half the stock is left** | chosen |
+| **background jobs get no messages during a run's second slot** | chosen. A run that keeps up never has one, and a run that is held up by a liar costs them one slot of their three |
+| stop them whenever a run is under way | not built: at 40 ms round trips that is nearly always |
+| open extra makings only once every slot has its verdict | not built: at 40 ms that is never |
+
+## The hush starved makings
+At 100,000 traders runs took 500 to 1,200 ms, so long frames were held back for three fifths of every slot. Each making reported a stall, none was usable within 12 s, and 15 of 40 slots were refused, on machines that were half idle.
+A making has many long rounds in a row, and each may wait for a hush to end. That fits the logs, but we did not show it.
+
+Nothing is now held back while a making is five slots old, of the nine that it has. A rule on the level of the stock would let makings fail for a minute first, at the usual stock.
+The cost is that a node which drags makings out also turns this part of the hush off.
+
+The simulator prices neither long frames nor starved cores. So its tests show only that the rules act, and not what they gain.
