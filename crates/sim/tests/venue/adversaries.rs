@@ -164,6 +164,18 @@ fn a_liar_on_tapes_is_caught_though_its_accomplice_gives_up_its_own_bond_first()
 }
 
 #[test]
+fn a_liar_on_tapes_is_caught_beside_an_accomplice_that_votes_twice() {
+    let plan = Plan { stock_slots: 12, costs: Some(Costs::with_runs_of(800)), ..Plan::calm(2994, 12) }
+        .with(3231..6998, Role::nodes([4]), Harm::Misbehave(Misbehaviour::VoteTwice))
+        .with(3195..6486, Role::nodes([0]), Harm::Misbehave(Misbehaviour::LieOnTape))
+        .with(5034..10_426, [Role::Relay(1)], KILL)
+        .with(3229..7661, [Role::Traders(1)], Harm::Misbehave(Misbehaviour::Flood));
+    let mut offences = offences(&keeps_its_promises(&plan));
+    offences.sort_by_key(|&(seat, _)| seat);
+    assert_eq!(offences, [(0, Offence::WrongTape), (4, Offence::Equivocation)]);
+}
+
+#[test]
 fn a_liar_on_tapes_is_caught_though_its_accomplice_stalls_every_making_that_it_lies_in() {
     let plan = stocked(25, 12).with(1000..4500, Role::nodes([2]), Harm::Misbehave(Misbehaviour::LieOnTape));
     let record = keeps_its_promises(&attack(plan, Role::nodes([1]), Misbehaviour::Snub));
