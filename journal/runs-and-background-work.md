@@ -23,3 +23,16 @@ Nothing is now held back while a making is five slots old, of the nine that it h
 The cost is that a node which drags makings out also turns this part of the hush off.
 
 The simulator prices neither long frames nor starved cores. So its tests show only that the rules act, and not what they gain.
+
+## At full size they have shown no gain
+One run of `two-down` each, on different machines, whose hosts took up to a fifth from some nodes. So the rows cannot be compared closely.
+
+| build | result |
+| --- | --- |
+| stripes | none refused, and the slowest 1% waited 3,607 ms |
+| folds | median 537, longest 4,378, one slot refused as above |
+| with the first form of these rules | at most 2,521 up to slot 50. The stock of 24 then ran out, and two slots were refused |
+| with the rules as they are | median 1,558, longest 4,743. The stock ran out, and one slot was refused |
+
+**`two-down` still misses its 1,000 ms, and refuses slots.** After the failures, tapes are made more slowly than one a slot. We have not ruled out that the first two rules add to that, and they should be the first to be turned off in a paired run.
+The hush's rule has not been run at 100,000 traders.
