@@ -36,3 +36,5 @@ One run of `two-down` each, on different machines, whose hosts took up to a fift
 
 **`two-down` still misses its 1,000 ms, and refuses slots.** After the failures, tapes are made more slowly than one a slot. We have not ruled out that the first two rules add to that, and they should be the first to be turned off in a paired run.
 The hush's rule has not been run at 100,000 traders.
+
+**So all three rules were taken out again.** Their code and tests are in the commit "Keep background work and runs from starving each other".

@@ -56,11 +56,7 @@ pub(crate) struct Jobs {
 
 impl Jobs {
     pub fn clock_set(&mut self, step: ClockStep) {
-        step.shift(
-            self.posts
-                .values_mut()
-                .flat_map(|post| post.closed.iter_mut().chain(&mut post.called).chain(&mut post.since)),
-        );
+        step.shift(self.posts.values_mut().flat_map(|post| post.closed.iter_mut().chain(&mut post.called)));
     }
 
     pub fn post(&self, job: JobId) -> Option<&Post> {
@@ -77,7 +73,7 @@ impl Jobs {
         if provers_elsewhere(cx, message.job()).contains(from) {
             return self.keep_record(cx, store, from, message);
         }
-        match self.posts.get(&message.job()).filter(|post| !self.hush.holds(post)).map(|post| post.worker) {
+        match self.posts.get(&message.job()).map(|post| post.worker) {
             Some(Some(worker)) => cx.tell(worker, Order::Receive(from, message)),
             Some(None) => {}
             None => self.mail.hold(from, message),
@@ -137,7 +133,7 @@ impl Jobs {
         store.expect(self.posts.values().filter_map(|post| post.is_about_to_make(cx)).collect());
         self.hand_on_states(cx, store);
 
-        let is_hushed = self.hush.pass(cx, self.posts.values());
+        let is_hushed = self.hush.pass(cx);
         let gathering = std::mem::take(&mut self.gathering);
         for work in ledger.jobs() {
             self.newest = self.newest.max(work.job.id);
@@ -155,10 +151,9 @@ impl Jobs {
         self.prepared.look_ahead(cx, keys, store, !is_hushed || ledger.is_behind());
         self.prepared.sweep(cx);
 
-        let posts = &self.posts;
-        let is_over = |job| job <= self.newest && ledger.job(job).is_none();
+        let (posts, newest) = (&self.posts, self.newest);
         for (from, message) in
-            self.mail.take(|job| posts.get(&job).map_or_else(|| is_over(job), |post| !self.hush.holds(post)))
+            self.mail.take(|job| posts.contains_key(&job) || (job <= newest && ledger.job(job).is_none()))
         {
             if let Some(worker) = posts.get(&message.job()).and_then(|post| post.worker) {
                 cx.tell(worker, Order::Receive(from, message));
@@ -172,8 +167,7 @@ impl Jobs {
         for attempt in cx.ledger.slots().filter_map(|record| record.attempt.as_ref()) {
             let own = |last| Some(self.posts.get(&last)?.claim()?.state);
             let digest = attempt.follows.map_or(Some(attempt.parent.digest), own);
-            if let Some(post) =
-                self.posts.get_mut(&attempt.job).filter(|post| post.since.is_none() && post.is_working())
+            if let Some(post) = self.posts.get_mut(&attempt.job).filter(|post| post.lacks_state && post.is_working())
                 && let Some((label, digest)) = Label::of_state(&attempt.parent).zip(digest)
             {
                 post.hand_on(cx, store, Label { digest, ..label });
@@ -215,7 +209,7 @@ impl Jobs {
         let class =
             if matches!(work.job.task, Task::Prove(_)) && has_run_behind { Urgency::Background } else { urgency };
         let (worker, others) = (cx.spawn(class, member), work.job.crew.members - cx.seat.into());
-        self.posts.insert(work.job.id, Post::new(work, worker, urgency, cx.now));
+        self.posts.insert(work.job.id, Post::new(work, worker, urgency));
         // Each goes by itself, as a session stops reading one at its first forgery.
         for (record, from) in other_records.into_iter().zip(others.iter()) {
             let record = Message::Record(work.job.id, record);

@@ -21,8 +21,6 @@ pub struct Bench {
     /// All that the node has sent, in all its lives.
     pub sent: Vec<(Vec<Peer>, Message)>,
     pub halted: Option<String>,
-    /// The end of each hush that it has asked its shell for.
-    pub hushes: Vec<Time>,
     /// What its clock says, given the true time.
     pub clock: fn(Time) -> Time,
     pub is_paused: bool,
@@ -64,7 +62,6 @@ impl Bench {
             disk,
             sent,
             halted: None,
-            hushes: Vec::new(),
             clock,
             is_paused: false,
             node,
@@ -147,7 +144,6 @@ impl Bench {
                             |action| if let Action::Report(note) = action { Some(Event::Note(note)) } else { None };
                         events.extend(actions.into_iter().filter_map(note));
                     }
-                    Action::Hush(until) => self.hushes.push(until),
                     Action::Halt(reason) => self.halted = Some(reason),
                     _ => {}
                 }
