@@ -18,6 +18,7 @@ impl Binomials {
         let mut words = x.to_vec();
         shift(known.opened(self.gate), transposed, &mut words);
         kernel::add_scaled(Word::ONE, &words, out);
+        super::wipe(words);
     }
 }
 

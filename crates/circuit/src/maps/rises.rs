@@ -5,7 +5,7 @@ use qm_primitives::Word;
 use rayon::prelude::*;
 
 use super::binomials::shift;
-use super::{Block, Fixed, PARALLEL_WORDS, Step, Strided};
+use super::{Block, Fixed, PARALLEL_WORDS, Step, Strided, wipe};
 use crate::{Constant, Known, Map, TensorId, kernel};
 
 /// From the powers of `y`, as `[exponent - 1, column]`, to `[column, polynomial]`: its value at `c + y`, less that in
@@ -52,6 +52,7 @@ impl Rises {
             rises.copy_from_slice(&turned);
             kernel::add_scaled(Word::NEG_ONE, &turned[..(run - 1) * degree], &mut rises[degree..]);
             self.coefficients.add_image(known, rises, out);
+            [powers, turned].into_iter().for_each(wipe);
         });
     }
 }
