@@ -26,6 +26,7 @@ use qm_record::Record;
 use super::books::{self, Posting, Turn};
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer, gather};
+use super::post::Post;
 use super::wording::{self, MAY_BE_BEHIND, PAID_AND_VOID, PAID_ELSEWHERE, how_to_repeat};
 use crate::audit::{AuditFolder, Decision, parse_range, timestamp};
 use crate::folder::Folder;
@@ -132,12 +133,9 @@ impl Custodian {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
         let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
+        Post::Custodian.check(&folder, key.public(), &venue, None)?;
         let mut reader = Reader::open(&venue, folder.config()?.via, &Disks::open(&venue, &self.ledger)?).await?;
-        ensure!(
-            key.public() == reader.ledger.posts().custodian,
-            "{} does not hold this venue's custodian key",
-            folder.0.display()
-        );
+        Post::Custodian.check(&folder, key.public(), &venue, Some(&reader.ledger))?;
         let turn =
             if matches!(self.task, Task::Transfers) { None } else { Some(take_turn(&folder, &mut reader).await?) };
         let mut books = books::open(&folder.0, &venue)?;

@@ -22,6 +22,7 @@ use qm_protocol::Secrets;
 use zeroize::Zeroizing;
 
 use super::final_ledger::{Copies, LATER_COPY, check_against_custodian, check_not_older};
+use super::post::Post;
 use super::{books, wording};
 use crate::audit::AuditFolder;
 use crate::folder::{Folder, read_text};
@@ -90,13 +91,13 @@ impl LastResort {
         let (Step::Request { folder } | Step::Share { folder, .. } | Step::Balances { folder, .. }) = &self.step;
         let folder = Folder(folder.clone());
         let (venue, secrets) = (folder.venue()?, folder.secrets()?);
+        let check_key = |ledger: Option<&Ledger>| match self.step {
+            Step::Share { .. } => Ok(()),
+            _ => Post::Custodian.check(&folder, secrets.identity.public(), &venue, ledger),
+        };
+        check_key(None)?;
         let ledger = self.copies.read(&venue, folder.config()?.via).await?;
-        let is_custodian = secrets.identity.public() == ledger.posts().custodian;
-        ensure!(
-            is_custodian || matches!(self.step, Step::Share { .. }),
-            "{} does not hold this venue's custodian key",
-            folder.0.display()
-        );
+        check_key(Some(&ledger))?;
         match ledger.hidden_state().slot {
             Some(slot) => remark!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
             None => remark!("At block {} of the ledger, no slot has had a result.", ledger.height()),

@@ -14,6 +14,7 @@ mod final_ledger;
 mod in_force;
 mod keygen;
 mod last_resort;
+mod post;
 mod price_lines;
 mod prices;
 mod relays;

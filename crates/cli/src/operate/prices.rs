@@ -14,6 +14,7 @@ use qm_primitives::{Digest, SigningKey};
 use qm_protocol::Transaction;
 use tracing::{info, warn};
 
+use super::post::Post;
 use super::price_lines::{LOOK_EVERY, parse, read_lines};
 use super::unsigned::{Moment, Unsigned};
 use crate::folder::Folder;
@@ -51,6 +52,7 @@ impl Prices {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
         let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
+        Post::PriceSource.check(&folder, key.public(), &venue, None)?;
         let meter = Meter::default();
         let gauges = Gauges::serve(&venue, &meter, folder.config()?.monitor.as_deref())?;
         let mut source = Source {
@@ -85,9 +87,9 @@ impl Prices {
                     source.note_answer(id, rejection);
                 },
                 _ = looks.tick() => {
-                    let is_known = source.has_been_at_tip || venue.genesis.trustee.is_none();
-                    let is_source = !is_known || source.key.public() == source.reader.ledger.posts().price_source;
-                    ensure!(is_source, "{} does not hold this venue's price source key", folder.0.display());
+                    if source.has_been_at_tip {
+                        Post::PriceSource.check(&folder, source.key.public(), &venue, Some(&source.reader.ledger))?;
+                    }
                     source.sign().await?;
                     source.show(&gauges);
                 }
