@@ -23,16 +23,18 @@ fn a_proof_must_be_of_the_claim_and_link_to_its_neighbours_whichever_comes_first
         stage.hold = |job| is_proof(&job.task);
         stage.slots(2);
         let proofs = Vec::from_iter(stage.ledger.jobs().filter(|work| is_proof(&work.job.task)).cloned());
-        let all_say =
-            |stage: &Stage, says: Says| Vec::from_iter((0..3).map(|seat| stage.says(FIRST, node(seat), says.clone())));
+        let all_say = |stage: &Stage, work: &qm_ledger::OpenJob, says: Says| {
+            Vec::from_iter(work.job.crew.members.iter().map(|node| stage.says(FIRST, node, says.clone())))
+        };
         for work in &proofs {
-            stage.block(all_say(&stage, Says::AskPermit(work.job.id, Digest::default())));
+            stage.block(all_say(&stage, work, Says::AskPermit(work.job.id, Digest::default())));
         }
-        stage.block(all_say(&stage, Says::Done(proofs[first].job.id, stage.product(&proofs[first]))));
+        stage.block(all_say(&stage, &proofs[first], Says::Done(proofs[first].job.id, stage.product(&proofs[first]))));
 
         let Product::Proof { claim, commitments, proof } = stage.product(&proofs[second]) else { unreachable!() };
+        let prover = proofs[second].job.crew.members.iter().next().unwrap();
         let done = |claim, commitments| {
-            stage.says(FIRST, node(0), Says::Done(proofs[second].job.id, Product::Proof { claim, commitments, proof }))
+            stage.says(FIRST, prover, Says::Done(proofs[second].job.id, Product::Proof { claim, commitments, proof }))
         };
         let mut broken = commitments;
         *(if second == 0 { &mut broken.state } else { broken.parent_state.as_mut().unwrap() }) = Digest::default();

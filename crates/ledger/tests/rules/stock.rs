@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
+use qm_mpc::Crew;
 use qm_primitives::{Digest, NODES, NodeSet, encode};
 use qm_proof::Roots;
 use qm_protocol::{Failure, Job, Product, Says, Task, Transaction};
@@ -20,14 +21,19 @@ fn jobs_of(stage: &mut Stage, slots: u64) -> Vec<Job> {
 }
 
 #[test]
-fn every_healthy_slot_has_the_same_four_jobs_with_the_same_crews() {
+fn every_healthy_slot_has_the_same_four_jobs_and_in_seven_each_node_proves_three() {
     let mut stage = Stage::opened();
     let mut by_slot = BTreeMap::<_, Vec<_>>::new();
     for job in jobs_of(&mut stage, 40) {
         by_slot.entry(job.slot).or_default().push((std::mem::discriminant(&job.task), job.crew));
     }
     assert_eq!((by_slot.len(), by_slot[&Slot(0)].len()), (40, 4));
-    assert!(by_slot.values().all(|jobs| *jobs == by_slot[&Slot(0)]));
+    for (slot, jobs) in &by_slot {
+        let provers = nodes((0..3).map(|seat| (3 * slot.0 as usize + seat) % 7));
+        let in_turn =
+            |&(task, crew): &(_, Crew)| (task, if crew.members.len() == 3 { Crew::whole(provers) } else { crew });
+        assert_eq!(*jobs, Vec::from_iter(by_slot[&Slot(0)].iter().map(in_turn)));
+    }
     assert!(stage.ledger.stock().count() <= 2 * (8 + 6) && stage.ledger.slots().count() <= 5, "the rest is pruned");
 }
 
