@@ -3,7 +3,7 @@
 //! A node can prove only on commitments of its own. One that missed a making **joins** it later, which costs the
 //! commitment one of its openings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
@@ -132,6 +132,14 @@ impl Safety {
         self.stock().rfind(|item| item.sheet_of == Some(slot) && item.epoch == epoch)
     }
 
+    /// The same for each slot from the next to be sealed, as far as the first that has none. It reads the stock only once.
+    fn sheets_ahead(&self, cx: Context) -> Vec<&StockItem> {
+        let sheets = self.stock().filter_map(|item| Some((item.sheet_of?, item)));
+        let mut by_slot = BTreeMap::new();
+        by_slot.extend(sheets.filter(|&(slot, item)| cx.registry.epoch_of(slot).epoch == item.epoch));
+        (self.next_seal.0..).map_while(|slot| by_slot.get(&Slot(slot)).copied()).collect()
+    }
+
     /// Whether a new sheet by `crew` would take this one's place, as failed joins have left no opening for those who lack
     /// it. A sealed slot keeps its sheet, so that all its attempts check the makers' packets with the same weights.
     pub fn may_make_again(&self, cx: Context, sheet: &StockItem, crew: NodeSet) -> bool {
@@ -155,7 +163,7 @@ impl Safety {
     fn least_stock(&self, cx: Context, crews: &[NodeSet], users: impl Fn(&StockItem) -> NodeSet) -> StockLevel {
         let tapes = Vec::from_iter(self.epochs_in_use(cx).flat_map(|it| self.tapes(it.epoch)).map(&users));
         let tapes = crews.iter().map(|&crew| tapes.iter().filter(|users| users.covers(crew)).count()).min();
-        let sheets = (self.next_seal.0..).map_while(|slot| self.sheet_of(cx, Slot(slot))).map(&users);
+        let sheets = self.sheets_ahead(cx).into_iter().map(&users);
         let sheets = sheets.take_while(|users| crews.iter().all(|&crew| users.covers(crew))).count();
         StockLevel { tapes: tapes.unwrap_or(0), sheets }
     }
@@ -178,7 +186,7 @@ impl Safety {
         let level = cx.terms().opening_stock_slots;
         self.tapes(epoch).count() >= level as usize
             && self.first_tapes_lacking(cx, epoch) == 0
-            && (self.next_seal.0..).take(level as usize).all(|slot| self.sheet_of(cx, Slot(slot)).is_some())
+            && self.sheets_ahead(cx).len() >= level as usize
     }
 
     /// The first slot that is not sealed, and from which on no sheet is made or being made.
