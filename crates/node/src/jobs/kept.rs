@@ -12,6 +12,9 @@ use qm_proof::Leaves;
 
 /// The most memory for tapes' shares. Those that do not fit are expanded again before their runs.
 const TAPES_BYTES: usize = 2 << 30;
+/// The most tapes and sheets of which anything is kept: the usual stock, and those of the longest backlog. So a deeper
+/// stock takes only disk.
+const MOST_ITEMS: usize = 320;
 
 /// What is kept of one tape or sheet.
 #[derive(Default)]
@@ -22,7 +25,7 @@ pub(crate) struct Keepsake {
     pub tape: Option<Tape>,
 }
 
-/// By the job that made the tape or sheet. The ledger's stock bounds it.
+/// By the job that made the tape or sheet.
 #[derive(Default)]
 pub(super) struct Kept(BTreeMap<JobId, Keepsake>);
 
@@ -48,12 +51,17 @@ impl Kept {
         self.0.get_mut(&tape)?.tape.take()
     }
 
-    /// Gives up what the ledger has no more use for, and the newest tapes that there is no room for.
+    /// Gives up what the ledger has no more use for, and the newest that there is no room for.
     pub fn sweep(&mut self, ledger: &Ledger) -> Vec<(JobId, Keepsake)> {
         let is_spent = |&id: &JobId, _: &mut Keepsake| ledger.stock_item(id).is_none() && ledger.job(id).is_none();
         let mut spare = Vec::from_iter(self.0.extract_if(.., is_spent));
+        spare.extend(self.shed_items());
         spare.extend(self.shed_tapes(TAPES_BYTES));
         spare
+    }
+
+    fn shed_items(&mut self) -> impl Iterator<Item = (JobId, Keepsake)> {
+        (MOST_ITEMS..self.0.len()).filter_map(|_| self.0.pop_last())
     }
 
     /// Keeps the oldest tapes that fit in `room` bytes. A first tape is larger than the others.
@@ -80,6 +88,16 @@ mod tests {
         let circuit = Arc::new(toy::circuit(senders));
         let world = World::new(Dealer::new(0, circuit.parties), circuit, Params::toy());
         world.expand(NodeId::new(0).unwrap(), &world.make_tape(NodeSet::ALL).unwrap())
+    }
+
+    #[test]
+    fn of_an_hours_stock_only_the_oldest_items_stay_in_memory() {
+        let mut kept = Kept::default();
+        for id in 0..7200 {
+            kept.insert(JobId(id), Keepsake { pads: Some(Arc::default()), ..Keepsake::default() });
+        }
+        assert_eq!(kept.shed_items().count(), 7200 - MOST_ITEMS);
+        assert!((0..7200).filter(|&id| kept.pads(JobId(id)).is_some()).eq(0..MOST_ITEMS as u64));
     }
 
     #[test]
