@@ -40,6 +40,11 @@ impl Fingerprint {
         Paging { page_bytes: PAGE_BYTES, total_bytes: parties * Self::BYTES }
     }
 
+    /// As much of a slot proof as [`fingerprints`] reads.
+    pub fn head(proof: &[u8], parties: usize) -> &[u8] {
+        &proof[..size_of::<u32>() + parties * Self::BYTES]
+    }
+
     /// Where one party's is among them.
     pub fn stretch(party: usize) -> std::ops::Range<usize> {
         party * Self::BYTES..(party + 1) * Self::BYTES

@@ -31,7 +31,7 @@ pub enum Message {
     Release(Slot, Reveal),
     /// From a node to the other nodes, once a making is void: its seeds.
     Seeds(JobId, Reveal),
-    /// From a prover to the relays: a slot's proof, out of which they cut each party's fingerprint.
+    /// From a prover to other nodes: a slot's proof. Relays get only its start, which holds every party's fingerprint.
     Proof(Slot, Arc<Vec<u8>>),
     /// To and from validators.
     Ledger(LedgerMessage),

@@ -1,13 +1,14 @@
 //! Proofs: cutting each party's fingerprint out of them, and passing them on to whoever asks.
 //!
-//! Provers send each slot proof unasked. Any other proof, or one that was missed, is fetched from the nodes in turn,
-//! by the hash that the ledger has for it. Nothing is fetched that the ledger does not name as a proof.
+//! Each of a slot's three provers, of whom one is honest, sends its fingerprints unasked. A whole proof is fetched from
+//! the nodes in turn, by the hash that the ledger has for it, if a guest asks for it or its fingerprints were missed.
+//! Nothing is fetched that the ledger does not name as a proof.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use qm_market::Slot;
-use qm_primitives::{Digest, NodeId, Pages};
+use qm_primitives::{Digest, NODES, NodeId, Pages};
 use qm_proof::SlotCommitments;
 use qm_protocol::{Action, Certificate, Message, Peer, proof_digest};
 
@@ -16,7 +17,7 @@ use crate::Out;
 type Body = Arc<Vec<u8>>;
 
 const KEPT_BYTES: usize = 128 << 20;
-/// A prover's last few proofs are held until the ledger says which count.
+/// A prover's last few fingerprints are held until the ledger says which count.
 const OFFERS_PER_NODE: usize = 4;
 const KEPT_NAMES: usize = 8192;
 const MAX_FETCHES: usize = 16;
@@ -26,12 +27,14 @@ const MAX_ASKERS: usize = 64;
 pub(crate) struct Proofs {
     /// Slots that are proved, and whose fingerprints have not been published.
     proved: BTreeMap<Slot, Proved>,
-    offers: BTreeMap<NodeId, VecDeque<(Slot, Body)>>,
+    offers: BTreeMap<NodeId, Vec<(Slot, Body)>>,
     /// The hashes that the ledger has named as proofs, oldest first.
     named: VecDeque<Digest>,
     /// Proofs that match their hashes, oldest first.
     bodies: VecDeque<(Digest, Body)>,
     fetches: BTreeMap<Digest, Fetch>,
+    /// Fetches start at each node in turn, so that none serves more than its share.
+    started: usize,
 }
 
 struct Proved {
@@ -44,8 +47,8 @@ struct Proved {
 
 #[derive(Default)]
 struct Fetch {
-    /// How many nodes have been asked.
-    asked: usize,
+    /// Who has been asked, in order.
+    asked: Vec<NodeId>,
     /// The last was asked since the last quiet time.
     fresh: bool,
     askers: BTreeSet<u64>,
@@ -66,7 +69,7 @@ impl Proofs {
 
     pub fn offer(&mut self, node: NodeId, slot: Slot, body: Body) {
         let offers = self.offers.entry(node).or_default();
-        offers.push_back((slot, body));
+        offers.push((slot, body));
         offers.drain(..offers.len().saturating_sub(OFFERS_PER_NODE));
     }
 
@@ -82,10 +85,13 @@ impl Proofs {
 
         let mut ready = Vec::new();
         for (slot, proved) in std::mem::take(&mut self.proved).split_off(&kept_from) {
-            let pages =
-                self.body(proved.proof, Some(slot)).map(|body| qm_proof::fingerprints(&body, &proved.commitments));
-            match pages {
-                Some(pages) => ready.extend(pages.ok().map(|pages| (slot, proved.certificate, pages))),
+            let (whole, mut offered) = (self.body(proved.proof), Vec::new());
+            for offers in self.offers.values_mut() {
+                offered.extend(offers.extract_if(.., |(of, _)| *of == slot).map(|(_, head)| head));
+            }
+            match offered.iter().chain(&whole).find_map(|body| qm_proof::fingerprints(body, &proved.commitments).ok()) {
+                Some(pages) => ready.push((slot, proved.certificate, pages)),
+                None if whole.is_some() => {}
                 None => {
                     if proved.wanted {
                         self.start_fetch(proved.proof, out);
@@ -97,19 +103,8 @@ impl Proofs {
         ready
     }
 
-    /// A proof that is held, or that a prover has offered for `slot`.
-    fn body(&mut self, proof: Digest, slot: Option<Slot>) -> Option<Body> {
-        if let Some((_, body)) = self.bodies.iter().find(|(held, _)| *held == proof) {
-            return Some(body.clone());
-        }
-        let mut offered = Vec::new();
-        for offers in self.offers.values_mut() {
-            offered.extend(offers.iter().filter(|(of, _)| Some(*of) == slot).map(|(_, body)| body.clone()));
-            offers.retain(|(of, _)| Some(*of) != slot);
-        }
-        let body = offered.into_iter().find(|body| proof_digest(body) == proof)?;
-        self.keep(proof, body.clone());
-        Some(body)
+    fn body(&self, proof: Digest) -> Option<Body> {
+        self.bodies.iter().find(|(held, _)| *held == proof).map(|(_, body)| body.clone())
     }
 
     fn keep(&mut self, proof: Digest, body: Body) {
@@ -121,7 +116,7 @@ impl Proofs {
 
     /// Answers a guest, now or once a node has.
     pub fn fetch(&mut self, link: u64, proof: Digest, out: &mut Out) {
-        let body = self.body(proof, None);
+        let body = self.body(proof);
         if body.is_none() && self.named.contains(&proof) {
             self.start_fetch(proof, out);
             if let Some(fetch) = self.fetches.get_mut(&proof).filter(|fetch| fetch.askers.len() < MAX_ASKERS) {
@@ -134,6 +129,7 @@ impl Proofs {
 
     fn start_fetch(&mut self, proof: Digest, out: &mut Out) {
         if self.fetches.len() < MAX_FETCHES && !self.fetches.contains_key(&proof) {
+            self.started += 1;
             self.fetches.insert(proof, Fetch::default());
             self.ask_next(proof, out);
         }
@@ -141,9 +137,11 @@ impl Proofs {
 
     fn ask_next(&mut self, proof: Digest, out: &mut Out) {
         let Some(fetch) = self.fetches.get_mut(&proof) else { return };
-        match NodeId::new(fetch.asked) {
+        let seat = fetch.asked.last().map_or(self.started, |last| last.index() + 1);
+        match NodeId::new(seat % NODES).filter(|node| !fetch.asked.contains(node)) {
             Some(node) => {
-                (fetch.asked, fetch.fresh) = (fetch.asked + 1, true);
+                fetch.asked.push(node);
+                fetch.fresh = true;
                 out.push(Action::Send(vec![Peer::Node(node)], Message::Fetch(proof)));
             }
             None => self.finish(proof, None, out),
@@ -152,13 +150,13 @@ impl Proofs {
 
     /// Takes a node's answer.
     pub fn fetched(&mut self, node: NodeId, proof: Digest, body: Option<Body>, out: &mut Out) {
-        let Some(fetch) = self.fetches.get(&proof).filter(|fetch| node.index() < fetch.asked) else { return };
+        let Some(fetch) = self.fetches.get(&proof).filter(|fetch| fetch.asked.contains(&node)) else { return };
         match body.filter(|body| proof_digest(body) == proof) {
             Some(body) => {
                 self.keep(proof, body.clone());
                 self.finish(proof, Some(body), out);
             }
-            None if node.index() + 1 == fetch.asked => self.ask_next(proof, out),
+            None if fetch.asked.last() == Some(&node) => self.ask_next(proof, out),
             None => {}
         }
     }

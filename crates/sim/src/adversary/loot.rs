@@ -1,7 +1,6 @@
 //! What corrupt processes have learnt between them, for a test to hold against the truth.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Circuit;
@@ -15,8 +14,8 @@ use qm_protocol::{Job, Message};
 pub struct Loot {
     /// Nonces that anybody gave out, for whatever tape.
     pub nonces: Vec<Reveal>,
-    /// Slot proofs that a corrupt node helped to make.
-    pub proofs: Vec<(Slot, Arc<Vec<u8>>)>,
+    /// The slots whose proofs a corrupt node helped to make.
+    pub proved: Vec<Slot>,
     /// Every job that the ledger has opened. Anybody can read that, and this saves each adversary a follower.
     pub(crate) jobs: BTreeMap<JobId, Job>,
     /// Who has signed a false header, and for which round of which job, until the record takes them.

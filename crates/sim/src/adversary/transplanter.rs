@@ -21,7 +21,7 @@ impl Adversary for Transplanter {
         for (_, message) in sent.iter_mut().filter(|_| scene.is_on()) {
             match message {
                 Message::Proof(slot, body) => {
-                    scene.loot().proofs.push((*slot, body.clone()));
+                    scene.loot().proved.push(*slot);
                     *body = self.body.get_or_insert(body.clone()).clone();
                 }
                 Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice))) => {

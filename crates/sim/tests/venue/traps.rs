@@ -88,10 +88,11 @@ fn trap_3_a_node_that_stalls_a_slot_at_the_last_moment_gets_none_of_its_nonces()
 fn trap_6_a_proof_passes_for_nothing_but_what_it_was_made_for() {
     let plan = Plan::calm(43, 8).with(0..8000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Transplant));
     let record = simulate(&plan);
-    let (venue, proofs) = (record.ledger.venue(), &record.loot.proofs);
-    let (slot, body) = proofs.first().expect("it was a prover");
-    assert!(proofs.iter().any(|(other, _)| other != slot), "it had no later proof to replace");
+    let (venue, proved) = (record.ledger.venue(), &record.loot.proved);
+    let slot = proved.first().expect("it was a prover");
+    assert!(proved.iter().any(|other| other != slot), "it had no later proof to replace");
     let named = |slot: &Slot| Some(record.slots[slot].proof.as_ref()?.digest);
+    let body = &record.proofs[&named(slot).expect("it is proved")];
     assert!(record.proved.iter().filter(|slot| named(slot) == Some(proof_digest(body))).eq([slot]));
 
     // The ledger took it for no other slot. Nor would an auditor, for any statement that it might be moved to.
