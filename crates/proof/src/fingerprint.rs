@@ -40,9 +40,9 @@ impl Fingerprint {
         Paging { page_bytes: PAGE_BYTES, total_bytes: parties * Self::BYTES }
     }
 
-    /// As much of a slot proof as [`fingerprints`] reads.
-    pub fn head(proof: &[u8], parties: usize) -> &[u8] {
-        &proof[..size_of::<u32>() + parties * Self::BYTES]
+    /// How much of a slot proof [`fingerprints`] reads.
+    pub fn head_bytes(parties: usize) -> usize {
+        size_of::<u32>() + parties * Self::BYTES
     }
 
     /// Where one party's is among them.
