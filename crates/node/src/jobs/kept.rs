@@ -11,9 +11,9 @@ use qm_mpc::{JobId, OutcomeShares, Shares, Tape};
 use qm_proof::Leaves;
 
 /// The most memory for tapes' shares. Those that do not fit are expanded again before their runs.
-const TAPES_BYTES: usize = 2 << 30;
+const TAPES_BYTES: usize = 256 << 20;
 /// The most tapes and sheets of which anything is kept: the usual stock, and those of the longest backlog. So a deeper
-/// stock takes only disk.
+/// stock takes no more memory, and more is worked out again.
 const MOST_ITEMS: usize = 320;
 
 /// What is kept of one tape or sheet.
