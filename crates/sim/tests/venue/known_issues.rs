@@ -56,14 +56,15 @@ fn three_nodes_that_come_back_after_a_long_outage_trade_while_their_stock_lasts(
 }
 
 /// H2, what is left. A triple needs over half a deadline here, and its saboteur shows itself only at the end of that.
-/// Only some moments of a slot are so bad, so it tries many.
+/// Only some moments of a slot, and some seats, are so bad, so it tries many.
 #[test]
 #[should_panic(expected = "though three nodes could finish")]
 fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() {
-    for at_ms in [2781, 2700, 2850, 2875].into_iter().chain((2650..3000).step_by(10)) {
+    let moments = [2850, 2781, 2700, 2875].into_iter().chain((2650..3000).step_by(10));
+    for (at_ms, saboteur) in moments.flat_map(|at_ms| [1, 0, 2, 3].map(|seat| (at_ms, seat))) {
         let plan = Plan { costs: Some(Costs::FULL_SIZE), stock_slots: 20, ..Plan::calm(13, 10) }
             .with(at_ms..9500, Role::nodes(4..7), Harm::Pause)
-            .with(1000..9000, Role::nodes([1]), Harm::Misbehave(Squander));
+            .with(1000..9000, Role::nodes([saboteur]), Harm::Misbehave(Squander));
         may_refuse(&plan, 2..9, 4).assert_promises_kept();
     }
 }
