@@ -23,7 +23,16 @@
 - **Resizing** with `mremap` left about 0.45 GB idle, against 0.5 to 0.9 in the run before. Its only run by itself refused slots, on a host that withheld so much that we cannot tell why. That is too little for more unsafe code, so it is left out.
 - **jemalloc and mimalloc** were Debian's, preloaded, with their usual settings, behind a wrapper that wiped every block that it freed, large ones too, which is unfair to them. jemalloc fell behind on a quiet host. mimalloc's run says little.
 
-**So what is in use was not measured:** it is the fourth line without resizing, and with two tapes kept. We expect about 5.5 GB at 250 orders. 500 were not run. A node that falls behind still grows, by 2 GB or more.
+**What is in use has had no good run.** It is the fourth line without resizing, with two tapes kept, and with the makings' encodings. We expected about 5.5 GB. It was run three times, on another such machine, and fell behind each time:
+
+| orders | largest node, MB | median, ms | refused, of 40 | kept waiting |
+| ---: | ---: | ---: | ---: | ---: |
+| 250 | 8,799 | 4,468 | 17 | 271 s |
+| 500 | 10,134 | 4,655 | 18 | 285 s |
+| 500 | 10,135 | 4,705 | 19 | 210 s |
+
+`check.py` fails on each, with as many findings as refusals. Every run here or in [one-full-machine.md](one-full-machine.md) that was kept waiting over 130 s refused slots, so we take the host for the cause.
+But the code before was not run beside these, so they do not rule the changes out. **The 6 GB are not shown,** and a node that falls behind takes 9 to 10.
 
 **Not tried.** A finished making keeps its own shares for three slots, to answer slower members: about 250 MB in all, by reckoning.
 
