@@ -265,14 +265,13 @@ def main():
     parser.add_argument("--seed", default="1", help="of the keys")
     parser.add_argument("--workload", default="", help="options for workload.py")
     parser.add_argument("--replay", default="", help="options for `quillmark replay prepare`")
-    # Waits are measured across machines, whose clocks were up to 100 ms apart in runs where they were not set. The gain
-    # from setting them was not measured. Off by default, as it needs root, and changes the machine's clock. Turn it on
-    # for timed runs on machines of your own whose clocks disagree. No journal entry covers it: the figure is in
-    # docs/performance.md.
+    # Waits are measured across machines, whose clocks were up to 100 ms apart in runs where they were not set. Off by
+    # default, as it needs root, and changes the machine's clock. Turn it on for timed runs on machines of your own
+    # whose clocks disagree. The figure is in docs/performance.md.
     parser.add_argument("--set-clock", action="store_true", help="set each clock by the last machine's before the start. It needs root")
-    # Lets the checkers allow for faults that a replay cannot make, such as a delay in the kernel. There is no gain to
-    # measure. None by default, as each can excuse a refusal or a fine. Give it only for a fault that you really made.
-    # See journal/liveness-checks.md, "Making a real process late".
+    # Lets the checkers allow for faults that a replay cannot make, such as a delay in the kernel. None by default, as
+    # each can excuse a refusal or a fine. Give it only for a fault that you really made. See
+    # journal/liveness-checks.md, "Making a real process late".
     parser.add_argument("--struck", action="append", default=[], metavar="FROM,TO,ACTION,TARGET",
                         help="for `judge`: a fault that was made from outside, between two Unix times, in the words of faults.csv")
     args = parser.parse_args()

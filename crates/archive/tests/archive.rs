@@ -208,8 +208,8 @@ fn an_archive_that_is_killed_again_and_again_keeps_every_block_and_proofs_for_th
     scene.keep_through_crashes(&scene.record());
 }
 
-// `--ignored` runs it, to test the archive's crashes on a bucket too. The gain was not measured. Off by default, as it
-// needs a server. Run it with scripts/with-s3 after a change to the store, as CI does. See journal/the-archive.md.
+// `--ignored` runs it, to test the archive's crashes on a bucket too. Off by default, as it needs a server. Run it with
+// scripts/with-s3 after a change to the store, as CI does. See journal/the-archive.md.
 #[test]
 #[ignore = "needs an S3 server: .ci/run starts one, and sets QUILLMARK_TEST_BUCKET and the AWS variables"]
 fn the_same_holds_in_an_s3_bucket() {

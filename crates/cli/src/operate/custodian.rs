@@ -40,21 +40,20 @@ pub struct Custodian {
     folder: PathBuf,
     #[command(subcommand)]
     task: Task,
-    // Saves the wait for a verdict, which for a new account's first deposit is `stock_slots` slots. The gain was not
-    // measured. Off by default, as the command may then end without saying whether the transfer was made. Use it when
-    // that wait is too long, and read the verdict from `transfers`. No journal entry covers the choice: see
-    // docs/operating.md. journal/bugs/M13-smaller-faults-with-money.md has a bug that it had.
+    // Saves the wait for a verdict, which for a new account's first deposit is `stock_slots` slots. Off by default, as
+    // the command may then end without saying whether the transfer was made. Use it when that wait is too long, and
+    // read the verdict from `transfers`. See docs/operating.md. journal/bugs/M13-smaller-faults-with-money.md has a bug
+    // that it had.
     /// Return once the ledger has the instruction, without waiting for it to take effect
     #[arg(long, global = true)]
     no_wait: bool,
-    // Lets the auditor catch up, and lost books get their verdicts back. The gain was not measured. Off by default, as
-    // the genesis file lists no archive. Give one after a long absence, or if the books are old or lost. See
-    // journal/bugs/M2-old-verdicts.md.
+    // Lets the auditor catch up, and lost books get their verdicts back. Off by default, as the genesis file lists no
+    // archive. Give one after a long absence, or if the books are old or lost. See journal/bugs/M2-old-verdicts.md.
     /// An archive, as a folder or s3://BUCKET/PREFIX, for what its auditor or its books need and the servers no longer keep
     #[arg(long, global = true)]
     archive: Option<String>,
-    // Gives verdicts while no validator runs. There is no gain to measure. Off by default, as nothing can be sent with
-    // it. Use it for `transfers` or `accept` when the validators are down. See journal/bugs/M2-old-verdicts.md.
+    // Gives verdicts while no validator runs. Off by default, as nothing can be sent with it. Use it for `transfers` or
+    // `accept` when the validators are down. See journal/bugs/M2-old-verdicts.md.
     /// Read verdicts from a copy of a validator's data folder or from an archive, and send nothing. Give several,
     /// and the one that is furthest on is used [default: ask the validators]
     #[arg(long, global = true, value_name = "DATA")]
@@ -90,9 +89,9 @@ enum Task {
     },
     /// List every transfer, and what has become of it
     Transfers,
-    // An override: it lets withdrawals be paid beside a deposit that these books did not give. There is no gain to
-    // measure. It is never automatic, as a thief's deposit looks the same. Use it once the bank shows the money, as
-    // after a restore of the books. See journal/bugs/B1-a-minted-deposit.md.
+    // An override: it lets withdrawals be paid beside a deposit that these books did not give. It is never automatic,
+    // as a thief's deposit looks the same. Use it once the bank shows the money, as after a restore of the books. See
+    // journal/bugs/B1-a-minted-deposit.md.
     /// State that you hold the money for deposits that were not given from these books. It is recorded for good
     Accept {
         /// One instruction's number, or the first and the last, such as 12-57

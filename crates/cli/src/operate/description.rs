@@ -36,9 +36,9 @@ struct Description {
     name: String,
     /// The estate of the venue that this one takes over.
     predecessor: Option<PathBuf>,
-    // Restarts a venue that died with a backlog, which would otherwise need the last resort. There is no gain to measure.
-    // Empty by default, as three corrupt nodes could have changed balances unseen in those slots. List them only if the
-    // venue cannot be started again. See journal/succession.md.
+    // Restarts a venue that died with a backlog, which would otherwise need the last resort. Empty by default, as three
+    // corrupt nodes could have changed balances unseen in those slots. List them only if the venue cannot be started
+    // again. See journal/succession.md.
     /// The slots of its results that were never proved or never released.
     #[serde(default)]
     accept_unfinished: BTreeSet<Slot>,

@@ -22,9 +22,9 @@ pub struct WriteEstate {
     /// The file to write
     #[arg(long, default_value = "estate.json")]
     out: PathBuf,
-    // Lets a successor with a mistake in its description be succeeded in its turn. There is no gain to measure. Off by
-    // default, as it reads no ledger. Use it when the validators never made a block: one that has will not endorse the
-    // estate. See journal/succession.md.
+    // Lets a successor with a mistake in its description be succeeded in its turn. Off by default, as it reads no
+    // ledger. Use it when the validators never made a block: one that has will not endorse the estate. See
+    // journal/succession.md.
     /// The venue never made a block, so there is no ledger to read
     #[arg(long, conflicts_with = "ledger")]
     never_started: bool,

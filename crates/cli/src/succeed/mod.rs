@@ -37,20 +37,20 @@ pub struct Succeed {
     /// or archives in which to look for the last state, if no node has it
     #[arg(long, value_name = "DATA")]
     ledger: Vec<PathBuf>,
-    // Finds an estate that is too old while another can still be made. There is no gain to measure. Off by default, as
-    // the command then moves nothing. Every party uses it before any validator endorses. See journal/succession.md.
+    // Finds an estate that is too old while another can still be made. Off by default, as the command then moves
+    // nothing. Every party uses it before any validator endorses. See journal/succession.md.
     /// Only check that this folder can be moved. It needs no endorsements
     #[arg(long)]
     check: bool,
-    // Restarts a venue that would otherwise need the last resort, which shows the custodian every balance. There is no
-    // gain to measure. Off by default, as a corrupt validator and the lost ones could endorse a rival. Use it only when
-    // over a third of the validators have lost their data or their keys. See journal/succession.md.
+    // Restarts a venue that would otherwise need the last resort, which shows the custodian every balance. Off by
+    // default, as a corrupt validator and the lost ones could endorse a rival. Use it only when over a third of the
+    // validators have lost their data or their keys. See journal/succession.md.
     /// Go on though validators are lost for good: endorse with no data of your own, or take two endorsements of four
     #[arg(long)]
     lost_validators: bool,
-    // Spares a daemon that was away at the end from lacking those slots for good, and so from needing `resume`. The gain
-    // was not measured. Off by default, as on a backup it would say that an order which filled never traded. Use it
-    // when sure of the records. See journal/succession.md.
+    // Spares a daemon that was away at the end from lacking those slots for good, and so from needing `resume`. Off by
+    // default, as on a backup it would say that an order which filled never traded. Use it when sure of the records.
+    // See journal/succession.md.
     /// For a trader: these records are no backup, and no daemon has run for the account without them
     #[arg(long)]
     latest_records: bool,
