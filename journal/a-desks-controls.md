@@ -45,3 +45,5 @@ A later life sends nothing, so no restore can fill both. One trap: replacing a h
   The two that are left are QuickFIX's habits: a BodyLength that is too long swallows the next message (2m), and a ResendRequest whose number is too low is served (8).
   With that, 53 pass.
 - **Found by reading afterwards:** a Day order whose void slots never came would have had a Trade Cancel for each slot of the day. It gets 64 at most. The test of that showed that its first slot had two, which is mended.
+- **So were these.** A `read` token could use up all 64 FIX sessions for good, so drop copies are counted apart. A resting sale of an asset that had lost its reference kept `day_value` from being checked, and so barred every order.
+  It counts at the reference that it was taken at. A `read` token can still hold all 64 streams until it is revoked, or take a SenderCompID that no engine has used yet.

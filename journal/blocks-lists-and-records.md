@@ -29,3 +29,6 @@ The export reads a snapshot on another thread, so it holds up no order. It reads
 - A running venue: 25,000 lots went in three slices after one `no_quote`, in 3.9 s. A block killed with `kill -9` ended with the 21 lots that the balance showed. The page sent and cancelled one at 390 px.
 - 61 variants of a list: none was misread, 24 gave the same preview, and the rest were refused with the cause, or by the harness's own quoting. `3000.0` and a column of remarks are taken since.
 - 100,000 fills were read, written as 35 MB of JSON and parsed again in 0.99 s, once, on a loaded machine, against a target of 5 s. That leaves out the socket and the CSV. A history of many such days takes longer.
+
+## Review
+A model that did not write this read it, and found that the export ignored the records' gaps: a daemon that lacked slots printed a short table, and exited with 0. It refuses now, and `--partial` is for slots that never come.

@@ -64,3 +64,7 @@ Four QuickFIX sessions, two with ResetOnLogon, traded at two daemons of a small 
 - A rejected id that the backup lacks, and that comes again with no flag, cannot be told from a new order.
 
 Two tests had lost checks in their move to virtual time, and have them back: the ExecIDs of a void fill's two reports, with no Trade Cancel for another session, and an order of which only the spare slot is void.
+
+## Where its tests are
+`scripts/test venues another_engine` trades through hotfix on a real venue while it cuts the line and kills the daemon. hotfix cannot send a Password, so the test adds that field on the way.
+`crates/gateway/src/fix/tests` runs on virtual time, and `desk/schedules/fix.rs` puts two engines at each of 40 daemons through drawn crashes, restores, cuts and halts.

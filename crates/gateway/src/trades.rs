@@ -94,6 +94,7 @@ struct Export {
 pub(crate) fn prepare(
     line: &Line,
     date: &str,
+    is_partial: bool,
 ) -> Result<impl FnOnce() -> Result<Vec<Trade>, StoreError> + Send + use<>, Problem> {
     let parsed = NaiveDate::parse_from_str(date, "%F").ok().filter(|_| date.len() == "2027-01-04".len());
     let export = Export {
@@ -104,6 +105,23 @@ pub(crate) fn prepare(
         slot_ms: line.span(1).as_millis() as u32,
         voids: line.voids().collect(),
     };
+    let day =
+        |slot| line.close(slot).and_then(|it| DateTime::from_timestamp_micros(it.0 as i64)).map(|it| it.date_naive());
+    let is_of_the_day = |gap: &&Range<Slot>| {
+        day(gap.start).is_none_or(|first| first <= export.date)
+            && day(Slot(gap.end.0 - 1)).is_none_or(|last| export.date <= last)
+    };
+    // A daemon that is catching up lacks the slots from its records' end to the present.
+    let behind =
+        line.mark.next.zip(line.status().sent).filter(|_| line.is_behind).map(|(next, sent)| next..Slot(sent + 1));
+    if let Some(gap) = line.mark.gaps.ranges().iter().chain(&behind).find(is_of_the_day).filter(|_| !is_partial) {
+        return Err(Code::NotReady.because(format!(
+            "the records lack slots {} to {}, and any fill in them: wait until a relay or an archive has supplied them, or ask \
+             for what there is with --partial (partial=true)",
+            gap.start,
+            gap.end.0 - 1
+        )));
+    }
     let entries = line.store.snapshot()?;
     Ok(move || {
         let trades = entries.filter_map(|entry| entry.map(|entry| export.trade(entry)).transpose());
@@ -156,19 +174,26 @@ impl Export {
 }
 
 impl<K: Keeper> Office<K> {
-    /// The fills of a day of UTC, such as `2027-01-04`, in the order of their slots.
-    pub async fn trades(&self, date: String) -> Result<Vec<Trade>, Problem> {
-        let export = self.call(move |_, line| prepare(line, &date)).await?;
+    /// The fills of a day of UTC, such as `2027-01-04`, in the order of their slots. It fails if the records lack slots of that
+    /// day, unless it `is_partial`.
+    pub async fn trades(&self, date: String, is_partial: bool) -> Result<Vec<Trade>, Problem> {
+        let export = self.call(move |_, line| prepare(line, &date, is_partial)).await?;
         Ok(tokio::task::spawn_blocking(export).await.map_err(|_| crate::office::stopped())??)
     }
 }
 
 /// The same from the records in this folder, whose daemon is stopped.
-pub fn read_trades(venue: &Venue, account: Account, folder: &Path, date: &str) -> Result<Vec<Trade>, Problem> {
+pub fn read_trades(
+    venue: &Venue,
+    account: Account,
+    folder: &Path,
+    date: &str,
+    is_partial: bool,
+) -> Result<Vec<Trade>, Problem> {
     let file = folder.join("records");
     if !file.exists() {
         return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
     }
     let line = Line::open(venue, account, &file)?;
-    Ok(prepare(&line, date)?()?)
+    Ok(prepare(&line, date, is_partial)?()?)
 }

@@ -8,6 +8,7 @@ use qm_primitives::Time;
 use super::remote::Target;
 use super::show::table;
 use crate::folder::Folder;
+use crate::output::remark;
 
 const HEADER: &str = "time,slot,number,id,parent,user,symbol,side,lots,price,value,arrival,reference,arrival_cost_bps,cost_bps,\
     markout_1_bps,markout_10_bps,markout_60_bps,proof,void\n";
@@ -20,6 +21,11 @@ pub struct Fills {
     /// Print CSV, with every column
     #[arg(long, conflicts_with = "json")]
     csv: bool,
+    // Gives a table where slots are missing for good. Off by default, as a short table would pass for the whole day. See
+    // journal/blocks-lists-and-records.md.
+    /// Print what there is, even if the records lack slots of that day
+    #[arg(long)]
+    partial: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -37,9 +43,11 @@ impl Fills {
                 &venue,
                 secrets.identity.public(),
             ))?;
-            read_trades(&venue, account, &folder.data(), &date)?
+            let trades = read_trades(&venue, account, &folder.data(), &date, self.partial)?;
+            remark!("The daemon is stopped, so this lacks any fill that it had not heard of by then.");
+            trades
         } else {
-            self.target.connect()?.get(&format!("/v1/trades?date={date}"))?
+            self.target.connect()?.get(&format!("/v1/trades?date={date}&partial={}", self.partial))?
         };
         if self.csv {
             Ok(crate::output::print(&in_csv(trades)?)?)

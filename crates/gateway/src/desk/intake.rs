@@ -112,7 +112,7 @@ impl Blotter {
         check_dated(line, &request.id, first)?;
         // At most one of an order and its replacement fills.
         let (parent, arrival) = parent.unzip();
-        self.limits.check(line, first, order, &self.committed(replaced, parent.as_deref()))?;
+        self.limits.check(line, first, order, &self.committed(line, replaced, parent.as_deref()))?;
         let last = expires.map(|time| last_slot_by(line, first, time)).transpose()?;
         if let (Some(last), None) = (last, &parent) {
             request.retry_slots = (last.0 + 1 - first.0) as u32;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use utoipa::ToSchema;
 
+use super::open::Open;
 use crate::line::Line;
 use crate::{Blotter, Code, Listing, Problem};
 
@@ -139,7 +140,10 @@ impl RiskLimits {
                     (exposure.bps_out(order), "its price's distance from the reference, in basis points, is")
                 }
                 (Kind::OrderValue, _) => (exposure.value(order), "its value is"),
-                (Kind::DayValue, _) => (exposure.day_value(), "with today's fills and the working orders it makes"),
+                (Kind::DayValue, _) => (
+                    exposure.value(order).and(exposure.day_value()),
+                    "with today's fills and the working orders it makes",
+                ),
                 (Kind::MaxPosition, Side::Buy) | (Kind::MinPosition, Side::Sell) => {
                     (exposure.position(order.asset, order.side), "with the working orders it could leave a position of")
                 }
@@ -202,7 +206,9 @@ impl Exposure<'_> {
                 "the daemon lacks some of today's slots, until an archive supplies them or you run `quillmark resume`",
             );
         }
-        let working: i128 = self.orders.iter().map(|&order| self.value(order)).sum::<Result<_, _>>()?;
+        // One asset's reference that has gone stale since must not bar the orders in all others.
+        let as_taken = |order: Order| i128::from(order.limit.0) * i128::from(order.size.0);
+        let working: i128 = self.orders.iter().map(|&order| self.value(order).unwrap_or(as_taken(order))).sum();
         Ok(working + i128::from(line.mark.traded.0.get(&(close / DAY_US)).copied().unwrap_or(0)))
     }
 }
@@ -219,15 +225,22 @@ impl Blotter {
         Ok(())
     }
 
-    /// All that may yet fill, but for the order at `replaced`, and the unsent part of this `parent`.
-    pub(super) fn committed(&self, replaced: Option<usize>, parent: Option<&str>) -> Vec<Order> {
+    /// All that may yet fill, but for the order at `replaced`, and the unsent part of this `parent`. A sale's limit is
+    /// raised to the reference that it was taken at.
+    pub(super) fn committed(&self, line: &Line, replaced: Option<usize>, parent: Option<&str>) -> Vec<Order> {
         let working =
             self.open.iter().enumerate().filter(|&(at, open)| open.ticket.state.is_working() && Some(at) != replaced);
-        working.map(|(_, open)| open.claim.order).chain(self.unsent(parent)).collect()
+        let arrival = |open: &Open| line.listing.price(open.ticket.arrival.as_deref()?).ok();
+        let valued = |(order, arrival): (Order, Option<Price>)| match (order.side, arrival) {
+            (Side::Sell, Some(arrival)) => Order { limit: Price(order.limit.0.max(arrival.0)), ..order },
+            _ => order,
+        };
+        working.map(|(_, open)| (open.claim.order, arrival(open))).chain(self.unsent(parent)).map(valued).collect()
     }
 
     pub(crate) fn limits(&self, line: &Line) -> Vec<Limit> {
-        let exposure = Exposure { line, slot: line.mark.next.unwrap_or_default(), orders: self.committed(None, None) };
+        let exposure =
+            Exposure { line, slot: line.mark.next.unwrap_or_default(), orders: self.committed(line, None, None) };
         let view = |(&(asset, kind), &bound): (&(Option<Asset>, Kind), &u64)| {
             let used = match (kind, asset) {
                 (Kind::DayValue, _) => exposure.day_value().ok(),

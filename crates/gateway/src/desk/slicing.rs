@@ -231,7 +231,7 @@ impl Blotter {
         request: &ParentRequest,
     ) -> Result<(Preview, Slot, Vec<Order>), Problem> {
         let (orders, first) = (request.orders(line)?, line.next_for_an_order(now)?);
-        let mut committed = self.committed(None, None);
+        let mut committed = self.committed(line, None, None);
         for (leg, &order) in request.legs.iter().zip(&orders) {
             self.limits.check(line, first, order, &committed).map_err(|problem| leg.blame(problem))?;
             committed.push(order);
@@ -306,14 +306,17 @@ impl Blotter {
         self.plans.iter().map(|plan| plan.view(line)).collect()
     }
 
-    /// What the parents have yet to send, but for the one with this id.
-    pub(super) fn unsent(&self, except: Option<&str>) -> impl Iterator<Item = Order> {
+    /// What the parents have yet to send, but for the one with this id, with the references that they were taken at.
+    pub(super) fn unsent(&self, except: Option<&str>) -> impl Iterator<Item = (Order, Option<Price>)> {
         let plans = self.plans.iter().filter(move |plan| Some(&*plan.request.id) != except);
         let unsent = |leg: &Progress| Order {
             size: Lots(leg.left().saturating_sub(leg.out.map_or(0, |(_, size)| size))),
             ..leg.whole
         };
-        plans.flat_map(|plan| &plan.legs).map(unsent).filter(|order| order.size.0 > 0)
+        plans
+            .flat_map(|plan| &plan.legs)
+            .map(move |leg| (unsent(leg), leg.arrival))
+            .filter(|(order, _)| order.size.0 > 0)
     }
 
     /// Cancels each parent that `is_meant` by its id and one of its legs, with the slices that it has out.

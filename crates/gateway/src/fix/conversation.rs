@@ -18,7 +18,7 @@ use super::dealer::{Dealer, Visitor};
 use super::profile::Profile;
 use super::reports;
 use super::session::{Logon, Output, Session};
-use super::tables::{KEPT_NUMBERS, MAX_SESSIONS, Progress, SENT, SESSIONS};
+use super::tables::{COPIES, KEPT_NUMBERS, MAX_SESSIONS, Progress, SENT, SESSIONS};
 use super::tag;
 use super::turn::Turn;
 use super::wire::{Decoder, Garbled, Message};
@@ -97,7 +97,10 @@ impl Conversation {
     pub fn open(line: &Line, logon: Logon, visitor: Visitor, decoder: Decoder, now: Time) -> Result<Self, Problem> {
         let (client, resets) = (logon.client.clone(), logon.resets);
         let stored = SESSIONS.get(&line.store, &client, 0)?;
-        if stored.is_none() && SESSIONS.count(&line.store)? >= MAX_SESSIONS {
+        let copies = COPIES.count(&line.store)?;
+        let alike = if visitor.is_copy() { copies } else { SESSIONS.count(&line.store)?.saturating_sub(copies) };
+        let changes = Vec::from_iter((stored.is_none() && visitor.is_copy()).then(|| COPIES.put(&client, 0, &())));
+        if stored.is_none() && alike >= MAX_SESSIONS {
             let advice = format!("the daemon keeps {MAX_SESSIONS} sessions: use a SenderCompID (49) that it knows");
             return Err(Code::TooMany.because(advice));
         }
@@ -117,7 +120,7 @@ impl Conversation {
             decoder,
             waiting: None,
             outbox: VecDeque::new(),
-            changes: Vec::new(),
+            changes,
             unread_from: stored.unread_from,
             last_ending: stored.numbers.next_out - 1,
             asks_at: Duration::ZERO,

@@ -14,6 +14,8 @@ use crate::store::Shelf;
 
 /// Under the number 0.
 pub const SESSIONS: Shelf<Progress> = Shelf::new("fix sessions");
+/// Under the number 0, those of them that are drop copies.
+pub const COPIES: Shelf<()> = Shelf::new("fix drop copies");
 /// By MsgSeqNum, the messages that may be asked for again.
 pub const SENT: Shelf<Sent> = Shelf::new("fix sent");
 /// By slot, as an account has one order in each.
@@ -25,6 +27,7 @@ pub const NOTES: Shelf<Notes> = Shelf::new("fix notes");
 /// With no name, and under the number 0: how many orders format 1 took. Their fills keep the ExecIDs that it gave.
 pub const FORMAT_1_ORDERS: Shelf<u64> = Shelf::new("fix format 1");
 
+/// Of each kind, so that whoever may only read cannot keep a trader out.
 pub const MAX_SESSIONS: u64 = 64;
 /// Numbers are used only while the client is connected and reading, so it misses at most what a socket holds.
 pub const KEPT_NUMBERS: u64 = 200_000;

@@ -78,6 +78,9 @@ async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<
 struct Day {
     /// In UTC, such as 2027-01-04.
     date: String,
+    /// Answer even if the records lack slots of that day.
+    #[serde(default)]
+    partial: bool,
 }
 
 /// A day's fills in the order of their slots, with their times, costs and mark-outs.
@@ -89,7 +92,7 @@ async fn trades<K: Keeper>(
     State(office): State<Office<K>>,
     Options(day): Options<Day>,
 ) -> Result<Json<Vec<Trade>>, Problem> {
-    office.trades(day.date).await.map(Json)
+    office.trades(day.date, day.partial).await.map(Json)
 }
 
 /// A WebSocket of events, one JSON object in each message.

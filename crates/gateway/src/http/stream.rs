@@ -114,29 +114,29 @@ async fn converse<K: Streamed>(
 ) -> Option<Problem> {
     loop {
         let event = tokio::select! {
-                   event = events.recv() => match event {
-                       Ok(event) => event,
-                       Err(RecvError::Closed) => return Some(crate::office::stopped()),
-                       Err(RecvError::Lagged(_)) => return Some(too_slow()),
-                   },
-                   message = socket.recv() => match message? {
-                       Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
-                           let bytes = message.into_data();
-                           let paced = guard.pace(&user).or_else(|refusal| K::is_brake(&bytes).then_some(()).ok_or(refusal));
-        let allowed = guard.users().check(&user).and(user.check(&[Role::Trade])).and(paced);
-                           match async { allowed?; K::obey(&office, &bytes, &user).await }.await {
-                               Ok(Some(answer)) => answer,
-                               Ok(None) => continue,
-                               Err(problem) => Event::Error { id: parse(&bytes).ok().map(|Named { id }| id), problem },
-                           }
-                       }
-                       Ok(_) => continue,
-                       Err(error) => {
-                           let advice = format!("{error}. Open another stream, and send JSON of under {LARGEST_BODY} bytes");
-                           return Some(Code::Malformed.because(advice));
-                       }
-                   },
-               };
+            event = events.recv() => match event {
+                Ok(event) => event,
+                Err(RecvError::Closed) => return Some(crate::office::stopped()),
+                Err(RecvError::Lagged(_)) => return Some(too_slow()),
+            },
+            message = socket.recv() => match message? {
+                Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
+                    let bytes = message.into_data();
+                    let paced = guard.pace(&user).or_else(|refusal| K::is_brake(&bytes).then_some(()).ok_or(refusal));
+                    let allowed = guard.users().check(&user).and(user.check(&[Role::Trade])).and(paced);
+                    match async { allowed?; K::obey(&office, &bytes, &user).await }.await {
+                        Ok(Some(answer)) => answer,
+                        Ok(None) => continue,
+                        Err(problem) => Event::Error { id: parse(&bytes).ok().map(|Named { id }| id), problem },
+                    }
+                }
+                Ok(_) => continue,
+                Err(error) => {
+                    let advice = format!("{error}. Open another stream, and send JSON of under {LARGEST_BODY} bytes");
+                    return Some(Code::Malformed.because(advice));
+                }
+            },
+        };
         if let Err(revoked) = guard.users().check(&user) {
             return Some(revoked);
         }

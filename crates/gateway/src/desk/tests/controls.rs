@@ -147,6 +147,14 @@ fn a_limit_that_cannot_be_checked_refuses_the_order() {
 }
 
 #[test]
+fn a_sale_whose_reference_has_gone_counts_as_it_was_taken_and_bars_no_other_order() {
+    let mut rig = limited("day_value = 20000");
+    rig.submit(OrderRequest { retry_slots: 9, ..terms("sale", Side::Sell, 100, "1") }).unwrap();
+    rig.line.uptime = rig.line.span(11);
+    assert_eq!([101, 100].map(|size| rig.submit(terms("b", Side::Buy, size, "100"))), [Err(Code::OverLimit), Ok(true)]);
+}
+
+#[test]
 fn a_halt_of_the_desk_cancels_every_order_and_outlasts_a_restore_until_it_is_ended() {
     let mut rig = limited("order_lots = 999").with_a_try_out();
     rig.submit(other("b", 9)).unwrap();

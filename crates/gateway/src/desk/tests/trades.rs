@@ -26,7 +26,7 @@ fn a_stopped_daemons_folder_gives_each_fill_with_its_time_costs_and_mark_outs() 
     rig.hear(Report::Halted(qm_protocol::Halt { void_from: Slot(11) }));
     drop(rig.line);
 
-    let read = |date| read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), date);
+    let read = |date| read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), date, false);
     let [bought, sold] = &read("1970-01-01").unwrap()[..] else { panic!("there were two fills") };
     let expected = serde_json::json!({
         "time": "1970-01-01T00:16:50.000Z", "slot": 10, "number": 1, "id": "a", "parent": null, "user": null, "symbol": "ACME",
@@ -37,6 +37,15 @@ fn a_stopped_daemons_folder_gives_each_fill_with_its_time_costs_and_mark_outs() 
     assert_eq!(serde_json::to_value(bought).unwrap(), expected);
     assert_eq!((sold.cost_bps, sold.markout_1_bps, sold.void), (Some(9.98), Some(100.91), true));
     assert!(read("1970-01-02").unwrap().is_empty() && read("1/2/1970").is_err());
+}
+
+#[test]
+fn a_day_of_which_the_records_lack_slots_is_exported_only_as_partial() {
+    let mut rig = rig();
+    rig.hear(Report::Missing(Slot(9)..Slot(600)));
+    let refusal = |(date, is_partial)| crate::trades::prepare(&rig.line, date, is_partial).err().map(|it| it.code);
+    let asked = [("1970-01-01", false), ("1970-01-01", true), ("1970-01-02", false)];
+    assert_eq!(asked.map(refusal), [Some(Code::NotReady), None, None]);
 }
 
 /// `QUILLMARK_FILLS=100000` makes a benchmark of it.
@@ -54,7 +63,7 @@ fn an_export_has_every_fill_of_a_long_day() {
     }
     rig.commit();
     let start = std::time::Instant::now();
-    let json = serde_json::to_vec(&crate::trades::prepare(&rig.line, "1970-01-01").unwrap()().unwrap()).unwrap();
+    let json = serde_json::to_vec(&crate::trades::prepare(&rig.line, "1970-01-01", false).unwrap()().unwrap()).unwrap();
     assert_eq!(serde_json::from_slice::<Vec<crate::Trade>>(&json).unwrap().len(), count);
     println!("{count} fills, {} bytes of JSON, in {:?}", json.len(), start.elapsed());
 }

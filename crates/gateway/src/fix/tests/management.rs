@@ -208,6 +208,15 @@ fn a_drop_copy_hears_of_the_orders_of_every_door_even_while_it_is_away_and_can_c
 }
 
 #[test]
+fn drop_copies_use_up_none_of_the_trading_sessions() {
+    let mut desk = desk();
+    (0..crate::fix::tables::MAX_SESSIONS).for_each(|nth| _ = call(&mut desk, &nth.to_string(), || visitor(Role::Read)));
+    let logon = Logon::read(&from_client("A|34=1|98=0|108=30", desk.now), "QUILLMARK", desk.now).unwrap();
+    assert!(Conversation::open(&desk.line, logon, visitor(Role::Read), Decoder::default(), desk.now).is_err());
+    assert!(call(&mut desk, "FUND", || visitor(Role::Trade)).engine.is_on);
+}
+
+#[test]
 fn a_session_hears_of_the_desks_halt_and_of_the_limit_that_its_order_breaks() {
     let (mut desk, mut caller) = start();
     std::fs::write(desk.folder.path().join("limits.toml"), "order_lots = 5").unwrap();
