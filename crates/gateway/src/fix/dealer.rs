@@ -384,7 +384,7 @@ impl Dealer {
         }
         let is_old = turn.line.precedes_this_life(Slot(ticket.try_slot));
         for report in due {
-            turn.send(if is_old && reports::is_ending(&report) { reports::perhaps_again(report) } else { report });
+            turn.send(if is_old { reports::perhaps_again(report) } else { report });
         }
         Ok(())
     }

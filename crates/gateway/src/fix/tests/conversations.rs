@@ -508,6 +508,21 @@ fn an_engine_that_resets_gets_a_fill_that_a_backup_lacks_without_asking() {
     }
 }
 
+#[test]
+fn a_backup_flags_every_report_that_it_makes_again() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+    caller.ask(&mut desk, &[&order("a", 1)]);
+    let backup = desk.backup();
+    settle(&mut desk, 10, Some(("a", 1)));
+    assert_eq!(brief(&caller.hear(&mut desk), &[150, 97]), ["8|150=0", "8|150=F"]);
+    let mut desk = desk.restore(&backup, 13);
+    settle(&mut desk, 10, Some(("a", 1)));
+    let mut told = caller.log_on(&mut desk);
+    told.retain(|report| report.get(11) == Some("a"));
+    assert_eq!(brief(&told, &[150, 97]), ["8|150=0|97=Y", "8|150=F|97=Y"]);
+}
+
 /// What an engine is told of "a" when it resends that to a backup which lacks it, and what it had been told.
 fn resend_to_a_backup(habit: Habit, status: Status) -> [Message; 2] {
     let end = |desk: &mut Desk, is_remembered: bool| {
