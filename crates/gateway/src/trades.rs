@@ -90,11 +90,15 @@ struct Export {
     voids: Vec<Range<Slot>>,
 }
 
-/// Gives the work, which may take a second or more.
+/// A running daemon has heard the verdict of every slot that closed this many slots ago, unless it is cut off or catching up.
+const UNHEARD_SLOTS: u64 = 10;
+
+/// Gives the work, which may take a second or more. A daemon that is running gives the time.
 pub(crate) fn prepare(
     line: &Line,
     date: &str,
     is_partial: bool,
+    now: Option<Time>,
 ) -> Result<impl FnOnce() -> Result<Vec<Trade>, StoreError> + Send + use<>, Problem> {
     let parsed = NaiveDate::parse_from_str(date, "%F").ok().filter(|_| date.len() == "2027-01-04".len());
     let export = Export {
@@ -105,15 +109,19 @@ pub(crate) fn prepare(
         slot_ms: line.span(1).as_millis() as u32,
         voids: line.voids().collect(),
     };
+    if now.is_some() && !is_partial && line.mark.next.and_then(|next| line.close(next)).is_none() {
+        return Err(Code::NotReady.because("this daemon has heard of no slot yet: wait until it reaches a relay"));
+    }
     let day =
         |slot| line.close(slot).and_then(|it| DateTime::from_timestamp_micros(it.0 as i64)).map(|it| it.date_naive());
     let is_of_the_day = |gap: &&Range<Slot>| {
         day(gap.start).is_none_or(|first| first <= export.date)
             && day(Slot(gap.end.0 - 1)).is_none_or(|last| export.date <= last)
     };
-    // A daemon that is catching up lacks the slots from its records' end to the present.
-    let behind =
-        line.mark.next.zip(line.status().sent).filter(|_| line.is_behind).map(|(next, sent)| next..Slot(sent + 1));
+    let behind = line.mark.next.zip(now).and_then(|(next, now)| {
+        let unheard = now.since(line.close(next)?).as_millis() as u64 / u64::from(export.slot_ms);
+        (unheard >= UNHEARD_SLOTS).then_some(next..Slot(next.0 + unheard + 1))
+    });
     if let Some(gap) = line.mark.gaps.ranges().iter().chain(&behind).find(is_of_the_day).filter(|_| !is_partial) {
         return Err(Code::NotReady.because(format!(
             "the records lack slots {} to {}, and any fill in them: wait until a relay or an archive has supplied them, or ask \
@@ -177,7 +185,7 @@ impl<K: Keeper> Office<K> {
     /// The fills of a day of UTC, such as `2027-01-04`, in the order of their slots. It fails if the records lack slots of that
     /// day, unless it `is_partial`.
     pub async fn trades(&self, date: String, is_partial: bool) -> Result<Vec<Trade>, Problem> {
-        let export = self.call(move |_, line| prepare(line, &date, is_partial)).await?;
+        let export = self.call(move |_, line| prepare(line, &date, is_partial, Some(Time::now()))).await?;
         Ok(tokio::task::spawn_blocking(export).await.map_err(|_| crate::office::stopped())??)
     }
 }
@@ -195,5 +203,5 @@ pub fn read_trades(
         return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
     }
     let line = Line::open(venue, account, &file)?;
-    Ok(prepare(&line, date, is_partial)?()?)
+    Ok(prepare(&line, date, is_partial, None)?()?)
 }

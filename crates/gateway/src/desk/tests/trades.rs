@@ -43,9 +43,21 @@ fn a_stopped_daemons_folder_gives_each_fill_with_its_time_costs_and_mark_outs() 
 fn a_day_of_which_the_records_lack_slots_is_exported_only_as_partial() {
     let mut rig = rig();
     rig.hear(Report::Missing(Slot(9)..Slot(600)));
-    let refusal = |(date, is_partial)| crate::trades::prepare(&rig.line, date, is_partial).err().map(|it| it.code);
+    let refusal =
+        |(date, is_partial)| crate::trades::prepare(&rig.line, date, is_partial, None).err().map(|it| it.code);
     let asked = [("1970-01-01", false), ("1970-01-01", true), ("1970-01-02", false)];
     assert_eq!(asked.map(refusal), [Some(Code::NotReady), None, None]);
+}
+
+#[test]
+fn a_running_daemon_that_has_not_heard_of_the_latest_slots_exports_only_as_partial() {
+    let mut rig = rig();
+    rig.idles(9..20);
+    let refusal = |(slot, is_partial)| {
+        let now = rig.line.close(Slot(slot));
+        crate::trades::prepare(&rig.line, "1970-01-01", is_partial, now).err().map(|problem| problem.code)
+    };
+    assert_eq!([(21, false), (60, false), (60, true)].map(refusal), [None, Some(Code::NotReady), None]);
 }
 
 /// `QUILLMARK_FILLS=100000` makes a benchmark of it.
@@ -63,7 +75,8 @@ fn an_export_has_every_fill_of_a_long_day() {
     }
     rig.commit();
     let start = std::time::Instant::now();
-    let json = serde_json::to_vec(&crate::trades::prepare(&rig.line, "1970-01-01", false).unwrap()().unwrap()).unwrap();
+    let json =
+        serde_json::to_vec(&crate::trades::prepare(&rig.line, "1970-01-01", false, None).unwrap()().unwrap()).unwrap();
     assert_eq!(serde_json::from_slice::<Vec<crate::Trade>>(&json).unwrap().len(), count);
     println!("{count} fills, {} bytes of JSON, in {:?}", json.len(), start.elapsed());
 }
