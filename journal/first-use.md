@@ -86,3 +86,14 @@ input. So did the runbook, from `keygen` to a replaced node and wiped disks, wit
 
 **Not run here:** anything with `sudo` or systemd; an upgrade from an older build; the whole capture test; 500 schedules; `--same-traffic` at 4,000 traders; `performance.md`'s runs. FIX, WebSockets and
 the three steps of a replay on separate machines ran only in their tests. Nothing was tried on ARM or macOS.
+
+## The desk and emergencies, from the manual alone (1241d648)
+A reader who wrote none of it killed a daemon nine times in mid-block, restored it three times more, and saw no overfill. Limits, cancels and replaces held in races, none of 86 variants of the files was misread, and every decree and measure did what its page says.
+The faults that can cost money or slots are in the known issues. These smaller ones are open too:
+- `POST /v1/parents` needs `slots`, though the command has a default. The manual's own `limits.toml` refuses its own block.
+- `cancel` of an order that was replaced says `cancelled`, while the replacement goes on.
+- A frozen account's order says only that it was not in the slot, and its status is `ready`. One that a new key bars ends `expired`, with the wrong cause.
+- Slices that are found after a restore have no `parent` or `user` in the export. A block that `halt` stops says "cancelled by owner". `min_position` may be above `max_position`.
+
+Reading the changed tests found three successors that are weaker. `a_peak_that_nodes_cannot_keep_up_with...` takes its edge from the code's own message, where it pinned two numbers. The cases of `a_venue_whose_tapes_no_node_could_fetch...` that should pass do so on any other error.
+`the_one_sound_triple_among_five...` has new plans, and its old ones, which now pass, should be kept as an ordinary test.

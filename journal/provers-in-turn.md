@@ -20,3 +20,7 @@ Not tried: starting a proof before its result is final, letting it start and sen
 **Costs.** A node that has just come back gets a proof within three slots of having joined the stock, with no leaves kept. So does a node that holds proofs up, each time that its mark is no longer heeded.
 
 **A review** found that a relay would hash whatever a node called its fingerprints, up to 64 MB, on the core that forwards packets. It takes only those of the right length.
+
+## What it cost the priced schedules
+Folds and overlap had cut the schedules that refuse slots from 14 to 3. With the turn and the changes to memory, seed 249 refuses a slot that it never had, and seed 364 has five findings again, not two.
+That is a regression. We listed both in `refusals.txt`, and have not looked for the cause. A guess is that the turn hands a proof to a node that has only just come back.
