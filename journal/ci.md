@@ -86,3 +86,5 @@ Processor time of every call of the compiler in `scripts/test build`, from nothi
 | as it was, in 16 units for each crate | 2,938 | |
 | level 1 for consensus, the gateway, `cli` and three small crates, and level 0 for seven dependencies | 2,559 | we had guessed at twice that gain. It would also test a slower program than the one that ships |
 | **one unit for each crate** | 2,240 | chosen, for four cores or fewer. Consensus takes half as long. On 32 cores, of which others used some, the build took 4.6 minutes and not 3.2 |
+
+At 3edf5c63, `.ci/run` took 21.9 minutes from a clean checkout. The sweeps ended at 14.4, and the venues took 7.5 more.

@@ -2,7 +2,7 @@
 
 **The problem.** One 32-core machine should hold 40,000 traders and 250 orders a slot for 100 slots, with none refused and the slowest 1% under 1,000 ms. At 5c40f285 it refused up to 11 slots of 30.
 
-**That is still missed.** In [the last four runs of 100 slots](#four-runs-of-100-slots) none was refused, but the slowest 1% waited 1,052, 1,473, 1,051 and 2,001 ms.
+**[That is now met](#the-target-is-met-at-3edf5c63).** Before that, in [four runs of 100 slots](#four-runs-of-100-slots) none was refused, but the slowest 1% waited 1,052, 1,473, 1,051 and 2,001 ms.
 A build with the third pass had 876 in [one run of 40 slots](#after-the-third-pass), on a machine whose memory had been touched beforehand. Before that pass, one run of 100 slots had 1,556.
 
     scripts/workload.py --out W --traders 40000 --rate 250 --reprice 1 --slots 100 --seed $RANDOM
@@ -103,3 +103,16 @@ These are reckoned, for a node of 5,100 ms and 130 MB at 500 orders.
 | the next run's first rounds beside this one's last | a run could outlast its slot with no queue | not designed |
 
 The trial of the idle class and longer time slices is kept as [a patch](one-full-machine-scheduling.patch) to 6f9423be. It has unsafe code.
+
+## The target is met at 3edf5c63
+In turn with cdf23398, on new seeds, on one machine of family 25 with AVX2, for 100 slots. All six runs of 250 orders pass `check.py` and `audit`, and refused nothing.
+
+| commit | seed | median | slowest 1% | slowest 1% of proofs | cores, MB/s, GB | kept waiting |
+| --- | ---: | ---: | ---: | ---: | --- | ---: |
+| cdf23398 | 3977 | 710 | 955 | 4.6 s | 3.9, 101, 7.3 | 6 s |
+| **3edf5c63** | 14927 | 515 | **601** | 3.9 s | 3.8, 106, 5.8 | 13 s |
+| cdf23398 | 24020 | 1,059 | 1,374 | 8.2 s | 4.1, 98, 8.4 | 34 s |
+| **3edf5c63** | 25251 | 487 | **559** | 3.1 s | 3.6, 106, 5.3 | 8 s |
+| cdf23398 | 11101 | 963 | 1,269 | 8.7 s | 4.0, 98, 8.3 | 15 s |
+| **3edf5c63** | 27371 | 560 | **676** | 4.9 s | 3.9, 106, 6.2 | 2 s |
+| 3edf5c63, with 500 orders | 1794 | 3,626 | 17 refused | 17.7 s | 4.1, 117, 13.7 | 2 s |

@@ -7,3 +7,35 @@ One 32-core machine is full at 250 orders a slot, so its waits say more about cr
 2. What do the same runs give after it, and with two nodes down, one late, 40 ms, 1% loss, 100,000 traders and 1,500 orders?
 
 The smallest set that answers them is seven machines of 8 cores, and nine smaller ones for the validators, the relays and the clients.
+
+## The runs before the last
+[The manual](../docs/performance.md) has those of 3edf5c63, which were on slower processors than these, and on quieter hosts. Each group below had its own machines, so groups cannot be compared closely. The first two were Zen 5, and we did not look at the others.
+Hosts took up to a fifth of some nodes' time. All builds were for AVX2, with a stock of 24 unless it says otherwise.
+
+| build | conditions | slots | median | slowest 1% | refused | cores, MB/s, GB | a run's computing and waiting |
+| --- | --- | ---: | ---: | ---: | ---: | --- | --- |
+| aab5b609, before the work | 2 ms | 60 | 494 | 873 | 0 | 3.7, 154, 9.3 | 148, 227 |
+| | `two-down` | 80 | 951 | 3,607 | 0 | 3.5, 141, 12.2 | 212, 465 |
+| | 20 ms | 60 | 1,985 | 2,567 | 0 | 2.8, 118, 11.0 | 194, 790 |
+| abc7ab6c: folds, overlap, a cheaper circuit | 2 ms | 50 | 517 | 737 | 0 | 3.9, 150, 12.0 | 188, 190 |
+| | 2 ms, under `perf` | 45 | 526 | 651 | 0 | 3.4, 138, 9.8 | |
+| | `two-down` | 80 | 537 | for ever | 1 | 3.9, 160, 12.2 | 205, 203 |
+| 69c1999f: sockets, pledges, no yielding | 20 ms | 50 | 868 | 1,334 | 0 | 3.3, 140, 9.7 | 182, 471 |
+| | 100,000 traders, a stock of 12 | 40 | 4,441 | for ever | 15 | 4.2, 136, 12.5 | 316, 397 |
+| cheaper proofs, and the first [limits on makings](runs-and-background-work.md) | `two-down` | 80 | 1,032 | for ever | 2 | 3.2, 132, 11.5 | 218, 320 |
+| the same machines | 2 ms, a stock of 12 | 40 | 460 | 728 | 0 | 3.6, 153, 9.2 | 198, 167 |
+| the same, with three threads for a run | 2 ms, a stock of 12 | 40 | 543 | 830 | 0 | 3.5, 161, 8.9 | 171, 245 |
+| the same, with the second limits | `two-down` | 80 | 1,558 | for ever | 1 | our time limit cut its checkers off | 199, 315 |
+| provers in turn, without those limits, and no hush | `two-down` | 80 | 617 | 3,576 | 0 | 4.0, 151, 13.6 | 242, 227 |
+| the same machines, with the hush | `two-down` | 80 | 506 | 2,886 | 0 | 3.8, 145, 11.8 | 219, 180 |
+
+One more run of the last row never began, probably as we started its machines at different times.
+
+## What they showed
+- **At 20 ms the gain was in the waiting,** from 790 ms to 470, where the hops alone are 340. A run then fits in its slot, and no queue builds. We have no run that tells the sockets' part from the folds'.
+- **The busiest node's cores hardly moved,** though the jobs alone are about a quarter cheaper. Folds send half as much again in a run. On a prover about a fifth of the samples were in the kernel, waking threads and clearing fresh pages, some of it for the tunnel.
+- **We guessed that the hush starves makings.** With it and without, `two-down` took the stock from 24 to 11, and the waits were worse without. So it does not explain that plan. We did not try it at 100,000 traders.
+- **The slow slots of `two-down` come as the failed nodes return,** and the queue then drains by about 450 ms a slot. While runs are behind the scheduler spends half the stock, which at 24 leaves little more than a making's life.
+- **Larger venues fail slowly.** At 1,500 orders the first 13 slots took under a second. Proofs then piled up, to 14 results, and the runs' computing went to 470 ms and more. Memory follows that backlog, so the next work is to bound what is under way.
+- That run's `audit` failed, as its record lacked one proof of slot 25, the oldest that it should have had. The recorder fetches proofs only at the end, for the last twelve results. We have not found whether it or the nodes lost this one.
+- A record does not say how much stock there was. 300 slots at 20 ms on a stock of 24 show that it shrank by under 8% of a tape a slot, and the shorter runs show less.
