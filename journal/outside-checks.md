@@ -2,6 +2,37 @@
 
 [The promises](../docs/promises.md) say where each stands. This file has the checks behind them: every run, what it found, and the second readings of tests that were changed. The latest check comes first.
 
+## The check at 1241d648
+This followed overlapping runs, pledges, the adaptive lead, the standby relay, FIX across a restore, and a desk's controls. Four runs on new seeds, each with eight traders and `--heavy`, and a stock of 30.
+**Three passed. One failed, with a wrong FIX report after a restore.** None had a wrong fill or balance, a loss or a fine, or refused a slot while anybody traded. Every planted breach was noticed.
+Each had ten cores, which compilers shared: the machine's load was 96 to 165.
+
+| run | scenario | options | faults | orders | idle | result |
+| --- | --- | --- | ---: | ---: | ---: | --- |
+| r127 | `desk-power`* | `--seed 11127 --seconds 50` | 4 | 677 | 7% | pass. 187 of 258 cancels and replacements were answered `cancelled`, and none of those orders filled. Positions reached 1,476, 1,500 and 1,488 of the 1,500 lots allowed, and a day's value 398,259 of 400,000. Four halts each outlasted a power cut |
+| r128 | `between-tries`* | `--seed 11128 --fix` | 4 | 634 | 13% | **FAIL:** "each report comes once", for two orders. All 245 fills were booked once |
+| r129 | `power-cuts` | `--seed 11129 --fix` | 6 | 650 | 34% | pass |
+| r130 | `validators-in-haste` | `--seed 11130 --seconds 40` | 16 | 657 | 31% | pass. Each validator lost its disk or got an old one four times in 41 s |
+
+**What r128 found (P39).** A backup had an order as queued. Its engine had since been told New, and then Filled. The restored daemon sent both again, the fill with PossResend and the New without.
+An engine that follows the manual takes that New and drops the fill, so it shows 637 lots as open that have traded. Only endings were flagged. 46f50112 flags every report of an order from before the start.
+
+**\* The additions.** These runs wrapped `blackbox.py` in a script that is not in the repository, so they cannot be repeated from it. It should become part of `scripts/outside`.
+- Its FIX engine sends NextExpectedMsgSeqNum, and books a PossResend only if the ExecID is new. The stock one does neither, and so cannot follow a restore. The fills that it books must be just the account's.
+- In `desk-power`, half of seven traders' orders are cancelled or replaced within 3 s. Three desks have limits on a position, one on the day's value, and one is halted just before each fault. Three or four daemons, two nodes, a validator and a relay lose their power at a time. In `desk-backups` a daemon may get a backup instead.
+- No order that was answered `cancelled` may fill, nor both an order and its replacement. No limit may be passed, and a halted desk may take and fill nothing. Each of the four new names has a planted breach.
+- As the manual says, these two scenarios allow `over_limit` and `desk_halted`, a cancelled order with no proof, and no service for the desk that has spent its day's value. They do not ask whether each `over_limit` was due.
+
+### The changes to the checks since cdf23398
+Read by someone who made none of them.
+
+| change | verdict |
+| --- | --- |
+| `the_venue_trades` and `excuse` | Stricter. Every refusal that was judged still is, with the same two slots for a takeover. It still excuses any refusal but for lack of stock for 30 s after an outage |
+| A slot's close is worked out from the daemon's `send_lead_ms`, and not from half a slot | As strict while the daemon tells its lead truly, and the old rule would now put each close up to 0.4 s late. But the check's clock rests on the program's word: one that always overstated its lead would gain that much on every wait |
+| `plants.py` | Stricter: the 28 plants are kept, and 28 added. Some also erase the run's faults, so another order's complaint of the same name could pass for the plant's |
+| `three-come-back`, the report's excuses, `missed_packets` in `check.py` | Additions. `missed_packets` is printed, and not judged |
+
 ## The check at da3d0fd8
 Nine runs were begun on new seeds, each with eight traders. **Six ran to their end, and all six passed, with no wrong answer, loss or wrong fine. Three were cut short, and have no verdict.** None was run again.
 The program was the operators' build, and the scenarios and their limits were those of the check at 7036f8b6.
