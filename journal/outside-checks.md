@@ -2,6 +2,37 @@
 
 [The promises](../docs/promises.md) say where each stands. This file has the checks behind them: every run, what it found, and the second readings of tests that were changed. The latest check comes first.
 
+## The check at 3edf5c63
+Fourteen runs, each with eight traders and `--heavy`, on ten cores of its own, three at a time. **None had a wrong fill or balance, a loss or a wrong fine. Eleven passed, and three failed.** None of the three was run again.
+The seed is 11000 and the run's number, but r131 has that of r128, which had failed before a fix. Refused counts the slots while anybody traded. A star marks [the additions](#the-check-at-1241d648).
+
+| run | scenario | options | faults | orders | refused | idle | result |
+| --- | --- | --- | ---: | ---: | ---: | ---: | --- |
+| r131 | `between-tries`* | `--fix --stock 30` | 4 | 601 | 0 | 29% | pass. Ten reports of New came again, all with PossResend |
+| r132 | `power-failure` | `--fix --seconds 50` | 2 | 508 | 10 | 22% | pass. The refusals were in the two outages, or within 3 s of them |
+| r133 | `storm` | `--fix` | 7 | 687 | 8 | 21% | pass. All were in outages |
+| r134 | `desk-backups`* | `--seconds 50` | 3 | 657 | 0 | 33% | **FAIL:** A, B and D. Cancels, limits and halts held |
+| r135 | `three-left` | `--stock 60 --seconds 50` | 3 | 740 | 0 | 34% | pass |
+| r136 | `rotation-split` | `--fix` | 3 | 864 | 0 | 26% | pass |
+| r137 | `daemon-disks` | `--stock 30` | 4 | 682 | 0 | 40% | **FAIL:** C |
+| r138 | `standby` | `--stock 30 --seconds 50` | 4 | 759 | 0 | 44% | **FAIL:** D alone |
+| r139 | `late-links` | `--seconds 50` | 2 | 696 | 0 | 41% | pass |
+| r140 | `between-tries`* | `--fix --stock 30` | 4 | 654 | 0 | 44% | pass |
+| r141 | `conspiracy` | `--seconds 50` | 3 | 708 | 0 | 22% | pass. Nobody was slashed |
+| r142 | `two-away` | `--stock 30 --seconds 30` | 1 | 785 | 0 | 49% | pass. Both were fined, with files that verify |
+| r143 | `power-cuts` | `--fix --stock 30 --seconds 40` | 4 | 541 | 0 | 41% | pass |
+| r144 | `validators-in-haste` | `--stock 30 --seconds 30` | 12 | 592 | 0 | 46% | pass |
+
+- **A. Three orders that were told `cancelled` were `missed` after a restore** (P23): "an ending stands", and so "liveness" too. None traded. The manual allows just that of a backup (O7), and the check does not.
+- **B. The additions' own fault:** "orders are taken". After a restore they sent replacements again as plain orders, and rightly got `id_in_use` each time.
+- **C. A maker that had lost its disk did not quote for 10 s** (P43): "a maker is back in time", in three slots. It had halted, as its records might lack a stop, and said so. That is the manual's rule, and older than these changes.
+  The check resets a restored maker at once, but a wiped one only after the scenario's rest. That it would have been in time with a prompt reset was not shown.
+- **D. The plant of "a maker is back in time" can go unnoticed,** as it did in 2 of these 14 runs and none of the 4 before. It turns one slot's fills into `no_quote`, which another possible reference explains if all their limits are tight. CI's run has the same plants.
+  With a generous limit in the plant, it was noticed in each of the histories of r131 to r139.
+
+**Not reached:** full size, separate machines, succession and format 1, decrees and freezes, blocks and lists, named tokens, cancels over FIX and drop copies, `three-come-back` (a known failure), a stock that runs out, a ledger that is down for long, gaps of nearly the tolerance,
+wrong clocks, full disks, a node that computes wrongly or signs twice, strangers, and the capture of traffic. The adaptive lead, at 95 to 500 ms, cost no well daemon an order outside an outage, but no run delayed both relays.
+
 ## The check at 1241d648
 This followed overlapping runs, pledges, the adaptive lead, the standby relay, FIX across a restore, and a desk's controls. Four runs on new seeds, each with eight traders and `--heavy`, and a stock of 30.
 **Three passed. One failed, with a wrong FIX report after a restore.** None had a wrong fill or balance, a loss or a fine, or refused a slot while anybody traded. Every planted breach was noticed.
