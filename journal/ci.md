@@ -88,3 +88,4 @@ Processor time of every call of the compiler in `scripts/test build`, from nothi
 | **one unit for each crate** | 2,240 | chosen, for four cores or fewer. Consensus takes half as long. On 32 cores, of which others used some, the build took 4.6 minutes and not 3.2 |
 
 At 3edf5c63, `.ci/run` took 21.9 minutes from a clean checkout. The sweeps ended at 14.4, and the venues took 7.5 more.
+On two cores, beside three venues for most of the time, that commit's build took 24.1 minutes, against 26.1. The tests were not then run.
