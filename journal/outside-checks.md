@@ -646,4 +646,4 @@ A planted copy of that history passes the old rule, and fails the new one. `thre
 Only 28 of the breaches that the check can name had a plant. All have one now, and a run fails if a name in `promises.py` lacks one. The first plant of the 22 refusals was "noticed" by the old rule too, as it also broke another check of the same name, so that breach has its own name.
 The breaches that a scenario sees by itself, such as "an id is safe", are not judged from the history, and have no plant.
 
-The cure for the plant that can go unnoticed is [a patch](outside-checks-plant.patch), which is not applied yet.
+The plant could go unnoticed when a reference explained the no-quote. Its order now has a limit that no reference could explain.
