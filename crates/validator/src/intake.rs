@@ -28,6 +28,11 @@ pub(crate) struct Parked {
 impl Validator {
     pub(crate) fn take_in(&mut self, now: Time, peer: Peer, message: Message, out: &mut Out) {
         let Some(message) = self.try_take(now, peer, message, out) else { return };
+        // A vote that has been made whole takes the place of the bare one.
+        if let Message::Vote(vote) = &message {
+            let bare = Message::Vote(vote.bare());
+            self.parked.retain(|parked| parked.peer != peer || parked.message != bare);
+        }
         let parked = self.parked.iter().filter(|parked| parked.peer == peer).count();
         if matches!(peer, Peer::Node(_)) && parked < PARKED_MESSAGES {
             self.parked.push(Parked { peer, message, since_height: self.ledger.height() });
@@ -152,13 +157,6 @@ impl Validator {
         None
     }
 
-    /// Takes note of a vote that has come without its outcomes. If it is a wrong one, they may never come.
-    pub(crate) fn hear_bare_vote(&mut self, peer: Peer, vote: &SlotResult) {
-        if self.voter(peer, vote).is_some() && !self.ledger.is_early_for(vote.claim.attempt) {
-            self.hear_votes(vote);
-        }
-    }
-
     /// The seat of the peer, if this is its own vote.
     fn voter(&self, peer: Peer, vote: &SlotResult) -> Option<NodeId> {
         let &[(node, signature)] = vote.signatures.as_slice() else { return None };
@@ -172,7 +170,9 @@ impl Validator {
         if self.ledger.is_early_for(vote.claim.attempt) {
             return Some(vote);
         }
+        // A bare vote is only heard. If it is a wrong one, its outcomes may never come.
         if self.hear_votes(&vote)
+            && !vote.outcomes.is_empty()
             && let Some(work) = self.ledger.job(vote.claim.attempt)
         {
             self.trace(work.job.slot, Step::VoteFrom(node), out);
