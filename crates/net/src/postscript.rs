@@ -10,6 +10,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use qm_primitives::{Digest, encode};
 use qm_protocol::Disk;
@@ -37,6 +38,24 @@ fn checksum(base: Digest, number: u64, bytes: &[u8]) -> Digest {
     Digest::of("quillmark postscript", &(base, number, bytes))
 }
 
+/// A file has no whole version, for any base.
+#[derive(Debug, PartialEq)]
+struct Damaged;
+
+/// The version in a file, unless that is empty or follows another base. The hash of its own base comes after it.
+fn version_in(mut file: &[u8], base: Digest) -> Result<Option<Version>, Damaged> {
+    if file.is_empty() {
+        return Ok(None);
+    }
+    // A longer version may have left its end behind.
+    let (number, bytes, sum) = Version::deserialize(&mut file).map_err(|_| Damaged)?;
+    let follows = |base| checksum(base, number, &bytes) == sum;
+    if follows(base) {
+        return Ok(Some((number, bytes, sum)));
+    }
+    if Digest::deserialize(&mut file).is_ok_and(follows) { Ok(None) } else { Err(Damaged) }
+}
+
 impl Postscript {
     /// Its files, beside the one that has its base.
     pub fn paths(beside: &Path) -> [PathBuf; 2] {
@@ -51,13 +70,17 @@ impl Postscript {
     fn latest(beside: &Path, base: Digest) -> io::Result<Option<Version>> {
         let mut latest = None;
         for path in Self::paths(beside) {
-            let file = match fs::read(path) {
+            let file = match fs::read(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 file => file?,
             };
-            // A longer version may have left its end behind.
-            let version: Option<Version> = borsh::BorshDeserialize::deserialize(&mut &file[..]).ok();
-            latest = latest.max(version.filter(|(number, bytes, sum)| checksum(base, *number, bytes) == *sum));
+            match version_in(&file, base) {
+                Ok(version) => latest = latest.max(version),
+                Err(Damaged) => tracing::warn!(
+                    file = %path.display(),
+                    "a file is damaged, or its last write was cut short, so an earlier version may be used in its place"
+                ),
+            }
         }
         Ok(latest)
     }
@@ -80,7 +103,7 @@ impl Postscript {
     /// Once this returns, the version survives a power cut.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         let file = &self.files[self.next as usize % 2];
-        file.write_all_at(&encode(&(self.next, bytes, checksum(self.base, self.next, bytes))), 0)?;
+        file.write_all_at(&encode(&(self.next, bytes, checksum(self.base, self.next, bytes), self.base)), 0)?;
         file.sync_data()?;
         self.next += 1;
         Ok(())
@@ -148,6 +171,22 @@ mod tests {
                 assert_eq!(read(folder.path()), version.as_bytes());
             }
             assert_eq!(disk.list("").unwrap(), ["file"]);
+        }
+    }
+
+    #[test]
+    fn damage_is_told_apart_from_a_file_that_is_unused_or_left_by_another_base() {
+        let folder = tempfile::tempdir().unwrap();
+        let beside = folder.path().join("file");
+        Postscript::after(&beside, b"base").unwrap().write(b"version").unwrap();
+        let [used, unused] = Postscript::paths(&beside).map(|path| fs::read(path).unwrap());
+        assert_eq!(version_in(&used, hash(b"base")).unwrap().unwrap().1, b"version");
+        assert_eq!([version_in(&unused, hash(b"base")), version_in(&used, hash(b"next"))], [Ok(None), Ok(None)]);
+        for at in 0..used.len() - size_of::<Digest>() {
+            let mut flipped = used.clone();
+            flipped[at] ^= 1;
+            assert_eq!(version_in(&flipped, hash(b"base")), Err(Damaged));
+            assert_eq!(version_in(&used[..at.max(1)], hash(b"base")), Err(Damaged));
         }
     }
 
