@@ -95,5 +95,5 @@ The faults that can cost money or slots are in the known issues. These smaller o
 - A frozen account's order says only that it was not in the slot, and its status is `ready`. One that a new key bars ends `expired`, with the wrong cause.
 - Slices that are found after a restore have no `parent` or `user` in the export. A block that `halt` stops says "cancelled by owner". `min_position` may be above `max_position`.
 
-Reading the changed tests found three successors that are weaker. `a_peak_that_nodes_cannot_keep_up_with...` takes its edge from the code's own message, where it pinned two numbers. The cases of `a_venue_whose_tapes_no_node_could_fetch...` that should pass do so on any other error.
+Reading the changed tests found three successors that are weaker. `a_peak_that_nodes_cannot_keep_up_with...` takes its edge from the code's own message, where it pinned two numbers. The cases of `a_venue_whose_tapes_no_node_could_fetch...` that should pass do so on any other error. Both have since been mended: the numbers are pinned, and those cases must succeed.
 `the_one_sound_triple_among_five...` has new plans, and its old ones, which now pass, should be kept as an ordinary test.

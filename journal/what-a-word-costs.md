@@ -74,6 +74,7 @@ Reading the other limits showed that `genesis` allowed two kinds of venue that c
 - **From about 250,000 a false proof could not be brought,** as it comes with 50 bytes for each trader, and validators take 16 MB. The check is cautious, and allows a little over 200,000. A successor must have room for all of its predecessor's traders, so it is let off unless it has room for more.
   It also keeps its predecessor's short rows, which make columns longer, so one that grows from a tiny venue reaches the limit at about 35,000 traders. Our first check missed that.
   Raising the limit would have meant longer blocks, and a longer frame from any stranger.
+  Nor can such a successor be refused. By its source, format 1's `genesis` allowed any venue whose files fitted in 255 MB, and with few assets and long slots nothing stopped one of 280,000 traders from trading. So the gap stays, with a test that is expected to fail.
 
 ## Not built
 These are counts on paper, at the prices above.

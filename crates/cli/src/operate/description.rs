@@ -213,18 +213,7 @@ impl Description {
         let ladder = self.ladder.ladder(&self.symbols)?;
         let shape = self.capacity.shape(limits, &ladder, terms.slot_ms)?;
         let matching = Matching::new(shape, limits, ladder.clone())?;
-        let circuit = matching.circuit();
-        check_longest_file(circuit.state_len().max(circuit.cost().tape_words).max(circuit.cost().run_words))?;
-        ensure!(
-            qm_mpc::rounds_fit(&circuit),
-            "capacity: nodes would have to open too many words at once. Make room for fewer traders or makers, or lower \
-             the peak"
-        );
-        let proof = estate.as_ref().map_or_else(|| Params::secure(&circuit), |estate| estate.venue.proof);
-        // A successor must have room for all of its predecessor's traders, however many those are.
-        if estate.as_ref().is_none_or(|estate| shape.traders > estate.venue.shape.traders) {
-            check_false_proof(&matching, proof)?;
-        }
+        let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
 
         let trustee = self.trustee.map(|it| card!(folder.join(it), Trustee)).transpose()?;
@@ -304,6 +293,24 @@ fn terms(chosen: toml::Table, traders: u32) -> Result<Terms> {
     Ok(terms.try_into()?)
 }
 
+/// Checks that all that the venue must send fits in its messages, and gives its proofs' parameters. A successor keeps
+/// those of its `predecessor`, which come after that venue's room for traders.
+fn check_sizes(matching: &Matching, predecessor: Option<(u32, Params)>) -> Result<Params> {
+    let circuit = matching.circuit();
+    check_longest_file(circuit.state_len().max(circuit.cost().tape_words).max(circuit.cost().run_words))?;
+    ensure!(
+        qm_mpc::rounds_fit(&circuit),
+        "capacity: nodes would have to open too many words at once. Make room for fewer traders or makers, or lower \
+         the peak"
+    );
+    let proof = predecessor.map_or_else(|| Params::secure(&circuit), |(_, proof)| proof);
+    // A successor must have room for all of its predecessor's traders, however many those are.
+    if predecessor.is_none_or(|(traders, _)| matching.shape().traders > traders) {
+        check_false_proof(matching, proof)?;
+    }
+    Ok(proof)
+}
+
 /// A node that lacks the balances, a tape or a run's words fetches them in one message.
 fn check_longest_file(words: usize) -> Result<()> {
     let (needed, most) = ((words * size_of::<Word>()).div_ceil(1 << 20), (LONGEST_MESSAGE_BYTES >> 20) - 1);
@@ -361,12 +368,9 @@ mod tests {
     fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
         let shape = |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms);
-        let complaint = shape(40_000, 4_096, 1000).unwrap_err().to_string();
-        let named = |before: &str| -> u32 {
-            let (_, rest) = complaint.split_once(before).expect(&complaint);
-            rest.split(',').next().unwrap().parse().unwrap()
-        };
-        let (slot_ms, peak) = (named("terms.slot_ms to "), named("capacity.peak to "));
+        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 2_000, 1_840);
+        let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
+        assert!(complaint.ends_with(&advice), "{complaint}");
         assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
         assert_eq!(shape(40_000, peak, 1000).unwrap().admits, peak);
         assert!(shape(40_000, 4_096, slot_ms - 1).is_err() && shape(40_000, peak + 1, 1000).is_err());
@@ -384,6 +388,11 @@ mod tests {
         format!("{:#}", description.genesis(Path::new("/nowhere")).err().unwrap()).contains(words)
     }
 
+    fn market(traders: u32, makers: u16, peak: u32) -> Matching {
+        Matching::new(Shape::for_peak(traders, makers, 32, peak).unwrap(), Limits::default(), Ladder::usual(32))
+            .unwrap()
+    }
+
     #[test]
     fn a_venue_whose_false_proofs_nobody_could_bring_is_turned_down() {
         let capacity = |traders, peak| Capacity { traders, makers: 120, peak };
@@ -393,14 +402,23 @@ mod tests {
         );
     }
 
+    /// Format 1's `genesis` allowed this room, and its balances must not be stranded. See journal/what-a-word-costs.md.
+    #[test]
+    #[should_panic(expected = "a false proof could be")]
+    fn a_successor_that_keeps_room_for_280_000_traders_can_be_brought_a_false_proof() {
+        let matching = market(280_000, 120, 500);
+        let proof = check_sizes(&matching, Some((280_000, Params::secure(&matching.circuit())))).ok();
+        check_false_proof(&matching, proof.expect("it must be let through")).unwrap();
+    }
+
     #[test]
     fn the_short_rows_that_a_small_predecessor_leaves_allow_fewer_traders() {
-        let shape = Shape::for_peak(100_000, 120, 32, 500).unwrap();
-        let matching = Matching::new(shape, Limits::default(), Ladder::usual(32)).unwrap();
+        let matching = market(100_000, 120, 500);
         let fits = |log_row| {
-            check_false_proof(&matching, Params { log_row, log_blowup: 2, log_tile: 10, queries: 148, openings: 9 })
+            let proof = Params { log_row, log_blowup: 2, log_tile: 10, queries: 148, openings: 9 };
+            check_sizes(&matching, Some((8, proof)))
         };
-        assert!(fits(15).is_ok() && fits(12).is_err());
+        assert!(fits(15).is_ok() && fits(12).unwrap_err().to_string().contains("a false proof"));
     }
 
     #[test]
@@ -413,6 +431,9 @@ mod tests {
         let is_too_large =
             |traders, makers, peak| is_turned_down(Capacity { traders, makers, peak }, "cannot send more than 255");
         assert!(is_too_large(320_000, 1_000, 1_556) && is_too_large(800_000, 120, 500));
-        assert!(!is_too_large(160_000, 1_000, 1_556) && !is_too_large(700_000, 120, 500));
+        for (traders, makers, peak) in [(40_000, 120, 1_556), (160_000, 480, 500)] {
+            check_sizes(&market(traders, makers, peak), None).unwrap();
+        }
+        assert!(check_longest_file(255 << 18).is_ok() && check_longest_file((255 << 18) + 1).is_err());
     }
 }
