@@ -3,6 +3,7 @@
 //! Whoever keeps the account only leaves entries, commands and events here. [`Line::commit`] puts the entries on disk
 //! before it lets the events go, so nothing is ever told that a crash could make the daemon forget.
 
+mod days;
 mod hearing;
 mod readiness;
 
@@ -24,6 +25,8 @@ use crate::standing::{self, RELAYS_FILE};
 use crate::store::{Change, Entry, Mark, Store, disk};
 use crate::succession::Earlier;
 use crate::{Event, Holdings, Listing, Status, StoreError};
+
+pub(crate) use days::DAY_US;
 
 pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start, in which an id may have traded. Until one of those \
     in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N";
@@ -223,7 +226,7 @@ impl Line {
     }
 
     /// The first slot that can hold nothing of an earlier life's, once that is known.
-    fn alone_from(&self) -> Option<Slot> {
+    pub(crate) fn alone_from(&self) -> Option<Slot> {
         Some(self.bound?.max(self.cleared_from?).max(self.first_sent?))
     }
 

@@ -3,15 +3,16 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use chrono::{DateTime, NaiveDate};
+use chrono::{DateTime, NaiveDate, NaiveTime};
 use qm_market::{Account, Price, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Venue;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::line::Line;
+use crate::line::{DAY_US, Line};
 use crate::slot_log::SlotLog;
 use crate::store::Mark;
 use crate::{Code, Keeper, Listing, Office, Problem, Proof, StoreError};
@@ -90,15 +91,16 @@ struct Export {
     voids: Vec<Range<Slot>>,
 }
 
-/// A running daemon has heard the verdict of every slot that closed this many slots ago, unless it is cut off or catching up.
-const UNHEARD_SLOTS: u64 = 10;
+/// The longest that an export waits for the verdicts of the slots that have just closed.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
-/// Gives the work, which may take a second or more. A daemon that is running gives the time.
+/// Gives the work, which may take a second or more. Unless it `is_partial`, it fails if the records may lack a fill of that
+/// day whose slot had closed by `now`.
 pub(crate) fn prepare(
     line: &Line,
     date: &str,
     is_partial: bool,
-    now: Option<Time>,
+    now: Time,
 ) -> Result<impl FnOnce() -> Result<Vec<Trade>, StoreError> + Send + use<>, Problem> {
     let parsed = NaiveDate::parse_from_str(date, "%F").ok().filter(|_| date.len() == "2027-01-04".len());
     let export = Export {
@@ -109,26 +111,8 @@ pub(crate) fn prepare(
         slot_ms: line.span(1).as_millis() as u32,
         voids: line.voids().collect(),
     };
-    if now.is_some() && !is_partial && line.mark.next.and_then(|next| line.close(next)).is_none() {
-        return Err(Code::NotReady.because("this daemon has heard of no slot yet: wait until it reaches a relay"));
-    }
-    let day =
-        |slot| line.close(slot).and_then(|it| DateTime::from_timestamp_micros(it.0 as i64)).map(|it| it.date_naive());
-    let is_of_the_day = |gap: &&Range<Slot>| {
-        day(gap.start).is_none_or(|first| first <= export.date)
-            && day(Slot(gap.end.0 - 1)).is_none_or(|last| export.date <= last)
-    };
-    let behind = line.mark.next.zip(now).and_then(|(next, now)| {
-        let unheard = now.since(line.close(next)?).as_millis() as u64 / u64::from(export.slot_ms);
-        (unheard >= UNHEARD_SLOTS).then_some(next..Slot(next.0 + unheard + 1))
-    });
-    if let Some(gap) = line.mark.gaps.ranges().iter().chain(&behind).find(is_of_the_day).filter(|_| !is_partial) {
-        return Err(Code::NotReady.because(format!(
-            "the records lack slots {} to {}, and any fill in them: wait until a relay or an archive has supplied them, or ask \
-             for what there is with --partial (partial=true)",
-            gap.start,
-            gap.end.0 - 1
-        )));
+    if !is_partial {
+        check_whole(line, export.date, now).map_err(|why| Code::NotReady.because(why))?;
     }
     let entries = line.store.snapshot()?;
     Ok(move || {
@@ -137,6 +121,23 @@ pub(crate) fn prepare(
         trades.sort_by_key(|trade| trade.slot);
         Ok(trades)
     })
+}
+
+fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
+    let midnight = date.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
+    let first_from = |us: i64| {
+        line.first_closing_from(Time((us.max(0) as u64).min(now.0 + 1))).ok_or("this daemon has heard of no slot yet")
+    };
+    let slots = first_from(midnight)?..first_from(midnight + DAY_US as i64)?;
+    let loose = line.mark.orders.loose_fills().map(|(slot, _)| slot..slot.next()).find(|it| slots.contains(&it.start));
+    let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose) else { return Ok(()) };
+    let (end, advice) = match start < line.first_slot {
+        true => {
+            (end.min(line.first_slot), "They were an earlier key's, or a predecessor's: export them from its folder")
+        }
+        false => (end, "A running daemon gets them from its relays or an archive"),
+    };
+    Err(format!("the records lack any fill in slots {start} to {}. {advice}", end.0 - 1))
 }
 
 impl Export {
@@ -182,26 +183,41 @@ impl Export {
 }
 
 impl<K: Keeper> Office<K> {
-    /// The fills of a day of UTC, such as `2027-01-04`, in the order of their slots. It fails if the records lack slots of that
-    /// day, unless it `is_partial`.
+    /// The fills of a day of UTC, such as `2027-01-04`, in the order of their slots. Unless it `is_partial`, it has all whose
+    /// slots closed before the call, or fails.
     pub async fn trades(&self, date: String, is_partial: bool) -> Result<Vec<Trade>, Problem> {
-        let export = self.call(move |_, line| prepare(line, &date, is_partial, Some(Time::now()))).await?;
+        let (now, deadline) = (Time::now(), tokio::time::Instant::now() + LONGEST_WAIT);
+        let export = loop {
+            let (mut events, date) = (self.subscribe(), date.clone());
+            let attempt = self.call(move |_, line| {
+                let is_hearing = line.status().relays > 0 && line.mark.next < line.first_closing_from(Time(now.0 + 1));
+                Ok((prepare(line, &date, is_partial, now), is_hearing))
+            });
+            match attempt.await? {
+                (Err(problem), true) if problem.code == Code::NotReady && tokio::time::Instant::now() < deadline => {
+                    _ = tokio::time::timeout_at(deadline, events.recv()).await;
+                }
+                (Err(Problem { code: code @ Code::NotReady, message }), _) => {
+                    return Err(code.because(format!("{message}. --partial (partial=true) gives what there is")));
+                }
+                (export, _) => break export?,
+            }
+        };
         Ok(tokio::task::spawn_blocking(export).await.map_err(|_| crate::office::stopped())??)
     }
 }
 
-/// The same from the records in this folder, whose daemon is stopped.
+/// What the records in this folder have, whose daemon is stopped, and why that may not be all.
 pub fn read_trades(
     venue: &Venue,
     account: Account,
     folder: &Path,
     date: &str,
-    is_partial: bool,
-) -> Result<Vec<Trade>, Problem> {
+) -> Result<(Vec<Trade>, Option<Problem>), Problem> {
     let file = folder.join("records");
     if !file.exists() {
         return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
     }
-    let line = Line::open(venue, account, &file)?;
-    Ok(prepare(&line, date, is_partial, None)?()?)
+    let (line, now) = (Line::open(venue, account, &file)?, Time::now());
+    Ok((prepare(&line, date, true, now)?()?, prepare(&line, date, false, now).err()))
 }

@@ -156,7 +156,8 @@ fn in_words(all: &[Cancellation]) -> String {
                 "goes only if it does not",
             ),
         };
-        let next = replacement.iter().map(|new| format!("{:<9} {} {next}\n", "", named(new)));
+        let fate = |new: &Ticket| if new.cancel == Some(Cancel::Cancelled) { "is cancelled too" } else { next };
+        let next = replacement.iter().map(|new| format!("{:<9} {} {}\n", "", named(new), fate(new)));
         format!("{result:<9} {}{more}\n{}", named(order), String::from_iter(next))
     };
     all.iter().map(lines).collect()

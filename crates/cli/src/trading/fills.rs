@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chrono::DateTime;
-use qm_gateway::{Trade, read_trades};
+use qm_gateway::{Code, Problem, Trade, read_trades};
 use qm_primitives::Time;
 
 use super::remote::Target;
@@ -12,6 +12,8 @@ use crate::output::remark;
 
 const HEADER: &str = "time,slot,number,id,parent,user,symbol,side,lots,price,value,arrival,reference,arrival_cost_bps,cost_bps,\
     markout_1_bps,markout_10_bps,markout_60_bps,proof,void\n";
+
+const MAY_BE_SHORT: i32 = 3;
 
 #[derive(clap::Args)]
 pub struct Fills {
@@ -23,7 +25,7 @@ pub struct Fills {
     csv: bool,
     // Gives a table where slots are missing for good. Off by default, as a short table would pass for the whole day. See
     // journal/blocks-lists-and-records.md.
-    /// Print what there is, even if the records lack slots of that day
+    /// Print what there is, even if a running daemon lacks slots of that day
     #[arg(long)]
     partial: bool,
     #[command(flatten)]
@@ -34,8 +36,8 @@ impl Fills {
     pub fn run(self) -> Result<()> {
         let today =
             || DateTime::from_timestamp_micros(Time::now().0 as i64).unwrap_or_default().date_naive().to_string();
-        let date = self.date.unwrap_or_else(today);
-        let trades: Vec<Trade> = if self.target.is_stopped() {
+        let date = self.date.clone().unwrap_or_else(today);
+        let (trades, lack) = if self.target.is_stopped() {
             let folder = Folder(self.target.daemon.clone());
             let (venue, secrets) = (folder.usual_venue()?, folder.secrets()?);
             let (account, _) = tokio::runtime::Handle::current().block_on(crate::own_account::find(
@@ -43,16 +45,33 @@ impl Fills {
                 &venue,
                 secrets.identity.public(),
             ))?;
-            let trades = read_trades(&venue, account, &folder.data(), &date, self.partial)?;
-            remark!("The daemon is stopped, so this lacks any fill that it had not heard of by then.");
-            trades
+            read_trades(&venue, account, &folder.data(), &date)?
         } else {
-            self.target.connect()?.get(&format!("/v1/trades?date={date}&partial={}", self.partial))?
+            self.ask(&date)?
         };
         if self.csv {
-            Ok(crate::output::print(&in_csv(trades)?)?)
+            crate::output::print(&in_csv(trades)?)?;
         } else {
-            self.target.print(&trades, |it| in_words(it))
+            self.target.print(&trades, |it| in_words(it))?;
+        }
+        if let Some(lack) = lack {
+            remark!("This may not be the whole day, as {lack}.");
+            std::process::exit(MAY_BE_SHORT);
+        }
+        Ok(())
+    }
+
+    /// A running daemon's fills, and why they may not be all.
+    fn ask(&self, date: &str) -> Result<(Vec<Trade>, Option<Problem>)> {
+        let remote = self.target.connect()?;
+        let get = |is_partial| remote.get(&format!("/v1/trades?date={date}&partial={is_partial}"));
+        match get(false) {
+            Err(error)
+                if self.partial && error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::NotReady) =>
+            {
+                Ok((get(true)?, error.downcast().ok()))
+            }
+            whole => Ok((whole?, None)),
         }
     }
 }

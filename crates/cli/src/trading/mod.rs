@@ -26,6 +26,8 @@ pub enum Trading {
     #[command(flatten)]
     Parents(parents::Parents),
     /// Show a trader's or a maker's fills of one day, with their costs and mark-outs. The daemon may be stopped
+    ///
+    /// It exits with 0 only if it has every fill of that day so far, and with 3 if it has printed what may be fewer.
     Fills(fills::Fills),
     /// Make, list or revoke the named tokens with which colleagues and programs call a daemon
     #[command(subcommand)]
@@ -97,12 +99,7 @@ impl Trading {
             ),
             Self::Resume(target) => {
                 let status: Status = target.trader()?.post("/v1/resume", &())?;
-                target.print_done(&status, |it| {
-                    format!(
-                        "It lacks {} slots. Until it has them, send no id that you have used before.\n",
-                        it.missing_slots
-                    )
-                })
+                target.print_done(&status, |_| "It cannot know the ids that traded in slots that it lacks, so send no id that you have used before.\n".into())
             }
             Self::Rule(rule) => rule.run(),
             Self::Balances(target) => target.print(&target.connect()?.get("/v1/balances")?, show::holdings),

@@ -40,7 +40,7 @@ impl Cancel {
 pub struct Cancellation {
     /// What it achieved.
     pub result: Cancel,
-    /// The order that it was for.
+    /// The order that it was for. A cancel of one that has been replaced is for the one in its place.
     pub order: Ticket,
     /// The one that takes its place, if any. It is sent only if the result is `cancelled`.
     pub replacement: Option<Ticket>,
@@ -74,10 +74,27 @@ impl Blotter {
         self.cancel(line, id, "owner")
     }
 
+    /// The order with this id, or the last that has taken its place.
+    pub(crate) fn in_place_of(line: &Line, id: &str) -> Result<Ticket, Problem> {
+        let mut ticket = Self::find(line, id)?;
+        while let (OrderState::Unfilled, Some(next)) = (ticket.state, &ticket.replaced_by) {
+            ticket = Self::find(line, next)?;
+        }
+        Ok(ticket)
+    }
+
+    /// Cancels the order that is [in the place](Self::in_place_of) of this one, and any that waits to replace that.
     pub(crate) fn cancel(&mut self, line: &mut Line, id: &str, user: &str) -> Result<Ticket, Problem> {
-        let Some(open) = self.open.iter_mut().find(|open| open.ticket.id == id) else { return Self::find(line, id) };
-        open.cancel(line, self.trader, Some(user));
-        Ok(open.ticket.clone())
+        let mut ticket = Self::in_place_of(line, id)?;
+        for open in &mut self.open {
+            if open.ticket.id == ticket.id {
+                open.cancel(line, self.trader, Some(user));
+                ticket = open.ticket.clone();
+            } else if open.ticket.replaces.as_ref() == Some(&ticket.id) {
+                open.cancel(line, self.trader, Some(user));
+            }
+        }
+        Ok(ticket)
     }
 
     /// Gives the ids of the orders that it was for, oldest first. A parent with such a leg stops whole.

@@ -125,6 +125,12 @@ impl Blotter {
                  apart: change the size or the limit. Nothing was sent"
             )));
         }
+        // Its claim would only keep later orders with its terms waiting.
+        if last.is_some_and(|last| slot > last) {
+            let advice =
+                format!("other orders have the slots before {slot}, and it ends before that. Nothing was sent");
+            return Err(Code::TooMany.because(advice));
+        }
         // A window that no order is trying in ends only once its last slot has been heard of.
         let is_idle = |older: &Open| older.sending.as_ref().is_none_or(|sending| sending.is_stopped);
         let awaits_verdict =

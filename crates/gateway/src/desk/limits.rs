@@ -5,18 +5,19 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::ops::Range;
 
 use qm_market::{Asset, Holding, Order, Price, Side, Slot};
+use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use utoipa::ToSchema;
 
 use super::open::Open;
-use crate::line::Line;
-use crate::{Blotter, Code, Listing, Problem};
+use crate::line::{DAY_US, Line};
+use crate::{Blotter, Code, Listing, Problem, StoreError, Ticket};
 
 const FILE: &str = "limits.toml";
-const DAY_US: u64 = 86_400_000_000;
 /// The venue's time can be set back.
 const KEPT_DAYS: usize = 3;
 
@@ -82,9 +83,22 @@ impl Kind {
     }
 }
 
-/// By kind and asset. One with no asset holds for each that has none of its own.
 #[derive(Default)]
-pub struct RiskLimits(BTreeMap<(Option<Asset>, Kind), u64>);
+pub struct RiskLimits {
+    /// By kind and asset. One with no asset holds for each that has none of its own.
+    bounds: BTreeMap<(Option<Asset>, Kind), u64>,
+    /// The owner's word for the value of the fills in some slots. It counts while the records lack any of them.
+    stated: Vec<(Range<Slot>, u64)>,
+}
+
+/// Such a word, as the file has it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Unread {
+    first_slot: u64,
+    last_slot: u64,
+    value: Value,
+}
 
 /// The value of the fills of the last few days, in UTC, by the days since 1970.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -100,6 +114,19 @@ pub fn count_fill(line: &mut Line, slot: Slot, value: u64) {
     }
 }
 
+/// Format 1 kept no sums, and has the fills.
+pub fn count_history(line: &mut Line) -> Result<(), StoreError> {
+    if line.mark.traded.0.is_empty() {
+        for ticket in line.store.snapshot()? {
+            let Ticket { slot, size, price, .. } = ticket?;
+            if let Some(Price(price)) = price.and_then(|price| line.listing.price(&price).ok()) {
+                count_fill(line, Slot(slot), u64::from(price) * u64::from(size));
+            }
+        }
+    }
+    Ok(())
+}
+
 impl RiskLimits {
     fn from_toml(text: &str, listing: &Listing) -> Result<Self, String> {
         let mut table: Table = toml::from_str(text).map_err(|error| error.to_string().trim_end().to_owned())?;
@@ -110,8 +137,15 @@ impl RiskLimits {
                 limits.add(own.as_table().ok_or(advice)?, Some(asset), listing)?;
             }
         }
+        if let Some(all) = table.remove("unread") {
+            let blame = |why: &str| format!("[[unread]] needs a first_slot, a last_slot and a value: {why}");
+            for Unread { first_slot, last_slot, value } in all.try_into::<Vec<_>>().map_err(|it| blame(it.message()))? {
+                let value = Kind::DayValue.read(&value, listing).map_err(|why| blame(&why))?;
+                limits.stated.push((Slot(first_slot)..Slot(last_slot + 1), value));
+            }
+        }
         limits.add(&table, None, listing)?;
-        if limits.0.is_empty() { Err("it sets no limit: set one, or remove the file".into()) } else { Ok(limits) }
+        if limits.bounds.is_empty() { Err("it sets no limit: set one, or remove the file".into()) } else { Ok(limits) }
     }
 
     fn add(&mut self, table: &Table, asset: Option<Asset>, listing: &Listing) -> Result<(), String> {
@@ -123,7 +157,7 @@ impl RiskLimits {
                 return Err("day_value is for all assets together: put it above the first [asset] line".into());
             }
             let bound = kind.read(value, listing).map_err(|why| format!("{}: {why}", kind.name_for(asset, listing)))?;
-            self.0.insert((asset, kind), bound);
+            self.bounds.insert((asset, kind), bound);
         }
         Ok(())
     }
@@ -132,7 +166,7 @@ impl RiskLimits {
     pub fn check(&self, line: &Line, slot: Slot, order: Order, working: &[Order]) -> Result<(), Problem> {
         let exposure = Exposure { line, slot, orders: [working, &[order]].concat() };
         for kind in Kind::ALL {
-            let own = |asset| Some((asset, i128::from(*self.0.get(&(asset, kind))?)));
+            let own = |asset| Some((asset, i128::from(*self.bounds.get(&(asset, kind))?)));
             let Some((asset, bound)) = own(Some(order.asset)).or_else(|| own(None)) else { continue };
             let (amount, what) = match (kind, order.side) {
                 (Kind::OrderLots, _) => (Ok(order.size.0.into()), "its size is"),
@@ -141,7 +175,7 @@ impl RiskLimits {
                 }
                 (Kind::OrderValue, _) => (exposure.value(order), "its value is"),
                 (Kind::DayValue, _) => (
-                    exposure.value(order).and(exposure.day_value()),
+                    exposure.value(order).and(exposure.day_value(&self.stated)),
                     "with today's fills and the working orders it makes",
                 ),
                 (Kind::MaxPosition, Side::Buy) | (Kind::MinPosition, Side::Sell) => {
@@ -174,42 +208,55 @@ struct Exposure<'a> {
 }
 
 impl Exposure<'_> {
-    fn reference(&self, asset: Asset) -> Result<Price, &'static str> {
-        self.line.reference(asset).ok_or("a reference price is not fresh")
+    fn reference(&self, asset: Asset) -> Result<Price, String> {
+        self.line.reference(asset).ok_or_else(|| "a reference price is not fresh".into())
     }
 
     /// Rounded up.
-    fn bps_out(&self, order: Order) -> Result<i128, &'static str> {
+    fn bps_out(&self, order: Order) -> Result<i128, String> {
         let Price(reference) = self.reference(order.asset)?;
         Ok((10_000 * u64::from(order.limit.0.abs_diff(reference))).div_ceil(reference.into()).into())
     }
 
     /// A sale's limit only bounds its price from below.
-    fn value(&self, order: Order) -> Result<i128, &'static str> {
+    fn value(&self, order: Order) -> Result<i128, String> {
         let price =
             if order.side == Side::Buy { order.limit.0 } else { order.limit.0.max(self.reference(order.asset)?.0) };
         Ok(i128::from(price) * i128::from(order.size.0))
     }
 
-    fn position(&self, asset: Asset, side: Side) -> Result<i128, &'static str> {
+    fn position(&self, asset: Asset, side: Side) -> Result<i128, String> {
         let held = self.line.tally.get(Holding::Lots(asset)).ok_or("the venue has yet to state that balance")?;
         let orders = self.orders.iter().filter(|order| (order.asset, order.side) == (asset, side));
         let lots: i128 = orders.map(|order| i128::from(order.size.0)).sum();
         Ok(i128::from(held) + if side == Side::Buy { lots } else { -lots })
     }
 
-    fn day_value(&self) -> Result<i128, &'static str> {
-        let (line, close) = (self.line, self.line.close(self.slot).ok_or("the venue has not been reached")?.0);
-        let first = Slot(self.slot.0.saturating_sub(close % DAY_US / line.span(1).as_micros() as u64));
-        if line.mark.doubts.meets(&(first..self.slot)) {
-            return Err(
-                "the daemon lacks some of today's slots, until an archive supplies them or you run `quillmark resume`",
-            );
-        }
+    /// What the slots from `first` on came to that may hold fills of another life, and that the records lack. This life's own
+    /// orders count as working until their slots are read.
+    fn unread_value(&self, first: Slot, stated: &[(Range<Slot>, u64)]) -> Result<i128, String> {
+        let end = self.line.alone_from().ok_or("the daemon has only just started")?;
+        let mut unread = self.line.unread(first..end.min(self.slot));
+        let value = stated.iter().filter(|(slots, _)| unread.meets(slots)).map(|&(_, value)| i128::from(value)).sum();
+        stated.iter().for_each(|(slots, _)| _ = unread.remove(slots));
+        let Some(&Range { start, end }) = unread.ranges().first() else { return Ok(value) };
+        let last = end.0 - 1;
+        Err(format!(
+            "the daemon lacks today's slots {start} to {last}. If no archive can supply them, as with an earlier key's, add to \
+             {FILE} an [[unread]] with first_slot = {start}, last_slot = {last} and the value of the account's fills in them"
+        ))
+    }
+
+    fn day_value(&self, stated: &[(Range<Slot>, u64)]) -> Result<i128, String> {
+        let (line, unreached) = (self.line, "the venue has not been reached");
+        let day = line.close(self.slot).ok_or(unreached)?.0 / DAY_US;
+        let first = line.first_closing_from(Time(day * DAY_US)).ok_or(unreached)?;
+        let loose = line.mark.orders.loose_fills().filter(|&(slot, _)| slot >= first).map(|(_, value)| value);
+        let filled: i128 = loose.chain(line.mark.traded.0.get(&day).copied()).map(i128::from).sum();
         // One asset's reference that has gone stale since must not bar the orders in all others.
         let as_taken = |order: Order| i128::from(order.limit.0) * i128::from(order.size.0);
         let working: i128 = self.orders.iter().map(|&order| self.value(order).unwrap_or(as_taken(order))).sum();
-        Ok(working + i128::from(line.mark.traded.0.get(&(close / DAY_US)).copied().unwrap_or(0)))
+        Ok(filled + working + self.unread_value(first, stated)?)
     }
 }
 
@@ -243,7 +290,7 @@ impl Blotter {
             Exposure { line, slot: line.mark.next.unwrap_or_default(), orders: self.committed(line, None, None) };
         let view = |(&(asset, kind), &bound): (&(Option<Asset>, Kind), &u64)| {
             let used = match (kind, asset) {
-                (Kind::DayValue, _) => exposure.day_value().ok(),
+                (Kind::DayValue, _) => exposure.day_value(&self.limits.stated).ok(),
                 (Kind::MaxPosition, Some(asset)) => exposure.position(asset, Side::Buy).ok(),
                 (Kind::MinPosition, Some(asset)) => exposure.position(asset, Side::Sell).ok(),
                 _ => None,
@@ -251,6 +298,6 @@ impl Blotter {
             let show = |amount| kind.show(amount, &line.listing);
             Limit { name: kind.name_for(asset, &line.listing), bound: show(bound.into()), used: used.map(show) }
         };
-        self.limits.0.iter().map(view).collect()
+        self.limits.bounds.iter().map(view).collect()
     }
 }

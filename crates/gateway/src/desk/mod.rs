@@ -69,7 +69,8 @@ impl Desk {
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
     /// By the time of the answer an order that could be called back has ended.
     pub async fn cancel(&self, id: String, user: &User) -> Result<Cancellation, Problem> {
-        let mut all = self.brake(user, |blotter, line, user| blotter.cancel(line, &id, user).map(|_| vec![id])).await?;
+        let mut all =
+            self.brake(user, move |blotter, line, user| Ok(vec![blotter.cancel(line, &id, user)?.id])).await?;
         Ok(all.remove(0))
     }
 

@@ -287,14 +287,15 @@ impl Dealer {
     }
 
     fn cancel(&mut self, turn: &mut Turn, id: String, order: &str) -> Result<(), Problem> {
-        let answer = match Blotter::find(turn.line, order) {
+        let answer = match Blotter::in_place_of(turn.line, order) {
             Err(problem) => amend::unfound(turn, &id, order, &problem)?,
             Ok(ticket) if !ticket.state.is_working() => Amendment::Cancel.too_late(&id, &ticket),
             Ok(ticket)
-                if ticket.replaced_by.is_some() || self.owed.cancels.get(order).is_some_and(|other| *other != id) =>
+                if ticket.replaced_by.is_some()
+                    || self.owed.cancels.get(&ticket.id).is_some_and(|other| *other != id) =>
             {
                 let advice = "a cancel or a replace of it is pending already";
-                amend::about(Amendment::Cancel.reject(&id, order, Obstacle::Pending, advice), &ticket)
+                amend::about(Amendment::Cancel.reject(&id, &ticket.id, Obstacle::Pending, advice), &ticket)
             }
             Ok(ticket) => {
                 let pending = reports::pending_cancel(&turn.subject(&ticket)?, turn.now);

@@ -78,7 +78,7 @@ async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<
 struct Day {
     /// In UTC, such as 2027-01-04.
     date: String,
-    /// Answer even if the records lack slots of that day.
+    /// Answer at once with what there is. Otherwise the answer has every slot of that day which closed before the call.
     #[serde(default)]
     partial: bool,
 }

@@ -86,6 +86,8 @@ pub struct Office {
     pub connections: BTreeMap<String, Connection>,
     blotter: Blotter,
     started: Time,
+    /// Where this life begins in [`Words::given`].
+    first_given: usize,
     /// When the write under way ends, and how many rounds of this turn follow it.
     writing: Option<(Time, usize)>,
     stop: Vec<Ticket>,
@@ -140,6 +142,7 @@ impl Daemon {
             connections: BTreeMap::new(),
             blotter,
             started,
+            first_given: self.words.given.len(),
             writing,
             stop,
             idle_until: started,
@@ -150,8 +153,13 @@ impl Daemon {
 
     pub fn kill(&mut self, rig: &mut Rig) {
         rig.world.kill(self.machine);
-        rig.reports.remove(&self.machine);
-        self.office = None;
+        let reports = rig.reports.remove(&self.machine).into_iter().flatten().map(Input::Report);
+        if let Some(Office { line, inputs, first_given, .. }) = self.office.take() {
+            // What its client had yet to send dies with it, and a later life may give the same terms for the same slot.
+            let sent = |input| if let Input::Report(Report::Sent(slot)) = input { Some(slot.0) } else { None };
+            let last = inputs.into_iter().chain(reports).filter_map(sent).chain(line.status().sent).max();
+            self.words.given.extract_if(first_given.., |(slot, ..)| Some(slot.0) > last).for_each(drop);
+        }
         self.held_up.push(rig.world.now());
     }
 

@@ -261,3 +261,59 @@ fn records_from_before_limits_and_users_open_whole() {
     assert!(serde_json::from_value::<crate::store::Mark>(mark).unwrap() == rig.line.mark);
     assert!(serde_json::from_value::<Ticket>(ticket).unwrap() == rig.ticket("a"));
 }
+
+/// A daemon with a new key, an empty disk or a predecessor's unread results lacks slots in this way.
+#[test]
+fn slots_that_the_daemon_lacks_count_towards_the_days_value_only_as_its_owner_states() {
+    let mut rig = limited("day_value = 50000").crash(600);
+    rig.hear(Report::Missing(Slot(10)..Slot(599)));
+    rig.idles(599..601);
+    rig.line.waive_doubts();
+    let refusal = rig.take(request("a", 0), Origin::default()).unwrap_err();
+    assert!(refusal.code == Code::NotReady && refusal.message.contains("10 to 598"), "{refusal}");
+    assert_eq!(rig.keeper.limits(&rig.line)[0].used, None);
+    for (last, value, answer) in
+        [(597, "0", Err(Code::NotReady)), (598, "24700.01", Err(Code::OverLimit)), (598, "24700", Ok(true))]
+    {
+        rig.set_limits(&format!("day_value = 50000\n[[unread]]\nfirst_slot = 10\nlast_slot = {last}\nvalue = {value}"))
+            .unwrap();
+        assert_eq!(rig.submit(request("a", 0)), answer);
+    }
+}
+
+#[test]
+fn the_days_value_has_the_fills_of_records_that_kept_no_such_sum() {
+    let mut rig = limited("day_value = 50000");
+    rig.submit(request("a", 0)).unwrap();
+    rig.ends(10, the_order(), FILLED);
+    rig.line.mark.traded = Traded::default();
+    rig.commit();
+    let rig = rig.crash(11).crash(11);
+    assert_eq!(rig.keeper.limits(&rig.line)[0].used.as_deref(), Some("25025.00"));
+}
+
+#[test]
+fn a_cancel_of_a_replaced_order_is_a_cancel_of_the_one_in_its_place() {
+    for (outcome, result) in [(NO_QUOTE, Cancel::Cancelled), (FILLED, Cancel::TooLate)] {
+        let mut rig = rig().with_a_try_out();
+        rig.replace("a", other("b", 9)).unwrap();
+        rig.ends(10, the_order(), NO_QUOTE);
+        rig.sent(11);
+        let cancel = |rig: &mut Rig<Blotter>| rig.keeper.cancel(&mut rig.line, "a", "ann").map(|it| (it.id, it.cancel));
+        assert_eq!(cancel(&mut rig), Ok(("b".into(), Some(Cancel::Pending))));
+        rig.ends(11, other("b", 9).order(&rig.line.listing).ok(), outcome);
+        assert_eq!((cancel(&mut rig), rig.slots_ordered()), (Ok(("b".into(), Some(result))), vec![10, 11]));
+    }
+}
+
+#[test]
+fn a_cancel_of_an_order_that_is_being_replaced_stops_its_replacement_too() {
+    let mut rig = rig().with_a_try_out();
+    rig.replace("a", other("b", 9)).unwrap();
+    rig.keeper.cancel(&mut rig.line, "a", "ann").unwrap();
+    rig.ends(10, the_order(), NO_QUOTE);
+    assert_eq!(
+        (["a", "b"].map(|id| rig.ticket(id).cancel), rig.slots_ordered()),
+        ([Some(Cancel::Cancelled); 2], vec![10])
+    );
+}

@@ -132,3 +132,14 @@ fn a_backup_sends_no_more_of_a_block_and_counts_or_names_the_slices_that_it_lack
         }
     }
 }
+
+#[test]
+fn a_block_that_can_get_no_slot_before_its_end_makes_no_slice_and_holds_up_no_order() {
+    let mut rig = limited("order_lots = 999");
+    submit_others(&mut rig, 5, 0);
+    rig.work(ParentRequest { slots: 3, ..block() }).unwrap();
+    rig.serve(10..15, 0);
+    assert_eq!((rig.progress(), rig.line.mark.entries), ((ParentState::Stopped, vec![0]), 5));
+    rig.submit(OrderRequest { size: 100, limit: "100.20".into(), ..request("alike", 0) }).unwrap();
+    assert_eq!(terms(&rig.serve(15..16, 100)), ["buy 100 at 10020"]);
+}

@@ -257,3 +257,14 @@ fn a_message_that_comes_early_is_heard_once_the_gap_is_filled_unless_that_passes
     assert_eq!(rig.session.hear(Ok(early), START).unwrap().get(11), Some("a"));
     assert!(!rig.passes("4|34=4|123=Y|36=6") && rig.session.take_early(START).is_none());
 }
+
+#[test]
+fn a_cancel_that_names_a_replaced_order_cancels_the_one_in_its_place() {
+    let (mut desk, mut caller) = resting();
+    caller.ask(&mut desk, &[&replace("b", "a", 2)]);
+    no_quote(&mut desk, 10);
+    caller.hear(&mut desk);
+    assert_eq!(brief(&caller.ask(&mut desk, &["F|11=x|41=a"]), STATES), ["8|11=x|41=b|150=6|39=6"]);
+    desk.hear(Report::Cancelled(ME, Slot(11)));
+    assert_eq!(brief(&caller.hear(&mut desk), STATES), ["8|11=x|41=b|150=4|39=4"]);
+}
