@@ -25,11 +25,12 @@ const LONGEST_LINE: usize = 4096;
 /// A line with its line break, if it has one.
 type Line = Result<String>;
 
-/// A symbol and a price, with a space or a comma between them, and a line break. A line may be empty, or end in a comment.
+/// A symbol and a price, as a feed or a spreadsheet writes two cells, and a line break. A line may be empty, name those two
+/// columns, or end in a comment.
 pub fn parse(listing: &Listing, line: &str) -> Result<Option<(Asset, Price)>> {
     let read = || {
         let text = line.trim_start_matches('\u{feff}').trim_end();
-        let words = text.split([' ', '\t', ',']).filter(|word| !word.is_empty());
+        let words = text.split(|it: char| it.is_whitespace() || ",;\"".contains(it)).filter(|word| !word.is_empty());
         let words = Vec::from_iter(words.take_while(|word| !word.starts_with('#')));
         let is_garbled = text.contains('\0') || words.iter().any(|word| word.contains(char::REPLACEMENT_CHARACTER));
         ensure!(!is_garbled, "it is not UTF-8 text: have the feed write UTF-8");
@@ -37,6 +38,10 @@ pub fn parse(listing: &Listing, line: &str) -> Result<Option<(Asset, Price)>> {
         ensure!(words.is_empty() || line.ends_with('\n'), "it has no line break, so it may be only half written");
         match words[..] {
             [] => Ok(None),
+            [symbol, price] if symbol.eq_ignore_ascii_case("symbol") && price.eq_ignore_ascii_case("price") => Ok(None),
+            [_, ref parts @ ..] if parts.len() > 1 && parts.iter().all(|part| part.parse::<f64>().is_ok()) => {
+                bail!("write a symbol and a price, with a point for its decimals, and no comma or space inside it")
+            }
             [symbol, price] => Ok(Some((listing.asset(symbol)?, listing.price(price)?))),
             _ => bail!("write a symbol and a price on each line, such as \"{} 101.25\"", listing.symbol(Asset(0))),
         }
@@ -182,6 +187,9 @@ mod tests {
     fn a_line_is_a_symbol_and_a_price_however_it_was_saved() {
         let feeds: [&[u8]; _] = [
             b"ACME 101.25\n",
+            b"\"Symbol\",\"Price\"\r\n\"ACME\",\"101.25\"\r\n",
+            b"ACME;101.2500;;\n;;;\n",
+            b"ACME\xc2\xa0101.25\n",
             b"ACME,101.25\r\n\r\n",
             b"  ACME\t101.25 # noon\n# nothing",
             b"\xef\xbb\xbfACME 101.25\n",
@@ -197,6 +205,9 @@ mod tests {
             (b"ACME 10", "half written"),
             (b"ACME 101.25\r", "half written"),
             (b"ACME 1,012.50\n", "a symbol and a price"),
+            (b"ACME;101,25\n", "a point for its decimals"),
+            (b"ACME,\"1,012\"\n", "no comma"),
+            (b"ACME,1.0125E+02\n", "plain decimal"),
             (b"AMCE 1\n", "use one of ACME"),
             (b"ACME 1.234\n", "at most 2"),
             (b"ACME\xa0101.25\n", "UTF-8"),
