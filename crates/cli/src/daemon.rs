@@ -274,7 +274,7 @@ impl RunMaker {
 
     pub async fn run(self) -> Result<()> {
         let (mut serving, maker) = self.start().await?;
-        info!(address = %serving.address, "serving");
+        info!(address = %serving.address, "serving. `quillmark page` gives the address of the maker's page");
         // A service's output ends up in a log, where fills do not belong.
         let (mut events, is_watched) = (maker.subscribe(), std::io::stdout().is_terminal());
         loop {

@@ -117,7 +117,9 @@ impl Folder {
     pub fn config(&self) -> Result<Config> {
         let path = self.0.join("config.toml");
         ensure!(self.0.is_dir(), "there is no folder {}: `quillmark keygen` makes one", self.0.display());
-        toml::from_str(&read_text(&path)?).with_context(|| format!("{} is wrong", path.display()))
+        qm_gateway::read_toml(&read_text(&path)?)
+            .map_err(anyhow::Error::msg)
+            .with_context(|| format!("{} is wrong", path.display()))
     }
 
     /// Reads and checks the genesis file that the configuration names.

@@ -113,7 +113,7 @@ fn traders_and_makers_can_use_a_local_venue() {
     a_script_gets_its_errors_in_json(&home("trader"));
     std::thread::scope(|all| {
         all.spawn(|| a_daemon_that_is_killed_over_and_over_trades_each_order_once(&home("spare-trader")));
-        all.spawn(|| a_maker_is_told_that_its_bids_are_not_live(&home("spare-maker")));
+        all.spawn(|| a_makers_bids_are_trimmed_to_its_cash_and_can_be_pulled(&home("spare-maker")));
         the_python_examples_work(&home("trader").0, &home("maker"));
         a_desk_is_limited_and_halted_and_its_blocks_are_exported(&home("trader"));
     });
@@ -203,12 +203,18 @@ fn a_daemon_that_is_killed_over_and_over_trades_each_order_once(trader: &Home) {
     );
 }
 
-fn a_maker_is_told_that_its_bids_are_not_live(maker: &Home) {
+fn a_makers_bids_are_trimmed_to_its_cash_and_can_be_pulled(maker: &Home) {
     let rule = "[[rule]]\nsymbol = 'ACME'\nspread_bps = 50\nsides = 'bid'\nfills = [0, 0, 8, 8]";
     fs::write(maker.0.join("rules.toml"), rule).unwrap();
     let _daemon = maker.start("maker");
-    maker.until("rule show", |it| it["rules"][0]["in_force"] == true && it["not_live"][0]["holding"] == "cash");
+    maker.until("rule show", |it| it["rules"][0]["in_force"] == true && it["trimmed"][0]["holding"] == "cash");
+    maker.until("rule activity", |it| it[0]["bid_slots"].as_u64() > Some(0));
     assert_eq!(maker.json("rule check rules.toml")["needs"][0]["enough"], false);
+
+    assert_eq!(maker.json("rule pull ACME --side bid")["pulled"][0]["side"], "bid");
+    maker.until("rule activity", |it| it[0]["spells"][0]["why"] == "it is pulled");
+    assert_eq!(maker.json("rule unpull ACME")["pulled"], Value::Array(Vec::new()));
+    maker.until("rule show", |it| it["rules"][0]["in_force"] == true);
 
     assert!(maker.json("rule pull")["halted"].is_string());
     maker.until("rule show", |it| it["rules"][0]["in_force"] == false);

@@ -14,6 +14,7 @@
 mod console;
 mod desk;
 pub mod fix;
+pub mod health;
 pub mod http;
 mod indication;
 mod line;
@@ -28,6 +29,7 @@ mod succession;
 #[cfg(test)]
 mod testing;
 mod trades;
+mod typed;
 mod users;
 mod views;
 
@@ -38,12 +40,13 @@ pub use desk::{
 pub use desk::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};
 pub use indication::{AssetQuotes, BandQuote, Quotes};
 pub use listing::Listing;
-pub use maker::{BandOffer, Cap, Inventory, Offer};
+pub use maker::{Activity, BandOffer, Cap, Inventory, Number, Offer, OnLapse, Reset, Scope, SidePrices, Spell};
 pub use maker::{Fill, Maker, Quoter, Quoting, RuleCheck, RuleSet, RuleSpec, Shortfall, Sides, Standing};
 pub use office::{Keeper, Office, Setup, SetupError};
 pub use problem::{Code, Problem};
 pub use store::StoreError;
 pub use succession::{SuccessionError, carry_records, check_records};
 pub use trades::{Trade, read_trades};
+pub use typed::read_toml;
 pub use users::{Grant, Issued, Role, User, Users};
 pub use views::*;

@@ -1,4 +1,4 @@
-// What both pages draw with. Text only ever goes in as text, never as markup.
+// What the pages draw with. Text only ever goes in as text, never as markup.
 
 export const $ = (id) => document.getElementById(id);
 
@@ -39,9 +39,17 @@ export function rows(id, cells, ifEmpty) {
   fill($(id).tBodies[0], cells.length ? cells.map(row) : [empty]);
 }
 
-export function showLink(tone, text) {
+let lastAnswer = null;
+
+/** With a `failure`, the page says in a banner that it cannot follow its server, and greys out what it had. */
+export function showLink(tone, text, failure) {
   Object.assign($("link"), { className: `pill ${tone}`, textContent: text });
+  if (!failure) lastAnswer = new Date();
+  const age = lastAnswer ? ` What is shown is from ${lastAnswer.toLocaleTimeString("en-GB")}.` : "";
+  Object.assign($("silence"), { textContent: failure ? failure + age : "", hidden: !failure });
 }
+
+export const figure = (name, value, note) => el("div", "", el("span", "", name), el("b", "", value), el("span", "", note));
 
 const GUTTER = 58;
 const COLUMN = 13;

@@ -1,6 +1,6 @@
 // The public page. It draws /v1/overview, twice a second.
 
-import { $, el, fill, grouped, lines, pill, rows, showLink, svg, timeline } from "./common.js";
+import { $, el, figure, fill, grouped, lines, pill, rows, showLink, svg, timeline } from "./common.js";
 
 const OFFENCES = {
   wrong_share: "sent a wrong share",
@@ -13,12 +13,29 @@ const ROW = 17;
 
 const duration = (ms) => (ms == null ? "–" : ms < 1000 ? `${ms} ms` : `${(ms / 1000).toFixed(1)} s`);
 
+function showHealth(tone, headline, ...details) {
+  $("health").className = `card ${tone}`;
+  fill($("health"), [el("h2", "", headline), ...details.map((parts) => el("p", "", ...parts))]);
+}
+
+function health(view) {
+  if (!view.health) return showHealth("warn", "The venue's health is unknown", ["No relay has sent this console a block yet."]);
+  const { trading, alarms, halted_assets } = view.health;
+  const names = [...new Set(alarms.map((alarm) => alarm.name))];
+  const details = names.map((name) => [el("b", "", name), " ", alarms.filter((it) => it.name === name).map((it) => it.detail).join("; ")]);
+  if (halted_assets.length) details.push([`The custodian has halted ${halted_assets.join(", ")}.`]);
+  if (names.includes("VenueHalted")) showHealth("bad", "The venue is halted", ...details);
+  else if (names.includes("LedgerStalled")) showHealth("bad", "The venue has stalled, or this console has lost its relays", ...details);
+  else if (!trading) showHealth("bad", "The venue is not trading", ...details);
+  else if (details.length) showHealth("warn", "The venue is trading, with warnings", ...details);
+  else showHealth("good", "The venue is trading", ["The ledger shows no alarm."]);
+}
+
 function figures(view) {
   const results = view.slots.filter((slot) => slot.final_ms != null && !slot.refused);
   const waits = (key) => results.map((slot) => slot[key]).filter((ms) => ms != null).sort((a, b) => a - b);
   const median = (sorted) => duration(sorted[sorted.length >> 1]);
   const last = view.slots.at(-1);
-  const figure = (name, value, note) => el("div", "", el("span", "", name), el("b", "", value), el("span", "", note));
   fill($("figures"), [
     figure("Slot", last ? grouped(last.slot) : "–", last ? `one every ${duration(view.slot_ms)}` : "making keys and stock"),
     figure("Traders in it", last ? grouped(last.packets) : "–", "with an order or without"),
@@ -93,14 +110,18 @@ function show(view) {
   $("subtitle").textContent = `${grouped(view.traders)} traders · ${view.makers} makers · ${view.assets} assets · epoch ${view.epoch}`;
   $("venue").textContent = `Venue ${view.venue}, ${view.id.slice(0, 16)}.`;
   if (!view.height) showLink("warn", "waiting for a relay");
-  else if (view.age_ms > 3000 + 2 * view.slot_ms) showLink("warn", `the last block is ${duration(view.age_ms)} old`);
+  else if (!view.health.trading) showLink("warn", `block ${grouped(view.height)}`);
   else showLink("good", `live · block ${grouped(view.height)}`);
-  [figures, receipts, traffic, slots, bonds, slashings].forEach((part) => part(view, last));
+  [health, figures, receipts, traffic, slots, bonds, slashings].forEach((part) => part(view, last));
 }
 
 for (;;) {
   const view = await fetch("v1/overview", { signal: AbortSignal.timeout(4000) }).then((answer) => answer.json()).catch(() => null);
-  if (view?.slots) show(view);
-  else showLink("bad", "the console does not answer");
+  if (view?.slots) {
+    show(view);
+  } else {
+    showLink("bad", "the console does not answer", "The console does not answer.");
+    showHealth("faint", "The venue's health is unknown");
+  }
   await new Promise((resume) => setTimeout(resume, 500));
 }

@@ -1,21 +1,14 @@
 // The trader's page. It loads how things stand each time that its stream opens, and then follows the events.
 
 import { $, el, grouped, lines, pill, rows, showLink } from "./common.js";
+import { NO_ANSWER, call, exchange, pause, say, showFailure, showNotices } from "./daemon.js";
 
 const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", void: "bad", mismatch: "bad" };
 const SHOWN_ORDERS = 50;
 const CURRENT_SLOTS = 10;
-const PATIENCE_MS = 4000;
-const NO_ANSWER = "The daemon did not answer.";
 // The page asks before it sends a limit that is further than this from the reference.
 const FAR_PERCENT = 3;
 const LARGEST_NUMBER = 2 ** 32 - 1;
-
-// The daemon's pass, which is worth nothing once that daemon has stopped, comes
-// after the "#", which is never sent. It is moved out of the address bar, and kept for this tab alone.
-if (location.hash) sessionStorage.token = location.hash.slice(1);
-history.replaceState(null, "", location.pathname);
-addEventListener("hashchange", () => location.reload());
 
 // By number: the latest orders, and all that are working.
 const orders = new Map();
@@ -45,26 +38,10 @@ let replacing = null;
 const isWorking = (order) => ["queued", "placed", "unknown"].includes(order.state);
 const withId = (id) => [...orders.values()].find((order) => order.id === id);
 const named = (order) => `${order.side} ${grouped(order.size)} ${order.symbol}`;
-const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 function newId() {
   const date = settled === null ? "" : `after:${settled}:`;
   return `${date}web-${Array.from(crypto.getRandomValues(new Uint32Array(2)), (part) => part.toString(36)).join("")}`;
-}
-
-async function exchange(path, body, moreMs = 0) {
-  const headers = { authorization: `Bearer ${sessionStorage.token ?? ""}` };
-  const signal = AbortSignal.timeout(PATIENCE_MS + moreMs);
-  const answer = await fetch(`v1/${path}`, { headers, signal, ...(body && { method: "POST", body: JSON.stringify(body) }) });
-  const value = await answer.json();
-  if (!answer.ok) throw value;
-  return { value, status: answer.status };
-}
-
-const call = async (path, body) => (await exchange(path, body)).value;
-
-function say(id, text) {
-  Object.assign($(id), { textContent: text ?? "", hidden: !text });
 }
 
 // Takes over the id that another load has stored, if any. Its send may have got through, whatever becomes of this load's.
@@ -108,7 +85,7 @@ function showStatus(status) {
   if (status.desk_halt) showLink("bad", "halted");
   else if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
-  say("notice", status.halted ?? status.new_key ?? status.alarm ?? status.desk_halt ?? status.trouble ?? status.restrictions?.join("; "));
+  showNotices(status);
   $("send").disabled = !status.ready || !!status.desk_halt;
   if (!form.symbol.length) form.symbol.append(...status.symbols.map((symbol) => el("option", "", symbol)));
   if (me.role === "halt") return;
@@ -135,8 +112,14 @@ function takeQuotes(latest) {
 
 const referenceOf = (symbol) => quotes?.assets.find((it) => it.symbol === symbol)?.reference;
 
+// Some phones' number pads have a comma and no point. Before three digits it may mean thousands, and the daemon refuses it.
+function readTicket() {
+  const typed = Object.fromEntries(new FormData(form));
+  return { ...typed, limit: typed.limit.trim().replace(/^(\d+),(\d{1,2}|\d{4,})$/, "$1.$2") };
+}
+
 function showWorth() {
-  const { symbol, size, limit } = Object.fromEntries(new FormData(form));
+  const { symbol, size, limit } = readTicket();
   const reference = performance.now() < quotes?.lapses && referenceOf(symbol);
   const worth = size * limit > 0 && size * limit < 1e21 ? ` At its limit it comes to about ${grouped(Math.round(size * limit))}.` : "";
   $("worth").textContent = (reference ? `The reference is ${reference}.` : "There is no fresh reference.") + worth;
@@ -304,7 +287,7 @@ function whole(name, text) {
 
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
-  const { side, symbol, limit, ...typed } = Object.fromEntries(new FormData(form));
+  const { side, symbol, limit, ...typed } = readTicket();
   let size, retry_slots, slice;
   lastSent = null;
   say("answer");
@@ -333,7 +316,7 @@ form.addEventListener("submit", async (event) => {
   say("brake");
   say("answer", "Sending…");
   try {
-    const order = { id: own.id, side, size, symbol, limit: limit.trim(), retry_slots };
+    const order = { id: own.id, side, size, symbol, limit, retry_slots };
     const block = { id: own.id, legs: [{ side, size, symbol, limit: order.limit, slice }], slots: retry_slots };
     const request = replacing ? [`orders/${replacing.id}/replace`, order, 3 * slotMs] : slice === null ? ["orders", order] : ["parents", block];
     const { value, status } = await exchange(...request);
@@ -410,13 +393,8 @@ setInterval(showQuotes, 500);
 for (;;) {
   const problem = await follow().catch((problem) => problem);
   $("send").disabled = true;
-  if (problem?.error === "unauthorized") {
-    showLink("bad", "no token");
-    say("notice", "This page needs the daemon's token, which changes at each start. Run “quillmark page”, and open the address that it prints.");
-    break;
-  }
-  showLink("bad", problem?.error === "too_many" ? "the daemon has too many calls" : "the daemon does not answer");
-  if (problem?.error) say("notice", problem.message);
+  showFailure(problem);
+  if (problem?.error === "unauthorized") break;
   $("halt").hidden = me.role === "read";
   // No bound on calls applies to this one, nor to a cancel or a halt.
   await call("working").then((all) => {

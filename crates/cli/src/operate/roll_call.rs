@@ -1,9 +1,10 @@
-//! Finds the validators that take no part in the ledger.
+//! Finds the validators that take no part in the ledger, and the relays that do not pass it on.
 //!
 //! A certificate has only a quorum's signatures, so the ledger does not show who is missing. But a validator puts its own
 //! signature in those that it sends, and signs only the blocks that consensus gives it. So each is asked for new blocks.
+//! So is each relay, which has only to send one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,16 +12,18 @@ use anyhow::Result;
 use qm_ledger::Ledger;
 use qm_net::{Settings, Shell};
 use qm_primitives::{SigningKey, Time};
-use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Peer, Recipient, ValidatorId, Venue};
+use qm_protocol::{
+    Action, Core, Endpoint, Event, LedgerMessage, Message, Peer, Recipient, RelayId, ValidatorId, Venue,
+};
 
-/// A validator has at least this long to answer, and at least so many blocks, which matters if they are slow.
+/// A server has at least this long to answer, and at least so many blocks, which matters if they are slow.
 const PATIENCE: Duration = Duration::from_secs(3);
 const PATIENCE_BLOCKS: u64 = 8;
 /// The ledger may stall meanwhile.
 const LONGEST: Duration = Duration::from_secs(15);
 
-/// Those that sign none of the blocks after this ledger's last.
-pub async fn silent_validators(ledger: &Ledger) -> Result<BTreeSet<ValidatorId>> {
+/// Those that sign, or send, none of the blocks after this ledger's last.
+pub async fn silent_servers(ledger: &Ledger) -> Result<BTreeSet<Peer>> {
     let settings = Settings::new(SigningKey::from_seed(&rand::random()), ledger.venue(), Recipient::Reader);
     let mut shell = Shell::start(RollCall::new(ledger), settings)?;
     let (began, mut silent) = (tokio::time::Instant::now(), RollCall::new(ledger).silent);
@@ -43,19 +46,24 @@ pub async fn silent_validators(ledger: &Ledger) -> Result<BTreeSet<ValidatorId>>
 struct RollCall {
     venue: Arc<Venue>,
     after: u64,
-    silent: BTreeSet<ValidatorId>,
+    servers: BTreeMap<Peer, Endpoint>,
+    silent: BTreeSet<Peer>,
 }
 
 /// A new block's certificate has come.
 struct Heard {
     height: u64,
-    still_silent: BTreeSet<ValidatorId>,
+    still_silent: BTreeSet<Peer>,
 }
 
 impl RollCall {
     fn new(ledger: &Ledger) -> Self {
-        let all = (0..=u8::MAX).map(ValidatorId).take(ledger.venue().genesis.validators.len());
-        Self { venue: ledger.venue().clone(), after: ledger.height(), silent: all.collect() }
+        let (venue, replaced) = (ledger.venue().clone(), &ledger.posts().relays.replaced);
+        let validators = (0..=u8::MAX).map(|id| Peer::Validator(ValidatorId(id))).zip(&venue.genesis.validators);
+        let relays = (0..=u16::MAX).map(RelayId).zip(&venue.genesis.relays);
+        let relays = relays.map(|(id, first)| (Peer::Relay(id), replaced.get(&id).unwrap_or(first)));
+        let servers = BTreeMap::from_iter(validators.chain(relays).map(|(peer, endpoint)| (peer, endpoint.clone())));
+        Self { after: ledger.height(), silent: servers.keys().copied().collect(), servers, venue }
     }
 }
 
@@ -65,17 +73,22 @@ impl Core for RollCall {
     fn handle(&mut self, _: Time, event: Event<Heard>, out: &mut Vec<Action<Heard>>) {
         match event {
             Event::Start => {
-                for (&id, endpoint) in self.silent.iter().zip(&self.venue.genesis.validators) {
-                    out.push(Action::Know { peer: Peer::Validator(id), endpoint: endpoint.clone(), dial: true });
+                for (&peer, endpoint) in &self.servers {
+                    out.push(Action::Know { peer, endpoint: endpoint.clone(), dial: true });
                 }
             }
             Event::Connected { peer, .. } => {
                 out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Follow(self.after + 1))));
             }
-            Event::Message(_, Message::Ledger(LedgerMessage::Block(block))) => {
+            Event::Message(sender, Message::Ledger(LedgerMessage::Block(block))) => {
                 let height = block.certificate.header.height;
                 if height > self.after && block.certificate.verify(&self.venue).is_ok() {
-                    block.certificate.signatures.iter().for_each(|(signer, _)| _ = self.silent.remove(signer));
+                    if let Peer::Relay(_) = sender {
+                        self.silent.remove(&sender);
+                    } else {
+                        let signers = block.certificate.signatures.iter().map(|&(signer, _)| Peer::Validator(signer));
+                        signers.for_each(|signer| _ = self.silent.remove(&signer));
+                    }
                     out.push(Action::Report(Heard { height, still_silent: self.silent.clone() }));
                 }
             }
@@ -85,5 +98,29 @@ impl Core for RollCall {
 
     fn wake_at(&self) -> Option<Time> {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_that_sends_no_new_block_is_silent_whatever_the_others_send() {
+        let mut stage = Stage::opened();
+        let next_block = |stage: &mut Stage| {
+            stage.block(Vec::new());
+            stage.blocks.pop().unwrap()
+        };
+        let old = next_block(&mut stage);
+        let mut call = RollCall::new(&stage.ledger);
+        let new = next_block(&mut stage);
+        let [live, stuck] = [0, 1].map(|id| Peer::Relay(RelayId(id)));
+        for (sender, block) in [(stuck, old), (live, new.clone()), (Peer::Validator(ValidatorId(0)), new)] {
+            call.handle(Time(0), Event::Message(sender, Message::Ledger(LedgerMessage::Block(block))), &mut Vec::new());
+        }
+        assert_eq!(Vec::from_iter(call.silent.into_iter().filter(|peer| matches!(peer, Peer::Relay(_)))), [stuck]);
     }
 }

@@ -68,9 +68,9 @@ pub enum Trading {
         #[command(flatten)]
         target: Target,
     },
-    /// Print the address of a trader's own web page. It holds a secret, and lasts until the daemon stops
+    /// Print the address of a trader's or a maker's own web page. It holds a secret, and lasts until the daemon stops
     Page(Target),
-    /// Check, send, show, pull or reset a maker's rules
+    /// Check, send, show, pull, unpull or reset a maker's rules
     #[command(subcommand)]
     Rule(rule::Rule),
 }
@@ -120,7 +120,12 @@ impl Trading {
                 anyhow::ensure!(!quotes.assets.is_empty(), unlisted);
                 target.print(&quotes, show::indication)
             }
-            Self::Page(target) => target.print(&target.trader()?.page(), |page| format!("{page}\n")),
+            Self::Page(target) => {
+                let remote = target.connect()?;
+                // The address is of use only if the daemon answers.
+                remote.get::<Status>("/v1/status")?;
+                target.print(&remote.page(), |page| format!("{page}\n"))
+            }
         }
     }
 }

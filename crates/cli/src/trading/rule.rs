@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use qm_gateway::{Holdings, Listing, Offer, Quotes, RuleSet};
+use qm_gateway::{Activity, Holdings, Listing, Offer, Quotes, RuleSet};
 use qm_market::{Asset, Holding, Price};
 use serde::Serialize;
 
@@ -26,15 +26,33 @@ pub enum Rule {
     },
     /// Show a maker's rules, what they quote, and why any does not
     Show(Target),
-    /// Quote nothing from the next packet on, until `rule reset`
-    Pull(Target),
-    /// Quote again after a pull or a cap. With a symbol, accept that asset's reference after a jump instead
+    /// Show in how many slots each asset's quotes were live since the daemon started, and why not in the others
+    Activity(Target),
+    /// Quote nothing from the next packet on, until `rule reset`. With a symbol or a side, pull only that, until `rule unpull`
+    Pull(Scope),
+    /// End the pulls of an asset or a side, or all of those. A pull of everything takes `rule reset`
+    Unpull(Scope),
+    /// Quote again after a pull of everything or a cap. With a symbol, accept that asset's reference after a jump instead
     Reset {
         /// The asset whose reference has jumped
         symbol: Option<String>,
+        /// Only end the halt by this asset's cap, and start its window afresh
+        #[arg(long, value_name = "SYMBOL", conflicts_with = "symbol")]
+        cap: Option<String>,
         #[command(flatten)]
         target: Target,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Scope {
+    /// Only this asset
+    symbol: Option<String>,
+    /// Only this side
+    #[arg(long, value_parser = ["bid", "ask"])]
+    side: Option<String>,
+    #[command(flatten)]
+    target: Target,
 }
 
 #[derive(clap::Args)]
@@ -55,6 +73,7 @@ pub struct Check {
 struct Checked {
     prices: Vec<Offer>,
     needs: Vec<Need>,
+    left_out: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -77,16 +96,30 @@ impl Rule {
                     .print_done(&target.brake(Owner::Maker, |remote| remote.post("/v1/rules", &rules))?, show::quoting)
             }
             Self::Show(target) => target.print(&target.maker()?.get("/v1/rules")?, show::quoting),
-            Self::Pull(target) => {
-                target.print_done(&target.brake(Owner::Maker, |remote| remote.post("/v1/pull", &()))?, show::quoting)
+            Self::Activity(target) => {
+                target.print(&target.maker()?.get::<Vec<Activity>>("/v1/activity")?, |it| show::activity(it))
             }
-            Self::Reset { symbol, target } => {
-                let escaped = |symbol: String| String::from_iter(symbol.bytes().map(|byte| format!("%{byte:02x}")));
-                let query = symbol.map(|symbol| format!("?symbol={}", escaped(symbol))).unwrap_or_default();
-                target.print_done(&target.maker()?.post(&format!("/v1/reset{query}"), &())?, show::quoting)
+            Self::Pull(Scope { symbol, side, target }) => {
+                let path = with_query("/v1/pull", [("symbol", symbol), ("side", side)]);
+                target.print_done(&target.brake(Owner::Maker, |remote| remote.post(&path, &()))?, show::quoting)
+            }
+            Self::Unpull(Scope { symbol, side, target }) => {
+                let path = with_query("/v1/unpull", [("symbol", symbol), ("side", side)]);
+                target.print_done(&target.maker()?.post(&path, &())?, show::quoting)
+            }
+            Self::Reset { symbol, cap, target } => {
+                let path = with_query("/v1/reset", [("symbol", symbol), ("cap", cap)]);
+                target.print_done(&target.maker()?.post(&path, &())?, show::quoting)
             }
         }
     }
+}
+
+fn with_query(path: &str, options: [(&str, Option<String>); 2]) -> String {
+    let escaped = |value: String| String::from_iter(value.bytes().map(|byte| format!("%{byte:02x}")));
+    let given =
+        Vec::from_iter(options.into_iter().filter_map(|(name, value)| Some(format!("{name}={}", escaped(value?)))));
+    if given.is_empty() { path.into() } else { format!("{path}?{}", given.join("&")) }
 }
 
 impl Check {
@@ -117,7 +150,9 @@ impl Check {
                 enough: holds.map(|holds| holds >= needs),
             }
         };
-        self.target.print(&Checked { needs: check.needs.iter().map(need).collect(), prices: check.prices }, in_words)
+        let left_out = check.left_out.iter().map(|(symbol, why)| format!("{symbol}: {why}")).collect();
+        self.target
+            .print(&Checked { needs: check.needs.iter().map(need).collect(), prices: check.prices, left_out }, in_words)
     }
 
     fn references(&self, listing: &Listing, quotes: Option<Quotes>) -> Result<BTreeMap<Asset, Price>> {
@@ -137,16 +172,18 @@ fn check_not_empty(rules: &RuleSet, file: &Path) -> Result<()> {
     Ok(())
 }
 
-fn in_words(Checked { prices, needs }: &Checked) -> String {
+fn in_words(Checked { prices, needs, left_out }: &Checked) -> String {
     let row = |need: &Need| {
-        let verdict = need.enough.map_or("", |enough| if enough { "enough" } else { "NOT ENOUGH" });
+        let verdict =
+            need.enough.map_or("", |enough| if enough { "enough" } else { "NOT ENOUGH, so fills would be trimmed" });
         [need.holding.clone(), need.needs.clone(), need.holds.clone().unwrap_or("?".into()), verdict.into()]
     };
     let mut text = format!(
-        "The rules are in bounds. They would quote:\n{}\nTo be live, the maker must hold:\n{}",
+        "The rules are in bounds. They would quote:\n{}\nTo quote all of that, the maker must hold:\n{}",
         show::offers(prices.iter()),
         show::table(["<holding", "needs", "holds", "<"], needs.iter().map(row))
     );
+    text.extend(left_out.iter().map(|why| format!("NOT QUOTED: {why}.\n")));
     for Offer { symbol, .. } in prices.iter().filter(|asset| asset.reference.is_none()) {
         text += &format!("Bids for {symbol} need cash that is not counted here: give --reference {symbol}=PRICE.\n");
     }

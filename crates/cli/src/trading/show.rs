@@ -1,6 +1,9 @@
 //! A daemon's answers, in words and tables.
 
-use qm_gateway::{Cancel, Fill, Holdings, Offer, OrderState, Proof, Quotes, Quoting, Sides, Standing, Ticket};
+use qm_gateway::{
+    Activity, Cancel, Fill, Holdings, Offer, OrderState, Proof, Quotes, Quoting, Scope, Shortfall, Sides, Standing,
+    Ticket,
+};
 use qm_market::Side;
 
 /// Columns are set to the right, but for those whose heads start with `<`.
@@ -71,12 +74,13 @@ pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer>) -> String {
                 band.bid_fills.to_string(),
                 ask,
                 band.ask_fills.to_string(),
+                format!("{} / {}", or_dash(&band.wanted_bid), or_dash(&band.wanted_ask)),
             ];
-            (band.bid.is_some() || band.ask.is_some(), row)
+            (band.wanted_bid.is_some() || band.wanted_ask.is_some(), row)
         });
         by_band(&offer.symbol, &offer.reference, bands)
     });
-    table(["<symbol", "reference", "lots up to", "bid", "fills", "ask", "fills"], rows)
+    table(["<symbol", "reference", "lots up to", "bid", "fills", "ask", "fills", "<wanted"], rows)
 }
 
 /// Records of format 1 have only the reason.
@@ -144,33 +148,58 @@ pub fn fills(fills: &[Fill]) -> String {
 
 pub fn quoting(quoting: &Quoting) -> String {
     let row = |Standing { rule, lapses, stopped, withheld, in_force, .. }: &Standing| {
-        let [spread, widen, skew] = [rule.spread_bps, rule.widen_bps, rule.skew_bps].map(|bps| bps.to_string());
-        let sides = match rule.sides {
-            Sides::Both => "both",
-            Sides::Bid => "bid",
-            Sides::Ask => "ask",
-        };
+        let [spread, widen, skew] = [rule.spread_bps, Some(rule.widen_bps), Some(rule.skew_bps)]
+            .map(|bps| or_dash(&bps.map(|bps| bps.to_string())));
         let life = lapses.map_or("from the file".into(), |slot| format!("lapses in slot {slot}"));
         let state = format!("{}, {life}", if *in_force && withheld.is_none() { "in force" } else { "not in force" });
         let state = if *stopped { "stopped".into() } else { state };
-        [rule.symbol.clone(), spread, widen, skew, format!("{:?}", rule.fills), sides.into(), state]
+        [rule.symbol.clone(), spread, widen, skew, format!("{:?}", rule.fills), rule.sides.name().into(), state]
     };
     let mut text =
         table(["<symbol", "spread", "widen", "skew", "<fills", "<sides", "<"], quoting.rules.iter().map(row));
-    if let Some(slot) = quoting.slot.filter(|_| quoting.halted.is_none() && !quoting.rules.is_empty()) {
+    let all_halted = quoting.halted.as_ref().filter(|_| quoting.halted_only.is_empty());
+    if let Some(slot) = quoting.slot.filter(|_| all_halted.is_none() && !quoting.rules.is_empty()) {
         text += &format!("\nFor slot {slot}:\n{}", offers(quoting.rules.iter().map(|standing| &standing.offer)));
     }
-    match &quoting.halted {
+    let remarks = |Standing { rule, withheld, reduced, .. }: &Standing| match withheld {
+        Some(why) => Some(format!("NOT QUOTED: {}, as {why}.\n", rule.symbol)),
+        None => (!reduced.is_empty()).then(|| format!("REDUCED: {}, as {}.\n", rule.symbol, reduced.join(", and "))),
+    };
+    match all_halted {
         Some(why) => text += &format!("HALTED: {why}. Nothing is quoted until `quillmark rule reset`.\n"),
-        None => text.extend(quoting.rules.iter().filter_map(|standing| {
-            Some(format!("NOT QUOTED: {}, as {}.\n", standing.rule.symbol, standing.withheld.as_ref()?))
-        })),
+        None => text.extend(quoting.rules.iter().filter_map(remarks)),
     }
-    for short in &quoting.not_live {
-        let quotes =
-            if short.holding == "cash" { "all bids".into() } else { format!("the asks for {}", short.holding) };
-        let needs = &short.needs;
-        text += &format!("NOT LIVE: {quotes}. They need {needs} {}: deposit more, or lower `fills`.\n", short.holding);
+    if !quoting.pulled.is_empty() {
+        let name = |Scope { symbol, side }: &Scope| format!("{}{}", or_dash(symbol), only(side.unwrap_or_default()));
+        let names = Vec::from_iter(quoting.pulled.iter().map(name)).join(", ");
+        text += &format!("PULLED until `quillmark rule unpull`: {names}.\n");
+    }
+    for (heading, shortfalls) in [("NOT LIVE", &quoting.not_live), ("TRIMMED", &quoting.trimmed)] {
+        for Shortfall { holding, needs } in shortfalls {
+            let quotes = if holding == "cash" { "the bids".into() } else { format!("the asks for {holding}") };
+            text += &format!("{heading}: {quotes}. They need {needs} {holding}: deposit more, or lower `fills`.\n");
+        }
     }
     text
+}
+
+fn only(side: Sides) -> String {
+    if side == Sides::Both { String::new() } else { format!(" {}s", side.name()) }
+}
+
+pub fn activity(assets: &[Activity]) -> String {
+    let row = |it: &Activity| {
+        let [first, slots, bids, asks, bought, sold] =
+            [it.first_slot, it.slots, it.bid_slots, it.ask_slots, it.bought, it.sold].map(|count| count.to_string());
+        [it.symbol.clone(), first, slots, bids, asks, bought, sold]
+    };
+    let totals =
+        table(["<symbol", "since slot", "slots", "bid live", "ask live", "bought", "sold"], assets.iter().map(row));
+    let spells = assets.iter().flat_map(|asset| {
+        let row = |it: &qm_gateway::Spell| {
+            [asset.symbol.clone() + &only(it.side), it.first.to_string(), it.last.to_string(), it.why.clone()]
+        };
+        asset.spells.iter().rev().map(row)
+    });
+    format!("{totals}\n{}", table(["<not live", "from", "to", "<because"], spells))
 }

@@ -65,6 +65,8 @@ fn upgrade(site: &mut Site, load: &Load) {
         site.terminate(&name);
         if name == "validator3" {
             site.until("its absence to be an alarm", || site.ok("status").contains("ValidatorSilent: validator3"));
+        } else if name == "relay1" {
+            site.until("its absence to be an alarm", || site.ok("status").contains("RelaySilent: relay1"));
         }
         site.start_unit(role, &name);
         site.until_healthy(&name);

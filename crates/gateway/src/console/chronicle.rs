@@ -1,7 +1,8 @@
-//! The recent slots, the bonds and the slashings. Every figure is read off certified blocks, and every time is the
-//! ledger's own.
+//! The venue's health, the recent slots, the bonds and the slashings. Every figure is read off certified blocks,
+//! and every time is the ledger's own.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use qm_audit::Dossier;
@@ -11,8 +12,13 @@ use qm_primitives::{NodeId, NodeSet, Time, Word};
 use qm_protocol::{Bulletin, Header, PacketWords, Refusal, Slashing, Venue, Verdict};
 use serde::Serialize;
 
+use crate::Listing;
+use crate::health::{Alarm, alarms};
+
 const KEPT_SLOTS: usize = 120;
 const KEPT_DOSSIERS: usize = 1024;
+/// The ledger counts as stalled once its last block is older than this and two slots.
+const STALL: Duration = Duration::from_secs(3);
 
 pub struct Chronicle {
     summary: Summary,
@@ -20,6 +26,33 @@ pub struct Chronicle {
     slashings: Vec<Slashing>,
     dossiers: Vec<Filed>,
     genesis: Bytes,
+    ledger: Option<Ledger>,
+    /// That ledger's, and the seconds of a stall for which it was worked out. It is done once, however many ask.
+    health: Option<(Option<u64>, Health)>,
+}
+
+#[derive(Serialize)]
+struct Health {
+    /// Whether an order could fill now, as far as the ledger shows.
+    trading: bool,
+    alarms: Vec<Alarm>,
+    /// By the custodian.
+    halted_assets: Vec<String>,
+}
+
+impl Health {
+    fn of(ledger: &Ledger, stalled_for: Option<Duration>) -> Self {
+        let (listing, halted) = (Listing::of(&ledger.venue().genesis), &ledger.measures().halted);
+        let last = ledger.slots().rev().find_map(|record| Some((record.verdict.as_ref()?, &record.references)));
+        let has_served = last.is_some_and(|(verdict, references)| {
+            verdict.refusal().is_none() && listing.assets().any(|asset| references.get(asset).is_some())
+        });
+        Self {
+            trading: has_served && stalled_for.is_none() && ledger.halt().is_none(),
+            alarms: alarms(ledger, stalled_for),
+            halted_assets: halted.iter().map(|&asset| listing.symbol(asset).to_owned()).collect(),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -28,6 +61,8 @@ pub struct Overview<'a> {
     summary: &'a Summary,
     /// By the console's own clock, how old the last block is.
     age_ms: u64,
+    /// Null until a block has come.
+    health: Option<&'a Health>,
     slots: Vec<&'a SlotRow>,
     slashings: Vec<SlashingRow<'a>>,
 }
@@ -114,15 +149,21 @@ impl Chronicle {
             slashings: Vec::new(),
             dossiers: Vec::new(),
             genesis: genesis.to_json().into(),
+            ledger: None,
+            health: None,
         }
     }
 
     /// Takes in a block's header, and the ledger after it.
-    pub fn read(&mut self, header: &Header, ledger: &Ledger) {
-        header.bulletins.iter().for_each(|bulletin| _ = self.read_bulletin(bulletin, ledger));
+    pub fn read(&mut self, header: &Header, ledger: Ledger) {
+        header.bulletins.iter().for_each(|bulletin| _ = self.read_bulletin(bulletin, &ledger));
         while self.slots.len() > KEPT_SLOTS {
             self.slots.pop_first();
         }
+        self.summarize(ledger);
+    }
+
+    fn summarize(&mut self, ledger: Ledger) {
         ledger.slashings().clone_into(&mut self.slashings);
 
         let (epoch, roster, summary) = (ledger.epoch_of(ledger.next_seal()), ledger.roster(), &mut self.summary);
@@ -131,9 +172,10 @@ impl Chronicle {
             NodeRow { name: node.to_string(), bond, absences, ejected: epoch.out.contains(node) }
         };
         summary.nodes = NodeId::all().map(node).collect();
-        (summary.height, summary.time, summary.epoch) = (header.height, header.time, epoch.epoch.0);
+        (summary.height, summary.time, summary.epoch) = (ledger.height(), ledger.time(), epoch.epoch.0);
         (summary.traders, summary.makers) = (roster.traders, roster.makers.into());
         (summary.tapes, summary.backlog) = (ledger.tapes(epoch.epoch).count(), ledger.backlog());
+        (self.ledger, self.health) = (Some(ledger), None);
     }
 
     /// Gives `None` for a bulletin about a slot that was sealed before the console's time.
@@ -199,7 +241,13 @@ impl Chronicle {
         self.genesis.clone()
     }
 
-    pub fn overview(&self) -> Overview<'_> {
+    pub fn overview(&mut self, now: Time) -> Overview<'_> {
+        let age = now.since(self.summary.time);
+        let stalled_for = (age > STALL + 2 * Duration::from_millis(self.summary.slot_ms.into())).then_some(age);
+        let seconds = stalled_for.map(|age| age.as_secs());
+        if self.health.as_ref().is_none_or(|(known_for, _)| *known_for != seconds) {
+            self.health = self.ledger.as_ref().map(|ledger| (seconds, Health::of(ledger, stalled_for)));
+        }
         let row = |slashing: &Slashing| {
             let filed = self.dossiers.iter().find(|filed| filed.slashing == *slashing);
             SlashingRow {
@@ -213,9 +261,45 @@ impl Chronicle {
         };
         Overview {
             summary: &self.summary,
-            age_ms: Time::now().since(self.summary.time).as_millis() as u64,
+            age_ms: age.as_millis() as u64,
+            health: self.health.as_ref().map(|(_, health)| health),
             slots: self.slots.values().collect(),
             slashings: self.slashings.iter().map(row).collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::{Stage, nodes};
+    use qm_market::{Asset, Price};
+    use qm_protocol::{References, Transaction};
+
+    use super::*;
+
+    #[test]
+    fn the_console_says_that_nothing_trades_without_prices_nodes_or_blocks() {
+        let mut stage = Stage::opened();
+        let mut chronicle = Chronicle::new(&stage.venue);
+        assert!(chronicle.overview(Time(0)).health.is_none());
+        let mut shows = |stage: &Stage, later_s, alarm: &str| {
+            chronicle.summarize(stage.ledger.clone());
+            chronicle.overview(stage.ledger.time());
+            let health = chronicle.overview(stage.ledger.time() + Duration::from_secs(later_s)).health.unwrap();
+            (health.trading, health.alarms.iter().any(|it| it.name == alarm))
+        };
+        stage.slots(2);
+        assert_eq!(shows(&stage, 0, "ReferenceStale"), (false, true));
+        let prices = vec![(Asset(0), Price(10_000)), (Asset(1), Price(10_000))];
+        let references = References { from: stage.ledger.next_seal(), prices };
+        stage.block(vec![Transaction::References(
+            stage.keyring.price_source().identity.sign(&stage.venue.id, references),
+        )]);
+        stage.slots(3);
+        assert_eq!(shows(&stage, 0, "ReferenceStale"), (true, false));
+        assert_eq!(shows(&stage, 30, "LedgerStalled"), (false, true));
+        stage.up = nodes(0..2);
+        stage.slots(8);
+        assert_eq!(shows(&stage, 0, "SlotsRefused"), (false, true));
     }
 }

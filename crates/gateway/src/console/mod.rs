@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use axum::{Json, Router, middleware, routing::get};
 use qm_audit::{Clerk, Dossier};
 use qm_net::{Halted, Meter, Settings, Shell};
-use qm_primitives::SigningKey;
+use qm_primitives::{SigningKey, Time};
 use qm_protocol::{Endpoint, Recipient, Venue};
 use tracing::warn;
 
@@ -40,7 +40,9 @@ impl Console {
         Router::new()
             .route(
                 "/v1/overview",
-                get(async |State(console): State<Self>| Json(console.chronicle().overview()).into_response()),
+                get(async |State(console): State<Self>| {
+                    Json(console.chronicle().overview(Time::now())).into_response()
+                }),
             )
             .route("/genesis.json", get(genesis))
             .route("/evidence/{name}", get(evidence))
@@ -71,8 +73,8 @@ impl Console {
             let dossiers = match reader.report().await {
                 Ok(Read::Block(read)) => {
                     let (block, ledger) = *read;
-                    self.chronicle().read(&block.certificate.header, &ledger);
                     on_block(ledger.height());
+                    self.chronicle().read(&block.certificate.header, ledger);
                     clerk.observe(&block)
                 }
                 Ok(Read::Evidence(dossier)) => vec![*dossier],

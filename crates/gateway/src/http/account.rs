@@ -100,6 +100,8 @@ async fn trades<K: Keeper>(
 /// A trader may send it what `POST /v1/orders` takes, and a maker what `POST /v1/rules` takes. A browser gives the
 /// token by offering two protocols: `bearer`, and the token.
 ///
+/// A maker may also send `{"type": "pull"}`, which may have a `symbol` and a `side`. It is answered by a `rules` event.
+///
 /// A trader may also send `{"type": "cancel", "id"}`, `{"type": "replace", "id", "order"}`, `{"type": "halt"}`, and
 /// `{"type": "cancel_all"}`, which may have a `symbol` and a `side`. Each is answered by a `cancel` event.
 /// `{"type": "parent"}` with what `POST /v1/parents` takes, and `{"type": "cancel_parent", "id"}`, get a `parent` event.

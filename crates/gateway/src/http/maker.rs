@@ -6,8 +6,8 @@ use axum::{Json, Router, routing::get, routing::post};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
-use super::extract::{Body, Options, Page};
-use crate::{Code, Fill, Maker, Problem, Quoting, Role, RuleSet, User};
+use super::extract::{Body, Options, Page, parse};
+use crate::{Activity, Code, Fill, Maker, Problem, Quoting, Reset, Role, RuleSet, Scope, User};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -15,7 +15,7 @@ use crate::{Code, Fill, Maker, Problem, Quoting, Role, RuleSet, User};
         title = "Quillmark maker",
         description = "One maker's own daemon. Nobody else sees its rules, its quotes or its fills."
     ),
-    paths(quoting, replace, pull, reset, fills)
+    paths(quoting, replace, pull, unpull, reset, fills, activity)
 )]
 pub struct Api;
 
@@ -23,6 +23,8 @@ pub fn routes() -> Router<Maker> {
     Router::new()
         .route("/v1/rules", get(quoting).post(replace))
         .route("/v1/pull", post(pull))
+        .route("/v1/unpull", post(unpull))
+        .route("/v1/activity", get(activity))
         .route("/v1/reset", post(reset))
         .route("/v1/fills", get(fills))
 }
@@ -36,7 +38,7 @@ async fn quoting(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
     maker.quoting().await.map(Json)
 }
 
-/// Replaces the rules for some assets, from the next packet. They lapse after `life_slots`, and the file's come back.
+/// Replaces the rules for some assets, from the next packet. They lapse after `life_slots`, and the file's come back unless `on_lapse` is `stop`.
 ///
 /// The file's floor, ceiling, guards and cap hold all along. A rule with no fills stops its asset until another is sent.
 #[utoipa::path(post, path = "/v1/rules", request_body = RuleSet, responses(
@@ -47,43 +49,87 @@ async fn replace(State(maker): State<Maker>, Body(rules): Body<RuleSet>) -> Resu
     maker.stream(rules).await.map(Json)
 }
 
-/// Quotes nothing from the next packet on, across restarts too, until the maker is reset.
-#[utoipa::path(post, path = "/v1/pull", responses(
+/// Pulls quotes from the next packet on, across restarts too.
+///
+/// With no `symbol` and no `side` it halts the maker, until a reset. With either, those quotes are pulled until an unpull.
+#[utoipa::path(post, path = "/v1/pull", params(Scope), responses(
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn pull(State(maker): State<Maker>, Extension(user): Extension<User>) -> Result<Json<Quoting>, Problem> {
-    let mut quoting = maker.pull().await?;
+async fn pull(
+    State(maker): State<Maker>,
+    Extension(user): Extension<User>,
+    Options(scope): Options<Scope>,
+    body: Bytes,
+) -> Result<Json<Quoting>, Problem> {
+    // A scope in the body is not overlooked, and no other body keeps everything from being pulled.
+    let scope = if scope == Scope::default() { parse(&body).unwrap_or_default() } else { scope };
+    let mut quoting = maker.pull_only(scope).await?;
     if user.role == Role::Halt {
-        quoting.rules.clear();
-        quoting.not_live.clear();
+        (quoting.rules, quoting.not_live, quoting.trimmed) = Default::default();
     }
     Ok(Json(quoting))
+}
+
+/// Ends the pulls of an asset or a side, or all of those. A halt stays until a reset.
+#[utoipa::path(post, path = "/v1/unpull", params(Scope), responses(
+    (status = 200, body = Quoting, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn unpull(
+    State(maker): State<Maker>,
+    Options(scope): Options<Scope>,
+    body: Bytes,
+) -> Result<Json<Quoting>, Problem> {
+    refuse_body("unpull", &body)?;
+    maker.unpull(scope).await.map(Json)
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Reset {
+struct ResetOnly {
     /// Accept this asset's present reference after a jump, and do nothing else.
     symbol: Option<String>,
+    /// End the halt by this asset's cap and start its window afresh, and do nothing else.
+    cap: Option<String>,
 }
 
-/// Quotes again after a pull or a cap, and starts the caps' windows afresh.
-#[utoipa::path(post, path = "/v1/reset", params(Reset), responses(
+/// Quotes again after a whole pull or a cap, and starts the caps' windows afresh. Pulls of an asset or a side stay.
+#[utoipa::path(post, path = "/v1/reset", params(ResetOnly), responses(
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn reset(
     State(maker): State<Maker>,
-    Options(reset): Options<Reset>,
+    Options(only): Options<ResetOnly>,
     body: Bytes,
 ) -> Result<Json<Quoting>, Problem> {
-    // A symbol that was overlooked would make this the reset that ends a pull.
+    refuse_body("reset", &body)?;
+    let reset = match (only.symbol, only.cap) {
+        (None, None) => Reset::Halts,
+        (Some(symbol), None) => Reset::Jump(symbol),
+        (None, Some(symbol)) => Reset::Cap(symbol),
+        (Some(_), Some(_)) => return Err(Code::Malformed.because("give `symbol` or `cap`, and not both")),
+    };
+    maker.reset(reset).await.map(Json)
+}
+
+/// A symbol that was overlooked there would end every pull.
+fn refuse_body(path: &str, body: &[u8]) -> Result<(), Problem> {
     if body.trim_ascii() != b"null" && body.iter().any(u8::is_ascii_alphanumeric) {
-        return Err(Code::Malformed.because("a reset takes no body: name an asset as in /v1/reset?symbol=ACME"));
+        return Err(Code::Malformed.because(format!("this takes no body: name an asset as in /v1/{path}?symbol=ACME")));
     }
-    maker.reset(reset.symbol).await.map(Json)
+    Ok(())
+}
+
+/// For each asset since the daemon started: in how many slots its quotes were live, and why not in the others.
+#[utoipa::path(get, path = "/v1/activity", responses(
+    (status = 200, body = [Activity], description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn activity(State(maker): State<Maker>) -> Result<Json<Vec<Activity>>, Problem> {
+    maker.activity().await.map(Json)
 }
 
 /// The fills, newest first.

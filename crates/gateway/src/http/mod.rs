@@ -48,9 +48,9 @@ pub fn trader(desk: Desk, access: Access) -> Router {
     )
 }
 
-/// A maker's interface.
+/// A maker's interface and page.
 pub fn maker(maker: Maker, access: Access) -> Router {
-    assemble(maker::routes().merge(account::routes()).with_state(maker), Router::new(), maker::Api::openapi(), access)
+    assemble(maker::routes().merge(account::routes()).with_state(maker), pages::maker(), maker::Api::openapi(), access)
 }
 
 fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, access: Access) -> Router {

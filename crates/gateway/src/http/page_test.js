@@ -2,8 +2,8 @@
 
 const assert = require("node:assert/strict");
 
-// All but its import, and the loop that follows the daemon.
-const source = require("node:fs").readFileSync(0, "utf8").replace(/^import .*$/m, "").split("\nsetInterval(")[0];
+// All but its imports, and the loop that follows the daemon.
+const source = require("node:fs").readFileSync(0, "utf8").replace(/^(import .*$|export )/gm, "").split("\nsetInterval(")[0];
 
 // Loads the page in a new tab of the browser that has this storage.
 function open(localStorage = {}, account = "trader0") {
@@ -14,12 +14,12 @@ function open(localStorage = {}, account = "trader0") {
   });
   let typed;
   const globals = {
-    $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: (id, cells) => ($(id).cells = cells), showLink: nothing, addEventListener: nothing,
+    $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: (id, cells) => ($(id).cells = cells), showLink: (...shown) => ($("link").shown = shown), addEventListener: nothing,
     location: {}, localStorage, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
     FormData: function () { return Object.entries({ side: "buy", size: "1", symbol: "ACME", limit: "1", retry_slots: "0", ...typed }); },
     fetch: (path, { body }) => new Promise((resolve, reject) => body && calls.push({ ...JSON.parse(body), path, resolve, reject })),
   };
-  const page = new Function(...Object.keys(globals), `${source}; return { showStatus, showOrders, takeQuotes, showQuotes }`)(...Object.values(globals));
+  const page = new Function(...Object.keys(globals), `${source}; return { showStatus, showOrders, takeQuotes, showQuotes, showFailure }`)(...Object.values(globals));
   const { showStatus } = page;
   let settled = 0;
   showStatus({ settled, account });
@@ -28,7 +28,7 @@ function open(localStorage = {}, account = "trader0") {
     typed = changes;
     showStatus({ settled: ++settled, account });
     const handled = elements.ticket.handle({ preventDefault: nothing });
-    const { id, size, resolve, reject } = calls.pop() ?? {};
+    const { id, size, limit, resolve, reject } = calls.pop() ?? {};
     const answer = async (error) => {
       const status = { taken: 201, known: 200 }[error];
       if (error === "silence") reject(new TypeError());
@@ -36,7 +36,7 @@ function open(localStorage = {}, account = "trader0") {
       await handled;
       return elements.refusal.textContent;
     };
-    return { id, size, answer };
+    return { id, size, limit, answer };
   };
   // Each is a text and a button.
   const listed = () => $("unanswered").children.map((line) => line.children);
@@ -117,6 +117,19 @@ function checkNumbers() {
     }
   }
   assert.equal(open()({ size: " 15 " }).size, 15);
+  assert.deepEqual(["101,25", "101,5", "1,012"].map((limit) => open()({ limit }).limit), ["101.25", "101.5", "1,012"]);
+}
+
+function checkBadNews() {
+  const tab = open();
+  tab.showStatus({ ready: false, halted: "the venue is halted", trouble: "the venue is halted", alarm: "a forged packet" });
+  assert.deepEqual([tab.$("notice").textContent, tab.$("send").disabled], ["the venue is halted\nAlarm: a forged packet", true]);
+  tab.showOrders({ number: 1, revision: 1, state: "filled" }, { number: 1, revision: 2, state: "void" });
+  assert.match(tab.$("blotter").cells[0][5], /undone/);
+  tab.showStatus({ ready: true });
+  assert.deepEqual([tab.$("notice").hidden, tab.$("link").shown[2]], [true, undefined]);
+  tab.showFailure(new TypeError());
+  assert.match(tab.$("link").shown[2], /does not answer/);
 }
 
 async function checkStops() {
@@ -146,6 +159,7 @@ function checkReferences() {
 
 (async () => {
   checkNumbers();
+  checkBadNews();
   checkReferences();
   await checkStops();
   for (const answers of [["taken"], ["not_ready"], ["bad_price"], ["bad_price", "not_ready"], ["silence", "taken"], ["silence", "id_in_use"]]) {

@@ -10,6 +10,10 @@ pub fn trader() -> Router {
     site(include_str!("../../web/trader.html"), include_str!("../../web/trader.js"))
 }
 
+pub fn maker() -> Router {
+    site(include_str!("../../web/maker.html"), include_str!("../../web/maker.js"))
+}
+
 pub fn console() -> Router {
     site(include_str!("../../web/console.html"), include_str!("../../web/console.js"))
 }
@@ -19,6 +23,7 @@ fn site(page: &'static str, script: &'static str) -> Router {
         ("/", HTML, page),
         ("/page.js", SCRIPT, script),
         ("/common.js", SCRIPT, include_str!("../../web/common.js")),
+        ("/daemon.js", SCRIPT, include_str!("../../web/daemon.js")),
         ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
         ("/mark.svg", "image/svg+xml", include_str!("../../web/mark.svg")),
     ];

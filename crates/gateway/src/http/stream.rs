@@ -77,13 +77,24 @@ impl Streamed for Blotter {
     }
 }
 
+/// What a maker may send besides rules, which have no `type`.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum MakerInstruction {
+    Pull(crate::Scope),
+}
+
 impl Streamed for Quoter {
     fn is_brake(message: &[u8]) -> bool {
-        only_stops(message)
+        only_stops(message) || parse::<MakerInstruction>(message).is_ok()
     }
 
     async fn obey(maker: &Office<Self>, message: &[u8], _: &User) -> Result<Option<Event>, Problem> {
-        maker.stream(parse(message)?).await.map(|quoting| Some(Event::Rules(quoting)))
+        if parse::<Typed>(message)?.r#type.is_none() {
+            return Ok(Some(Event::Rules(maker.stream(parse(message)?).await?)));
+        }
+        let MakerInstruction::Pull(scope) = parse(message)?;
+        Ok(Some(Event::Rules(maker.pull_only(scope).await?)))
     }
 }
 

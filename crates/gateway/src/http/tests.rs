@@ -345,6 +345,33 @@ fn a_stop_reaches_the_desk_though_every_connection_is_taken() {
 }
 
 #[test]
+fn a_pull_that_names_an_asset_or_a_side_takes_only_that_at_every_door_and_only_an_unpull_ends_it() {
+    let daemon = Daemon::start_maker();
+    let pulled = |list: &str| format!(r#""halted":null,"halted_only":[],"pulled":[{list}]"#);
+    let (bids, bolt) = (r#"{"symbol":"ACME","side":"bid"}"#, r#"{"symbol":"BOLT","side":"both"}"#);
+    daemon.expect(&daemon.request("POST /v1/pull?symbol=ACNE", ""), 422, "use one of ACME");
+    daemon.expect(&daemon.request("POST /v1/pull?side=buy", ""), 400, "`bid`");
+    daemon.expect(&daemon.request("POST /v1/pull?symbol=ACME&side=bid", ""), 200, &pulled(bids));
+    daemon.expect(&daemon.request("POST /v1/pull", r#"{"symbol": "BOLT"}"#), 200, &pulled(&format!("{bids},{bolt}")));
+    daemon.expect(&daemon.request("POST /v1/unpull", r#"{"symbol": "BOLT"}"#), 400, "?symbol=");
+    daemon.expect(&daemon.request("POST /v1/unpull?symbol=ACME", ""), 200, &pulled(bolt));
+    daemon.expect(&daemon.request("POST /v1/reset", ""), 200, &pulled(bolt));
+    daemon.expect(&daemon.request("POST /v1/unpull", ""), 200, &pulled(""));
+
+    let mut stream = daemon.stream();
+    let mut answers = |message: &str, answer: &str| {
+        stream.send(Message::text(message)).unwrap();
+        stream.send(Message::text("end")).unwrap();
+        let events = std::iter::repeat_with(|| stream.read().unwrap().to_string());
+        let events = Vec::from_iter(events.take_while(|event| !event.contains("not JSON")));
+        assert!(events.iter().any(|event| event.contains(answer)), "{events:?}");
+    };
+    answers(r#"{"type": "pull", "symbl": "ACME"}"#, "unknown field");
+    answers(r#"{"type": "pull", "symbol": "ACME", "side": "bid"}"#, &pulled(bids));
+    answers(r#"{"type": "pull"}"#, "the quotes were pulled");
+}
+
+#[test]
 fn a_reset_with_its_symbol_in_the_body_ends_no_pull() {
     let daemon = Daemon::start_maker();
     for empty in ["", "null", "{}", r#"{"": ""}"#] {
@@ -401,7 +428,8 @@ fn the_page_keeps_an_id_just_while_an_order_with_it_may_have_got_through() {
     else {
         return eprintln!("the page was not tested: install Node.js");
     };
-    node.stdin.take().unwrap().write_all(include_bytes!("../../web/trader.js")).unwrap();
+    let source = concat!(include_str!("../../web/daemon.js"), include_str!("../../web/trader.js"));
+    node.stdin.take().unwrap().write_all(source.as_bytes()).unwrap();
     assert!(node.wait().unwrap().success());
 }
 

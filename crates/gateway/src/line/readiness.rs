@@ -12,6 +12,7 @@ use crate::{Code, Holdings, Problem, Quotes, Status};
 const MOST_UNSENT_SLOTS: u64 = 12;
 /// For this long after its start a trader does not call itself ready if it takes only some ids.
 const EXPECTANT_SLOTS: u64 = 20;
+const UNOPENED: &str = "the venue has not opened yet, or the daemon has only just started";
 
 impl Line {
     /// The first slot whose packets have yet to be frozen, once the client has begun to send.
@@ -21,19 +22,20 @@ impl Line {
 
     /// The same, if what is put in them can reach the venue.
     pub(crate) fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
-        let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: try again in a moment"));
-        if let Some(halted) = &self.status.halted {
-            return Err(Code::NotReady
-                .because(format!("{halted}. Nothing was sent: ask the custodian for your final balances")));
-        }
-        if self.links.is_empty() {
-            return Err(not_ready("the daemon can reach none of its relays"));
-        }
-        if let Some(why) = self.silence {
-            return Err(not_ready(&why.to_string()));
-        }
-        self.first_unfrozen(now)
-            .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))
+        let advice = match self.status.halted {
+            Some(_) => "ask the custodian for your final balances",
+            None => "try again in a moment",
+        };
+        let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: {advice}"));
+        self.why_cut_off().map_or(Ok(()), |why| Err(not_ready(&why)))?;
+        self.first_unfrozen(now).ok_or_else(|| not_ready(UNOPENED))
+    }
+
+    /// Why nothing that the daemon is given can reach the venue.
+    pub(crate) fn why_cut_off(&self) -> Option<String> {
+        let unlinked = self.links.is_empty().then(|| "the daemon can reach none of its relays".into());
+        let unopened = self.status.sent.is_none().then(|| UNOPENED.into());
+        self.status.halted.clone().or(unlinked).or(self.silence.map(|why| why.to_string())).or(unopened)
     }
 
     /// The slot that a maker's quotes are for. If the clock shows one that is far beyond the client's, it may be wrong.
@@ -109,7 +111,7 @@ impl Line {
         let ready = ready && !self.expects_an_archive();
         Status {
             ready: ready && !self.is_behind && self.journal_fails_until.is_none() && why_not.is_none(),
-            trouble: why_not.or(doubt).or_else(|| self.status.trouble.clone()),
+            trouble: why_not.or(doubt).or_else(|| self.status.trouble.clone()).or_else(|| self.why_cut_off()),
             // A restarted client goes back for its proofs, and the records do not.
             settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),
             relays: self.links.len(),

@@ -2,25 +2,37 @@
 //!
 //! | module | does |
 //! | --- | --- |
-//! | `rule` | reads a rule, checks its bounds, and prices it on the ladder |
+//! | `spec`, `view` | what a maker writes, and what it is shown |
+//! | `rule` | checks a rule's bounds, and prices it on the ladder |
 //! | `protection` | the guard on reference prices, and the caps over a window |
+//! | `position` | applies one asset's rule, pulls and caps |
+//! | `funds` | trims the fills of all assets to what the maker holds |
+//! | `activity` | counts the slots in which quotes were live, and keeps why they were not |
 //! | `anchor` | tells records that have been put back from those that a crash has left |
 //! | `quoter` | gives the client the next packet's quotes, and keeps the fills |
 
+mod activity;
 mod anchor;
+mod funds;
+mod position;
 mod protection;
 mod quoter;
 mod rule;
+mod spec;
 #[cfg(test)]
 mod tests;
+mod view;
 
 use qm_market::{Account, MakerId};
 use qm_primitives::Time;
 
+pub use activity::{Activity, Spell};
 pub(crate) use anchor::Anchor;
 pub(crate) use protection::Stops;
-pub use quoter::{Fill, Quoter, Quoting, Shortfall, Standing};
-pub use rule::{BandOffer, Cap, Inventory, Offer, RuleCheck, RuleSet, RuleSpec, Sides};
+pub use quoter::{Quoter, Reset};
+pub use rule::RuleCheck;
+pub use spec::{Cap, Inventory, Number, OnLapse, RuleSet, RuleSpec, Scope, SidePrices, Sides};
+pub use view::{BandOffer, Fill, Offer, Quoting, Shortfall, Standing};
 
 use crate::line::Line;
 use crate::{Office, Problem, Setup, SetupError};
@@ -36,7 +48,8 @@ impl Maker {
     }
 
     /// Replaces the rules for some assets, from the next packet. They lapse if whatever sends them dies, and the
-    /// daemon's own rules then come back. The bounds of those hold all along, and a rule with no fills never lapses.
+    /// daemon's own rules then come back, unless either says to stop.
+    /// The bounds of those hold all along, and a rule with no fills never lapses.
     pub async fn stream(&self, rules: RuleSet) -> Result<Quoting, Problem> {
         self.command(move |quoter, line| quoter.stream(line, Time::now(), &rules).map(drop), view).await
     }
@@ -50,10 +63,27 @@ impl Maker {
         self.command(pull, view).await
     }
 
-    /// Quotes again after a pull or a cap, and starts the caps' windows afresh. With a symbol, it instead accepts that
-    /// asset's present reference after a jump.
-    pub async fn reset(&self, symbol: Option<String>) -> Result<Quoting, Problem> {
-        self.command(move |quoter, line| quoter.reset(line, Time::now(), symbol.as_deref()).map(drop), view).await
+    /// Pulls these quotes until they are [unpulled](Self::unpull). A scope that names nothing is a whole [pull](Self::pull).
+    pub async fn pull_only(&self, scope: Scope) -> Result<Quoting, Problem> {
+        if scope == Scope::default() {
+            return self.pull().await;
+        }
+        self.command(move |quoter, line| quoter.set_pulled(line, Time::now(), &scope, true).map(drop), view).await
+    }
+
+    /// Ends the pulls by name of these quotes. A halt stays.
+    pub async fn unpull(&self, scope: Scope) -> Result<Quoting, Problem> {
+        self.command(move |quoter, line| quoter.set_pulled(line, Time::now(), &scope, false).map(drop), view).await
+    }
+
+    /// Ends a halt, or the stop after a jump. Pulls by name stay.
+    pub async fn reset(&self, reset: Reset) -> Result<Quoting, Problem> {
+        self.command(move |quoter, line| quoter.reset(line, Time::now(), &reset).map(drop), view).await
+    }
+
+    /// How each asset has fared since the daemon started.
+    pub async fn activity(&self) -> Result<Vec<Activity>, Problem> {
+        self.call(|quoter, _| Ok(quoter.activity())).await
     }
 
     /// The rules, what they quote, and why any does not.

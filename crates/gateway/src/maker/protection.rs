@@ -12,7 +12,8 @@
 //! One packet of an edition that the records never had is proof. So is the folder's own [anchor](super::anchor), which
 //! needs no packet.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
 use std::ops::Range;
 
 use qm_client::Gaps;
@@ -20,8 +21,11 @@ use qm_market::{Asset, BANDS, Book, Limits, Price, Quote, Side, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Identity;
-use super::rule::{Cap, WINDOW_SLOTS};
+use super::rule::WINDOW_SLOTS;
+use super::spec::Cap;
 
+/// When a stop lapses.
+pub(super) const NEVER: Slot = Slot(u64::MAX);
 /// A reference is compared with all those of this many slots, so that it cannot creep past the guard in small steps.
 const JUMP_WINDOW_SLOTS: u64 = 60;
 /// Editions are counted in runs of up to this many, each from a random start, and so many runs are kept.
@@ -36,6 +40,12 @@ pub(super) type Volume = [u64; 2];
 pub struct Stops {
     /// Why nothing is quoted.
     pub(super) halted: Option<String>,
+    /// The assets and the traders' sides whose quotes are pulled by name.
+    #[serde(default)]
+    pub(super) pulled: BTreeSet<(u8, Side)>,
+    /// By asset.
+    #[serde(default)]
+    pub(super) capped: BTreeMap<u8, CapHalt>,
     /// By asset, the two references of a jump that has not been accepted.
     pub(super) jumps: BTreeMap<u8, [u32; 2]>,
     /// By asset, the references that the guard compares with.
@@ -47,6 +57,9 @@ pub struct Stops {
     pub(super) has_had_cap: bool,
     /// The fills up to this number count towards no cap: they are too old, or from before the last reset.
     pub(super) forgiven: u64,
+    /// The same by asset, after a reset of its cap alone.
+    #[serde(default)]
+    pub(super) forgiven_in: BTreeMap<u8, u64>,
     /// The slots in which the daemon ran on these records, or that it has read since, or that a reset has answered for.
     pub(super) accounted_for: Gaps,
     /// The latest editions, oldest first. New records have edition zero.
@@ -68,7 +81,8 @@ impl Stops {
     /// own, as another may have gone on from the same copy.
     pub(super) fn revise(&mut self, stored: &Self, has_own_run: bool) -> bool {
         let is_same = (&self.halted, &self.jumps, &self.streamed_until, self.has_had_cap)
-            == (&stored.halted, &stored.jumps, &stored.streamed_until, stored.has_had_cap);
+            == (&stored.halted, &stored.jumps, &stored.streamed_until, stored.has_had_cap)
+            && (&self.pulled, &self.capped) == (&stored.pulled, &stored.capped);
         if is_same || self.editions != stored.editions {
             return false;
         }
@@ -81,6 +95,35 @@ impl Stops {
             }
         }
         true
+    }
+}
+
+/// An asset has reached its cap.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct CapHalt {
+    /// The field's name.
+    pub bound: String,
+    pub slot: Slot,
+    /// The first slot whose report may end it.
+    pub until: Slot,
+}
+
+impl CapHalt {
+    pub fn pause(&self) -> u64 {
+        if self.until == NEVER { u64::MAX } else { self.until.0 - self.slot.0 }
+    }
+
+    pub fn advice(&self, symbol: &str) -> String {
+        match self.until {
+            NEVER => format!("it {self}. To quote it again, run `quillmark rule reset --cap {symbol}`"),
+            until => format!("it {self}, and rests until slot {until} has passed and the window has room"),
+        }
+    }
+}
+
+impl fmt::Display for CapHalt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "reached its {} in slot {}", self.bound, self.slot)
     }
 }
 
@@ -234,7 +277,7 @@ impl Room {
     }
 }
 
-fn books(asset: Asset, side: Side) -> impl Iterator<Item = Book> {
+pub(super) fn books(asset: Asset, side: Side) -> impl Iterator<Item = Book> {
     (0..BANDS as u8).map(move |band| Book { asset, side, band })
 }
 

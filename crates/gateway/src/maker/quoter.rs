@@ -7,136 +7,43 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qm_client::{Command, Recalled, Report, Settled};
-use qm_market::{Asset, Holding, MakerId, Price, Quote, ReferencePrices, Side, Slot};
+use qm_market::{Asset, MakerId, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Announced;
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use super::Anchor;
-use super::protection::{Exposure, Room, Stops};
-use super::rule::{Cap, Rule, WINDOW_SLOTS};
+use super::activity::{Activity, ActivityLog};
+use super::funds::Funds;
+use super::position::{Position, fills, is_quoted};
+use super::protection::NEVER;
+use super::rule::{Rule, WINDOW_SLOTS};
 use crate::line::Line;
 use crate::store::{Entry, disk};
-use crate::{Event, Keeper, Offer, Problem, RuleSet, RuleSpec, StoreError};
+use crate::{
+    Event, Fill, Keeper, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, Shortfall, Sides, Standing, StoreError,
+};
 
 const FILLS_IN_A_READ: usize = 1000;
 /// A crash can leave one packet that the records do not know of, and a few crashes in a row a few.
 const STRAY_PACKETS: u32 = 2;
-/// When a streamed rule with no fills lapses.
-const NEVER: Slot = Slot(u64::MAX);
-const STOPPED: &str = "a streamed rule with no fills has stopped it: send another rule to quote it again";
+const STOPPED: &str =
+    "a streamed rule has stopped it, by lapsing or by having no fills: send another to quote it again";
+const UNANNOUNCED: &str = "the slot's references have not come";
 const OLD_RECORDS: &str = "its records may not be its latest";
 const CHECK_STOPS: &str = "so they may lack a pull, a cap or a stop. Check the rules, and run `quillmark rule reset`";
 
-/// What one of a maker's quotes traded in one slot. It never says with whom.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-pub struct Fill {
-    /// Counted from 1.
-    pub number: u64,
-    /// The slot.
-    pub slot: u64,
-    /// The asset.
-    pub symbol: String,
-    /// The maker's own side: `buy` or `sell`.
-    #[schema(value_type = String, pattern = "^(buy|sell)$")]
-    pub side: Side,
-    /// How many orders the quote took.
-    pub orders: u8,
-    /// Their total size.
-    pub lots: u32,
-    /// For each lot.
-    pub price: String,
-    /// The venue has since been halted at the balances from before it. So it did not trade.
-    pub void: bool,
-}
+/// What is worth an event: the halt and the pulls; each rule, whether it is streamed, why it is withheld and whether it is in
+/// force; and the holdings that fell short or are trimmed to. That prices have moved with a reference is not.
+type Gist = (Option<String>, Vec<Scope>, Vec<(RuleSpec, bool, Option<String>, bool)>, [Vec<String>; 2]);
 
-/// A maker's rules, and how they fare. Nobody else is told any of it.
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Quoting {
-    /// The slot of the next packet. Earlier packets have gone, and may still fill. Null until the daemon is ready.
-    pub slot: Option<u64>,
-    /// Why nothing is quoted until the maker is reset.
-    pub halted: Option<String>,
-    /// One for each asset that has a rule.
-    pub rules: Vec<Standing>,
-    /// Why quotes were not live in the last result.
-    pub not_live: Vec<Shortfall>,
-}
-
-/// The rule for one asset.
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Standing {
-    /// As it was written.
-    pub rule: RuleSpec,
-    /// For a streamed rule that has fills, the first slot without it.
-    pub lapses: Option<u64>,
-    /// Whether a streamed rule with no fills has stopped the asset. That lasts until another is streamed for it.
-    pub stopped: bool,
-    /// What the next packet holds, so far.
-    pub offer: Offer,
-    /// Why that is nothing.
-    pub withheld: Option<String>,
-    /// Whether the last result held quotes of this rule's.
-    pub in_force: bool,
-}
-
-/// A holding that did not cover its quotes' worst case, so that none of them was live.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Shortfall {
-    /// `cash`, which all bids need, or the symbol whose asks were not live.
-    pub holding: String,
-    /// What would have been enough.
-    pub needs: String,
-}
-
-/// What is worth an event: the halt; each rule, whether it is streamed, why it is withheld and whether it is in force;
-/// and the holdings that fell short. That prices have moved with a reference is not.
-type Gist = (Option<String>, Vec<(RuleSpec, bool, Option<String>, bool)>, Vec<String>);
-
-/// All that is kept for one asset.
-#[derive(Default)]
-struct Position {
-    own: Option<Rule>,
-    /// With the first slot that it is not for.
-    streamed: Option<(Rule, Slot)>,
-    /// The first slot for which the standing rule was the same as now.
-    since: Slot,
-    in_force: bool,
-    withheld: Option<String>,
-    exposure: Exposure,
-}
-
-impl Position {
-    fn rule(&self) -> Option<&Rule> {
-        self.streamed.as_ref().map(|(rule, _)| rule).or(self.own.as_ref())
-    }
-
-    /// A program that streams rules cannot lift the file's cap.
-    fn caps(&self) -> impl Iterator<Item = (Cap, &Rule)> {
-        let rules = self.own.iter().chain(self.streamed.as_ref().map(|(rule, _)| rule));
-        rules.filter_map(|rule| Some((rule.spec.cap?, rule)))
-    }
-
-    /// Judges the reference that a packet is about to be priced on, and no other. So a reset accepts just what the maker
-    /// is shown. A spell with no rule is a gap, in which the guard keeps the last reference that it saw.
-    fn guard(&self, stops: &mut Stops, asset: Asset, slot: Slot, reference: Price) {
-        let window = stops.windows.entry(asset.0).or_default();
-        if self.rule().is_some() || window.is_empty() {
-            window.push(slot, reference);
-        }
-        if let Some(jump) = self.rule().and_then(|rule| window.jump(rule.max_jump?)) {
-            stops.jumps.entry(asset.0).or_insert(jump);
-        }
-    }
-
-    fn set_streamed(&mut self, streamed: Option<(Rule, Slot)>, from: Slot) {
-        let before = self.rule().map(|rule| rule.spec.clone());
-        self.streamed = streamed;
-        if self.rule().map(|rule| &rule.spec) != before.as_ref() {
-            (self.since, self.in_force) = (from, false);
-        }
-    }
+/// What a reset ends.
+pub enum Reset {
+    /// Every halt. All caps' windows start afresh.
+    Halts,
+    /// The halt by this asset's cap. Its window starts afresh.
+    Cap(String),
+    /// The stop after a jump in this asset's reference. The present one is accepted.
+    Jump(String),
 }
 
 /// What a [`Maker`](crate::Maker) keeps.
@@ -158,12 +65,16 @@ pub struct Quoter {
     /// The slots for which the client has been given quotes, and that it has not sent.
     quoted: BTreeSet<Slot>,
     not_live: Vec<Shortfall>,
+    funds: Funds,
+    /// The holdings that the next packet is trimmed to.
+    trimmed: Vec<Shortfall>,
+    activity: ActivityLog,
     told: Gist,
 }
 
 impl Quoter {
     pub(crate) fn load(maker: MakerId, mut own: BTreeMap<Asset, Rule>, line: &mut Line) -> Result<Self, StoreError> {
-        let position = |asset| Position { own: own.remove(&asset), ..Position::default() };
+        let position = |asset| Position::new(asset, own.remove(&asset));
         let mut positions = Vec::from_iter(line.listing.assets().map(position));
         let (mut before, mut counted) = (u64::MAX, VecDeque::new());
         'fills: while let fills @ [.., oldest] = &line.store.latest::<Fill>(before, FILLS_IN_A_READ)?[..] {
@@ -172,14 +83,32 @@ impl Quoter {
                     break 'fills;
                 }
                 let asset = line.listing.asset(&fill.symbol).map_err(|_| StoreError::Damaged)?;
-                positions[asset.index()].exposure.fill(Slot(fill.slot), opposite(fill.side), fill.lots);
+                if line.mark.stops.forgiven_in.get(&asset.0).is_none_or(|&last| last < fill.number) {
+                    positions[asset.index()].exposure.fill(Slot(fill.slot), opposite(fill.side), fill.lots);
+                }
                 counted.push_front((fill.number, Slot(fill.slot)));
             }
             before = oldest.number;
         }
         let (announced, first_sent, strays, edition, packet, quoted, not_live, told) = Default::default();
-        let mut quoter =
-            Self { maker, positions, counted, announced, first_sent, strays, edition, packet, quoted, not_live, told };
+        let (funds, trimmed, activity) = Default::default();
+        let mut quoter = Self {
+            maker,
+            positions,
+            counted,
+            announced,
+            first_sent,
+            strays,
+            edition,
+            packet,
+            quoted,
+            not_live,
+            funds,
+            trimmed,
+            activity,
+            told,
+        };
+        quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
         if Anchor::belie(&Anchor::find(&line.folder).map_err(disk)?, &line.mark.stops) {
             line.mark.stops.halted.get_or_insert(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
             // The halt is on disk before its grounds are taken away.
@@ -200,8 +129,9 @@ impl Quoter {
         for (asset, rule) in checked {
             let position = &mut self.positions[asset.index()];
             let lapses = if rule.has_fills() { Slot(slot.0 + u64::from(rules.life_slots)) } else { NEVER };
-            position.set_streamed(Some((position.own.iter().fold(rule, Rule::bounded_by), lapses)), slot);
-            line.mark.stops.streamed_until.insert(asset.0, lapses);
+            let rule = position.own.iter().fold(rule, Rule::bounded_by);
+            line.mark.stops.streamed_until.insert(asset.0, if rule.on_lapse == OnLapse::Stop { NEVER } else { lapses });
+            position.set_streamed(Some((rule, lapses)), slot);
         }
         Ok(self.requote(line, now))
     }
@@ -211,18 +141,46 @@ impl Quoter {
         self.requote(line, now)
     }
 
-    pub(crate) fn reset(&mut self, line: &mut Line, now: Time, symbol: Option<&str>) -> Result<Quoting, Problem> {
+    /// Pulls some of the quotes, or ends that. Neither a rule nor a reset does.
+    pub(crate) fn set_pulled(
+        &mut self,
+        line: &mut Line,
+        now: Time,
+        scope: &Scope,
+        is_pulled: bool,
+    ) -> Result<Quoting, Problem> {
+        let named = scope.symbol.as_deref().map(|symbol| line.listing.asset(symbol)).transpose()?;
+        let pulled = &mut line.mark.stops.pulled;
+        for asset in line.listing.assets().filter(|&asset| named.is_none_or(|named| named == asset)) {
+            for side in Side::BOTH.into_iter().filter(|&side| scope.side.unwrap_or_default().face(side)) {
+                _ = if is_pulled { pulled.insert((asset.0, side)) } else { pulled.remove(&(asset.0, side)) };
+            }
+        }
+        Ok(self.requote(line, now))
+    }
+
+    pub(crate) fn reset(&mut self, line: &mut Line, now: Time, reset: &Reset) -> Result<Quoting, Problem> {
         let stops = &mut line.mark.stops;
-        if let Some(symbol) = symbol {
-            let asset = line.listing.asset(symbol)?;
-            stops.jumps.remove(&asset.0);
-            stops.windows.entry(asset.0).or_default().accept();
-        } else {
-            (stops.halted, stops.has_had_cap, stops.forgiven) = (None, false, line.mark.entries);
-            self.positions.iter_mut().for_each(|position| position.exposure.forgive());
-            self.counted.clear();
-            stops.accounted_for.insert(Slot(0)..self.first_sent.unwrap_or_default());
-            line.waive_doubts();
+        match reset {
+            Reset::Jump(symbol) => {
+                let asset = line.listing.asset(symbol)?;
+                stops.jumps.remove(&asset.0);
+                stops.windows.entry(asset.0).or_default().accept();
+            }
+            Reset::Cap(symbol) => {
+                let asset = line.listing.asset(symbol)?;
+                stops.capped.remove(&asset.0);
+                stops.forgiven_in.insert(asset.0, line.mark.entries);
+                self.positions[asset.index()].exposure.forgive();
+            }
+            Reset::Halts => {
+                (stops.halted, stops.has_had_cap, stops.forgiven) = (None, false, line.mark.entries);
+                stops.capped.clear();
+                self.positions.iter_mut().for_each(|position| position.exposure.forgive());
+                self.counted.clear();
+                stops.accounted_for.insert(Slot(0)..self.first_sent.unwrap_or_default());
+                line.waive_doubts();
+            }
         }
         Ok(self.requote(line, now))
     }
@@ -236,7 +194,8 @@ impl Quoter {
         let view = self.view(line);
         let rules =
             view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.withheld.clone(), it.in_force));
-        let gist = (view.halted.clone(), rules.collect(), view.not_live.iter().map(|it| it.holding.clone()).collect());
+        let short = [&view.not_live, &view.trimmed].map(|all| all.iter().map(|it| it.holding.clone()).collect());
+        let gist = (view.halted.clone(), view.pulled.clone(), rules.collect(), short);
         if self.told != gist {
             self.told = gist;
             line.events.push(Event::Rules(view.clone()));
@@ -251,20 +210,23 @@ impl Quoter {
     fn fill_packet(&mut self, line: &mut Line, slot: Slot) {
         self.announced = self.announced.split_off(&slot);
         let none = vec![Quote::default(); line.listing.limits.book_count()];
-        let mut quotes = none.clone();
+        let (mut quotes, references) = (none.clone(), self.references(Some(slot)));
         for asset in line.listing.assets() {
             let position = &mut self.positions[asset.index()];
-            if position.streamed.as_ref().is_some_and(|&(_, lapses)| lapses <= slot) {
-                position.set_streamed(None, slot);
-            }
+            position.lapse(slot);
             if let Some(reference) = self.announced.get(&slot).and_then(|announced| announced.prices.get(asset)) {
-                position.guard(&mut line.mark.stops, asset, slot, reference);
+                position.guard(&mut line.mark.stops, slot, reference);
             }
-            let withheld = self.quote(line, asset, slot, &mut quotes).err();
+            let allowed = self.may_quote(line, asset, slot);
             let position = &mut self.positions[asset.index()];
-            position.withheld = withheld;
-            position.exposure.offer(&line.listing.limits, asset, slot, &quotes);
+            position.cuts.clear();
+            position.withheld = allowed.and_then(|()| position.quote(line, slot, &references, &mut quotes)).err();
         }
+        self.trim(line, slot, &references, &mut quotes);
+        for position in &mut self.positions {
+            position.exposure.offer(&line.listing.limits, position.asset, slot, &quotes);
+        }
+        self.activity.intend(slot, self.positions.iter().map(Position::intent).collect());
         // A clock that was set back leaves the client with quotes for this slot, or for later ones.
         let mut give = |slot, quotes| line.prompt_commands.push(Command::Quotes { maker: self.maker, slot, quotes });
         self.quoted.split_off(&slot.next()).into_iter().for_each(|later| give(later, none.clone()));
@@ -276,11 +238,36 @@ impl Quoter {
         self.packet = Some((slot, quotes));
     }
 
-    /// Writes one asset's quotes, or says why it has none.
-    fn quote(&self, line: &Line, asset: Asset, slot: Slot, quotes: &mut [Quote]) -> Result<(), String> {
+    fn references(&self, slot: Option<Slot>) -> ReferencePrices {
+        slot.and_then(|slot| self.announced.get(&slot)).map(|announced| announced.prices.clone()).unwrap_or_default()
+    }
+
+    /// Cuts the quotes down to what the maker holds, and notes that for each asset that loses by it.
+    fn trim(&mut self, line: &Line, slot: Slot, references: &ReferencePrices, quotes: &mut [Quote]) {
+        let (whole, unreported) = (quotes.to_vec(), slot.0.saturating_sub(line.mark.next.unwrap_or(slot).0));
+        let priority = |asset: Asset| self.positions[asset.index()].rule().map_or(0, |rule| rule.spec.priority);
+        self.trimmed = self.funds.trim(&line.listing, references, unreported, priority, quotes);
+        for position in &mut self.positions {
+            let asset = position.asset;
+            for (side, why) in [
+                (Side::Sell, "the bids are trimmed to the cash held"),
+                (Side::Buy, "the asks are trimmed to the lots held"),
+            ] {
+                if fills(asset, side, quotes) < fills(asset, side, &whole) {
+                    position.cuts.push((side, why.into()));
+                }
+            }
+            if is_quoted(asset, &whole) && !is_quoted(asset, quotes) {
+                position.withheld = Some("the maker holds too little for one fill".into());
+            }
+        }
+    }
+
+    /// Fails if something keeps a whole asset from being quoted.
+    fn may_quote(&self, line: &Line, asset: Asset, slot: Slot) -> Result<(), String> {
         let (position, listing) = (&self.positions[asset.index()], &line.listing);
         let require = |holds: bool, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
-        require(!is_stopped(line, asset), STOPPED)?;
+        require(!position.is_stopped(&line.mark.stops), STOPPED)?;
         let Some(rule) = position.rule().filter(|rule| rule.has_fills()) else { return Ok(()) };
         if let Some(jump) = line.mark.stops.jumps.get(&asset.0) {
             let ([from, to], symbol) = (jump.map(|price| listing.cash(price)), listing.symbol(asset));
@@ -289,6 +276,7 @@ impl Quoter {
             ));
         }
         require(line.mark.stops.halted.is_none(), "the maker is halted")?;
+        line.mark.stops.capped.get(&asset.0).map_or(Ok(()), |halt| Err(halt.advice(listing.symbol(asset))))?;
         if let Some(lapses) = line.mark.stops.streamed_until.get(&asset.0)
             && position.streamed.is_none()
             && slot < *lapses
@@ -308,44 +296,57 @@ impl Quoter {
              for one of those in `archives`, or for `quillmark rule reset`",
         )?;
         line.too_soon(slot).map_or(Ok(()), Err)?;
-        let announced = self.announced.get(&slot).ok_or("the slot's references have not come")?;
+        let announced = self.announced.get(&slot).ok_or(UNANNOUNCED)?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
         let is_fresh = announced.ages[asset.index()] <= rule.max_age;
-        require(is_fresh || rule.fair.is_some(), "its reference is older than max_reference_age_slots")?;
-        rule.check_fair(listing, &announced.prices)?;
-        let held = line.tally.get(Holding::Lots(asset));
-        require(held.is_some() || rule.spec.inventory.is_none(), "the venue has not yet stated its inventory")?;
-
-        rule.quote(listing, &announced.prices, held, quotes);
-        require(is_quoted(line, asset, quotes), "all its prices are wider than the ladder")?;
-        let mut whole = position.caps().map(|(cap, _)| Room::whole(cap)).fold(Room::default(), Room::least);
-        let mut at_best = quotes.to_vec();
-        whole.trim(&listing.limits, asset, &mut at_best);
-        let rooms = position.caps().map(|(cap, _)| position.exposure.room(cap, slot));
-        rooms.fold(Room::default(), Room::least).trim(&listing.limits, asset, quotes);
-        require(is_quoted(line, asset, &at_best), "its cap is smaller than one fill of any band that it quotes")?;
-        require(is_quoted(line, asset, quotes), "its cap is taken up by quotes whose reports have not come")
+        require(is_fresh || rule.has_own_prices(), "its reference is older than max_reference_age_slots")?;
+        rule.check_own_prices(listing, &announced.prices)?;
+        let held = position.held(line);
+        require(held.is_some() || rule.spec.inventory.is_none(), "the venue has not yet stated its inventory")
     }
 
     pub(crate) fn view(&self, line: &Line) -> Quoting {
         let (slot, quotes) = self.packet.as_ref().map(|(slot, quotes)| (*slot, &quotes[..])).unzip();
-        let unannounced = ReferencePrices::default();
-        let references = slot.and_then(|slot| self.announced.get(&slot)).map_or(&unannounced, |it| &it.prices);
+        let (references, cut_off, stops) = (self.references(slot), line.why_cut_off(), &line.mark.stops);
         let standing = |position: &Position| {
-            let rule = position.rule()?;
+            let (rule, own_reason) = (position.rule()?, position.withheld.as_deref());
+            let withheld = own_reason.filter(|&why| why != UNANNOUNCED).or(cut_off.as_deref()).or(own_reason);
             Some(Standing {
                 rule: rule.spec.clone(),
                 lapses: position.streamed.as_ref().filter(|(_, lapses)| *lapses != NEVER).map(|(_, lapses)| lapses.0),
-                stopped: is_stopped(line, rule.asset),
-                offer: Offer::new(&line.listing, rule.asset, references, quotes.unwrap_or_default()),
-                withheld: position.withheld.clone(),
-                in_force: position.in_force,
+                stopped: position.is_stopped(stops),
+                offer: rule.offer(&line.listing, &references, position.held(line), quotes.unwrap_or_default()),
+                withheld: withheld.map(str::to_owned),
+                reduced: position.cuts.iter().map(|(_, why)| why.clone()).collect(),
+                in_force: position.in_force && cut_off.is_none(),
             })
         };
         let mut rules = Vec::from_iter(self.positions.iter().filter_map(standing));
         rules.sort_by(|one, other| one.rule.symbol.cmp(&other.rule.symbol));
-        let (halted, not_live) = (line.mark.stops.halted.clone(), self.not_live.clone());
-        Quoting { slot: slot.map(|slot| slot.0), halted, rules, not_live }
+
+        let symbol = |asset| line.listing.symbol(Asset(asset)).to_owned();
+        let capped = stops.capped.iter().map(|(&asset, halt)| (symbol(asset), format!("{} {halt}", symbol(asset))));
+        let (halted_only, reasons): (Vec<_>, Vec<_>) =
+            if stops.halted.is_none() { capped.unzip() } else { Default::default() };
+        let pulled = |Asset(asset)| match Side::BOTH.map(|side| stops.pulled.contains(&(asset, side)).then_some(side)) {
+            [None, None] => None,
+            [Some(side), None] | [None, Some(side)] => Some((asset, Sides::facing(side))),
+            _ => Some((asset, Sides::Both)),
+        };
+        let pulled = line.listing.assets().filter_map(pulled);
+        Quoting {
+            slot: slot.map(|slot| slot.0),
+            halted: if reasons.is_empty() { stops.halted.clone() } else { Some(reasons.join(", and ")) },
+            halted_only,
+            pulled: pulled.map(|(asset, side)| Scope { symbol: Some(symbol(asset)), side: Some(side) }).collect(),
+            rules,
+            not_live: self.not_live.clone(),
+            trimmed: self.trimmed.clone(),
+        }
+    }
+
+    pub(crate) fn activity(&self) -> Vec<Activity> {
+        self.activity.view()
     }
 
     /// The last `most` fills whose numbers are below `before`, newest first.
@@ -387,6 +388,8 @@ impl Quoter {
                 lots: traded.lots.0,
                 price: line.listing.cash(own.prices[traded.book.index()].0),
                 void: line.is_void(settled.slot),
+                time_ms: line.close(slot).map(|close| close.0 / 1000),
+                reference: references.get(traded.book.asset).map(|price| line.listing.cash(price.0)),
             };
             self.counted.push_back((fill.number, settled.slot));
             line.entries.push(Entry::new(fill.number, None, &fill));
@@ -403,25 +406,12 @@ impl Quoter {
         }
 
         let quotes = own.quotes.as_deref().unwrap_or_default();
-        for (asset, position) in line.listing.assets().zip(&mut self.positions) {
-            position.in_force = position.since <= settled.slot && is_quoted(line, asset, quotes);
-            let reached = position.caps().find_map(|(cap, rule)| {
-                let room = position.exposure.room_after_fills(cap, settled.slot);
-                room.exhausted(
-                    position.rule().unwrap_or(rule).smallest_fill(&line.listing).min(rule.smallest_fill(&line.listing)),
-                )
-            });
-            if let Some(bound) = reached {
-                let (symbol, slot) = (line.listing.symbol(asset), settled.slot);
-                line.mark.stops.halted.get_or_insert(format!("{symbol} reached its {bound} in slot {slot}"));
-            }
+        for position in &mut self.positions {
+            position.in_force = position.since <= slot && is_quoted(position.asset, quotes);
+            position.judge_caps(line, slot);
         }
         let needs = line.listing.ladder.needs(&line.listing.limits, references, quotes);
-        let shortfall = |&holding: &Holding| Shortfall {
-            holding: line.listing.holding(holding).to_owned(),
-            needs: line.listing.amount(holding, needs.get(holding)),
-        };
-        self.not_live = own.report.short.iter().filter(|&&holding| needs.get(holding) > 0).map(shortfall).collect();
+        self.not_live = self.funds.learn(&line.listing, &line.tally, &needs, &own.report.short);
     }
 }
 
@@ -432,6 +422,9 @@ impl Keeper for Quoter {
             Report::References(announced) => _ = self.announced.insert(announced.slot, announced.clone()),
             Report::Settled(settled) if line.enter(settled.slot) => {
                 self.read(line, settled);
+                if !line.precedes_this_life(settled.slot) {
+                    self.activity.read(&line.listing, &self.positions, settled);
+                }
                 self.positions.iter_mut().for_each(|position| position.exposure.reported(settled.slot.next()));
             }
             Report::Missing(slots)
@@ -446,6 +439,7 @@ impl Keeper for Quoter {
                 line.mark.stops.halted.get_or_insert(why);
             }
             Report::Cleared(_) | Report::Trouble(_) | Report::Mismatch(..) => {}
+            Report::Link(..) | Report::Silent(_) | Report::Halted(_) => {}
             _ => return,
         }
         self.requote(line, now);
@@ -465,14 +459,6 @@ impl Keeper for Quoter {
         }
         Ok(())
     }
-}
-
-fn is_stopped(line: &Line, asset: Asset) -> bool {
-    line.mark.stops.streamed_until.get(&asset.0) == Some(&NEVER)
-}
-
-fn is_quoted(line: &Line, asset: Asset, quotes: &[Quote]) -> bool {
-    line.listing.limits.books().zip(quotes).any(|(book, quote)| book.asset == asset && quote.fills > 0)
 }
 
 /// A book is named by the trader's side, and a fill by the maker's.

@@ -1,173 +1,27 @@
-//! A rule as a maker writes it, in TOML or JSON, and the quotes that it comes to.
+//! A rule in the venue's units, and the quotes that it comes to.
 //!
 //! A rule gives the worst price that the maker accepts in each book. Its quote is on the tightest rung that is at least
-//! that good for the maker. If even the widest is not, there is no quote.
+//! that good for the maker. If even the widest is not, there is no quote. Whatever is finer than the venue's units is
+//! rounded in the maker's favour.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use qm_market::{Asset, BANDS, Book, Holding, Price, Quote, ReferencePrices, Side};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use qm_market::{Asset, Book, Holding, PRICE_BOUND, Price, Quote, ReferencePrices, Side};
 
 use super::protection::{Room, is_far};
+use super::spec::{Cap, Number, OnLapse, RuleSet, RuleSpec, Sides};
+use super::view::{BandOffer, Offer};
 use crate::{Code, Listing, Problem};
 
-const MILLION: i64 = 1_000_000;
+const MILLION: i128 = 1_000_000;
 const MILLIONTHS_IN_A_BASIS_POINT: f64 = 100.0;
+/// A program's arithmetic leaves errors below this part of a unit, and they round nothing up.
+const NOISE: f64 = 1e-6;
 const LIFE_SLOTS: RangeInclusive<u32> = 1..=3600;
 pub(super) const WINDOW_SLOTS: RangeInclusive<u32> = 1..=3600;
 /// References are announced two slots ahead, so none is younger than that.
 const REFERENCE_AGES: RangeInclusive<u32> = 2..=3600;
-
-/// Rules for some assets.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RuleSet {
-    /// For how many packets they stand, if they are streamed, but one with no fills stands until it is replaced. A daemon's own file stands for as long as it runs.
-    #[serde(default = "usual_life")]
-    #[schema(default = 20, minimum = 1, maximum = 3600)]
-    pub life_slots: u32,
-    /// At most one for an asset.
-    #[serde(default)]
-    pub rule: Vec<RuleSpec>,
-}
-
-fn usual_life() -> u32 {
-    20
-}
-
-fn usual_jump() -> f64 {
-    500.0
-}
-
-fn usual_age() -> u32 {
-    5
-}
-
-impl Default for RuleSet {
-    fn default() -> Self {
-        Self { life_slots: usual_life(), rule: Vec::new() }
-    }
-}
-
-/// How one asset is quoted. Distances are in basis points, with up to two decimals. Prices are decimals in strings.
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RuleSpec {
-    /// The asset.
-    pub symbol: String,
-    /// How far the bid is below the reference, or `fair`, and the ask above it, for the smallest sizes.
-    pub spread_bps: f64,
-    // These two ask more for larger sizes, and lean both prices one way. Set them if its prices should depend on size
-    // or side. See docs/making.md.
-    /// How much further for each larger band of sizes.
-    #[serde(default)]
-    pub widen_bps: f64,
-    /// Raises both prices.
-    #[serde(default)]
-    pub skew_bps: f64,
-    /// For each of the four bands, how many orders each side takes in a slot. Zero quotes nothing.
-    #[schema(value_type = Vec<u32>, min_items = 4, max_items = 4)]
-    pub fills: [u32; BANDS],
-    /// Which sides are quoted.
-    #[serde(default)]
-    pub sides: Sides,
-    // `fair`, `floor` and `ceiling` are all that stops a wrong first reference, or a drift of under 5% a minute, which
-    // the guard on jumps lets through. They are off by default, as they are prices that only the maker can give. Set a
-    // floor and a ceiling, or `fair`, in every rule that trades real money. See journal/a-makers-protection.md.
-    /// The maker's own price to quote around. The reference then only says where the ladder stands.
-    pub fair: Option<String>,
-    /// The maker never sells below this.
-    pub floor: Option<String>,
-    /// The maker never buys above this.
-    pub ceiling: Option<String>,
-    /// If the reference moves by more than this within 60 slots, the asset is not quoted until it is reset. Nor is it
-    /// while `fair` is further than this from the reference. Zero turns both guards off.
-    #[serde(default = "usual_jump")]
-    #[schema(default = 500)]
-    pub max_jump_bps: f64,
-    /// Without `fair`, the asset is not quoted on a reference that is older than this. A fresh one is two slots old.
-    #[serde(default = "usual_age")]
-    #[schema(default = 5, minimum = 2, maximum = 3600)]
-    pub max_reference_age_slots: u32,
-    // Leans prices so as to bring the holding back to a target. Off by default, as only the maker can give the target.
-    // Set it to keep a holding in a range: the asset is then not quoted while its balance is unknown. See
-    // docs/making.md.
-    /// A further skew, by what the maker holds.
-    pub inventory: Option<Inventory>,
-    // Bounds what trades when a price or the maker's program goes wrong, even while reports are late. Off by default,
-    // as are its two bounds: only the maker can give them, a tight cap thins the quotes, and one that is reached halts
-    // the maker. Set it wherever a loss must be bounded, with room for two slots' worst case. See
-    // journal/a-makers-protection.md.
-    /// The most that may trade over a window.
-    pub cap: Option<Cap>,
-}
-
-/// Lowers both prices when the maker holds more than its target, and raises them when it holds less.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Inventory {
-    /// The holding at which there is no skew.
-    pub target_lots: u32,
-    /// How far from the target the skew reaches its full size. Up to there it is in proportion.
-    pub range_lots: u32,
-    /// Its full size.
-    pub skew_bps: f64,
-}
-
-/// Bounds what trades in one asset in any `window_slots` consecutive slots. Once a bound leaves no room for another
-/// fill, the maker quotes nothing, in any asset, until it is reset.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Cap {
-    /// The window's length.
-    #[schema(minimum = 1, maximum = 3600)]
-    pub window_slots: u32,
-    /// The most lots bought plus lots sold.
-    pub lots: Option<u32>,
-    /// The most by which the position may move, either way.
-    pub net_lots: Option<u32>,
-}
-
-/// The sides that a rule quotes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Sides {
-    /// The maker buys and sells.
-    #[default]
-    Both,
-    /// The maker only buys.
-    Bid,
-    /// The maker only sells.
-    Ask,
-}
-
-/// What a maker quotes for one asset in one slot.
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Offer {
-    /// The asset.
-    pub symbol: String,
-    /// Where the ladder stands. Null if the venue has no reference, and then nothing is quoted.
-    pub reference: Option<String>,
-    /// From the smallest sizes to the largest.
-    pub bands: Vec<BandOffer>,
-}
-
-/// A maker's prices for a range of sizes.
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct BandOffer {
-    /// The largest size that the prices are for.
-    pub up_to: u32,
-    /// What the maker buys at.
-    pub bid: Option<String>,
-    /// How many orders the bid takes.
-    pub bid_fills: u8,
-    /// What the maker sells at.
-    pub ask: Option<String>,
-    /// How many orders the ask takes.
-    pub ask_fills: u8,
-}
 
 /// What some rules come to at given reference prices, with each inventory on its target and nothing traded.
 pub struct RuleCheck {
@@ -175,6 +29,8 @@ pub struct RuleCheck {
     pub prices: Vec<Offer>,
     /// What the maker must hold for all the quotes to be live. Assets with no reference add nothing to the cash.
     pub needs: Vec<(Holding, u64)>,
+    /// Each symbol whose rule asks for a quote that would not be made, and why not.
+    pub left_out: Vec<(String, String)>,
 }
 
 /// A rule that is in bounds, in the venue's units. Distances are in millionths.
@@ -184,31 +40,58 @@ pub(crate) struct Rule {
     pub asset: Asset,
     pub max_jump: Option<i64>,
     pub max_age: u32,
-    pub fair: Option<Price>,
-    /// The books in which it quotes: each with its distance against the trader, and its fills.
-    books: Vec<(Book, i64, u8)>,
+    pub on_lapse: OnLapse,
+    targets: Vec<Target>,
     floor: Option<Price>,
     ceiling: Option<Price>,
     inventory_skew: i64,
 }
 
+/// What a rule asks for in one book.
+#[derive(Clone, Copy)]
+struct Target {
+    book: Book,
+    /// The maker's own price that it stands on, if that is not the reference.
+    own: Option<FinePrice>,
+    /// From there, against the trader.
+    distance: i64,
+    fills: u8,
+}
+
+/// Millionths of a cash unit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct FinePrice(u64);
+
+impl FinePrice {
+    fn read(name: &str, number: &Number, listing: &Listing) -> Result<Self, String> {
+        let value = number.value().map_err(|advice| format!("{name}: {advice}"))?;
+        let units = value * 10f64.powi(listing.decimals.into());
+        if !(1.0 - NOISE / 2.0..=f64::from(PRICE_BOUND - 1)).contains(&units) {
+            let [least, most] = [1, PRICE_BOUND - 1].map(|units| listing.cash(units));
+            return Err(format!("{name}: {value:?} is out of range: prices go from {least} to {most}"));
+        }
+        Ok(Self((units * MILLION as f64).round() as u64))
+    }
+
+    fn down(self) -> Price {
+        Price((self.0 / MILLION as u64) as u32)
+    }
+
+    fn up(self) -> Price {
+        Price(self.0.div_ceil(MILLION as u64) as u32)
+    }
+}
+
+/// Why one side of an asset has less than its rule asks for. The side is the trader's.
+pub(super) type Cut = (Side, String);
+
 impl RuleSet {
-    /// Whether it has rules, and none of them has fills.
-    pub(crate) fn only_stops(&self) -> bool {
-        !self.rule.is_empty() && self.rule.iter().flat_map(|rule| &rule.fills).all(|&fills| fills == 0)
-    }
-
-    /// Reads a rule file.
-    pub fn from_toml(text: &str) -> Result<Self, Problem> {
-        toml::from_str(text).map_err(|error| Code::Malformed.because(error.to_string().trim_end()))
-    }
-
     pub(crate) fn checked(&self, listing: &Listing) -> Result<BTreeMap<Asset, Rule>, Problem> {
         within("life_slots", self.life_slots, LIFE_SLOTS).map_err(|advice| Code::BadRule.because(advice))?;
         let mut rules = BTreeMap::new();
         for spec in &self.rule {
             let asset = listing.asset(&spec.symbol)?;
-            let rule = Rule::new(spec, asset, listing);
+            let rule = Rule::new(spec, asset, self.on_lapse, listing);
             let rule = rule.map_err(|advice| Code::BadRule.because(format!("{}: {advice}", spec.symbol)))?;
             if rules.insert(asset, rule).is_some() {
                 return Err(Code::BadRule.because(format!("{} has two rules: remove one", spec.symbol)));
@@ -221,49 +104,52 @@ impl RuleSet {
     pub fn check(&self, listing: &Listing, references: &ReferencePrices) -> Result<RuleCheck, Problem> {
         let (rules, limits) = (self.checked(listing)?, &listing.limits);
         let mut quotes = vec![Quote::default(); limits.book_count()];
+        let mut left_out = Vec::new();
         for rule in rules.values() {
             let wrong = |advice| Code::BadRule.because(format!("{}: {advice}", rule.spec.symbol));
-            rule.check_fair(listing, references).map_err(wrong)?;
-            rule.quote(listing, references, None, &mut quotes);
-            let mut room = rule.spec.cap.map(Room::whole).unwrap_or_default();
-            room.trim(limits, rule.asset, &mut quotes);
+            rule.check_own_prices(listing, references).map_err(wrong)?;
+            let mut cuts = rule.quote(listing, references, None, &mut quotes);
+            if let Some(cap) = rule.spec.cap {
+                cuts.extend(rule.drop_beyond(cap, listing, &mut quotes));
+                Room::whole(cap).trim(limits, rule.asset, &mut quotes);
+            }
+            left_out.extend(cuts.into_iter().map(|(_, why)| (rule.spec.symbol.clone(), why)));
         }
-        let prices = rules.keys().map(|&asset| Offer::new(listing, asset, references, &quotes)).collect();
+        let prices = rules.values().map(|rule| rule.offer(listing, references, None, &quotes)).collect();
         // Asks need their lots whatever the price turns out to be.
         for rule in rules.values().filter(|rule| references.get(rule.asset).is_none()) {
-            rule.books.iter().for_each(|&(book, _, fills)| quotes[book.index()].fills = fills);
+            rule.targets.iter().for_each(|target| quotes[target.book.index()].fills = target.fills);
         }
         let needs = listing.ladder.needs(limits, references, &quotes);
         let needs = Holding::all(limits.assets).map(|holding| (holding, needs.get(holding)));
-        Ok(RuleCheck { prices, needs: needs.filter(|&(_, amount)| amount > 0).collect() })
+        Ok(RuleCheck { prices, needs: needs.filter(|&(_, amount)| amount > 0).collect(), left_out })
     }
 }
 
 impl Rule {
     /// The error says which number to change.
-    fn new(spec: &RuleSpec, asset: Asset, listing: &Listing) -> Result<Self, String> {
-        let price = |name: &str, text: &Option<String>| {
-            let read = text.as_deref().map(|text| listing.price(text)).transpose();
-            read.map_err(|problem| format!("{name}: {problem}"))
-        };
+    fn new(spec: &RuleSpec, asset: Asset, on_lapse: OnLapse, listing: &Listing) -> Result<Self, String> {
+        let price =
+            |name, number: &Option<Number>| number.as_ref().map(|it| FinePrice::read(name, it, listing)).transpose();
         within("max_reference_age_slots", spec.max_reference_age_slots, REFERENCE_AGES)?;
         let mut rule = Self {
             spec: spec.clone(),
             asset,
-            max_jump: Some(distance("max_jump_bps", spec.max_jump_bps)?).filter(|&jump| jump > 0),
+            max_jump: Some(round_up(distance("max_jump_bps", spec.max_jump_bps)?)).filter(|&jump| jump > 0),
             max_age: spec.max_reference_age_slots,
-            fair: price("fair", &spec.fair)?,
-            books: books(spec, asset, listing)?,
-            floor: price("floor", &spec.floor)?,
-            ceiling: price("ceiling", &spec.ceiling)?,
+            on_lapse,
+            targets: targets(spec, asset, listing)?,
+            floor: price("floor", &spec.floor)?.map(FinePrice::up),
+            ceiling: price("ceiling", &spec.ceiling)?.map(FinePrice::down),
             inventory_skew: 0,
         };
         if let Some(inventory) = spec.inventory {
             within("inventory.range_lots", inventory.range_lots, 1..=u32::MAX)?;
-            rule.inventory_skew = distance("inventory.skew_bps", inventory.skew_bps)?;
+            rule.inventory_skew = round_up(distance("inventory.skew_bps", inventory.skew_bps)?);
         }
         if let Some(cap) = spec.cap {
             within("cap.window_slots", cap.window_slots, WINDOW_SLOTS)?;
+            cap.pause_slots.map_or(Ok(()), |slots| within("cap.pause_slots", slots, WINDOW_SLOTS))?;
             if cap.lots.or(cap.net_lots).is_none() {
                 return Err("a cap needs cap.lots, cap.net_lots or both".into());
             }
@@ -286,119 +172,168 @@ impl Rule {
             ceiling: self.ceiling.into_iter().chain(file.ceiling).min(),
             max_jump: self.max_jump.into_iter().chain(file.max_jump).min(),
             max_age: self.max_age.min(file.max_age),
+            on_lapse: self.on_lapse.max(file.on_lapse),
             ..self
         }
     }
 
-    /// Fails if its fair price is as far from the reference as a jump. One of them is then wrong, and the quotes would go at
-    /// the ladder's very end.
-    pub fn check_fair(&self, listing: &Listing, references: &ReferencePrices) -> Result<(), String> {
-        match (self.fair, references.get(self.asset), self.max_jump) {
-            (Some(fair), Some(reference), Some(most)) if is_far(reference, fair, most) => {
-                let [fair, reference] = [fair, reference].map(|price| listing.cash(price.0));
-                Err(format!("its fair price of {fair} is further than max_jump_bps from the reference of {reference}"))
-            }
-            _ => Ok(()),
-        }
+    /// Whether it stands on the maker's own prices, so that the reference only says where the ladder is.
+    pub fn has_own_prices(&self) -> bool {
+        self.targets.iter().any(|target| target.own.is_some())
+    }
+
+    /// Fails if one of the maker's own prices is as far from the reference as a jump. One of them is then wrong, and the
+    /// quotes would go at the ladder's very end.
+    pub fn check_own_prices(&self, listing: &Listing, references: &ReferencePrices) -> Result<(), String> {
+        let Some((reference, most)) = references.get(self.asset).zip(self.max_jump) else { return Ok(()) };
+        let mut prices = self.targets.iter().filter_map(|target| Some((target.book.side, target.own?.down())));
+        let Some((side, own)) = prices.find(|&(_, own)| is_far(reference, own, most)) else { return Ok(()) };
+        let name = if self.spec.fair.is_some() { "fair price" } else { Sides::facing(side).name() };
+        let [own, reference] = [own, reference].map(|price| listing.cash(price.0));
+        Err(format!("its {name} of {own} is further than max_jump_bps from the reference of {reference}"))
     }
 
     /// The top of the smallest band that it quotes: the least room in which it can quote at all.
     pub fn smallest_fill(&self, listing: &Listing) -> u64 {
-        self.books.iter().map(|&(book, ..)| listing.limits.sizes(book).1.0.into()).min().unwrap_or(0)
+        self.targets.iter().map(|target| listing.limits.sizes(target.book).1.0.into()).min().unwrap_or(0)
     }
 
     /// Whether it would quote anything.
     pub fn has_fills(&self) -> bool {
-        !self.books.is_empty()
+        !self.targets.is_empty()
     }
 
-    /// Writes its books' quotes, for a maker that holds this many lots, or is on its target.
-    pub fn quote(&self, listing: &Listing, references: &ReferencePrices, held: Option<u64>, quotes: &mut [Quote]) {
-        let Some(centre) = self.fair.or(references.get(self.asset)).map(|price| i64::from(price.0)) else { return };
+    /// Whether it would quote to traders on this side.
+    pub fn faces(&self, side: Side) -> bool {
+        self.targets.iter().any(|target| target.book.side == side)
+    }
+
+    /// The worst price that a maker accepts who holds this many lots, or is on its target.
+    fn worst(&self, target: &Target, references: &ReferencePrices, held: Option<u64>) -> Option<Price> {
+        let reference = references.get(self.asset).map(|price| i128::from(price.0) * MILLION);
+        let centre = target.own.map(|own| own.0.into()).or(reference)?;
         let raise = self.spec.inventory.zip(held).map_or(0, |(inventory, held)| {
             let range = i64::from(inventory.range_lots);
             self.inventory_skew * (i64::from(inventory.target_lots) - held as i64).clamp(-range, range) / range
         });
-        for &(book, distance, fills) in &self.books {
-            // Each is rounded in the maker's favour.
-            let worst = match book.side {
-                Side::Buy => {
-                    let ask = -(-centre * (MILLION + distance + raise)).div_euclid(MILLION);
-                    ask.max(self.floor.map_or(0, |floor| floor.0.into()))
-                }
-                Side::Sell => {
-                    let bid = (centre * (MILLION - distance + raise)).div_euclid(MILLION);
-                    bid.min(self.ceiling.map_or(i64::MAX, |ceiling| ceiling.0.into()))
-                }
-            };
+        let worst = match target.book.side {
+            Side::Buy => {
+                let ask = -(-centre * (MILLION + i128::from(raise + target.distance))).div_euclid(MILLION * MILLION);
+                ask.max(self.floor.map_or(0, |floor| floor.0.into()))
+            }
+            Side::Sell => {
+                let bid = (centre * (MILLION + i128::from(raise - target.distance))).div_euclid(MILLION * MILLION);
+                bid.min(self.ceiling.map_or(i128::MAX, |ceiling| ceiling.0.into()))
+            }
+        };
+        u32::try_from(worst).ok().map(Price)
+    }
+
+    /// Writes its books' quotes, and says which the ladder has no rung for.
+    pub(super) fn quote(
+        &self,
+        listing: &Listing,
+        references: &ReferencePrices,
+        held: Option<u64>,
+        quotes: &mut [Quote],
+    ) -> Vec<Cut> {
+        let mut cuts = Vec::new();
+        for target @ &Target { book, fills, .. } in &self.targets {
             let rungs = listing.ladder.prices(book, references);
-            let rung = rungs.zip(u32::try_from(worst).ok()).and_then(|(rungs, worst)| rungs.rung_for(Price(worst)));
+            let rung = rungs.zip(self.worst(target, references, held)).and_then(|(rungs, worst)| rungs.rung_for(worst));
             quotes[book.index()] = rung.map(|rung| Quote { rung, fills }).unwrap_or_default();
-        }
-    }
-}
-
-/// The books that a rule quotes in. One that would be wider than the ladder even at rest is a mistake.
-fn books(spec: &RuleSpec, asset: Asset, listing: &Listing) -> Result<Vec<(Book, i64, u8)>, String> {
-    let (spread, widen) = (distance("spread_bps", spec.spread_bps)?, distance("widen_bps", spec.widen_bps)?);
-    let (skew, ladder) = (millionths("skew_bps", spec.skew_bps)?, &listing.ladder);
-    let mut books = Vec::new();
-    for (band, &fills) in (0..).zip(&spec.fills).filter(|&(_, &fills)| fills > 0) {
-        within(&format!("fills[{band}]"), fills, 0..=ladder.most_fills.into())?;
-        for (side, name, lean, left_out) in
-            [(Side::Buy, "ask", skew, Sides::Bid), (Side::Sell, "bid", -skew, Sides::Ask)]
-        {
-            if spec.sides == left_out {
-                continue;
+            if rung.is_none() && references.get(self.asset).is_some() {
+                cuts.push((book.side, format!("{} is wider than the ladder", name(book, listing))));
             }
-            let book = Book { asset, side, band };
-            let (widened, widest) =
-                (spread + widen * i64::from(band), ladder.spread(book, (ladder.rungs.len() - 1) as u8).into());
-            if widened + lean > widest {
-                let advice = match () {
-                    () if spread > widest => "lower spread_bps",
-                    () if widened > widest => "lower widen_bps",
-                    () => "bring skew_bps nearer to zero",
-                };
-                let [far, most] = [widened + lean, widest].map(|it| it as f64 / MILLIONTHS_IN_A_BASIS_POINT);
-                let lots = listing.limits.sizes(book).1;
-                return Err(format!(
-                    "the {name} for up to {lots} lots is {far} bps out, and the ladder ends at {most}: {advice}"
-                ));
-            }
-            books.push((book, widened + lean, fills as u8));
         }
+        cuts
     }
-    Ok(books)
-}
 
-impl Offer {
-    /// One asset's part of a maker's quotes.
-    pub(crate) fn new(listing: &Listing, asset: Asset, references: &ReferencePrices, quotes: &[Quote]) -> Self {
-        let quoted = |side, band| {
-            let book = Book { asset, side, band };
+    /// Takes out the quotes of which even one fill would pass this cap, and says which.
+    pub(super) fn drop_beyond(&self, cap: Cap, listing: &Listing, quotes: &mut [Quote]) -> Vec<Cut> {
+        let cut = |&Target { book, .. }: &Target| {
+            let bound = Room::whole(cap).exhausted(listing.limits.sizes(book).1.0.into())?;
+            quotes[book.index()] = Quote::default();
+            Some((book.side, format!("{} could pass {bound} in one fill", name(book, listing))))
+        };
+        self.targets.iter().filter_map(cut).collect()
+    }
+
+    /// Its asset's part of a maker's quotes.
+    pub fn offer(&self, listing: &Listing, references: &ReferencePrices, held: Option<u64>, quotes: &[Quote]) -> Offer {
+        let quoted = |book: Book| {
             let quote = quotes.get(book.index()).filter(|quote| quote.fills > 0)?;
-            Some((
-                listing.cash(listing.ladder.prices(book, references)?.prices[usize::from(quote.rung)].0),
-                quote.fills,
-            ))
+            let price = listing.ladder.prices(book, references)?.prices[usize::from(quote.rung)];
+            Some((listing.cash(price.0), quote.fills))
+        };
+        let wanted = |book| {
+            let target = self.targets.iter().find(|target| target.book == book)?;
+            Some(listing.cash(self.worst(target, references, held)?.0))
         };
         let band = |(band, largest): (u8, qm_market::Lots)| {
-            let [(bid, bid_fills), (ask, ask_fills)] = [Side::Sell, Side::Buy].map(|side| quoted(side, band).unzip());
-            BandOffer {
-                up_to: largest.0,
-                bid,
-                bid_fills: bid_fills.unwrap_or(0),
-                ask,
-                ask_fills: ask_fills.unwrap_or(0),
-            }
+            let books = [Side::Sell, Side::Buy].map(|side| Book { asset: self.asset, side, band });
+            let [(bid, bid_fills), (ask, ask_fills)] = books.map(|book| quoted(book).unzip());
+            let [bid_fills, ask_fills] = [bid_fills, ask_fills].map(Option::unwrap_or_default);
+            let [wanted_bid, wanted_ask] = books.map(wanted);
+            BandOffer { up_to: largest.0, bid, bid_fills, ask, ask_fills, wanted_bid, wanted_ask }
         };
-        Self {
-            symbol: listing.symbol(asset).to_owned(),
-            reference: references.get(asset).map(|price| listing.cash(price.0)),
+        Offer {
+            symbol: self.spec.symbol.clone(),
+            reference: references.get(self.asset).map(|price| listing.cash(price.0)),
             bands: (0..).zip(listing.limits.bands).map(band).collect(),
         }
     }
+}
+
+/// Such as "the ask for up to 100 lots".
+fn name(book: Book, listing: &Listing) -> String {
+    format!("the {} for up to {} lots", Sides::facing(book.side).name(), listing.limits.sizes(book).1)
+}
+
+/// What a rule asks for, in each book that it quotes in.
+fn targets(spec: &RuleSpec, asset: Asset, listing: &Listing) -> Result<Vec<Target>, String> {
+    let has_prices = spec.bid.is_some() || spec.ask.is_some();
+    if has_prices && (spec.spread_bps.is_some() || spec.fair.is_some()) {
+        return Err("bid and ask are the prices themselves: remove spread_bps and fair".into());
+    } else if !has_prices && spec.spread_bps.is_none() && spec.has_fills() {
+        return Err("give spread_bps, or a bid and an ask".into());
+    }
+    let spread = distance("spread_bps", spec.spread_bps.unwrap_or(0.0))?;
+    let (widen, skew) = (distance("widen_bps", spec.widen_bps)?, millionths("skew_bps", spec.skew_bps)?);
+    let fair = spec.fair.as_ref().map(|fair| FinePrice::read("fair", fair, listing)).transpose()?;
+    let (ladder, mut targets) = (&listing.ladder, Vec::new());
+    for (band, &fills) in (0..).zip(&spec.fills).filter(|&(_, &fills)| fills > 0) {
+        within(&format!("fills[{band}]"), fills, 0..=ladder.most_fills.into())?;
+        for (side, lean, prices) in [(Side::Buy, skew, &spec.ask), (Side::Sell, -skew, &spec.bid)] {
+            let given = prices.as_ref().and_then(|prices| prices.of_band(band));
+            let given = given.map(|it| FinePrice::read(Sides::facing(side).name(), it, listing)).transpose()?;
+            if !spec.sides.face(side) || (has_prices && given.is_none()) {
+                continue;
+            }
+            let (book, widened) = (Book { asset, side, band }, spread + widen * f64::from(band));
+            let (distance, widest) =
+                (round_up(widened + lean), ladder.spread(book, (ladder.rungs.len() - 1) as u8).into());
+            // One that would be wider than the ladder even at rest is a mistake.
+            if distance > widest {
+                let advice = match () {
+                    () if round_up(spread) > widest => "lower spread_bps",
+                    () if round_up(widened) > widest => "lower widen_bps",
+                    () => "bring skew_bps nearer to zero",
+                };
+                let [far, most] = [distance, widest].map(|it| it as f64 / MILLIONTHS_IN_A_BASIS_POINT);
+                return Err(format!(
+                    "{} is {far} bps out, and the ladder ends at {most}: {advice}",
+                    name(book, listing)
+                ));
+            }
+            targets.push(Target { book, own: given.or(fair), distance, fills: fills as u8 });
+        }
+    }
+    let own = |side| targets.iter().filter(move |target| target.book.side == side).filter_map(|target| target.own);
+    if own(Side::Sell).max().zip(own(Side::Buy).min()).is_some_and(|(bid, ask)| bid > ask) {
+        return Err("its bid is above its ask, so anybody could buy from it and sell back for more".into());
+    }
+    Ok(targets)
 }
 
 fn within(name: &str, value: u32, bounds: RangeInclusive<u32>) -> Result<(), String> {
@@ -408,13 +343,16 @@ fn within(name: &str, value: u32, bounds: RangeInclusive<u32>) -> Result<(), Str
         .ok_or_else(|| format!("{name} must be from {} to {}", bounds.start(), bounds.end()))
 }
 
-fn distance(name: &str, basis_points: f64) -> Result<i64, String> {
+fn distance(name: &str, basis_points: f64) -> Result<f64, String> {
     let distance = millionths(name, basis_points)?;
-    (distance >= 0).then_some(distance).ok_or_else(|| format!("{name} must not be negative"))
+    (distance > -NOISE).then_some(distance).ok_or_else(|| format!("{name} must not be negative"))
 }
 
-fn millionths(name: &str, basis_points: f64) -> Result<i64, String> {
-    let exact = basis_points * MILLIONTHS_IN_A_BASIS_POINT;
-    let fits = exact.abs() < 1e6 && (exact - exact.round()).abs() < 1e-6;
-    fits.then_some(exact.round() as i64).ok_or_else(|| format!("{name} must be below 10000, with at most two decimals"))
+fn millionths(name: &str, basis_points: f64) -> Result<f64, String> {
+    let millionths = basis_points * MILLIONTHS_IN_A_BASIS_POINT;
+    (millionths.abs() < MILLION as f64).then_some(millionths).ok_or_else(|| format!("{name} must be below 10000"))
+}
+
+fn round_up(millionths: f64) -> i64 {
+    (millionths - NOISE).ceil() as i64
 }

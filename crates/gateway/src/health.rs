@@ -1,0 +1,100 @@
+//! What is wrong with a venue, by its certified ledger alone. `quillmark status` and the console both show it.
+
+use std::time::Duration;
+
+use qm_ledger::{Bond, Ledger};
+use qm_primitives::{FULL_CREW, NodeId, NodeSet};
+use qm_protocol::{Refusal, Verdict};
+use serde::Serialize;
+
+use crate::Listing;
+
+/// Something that an operator should see to.
+#[derive(Clone, Debug, Serialize)]
+pub struct Alarm {
+    /// `docs/operating.md` explains each by its name.
+    pub name: &'static str,
+    /// What was seen.
+    pub detail: String,
+}
+
+/// Every alarm that holds. `stalled_for` is the last block's age, if the caller has found that no more come.
+pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
+    let mut alarms = Vec::new();
+    let mut raise = |name, holds: bool, detail| alarms.extend(holds.then_some(Alarm { name, detail }));
+    if let Some(halt) = ledger.halt() {
+        raise("VenueHalted", true, Refusal::Halted(halt).to_string());
+        return alarms;
+    }
+    if let Some(age) = stalled_for {
+        raise("LedgerStalled", true, format!("the last block is {} s old", age.as_secs()));
+    }
+    let states = Vec::from_iter(NodeId::all().map(|seat| seat_state(ledger, seat)));
+    for (seat, &state) in states.iter().enumerate() {
+        raise("NodeEjected", state == "ejected", format!("node{seat} has no bond left, and must be replaced"));
+        raise("NodeSilent", state == "silent", format!("node{seat} is not answering"));
+    }
+    for (seat, address) in changing_seats(ledger) {
+        raise("SeatChanging", true, format!("{seat} and its keys are going to a new operator, at {address}"));
+    }
+    let Some(last) = ledger.slots().rev().find(|record| record.verdict.is_some()) else { return alarms };
+    if let Some(why) = last.verdict.as_ref().and_then(Verdict::refusal) {
+        raise("SlotsRefused", true, format!("slot {} served no order, as {why}", last.slot));
+    }
+    let (floor, connected) = (ledger.floor_of(ledger.next_seal()), connected(ledger));
+    let detail = format!("relays could narrow the {connected} traders who are connected down to {floor}");
+    raise("FloorLow", 4 * (floor as usize) < connected, detail);
+    if let Some(coming) = ledger.coming_floor() {
+        let detail = format!("from slot {}, {} traders will be enough", coming.from, coming.traders);
+        raise("FloorFalling", coming.traders < floor, detail);
+    }
+    // A rotation takes a ceremony and a turn of the stock, and the old keys serve the last proofs after that.
+    let terms = &ledger.venue().genesis.terms;
+    let usual = 2 * u64::from(terms.rotation_slots) + 4 * u64::from(terms.stock_slots) + 100;
+    if let Some((record, first)) = ledger.epochs_in_use().find_map(|it| Some((it, it.first_slot()?))) {
+        let detail = format!("the keys of epoch {} have been in use since slot {first}", record.epoch.0);
+        raise("KeysOld", ledger.next_seal().0 > first.0 + usual, detail);
+    }
+    let answering = states.iter().filter(|&&state| state == "answering").count();
+    raise("SmallCrew", answering < FULL_CREW, format!("{answering} nodes answer, so no stock is being made"));
+    let (usable, made) = (ledger.usable_stock(), ledger.stock_joined_by(NodeSet::EMPTY).slots());
+    let left = usable.tapes.min(usable.sheets);
+    let detail = format!("the stock will last five nodes {made} slots, and the worst three {left}");
+    raise("StockLow", 2 * left < terms.stock_slots as usize, detail);
+    let backlog = ledger.backlog();
+    raise("ProofsBehind", 2 * backlog > terms.backlog_slots as usize, format!("{backlog} results have no proof"));
+    let listing = Listing::of(&ledger.venue().genesis);
+    let stale = listing
+        .assets()
+        .filter(|&asset| last.references.get(asset).is_none() && !ledger.measures().halted.contains(&asset));
+    let stale = Vec::from_iter(stale.map(|asset| listing.symbol(asset))).join(", ");
+    raise("ReferenceStale", !stale.is_empty(), format!("there is no fresh price for {stale}"));
+    alarms
+}
+
+/// The traders that had a packet in the last slot.
+pub fn connected(ledger: &Ledger) -> usize {
+    ledger.slots().next_back().map_or(0, |record| record.packets.count())
+}
+
+/// `answering`, `silent`, `joining` or `ejected`, of a seat in the latest epoch.
+pub fn seat_state(ledger: &Ledger, seat: NodeId) -> &'static str {
+    let (latest, serving) = (ledger.latest_epoch(), ledger.epoch_of(ledger.next_verdict()));
+    let is_new = serving.nodes[seat.index()] != latest.nodes[seat.index()];
+    // A receipt may come a moment after its seal.
+    let is_heard = |bond: &Bond| bond.away.is_some() && bond.owes_from().next() >= ledger.next_seal();
+    match ledger.bond_of(latest.epoch, seat) {
+        _ if latest.out.contains(seat) => "ejected",
+        Some(bond) if is_new && bond.away.is_some() => "joining",
+        Some(bond) if is_heard(bond) => "answering",
+        _ => "silent",
+    }
+}
+
+/// The seats whose new operators do not hold the balances yet, and their addresses.
+fn changing_seats(ledger: &Ledger) -> impl Iterator<Item = (NodeId, &str)> {
+    let holders = ledger.epoch(ledger.hidden_state().tape.map(|(epoch, _)| epoch).unwrap_or_default());
+    let operators = NodeId::all().zip(&ledger.latest_epoch().nodes);
+    let new = operators.filter(move |&(seat, operator)| holders.is_some_and(|it| it.nodes[seat.index()] != *operator));
+    new.map(|(seat, operator)| (seat, operator.endpoint.address.as_str()))
+}

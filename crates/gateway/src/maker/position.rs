@@ -1,0 +1,164 @@
+//! All that is kept for one asset: which rule stands for it, and what is left of that rule's quotes after pulls and caps.
+
+use qm_market::{Asset, Holding, Price, Quote, ReferencePrices, Side, Slot};
+
+use super::activity::Intent;
+use super::protection::{CapHalt, Exposure, NEVER, Room, Stops, books};
+use super::rule::{Cut, Rule};
+use super::spec::{Cap, OnLapse, Sides};
+use crate::line::Line;
+
+pub(super) struct Position {
+    pub asset: Asset,
+    /// The file's.
+    pub own: Option<Rule>,
+    /// With the first slot that it is not for. One that has stopped the asset stays, and never lapses.
+    pub streamed: Option<(Rule, Slot)>,
+    /// The first slot for which the standing rule was the same as now.
+    pub since: Slot,
+    pub in_force: bool,
+    /// Why the next packet has nothing, or less than the rule asks for.
+    pub withheld: Option<String>,
+    pub cuts: Vec<Cut>,
+    pub exposure: Exposure,
+}
+
+impl Position {
+    pub fn new(asset: Asset, own: Option<Rule>) -> Self {
+        let (streamed, since, in_force, withheld, cuts, exposure) = Default::default();
+        Self { asset, own, streamed, since, in_force, withheld, cuts, exposure }
+    }
+
+    pub fn rule(&self) -> Option<&Rule> {
+        self.streamed.as_ref().map(|(rule, _)| rule).or(self.own.as_ref())
+    }
+
+    /// A program that streams rules cannot lift the file's cap.
+    pub fn caps(&self) -> impl Iterator<Item = (Cap, &Rule)> {
+        let rules = self.own.iter().chain(self.streamed.as_ref().map(|(rule, _)| rule));
+        rules.filter_map(|rule| Some((rule.spec.cap?, rule)))
+    }
+
+    pub fn held(&self, line: &Line) -> Option<u64> {
+        line.tally.get(Holding::Lots(self.asset))
+    }
+
+    /// A rule that stops when it lapses is a stop in the records from the start. So a restart, which loses the rule, stops too.
+    pub fn is_stopped(&self, stops: &Stops) -> bool {
+        let has_live_rule = self.streamed.as_ref().is_some_and(|&(_, lapses)| lapses != NEVER);
+        stops.streamed_until.get(&self.asset.0) == Some(&NEVER) && !has_live_rule
+    }
+
+    /// Judges the reference that a packet is about to be priced on, and no other. So a reset accepts just what the maker
+    /// is shown. A spell with no rule is a gap, in which the guard keeps the last reference that it saw.
+    pub fn guard(&self, stops: &mut Stops, slot: Slot, reference: Price) {
+        let window = stops.windows.entry(self.asset.0).or_default();
+        if self.rule().is_some() || window.is_empty() {
+            window.push(slot, reference);
+        }
+        if let Some(jump) = self.rule().and_then(|rule| window.jump(rule.max_jump?)) {
+            stops.jumps.entry(self.asset.0).or_insert(jump);
+        }
+    }
+
+    pub fn set_streamed(&mut self, streamed: Option<(Rule, Slot)>, from: Slot) {
+        let before = self.rule().map(|rule| rule.spec.clone());
+        self.streamed = streamed;
+        if self.rule().map(|rule| &rule.spec) != before.as_ref() {
+            (self.since, self.in_force) = (from, false);
+        }
+    }
+
+    /// Ends a streamed rule that is not for this slot.
+    pub fn lapse(&mut self, slot: Slot) {
+        match self.streamed.as_mut().filter(|(_, lapses)| *lapses <= slot) {
+            Some((rule, lapses)) if rule.on_lapse == OnLapse::Stop => *lapses = NEVER,
+            Some(_) => self.set_streamed(None, slot),
+            None => {}
+        }
+    }
+
+    /// Writes the asset's quotes and notes what they lack, or says why it has none.
+    pub fn quote(
+        &mut self,
+        line: &Line,
+        slot: Slot,
+        references: &ReferencePrices,
+        quotes: &mut [Quote],
+    ) -> Result<(), String> {
+        let (asset, listing) = (self.asset, &line.listing);
+        let Some(rule) = self.rule().filter(|rule| rule.has_fills()) else { return Ok(()) };
+        let mut withheld = None;
+        let mut if_none_is_left =
+            |quotes: &[Quote], why| withheld = withheld.or((!is_quoted(asset, quotes)).then_some(why));
+
+        let mut cuts = rule.quote(listing, references, self.held(line), quotes);
+        if_none_is_left(quotes, "all its prices are wider than the ladder");
+
+        cuts.extend(self.caps().flat_map(|(cap, _)| rule.drop_beyond(cap, listing, quotes)));
+        if_none_is_left(quotes, "its cap is smaller than one fill of any band that it quotes");
+
+        for side in Side::BOTH.into_iter().filter(|&side| line.mark.stops.pulled.contains(&(asset.0, side))) {
+            books(asset, side).for_each(|book| quotes[book.index()] = Quote::default());
+            cuts.push((side, format!("the {}s are pulled", Sides::facing(side).name())));
+        }
+        if_none_is_left(quotes, "it is pulled");
+
+        let whole = Side::BOTH.map(|side| fills(asset, side, quotes));
+        let rooms = self.caps().map(|(cap, _)| self.exposure.room(cap, slot));
+        rooms.fold(Room::default(), Room::least).trim(&listing.limits, asset, quotes);
+        for side in Side::BOTH.into_iter().filter(|&side| fills(asset, side, quotes) < whole[side.index()]) {
+            cuts.push((side, format!("the {}s are cut to the room that its cap leaves", Sides::facing(side).name())));
+        }
+        if_none_is_left(quotes, "its cap is taken up by quotes whose reports have not come");
+
+        // The file's cap and a streamed one may say the same.
+        cuts.sort();
+        cuts.dedup();
+        self.cuts = cuts;
+        withheld.map_or(Ok(()), |why| Err(why.to_owned()))
+    }
+
+    /// For each side that is meant to be quoted, why the next packet has no quote there, if it turns out to have none.
+    pub fn intent(&self) -> Intent {
+        Side::BOTH.map(|side| {
+            let rule = self.rule()?;
+            if !rule.faces(side) {
+                return if rule.has_fills() { None } else { self.withheld.clone() };
+            }
+            let cuts = Vec::from_iter(self.cuts.iter().filter(|(of, _)| *of == side).map(|(_, why)| why.as_str()));
+            let cuts =
+                if cuts.is_empty() { "its quotes came too late for the packet".into() } else { cuts.join(", and ") };
+            Some(self.withheld.clone().unwrap_or(cuts))
+        })
+    }
+
+    /// Halts the asset if the fills up to this slot have reached a cap, and ends a halt whose pause is over if they have not.
+    pub fn judge_caps(&self, line: &mut Line, slot: Slot) {
+        let reached = self.caps().filter_map(|(cap, rule)| {
+            let least = [self.rule().unwrap_or(rule), rule].map(|rule| rule.smallest_fill(&line.listing));
+            // A rule with no fills is there only for its bounds.
+            let least = least.into_iter().filter(|&lots| lots > 0).min()?;
+            let bound = self.exposure.room_after_fills(cap, slot).exhausted(least)?.to_owned();
+            let until = cap.pause_slots.map_or(NEVER, |pause| Slot(slot.0 + u64::from(pause)));
+            Some(CapHalt { bound, slot, until })
+        });
+        let reached = reached.max_by_key(|halt| halt.until);
+        let capped = &mut line.mark.stops.capped;
+        match (capped.get(&self.asset.0), reached) {
+            (None, Some(new)) => _ = capped.insert(self.asset.0, new),
+            (Some(old), Some(new)) if old.pause() < new.pause() => _ = capped.insert(self.asset.0, new),
+            (Some(old), None) if old.until <= slot => _ = capped.remove(&self.asset.0),
+            _ => {}
+        }
+    }
+}
+
+/// How many orders of traders on this side the quotes take.
+pub(super) fn fills(asset: Asset, side: Side, quotes: &[Quote]) -> u32 {
+    books(asset, side).filter_map(|book| quotes.get(book.index())).map(|quote| u32::from(quote.fills)).sum()
+}
+
+pub(super) fn is_quoted(asset: Asset, quotes: &[Quote]) -> bool {
+    Side::BOTH.into_iter().any(|side| fills(asset, side, quotes) > 0)
+}

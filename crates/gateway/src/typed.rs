@@ -1,0 +1,22 @@
+//! Reads the TOML files that people type.
+
+use serde::de::DeserializeOwned;
+
+/// The error shows the line. It also names a character there that only looks like a space, a quote or a minus, as a word
+/// processor or a web page leaves them.
+pub fn read_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    toml::from_str(text).map_err(|error| {
+        let number = error.span().and_then(|span| text.get(..span.start)).map(|before| before.matches('\n').count());
+        let advice = number.and_then(|number| text.lines().nth(number)?.split('#').next()?.chars().find_map(advice));
+        format!("{}{}", error.to_string().trim_end(), advice.unwrap_or_default())
+    })
+}
+
+fn advice(character: char) -> Option<&'static str> {
+    match character {
+        '\u{a0}' | '\u{2007}' | '\u{202f}' => Some("\nThat line has a no-break space: type an ordinary one"),
+        '\u{2018}'..='\u{201f}' => Some("\nThat line has curly quotes: type straight ones"),
+        '\u{2010}'..='\u{2015}' | '\u{2212}' => Some("\nThat line has a dash: type a plain minus"),
+        _ => None,
+    }
+}

@@ -1,0 +1,46 @@
+// How the trader's page and the maker's call their own daemon, and say what is wrong with it.
+
+import { $, showLink } from "./common.js";
+
+const PATIENCE_MS = 4000;
+export const NO_ANSWER = "The daemon did not answer.";
+
+// The daemon's pass, which is worth nothing once that daemon has stopped, comes
+// after the "#", which is never sent. It is moved out of the address bar, and kept for this tab alone.
+if (location.hash) sessionStorage.token = location.hash.slice(1);
+history.replaceState(null, "", location.pathname);
+addEventListener("hashchange", () => location.reload());
+
+export const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+
+export async function exchange(path, body, moreMs = 0) {
+  const headers = { authorization: `Bearer ${sessionStorage.token ?? ""}` };
+  const signal = AbortSignal.timeout(PATIENCE_MS + moreMs);
+  const answer = await fetch(`v1/${path}`, { headers, signal, ...(body && { method: "POST", body: JSON.stringify(body) }) });
+  const value = await answer.json();
+  if (!answer.ok) throw value;
+  return { value, status: answer.status };
+}
+
+export const call = async (path, body) => (await exchange(path, body)).value;
+
+export function say(id, text) {
+  Object.assign($(id), { textContent: text ?? "", hidden: !text });
+}
+
+// The worst comes first, and hides none of the others.
+export function showNotices(status) {
+  const notices = [status.halted, status.new_key, status.alarm && `Alarm: ${status.alarm}`, status.desk_halt, status.trouble, ...(status.restrictions ?? [])];
+  say("notice", [...new Set(notices.filter(Boolean))].join("\n"));
+}
+
+// Says why the page cannot follow the daemon.
+export function showFailure(problem) {
+  if (problem?.error === "unauthorized") {
+    showLink("bad", "no token", "This page needs the daemon's token, which changes at each start. Run “quillmark page”, and open the address that it prints.");
+  } else if (problem?.error) {
+    showLink("bad", problem.error === "too_many" ? "the daemon has too many calls" : "the daemon refuses", `The daemon says: ${problem.message}.`);
+  } else {
+    showLink("bad", "the daemon does not answer", "The daemon does not answer.");
+  }
+}

@@ -1,0 +1,189 @@
+// The maker's page. It asks how things stand twice a second.
+
+import { $, el, figure, fill, grouped, pill, rows, showLink } from "./common.js";
+import { NO_ANSWER, call, pause, say, showFailure, showNotices } from "./daemon.js";
+
+const SHOWN_FILLS = 20;
+const SHOWN_SPELLS = 12;
+const SIDES = ["bid", "ask"];
+
+// By symbol: each asset's card. It lasts, so that its buttons keep a press and the focus.
+const cards = new Map();
+// The token's name and role, once they are known.
+let me = {};
+// The paths of the pulls that have had no answer yet.
+const pulling = new Set();
+// Counts the answers to commands. A look that began before one may be older than it.
+let answers = 0;
+// Draws the rules anew, beside what the last look found.
+let showRules = () => {};
+
+const known = (amount) => (amount == null ? "not stated yet" : grouped(amount));
+const share = (part, whole) => (whole ? `${Math.floor((100 * part) / whole)}%` : "–");
+
+// Says what became of a command, and returns whether the daemon answered.
+async function command(path, done) {
+  try {
+    const quoting = await call(path, {});
+    answers++;
+    showRules(quoting);
+    say("done", `${done}${quoting.slot == null ? "" : ` from slot ${grouped(quoting.slot)}`}.`);
+    return true;
+  } catch (problem) {
+    say("done", problem.error ? `That was not done: ${problem.message}` : NO_ANSWER);
+    return !!problem.error;
+  }
+}
+
+// It asks nothing first, and goes on until the daemon has answered.
+async function pull(path, what) {
+  if (pulling.has(path)) return;
+  pulling.add(path);
+  say("done", `Pulling ${what}…`);
+  while (!(await command(path, `Pulled ${what}`))) {
+    say("done", `${NO_ANSWER} The pull is being sent again.`);
+    await pause(500);
+  }
+  pulling.delete(path);
+}
+
+$("pull").onclick = () => pull("pull", "everything");
+$("reset").onclick = () => confirm("End the halt, and start every cap's window afresh?") && command("reset", "Reset");
+
+function addCard(symbol) {
+  const section = $("asset").content.firstElementChild.cloneNode(true);
+  const card = { section, pulled: [] };
+  section.querySelector("h2").textContent = symbol;
+  section.querySelector("table").id = `quotes-${symbol}`;
+  card.buttons = SIDES.map((side) => {
+    const [query, what] = [new URLSearchParams({ symbol, side }), `the ${side}s for ${symbol}`];
+    const unpull = () => confirm(`Quote ${what} again?`) && command(`unpull?${query}`, `Unpulled ${what}`);
+    const button = el("button", "brake");
+    button.onclick = () => (card.pulled.includes(side) ? unpull() : pull(`pull?${query}`, what));
+    // The card may move while it is pressed.
+    button.onpointerdown = ({ pointerId }) => button.setPointerCapture(pointerId);
+    return button;
+  });
+  section.querySelector("nav").append(...card.buttons);
+  $("assets").append(section);
+  cards.set(symbol, card);
+}
+
+function showAsset(symbol, quoting, activity) {
+  const card = cards.get(symbol);
+  const standing = quoting.rules.find((it) => it.rule.symbol === symbol);
+  const pulled = quoting.pulled.find((it) => it.symbol === symbol)?.side;
+  card.pulled = SIDES.filter((side) => pulled === side || pulled === "both");
+  SIDES.forEach((side, at) => {
+    const isPulled = card.pulled.includes(side);
+    const [textContent, hidden] = [`${isPulled ? "Unpull" : "Pull"} ${side}s`, isPulled ? me.role !== "owner" : me.role === "read"];
+    if (card.buttons[at].textContent !== textContent) Object.assign(card.buttons[at], { textContent, hidden });
+  });
+
+  const bands = standing?.offer.bands.filter((_, band) => standing.rule.fills[band]) ?? [];
+  const isQuoted = !standing?.withheld && bands.some((band) => band.bid || band.ask);
+  const source = !standing ? "no rule" : standing.stopped ? "stopped" : standing.lapses == null ? "from the file" : "streamed";
+  const live = activity && `bid live in ${share(activity.bid_slots, activity.slots)} of slots, ask in ${share(activity.ask_slots, activity.slots)}`;
+  const facts = [`reference ${standing?.offer.reference ?? "–"}`, source, live].filter(Boolean).join(" · ");
+  fill(card.section.querySelector(".note"), [isQuoted ? pill("good", "quoting") : pill("bad", "not quoting"), el("span", "", ` ${facts}`)]);
+
+  const price = (text) => (isQuoted && text ? el("b", "", text) : "–");
+  const count = (fills) => (isQuoted && fills) || "–";
+  const cells = (it) => [
+    grouped(it.up_to), count(it.bid_fills), price(it.bid), price(it.ask), count(it.ask_fills), `${it.wanted_bid ?? "–"}\u00a0/ ${it.wanted_ask ?? "–"}`,
+  ];
+  rows(`quotes-${symbol}`, bands.map(cells), "No band has fills.");
+  const reasons = standing?.withheld ? [`Not quoted, as ${standing.withheld}.`] : standing?.reduced.map((why) => `Reduced, as ${why}.`);
+  fill(card.section.lastElementChild, (reasons ?? []).map((text) => el("p", "warn", text)));
+}
+
+function showQuoting(quoting, activity) {
+  const symbols = new Set([...quoting.rules.map((it) => it.rule.symbol), ...quoting.pulled.map((it) => it.symbol)]);
+  for (const symbol of symbols) {
+    if (!cards.has(symbol)) addCard(symbol);
+    showAsset(symbol, quoting, activity.find((it) => it.symbol === symbol));
+  }
+  for (const [symbol, card] of cards) card.section.hidden = !symbols.has(symbol);
+  $("no-rules").hidden = quoting.rules.length > 0;
+  $("reset").hidden = !quoting.halted || me.role !== "owner";
+  const needs = (verdict) => ({ holding, needs }) =>
+    holding === "cash" ? `The bids ${verdict}: they need ${grouped(needs)} in cash.` : `The asks for ${holding} ${verdict}: they need ${grouped(needs)} lots.`;
+  const halt = quoting.halted && `Halted: ${quoting.halted}. ${quoting.halted_only.length ? "The other assets go on." : "Nothing is quoted until a reset."}`;
+  say("halted", [halt, ...quoting.not_live.map(needs("were not live")), ...quoting.trimmed.map(needs("are trimmed"))].filter(Boolean).join("\n"));
+}
+
+function showFills(fills) {
+  const edge = (it) => ((it.side === "sell" ? 1e4 : -1e4) * (it.price - it.reference)) / it.reference;
+  const cells = (it) => [
+    el("span", "faint", it.time_ms ? new Date(it.time_ms).toLocaleTimeString("en-GB") : "–"), grouped(it.slot),
+    `${it.side === "buy" ? "bought" : "sold"} ${grouped(it.lots)} ${it.symbol}`, it.price,
+    it.void ? pill("bad", "void") : it.reference ? edge(it).toFixed(1) : "–",
+  ];
+  rows("fills", fills.map(cells), "Nothing has traded yet.");
+}
+
+function showInventory({ lots }, activity) {
+  const cells = ([symbol, held]) => {
+    const { bought = 0, sold = 0 } = activity.find((it) => it.symbol === symbol) ?? {};
+    return [el("b", "", symbol), known(held), grouped(bought), grouped(sold)];
+  };
+  rows("inventory", Object.entries(lots).map(cells), "");
+}
+
+// Assets that were out for the same slots and reason share a row.
+function showSpells(activity) {
+  const groups = new Map();
+  for (const { symbol, spells } of activity) {
+    for (const { first, last, side, why } of spells) {
+      const key = `${first} ${last} ${why}`;
+      if (!groups.has(key)) groups.set(key, { first, last, why, names: [] });
+      groups.get(key).names.push(side === "both" ? symbol : `${symbol} ${side}s`);
+    }
+  }
+  const latest = [...groups.values()].sort((a, b) => b.last - a.last || b.first - a.first).slice(0, SHOWN_SPELLS);
+  const cells = ({ first, last, names, why }) => [
+    first === last ? grouped(first) : `${grouped(first)}–${grouped(last)}`,
+    names.length > 4 ? `${names[0]} and ${names.length - 1} more` : names.join(", "), why,
+  ];
+  rows("spells", latest.map(cells), "There have been none.");
+}
+
+function showFigures(quoting, { cash }, activity) {
+  const quoted = quoting.rules.filter((it) => !it.withheld && it.offer.bands.some((band) => band.bid || band.ask));
+  const total = (key) => grouped(activity.reduce((sum, it) => sum + it[key], 0));
+  fill($("figures"), [
+    figure("Assets quoted", `${quoted.length} of ${quoting.rules.length}`, quoting.slot == null ? "no packet yet" : `for slot ${grouped(quoting.slot)}`),
+    figure("Cash", known(cash), "by the venue's statements"),
+    figure("Lots bought", total("bought"), "since the daemon started"),
+    figure("Lots sold", total("sold"), "since the daemon started"),
+  ]);
+}
+
+async function look() {
+  if (!me.role) me = await call("me");
+  const began = answers;
+  const paths = me.role === "halt" ? ["status"] : ["status", "rules", "balances", "activity", `fills?count=${SHOWN_FILLS}`];
+  const [status, quoting, balances, activity, fills] = await Promise.all(paths.map((path) => call(path)));
+  $("subtitle").textContent = [status.account, status.venue, me.role !== "owner" && me.name].filter(Boolean).join(" · ");
+  $("controls").hidden = me.role === "read";
+  if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
+  else showLink("warn", "not in touch with the venue");
+  showNotices(status);
+  if (!quoting || began !== answers) return;
+  $("book").hidden = $("figures").hidden = false;
+  showRules = (latest) => {
+    showFigures(latest, balances, activity);
+    showQuoting(latest, activity);
+  };
+  showRules(quoting);
+  showFills(fills);
+  showInventory(balances, activity);
+  showSpells(activity);
+}
+
+for (;;) {
+  const problem = await look().then(() => null, (problem) => problem);
+  if (problem) showFailure(problem);
+  if (problem?.error === "unauthorized") break;
+  await pause(500);
+}
