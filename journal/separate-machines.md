@@ -38,5 +38,14 @@ One more run of the last row never began, probably as we started its machines at
 - **We guessed that the hush starves makings.** With it and without, `two-down` took the stock from 24 to 11, and the waits were worse without. So it does not explain that plan. We did not try it at 100,000 traders.
 - **The slow slots of `two-down` come as the failed nodes return,** and the queue then drains by about 450 ms a slot. While runs are behind the scheduler spends half the stock, which at 24 leaves little more than a making's life.
 - **Larger venues fail slowly.** At 1,500 orders the first 13 slots took under a second. Proofs then piled up, to 14 results, and the runs' computing went to 470 ms and more. Memory follows that backlog, so the next work is to bound what is under way.
-- That run's `audit` failed, as its record lacked one proof of slot 25, the oldest that it should have had. The recorder fetches proofs only at the end, for the last twelve results. We have not found whether it or the nodes lost this one.
+- That run's `audit` failed, as its record lacked one proof of slot 25, the oldest that it should have had. The recorder fetches proofs only at the end, for the last twelve results. [It never asked for this one](bugs/a-record-that-lacked-a-proof.md).
 - A record does not say how much stock there was. 300 slots at 20 ms on a stock of 24 show that it shrank by under 8% of a tape a slot, and the shorter runs show less.
+
+## Why runs slow down when work piles up
+**The questions, written before the machines were borrowed again.** In the traces of 3edf5c63, a node's part of a run takes 200 ms of computing, and then 700 to 1,500 for two or three slots, on one node after another, just as jobs pile up.
+Touching fresh memory takes 1.6 to 2.9 s a gigabyte on such virtual machines. One 32-core machine cannot show this, as its cores are full first.
+
+1. Does such a run wait for fresh pages, for a core, or for the wire?
+2. Which of these keeps `two-down` under a second, and 1,500 orders from refusing slots: warm pages kept for runs, a bound on the jobs that a node has begun, more threads for each job, or no joins in haste?
+
+The same sixteen machines are the smallest set that answers them.

@@ -488,3 +488,23 @@ fn a_leap_of_the_ledgers_time_deletes_no_proof() {
     assert_eq!(record.manifest().unwrap().proofs_from_slot, 0, "proofs have been deleted");
     assert!(scene.results.values().flat_map(|(_, proofs)| proofs).all(|proof| record.has_proof(proof).unwrap()));
 }
+
+/// A tape's proofs expire with the later of the two results that stand on it, though that may have been proved first.
+#[test]
+fn results_that_are_proved_out_of_order_keep_their_proofs_for_as_long_as_they_are_promised() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| matches!(job.task, Task::Prove(slot) if slot.0 % 4 == 1);
+    stage.slots(17);
+    stage.hold = |_| false;
+    stage.slots(25);
+    let mut scene = Scene::of(stage);
+    assert!(!scene.results.values().map(|(proved, _)| proved).is_sorted());
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &Config { keep_proofs: Duration::from_secs(30), ..scene.config() });
+    scene.run_past_the_end();
+    let first = Slot(record.manifest().unwrap().proofs_from_slot);
+    assert!((2..=13).contains(&first.0), "{first} is not among the results that were proved out of order");
+    for (slot, (_, proofs)) in scene.results.range(first..) {
+        assert!(proofs.iter().all(|proof| record.has_proof(proof).unwrap()), "slot {slot} lacks a proof");
+    }
+}

@@ -10,12 +10,10 @@ use qm_ledger::Ledger;
 use qm_market::{Asset, Price, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::{Announced, Bulletin, Schedule, Venue, Verdict};
-use qm_record::{Manifest, Record, Writer, proofs_of};
+use qm_record::{Manifest, Record, Writer};
 
 use super::collect::table;
-
-/// A replay keeps the proofs of so many of its last results.
-const RESULTS_WITH_PROOFS: usize = 10;
+use crate::lab::stage::LastProofs;
 
 /// What the blocks came to.
 pub struct History {
@@ -31,7 +29,7 @@ impl History {
         let recorded = Record::open(&recorded.to_string_lossy())?;
         let copy = Record::create(&record.to_string_lossy(), venue)?;
         let mut ledger = Ledger::new(venue.clone());
-        let (mut blocks, mut proofs) = (Writer::new(copy.clone(), &ledger), BTreeMap::new());
+        let (mut blocks, mut proofs) = (Writer::new(copy.clone(), &ledger), LastProofs::default());
         let (mut clerk, mut references) = (Clerk::new(venue), ReferencePrices::default());
         let mut market = table(record, "market", "slot,asset,reference")?;
         let mut slashings = table(record, "slashings", "slot,node,offence,amount,evidence")?;
@@ -62,7 +60,7 @@ impl History {
                     }
                     Bulletin::Proved { slot, .. } => {
                         proved.entry(slot).or_insert(header.time);
-                        proofs.insert(slot, proofs_of(&ledger, slot));
+                        proofs.add(&ledger, slot);
                     }
                     _ => {}
                 }
@@ -77,15 +75,12 @@ impl History {
         }
         [table, slashings, market].iter_mut().try_for_each(csv::Writer::flush)?;
         blocks.flush()?;
-        let mut proofs_from_slot = 0;
-        for (slot, digests) in proofs.iter().rev().take(RESULTS_WITH_PROOFS) {
-            for digest in digests {
-                if let Some(proof) = recorded.proof(digest)? {
-                    copy.put_proof(digest, proof.to_vec())?;
-                }
+        for digest in proofs.digests() {
+            if let Some(proof) = recorded.proof(digest)? {
+                copy.put_proof(digest, proof.to_vec())?;
             }
-            proofs_from_slot = slot.0;
         }
+        let proofs_from_slot = proofs.first_slot().0;
         copy.put_manifest(&Manifest { proofs_from_slot, proofs_through_height: ledger.height(), ..copy.manifest()? })?;
         Ok(Self { ledger, schedule, packets })
     }

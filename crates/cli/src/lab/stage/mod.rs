@@ -31,5 +31,6 @@ pub use part::Part;
 pub use perform::{collude, lie, obey_host, perform};
 pub use prepare::{Plan, Staging, prepare};
 pub use progress::Progress;
+pub use recorder::LastProofs;
 pub use synthetic::MarketSize;
 pub use workload::{Cue, Workload};

@@ -1,11 +1,12 @@
 //! Keeps every block, and the proofs behind the last results, and says when the record is whole.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use qm_ledger::Ledger;
+use qm_market::Slot;
 use qm_net::{Meter, write_atomically};
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Bulletin, Header, RelayId, Venue, proof_digest};
@@ -15,8 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{Part, Plan, Progress};
 use crate::observer::{Note, start_observer_after};
 
-/// A record promises the proofs of ten.
-const KEPT_RESULTS: usize = 12;
+const KEPT_RESULTS: usize = 10;
 const FETCHES_AT_ONCE: usize = 4;
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
@@ -29,13 +29,34 @@ pub struct Standing {
     pub awaited: Option<String>,
 }
 
+/// The proofs that a record promises: those behind the results of the latest slots, in whatever order they were proved.
+#[derive(Default)]
+pub struct LastProofs(BTreeMap<Slot, Vec<Digest>>);
+
+impl LastProofs {
+    /// `ledger` has just announced that `slot` is proved.
+    pub fn add(&mut self, ledger: &Ledger, slot: Slot) {
+        self.0.insert(slot, proofs_of(ledger, slot));
+        if self.0.len() > KEPT_RESULTS {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn first_slot(&self) -> Slot {
+        self.0.keys().next().copied().unwrap_or_default()
+    }
+
+    pub fn digests(&self) -> impl Iterator<Item = &Digest> {
+        self.0.values().flatten()
+    }
+}
+
 /// What the blocks so far call for.
 struct Needs {
     record: Record,
     slots: u64,
     progress: Progress,
-    /// The proofs behind each of the last results.
-    latest: VecDeque<Vec<Digest>>,
+    latest: LastProofs,
     /// For each proof that is wanted: when to ask next, and which relay was asked last.
     wanted: BTreeMap<Digest, (Time, Option<RelayId>)>,
 }
@@ -100,15 +121,50 @@ impl Needs {
             self.progress.read(bulletin);
             is_changed |= matches!(bulletin, Bulletin::Proved { .. }) || bulletin.verdicts().is_some();
             if let Bulletin::Proved { slot, .. } = *bulletin {
-                self.latest.push_back(proofs_of(ledger, slot));
-                self.latest.drain(..self.latest.len().saturating_sub(KEPT_RESULTS));
+                self.latest.add(ledger, slot);
             }
         }
         // Fetching sooner would load the venue while it is being timed.
         if is_changed && ledger.next_verdict().0 >= self.slots {
-            let lacking =
-                self.latest.iter().flatten().filter(|proof| !self.record.has_proof(proof).is_ok_and(|has| has));
+            let lacking = self.latest.digests().filter(|proof| !self.record.has_proof(proof).is_ok_and(|has| has));
             self.wanted = lacking.map(|proof| (*proof, self.wanted.get(proof).copied().unwrap_or_default())).collect();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use qm_protocol::Task;
+
+    use super::*;
+
+    #[test]
+    fn the_last_ten_results_proofs_are_fetched_though_earlier_results_were_proved_after_them() {
+        let mut stage = Stage::opened();
+        stage.hold = |job| matches!(job.task, Task::Prove(slot) if slot.0 < 5);
+        stage.slots(17);
+        stage.hold = |_| false;
+        stage.until(|ledger| ledger.backlog() == 0);
+
+        let (progress, latest, wanted) = Default::default();
+        let mut needs = Needs { record: Record::in_memory(&stage.venue).unwrap(), slots: 17, progress, latest, wanted };
+        let (mut ledger, mut results) = (Ledger::new(stage.venue.clone()), Vec::new());
+        for block in &stage.blocks {
+            let header = ledger.apply(&block.block).header;
+            needs.observe(&ledger, &header);
+            for bulletin in header.bulletins {
+                if let Bulletin::Proved { slot, .. } = bulletin {
+                    results.push((slot, proofs_of(&ledger, slot)));
+                }
+            }
+        }
+        assert!(!results.is_sorted());
+        results.sort();
+        let mut promised = Vec::from_iter(results.iter().rev().take(10).flat_map(|(_, proofs)| proofs));
+        promised.sort();
+        promised.dedup();
+        assert_eq!(promised.iter().find(|proof| !needs.wanted.contains_key(proof)), None);
+        assert_eq!(needs.wanted.len(), promised.len());
     }
 }
