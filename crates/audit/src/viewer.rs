@@ -252,7 +252,7 @@ impl Viewer {
     ) -> Result<Vec<Activity>, ViewError> {
         let (venue, account, slot) = (ledger.venue(), self.account, record.slot);
         let (matching, party) = (&venue.matching, venue.matching.party(account));
-        let pad = keys.pad(slot.0, matching.packet_words(account));
+        let pad = keys.pad(record.pad.0, matching.packet_words(account));
         let order =
             packet.and_then(|(words, _)| matching.decode(std::array::from_fn(|i| Word::new(words[i]) - pad[i])));
         let receipts = packet.map_or(0, |(_, receipts)| receipts);
@@ -296,7 +296,7 @@ impl Viewer {
 
     fn changed_quotes(&mut self, ledger: &Ledger, record: &SlotRecord) -> Option<Vec<Activity>> {
         let matching = &ledger.venue().matching;
-        let pad = self.keys_for(ledger, record.epoch)?.pad(record.slot.0, matching.packet_words(self.account));
+        let pad = self.keys_for(ledger, record.epoch)?.pad(record.pad.0, matching.packet_words(self.account));
         let quotes = &own_quotes(matching, record, self.account, &pad)?;
         let before = self.quoted.replace((record.slot, quotes.to_vec())).filter(|(slot, _)| slot.next() == record.slot);
         let is_new =

@@ -136,7 +136,8 @@ impl Client {
         let Some(keys) = self.epochs.keys(sent.epoch) else { return false };
         let tables = inbox.receipts(&self.places[Subject::Packets as usize]);
         sent.words.iter().enumerate().any(|(trader, &words)| {
-            let is_own = |words| self.outbox.is_own_cover(trader, slot, unpadded(words, &keys.parties[trader], slot));
+            let is_own =
+                |words| self.outbox.is_own_cover(trader, slot, unpadded(words, &keys.parties[trader], sent.pad(slot)));
             usize::from(count_receipts(&tables, trader, words)) >= SMALL_CREW && words.is_some_and(is_own)
         })
     }
@@ -147,7 +148,7 @@ impl Client {
         let (Some(root), Some(keys)) = (inbox.sealed, self.epochs.keys(sent.epoch)) else { return };
         let table = inbox.view(&self.places[Subject::Packets as usize], root);
         let is_own = |trader| {
-            let plain = table.packet(trader).map(|words| unpadded(words, &keys.parties[trader], slot));
+            let plain = table.packet(trader).map(|words| unpadded(words, &keys.parties[trader], sent.pad(slot)));
             plain.is_some_and(|plain| self.outbox.is_own_cover(trader, slot, plain))
         };
         if self.awaits_bound() && (0..self.wallet.traders.len()).any(is_own) {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Slot, TraderId};
 use qm_primitives::{Digest, Time, encode};
-use qm_protocol::{Action, Core, Disk, Epoch, Event, PacketWords, Urgency, WorkerId};
+use qm_protocol::{Action, Core, Disk, Epoch, Event, PacketWords, Spare, Urgency, WorkerId};
 
 use crate::outbox::{MAX_UNSETTLED_SLOTS, Sent};
 use crate::words::SaltKey;
@@ -31,7 +31,7 @@ const WRITER: WorkerId = WorkerId(u64::MAX);
 /// [resumes](crate::Config::resume) from an earlier slot.
 const KEPT_SLOTS: u64 = 64;
 
-type Packets = BTreeMap<Slot, (Epoch, Vec<(TraderId, PacketWords)>)>;
+type Packets = BTreeMap<Slot, (Epoch, Option<Spare>, Vec<(TraderId, PacketWords)>)>;
 
 /// How far a client has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,10 +85,10 @@ impl Journal {
         let empty = || File { venue, salt_key: *salt_key, marks: Marks::default(), packets: Packets::new() };
         let file = found.filter(|file| file.venue == venue).unwrap_or_else(empty);
         *salt_key = file.salt_key;
-        let sent = file.packets.iter().map(|(&slot, (epoch, packets))| {
+        let sent = file.packets.iter().map(|(&slot, (epoch, spare, packets))| {
             let packets = BTreeMap::from_iter(packets.iter().copied());
             let words = traders.iter().map(|trader| packets.get(trader).copied()).collect();
-            (slot, Sent { epoch: *epoch, words, orders: None })
+            (slot, Sent { epoch: *epoch, spare: *spare, words, orders: None })
         });
         let (sent, marks, writer) = (sent.collect(), file.marks, Some(Writer { disk, file }));
         Ok((Self { writer, durable: marks, given: marks, unwritten: Packets::new(), is_writing: false }, sent))
@@ -110,7 +110,7 @@ impl Journal {
     /// Adds a slot's packets to the next write.
     pub fn record(&mut self, slot: Slot, traders: &[TraderId], sent: &Sent) {
         let packets = traders.iter().zip(&sent.words).filter_map(|(&trader, &words)| Some((trader, words?)));
-        self.unwritten.insert(slot, (sent.epoch, packets.collect()));
+        self.unwritten.insert(slot, (sent.epoch, sent.spare, packets.collect()));
         keep_latest(&mut self.unwritten);
     }
 

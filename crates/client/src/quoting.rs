@@ -11,7 +11,7 @@ use qm_market::{MakerId, Quote, Slot};
 use qm_matching::{Matching, QUOTE_WORDS};
 use qm_mpc::Shares;
 use qm_primitives::Word;
-use qm_protocol::QuotePacket;
+use qm_protocol::{Pad, QuotePacket};
 use rayon::prelude::*;
 
 use crate::Declined;
@@ -63,7 +63,7 @@ impl QuoteDrafts {
     }
 
     /// Makes a slot's packets. The caller sees to it that this happens at most once for a slot, in any life.
-    pub fn seal(&mut self, slot: Slot, keys: &EpochKeys) -> Vec<QuotePacket> {
+    pub fn seal(&mut self, slot: Slot, under: Pad, keys: &EpochKeys) -> Vec<QuotePacket> {
         let draft = self.drafts.remove(&slot);
         let (is_drafted, mut plain) = (draft.is_some(), draft.unwrap_or_else(|| self.no_quotes()));
         let (len, first) = (self.matching.quote_packet_words(), keys.parties.len() - self.makers.len());
@@ -75,10 +75,10 @@ impl QuoteDrafts {
                 self.filler.fill_quotes(maker, slot, quotes);
             }
             last_row.copy_from_slice(&self.salt_key.last_row(key, maker, slot, *edition, quotes));
-            let pad = party.pad(slot.0, len);
+            let pad = party.pad(under.0, len);
             let words =
                 plain.chunks(QUOTE_WORDS).zip(pad.chunks(QUOTE_WORDS)).map(|(plain, pad)| words::padded(plain, pad));
-            QuotePacket::new(macs, keys.committee.epoch, slot, maker, words.collect())
+            QuotePacket::new(macs, keys.committee.epoch, slot, under, maker, words.collect())
         });
         packets.collect()
     }

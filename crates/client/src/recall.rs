@@ -237,7 +237,7 @@ impl Client {
                     }
                     self.note_lives(&lives);
                     inbox.wronged.extend(alarms.iter().filter_map(Trouble::alarm).map(|(_, account)| account));
-                    let proof = keys.map(|keys| match self.mismatches(slot, &inbox, &keys) {
+                    let proof = keys.map(|keys| match self.mismatches(&inbox, &keys) {
                         None if self.recalling.deny(archive, slot) < self.config.archives.len() => Checked::Pending,
                         None => Checked::Unchecked,
                         Some(wrong) if wrong.is_empty() => Checked::Proved,
@@ -268,9 +268,9 @@ impl Client {
     }
 
     /// The slots in which this result shows that none of the accounts took part. A roster is fixed when its slot's stock is
-    /// made, which is not always in order of slot.
+    /// made, which is not always in order of slot. A spare sheet can be of any age.
     fn before_admission(&self, slot: Slot, verdict: &Verdict) -> Range<Slot> {
-        let is_absent = matches!(*verdict, Verdict::Result { roster, .. } if self.taking_part(roster).next().is_none());
+        let is_absent = matches!(*verdict, Verdict::Result { pad, roster, .. } if !pad.is_spare() && self.taking_part(roster).next().is_none());
         let terms = &self.venue.genesis.terms;
         let margin = 2 * u64::from(terms.stock_slots.max(terms.opening_stock_slots));
         Slot(0)..Slot(if is_absent { slot.0.saturating_sub(margin) } else { 0 })

@@ -57,8 +57,7 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     }
     let answering = states.iter().filter(|&&state| state == "answering").count();
     raise("SmallCrew", answering < FULL_CREW, format!("{answering} nodes answer, so no stock is being made"));
-    let (usable, made) = (ledger.usable_stock(), ledger.stock_joined_by(NodeSet::EMPTY).slots());
-    let left = usable.tapes.min(usable.sheets);
+    let (left, made) = (ledger.usable_stock().slots(), ledger.stock_joined_by(NodeSet::EMPTY).slots());
     let detail = format!("the stock will last five nodes {made} slots, and the worst three {left}");
     raise("StockLow", 2 * left < terms.stock_slots as usize, detail);
     let backlog = ledger.backlog();

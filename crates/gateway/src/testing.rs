@@ -131,6 +131,7 @@ pub fn estate(last_result: u64, end: u64) -> Estate {
 pub fn result(slot: u64, heard: Time) -> Settled {
     let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });
     let verdict = Verdict::Result {
+        pad: Slot(slot).into(),
         below_floor: false,
         claim: digest.into(),
         epoch: Epoch(0),

@@ -1,4 +1,4 @@
-//! Times the blocks that a trader waits for, at full size: `cargo run --release -p qm-ledger --example apply`.
+//! Times the blocks that a trader waits for, at full size: `cargo run --release -p qm-ledger --example apply [STOCK]`.
 
 #![allow(clippy::unwrap_used, reason = "a benchmark that cannot be staged should stop")]
 
@@ -42,11 +42,12 @@ fn seal(stage: &Stage, missing: u32) -> Transaction {
 }
 
 fn main() {
+    let stock = std::env::args().nth(1).map_or(120, |slots| slots.parse().unwrap());
     let stage = Stage::new(|it| {
         (it.limits, it.shape) = (Limits::default(), Shape::for_peak(TRADERS as u32, MAKERS, 32, 500).unwrap());
         it.ladder = Ladder::usual(32);
         (it.traders, it.makers) = (vec![Balances::default(); TRADERS], vec![Balances::default(); MAKERS.into()]);
-        (it.terms.opening_stock_slots, it.terms.stock_slots) = (120, 120);
+        (it.terms.opening_stock_slots, it.terms.stock_slots) = (stock, stock);
     });
     let mut stage = stage.open();
     stage.slots(5);
@@ -59,7 +60,7 @@ fn main() {
     time("a result", &stage, vec![Transaction::Result(stage.result(run, NodeSet::ALL))]);
 
     stage.until(|ledger| ledger.next_seal() > Slot(30));
-    let snapshot = &stage.snapshots[0];
+    let snapshot = stage.snapshots.last().unwrap();
     let mut ledger = Ledger::new(stage.venue.clone());
     let (last, earlier) = stage.blocks[..snapshot.certificate.header.height as usize].split_last().unwrap();
     earlier.iter().for_each(|block| drop(ledger.apply(&block.block)));

@@ -267,7 +267,11 @@ impl Ledger {
             && (self.schedule().is_some() || self.state.safety.has_opening_stock(self.cx(), latest.epoch))
         {
             let State { time, registry, safety, .. } = &mut self.state;
-            registry.announce_committee(&self.venue, *time, safety.first_unstocked(), &mut self.effects);
+            // Only a routine rotation waits for the reserve's tapes to be used up.
+            let serving = registry.epoch_of(next_seal).epoch;
+            let reserve = if registry.is_rotation_routine() { safety.reserve().count(serving, false) } else { 0 };
+            let unstocked = Slot(safety.first_unstocked().0 + reserve as u64);
+            registry.announce_committee(&self.venue, *time, unstocked, &mut self.effects);
         }
     }
 

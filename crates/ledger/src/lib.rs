@@ -44,8 +44,8 @@ pub use registry::{Ceremony, Consenters, EpochRecord, Instructed, LeftKeys, Pair
 pub use rejection::Rejection;
 pub use safety::{
     Attempt, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots, Proposal,
-    ProvedResult, RunInputs, Signers, SlotRecord, StockItem, StockLevel,
+    ProvedResult, Reserve, RunInputs, Signers, SlotRecord, StockItem, StockLevel,
 };
 
 /// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
-pub const RULES_LABEL: &str = "quillmark ledger rules 4";
+pub const RULES_LABEL: &str = "quillmark ledger rules 5";

@@ -271,12 +271,22 @@ impl Ledger {
         self.state.safety.backlog()
     }
 
-    /// Every tape and sheet that may still be needed, used ones included, oldest first. A node may prune the rest.
+    /// The tapes and spare sheets that are set aside. It is another `Arc` whenever it has changed, if one was held.
+    pub fn reserve(&self) -> &Arc<crate::Reserve> {
+        self.state.safety.reserve()
+    }
+
+    /// The pad that a slot's packets are under. It is fixed once the slot before is sealed.
+    pub fn pad_of(&self, slot: Slot) -> qm_protocol::Pad {
+        self.state.safety.pad_of(slot)
+    }
+
+    /// Every tape and sheet that may still be needed, used ones included, but for the reserve. The oldest comes first.
     pub fn stock(&self) -> impl Iterator<Item = &StockItem> + Clone {
         self.state.safety.stock()
     }
 
-    /// One of [`Ledger::stock`].
+    /// One of [`Ledger::stock`], or of the reserve.
     pub fn stock_item(&self, id: JobId) -> Option<&StockItem> {
         self.state.safety.stock_item(id)
     }

@@ -380,7 +380,7 @@ impl Stage {
         let proof = proof_digest(&self.proof(work.job.id));
         let stock = |id, makers| Product::Stock { words: name(id), roots: Roots::placeholder(name(id), makers), proof };
         match (&work.job.task, work.attempt.as_ref().zip(work.result.as_ref())) {
-            (Task::MakeTape(_) | Task::MakeSheet(..), _) => stock(work.job.id, crew),
+            (Task::MakeTape(_) | Task::MakeSheet(..) | Task::MakeSpare(_), _) => stock(work.job.id, crew),
             (Task::Join(id), _) => stock(*id, crew | self.ledger.stock_item(*id).unwrap().makers()),
             (Task::Prove(_), Some((attempt, result))) => {
                 let parent_state = attempt.parent.tape.map(|(_, tape)| name(tape));

@@ -1,13 +1,48 @@
 //! Keeping the store in step with the ledger: fetching what this node missed, and pruning what nobody needs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use qm_ledger::Ledger;
+use qm_ledger::{Ledger, Reserve, StockItem};
 use qm_mpc::JobId;
+use qm_primitives::Digest;
 use qm_protocol::{Schedule, Task};
 
 use crate::context::Context;
 use crate::store::{Kind, Label, Store};
+
+/// Of what it lacks of the reserve, a pass looks at this many labels. So a few that are lost do not hold up the rest.
+const RESERVE_AT_ONCE: usize = 16;
+
+/// What the store must know of the reserve. That may be long, so it is read only when it has changed.
+#[derive(Default)]
+pub(crate) struct Shelves {
+    reserve: Arc<Reserve>,
+    proofs: BTreeSet<Digest>,
+    /// The last is fetched first.
+    lacking: Vec<Label>,
+}
+
+impl Shelves {
+    fn review(&mut self, cx: &Context, store: &Store) {
+        if !Arc::ptr_eq(&self.reserve, cx.ledger.reserve()) {
+            self.reserve = cx.ledger.reserve().clone();
+            self.proofs = self.reserve.items().flat_map(|item| &item.makings).map(|making| making.proof).collect();
+            self.lacking = missing(cx, store, self.reserve.items());
+            self.lacking.reverse();
+        }
+        let next = self.lacking.len().saturating_sub(RESERVE_AT_ONCE);
+        self.lacking.extract_if(next.., |label| store.has(&label.digest)).for_each(drop);
+    }
+}
+
+/// What the store lacks of these items: the unused tapes, and then the proofs.
+fn missing<'a>(cx: &Context, store: &Store, items: impl Iterator<Item = &'a StockItem> + Clone) -> Vec<Label> {
+    let items = items.filter(|item| cx.ledger.epoch(item.epoch).is_some_and(|record| cx.serves(record)));
+    let tapes = items.clone().filter(|item| !item.is_sheet() && item.assigned.is_none()).map(Label::of_tape);
+    let proofs = items.flat_map(|item| &item.makings).map(|making| Label::of_making(cx.ledger.next_seal(), making));
+    tapes.chain(proofs).filter(|label| !store.has(&label.digest)).collect()
+}
 
 /// Fetches the current state, and says whether it is here.
 pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
@@ -18,12 +53,9 @@ pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
 /// Fetches what this node lacks of the stock, one thing at a time and oldest first: the tapes, so that any three nodes
 /// can go on with all of them, and then the proofs, which must outlast their makers' disks for results to be checked.
 /// A tape is about as long as all that a node sends in a run, so a fetch starts only well clear of one.
-pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store) {
-    let ledger = cx.ledger;
-    let stock = ledger.stock().filter(|item| ledger.epoch(item.epoch).is_some_and(|record| cx.serves(record)));
-    let tapes = stock.clone().filter(|item| item.sheet_of.is_none() && item.assigned.is_none()).map(Label::of_tape);
-    let proofs = stock.flat_map(|item| &item.makings).map(|making| Label::of_making(ledger.next_seal(), making));
-    let missing = Vec::from_iter(tapes.chain(proofs).filter(|label| !store.has(&label.digest)));
+pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store, shelves: &Shelves) {
+    let (ledger, mut missing) = (cx.ledger, missing(cx, store, cx.ledger.stock()));
+    missing.extend(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE).filter(|label| !store.has(&label.digest)));
     let is_clear = |schedule: Schedule| schedule.open_slot(cx.now + cx.slots(1) / 4) <= ledger.next_verdict();
     let is_idle = ledger.schedule().is_none_or(is_clear);
     for label in missing {
@@ -36,12 +68,13 @@ pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store) {
     }
 }
 
-pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
+pub(crate) fn prune(cx: &mut Context, store: &mut Store, shelves: &mut Shelves) {
+    shelves.review(cx, store);
     let (ledger, config) = (cx.ledger, &cx.own.config);
     let (runs, states) = runs_in_use(ledger);
     // An archive asks for a making's proof only when a result stands on it, and a quiet venue may keep a tape for days.
     // So none that is in stock grows older than this, which a busy venue's never reach, and all are kept that much longer.
-    let oldest_in_stock = 2 * u64::from(cx.own.venue.genesis.terms.stock_slots);
+    let oldest_in_stock = 2 * u64::from(cx.own.venue.genesis.terms.working_slots());
     let in_stock = ledger.stock().flat_map(|item| &item.makings).map(|making| making.proof);
     store.renew_proofs(cx, oldest_in_stock, in_stock.clone());
     store.sweep(cx, config.keep_proofs_slots.saturating_add(oldest_in_stock), |label| {
@@ -57,7 +90,9 @@ pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
                 let is_unspent = ledger.stock_item(tape).is_some_and(|item| item.assigned.is_none());
                 is_being_made || is_unspent || runs.contains(&tape) || states.contains(&tape)
             }
-            Kind::Proof => in_stock.clone().any(|proof| proof == label.digest),
+            Kind::Proof => {
+                shelves.proofs.contains(&label.digest) || in_stock.clone().any(|proof| proof == label.digest)
+            }
         }
     });
 }

@@ -138,6 +138,8 @@ pub enum Bulletin {
     Skipped(Range<Slot>),
     /// Once there has been a measure or a new relay, this comes with a verdict every few slots.
     Standing(Arc<crate::Standing>),
+    /// A coming slot has a spare sheet, so its packets must go under that pad. Each seal before it repeats this.
+    Spare(crate::Spare),
 }
 
 impl Bulletin {

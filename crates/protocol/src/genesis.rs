@@ -104,7 +104,7 @@ pub struct Terms {
     pub challenge_slots: u32,
     /// Slot 0 starts once this many tapes and sheets are in stock.
     pub opening_stock_slots: u32,
-    /// The stock that nodes keep.
+    /// For how many slots three or four nodes can go on alone, also after an outage.
     pub stock_slots: u32,
     /// A slot with fewer traders in it serves no order, so that nobody can be singled out. The custodian may change it.
     pub floor_traders: u32,
@@ -155,6 +155,12 @@ impl Terms {
     /// The first and last beats may each be anywhere in their slots, so it takes two more to be sure of spanning that.
     pub fn silence_slots(&self) -> u32 {
         self.tolerance_slots.saturating_mul(5).saturating_add(2)
+    }
+
+    /// The part of the stock that turns over, which is how long a new account waits. It outlasts the search for a sound
+    /// crew, which takes no less time for slots under half a second. The rest is set aside as a reserve.
+    pub fn working_slots(&self) -> u32 {
+        self.stock_slots.min(60_000_u32.div_ceil(self.slot_ms.max(1)).max(120))
     }
 
     /// The length of this many slots.

@@ -66,13 +66,15 @@ pub enum Task {
     Prove(Slot),
     /// Find who spoilt a failed job, or finish a guarded one that had its permit.
     Inquire(JobId),
+    /// Commit to pads that are no slot's yet, for the reserve.
+    MakeSpare(Roster),
 }
 
 impl Task {
     /// The id of the job for this task that is opened after `serial` others. Its last bit says whether it commits to
     /// stock, so that evidence shows by itself which offence it proves.
     pub fn job_id(&self, serial: u64) -> JobId {
-        JobId(4 * serial + u64::from(matches!(self, Self::MakeTape(_) | Self::MakeSheet(..) | Self::Join(_))))
+        JobId(4 * serial + u64::from(self.makes_sheet() || matches!(self, Self::MakeTape(_) | Self::Join(_))))
     }
 
     /// The id of the making of a **first tape**: one for the circuit that starts from a predecessor's state. Its last two
@@ -94,6 +96,11 @@ impl Task {
     /// Whether a job makes or joins a tape or sheet.
     pub fn commits_to_stock(job: JobId) -> bool {
         job.0 % 2 == 1
+    }
+
+    /// Whether it makes a slot's sheet, or a spare one.
+    pub fn makes_sheet(&self) -> bool {
+        matches!(self, Self::MakeSheet(..) | Self::MakeSpare(_))
     }
 
     /// The slot whose sheet this makes.

@@ -8,7 +8,7 @@ use qm_mpc::MacKey;
 pub use qm_mpc::Tag;
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, SigningKey, Statement};
 
-use crate::{Epoch, PacketTable, TableLayout};
+use crate::{Epoch, PacketTable, Pad, TableLayout};
 
 /// An order or cover, or one book's quote, plus the slot's pad. Each word is below the modulus.
 pub type PacketWords = [u32; 3];
@@ -22,22 +22,29 @@ pub struct Packet {
     pub trader: TraderId,
     /// The same for all nodes.
     pub words: PacketWords,
-    /// Each shows one node that the packet is its trader's, for this slot and epoch.
+    /// Each shows one node that the packet is its trader's, for this slot's pad and this epoch.
     pub tags: [Tag; NODES],
 }
 
 impl Packet {
-    /// The packet with these words, tagged under the trader's key with each node.
-    pub fn new(keys: &[MacKey; NODES], epoch: Epoch, slot: Slot, trader: TraderId, words: PacketWords) -> Self {
-        let tagged = Self::tagged(epoch, slot, trader, words);
+    /// The packet with these words, which are under `pad`, tagged under the trader's key with each node.
+    pub fn new(
+        keys: &[MacKey; NODES],
+        epoch: Epoch,
+        slot: Slot,
+        pad: Pad,
+        trader: TraderId,
+        words: PacketWords,
+    ) -> Self {
+        let tagged = Self::tagged(epoch, pad, trader, words);
         Self { slot, trader, words, tags: keys.each_ref().map(|key| key.tag(&tagged)) }
     }
 
-    /// The bytes that a tag covers. A node checks one with [`MacKey::verifies`].
-    pub fn tagged(epoch: Epoch, slot: Slot, trader: TraderId, words: PacketWords) -> [u8; 28] {
+    /// The bytes that a tag covers. A pad serves one slot, so it stands for that. A node checks one with [`MacKey::verifies`].
+    pub fn tagged(epoch: Epoch, pad: Pad, trader: TraderId, words: PacketWords) -> [u8; 28] {
         let [a, b, c] = words;
         let mut bytes = [0; _];
-        let fields = [epoch.0, slot.0 as u32, (slot.0 >> 32) as u32, trader.0, a, b, c];
+        let fields = [epoch.0, pad.0 as u32, (pad.0 >> 32) as u32, trader.0, a, b, c];
         bytes.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
         bytes
     }
@@ -55,20 +62,20 @@ pub struct QuotePacket {
     pub maker: MakerId,
     /// The same for all nodes.
     pub words: QuoteWords,
-    /// Each shows one node that the packet is its maker's, for this slot and epoch.
+    /// Each shows one node that the packet is its maker's, for this slot's pad and this epoch.
     pub tags: [Tag; NODES],
 }
 
 impl QuotePacket {
-    /// The packet with these words, tagged under the maker's key with each node.
-    pub fn new(keys: &[MacKey; NODES], epoch: Epoch, slot: Slot, maker: MakerId, words: QuoteWords) -> Self {
-        let tagged = Self::tagged(epoch, slot, maker, &words);
+    /// The packet with these words, which are under `pad`, tagged under the maker's key with each node.
+    pub fn new(keys: &[MacKey; NODES], epoch: Epoch, slot: Slot, pad: Pad, maker: MakerId, words: QuoteWords) -> Self {
+        let tagged = Self::tagged(epoch, pad, maker, &words);
         Self { slot, maker, words, tags: keys.each_ref().map(|key| key.tag(&tagged)) }
     }
 
     /// The bytes that a tag covers. A node checks one with [`MacKey::verifies`].
-    pub fn tagged(epoch: Epoch, slot: Slot, maker: MakerId, words: &[PacketWords]) -> [u8; 32] {
-        Digest::of("quillmark quote packet", &(epoch, slot, maker, words)).0
+    pub fn tagged(epoch: Epoch, pad: Pad, maker: MakerId, words: &[PacketWords]) -> [u8; 32] {
+        Digest::of("quillmark quote packet", &(epoch, pad, maker, words)).0
     }
 }
 

@@ -72,7 +72,9 @@ pub enum Verdict {
         epoch: Epoch,
         /// The tape, whose nonces unmask the outcomes.
         tape: JobId,
-        /// The accounts that took part.
+        /// The pad that its packets were under.
+        pad: crate::Pad,
+        /// The accounts that took part. Only with a spare's pad can they be fewer than in an earlier result.
         roster: crate::Roster,
         /// The slot was run with no packets, for its transfers alone. Every order in it is refused.
         below_floor: bool,

@@ -19,7 +19,7 @@ type Body = Arc<Vec<u8>>;
 const KEPT_BYTES: usize = 128 << 20;
 /// A prover's last few fingerprints are held until the ledger says which count.
 const OFFERS_PER_NODE: usize = 4;
-const KEPT_NAMES: usize = 8192;
+const KEPT_NAMES: usize = 16_384;
 const MAX_FETCHES: usize = 16;
 const MAX_ASKERS: usize = 64;
 

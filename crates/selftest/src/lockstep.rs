@@ -72,14 +72,14 @@ impl Lockstep {
                 let (trader, words) = (TraderId(index as u32), [index as u32 + 1; _]);
                 let secrets = self.rekeyed.get(&trader).cloned().unwrap_or_else(|| keyring.trader(index));
                 let key = secrets.exchange.mac_key(&venue.id, &operator.exchange).ok()?;
-                Some((trader, words, key.tag(&Packet::tagged(epoch, slot, trader, words))))
+                Some((trader, words, key.tag(&Packet::tagged(epoch, slot.into(), trader, words))))
             };
             let packets = (0..self.senders.traders as usize).map(packet).collect::<Option<_>>()?;
             let quote = |index: usize| {
                 let (maker, rows) = (MakerId(index as u16), venue.table_layout().maker_rows);
                 let words = QuoteWords::from(vec![[index as u32 + 1; _]; rows.into()]);
                 let key = keyring.maker(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
-                let tag = key.tag(&QuotePacket::tagged(epoch, slot, maker, &words));
+                let tag = key.tag(&QuotePacket::tagged(epoch, slot.into(), maker, &words));
                 Some((maker, words, tag))
             };
             let quotes = (0..self.senders.makers.into()).map(quote).collect::<Option<_>>()?;

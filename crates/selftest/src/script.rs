@@ -224,5 +224,6 @@ mod tests {
         assert_eq!((stage.ledger.measures().rekeyed.len(), stage.ledger.posts().next_decree), (1, 2));
         let by_later_epoch = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { epoch, .. }) if *epoch > FIRST);
         assert!(stage.bulletins().any(by_later_epoch) && !stage.refusals().is_empty() && !stage.snapshots.is_empty());
+        assert!(stage.bulletins().any(|bulletin| matches!(bulletin, Bulletin::Spare(_))));
     }
 }

@@ -23,7 +23,7 @@ fn differences(venue: Venue, extent: Extent) -> Vec<String> {
 fn a_build_passes_its_own_test_and_founds_the_same_venue_every_time() {
     let genesis = founded();
     assert!(genesis == founded() && genesis.build.answers.len() == 10);
-    assert!(genesis.build.ledger_run.len() < 1_200_000, "{} bytes", genesis.build.ledger_run.len());
+    assert!(genesis.build.ledger_run.len() < 1_300_000, "{} bytes", genesis.build.ledger_run.len());
     let venue = Venue::new(Genesis::from_json(&genesis.to_json()).unwrap()).unwrap();
     assert_eq!(differences(venue, Extent::WithNode), [""; 0]);
 }

@@ -99,14 +99,14 @@ impl Costs {
             vec![("tape", ms(self.expansion_ms)), ("pads", ms(self.expansion_ms / 5)), ("disk", ms(self.disk_ms))];
         let run_rounds = ledger.venue().circuit().rounds as u32;
         for job in ledger.jobs().map(|work| &work.job) {
-            let is_sheet = |item| ledger.stock_item(item).is_some_and(|item| item.sheet_of.is_some());
+            let is_sheet = |item| ledger.stock_item(item).is_some_and(|item| item.is_sheet());
             let (cost_ms, rounds) = match job.task {
                 Task::Run(slot) => (self.slow_run.filter(|it| it.0 == slot).map_or(self.run_ms, |it| it.1), run_rounds),
                 Task::Rerun(_) | Task::Inquire(_) => (self.run_ms, run_rounds),
                 Task::Prove(_) => (self.proof_ms, 3 * PAYING_ROUNDS),
                 Task::MakeTape(_) => (self.tape_ms, 3 * PAYING_ROUNDS),
                 Task::Join(item) if !is_sheet(item) => (self.tape_ms / 2, PAYING_ROUNDS),
-                Task::Join(_) | Task::MakeSheet(..) => (self.sheet_ms, PAYING_ROUNDS),
+                Task::Join(_) | Task::MakeSheet(..) | Task::MakeSpare(_) => (self.sheet_ms, PAYING_ROUNDS),
             };
             load.jobs.insert(job.id, (ms(cost_ms) / rounds, rounds));
         }

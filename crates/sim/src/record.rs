@@ -23,6 +23,8 @@ use crate::{Broken, Fault, Harm, JobHistory, Plan, Role};
 
 /// All that is needed to judge a run. Its fields are public so that tests can plant faults in it.
 pub struct Record {
+    /// Every slot that has been given a spare sheet.
+    pub spares: BTreeMap<Slot, qm_protocol::Spare>,
     /// What was run.
     pub plan: Plan,
     /// An observer's ledger, which is given each block the moment that it is final.
@@ -171,6 +173,7 @@ impl Record {
             slashings,
             asked,
             quoted: BTreeMap::new(),
+            spares: BTreeMap::new(),
             reports,
             halts,
             on_the_wire,
@@ -215,6 +218,7 @@ impl Record {
                     self.usable.push(self.ledger.usable_stock().slots());
                 }
                 Bulletin::Proved { slot, .. } => self.proved.push(slot),
+                Bulletin::Spare(spare) => _ = self.spares.insert(spare.slot, spare),
                 Bulletin::Demanded(..) => self.demands += 1,
                 Bulletin::Absent(slot, node, _) => _ = self.absences.insert((node, slot)),
                 Bulletin::Slashed(slashing) => self.slashings.push(slashing),

@@ -324,6 +324,7 @@ impl Run {
     fn brief_adversaries(&mut self) {
         let mut loot = self.cast.loot.lock().unwrap_or_else(PoisonError::into_inner);
         loot.jobs.extend(self.record.ledger.jobs().map(|work| (work.job.id, work.job.clone())));
+        loot.spares.clone_from(&self.record.spares);
         self.record.lies.append(&mut loot.lies);
     }
 

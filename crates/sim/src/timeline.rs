@@ -67,6 +67,7 @@ impl Record {
             let task = match &job.task {
                 Task::MakeTape(_) => "MakeTape".to_owned(),
                 Task::MakeSheet(slot, _) => format!("MakeSheet({slot:?})"),
+                Task::MakeSpare(_) => "MakeSpare".to_owned(),
                 task => format!("{task:?}"),
             };
             let (id, epoch, crew) = (job.id.0, job.epoch.0, job.crew);

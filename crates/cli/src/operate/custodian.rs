@@ -200,7 +200,7 @@ impl Session {
             return Ok(());
         }
         self.instruct(None, Command::Admit(account, keys), &[]).await?;
-        let stock = self.venue.genesis.terms.stock_slots;
+        let stock = self.venue.genesis.terms.working_slots();
         tell!("Those keys are now {account}. It takes part once the stock has turned over, in about {stock} slots.");
         Ok(())
     }
@@ -526,7 +526,10 @@ pub(super) fn handover(ledger: &Ledger) -> Result<(), String> {
     match (&record.keys, record.first_slot()) {
         (None, _) => Err(format!("epoch {number} is making its keys: {} nodes have begun", ceremony.posted().len())),
         (_, None) if ceremony.is_complete => {
-            let (made, wanted) = (ledger.tapes(record.epoch).count(), ledger.venue().genesis.terms.opening_stock_slots);
+            let (made, wanted) = (
+                ledger.tapes(record.epoch).count() + ledger.reserve().count(record.epoch, false),
+                ledger.venue().genesis.terms.opening_stock_slots,
+            );
             Err(format!("epoch {number} has made {made} of {wanted} tapes"))
         }
         (_, None) => Err(format!("epoch {number} has its keys, and {} nodes are ready", ceremony.ready.len())),

@@ -68,6 +68,8 @@ struct Status {
     /// Only those that the worst three of the answering nodes can use.
     tapes: usize,
     sheets: usize,
+    /// The sheets that no outage uses up.
+    spare_sheets: usize,
     stock_wanted: u32,
     backlog: usize,
     backlog_limit: u32,
@@ -184,6 +186,7 @@ impl Status {
             open_jobs: ledger.jobs().count(),
             tapes: stock.tapes,
             sheets: stock.sheets,
+            spare_sheets: stock.spares,
             stock_wanted: venue.genesis.terms.stock_slots,
             backlog: ledger.backlog(),
             backlog_limit: venue.genesis.terms.backlog_slots,
@@ -241,6 +244,7 @@ impl fmt::Display for Status {
         let [run, proof, stock] = [&self.run_by, &self.proved_by, &self.stock_made_by].map(|seats| crew(seats));
         writeln!(f, "crews     last run by {run}; proof by {proof}; tape by {stock}. {} jobs open", self.open_jobs)?;
         writeln!(f, "stock     {tapes} tapes and {sheets} sheets for any three, of {}", self.stock_wanted)?;
+        writeln!(f, "reserve   {} spare sheets, for after an outage", self.spare_sheets)?;
         writeln!(f, "proofs    {} results await theirs. Slots are refused above {}", self.backlog, self.backlog_limit)?;
         let Self { tolerance_slots, silence_slots, .. } = self;
         writeln!(f, "silence   the tolerance is {tolerance_slots} slots. A node is fined after {silence_slots}")?;

@@ -111,11 +111,13 @@ pub(super) struct Departure {
     epoch: Epoch,
     /// How many more times the balances must pass to a later one.
     handovers_owed: u8,
+    /// It has only served its time.
+    is_routine: bool,
 }
 
 impl Departure {
     pub fn after(epoch: Epoch) -> Self {
-        Self { epoch, handovers_owed: 2 }
+        Self { epoch, handovers_owed: 2, is_routine: false }
     }
 }
 
@@ -297,11 +299,17 @@ impl Registry {
             return;
         };
         if next_seal.0 >= first.0 + u64::from(venue.genesis.terms.rotation_slots) {
-            self.departure = Departure::after(holding);
+            let is_routine = self.departure.is_routine || self.departure.handovers_owed == 0;
+            self.departure = Departure { is_routine, ..Departure::after(holding) };
         }
         if self.departure.handovers_owed > 0 {
             self.record_new_epoch(&[], out);
         }
+    }
+
+    /// Whether nothing but the calendar asks for the rotation that is under way.
+    pub fn is_rotation_routine(&self) -> bool {
+        self.departure.is_routine
     }
 
     /// Starts another epoch in place of one whose ceremony is stuck.

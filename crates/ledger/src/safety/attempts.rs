@@ -14,7 +14,7 @@ use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
 use qm_protocol::estate::Estate;
-use qm_protocol::{Claim, Epoch, PacketTable, Roster, Task, Venue};
+use qm_protocol::{Claim, Epoch, PacketTable, Pad, Roster, Task, Venue};
 
 use super::Safety;
 use crate::context::{Context, Effect};
@@ -67,7 +67,9 @@ pub struct Attempt {
     pub tape: JobId,
     /// The slot's sheet.
     pub sheet: JobId,
-    /// The accounts that both cover. Any other trader's packet counts as cover.
+    /// The pad that this commits to.
+    pub pad: Pad,
+    /// The accounts that the tape and the sheet both cover. Any other trader's packet counts as cover.
     pub roster: Roster,
     /// Those of them whose packets it does not read. Honest nodes leave those out of their receipts, and others may not.
     pub barred: std::collections::BTreeSet<Account>,
@@ -168,13 +170,15 @@ impl Safety {
     /// Opens an attempt at a slot, and takes its tape out of the stock for good.
     pub(super) fn start_attempt(&mut self, cx: Context, slot: Slot, crew: Crew, tape: JobId) -> Checked {
         let record = self.first_waiting(slot)?;
-        let (epoch, packets, references) = (record.epoch, record.packets.clone(), record.references.clone());
+        let (epoch, pad, packets, references) =
+            (record.epoch, record.pad, record.packets.clone(), record.references.clone());
         let unused = self.next_tapes(cx, epoch).find(|item| item.id == tape);
         let unused = unused.ok_or_else(|| Rejection::invalid("a tape serves one attempt, in its own epoch"))?;
         let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?;
         let check_seed =
             Digest::of("quillmark quote checks", &(cx.venue.id, slot, packets.root(), sheet.roots.origin()));
-        let (roster, sheet) = (self.covered_from(slot, unused.roster), sheet.id);
+        valid_if(unused.roster >= self.assured(slot), "the tape would leave out an account that has not been warned")?;
+        let (roster, sheet) = (self.covered_from(slot, unused.roster.common(sheet.roster)), sheet.id);
         // Only traders who take part hide each other.
         let taking_part = packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
         let (floor, barred) = (cx.registry.floor_of(slot) as usize, cx.registry.barred(slot));
@@ -212,6 +216,7 @@ impl Safety {
             opened,
             tape,
             sheet,
+            pad,
             roster,
             barred,
             below_floor,

@@ -108,7 +108,7 @@ impl FailedJob {
     }
 
     pub(crate) fn is_sheet(&self) -> bool {
-        self.work.job.task.sheet_slot().is_some()
+        self.work.job.task.makes_sheet()
     }
 }
 

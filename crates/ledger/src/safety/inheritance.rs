@@ -23,6 +23,7 @@ impl StockItem {
         Some(Self {
             id: state.tape,
             epoch: Epoch(state.epoch),
+            pad: None,
             sheet_of: None,
             roster: Roster { traders: 0, makers: 0 },
             words: Digest::default(),

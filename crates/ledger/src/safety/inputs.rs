@@ -8,7 +8,7 @@ use qm_matching::{PACKET_WORDS, Sealed, SealedError};
 use qm_mpc::{JobId, PartyKeys, Revealed};
 use qm_primitives::{Digest, NodeSet, Word, Words};
 use qm_proof::{Parent, SlotStatement};
-use qm_protocol::{PacketWords, SlotResult, Venue};
+use qm_protocol::{PacketWords, Pad, SlotResult, Venue};
 
 use crate::{Attempt, OpenJob, ProofRoots};
 
@@ -28,6 +28,7 @@ pub struct ProofInputs {
     pub run: RunInputs,
     job: JobId,
     provers: NodeSet,
+    pad: Pad,
     result: Arc<SlotResult>,
     roots: Arc<ProofRoots>,
     /// Empty unless the run started from the opening balances.
@@ -94,7 +95,15 @@ impl ProofInputs {
     ) -> Option<Self> {
         let opening = if roots.parent.is_none() { venue.opening_state() } else { Vec::new() };
         let run = attempt.inputs(venue, result.claim.lottery).ok()?;
-        Some(Self { run, job, provers, result: Arc::clone(result), roots: Arc::clone(roots), opening })
+        Some(Self {
+            run,
+            job,
+            provers,
+            pad: attempt.pad,
+            result: Arc::clone(result),
+            roots: Arc::clone(roots),
+            opening,
+        })
     }
 
     /// The statement, for a prover or a verifier.
@@ -102,7 +111,8 @@ impl ProofInputs {
         SlotStatement {
             job: self.job,
             provers: self.provers,
-            slot: self.result.claim.slot.0,
+            // A pad serves one slot, so it names that too.
+            slot: self.pad.0,
             tape: &self.roots.tape,
             sheet: &self.roots.sheet,
             parent: self.roots.parent.as_ref().map_or(Parent::Opening(&self.opening), Parent::Run),

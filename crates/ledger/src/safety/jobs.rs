@@ -134,9 +134,10 @@ impl Safety {
         early_if(opens_columns(&work.job.task) && work.permit.is_none(), "that job has no permit")?;
         let work = if *product == Product::Nothing { work } else { self.played_by(work) };
         match (&work.job.task, product) {
-            (Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_), Product::Stock { words, roots, .. }) => {
-                self.check_stock(&work.job, words, roots)
-            }
+            (
+                Task::MakeTape(_) | Task::MakeSheet(..) | Task::MakeSpare(_) | Task::Join(_),
+                Product::Stock { words, roots, .. },
+            ) => self.check_stock(&work.job, words, roots),
             (Task::Prove(_), Product::Proof { claim, commitments, .. }) => self.check_proof(work, claim, commitments),
             (Task::Rerun(_) | Task::Inquire(_), Product::Nothing) => Ok(()),
             _ => Err(Rejection::invalid("that is not what the job makes")),

@@ -9,6 +9,7 @@
 //!    never entered the stock (`failures.rs`).
 //! 6. No order is served among fewer traders than the floor (`attempts.rs`).
 //! 7. Once a proof has been shown to be false, no job is opened and no slot is served (`halt.rs`).
+//! 8. A pad serves one slot. Two packets under it would reveal the difference of their orders (`reserve.rs`).
 //!
 //! Two things change this state: nodes' signed transactions, and [`Proposal`]s. It reads only the registry.
 
@@ -21,12 +22,14 @@ mod inquiries;
 mod jobs;
 mod permits;
 mod proofs;
+mod reserve;
 mod results;
 mod slots;
 mod statements;
 mod stock;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 pub use attempts::{Attempt, HiddenState};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -37,7 +40,8 @@ pub use proofs::{ProofRecord, ProofRoots};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
 use qm_primitives::NodeSet;
-use qm_protocol::{Epoch, Halt, Refusal, Roster, Venue};
+use qm_protocol::{Epoch, Halt, Refusal, Roster, Spare, Task, Venue};
+pub use reserve::Reserve;
 pub use slots::SlotRecord;
 pub use statements::{ProofError, ProvedResult, Signers};
 pub(crate) use stock::RESERVED_OPENINGS;
@@ -56,6 +60,9 @@ pub(crate) struct Safety {
     /// The accounts that have been in an attempt.
     established: Roster,
     stock: BTreeMap<JobId, StockItem>,
+    reserve: Arc<Reserve>,
+    /// The slots that have spare sheets, and no verdict from an earlier block.
+    spares: BTreeMap<Slot, Spare>,
     /// The tapes of the latest proved states that have left the stock, in that order, with `seals` as it was then.
     past: VecDeque<(u64, StockItem)>,
     /// How many slots have been sealed. Nobody can bring evidence in an outage, and this leaves those out.
@@ -79,6 +86,14 @@ pub enum Proposal {
     MakeFirstTape(Epoch, NodeSet),
     /// These nodes make the slot's sheet.
     MakeSheet(Slot, NodeSet),
+    /// These nodes make a spare sheet, for the reserve.
+    MakeSpare(Epoch, NodeSet),
+    /// This tape goes into the reserve.
+    SetAside(JobId),
+    /// This one comes out of it.
+    DrawTape(JobId),
+    /// The slot takes this spare sheet.
+    DrawSheet(Slot, JobId),
     /// These nodes all commit to a tape or sheet that some of them made.
     Join(JobId, NodeSet),
     /// These three prove the slot's final result.
@@ -101,6 +116,8 @@ impl Safety {
             hidden: HiddenState::opening(venue),
             established: Roster { traders: 0, makers: 0 },
             stock: StockItem::inherited(venue).map(|tape| (tape.id, tape)).into_iter().collect(),
+            reserve: Arc::default(),
+            spares: BTreeMap::new(),
             past: VecDeque::new(),
             seals,
             halt: None,
@@ -116,11 +133,15 @@ impl Safety {
         match proposal {
             Proposal::Attempt(slot, crew, tape) => self.start_attempt(cx, slot, crew, tape),
             Proposal::Refuse(slot, refusal) => self.refuse(cx, slot, refusal, out),
-            Proposal::MakeTape(epoch, crew) => self.start_making(cx, epoch, None, crew),
+            Proposal::MakeTape(epoch, crew) => self.start_making(cx, epoch, Task::MakeTape, crew),
             Proposal::MakeFirstTape(epoch, crew) => self.start_first_tape(cx, epoch, crew),
             Proposal::MakeSheet(slot, crew) => {
-                self.start_making(cx, cx.registry.epoch_of(slot).epoch, Some(slot), crew)
+                self.start_making(cx, cx.registry.epoch_of(slot).epoch, |roster| Task::MakeSheet(slot, roster), crew)
             }
+            Proposal::MakeSpare(epoch, crew) => self.start_making(cx, epoch, Task::MakeSpare, crew),
+            Proposal::SetAside(tape) => self.set_tape_aside(cx, tape),
+            Proposal::DrawTape(tape) => self.draw_tape(tape),
+            Proposal::DrawSheet(slot, sheet) => self.draw_sheet(cx, slot, sheet, out),
             Proposal::Join(item, crew) => self.start_join(cx, item, crew),
             Proposal::Prove(slot, triple) => self.start_proof(cx, slot, triple),
             Proposal::Inquire(failed, crew) => self.start_inquiry(cx, failed, crew),
@@ -164,6 +185,7 @@ impl Safety {
     pub fn prune(&mut self, cx: Context) {
         self.prune_slots();
         self.prune_failures(cx);
+        self.prune_reserve(cx);
         self.prune_stock(cx);
     }
 }

@@ -54,7 +54,7 @@ impl Safety {
 
     /// A sheet serves its slot's proof, and a tape the next slot's as well.
     pub fn proofs_to_serve(&self, item: JobId) -> usize {
-        let left = self.stock_item(item).map(|it| (2 - u8::from(it.sheet_of.is_some())).saturating_sub(it.served));
+        let left = self.stock_item(item).map(|it| (2 - u8::from(it.is_sheet())).saturating_sub(it.served));
         left.map_or(0, usize::from)
     }
 
@@ -101,7 +101,7 @@ impl Safety {
             }
             if opened.iter().all(|&item| self.can_be_opened(cx, item) && (guarded || self.has_slack(cx, item))) {
                 for item in opened {
-                    self.stock.entry(item).and_modify(|item| item.openings += 1);
+                    self.change_item(item, |item| item.openings += 1);
                 }
                 self.jobs.entry(id).and_modify(|work| work.permit = Some((transcript, cx.time)));
             } else {
@@ -125,5 +125,5 @@ impl Safety {
 }
 
 pub fn opens_columns(task: &Task) -> bool {
-    matches!(task, Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_) | Task::Prove(_))
+    task.makes_sheet() || matches!(task, Task::MakeTape(_) | Task::Join(_) | Task::Prove(_))
 }

@@ -112,7 +112,7 @@ impl Safety {
     }
 
     fn settle(&mut self, cx: Context, attempt: &Arc<Attempt>, claim: &Claim, out: &mut Vec<Effect>) {
-        let Attempt { epoch, slot, tape, roster, below_floor, .. } = **attempt;
+        let Attempt { epoch, slot, tape, pad, roster, below_floor, .. } = **attempt;
         self.hidden = attempt.state(cx.venue, claim);
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
@@ -121,7 +121,18 @@ impl Safety {
         let transferred = attempt.transfers.iter().map(|it| (it.transfer.account, it.transfer.holding)).collect();
         self.give_verdict(
             cx,
-            Verdict::Result { claim, epoch, tape, roster, below_floor, packets, outcomes, references, transferred },
+            Verdict::Result {
+                claim,
+                epoch,
+                tape,
+                pad,
+                roster,
+                below_floor,
+                packets,
+                outcomes,
+                references,
+                transferred,
+            },
             out,
         );
         self.announce_proof(cx, slot, out);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{ReferencePrices, Slot};
 use qm_mpc::{Crew, PairSet, Reveal};
 use qm_primitives::{NodeSet, SMALL_CREW, Signed, Time};
-use qm_protocol::{Bulletin, Epoch, PacketTable, Receipt, Refusal, Seal, SlotResult, Verdict};
+use qm_protocol::{Bulletin, Epoch, PacketTable, Pad, Receipt, Refusal, Seal, SlotResult, Verdict};
 
 use super::Safety;
 use crate::context::{Context, Effect};
@@ -29,6 +29,8 @@ pub struct SlotRecord {
     pub receipts: NodeSet,
     /// The packets that are in it.
     pub packets: Arc<PacketTable>,
+    /// The pad that they are under.
+    pub pad: Pad,
     /// The references that were announced for it.
     pub references: ReferencePrices,
     /// The attempt that is under way, or that succeeded.
@@ -144,6 +146,7 @@ impl Safety {
     pub fn record_seal(&mut self, cx: Context, seal: &Seal, out: &mut Vec<Effect>) {
         let (slot, receipts, epoch) = (seal.slot, seal.nodes(), cx.registry.epoch_of(seal.slot).epoch);
         out.push(Bulletin::Sealed { slot, receipts, packets: seal.packets.root() }.into());
+        out.extend(self.spares.range(slot.next()..).map(|(_, &spare)| Bulletin::Spare(spare).into()));
         (self.next_seal, self.seals) = (slot.next(), self.seals + 1);
         let record = SlotRecord {
             slot,
@@ -151,6 +154,7 @@ impl Safety {
             sealed: cx.time,
             receipts,
             packets: Arc::clone(&seal.packets),
+            pad: self.pad_of(slot),
             references: cx.registry.references.announced(slot),
             attempt: None,
             result: None,

@@ -12,7 +12,7 @@ use qm_market::Slot;
 use qm_mpc::{JobId, PairKeys, Purpose, Reveal, Revealed};
 use qm_primitives::{Digest, NodeSet, encode};
 use qm_proof::{Rejected, Roots, Stock};
-use qm_protocol::{Certificate, Epoch, FalseProof, SlotResult, Venue, proof_digest};
+use qm_protocol::{Certificate, Epoch, FalseProof, Pad, SlotResult, Venue, proof_digest};
 use rayon::prelude::*;
 
 use super::Safety;
@@ -42,7 +42,7 @@ pub struct ProvedResult {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct StockProof {
     item: JobId,
-    sheet_of: Option<Slot>,
+    pad: Option<Pad>,
     making: Making,
     /// For a join, the commitments before it.
     earlier: Option<Roots>,
@@ -71,7 +71,7 @@ impl Safety {
             let (item, mut earlier) = (self.stock_item(id)?, None);
             for making in item.makings.iter().take_while(|making| used.extends(&making.roots)) {
                 let earlier = earlier.replace(making.roots.clone());
-                stock.push(StockProof { item: id, sheet_of: item.sheet_of, making: making.clone(), earlier });
+                stock.push(StockProof { item: id, pad: item.pad, making: making.clone(), earlier });
             }
         }
         let keys = cx.registry.epoch(attempt.epoch).and_then(|record| record.keys.clone());
@@ -136,9 +136,9 @@ impl ProvedResult {
     ) -> Result<(), ProofError> {
         let (setting, commitments) = (venue.setting_of(self.attempt.tape), &self.proof.commitments);
         let (subject, outcome) = match (self.stock.iter().find(|stock| stock.making.job == job), nonces) {
-            (Some(StockProof { item, sheet_of, making, earlier }), _) => {
+            (Some(StockProof { item, pad, making, earlier }), _) => {
                 let setting = venue.setting_of(*item);
-                let (name, stock) = sheet_of.map_or(("tape", Stock::Tape), |slot| ("sheet", Stock::Sheet(slot.0)));
+                let (name, stock) = pad.map_or(("tape", Stock::Tape), |pad| ("sheet", Stock::Sheet(pad.0)));
                 let outcome = match earlier {
                     None => setting.verify_making(stock, job, &making.roots, bytes),
                     Some(earlier) => setting.verify_join(stock, job, making.crew, earlier, &making.roots, bytes),

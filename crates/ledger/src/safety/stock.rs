@@ -10,7 +10,7 @@ use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW};
 use qm_proof::Roots;
-use qm_protocol::{Epoch, Job, Roster, Task};
+use qm_protocol::{Epoch, Job, Pad, Roster, Task};
 
 use super::{Safety, Signers};
 use crate::Rejection;
@@ -27,7 +27,9 @@ pub struct StockItem {
     pub id: JobId,
     /// The committee whose keys it is under.
     pub epoch: Epoch,
-    /// For a sheet, its slot.
+    /// For a sheet, the pads that it commits to.
+    pub pad: Option<Pad>,
+    /// For a sheet, its slot. Only one that is in the reserve has none.
     pub sheet_of: Option<Slot>,
     /// The accounts that it covers.
     pub roster: Roster,
@@ -71,12 +73,14 @@ pub struct StockLevel {
     pub tapes: usize,
     /// The sheets from the next slot's on, as far as the first that is lacking.
     pub sheets: usize,
+    /// The spare sheets of every epoch, which are all that an outage leaves.
+    pub spares: usize,
 }
 
 impl StockLevel {
     /// How many slots it will last.
     pub fn slots(self) -> usize {
-        self.tapes.min(self.sheets)
+        self.tapes.min(self.sheets + self.spares)
     }
 }
 
@@ -85,17 +89,22 @@ impl StockItem {
     pub fn makers(&self) -> NodeSet {
         self.roots.makers()
     }
+
+    /// Whether it is a sheet, and not a tape.
+    pub fn is_sheet(&self) -> bool {
+        self.pad.is_some()
+    }
 }
 
 impl Safety {
-    /// Every tape and sheet that may still be needed, used ones included, oldest first. A node may prune the rest.
+    /// Every tape and sheet that may still be needed, used ones included, but for the reserve. The oldest comes first.
     pub fn stock(&self) -> impl DoubleEndedIterator<Item = &StockItem> + Clone {
         self.stock.values()
     }
 
-    /// One of [`Ledger::stock`].
+    /// One of those, or of the reserve.
     pub fn stock_item(&self, id: JobId) -> Option<&StockItem> {
-        self.stock.get(&id)
+        self.stock.get(&id).or_else(|| self.reserve.get(id))
     }
 
     /// An epoch's unused tapes for the usual circuit, oldest first.
@@ -110,26 +119,27 @@ impl Safety {
             .filter(move |tape| tape.epoch == epoch && Task::is_first_tape(tape.id) == first && !self.is_outgrown(tape))
     }
 
-    /// Whether it is a tape that would leave out an account which has taken part.
-    fn is_outgrown(&self, item: &StockItem) -> bool {
-        item.sheet_of.is_none() && item.roster < self.established
+    /// Whether it is a tape that has too few accounts for any slot.
+    pub fn is_outgrown(&self, item: &StockItem) -> bool {
+        !item.is_sheet() && item.roster < self.established && self.spares.values().all(|it| item.roster < it.roster)
     }
 
-    /// Those of a tape's accounts that the sheets of this slot and of all later ones cover, made or being made. A sheet
+    /// Those of some accounts that this slot's own sheet and those of all later ones cover, made or being made. A sheet
     /// that was made again may have more than the next, and an account that has taken part must not be left out again.
-    pub(super) fn covered_from(&self, slot: Slot, tape: Roster) -> Roster {
-        let made = self.stock().filter(|item| item.sheet_of >= Some(slot)).map(|item| item.roster);
+    pub(super) fn covered_from(&self, slot: Slot, accounts: Roster) -> Roster {
+        let is_own = |item: &&StockItem| item.sheet_of >= Some(slot) && !item.pad.is_some_and(Pad::is_spare);
+        let made = self.stock().filter(is_own).map(|item| item.roster);
         let coming = self.jobs().filter_map(|work| match work.job.task {
             Task::MakeSheet(of, roster) if of > slot => Some(roster),
             _ => None,
         });
-        made.chain(coming).fold(tape, Roster::common)
+        made.chain(coming).fold(accounts, Roster::common)
     }
 
     /// The sheet for a slot. One that has been made again stays in the stock, as its joins may yet be looked into.
     pub fn sheet_of(&self, cx: Context, slot: Slot) -> Option<&StockItem> {
-        let epoch = cx.registry.epoch_of(slot).epoch;
-        self.stock().rfind(|item| item.sheet_of == Some(slot) && item.epoch == epoch)
+        let (epoch, pad) = (cx.registry.epoch_of(slot).epoch, self.pad_of(slot));
+        self.stock().rfind(|item| (item.sheet_of, item.pad, item.epoch) == (Some(slot), Some(pad), epoch))
     }
 
     /// The same for each slot from the next to be sealed, as far as the first that has none. It reads the stock only once.
@@ -143,7 +153,7 @@ impl Safety {
     /// Whether a new sheet by `crew` would take this one's place, as failed joins have left no opening for those who lack
     /// it. A sealed slot keeps its sheet, so that all its attempts check the makers' packets with the same weights.
     pub fn may_make_again(&self, cx: Context, sheet: &StockItem, crew: NodeSet) -> bool {
-        sheet.sheet_of >= Some(self.next_seal)
+        sheet.sheet_of.is_some_and(|slot| slot >= self.next_seal && !self.spares.contains_key(&slot))
             && usize::from(sheet.openings) > sheet.makings.len()
             && self.openings_left(cx, sheet.id) <= RESERVED_OPENINGS
             && !sheet.makers().covers(crew)
@@ -161,11 +171,16 @@ impl Safety {
 
     /// The least that any of `crews` has at hand, if each item is only for its `users`.
     fn least_stock(&self, cx: Context, crews: &[NodeSet], users: impl Fn(&StockItem) -> NodeSet) -> StockLevel {
-        let tapes = Vec::from_iter(self.epochs_in_use(cx).flat_map(|it| self.tapes(it.epoch)).map(&users));
-        let tapes = crews.iter().map(|&crew| tapes.iter().filter(|users| users.covers(crew)).count()).min();
+        let working = self.epochs_in_use(cx).flat_map(|it| self.tapes(it.epoch)).map(|tape| (tape, 1));
+        let lots = working.chain(self.reserve.lots());
+        let lots = Vec::from_iter(lots.map(|(item, count)| (item.is_sheet(), users(item), count)));
+        let [tapes, spares] = [false, true].map(|of_sheets| {
+            let theirs = |crew| lots.iter().filter(move |it| it.0 == of_sheets && it.1.covers(crew));
+            crews.iter().map(|&crew| theirs(crew).map(|&(.., count)| count).sum()).min().unwrap_or(0)
+        });
         let sheets = self.sheets_ahead(cx).into_iter().map(&users);
         let sheets = sheets.take_while(|users| crews.iter().all(|&crew| users.covers(crew))).count();
-        StockLevel { tapes: tapes.unwrap_or(0), sheets }
+        StockLevel { tapes, sheets, spares }
     }
 
     /// What all of `nodes` have committed to. For no nodes that is all the stock.
@@ -183,10 +198,11 @@ impl Safety {
 
     /// Whether the venue can open with this epoch.
     pub fn has_opening_stock(&self, cx: Context, epoch: Epoch) -> bool {
-        let level = cx.terms().opening_stock_slots;
-        self.tapes(epoch).count() >= level as usize
+        let level = cx.terms().opening_stock_slots as usize;
+        self.tapes(epoch).count() + self.reserve.count(epoch, false) >= level
+            && self.reserve.count(epoch, true) >= level
             && self.first_tapes_lacking(cx, epoch) == 0
-            && self.sheets_ahead(cx).len() >= level as usize
+            && self.sheets_ahead(cx).len() >= level.min(cx.terms().working_slots() as usize)
     }
 
     /// The first slot that is not sealed, and from which on no sheet is made or being made.
@@ -198,7 +214,9 @@ impl Safety {
     /// Whether what a job would make is still of any use.
     pub fn is_wanted(&self, cx: Context, job: &Job) -> bool {
         match job.task {
-            Task::MakeTape(_) | Task::MakeSheet(..) => self.may_yet_serve(cx, job.id, job.epoch, job.task.sheet_slot()),
+            Task::MakeTape(_) | Task::MakeSheet(..) | Task::MakeSpare(_) => {
+                self.may_yet_serve(cx, job.id, job.epoch, job.task.sheet_slot())
+            }
             Task::Join(item) => self.stock_item(item).is_some(),
             Task::Inquire(failed) => self.failed_job(failed).is_some_and(|failed| failed.inquiries_left > 0),
             Task::Run(_) | Task::Rerun(_) | Task::Prove(_) => true,
@@ -208,9 +226,14 @@ impl Safety {
     /// How many unused tapes an epoch needs for the next `level` slots to be sealed: one for each that it serves. While it
     /// is running out it keeps a few more, for attempts that fail.
     pub fn tapes_wanted(&self, cx: Context, epoch: Epoch, level: usize) -> usize {
+        let is_serving = cx.registry.slots_of(epoch).contains(&self.next_seal.0);
+        (self.slots_ahead(cx, epoch, level) + if is_serving { level.div_ceil(16) } else { 0 }).min(level)
+    }
+
+    /// How many of the next `count` slots to be sealed an epoch serves.
+    pub(super) fn slots_ahead(&self, cx: Context, epoch: Epoch, count: usize) -> usize {
         let (slots, next) = (cx.registry.slots_of(epoch), self.next_seal.0);
-        let covered = slots.end.min(next + level as u64).saturating_sub(slots.start.max(next)) as usize;
-        (covered + if slots.contains(&next) { level.div_ceil(16) } else { 0 }).min(level)
+        slots.end.min(next + count as u64).saturating_sub(slots.start.max(next)) as usize
     }
 
     /// Whether an epoch's unused tape, or its sheet for a slot, can still be given to an attempt.
@@ -222,12 +245,16 @@ impl Safety {
         }
     }
 
-    /// Opens the making of a tape, or of the sheet for a slot, for every account admitted so far.
-    pub(super) fn start_making(&mut self, cx: Context, epoch: Epoch, sheet_of: Option<Slot>, crew: NodeSet) -> Checked {
+    /// Opens the making of a tape or sheet, for every account admitted so far.
+    pub(super) fn start_making(
+        &mut self,
+        cx: Context,
+        epoch: Epoch,
+        task: impl FnOnce(Roster) -> Task,
+        crew: NodeSet,
+    ) -> Checked {
         check_makers(cx, epoch, crew)?;
-        let roster = cx.registry.roster(cx.venue);
-        let task = sheet_of.map_or(Task::MakeTape(roster), |slot| Task::MakeSheet(slot, roster));
-        self.open_job(cx, epoch, task, Crew::whole(crew));
+        self.open_job(cx, epoch, task(cx.registry.roster(cx.venue)), Crew::whole(crew));
         Ok(())
     }
 
@@ -274,32 +301,37 @@ impl Safety {
         signers: Signers,
     ) {
         let making = Making { job: job.id, crew: job.crew.members, roots: roots.clone(), proof, signers };
-        match job.task {
+        let (pad, roster) = match job.task {
             Task::Join(id) => {
-                self.stock.entry(id).and_modify(|item| {
+                return self.change_item(id, |item| {
                     item.roots = roots.clone();
                     item.makings.push(making);
                 });
             }
-            Task::MakeSheet(slot, _) if self.is_second_sheet(cx, job, slot) => {}
-            Task::MakeTape(roster) | Task::MakeSheet(_, roster) => {
-                let item = StockItem {
-                    id: job.id,
-                    epoch: job.epoch,
-                    sheet_of: job.task.sheet_slot(),
-                    roster,
-                    words,
-                    roots: roots.clone(),
-                    makings: vec![making],
-                    openings: 1,
-                    served: 0,
-                    assigned: None,
-                    used_in: None,
-                    state_root: None,
-                };
-                self.stock.insert(job.id, item);
-            }
-            _ => {}
+            Task::MakeTape(roster) => (None, roster),
+            Task::MakeSheet(slot, roster) if !self.is_second_sheet(cx, job, slot) => (Some(slot.into()), roster),
+            Task::MakeSpare(roster) => (Some(Pad::spare(job.id)), roster),
+            _ => return,
+        };
+        let item = StockItem {
+            id: job.id,
+            epoch: job.epoch,
+            pad,
+            sheet_of: job.task.sheet_slot(),
+            roster,
+            words,
+            roots: roots.clone(),
+            makings: vec![making],
+            openings: 1,
+            served: 0,
+            assigned: None,
+            used_in: None,
+            state_root: None,
+        };
+        if matches!(job.task, Task::MakeSpare(_)) {
+            self.set_aside(cx, item);
+        } else {
+            self.stock.insert(job.id, item);
         }
     }
 

@@ -9,7 +9,7 @@ use qm_ledger::{Attempt, Ledger, Proposal};
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, NodeSet};
-use qm_protocol::{Command, Refusal, Task, Verdict};
+use qm_protocol::{Command, Pad, Refusal, Task, Verdict};
 
 use crate::*;
 
@@ -61,11 +61,20 @@ impl Dice {
             _ => None?,
         })
     }
+
+    fn move_in_reserve(&mut self, ledger: &Ledger) -> Option<Proposal> {
+        let item = self.pick(ledger.stock().chain(ledger.reserve().items()).map(|item| item.id))?;
+        let (near, crew) = (Slot((ledger.next_seal().0 + self.below(6) as u64).saturating_sub(2)), self.nodes());
+        self.pick([Proposal::DrawSheet(near, item), Proposal::DrawTape(item), Proposal::MakeSpare(FIRST, crew)])
+    }
 }
 
 #[derive(Default)]
 struct Witness {
     attempt_on: BTreeMap<JobId, Arc<Attempt>>,
+    slot_under: BTreeMap<Pad, Slot>,
+    /// Each slot's, from when a node could sign for it.
+    pad_of: BTreeMap<Slot, Pad>,
     permitted: BTreeSet<JobId>,
     openings: BTreeMap<JobId, usize>,
     void: BTreeSet<JobId>,
@@ -78,6 +87,11 @@ struct Witness {
 
 impl Witness {
     fn look(&mut self, ledger: &Ledger) {
+        for slot in (ledger.next_verdict().0..ledger.next_seal().0 + 6).map(Slot) {
+            let pad = ledger.pad_of(slot);
+            assert_eq!(*self.slot_under.entry(pad).or_insert(slot), slot, "two slots under one pad");
+            assert!(slot > ledger.next_seal() || *self.pad_of.entry(slot).or_insert(pad) == pad, "a pad changes late");
+        }
         ledger.jobs().for_each(|work| self.look_at_job(ledger, work));
         self.void.extend(ledger.failed_jobs().filter(|failed| failed.is_void()).map(|failed| failed.work.job.id));
         for job in &self.void {
@@ -100,6 +114,7 @@ impl Witness {
                 assert_eq!(first.job, work.job.id, "two runs on one tape");
                 assert_eq!(ledger.stock_item(attempt.tape).unwrap().sheet_of, None);
                 assert_eq!(ledger.stock_item(attempt.sheet).unwrap().sheet_of, Some(attempt.slot));
+                assert_eq!(ledger.stock_item(attempt.sheet).unwrap().pad, Some(self.pad_of[&attempt.slot]));
                 assert!(if mode == Mode::Vouched { members.len() >= 5 } else { members.len() == 3 });
                 assert!(attempt.served_packets().count() != 1, "a trader was served alone");
                 let unproved = ledger.chain().filter(|(_, it)| it.slot < attempt.slot && it.crew.mode == Mode::Whole);
@@ -153,7 +168,17 @@ impl Witness {
 
 #[test]
 fn a_hostile_scheduler_breaks_no_rule_of_safety_and_leaves_no_result_unprovable() {
-    let (mut results, mut by_triples, mut guarded) = (0, 0, 0);
+    hostile_schedules(false);
+}
+
+#[test]
+fn a_hostile_scheduler_that_draws_on_the_reserve_puts_no_two_slots_under_one_pad() {
+    assert!(hostile_schedules(true) > 5, "too few results are on spare sheets");
+}
+
+/// Says how many results had spare sheets.
+fn hostile_schedules(uses_reserve: bool) -> usize {
+    let (mut results, mut by_triples, mut guarded, mut on_spares) = (0, 0, 0, 0);
     for seed in 0..12 {
         let mut stage = Stage::new(|it| it.terms.deadline_slots = 1000).open();
         let (mut dice, mut witness) = (Dice(seed, 0), Witness::default());
@@ -171,10 +196,15 @@ fn a_hostile_scheduler_breaks_no_rule_of_safety_and_leaves_no_result_unprovable(
                     witness.look(&stage.ledger);
                 }
             }
+            if uses_reserve && dice.move_in_reserve(&stage.ledger).is_some_and(|it| stage.propose(it).is_ok()) {
+                witness.look(&stage.ledger);
+            }
             stage.step();
             witness.look(&stage.ledger);
         }
         results += witness.verdicts.iter().filter(|it| matches!(it, Verdict::Result { .. })).count();
+        on_spares +=
+            witness.verdicts.iter().filter(|it| matches!(it, Verdict::Result { pad, .. } if pad.is_spare())).count();
         (by_triples, guarded) = (by_triples + witness.by_triples, guarded + witness.guarded);
 
         (stage.is_scheduled, stage.up, stage.spoilers, stage.senders) = (true, NodeSet::ALL, NodeSet::EMPTY, 6);
@@ -185,4 +215,5 @@ fn a_hostile_scheduler_breaks_no_rule_of_safety_and_leaves_no_result_unprovable(
         results > 40 && by_triples > 5 && guarded > 5,
         "{results} results, {by_triples} by triples, {guarded} guarded"
     );
+    on_spares
 }

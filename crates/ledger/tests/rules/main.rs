@@ -20,6 +20,7 @@ mod openings;
 mod proofs;
 mod proposals;
 mod references;
+mod reserve;
 mod scheduling;
 mod set_back;
 mod silence;

@@ -79,8 +79,9 @@ impl VoidTapes {
 
 /// Whether runs keep up, and the stock is nearly full.
 fn has_lull(cx: &Context) -> bool {
-    let full = cx.own.venue.genesis.terms.stock_slots as usize;
-    !cx.ledger.is_behind() && cx.ledger.stock_joined_by(NodeSet::EMPTY).slots() >= full * 3 / 4
+    let (full, stock) =
+        (cx.own.venue.genesis.terms.working_slots() as usize, cx.ledger.stock_joined_by(NodeSet::EMPTY));
+    !cx.ledger.is_behind() && stock.tapes.min(stock.sheets) >= full * 3 / 4
 }
 
 impl Case {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qm_ledger::{Attempt, OpenJob};
 use qm_mpc::JobId;
-use qm_protocol::{Failure, Step, Task, Urgency};
+use qm_protocol::{Failure, Pad, Step, Task, Urgency};
 
 use super::program::{Joined, Parent, Plan, ProvePlan, RunPlan};
 use super::shares::{Expanded, Prepared};
@@ -30,7 +30,10 @@ impl Supplies<'_, '_> {
         match work.job.task {
             Task::MakeTape(roster) => Some(Plan::MakeTape(keys.of_accounts(epoch, roster)?.clone(), roster)),
             Task::MakeSheet(slot, roster) => {
-                Some(Plan::MakeSheet(keys.of_accounts(epoch, roster)?.clone(), roster, slot))
+                Some(Plan::MakeSheet(keys.of_accounts(epoch, roster)?.clone(), roster, slot.into()))
+            }
+            Task::MakeSpare(roster) => {
+                Some(Plan::MakeSheet(keys.of_accounts(epoch, roster)?.clone(), roster, Pad::spare(work.job.id)))
             }
             Task::Join(item) => self.join(item),
             Task::Run(_) | Task::Rerun(_) => self.run(work).map(|plan| Plan::Run(Box::new(plan))),
@@ -52,8 +55,8 @@ impl Supplies<'_, '_> {
 
     fn join(&mut self, item: JobId) -> Option<Plan> {
         let item = self.cx.ledger.stock_item(item)?;
-        let joined = match item.sheet_of {
-            Some(slot) => Joined::Sheet(slot, self.prepared.pads(self.cx, self.keys, item, self.urgency)?),
+        let joined = match item.pad {
+            Some(pad) => Joined::Sheet(pad, self.prepared.pads(self.cx, self.keys, item, self.urgency)?),
             None => Joined::Tape(self.tape(item.id)?.shares.clone()),
         };
         Some(Plan::Join(Box::new(item.clone()), Box::new(self.keys.of_node(item.epoch)?.clone()), joined))

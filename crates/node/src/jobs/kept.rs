@@ -12,8 +12,7 @@ use qm_proof::Leaves;
 
 /// The most memory for tapes' shares. Those that do not fit are expanded again before their runs.
 const TAPES_BYTES: usize = 256 << 20;
-/// The most tapes and sheets of which anything is kept: the usual stock, and those of the longest backlog. So a deeper
-/// stock takes no more memory, and more is worked out again.
+/// The most tapes and sheets of which anything is kept: the usual working stock, and those of the longest backlog.
 const MOST_ITEMS: usize = 320;
 
 /// What is kept of one tape or sheet.
@@ -51,9 +50,11 @@ impl Kept {
         self.0.get_mut(&tape)?.tape.take()
     }
 
-    /// Gives up what the ledger has no more use for, and the newest that there is no room for.
+    /// Gives up what the ledger has no more use for, or has set aside, and the newest that there is no room for.
     pub fn sweep(&mut self, ledger: &Ledger) -> Vec<(JobId, Keepsake)> {
-        let is_spent = |&id: &JobId, _: &mut Keepsake| ledger.stock_item(id).is_none() && ledger.job(id).is_none();
+        let is_spent = |&id: &JobId, _: &mut Keepsake| {
+            ledger.reserve().get(id).is_some() || ledger.stock_item(id).is_none() && ledger.job(id).is_none()
+        };
         let mut spare = Vec::from_iter(self.0.extract_if(.., is_spent));
         spare.extend(self.shed_items());
         spare.extend(self.shed_tapes(TAPES_BYTES));

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use qm_ledger::{Attempt, OpenJob, RunInputs, StockItem};
-use qm_market::Slot;
 use qm_mpc::{Accounts, Fault, Inputs, JobId, Link, NodeKeys, RunWords, Shares, Tape, TapeShares, hash_words};
 use qm_primitives::{Digest, Words};
 use qm_proof::{Evidence, Holding, Leaves, ParentState, ProvedStock, Prover, SlotWitness};
-use qm_protocol::{Claim, Job, Product, Roster, SlotResult, Venue, outcome_pages};
+use qm_protocol::{Claim, Job, Pad, Product, Roster, SlotResult, Venue, outcome_pages};
 
 use super::kept::Keepsake;
 use crate::keys::parties;
@@ -20,7 +19,7 @@ const MISFIT: Fault = Fault::Unfit("the sealed slot does not fit the circuit");
 /// All that a job starts from.
 pub(super) enum Plan {
     MakeTape(Arc<Accounts>, Roster),
-    MakeSheet(Arc<Accounts>, Roster, Slot),
+    MakeSheet(Arc<Accounts>, Roster, Pad),
     /// The keys are of the item's epoch, which may be earlier than the job's.
     Join(Box<StockItem>, Box<NodeKeys>, Joined),
     Run(Box<RunPlan>),
@@ -41,7 +40,7 @@ impl Plan {
 
 pub(super) enum Joined {
     Tape(TapeShares),
-    Sheet(Slot, Arc<Shares>),
+    Sheet(Pad, Arc<Shares>),
 }
 
 pub(super) struct RunPlan {
@@ -128,9 +127,9 @@ impl Bench {
                 made.goods.push((label, Goods::Tape(words)));
                 Ok(made)
             }
-            Plan::MakeSheet(accounts, roster, slot) => {
-                let pads = accounts.pad_shares(circuit, slot.0, &parties(&self.venue, roster)).map_err(no_keys)?;
-                let proved = prover.make_sheet(slot.0, &pads).await?;
+            Plan::MakeSheet(accounts, roster, pad) => {
+                let pads = accounts.pad_shares(circuit, pad.0, &parties(&self.venue, roster)).map_err(no_keys)?;
+                let proved = prover.make_sheet(pad.0, &pads).await?;
                 let keepsake = Keepsake { leaves: prover.leaves, pads: Some(Arc::new(pads)), ..Keepsake::default() };
                 Ok(self.stock(Digest::default(), proved, (job, keepsake)))
             }
@@ -138,7 +137,7 @@ impl Bench {
                 let making = keys.prss(item.id);
                 let holding = match &joined {
                     Joined::Tape(shares) => Holding::Tape(shares, &making),
-                    Joined::Sheet(slot, pads) => Holding::Sheet(slot.0, pads, &making),
+                    Joined::Sheet(pad, pads) => Holding::Sheet(pad.0, pads, &making),
                 };
                 let proved = prover.join(holding, &item.roots).await?;
                 Ok(self.stock(item.words, proved, (item.id, Keepsake { leaves: prover.leaves, ..Keepsake::default() })))

@@ -116,9 +116,9 @@ impl Prepared {
             return Some(pads);
         }
         self.pads.get(sheet.id, urgency, || {
-            let (accounts, slot) = (keys.of_accounts(sheet.epoch, sheet.roster)?.clone(), sheet.sheet_of?);
+            let (accounts, pad) = (keys.of_accounts(sheet.epoch, sheet.roster)?.clone(), sheet.pad?);
             let (venue, covered) = (cx.own.venue.clone(), parties(&cx.own.venue, sheet.roster));
-            let pads = move || accounts.pad_shares(venue.circuit(), slot.0, &covered).map(Arc::new).map_err(unfit);
+            let pads = move || accounts.pad_shares(venue.circuit(), pad.0, &covered).map(Arc::new).map_err(unfit);
             Some(cx.vital_chore("pads", urgency, pads))
         })
     }

@@ -23,12 +23,17 @@ use search::Search;
 use crate::chore::Later;
 use crate::context::Context;
 
+/// The disk may have thousands of tapes and proofs, so those are looked through once in this many blocks.
+const SIFTING_BLOCKS: u64 = 16;
+
 #[derive(Default)]
 pub(crate) struct Store {
     in_memory: BTreeMap<Digest, (Label, Goods)>,
     on_disk: BTreeMap<Digest, Label>,
     /// Those of them that must not be pruned yet.
     held: Option<BTreeSet<Digest>>,
+    /// The height at which tapes and proofs were last looked through.
+    sifted: u64,
     /// They are on disk too.
     proofs: KeptProofs,
     /// A proof's new label, and whether there was a good file to copy to it.
@@ -218,8 +223,14 @@ impl Store {
             |label: &Label| live(label) || (label.kind == Kind::State && cx.ledger.keeps_state(JobId(label.number)));
         let is_held =
             |digest: &Digest| wanted.contains(digest) || self.held.as_ref().is_some_and(|it| it.contains(digest));
-        let dead = self.on_disk.extract_if(.., |digest, label| !is_held(digest) && !is_kept(label));
-        let dead = Vec::from_iter(dead.map(|(_, label)| label).chain(self.proofs.expire(proof_slots, &live)));
+        let sifts = cx.ledger.height().abs_diff(self.sifted) >= SIFTING_BLOCKS;
+        let is_dead =
+            |digest: &Digest, it: &mut Label| (sifts || it.kind != Kind::Tape) && !is_held(digest) && !is_kept(it);
+        let mut dead = Vec::from_iter(self.on_disk.extract_if(.., is_dead).map(|(_, label)| label));
+        if sifts {
+            self.sifted = cx.ledger.height();
+            dead.extend(self.proofs.expire(proof_slots, &live));
+        }
         if !spare.is_empty() || !dead.is_empty() {
             let disk = cx.own.disk.clone();
             cx.disk_chore(Urgency::Background, move || {

@@ -13,7 +13,7 @@ pub fn tagged(bench: &Bench, slot: u64, trader: u32, words: PacketWords) -> Entr
     let (venue, id) = (&bench.stage.venue, TraderId(trader));
     let node = &venue.genesis.nodes[seat().index()].exchange;
     let key = bench.stage.keyring.trader(trader as _).exchange.mac_key(&venue.id, node).unwrap();
-    (id, words, key.tag(&Packet::tagged(Epoch(0), Slot(slot), id, words)))
+    (id, words, key.tag(&Packet::tagged(Epoch(0), Slot(slot).into(), id, words)))
 }
 
 pub fn forward(bench: &mut Bench, slot: u64, packets: Vec<Entry>) {
@@ -46,6 +46,33 @@ fn a_receipt_lists_each_traders_first_good_packet_and_nothing_else() {
     assert_eq!(listed(&bench, 2), [(0, [1, 2, 3]), (3, [7, 8, 9])]);
 }
 
+/// A run would read any other as a random order.
+#[test]
+fn a_receipt_for_a_slot_with_a_spare_sheet_lists_only_packets_under_that_pad() {
+    for is_sent_more in [false, true] {
+        let mut bench = Bench::idle();
+        bench.stage.cut_off = qm_ledger::testing::nodes(0..3);
+        bench.run_to(bench.close(8) - Duration::from_millis(300));
+        // This node has yet to read of the spare when the first packet comes.
+        (bench.is_paused, bench.stage.senders) = (true, 6);
+        while !bench.stage.ledger.pad_of(bench.stage.ledger.next_seal()).is_spare() {
+            assert!(bench.stage.now < bench.close(12), "no spare is drawn");
+            bench.step();
+        }
+        let (Slot(slot), ledger) = (bench.stage.ledger.next_seal(), &bench.stage.ledger);
+        let [early, stale, right] = [(slot, 0), (slot, 1), (ledger.pad_of(Slot(slot)).0, 2)]
+            .map(|(pad, trader)| tagged(&bench, pad, trader, [1, 2, 3]));
+        forward(&mut bench, slot, vec![early]);
+        bench.is_paused = false;
+        bench.run(300);
+        if is_sent_more {
+            forward(&mut bench, slot, vec![stale, right]);
+        }
+        bench.run(1000);
+        assert_eq!(listed(&bench, slot), Vec::from_iter(is_sent_more.then_some((2, [1, 2, 3]))));
+    }
+}
+
 #[test]
 fn a_receipt_lists_each_makers_first_whole_packet_with_a_good_tag() {
     let mut bench = Bench::idle();
@@ -60,7 +87,7 @@ fn a_receipt_lists_each_makers_first_whole_packet_with_a_good_tag() {
             .exchange
             .mac_key(&venue.id, &venue.genesis.nodes[seat().index()].exchange);
         let words = vec![[word; 3]; rows];
-        let tag = key.unwrap().tag(&QuotePacket::tagged(Epoch(0), Slot(slot), MakerId(maker), &words));
+        let tag = key.unwrap().tag(&QuotePacket::tagged(Epoch(0), Slot(slot).into(), MakerId(maker), &words));
         (MakerId(maker), words.into(), tag)
     };
     let quotes = vec![

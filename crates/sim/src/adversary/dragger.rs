@@ -66,7 +66,7 @@ impl Dragger {
         let strikes = match self.tactic {
             Tactic::Always => true,
             Tactic::InMakings => Task::commits_to_stock(job.id),
-            Tactic::InSheets => job.task.sheet_slot().is_some(),
+            Tactic::InSheets => job.task.makes_sheet(),
             Tactic::InRuns => matches!(job.task, Task::Run(_)),
             Tactic::InProofs => !Task::commits_to_stock(job.id) && !matches!(job.task, Task::Run(_)),
             Tactic::InTurns => striker(scene, &job) == scene.seat(),

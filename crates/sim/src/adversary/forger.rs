@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use qm_market::Slot;
 use qm_mpc::{JobId, Kind, Part, Payload, hash_bytes};
-use qm_protocol::{LedgerMessage, Message, Says, Task};
+use qm_protocol::{LedgerMessage, Message, Says};
 
 use super::scene::said;
 use super::{Adversary, Scene, Sent};
@@ -39,7 +39,7 @@ impl Forger {
         if header.kind != if self.forgery == Forgery::Transcript { Kind::Ready } else { Kind::Announce } {
             return;
         }
-        let is_sheet = || scene.loot().jobs.get(&header.job).is_some_and(|it| matches!(it.task, Task::MakeSheet(..)));
+        let is_sheet = || scene.loot().jobs.get(&header.job).is_some_and(|it| it.task.makes_sheet());
         let is_due = scene.slots.contains(&slot) && (self.forgery != Forgery::WrongRoots || is_sheet());
         if *self.rounds.entry(header.job).or_insert((header.round, is_due)) != (header.round, true) {
             return;

@@ -64,7 +64,7 @@ impl Liar {
                 kind == Kind::Shares && scene.worker == Some(Urgency::Now) && super::sneak::is_triples_run(scene, job)
             }
             Target::Sheet => {
-                kind == Kind::Shares && scene.loot().jobs.get(&job).is_some_and(|it| it.task.sheet_slot().is_some())
+                kind == Kind::Shares && scene.loot().jobs.get(&job).is_some_and(|it| it.task.makes_sheet())
             }
             Target::Tape => kind == Kind::Products,
             Target::Proof => {

@@ -12,6 +12,8 @@ use qm_protocol::{Job, Message};
 /// The pool of all the adversaries of one run.
 #[derive(Default)]
 pub struct Loot {
+    /// The slots that have spare sheets, as anybody can read on the ledger.
+    pub(crate) spares: BTreeMap<qm_market::Slot, qm_protocol::Spare>,
     /// Nonces that anybody gave out, for whatever tape.
     pub nonces: Vec<Reveal>,
     /// The slots whose proofs a corrupt node helped to make.

@@ -6,7 +6,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use qm_market::{Account, MakerId, Slot, TraderId};
 use qm_mpc::MacKey;
 use qm_primitives::{Digest, NODES, NodeId, SigningKey, Time};
-use qm_protocol::{Committee, LedgerMessage, Message, Notice, Packet, PacketWords, Peer, Says, Secrets, Transaction};
+use qm_protocol::{
+    Committee, LedgerMessage, Message, Notice, Packet, PacketWords, Pad, Peer, Says, Secrets, Transaction,
+};
 use qm_protocol::{QuotePacket, QuoteWords, Schedule, Urgency, ValidatorId};
 
 use super::Loot;
@@ -60,12 +62,30 @@ impl Scene<'_> {
 
     /// A packet of one of its own traders, with good tags.
     pub fn packet(&self, slot: Slot, trader: TraderId, words: PacketWords) -> Option<Packet> {
-        Some(Packet::new(&self.mac_keys(Account::Trader(trader))?, self.committee?.epoch, slot, trader, words))
+        Some(Packet::new(
+            &self.mac_keys(Account::Trader(trader))?,
+            self.committee?.epoch,
+            slot,
+            self.pad(slot),
+            trader,
+            words,
+        ))
     }
 
     /// The same for one of its own makers.
     pub fn quote_packet(&self, slot: Slot, maker: MakerId, words: QuoteWords) -> Option<QuotePacket> {
-        Some(QuotePacket::new(&self.mac_keys(Account::Maker(maker))?, self.committee?.epoch, slot, maker, words))
+        Some(QuotePacket::new(
+            &self.mac_keys(Account::Maker(maker))?,
+            self.committee?.epoch,
+            slot,
+            self.pad(slot),
+            maker,
+            words,
+        ))
+    }
+
+    fn pad(&self, slot: Slot) -> Pad {
+        Pad::of(slot, self.loot().spares.get(&slot))
     }
 
     fn mac_keys(&self, account: Account) -> Option<[MacKey; NODES]> {

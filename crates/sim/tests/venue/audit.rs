@@ -295,3 +295,21 @@ fn a_makers_history_lists_only_changes_of_its_quotes_though_slots_are_proved_out
     }
     assert!(auditor.report().passes() && !standing.is_empty());
 }
+
+#[test]
+fn results_on_spare_sheets_are_verified_and_a_viewing_key_shows_their_orders() {
+    let plan = Plan { demand: qm_sim::Demand::Flood, ..Plan::calm(79, 18) };
+    let record = keeps_its_promises(&crate::reserve::outage(plan, 1500..9000, 4));
+    let (venue, account) = (record.ledger.venue(), Account::Trader(TraderId(0)));
+    let committees = record.ledger.epochs().iter().filter_map(|record| record.committee.as_deref());
+    let keys = ViewingKeys::new(venue.id, account, &record.keyring.trader(0), committees).expect("they are points");
+    let scope = Scope { to: Some(Slot(17)), needs_every_proof: true, ..Scope::default() };
+    let mut auditor = Auditor::new(venue.clone(), scope, vec![Viewer::new(account, keys.keys)]);
+    let mut history = Whole(&record, record.final_blocks());
+    while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
+    let orders =
+        auditor.viewers()[0].entries().filter(|it| it.is_proved && matches!(it.activity, Activity::Order { .. }));
+    let shown = BTreeSet::from_iter(orders.map(|entry| entry.slot));
+    assert!(auditor.report().passes() && record.spares.len() == 4);
+    assert!(record.spares.keys().all(|slot| shown.contains(slot)), "{shown:?}");
+}

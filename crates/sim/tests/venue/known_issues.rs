@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_protocol::{Refusal, Verdict};
 use qm_sim::adversary::Misbehaviour::{Drag, Snub, Squander};
 use qm_sim::adversary::Tactic::{Ambush, InMakings, InRuns, InTurns};
 use qm_sim::world::Weather;
@@ -40,19 +39,6 @@ fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
     let record = may_refuse(&plan, 34..48, 14);
     assert!(record.levels[..48].iter().all(|&(tapes, _)| tapes > 0), "{:?}", record.levels);
     assert_three_finish(&record);
-}
-
-/// P55. Everything is down for twice as long as the stock lasts, and four nodes come back eight slots after the rest.
-#[test]
-#[should_panic(expected = "every sheet has lapsed")]
-fn three_nodes_that_come_back_after_a_long_outage_trade_while_their_stock_lasts() {
-    let first_back = Role::nodes(0..3).chain((0..4).map(Role::Validator)).chain((0..2).map(Role::Relay));
-    let plan = Plan { stock_slots: 12, ..Plan::calm(76, 36) };
-    let record =
-        may_refuse(&plan.with(2500..26_000, first_back, KILL).with(2500..34_000, Role::nodes(3..7), KILL), 2..40, 38);
-    assert!(record.levels.iter().all(|&(tapes, _)| tapes > 0), "{:?}", record.levels);
-    assert_ne!(record.verdicts[32].1, Verdict::Refused(Refusal::NoStock), "every sheet has lapsed");
-    assert!(!record.refused().contains(&Slot(32)), "{}", record.strip());
 }
 
 /// H2, what is left. A triple needs over half a deadline here, and its saboteur shows itself only at the end of that.

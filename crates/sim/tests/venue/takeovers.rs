@@ -4,7 +4,7 @@ use qm_market::Slot;
 use qm_primitives::{NodeSet, SMALL_CREW};
 use qm_protocol::Task;
 use qm_sim::adversary::Misbehaviour::{Accuse, Drag, Garble, Lie, Shirk, Squander, Withhold};
-use qm_sim::adversary::Tactic::{InRuns, LastLook};
+use qm_sim::adversary::Tactic::{Ambush, InRuns, LastLook};
 use qm_sim::world::Weather;
 use qm_sim::{Costs, Harm, Leftovers, Plan, Record, Role};
 
@@ -64,6 +64,17 @@ fn a_saboteur_among_three_costs_no_more_than_it_may() {
         triples(&record).next().is_some_and(|(_, triple, _)| triple.covers(seats(&[saboteur])))
     };
     assert!([2, 3, 4, 6].iter().any(is_in_the_first_triple), "no triple that took over had a saboteur");
+}
+
+/// Two operators are being replaced. A third holds up runs, and a fourth is late towards one member of each triple.
+#[test]
+fn a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_the_others() {
+    let draw = |seed| {
+        jittery(Plan { new_epoch: Some((2, seats(&[1, 5]))), ..stocked(seed, 24, 20) })
+            .with(3581..17_226, Role::nodes([6]), Harm::Misbehave(Drag(Ambush, 40)))
+            .with(1140..19_703, Role::nodes([2]), Harm::Misbehave(Drag(InRuns, 3000)))
+    };
+    assert_eq!(qm_sim::explore(2695..2720, draw), []);
 }
 
 /// The second split's triple holds disputes from the first, and the other side has none, nor the balances.

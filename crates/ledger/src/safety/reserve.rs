@@ -1,0 +1,159 @@
+//! The reserve: stock that is set aside for when fewer than five nodes are left, who can make none.
+//!
+//! It has the tapes beyond the working stock, and **spare** sheets. A slot's own sheet lapses with the slot, as daemons
+//! send under its pad whether or not the venue is up. Nobody sends under a spare's pad until the ledger has given it a
+//! slot. That happens once, and before any node can sign for the slot. So no pad serves two slots, and no honest receipt
+//! lists a packet that is under another pad than the slot's.
+//!
+//! The reserve does not turn over, so it may lack the newest accounts. Only a slot with a spare sheet may leave out an
+//! account that has taken part before, and its [`Spare`] warns of that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::JobId;
+use qm_protocol::{Bulletin, Epoch, Pad, Roster, Spare};
+
+use super::Safety;
+use crate::context::{Context, Effect};
+use crate::rejection::{Checked, valid_if};
+use crate::{Rejection, StockItem};
+
+type Items = BTreeMap<JobId, Arc<StockItem>>;
+
+/// It may have thousands of items, so the work of a block reads only its lots.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Reserve {
+    items: Items,
+    /// The oldest item of each lot, and how many it has.
+    lots: Vec<(JobId, u32)>,
+}
+
+impl Reserve {
+    /// Every item, oldest first.
+    pub fn items(&self) -> impl DoubleEndedIterator<Item = &StockItem> + Clone {
+        self.items.values().map(|item| &**item)
+    }
+
+    /// One of them.
+    pub fn get(&self, id: JobId) -> Option<&StockItem> {
+        self.items.get(&id).map(|item| &**item)
+    }
+
+    /// One item of each **lot**, and how many that has. Any item of a lot will do in place of any other.
+    pub(crate) fn lots(&self) -> impl Iterator<Item = (&StockItem, usize)> + Clone {
+        self.lots.iter().map(|(id, count)| (&*self.items[id], *count as usize))
+    }
+
+    /// An epoch's lots of sheets, or of tapes.
+    pub(crate) fn lots_of(&self, epoch: Epoch, of_sheets: bool) -> impl Iterator<Item = (&StockItem, usize)> + Clone {
+        self.lots().filter(move |(item, _)| (item.epoch, item.is_sheet()) == (epoch, of_sheets))
+    }
+
+    /// How many sheets an epoch has, or tapes.
+    pub fn count(&self, epoch: Epoch, of_sheets: bool) -> usize {
+        self.lots_of(epoch, of_sheets).map(|(_, count)| count).sum()
+    }
+
+    /// Of those, one with the fewest accounts.
+    pub(crate) fn stalest(&self, epoch: Epoch, of_sheets: bool) -> Option<&StockItem> {
+        self.lots_of(epoch, of_sheets).map(|(item, _)| item).min_by_key(|item| item.roster)
+    }
+
+    fn change<T>(self: &mut Arc<Self>, change: impl FnOnce(&mut Items) -> T) -> T {
+        let reserve = Arc::make_mut(self);
+        let (changed, mut lots) = (change(&mut reserve.items), BTreeMap::new());
+        for it in reserve.items() {
+            lots.entry((it.epoch, it.is_sheet(), it.roster, it.makers(), it.openings)).or_insert((it.id, 0)).1 += 1;
+        }
+        reserve.lots = lots.into_values().collect();
+        changed
+    }
+}
+
+impl Safety {
+    pub fn reserve(&self) -> &Arc<Reserve> {
+        &self.reserve
+    }
+
+    /// The pad that a slot's packets are under. It is fixed once the slot before is sealed.
+    pub fn pad_of(&self, slot: Slot) -> Pad {
+        self.slot(slot).map_or_else(|| Pad::of(slot, self.spares.get(&slot)), |record| record.pad)
+    }
+
+    /// The accounts that any attempt at a slot must cover.
+    pub fn assured(&self, slot: Slot) -> Roster {
+        self.spares.get(&slot).map_or(self.established, |spare| spare.roster)
+    }
+
+    /// How many sheets an epoch should have in the reserve, or tapes. The tapes make up the stock with the working ones.
+    /// The sheets do so alone, as an outage leaves no others.
+    pub fn reserve_wanted(&self, cx: Context, epoch: Epoch, of_sheets: bool) -> usize {
+        let within = |slots: u32| self.slots_ahead(cx, epoch, slots as usize);
+        within(cx.terms().stock_slots) - if of_sheets { 0 } else { within(cx.terms().working_slots()) }
+    }
+
+    /// Changes a tape or sheet, wherever it is.
+    pub(super) fn change_item(&mut self, id: JobId, change: impl FnOnce(&mut StockItem)) {
+        match self.stock.get_mut(&id) {
+            Some(item) => change(item),
+            None => _ = self.reserve.change(|items| items.get_mut(&id).map(|item| change(Arc::make_mut(item)))),
+        }
+    }
+
+    /// Puts an item in the reserve. If that was full, the one with the fewest accounts goes.
+    pub(super) fn set_aside(&mut self, cx: Context, item: StockItem) {
+        let (epoch, is_sheet) = (item.epoch, item.is_sheet());
+        self.reserve.change(|items| items.insert(item.id, item.into()));
+        if self.reserve.count(epoch, is_sheet) > self.reserve_wanted(cx, epoch, is_sheet) {
+            let stalest = self.reserve.stalest(epoch, is_sheet).expect("one has just been put in").id;
+            self.reserve.change(|items| items.remove(&stalest));
+        }
+    }
+
+    pub(super) fn set_tape_aside(&mut self, cx: Context, id: JobId) -> Checked {
+        let is_unused = self.stock.get(&id).is_some_and(|tape| self.tapes(tape.epoch).any(|it| it.id == id));
+        valid_if(is_unused, "only an unused tape can be set aside")?;
+        self.stock.remove(&id).into_iter().for_each(|tape| self.set_aside(cx, tape));
+        Ok(())
+    }
+
+    pub(super) fn draw_tape(&mut self, id: JobId) -> Checked {
+        let is_of_use = self.reserve.get(id).is_some_and(|item| !item.is_sheet() && !self.is_outgrown(item));
+        valid_if(is_of_use, "the reserve has no such tape that a slot could take")?;
+        self.draw(id, None);
+        Ok(())
+    }
+
+    /// Gives a spare sheet to a slot, for good.
+    pub(super) fn draw_sheet(&mut self, cx: Context, slot: Slot, sheet: JobId, out: &mut Vec<Effect>) -> Checked {
+        let epoch = cx.registry.epoch_of(slot).epoch;
+        valid_if(slot > self.next_seal && cx.registry.schedule().is_some(), "a node may have signed for that slot")?;
+        valid_if(!self.spares.contains_key(&slot), "a slot has one spare sheet at most")?;
+        let item = self.reserve.get(sheet).filter(|item| item.is_sheet() && item.epoch == epoch);
+        let item = item.ok_or_else(|| Rejection::invalid("a spare sheet serves one slot, in its own epoch"))?;
+        let tapes = self.tapes(epoch).chain(self.reserve.stalest(epoch, false));
+        let roster = tapes.chain([item]).map(|it| it.roster).fold(self.established, Roster::common);
+        let spare = Spare { slot, sheet, roster };
+        self.spares.insert(slot, spare);
+        self.draw(sheet, Some(slot));
+        out.push(Bulletin::Spare(spare).into());
+        Ok(())
+    }
+
+    fn draw(&mut self, id: JobId, sheet_of: Option<Slot>) {
+        let item = self.reserve.change(|items| items.remove(&id)).expect("it has been looked up");
+        self.stock.insert(id, StockItem { sheet_of, ..Arc::unwrap_or_clone(item) });
+    }
+
+    pub(super) fn prune_reserve(&mut self, cx: Context) {
+        let next = self.next_verdict;
+        self.spares.retain(|&slot, _| slot >= next);
+        let may_serve = |item: &StockItem| cx.registry.slots_of(item.epoch).end > next.0;
+        if !self.reserve.lots().all(|(item, _)| may_serve(item)) {
+            self.reserve.change(|items| items.retain(|_, item| may_serve(item)));
+        }
+    }
+}
