@@ -84,6 +84,9 @@ enum Command {
     LastResort(operate::LastResort),
     /// Write a stopped venue's last certified state as one public file, for a successor, and print its hash
     Estate(operate::WriteEstate),
+    /// Print what an account did in some slots of a stopped venue, for a successor's `succeed`
+    #[command(hide = true)]
+    Missed(succeed::ReadMissed),
     /// Print a node's release keys for the results that a dead venue never released, for its successor's description
     Release(succeed::Release),
     /// Move your folder from a stopped venue to its successor. It can be repeated
@@ -206,6 +209,7 @@ impl Command {
             Self::Custodian(custodian) => custodian.run().await,
             Self::Consent(consent) => consent.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
+            Self::Missed(missed) => missed.run(),
             Self::Estate(estate) => estate.run().await,
             Self::Release(release) => release.run().await,
             Self::Succeed(succeed) => succeed.run().await,

@@ -19,3 +19,11 @@ pub fn program(format: u32) -> Result<Command> {
         )
     })
 }
+
+/// The same, where this program stands in for its own format.
+pub fn program_or_own(format: u32) -> Result<Command> {
+    match program(format) {
+        Err(_) if format == qm_protocol::estate::FORMAT => Ok(Command::new(env::current_exe()?)),
+        found => found,
+    }
+}

@@ -27,6 +27,7 @@ mod client;
 mod feed;
 mod gaps;
 mod hearing;
+mod hindsight;
 mod inbox;
 mod journal;
 mod keys;

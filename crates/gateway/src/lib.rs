@@ -45,7 +45,7 @@ pub use maker::{Fill, Maker, Quoter, Quoting, RuleCheck, RuleSet, RuleSpec, Shor
 pub use office::{Keeper, Office, Setup, SetupError};
 pub use problem::{Code, Problem};
 pub use store::StoreError;
-pub use succession::{SuccessionError, carry_records, check_records};
+pub use succession::{Earlier, Missed, MissedResult, SuccessionError, carry_records, check_records, take_in_missed};
 pub use trades::{Trade, read_trades};
 pub use typed::read_toml;
 pub use users::{Grant, Issued, Role, User, Users};

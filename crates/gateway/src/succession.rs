@@ -1,8 +1,10 @@
 //! Carries a daemon's records over to a successor.
 //!
 //! Slots are numbered on, so every order, fill, stop and FIX message stays as it is. Only the mark changes, in one
-//! transaction. No successor can supply a predecessor's slots: those that the records lack stay gaps for good, and an order
-//! that may be in one stays `unknown`.
+//! transaction. No successor can supply a predecessor's slots: those that the records lack stay gaps, until they are
+//! [taken in](take_in_missed) from a copy of its ledger.
+
+mod missed;
 
 use std::ops::Range;
 use std::path::Path;
@@ -14,6 +16,7 @@ use qm_protocol::Venue;
 use qm_protocol::estate::Estate;
 use serde::{Deserialize, Serialize};
 
+pub use self::missed::{Missed, MissedResult, take_in_missed};
 use crate::StoreError;
 use crate::store::{Mark, Store};
 
@@ -48,11 +51,29 @@ pub struct Earlier {
 }
 
 impl Earlier {
-    pub fn close(&self, slot: Slot) -> Option<Time> {
+    /// As its estate has it.
+    pub fn of(Estate { venue, end, .. }: &Estate) -> Self {
+        Self {
+            venue: venue.id.to_string(),
+            end: end.next_seal,
+            void_from: end.void_from,
+            first_close_us: end.first_close_us.map(|it| it.saturating_sub(end.set_back_us)),
+            slot_ms: venue.slot_ms,
+        }
+    }
+
+    /// Puts it among some venues, oldest first, unless it is there. They are heard of newest first.
+    fn add_to(self, venues: &mut Vec<Self>) {
+        if venues.iter().all(|known| known.venue != self.venue) {
+            venues.insert(venues.partition_point(|known| known.end < self.end), self);
+        }
+    }
+
+    pub(crate) fn close(&self, slot: Slot) -> Option<Time> {
         Some(Time(self.first_close_us? + slot.0 * u64::from(self.slot_ms) * 1000))
     }
 
-    pub fn void(&self) -> Range<Slot> {
+    pub(crate) fn void(&self) -> Range<Slot> {
         self.void_from.unwrap_or(self.end)..self.end
     }
 }
@@ -118,9 +139,8 @@ fn carried(mut mark: Mark, estate: &Estate) -> Mark {
     mark.gaps.insert(unread.clone());
     mark.doubts.insert(unread);
     mark.orders.outlive(end.void_from);
-    let first_close_us = mark.first_close_us.take().or(end.first_close_us.map(|it| it.saturating_sub(end.set_back_us)));
-    let (venue, slot_ms) = (estate.venue.id.to_string(), estate.venue.slot_ms);
-    mark.earlier.push(Earlier { venue, end: end.next_seal, void_from: end.void_from, first_close_us, slot_ms });
+    let earlier = Earlier::of(estate);
+    mark.earlier.push(Earlier { first_close_us: mark.first_close_us.take().or(earlier.first_close_us), ..earlier });
     let (unchecked, unproved) = Default::default();
     Mark { next: Some(end.next_seal), unchecked, unproved, outage_from: None, void_from: None, ..mark }
 }

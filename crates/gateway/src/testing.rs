@@ -53,6 +53,16 @@ impl<K: Keeper> Rig<K> {
         Self::open(self.folder, venue.clone(), self.account, self.make, venue.first_slot().0)
     }
 
+    /// Stops, takes in what another program has printed of its predecessors' slots, and starts again.
+    pub fn take_in(self, missed: &[serde_json::Value]) -> Self {
+        drop(self.line);
+        for _ in 0..2 {
+            let mut missed = missed.iter().map(|piece| serde_json::from_value(piece.clone()).unwrap());
+            crate::take_in_missed(self.folder.path(), &self.venue, self.account, &mut missed).unwrap();
+        }
+        Self::open(self.folder, self.venue.clone(), self.account, self.make, self.venue.first_slot().0)
+    }
+
     pub fn backup(&self) -> Vec<u8> {
         crate::store::back_up(self.folder.path())
     }
@@ -125,6 +135,12 @@ pub fn estate(last_result: u64, end: u64) -> Estate {
     let LastBalances::Masked(state) = &mut estate.balances else { panic!("it has traded") };
     (state.slot, estate.end.next_verdict, estate.end.next_seal) = (Slot(last_result), Slot(end), Slot(end));
     estate
+}
+
+/// A proved result as `quillmark missed` prints it, with this for one of its fields.
+pub fn missed(slot: u64, field: &str, value: serde_json::Value) -> serde_json::Value {
+    let (digest, references) = ([7; 32], [10_000; 2]);
+    serde_json::json!({"result": {"slot": slot, "digest": digest, "references": references, "proof": "proved", field: value}})
 }
 
 /// One with no outcomes.

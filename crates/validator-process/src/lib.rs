@@ -164,6 +164,11 @@ pub fn read_state(folder: &Path, state: &HiddenState) -> io::Result<Option<Words
     kept_state(&FolderDisk::inspect(&folder.join(LEDGER))?, state)
 }
 
+/// The certified history in a validator's folder.
+pub fn read_history(folder: &Path) -> io::Result<qm_validator::StoredHistory> {
+    qm_validator::StoredHistory::open(Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?))
+}
+
 /// The validator that last ran in this folder, if it says. That tells copies apart, and is no proof.
 pub fn read_owner(folder: &Path) -> Option<ValidatorId> {
     std::fs::read_to_string(folder.join(OWNER)).ok()?.trim().parse().ok().map(ValidatorId)

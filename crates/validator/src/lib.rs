@@ -39,7 +39,7 @@ mod validator;
 pub use archive::ArchiveNote;
 use qm_protocol::ordering;
 pub use qm_protocol::ordering::{Reply, Request};
-pub use reading::{certified_height, certified_ledger};
+pub use reading::{StoredHistory, certified_height, certified_ledger};
 pub use states::{StateNote, kept_state};
 pub use validator::{Config, Note, StartError, Validator};
 

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::folder::read_text;
-use crate::older::program;
+use crate::older::{program, program_or_own};
 
 /// A stopped venue's record, and the estate that its successor starts from.
 pub struct Predecessor {
@@ -98,10 +98,7 @@ impl Predecessor {
 
     /// One of its program's commands.
     pub fn command(&self, name: &str) -> Result<Command> {
-        let mut command = match program(self.estate.format) {
-            Err(_) if self.estate.format == FORMAT => Command::new(std::env::current_exe()?),
-            found => found?,
-        };
+        let mut command = program_or_own(self.estate.format)?;
         command.arg(name).stdin(Stdio::null());
         Ok(command)
     }

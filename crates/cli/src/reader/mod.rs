@@ -2,6 +2,7 @@
 
 mod copies;
 mod pace;
+mod past;
 mod search;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use qm_protocol::{Transaction, Venue};
 use tokio::time::Instant;
 
 pub use self::copies::{Disks, most_behind};
+pub use self::past::Past;
 pub use self::search::{End, Search};
 use crate::folder::Via;
 use crate::observer::{Note, start_observer_after};

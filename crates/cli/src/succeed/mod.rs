@@ -4,6 +4,7 @@
 //! repeated, so a command that was killed is simply given again.
 
 mod endorsement;
+mod missed;
 mod moving;
 mod release;
 mod roles;
@@ -16,6 +17,7 @@ use borsh::BorshDeserialize;
 use qm_protocol::estate::Estate;
 use qm_protocol::{Secrets, Venue};
 
+pub use self::missed::ReadMissed;
 use self::moving::Move;
 pub use self::moving::has_left;
 pub use self::release::{Release, gather_releases};
@@ -34,7 +36,8 @@ pub struct Succeed {
     #[arg(long = "endorsement", value_name = "FILE", num_args = 1..)]
     endorsements: Vec<PathBuf>,
     /// For a validator: the copies of the ledger that the estate was made from. For a node: validators' data folders
-    /// or archives in which to look for the last state, if no node has it
+    /// or archives in which to look for the last state, if no node has it. For a trader or a maker: the same, from which
+    /// to read the slots that its daemon missed
     #[arg(long, value_name = "DATA")]
     ledger: Vec<PathBuf>,
     // Finds an estate that is too old while another can still be made. Off by default, as the command then moves
@@ -48,8 +51,8 @@ pub struct Succeed {
     /// Go on though validators are lost for good: endorse with no data of your own, or take two endorsements of four
     #[arg(long)]
     lost_validators: bool,
-    // Spares a daemon that was away at the end from lacking those slots for good, and so from needing `resume`. Off by
-    // default, as on a backup it would say that an order which filled never traded. Use it when sure of the records.
+    // Spares a daemon that was away at the end from needing `resume`. Off by default, as on a backup it would say that
+    // an order which filled never traded. Use it when sure of the records, if there is no copy to give as --ledger.
     // See journal/succession.md.
     /// For a trader: these records are no backup, and no daemon has run for the account without them
     #[arg(long)]
@@ -93,6 +96,10 @@ impl Succeed {
             remark!("That is your endorsement. Publish it.");
         }
         remark!("{shown} now belongs to {name}, {}.", venue.id);
+        if let Role::Daemon(account) = role {
+            roles::complete_records(&party, account)
+                .context("its records may still lack slots: repeat this command")?;
+        }
         Ok(())
     }
 }

@@ -22,7 +22,7 @@ use super::Party;
 use crate::folder::{Config, Folder, read_text, stamp};
 
 const PREDECESSORS: &str = "predecessors";
-const GENESIS: &str = "genesis.json";
+pub(super) const GENESIS: &str = "genesis.json";
 const SUCCESSOR: &str = "successor";
 
 /// What every format's genesis file has.
@@ -43,7 +43,8 @@ pub struct Move<'a> {
     has_new_stamp: bool,
 }
 
-fn kept(folder: &Path, venue: Digest) -> PathBuf {
+/// Where a folder has what it keeps of a venue that it has left.
+pub(super) fn kept(folder: &Path, venue: Digest) -> PathBuf {
     folder.join(PREDECESSORS).join(venue.to_string())
 }
 

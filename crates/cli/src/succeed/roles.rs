@@ -13,6 +13,7 @@ use qm_node::{BalanceShare, BalancesError, Heirlooms};
 use qm_record::Record;
 use qm_selftest::Extent;
 
+use super::missed::Lack;
 use super::{Move, Party};
 use crate::audit::AuditFolder;
 use crate::operate::{Card, LATER_COPY, books, estate_from, wording};
@@ -111,7 +112,7 @@ impl Role {
     }
 
     pub fn carry_over(self, party: &Party, moving: &Move) -> Result<()> {
-        let Party { folder, venue, options, .. } = party;
+        let Party { folder, venue, .. } = party;
         if !moving.is_over() && matches!(self, Self::Validator | Self::Node | Self::Relay | Self::Daemon(_)) {
             moving.fence()?;
         }
@@ -120,18 +121,8 @@ impl Role {
             find_state(party)?;
         }
         match self {
-            // Its owner's word may come later, and so may a backup of its records.
-            Self::Daemon(account) => {
-                let lacked = qm_gateway::carry_records(&folder.data(), venue, account, options.latest_records)?;
-                for slots in lacked.ranges() {
-                    remark!(
-                        "WARNING: the records lack slots {} to {}, which the successor cannot supply. See \"Daemons that \
-                         were away\" in docs/succession.md.",
-                        slots.start,
-                        slots.end.0 - 1
-                    );
-                }
-            }
+            // A backup of its records may come later.
+            Self::Daemon(account) => _ = qm_gateway::carry_records(&folder.data(), venue, account, false)?,
             _ if moving.is_over() => {}
             Self::Validator => {
                 moving.set_aside(|_| false)?;
@@ -151,6 +142,24 @@ impl Role {
         }
         Ok(())
     }
+}
+
+/// Fills what it can of the gaps in a daemon's records, which have been carried over, and names the rest.
+pub fn complete_records(Party { folder, venue, options, .. }: &Party, account: Account) -> Result<()> {
+    let lacked = |are_latest| qm_gateway::carry_records(&folder.data(), venue, account, are_latest);
+    if !options.ledger.is_empty() {
+        let lack = Lack { folder: &folder.0, account, slots: lacked(false)?, copies: &options.ledger };
+        lack.fill(venue, |missed| Ok(qm_gateway::take_in_missed(&folder.data(), venue, account, missed)?))?;
+    }
+    for slots in lacked(options.latest_records)?.ranges() {
+        remark!(
+            "WARNING: the records lack slots {} to {}, and any fill in them. Repeat this command with --ledger for an \
+             archive or a validator's data that has them.",
+            slots.start,
+            slots.end.0 - 1
+        );
+    }
+    Ok(())
 }
 
 /// An endorsement vouches for every word of the estate, so the validator works that out again, with its own data too.

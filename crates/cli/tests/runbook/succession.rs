@@ -175,3 +175,25 @@ fn no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was
     site.write("bob/genesis.json", &json!({"name": estate.venue.name, "validators": estate.venue.relays}).to_string());
     site.refuses(&format!("succeed bob {ENDORSED}"), "does not belong to the venue that this one succeeds");
 }
+
+#[test]
+fn no_folder_lacks_its_old_fills_once_the_pinned_program_has_read_them_though_its_records_were_lost() {
+    let (site, _) = stopped_specimen();
+    ["validator0", "validator1", "validator2"].into_iter().for_each(|name| endorse(&site, name));
+    let fills = || {
+        let table = site.ok("fills --date 2027-01-08 --partial --json --daemon alice");
+        let fills: Vec<Value> = serde_json::from_str(&table).unwrap();
+        Vec::from_iter(
+            fills.iter().map(|it| ["time", "slot", "side", "lots", "price", "proof"].map(|key| it[key].clone())),
+        )
+    };
+    site.ok(&format!("succeed alice {ENDORSED}"));
+    let as_they_were = fills();
+    assert_eq!(as_they_were.len(), 2);
+
+    fs::remove_file(site.path("alice/data/records")).unwrap();
+    let warning = |flags: &str| site.run(&format!("succeed alice --genesis genesis.json {flags}"), "").2;
+    assert!(warning("").contains("lack slots 0 to 13"));
+    assert!(!warning("--ledger copy").contains("lack"));
+    assert_eq!(fills(), as_they_were);
+}

@@ -39,7 +39,7 @@ pub(super) type Volume = [u64; 2];
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stops {
     /// Why nothing is quoted.
-    pub(super) halted: Option<String>,
+    pub(crate) halted: Option<String>,
     /// The assets and the traders' sides whose quotes are pulled by name.
     #[serde(default)]
     pub(super) pulled: BTreeSet<(u8, Side)>,
@@ -54,7 +54,7 @@ pub struct Stops {
     /// stop or a cap, so a daemon that no longer has it quotes nothing in that asset before then.
     pub(super) streamed_until: BTreeMap<u8, Slot>,
     /// Whether any rule has had a cap since the last reset. One that has lapsed may be streamed again.
-    pub(super) has_had_cap: bool,
+    pub(crate) has_had_cap: bool,
     /// The fills up to this number count towards no cap: they are too old, or from before the last reset.
     pub(super) forgiven: u64,
     /// The same by asset, after a reset of its cap alone.

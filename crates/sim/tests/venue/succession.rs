@@ -1,10 +1,11 @@
 //! A venue dies while it trades, and its successor keeps every promise from the balances that it left.
 
+use qm_client::{Checked, Client, Config, Label, Settled};
 use qm_ledger::Ledger;
-use qm_market::{Direction, Holding, Slot};
+use qm_market::{Account, Direction, Holding, MakerId, Slot, TraderId};
 use qm_protocol::{Epoch, Task};
 use qm_sim::adversary::Misbehaviour;
-use qm_sim::{Role, simulate_succession};
+use qm_sim::{Demand, Role, simulate_succession};
 
 use crate::*;
 
@@ -49,6 +50,41 @@ fn a_successor_gives_the_verdict_on_a_withdrawal_whose_result_was_never_proved_o
         |it: &qm_ledger::SettledTransfer| it.took_effect && it.instructed.transfer.direction == Direction::Withdrawal;
     assert_arose(&record, late.iter().any(is_debit), "a covered withdrawal in the last result");
     assert_eq!(record.refused(), []);
+}
+
+#[test]
+fn an_account_reads_from_a_dead_ledger_what_its_client_was_told_and_the_result_that_was_never_released() {
+    let has_such_a_result = |ledger: &Ledger| {
+        ledger.slots().any(|it| it.slot > Slot(4) && it.is_settled() && !it.missing_nonces().is_empty())
+    };
+    let [old, new] = simulate_succession(&Plan { demand: Demand::Flood, ..Plan::calm(5, 12) }, has_such_a_result, calm);
+    let (venue, late) = (old.ledger.venue(), &new.ledger.venue().genesis.conclusion.nonces);
+    let accounts = [
+        (Role::Traders(0), Account::Trader(TraderId(0)), old.keyring.trader(0)),
+        (Role::Makers, Account::Maker(MakerId(0)), old.keyring.maker(0)),
+    ];
+    for (role, account, secrets) in accounts {
+        let link = secrets.identity.public();
+        let mut client =
+            Client::new(venue.clone(), link, vec![(account, secrets)], Config::default(), None, [0; 32]).unwrap();
+        let (mut compared, mut released_late) = (0, 0);
+        for record in old.ledger.slots().filter(|it| it.is_settled()) {
+            let (late, proof) = (late.get(&record.slot), record.proof.as_ref().map(|it| &old.proofs[&it.digest][..]));
+            assert_eq!(client.read_result(&old.ledger, record, None, proof).is_none(), late.is_some());
+            let read = client.read_result(&old.ledger, record, late, proof).unwrap();
+            assert_eq!(read.proof, Some(if proof.is_some() { Checked::Proved } else { Checked::Unchecked }));
+            assert!(read.alarms.is_empty() && read.settled.traders.len() + read.settled.makers.len() == 1);
+            assert!(read.settled.traders.iter().all(|it| it.order.is_some() && it.label == Some(Label::default())));
+            if let Some((_, told)) = old.settled(role).find(|(_, it)| it.slot == record.slot) {
+                let own =
+                    |it: &Settled| (it.digest, it.traders.first().map(|it| it.outcome), it.makers.first().cloned());
+                assert!(own(&read.settled) == own(told), "slot {}", record.slot);
+                compared += 1;
+            }
+            released_late += usize::from(late.is_some());
+        }
+        assert_arose(&old, compared > 0 && released_late > 0, "results of both kinds");
+    }
 }
 
 #[test]

@@ -143,3 +143,21 @@ async fn an_unknown_deposit_is_seen_while_a_withdrawal_waits_for_its_auditor() {
     };
     assert!(refusal.contains("UNKNOWN DEPOSIT: pay nothing") && session.reader.ledger.is_unpaid(0), "{refusal}");
 }
+
+/// A known issue: SIGKILL or a power cut leaves the books of a backup from just before "Pay".
+#[tokio::test]
+#[should_panic(expected = "it is left in doubt")]
+async fn a_payment_whose_command_was_killed_as_it_posted_it_is_paid_with_no_doubt() {
+    let mut scene = Scene::new(|_| None);
+    scene.session.books.note_taken(0);
+    books::write(&scene.session.folder.0, &mut scene.session.books).unwrap();
+    let (gate, file) = (scene.gate.clone(), scene.session.folder.0.join("books.jsonl"));
+    let at_the_kill = {
+        let (_stall, mut payment) = (gate.lock().unwrap(), std::pin::pin!(scene.book_payment()));
+        assert!(payment.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending());
+        std::fs::read(&file).unwrap()
+    };
+    std::fs::write(&file, at_the_kill).unwrap();
+    scene.session.reader.until(|it| (!it.is_unpaid(0)).then_some(()).ok_or(String::new())).await.unwrap();
+    assert_eq!(scene.book_payment().await.unwrap(), None, "it is left in doubt");
+}

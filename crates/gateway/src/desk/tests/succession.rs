@@ -1,7 +1,9 @@
 //! A trader's records at a successor. The predecessor's last result is slot 12's, and its last verdict slot 14's.
 
+use serde_json::{Value, json};
+
 use super::*;
-use crate::testing::estate;
+use crate::testing::{estate, missed};
 use crate::{SuccessionError, check_records};
 
 /// Order "a" has filled in slot 10, whose proof has not come.
@@ -67,12 +69,61 @@ fn records_that_have_a_later_verdict_or_an_earlier_halt_refuse_an_estate() {
     assert!(matches!(check(estate(12, 15)), Err(SuccessionError::Halt(Slot(10)))));
 }
 
-/// A known issue: only the predecessor's own program can read that slot.
-#[test]
-#[should_panic(expected = "it is unknown for good")]
-fn an_order_in_a_result_that_its_daemon_missed_gets_its_ending_at_the_successor() {
+/// Order "a" was out in slot 10 when these records ended.
+fn away_at_the_end() -> Rig<Blotter> {
     let mut old = rig();
     old.submit(request("a", 0)).unwrap();
-    let new = old.succeed(estate(12, 15), true);
-    assert!(!new.ticket("a").state.is_working() || new.line.lacked().contains(Slot(10)), "it is unknown for good");
+    old.succeed(estate(12, 15), false)
+}
+
+fn refused(slots: std::ops::Range<u64>) -> Value {
+    json!({ "refused": slots })
+}
+
+fn filled(slot: u64, id: &str) -> Value {
+    missed(slot, "trader", json!((the_order(), Label::of(id), FILLED)))
+}
+
+#[test]
+fn an_order_in_a_result_that_its_daemon_missed_gets_its_ending_at_the_successor() {
+    let mut new = away_at_the_end().take_in(&[refused(9..10), filled(10, "a"), refused(11..13)]);
+    assert_eq!(new.ending("a"), (OrderState::Filled, None, 10, Some(Proof::Proved)));
+    assert_eq!(new.ticket("a").price.as_deref(), Some("100.10"));
+    assert_eq!([new.submit(request("a", 0)), new.submit(other("b", 0))], [Ok(false), Ok(true)]);
+}
+
+#[test]
+fn a_backup_tells_its_own_order_at_a_predecessor_from_a_later_one_with_the_same_terms_which_cannot_trade_again() {
+    let mut new = away_at_the_end().take_in(&[refused(11..13), filled(10, "b"), refused(9..10)]);
+    new.idles(15..18);
+    assert_eq!(
+        [new.ticket("a").state, new.ticket("found:10:07070707").state],
+        [OrderState::Unfilled, OrderState::Filled]
+    );
+    assert_eq!(new.submit(request("b", 0)), Err(Code::IdInUse));
+}
+
+#[test]
+fn an_order_stays_unknown_while_the_copies_of_its_predecessors_ledger_lack_its_slot() {
+    let new = away_at_the_end().take_in(&[refused(9..10), refused(11..13)]);
+    assert_eq!(new.ticket("a").state, OrderState::Unknown);
+    assert_eq!(new.take_in(&[filled(10, "a")]).ticket("a").state, OrderState::Filled);
+}
+
+#[test]
+fn a_maker_gets_the_fills_that_it_missed_at_a_predecessor_once_and_stops_if_they_may_have_passed_a_cap() {
+    let line = json!({"book": {"asset": 0, "side": "buy", "band": 1}, "fills": 2, "lots": 250});
+    let fill = missed(10, "maker", json!({"has_quotes": true, "edition": 0, "fills": [[line, 10_010]]}));
+    for has_had_cap in [false, true] {
+        const MAKER: qm_market::MakerId = qm_market::MakerId(0);
+        let mut old =
+            Rig::new(Account::Maker(MAKER), |line| crate::Quoter::load(MAKER, Default::default(), line).unwrap());
+        old.line.mark.stops.has_had_cap = has_had_cap;
+        old.sent(10);
+        let new = old.succeed(estate(12, 15), false).take_in(&[refused(9..10), fill.clone(), refused(11..13)]);
+        let fills = crate::Quoter::fills(&new.line, u64::MAX, 9).unwrap();
+        let told = Vec::from_iter(fills.iter().map(|it| (it.slot, it.side, it.lots, it.price.as_str())));
+        assert_eq!(told, [(10, Side::Sell, 250, "100.10")]);
+        assert_eq!((new.line.first_in_doubt(), new.line.mark.stops.halted.is_some()), (None, has_had_cap));
+    }
 }

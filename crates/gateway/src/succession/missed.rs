@@ -1,0 +1,191 @@
+//! Takes into a stopped daemon's records the slots that it missed at earlier venues.
+//!
+//! Only the program of a venue's own format can read its slots. That gives them as [`Missed`], which holds nothing of any
+//! format's rules, and the records take those in just as they do an archive's answers.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use qm_client::{Checked, Label, Life, MakerOutcome, Recalled, Recovered, Report, Settled, TraderOutcome};
+use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReportLine, Slot};
+use qm_primitives::{Digest, Time, Word};
+use qm_protocol::{Epoch, Roster, Venue, Verdict};
+use serde::{Deserialize, Serialize};
+
+use super::Earlier;
+use crate::line::Line;
+use crate::office::ROUNDS;
+use crate::{Blotter, Keeper, Proof, Quoter, StoreError};
+
+/// So many go into one transaction.
+const BATCH: usize = 1024;
+const CAP_UNKEPT: &str = "it had fills at a predecessor that were read too late to keep a cap";
+
+/// A piece of one account's past. It passes between the programs of different formats as a line of JSON, so it must stay
+/// readable.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Missed {
+    /// Whose the slots are that follow.
+    Venue(Earlier),
+    /// The account traded nothing in these.
+    Refused(Range<Slot>),
+    /// A slot that served orders.
+    Result(MissedResult),
+}
+
+/// What one result held for the account.
+#[derive(Serialize, Deserialize)]
+pub struct MissedResult {
+    slot: Slot,
+    /// The verdict's.
+    digest: [u8; 32],
+    /// By asset.
+    references: Vec<Option<Price>>,
+    proof: Proof,
+    /// If a trader's cover told of its life: when that began, and when it was cleared.
+    life: Option<(Slot, Slot)>,
+    /// A trader's packet and outcome, unless that was garbled.
+    trader: Option<(Option<Order>, Option<Label>, Outcome)>,
+    maker: Option<MakersPart>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct MakersPart {
+    has_quotes: bool,
+    edition: Option<u32>,
+    fills: Vec<(ReportLine, Price)>,
+}
+
+impl Missed {
+    /// What a client that holds one account has read, at a venue with these limits.
+    pub fn of(Recalled { settled, lives, alarms, proof }: &Recalled, limits: &Limits) -> Self {
+        let slot = settled.slot;
+        let Some(references) = settled.verdict.references().filter(|_| settled.verdict.refusal().is_none()) else {
+            return Self::Refused(slot..slot.next());
+        };
+        Self::Result(MissedResult {
+            slot,
+            digest: settled.digest.0,
+            references: (0..limits.assets).map(|asset| references.get(Asset(asset))).collect(),
+            proof: match proof {
+                Some(Checked::Proved) => Proof::Proved,
+                Some(Checked::Unchecked | Checked::Pending) | None if alarms.is_empty() => Proof::Unchecked,
+                _ => Proof::Mismatch,
+            },
+            life: lives.first().map(|life| (life.began, life.cleared_from)),
+            trader: settled.traders.first().map(|own| (own.order, own.label, own.outcome)),
+            maker: settled.makers.first().map(|own| MakersPart {
+                has_quotes: own.quotes.is_some(),
+                edition: own.edition,
+                fills: own.report.lines.iter().map(|&line| (line, own.prices[line.book.index()])).collect(),
+            }),
+        })
+    }
+}
+
+impl MissedResult {
+    /// The reverse. It leaves blank what records never use of a slot that is past: roots, quotes and statements.
+    fn recalled(self, account: Account, limits: &Limits) -> Recalled {
+        let verdict = Verdict::Result {
+            references: self.references.into_iter().collect(),
+            below_floor: false,
+            claim: Box::default(),
+            epoch: Epoch(0),
+            tape: qm_mpc::JobId(0),
+            roster: Roster { traders: 0, makers: 0 },
+            packets: Digest::default(),
+            outcomes: Digest::default(),
+            transferred: Box::default(),
+        };
+        let (mut lives, mut traders, mut makers) = (Vec::new(), Vec::new(), Vec::new());
+        match account {
+            Account::Trader(trader) => {
+                lives.extend(self.life.map(|(began, cleared_from)| Life {
+                    trader,
+                    began,
+                    cleared_from,
+                    is_own: false,
+                }));
+                traders.extend(self.trader.map(|(order, label, outcome)| TraderOutcome {
+                    trader,
+                    order,
+                    label,
+                    outcome,
+                    receipts: 0,
+                    statement: None,
+                }));
+            }
+            Account::Maker(maker) => makers.extend(self.maker.map(|MakersPart { has_quotes, edition, fills }| {
+                let price = |book| fills.iter().find(|(line, _)| line.book == book).map_or(Price(0), |it| it.1);
+                MakerOutcome {
+                    maker,
+                    quotes: has_quotes.then(Vec::new),
+                    edition,
+                    prices: limits.books().map(price).collect(),
+                    report: qm_market::Report { lines: fills.iter().map(|it| it.0).collect(), short: Vec::new() },
+                    statement: Word::new(0),
+                }
+            })),
+        }
+        let proof = Some(match self.proof {
+            Proof::Proved => Checked::Proved,
+            Proof::Mismatch => Checked::Mismatch(vec![account]),
+            Proof::Pending | Proof::Unchecked => Checked::Unchecked,
+        });
+        let settled =
+            Settled { slot: self.slot, verdict, digest: Digest(self.digest), heard: Time(0), traders, makers };
+        Recalled { settled, lives, alarms: Vec::new(), proof }
+    }
+}
+
+/// Adds to the records in this folder, which are `venue`'s, whatever of `missed` they lack. It can be cut short and repeated.
+pub fn take_in_missed(
+    folder: &Path,
+    venue: &Venue,
+    account: Account,
+    missed: &mut dyn Iterator<Item = Missed>,
+) -> Result<(), StoreError> {
+    let mut line = Line::open(venue, account, &folder.join("records"))?;
+    match account {
+        Account::Trader(trader) => {
+            crate::fix::take_over_journal(&mut line)?;
+            take_in(Blotter::load(trader, &mut line)?, line, account, missed)
+        }
+        Account::Maker(maker) => take_in(Quoter::load(maker, BTreeMap::new(), &mut line)?, line, account, missed),
+    }
+}
+
+fn take_in(
+    mut keeper: impl Keeper,
+    mut line: Line,
+    account: Account,
+    missed: &mut dyn Iterator<Item = Missed>,
+) -> Result<(), StoreError> {
+    // Any balances that the records have are from later on.
+    let (now, tally, mut missed) = (Time::now(), line.tally.clone(), missed.peekable());
+    while missed.peek().is_some() {
+        let mut batch = Recovered::default();
+        for piece in missed.by_ref().take(BATCH) {
+            match piece {
+                Missed::Venue(venue) => venue.add_to(&mut line.mark.earlier),
+                Missed::Refused(slots) => batch.void.push(slots),
+                Missed::Result(result) if line.mark.gaps.contains(result.slot) => {
+                    if line.mark.stops.has_had_cap && result.maker.as_ref().is_some_and(|it| !it.fills.is_empty()) {
+                        line.mark.stops.halted.get_or_insert(CAP_UNKEPT.into());
+                    }
+                    batch.slots.push(result.recalled(account, &line.listing.limits));
+                }
+                Missed::Result(_) => {}
+            }
+        }
+        line.take_in(&mut keeper, now, &Report::Recovered(batch.into()));
+        line.tally = tally.clone();
+        for _ in 0..ROUNDS {
+            keeper.tick(&mut line, now)?;
+            line.commit()?;
+        }
+    }
+    Ok(())
+}
