@@ -89,3 +89,14 @@ Processor time of every call of the compiler in `scripts/test build`, from nothi
 
 At 3edf5c63, `.ci/run` took 21.9 minutes from a clean checkout. The sweeps ended at 14.4, and the venues took 7.5 more.
 On two cores, beside three venues for most of the time, that commit's build took 24.1 minutes, against 26.1. The tests were not then run.
+
+### Optimising only what computes much
+Processor time of the whole build, once each, at a load of about 50 on 32 cores, which makes each figure a half larger than those above.
+
+| | minutes |
+| --- | ---: |
+| level 0 for `cli`, consensus and its process, and level 1 for four more crates | 39.8 |
+| **level 0 for those, the gateway and 19 dependencies, and level 1 for the ledger and its followers** | 31.7 |
+
+Dependencies were 37% of the first row, and the gateway with its tests 9%. We had turned lower levels down because the tests would run a slower program than the one that ships.
+So they apply only to the everyday groups, on four cores or fewer. CI, and every venue, keep the optimised build.
