@@ -44,7 +44,7 @@ impl Client {
         let reading = self.reading_of(slot, &inbox, Some(keys))?;
         let ((settled, alarms), lives) = (reading.read(ledger.time()), reading.lives());
         inbox.wronged.extend(alarms.iter().filter_map(Trouble::alarm).map(|(_, account)| account));
-        let proof = Some(match self.mismatches(slot, &inbox, keys) {
+        let proof = Some(match self.mismatches(&inbox, keys) {
             None => Checked::Unchecked,
             Some(wrong) if wrong.is_empty() => Checked::Proved,
             Some(wrong) => Checked::Mismatch(wrong),

@@ -94,6 +94,7 @@ impl MissedResult {
             claim: Box::default(),
             epoch: Epoch(0),
             tape: qm_mpc::JobId(0),
+            pad: self.slot.into(),
             roster: Roster { traders: 0, makers: 0 },
             packets: Digest::default(),
             outcomes: Digest::default(),
