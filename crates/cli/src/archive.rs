@@ -1,5 +1,6 @@
 //! `quillmark archive`, and the alarm that a server raises when its archives fall behind.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -173,11 +174,13 @@ impl Watch {
         let lasts = self.budget.as_ref().and_then(|budget| budget_lasts(budget, archived, unarchived));
         gauges.raise((unarchived > self.keep.min(lasts.unwrap_or(self.keep)) / 4).then_some(UNARCHIVED));
         tokio::spawn(async move {
-            let mut was_raised = false;
+            let (mut was_raised, mut answers) = (false, Answers::default());
             loop {
                 let heard = tokio::time::timeout(ASK_EVERY, asker.report()).await;
                 let now = Time::now();
-                archived = archived_by(now, archived, heard.ok().and_then(Result::ok).map(self.kept));
+                let heard = heard.ok().and_then(Result::ok);
+                let news = heard.and_then(|(archive, progress)| answers.news(now, archive, (self.kept)(progress)));
+                archived = archived_by(now, archived, news);
                 if remember_at <= now || remember_at > now + REMEMBER_EVERY {
                     remember_at = now + REMEMBER_EVERY;
                     let file = self.file.clone();
@@ -204,6 +207,18 @@ impl Watch {
     }
 }
 
+/// How far each archive last said that it had got.
+#[derive(Default)]
+struct Answers(BTreeMap<Peer, Time>);
+
+impl Answers {
+    /// The answer, if it shows progress. After a set-back an archive that is stuck names a time that is still to come, just
+    /// as one that works does to a server whose clock is slow. But only the second one's answers change.
+    fn news(&mut self, now: Time, archive: Peer, answer: Time) -> Option<Time> {
+        self.0.insert(archive, answer).map_or(answer <= now, |last| last != answer).then_some(answer)
+    }
+}
+
 /// The best progress so far. One that is ahead of `now` is from a clock that was fast, and would silence the alarm.
 fn archived_by(now: Time, before: Time, heard: Option<Time>) -> Time {
     before.max(heard.unwrap_or(before)).min(now)
@@ -226,9 +241,9 @@ struct Asker {
 }
 
 impl Core for Asker {
-    type Note = Progress;
+    type Note = (Peer, Progress);
 
-    fn handle(&mut self, now: Time, event: Event<Progress>, out: &mut Vec<Action<Progress>>) {
+    fn handle(&mut self, now: Time, event: Event<Self::Note>, out: &mut Vec<Action<Self::Note>>) {
         let archives = (0..=u8::MAX).map(|id| Peer::Archive(ArchiveId(id))).zip(&self.archives);
         let ask = |peers| Action::Send(peers, Message::ToArchive(ToArchive::Progress));
         match event {
@@ -241,8 +256,8 @@ impl Core for Asker {
                 self.ask_at = now + ASK_EVERY;
                 out.push(ask(archives.map(|(peer, _)| peer).collect()));
             }
-            Event::Message(_, Message::FromArchive(FromArchive::Progress(progress))) => {
-                out.push(Action::Report(progress))
+            Event::Message(archive, Message::FromArchive(FromArchive::Progress(progress))) => {
+                out.push(Action::Report((archive, progress)))
             }
             _ => {}
         }
@@ -315,14 +330,28 @@ mod tests {
         assert_eq!(archived_by(right + minute, archived, Some(right + minute)), right + minute);
     }
 
-    /// Q5, a known issue. The archive still answers, and its last block is from before the set-back.
+    /// The archive still answers, and its last block is from before the set-back.
     #[test]
-    #[should_panic(expected = "a stuck archive seems up to date")]
-    fn nor_does_an_archive_that_has_been_stuck_since_then() {
-        let (right, minute) = (Time(1 << 50), Duration::from_secs(60));
-        let stuck = Some(right + 60 * minute);
-        let archived = archived_by(right + minute, archived_by(right, right, stuck), stuck);
-        assert_eq!(archived, right, "a stuck archive seems up to date");
+    fn an_archive_that_has_been_stuck_since_a_set_back_does_not_put_off_the_alarm() {
+        let (right, minute, mut answers) = (Time(1 << 50), Duration::from_secs(60), Answers::default());
+        let mut archived = right;
+        let mut hear = |minutes, archive, claimed| {
+            let now = right + minutes * minute;
+            archived = archived_by(
+                now,
+                archived,
+                answers.news(now, Peer::Archive(ArchiveId(archive)), right + claimed * minute),
+            );
+            archived
+        };
+        for minutes in [0u32, 1, 61] {
+            assert_eq!([hear(minutes, 0, 60u32), hear(minutes, 1, 59)], [right; 2], "a stuck archive seems up to date");
+        }
+        assert_eq!(
+            hear(62, 0, 63),
+            right + 62 * minute,
+            "a working archive does not count, as the server's clock is slow"
+        );
     }
 
     #[test]
