@@ -1,12 +1,13 @@
 //! A node, relay or validator, as its operator runs it.
 
+use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use qm_net::{FolderDisk, Settings, Shell};
 use qm_node::{Herald, Node};
 use qm_primitives::{SMALL_CREW, Time};
@@ -28,7 +29,7 @@ const KEEP_MINUTES: u32 = 60;
 const RELAY_LAG: Duration = Duration::from_secs(3);
 /// A validator whose timeouts are this many times their shortest cannot keep to slots of a second.
 const TOO_SLOW: u32 = 8;
-/// A node that was killed may hold its port for a moment longer. It is tried this often, and so many times.
+/// A node that was killed may hold its port and its folder for a moment longer. They are tried this often, and so many times.
 const PORT_EVERY: Duration = Duration::from_millis(100);
 const PORT_TRIES: u32 = 50;
 
@@ -52,6 +53,7 @@ fn announce(folder: &Folder, config: &Config, venue: &Arc<Venue>) -> Option<Shel
     let identity = folder.secrets().ok()?.identity;
     let listed = venue.genesis.nodes.iter().map(|node| &node.endpoint).find(|it| it.key == identity.public());
     TcpListener::bind(config.listen.as_ref().or(listed.map(|it| &it.address))?).ok()?;
+    lock(folder).ok()?;
     // Under its own key it has the node's places, which no stranger can take.
     let settings = Settings::new(identity.clone(), venue, Recipient::Reader);
     let settings = Settings { is_listed: true, via: config.via.clone(), ..settings };
@@ -59,14 +61,32 @@ fn announce(folder: &Folder, config: &Config, venue: &Arc<Venue>) -> Option<Shel
 }
 
 /// Fails if something listens there. Any other fault of the address is for the real attempt to report.
-async fn await_free_port(address: &str) -> Result<()> {
+fn check_port(address: &str) -> Result<()> {
+    ensure!(
+        !TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse),
+        "cannot listen on {address}: is this node running already? Stop what is using that port, or choose another"
+    );
+    Ok(())
+}
+
+/// Keeps other nodes off a folder's data until the result is dropped. Where it cannot be locked, only the port does.
+fn lock(folder: &Folder) -> Result<Option<File>> {
+    let data = File::open(folder.data()).ok();
+    let is_taken = data.as_ref().is_some_and(|data| matches!(data.try_lock(), Err(TryLockError::WouldBlock)));
+    ensure!(!is_taken, "another node is running on {}: stop it first", folder.data().display());
+    Ok(data)
+}
+
+/// Waits a moment for any other node to leave the address and the folder, and locks the folder.
+async fn take_over(folder: &Folder, address: &str) -> Result<Option<File>> {
+    let attempt = || check_port(address).and_then(|()| lock(folder));
     for _ in 0..PORT_TRIES {
-        if !TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse) {
-            return Ok(());
+        if let Ok(lock) = attempt() {
+            return Ok(lock);
         }
         tokio::time::sleep(PORT_EVERY).await;
     }
-    bail!("cannot listen on {address}: is this node running already? Stop what is using that port, or choose another")
+    attempt()
 }
 
 impl Server {
@@ -97,7 +117,7 @@ impl Server {
         ensure!(!is_taken, "this folder's key is a validator's or a relay's: a node needs a folder of its own");
         let gauges = self.take_place(Recipient::Node, venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         // Opening the disk removes its drafts, which would halt a node that is running on it.
-        await_free_port(self.settings.listen.as_deref().unwrap_or_default()).await?;
+        let _lock = take_over(&self.folder, self.settings.listen.as_deref().unwrap_or_default()).await?;
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let config = qm_node::Config { keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs, None)? };
         // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
@@ -263,7 +283,7 @@ mod tests {
 
     use super::*;
 
-    /// Q11. The listener and the draft stand for the node that is running.
+    /// The listener and the draft stand for the node that is running.
     #[tokio::test]
     async fn a_second_start_of_a_node_leaves_the_drafts_of_the_first() {
         let (stage, place) = (Stage::new(|_| {}), tempfile::tempdir().unwrap());
@@ -277,6 +297,23 @@ mod tests {
         let error = second.run_node(|node| node).await.unwrap_err().to_string();
         assert!(error.contains("cannot listen on"), "{error}");
         assert!(draft.exists(), "the first node's draft is gone");
+    }
+
+    /// The first has just got as far as its disk, and does not listen yet.
+    #[tokio::test(start_paused = true)]
+    async fn a_second_start_of_a_node_whose_port_is_free_leaves_the_drafts_of_the_first() {
+        let (stage, place) = (Stage::new(|_| {}), tempfile::tempdir().unwrap());
+        let (folder, secrets, address) = (Folder(place.path().into()), stage.keyring.node(0), "127.0.0.1:0");
+        folder.configure(&Config::default()).and_then(|()| folder.claim_data(&stage.venue)).unwrap();
+        let (_first, draft) = (take_over(&folder, address).await.unwrap(), folder.data().join("seen-1.0.unfinished"));
+        std::fs::write(&draft, "").unwrap();
+        // Should it get past its disk, this ends it.
+        let config = Config { listen: Some(address.into()), keep_minutes: Some(0), ..Config::default() };
+        let settings = Settings::new(secrets.identity.clone(), &stage.venue, Recipient::Node);
+        let second = Server { settings, folder, config, venue: stage.venue, secrets };
+        let error = second.run_node(|node| node).await.unwrap_err().to_string();
+        assert!(draft.exists(), "the first node's draft is gone");
+        assert!(error.contains("another node is running"), "{error}");
     }
 
     /// The missing validator came back before this one had been restarted.
