@@ -43,7 +43,7 @@ schedules. They pool what they learn (`loot.rs`), and the test holds that agains
 
 | trap | adversary | what it does | test | fails if |
 | --- | --- | --- | --- | --- |
-| 1 | `two_faced` | tells the two others of a triple different things | `so_it_does_in_a_triple_where_it_cannot_bring_about_two_transcripts` | |
+| 1 | `two_faced` | tells the two others of a triple different things | `a_liar_that_tells_the_peers_in_its_triple_different_things_loses_its_bond` | |
 | 2 | `tilter` | adds errors to wires in a triple, and keeps every opened word | `trap_2_…`: no gate's words lean, with orders or without | the flag is opened without its secret sign † |
 | 3 | `peeker` | votes and proves in a triple, keeps back its last word, and has a relay collect nonces | `trap_3_…`: it has none of a slot that it stalled | nodes release for a candidate † |
 | 4 | `accuser` | reports used tapes as spoilt, to have their seeds shown | `a_flood_of_false_reports_and_evidence_costs_one_replay_and_no_slot` | |
@@ -75,7 +75,7 @@ A fault marked † was put into the source once, by hand, and the test failed. T
 | 7. amnesia | `a_node_that_forgets_what_it_signed` | sim |
 | | `a_restarted_trader_never_uses_a_pad_twice` | client |
 | | `a_validator_that_has_forgotten_an_open_vote_does_not_vote_even_if_it_is_needed` | consensus |
-| 8. a client that behaves differently with an order | `so_it_does_when_processes_fail` | sim |
+| 8. a client that behaves differently with an order | `every_link_carries_the_same_trace_with_orders_and_without_when_processes_fail` | sim |
 | | `the_traffic_and_the_disk_are_the_same_whatever_the_orders_and_their_outcomes` | client |
 | 9. "not placed" is not "will not fill" | `an_order_with_no_receipt_is_unknown_until_its_slot_is_heard_of_and_may_have_filled` | client |
 | 10. rare words | `a_zero_square_or_unit_ends_the_making_and_blames_nobody`, `all_ones_is_drawn_again_and_not_read_as_zero` | mpc |

@@ -176,7 +176,7 @@ Earlier runs found the faults below. A later commit may draw another run from th
 | | what kept them from certifying: a peer that called too early stayed a guest | simulated network | `a_peer_that_calls_before_it_is_known_does_not_stay_a_guest` |
 | 5812, 5945, 8633 | a deserved slashing named the wrong epoch, so its evidence file did not verify | ledger | `an_unanswered_demand_is_charged_to_its_own_epoch_though_a_new_one_has_begun` |
 | 2890, 7125, 15906 | a `liar` signed two headers, which it was not meant to, and was slashed for that | adversary | `a_liar_keeps_to_the_truth_that_it_told_in_a_run_when_that_run_is_inquired_into` |
-| 2668, 10378 | a `shirker` stopped before a demand could be overdue | ledger: it is now called to account sooner | `so_it_is_among_three_where_it_is_called_to_account` |
+| 2668, 10378 | a `shirker` stopped before a demand could be overdue | ledger: it is now called to account sooner | `a_shirker_among_three_is_called_to_account_and_slashed` |
 | 10305 | a `double_voter` had to be slashed, though no run took place in its slots | check | `a_second_vote_a_wrong_tape_or_shirking_that_goes_unpunished` |
 | 15707 | a `liar` on tapes was not slashed, as every making that it could lie in stalled | ledger: such makings are now replayed | `a_liar_on_tapes_is_caught_though_its_accomplice_stalls_every_making_that_it_lies_in` |
 | 2994, with costs | a `liar` on tapes kept its bond, as the search ended when another maker lost its own for something else | node, ledger | `a_liar_on_tapes_is_caught_though_its_accomplice_gives_up_its_own_bond_first` |

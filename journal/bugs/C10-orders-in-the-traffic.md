@@ -16,7 +16,7 @@ An order then had it found sooner, and the client stopped or began to send at an
 **Cause.** An outage's slots get no write each, but an order that ends in one does. A client resumes where the records end.
 
 **Fix.** The records note where an outage began, and a client resumes from there until a later verdict has come. It costs one write in an outage, and a restart at that time hears the outage again.
-`nor_does_it_just_after_an_outage` failed without it.
+`where_a_client_resumes_just_after_an_outage_does_not_depend_on_its_orders` failed without it.
 
 ## What is left
 An order adds writes, and they hold up the next slot's. A daemon that dies in between resumes from an earlier slot than it would have. On a quick disk that is a matter of milliseconds, and we know of no way for a relay to choose the moment.

@@ -40,7 +40,7 @@ By reading, makers had a hole of the same kind. A block that is dated ahead anno
 **What was dropped.** A nonce in each packet would give every life pads of its own. But nodes commit to a slot's pads, and prove that, as they make its stock, long before any packet comes.
 Three slots of room, and not two, would make every start a slot longer.
 
-**Tests.** `nor_by_a_life_that_began_while_all_the_clocks_were_ahead`, which was expected to fail, the three after it, and `an_order_that_a_stall_holds_back_takes_its_spare_slot_and_then_has_that_slots_verdict`.
+**Tests.** `no_pad_is_used_twice_by_a_life_that_began_while_all_the_clocks_were_ahead`, which was expected to fail, the three after it, and `an_order_that_a_stall_holds_back_takes_its_spare_slot_and_then_has_that_slots_verdict`.
 `no_life_raises_the_alarm_for_what_an_earlier_one_sent_for_the_same_slot` has one more case, as its fast clocks now have their orders held back.
 
 **What it cost.** When the ledger stalls for a slot and a half, an order takes its spare slot, and is then `missed` or `refused`. Makers have no quotes in most such slots either. A daemon that starts while slots are refused

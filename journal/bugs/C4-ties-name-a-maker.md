@@ -8,7 +8,7 @@
 **One order served all books,** so a maker that was known in one book was found in another, in 30 slots. Each book now passes that order through a network of secret swaps of its own (`stages/shuffle.rs`): three passes of three layers, with each pass's
 matrices on the tape. The makers' names go through it too, and a lane reads its maker's at the end. Packets are now checked before they are put in any order, which wins back the rounds.
 
-**Tests.** `ties_in_two_books_do_not_show_that_one_rival_is_in_both`, and `nor_do_they_show_that_to_the_owner_of_all_the_other_makers`. The circuit is held to the plain matcher under each book's order, and the simulator accepts a slot if some order for each book fits.
+**Tests.** `ties_in_two_books_do_not_show_that_one_rival_is_in_both`, and `ties_in_two_books_do_not_show_the_owner_of_all_other_makers_that_one_rival_is_in_both`. The circuit is held to the plain matcher under each book's order, and the simulator accepts a slot if some order for each book fits.
 
 **How nearly independent.** Each book's order is exactly uniform, and one maker's turns in two books are exactly independent. For two makers' turns the squared distance from independence, worked out over all pairs, is 1.5e-5 with 128 turns, and at most 2.3e-5 from 4 to 256.
 That is for somebody who sees the turns themselves, and a prober sees only who came before whom. We have no such figure for three or more. A fourth pass would make it 6e-8.

@@ -12,6 +12,6 @@ then a whole rotation, and which `three_seats_in_two_consecutive_epochs_read_the
 **Cost.** Two ceremonies and two sets of spare tapes a day, in place of one. The ledger remembers 32 epochs, which is now 16 days in which evidence can be brought, and was 32.
 
 **The custodian's rotations** were at first left single, and each started the schedule again. So was the filling of a seat whose operator had been ejected earlier, as nobody left then. Every `new-epoch` now owes two handovers:
-`a_rotation_that_the_custodian_starts_is_a_double_one_too` and `so_is_one_that_fills_a_seat_which_has_long_been_empty`. It costs one more ceremony. The command still returns after the first handover, and says that another follows.
+`a_rotation_that_the_custodian_starts_is_a_double_one_too` and `a_rotation_that_fills_a_seat_which_has_long_been_empty_is_a_double_one`. It costs one more ceremony. The command still returns after the first handover, and says that another follows.
 
 **What no scheme gives.** A seat that is corrupt during the change counts on both sides.

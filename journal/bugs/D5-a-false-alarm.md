@@ -25,7 +25,7 @@ With an empty folder that goes for a thief of the keys alone.
 `a_thiefs_order_raises_the_alarm_from_the_first_slot_that_the_owner_is_cleared_for`.
 
 **What a review found.** A maker with a new journal let another's quotes pass for all those slots, even the ones that it was cleared for, in which no earlier life can have quoted. Those now raise the alarm, as orders do:
-`so_do_forged_quotes_though_the_makers_journal_is_new`.
+`forged_quotes_raise_the_alarm_though_the_makers_journal_is_new`.
 
 **What cannot be mended.** A backup from before a journal was lost takes the packets in between for a thief's: they were made with the account's keys and without its journal, which is just what a thief's are.
 `a_backup_from_before_a_lost_journal_raises_no_alarm` is expected to fail.
@@ -51,9 +51,9 @@ That run must raise the alarm, and is now `such_packets_raise_the_alarm_if_the_v
 If the ledger's time leaps before a life's first packet is sealed, it counts as having started that much later.
 
 **What is left.** Each of these is just what the owner of a thief can hear.
-- A life that can reach no validator: `nor_one_that_can_reach_no_validator` is expected to fail. One that dies before it has learnt the time leaves a journal that is like a backup from before the loss.
+- A life that can reach no validator: `a_replayed_past_raises_no_alarm_in_a_life_that_can_reach_no_validator` is expected to fail. One that dies before it has learnt the time leaves a journal that is like a backup from before the loss.
 - A life whose clock is put right after it has begun to send, and before it has learnt the time. At first that was mended too, by taking the step for no time at all. But a suspension is the same step, and a thief's packets in it then passed:
-  `so_does_one_who_sends_while_the_owners_machine_is_suspended_just_after_its_start`.
-  `nor_one_whose_clock_is_put_right_after_it_has_begun_to_send` is expected to fail.
+  `a_thief_who_sends_while_the_owners_machine_is_suspended_just_after_its_start_raises_the_alarm`.
+  `a_replayed_past_raises_no_alarm_in_a_life_whose_clock_is_put_right_after_it_has_begun_to_send` is expected to fail.
 - A life that only [receipts](C3-a-pad-used-twice.md) have cleared, as its first slot was refused at the deadline, while the relays hid that the ledger and the earlier life were ahead. The earlier life's last order raises the alarm.
-  To let that pass would let a thief's pass too: `nor_if_its_first_slot_was_refused_only_at_the_deadline` is expected to fail.
+  To let that pass would let a thief's pass too: `an_earlier_lifes_order_raises_no_alarm_if_the_first_slot_was_refused_only_at_the_deadline` is expected to fail.

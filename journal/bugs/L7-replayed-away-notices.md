@@ -25,12 +25,12 @@ A successor sends notices until it has caught up, and by a clock that was behind
 
 Not chosen: a date kept on the node's disk is lost with it, and cannot be written while it is full, which is when a node restarts most. Refusing dates that are ahead would leave signed notices for anybody to apply later.
 
-The tests are `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up`, in which the stand-ins for validators now say what real ones do, `nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says`,
+The tests are `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up`, in which the stand-ins for validators now say what real ones do, `a_successor_whose_clock_is_behind_is_not_silent_while_it_catches_up_whatever_one_validator_says`,
 `a_node_whose_clock_was_once_ahead_is_not_silent_though_it_reaches_only_one_validator`, `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_takes_its_test`, `one_validator_cannot_have_a_node_use_up_its_dates`,
-`a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_others` and `so_is_one_that_calls_as_a_guest_if_its_notice_is_too_old`.
+`a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_others` and `a_node_that_calls_as_a_guest_is_told_a_date_if_its_away_notice_is_too_old`.
 
 **A successor's notices could be its last life's.** Until it has read of its seat they all had one nonce. If its clock was put back while it caught up, their dates were consecutive, and its next life was told one of them.
-That life then signed the same notices again, the ledger refused eight as replays, and it was fined. Their nonce now says how far the date is from the clock: `nor_is_one_whose_clock_was_put_back_while_it_last_caught_up`.
+That life then signed the same notices again, the ledger refused eight as replays, and it was fined. Their nonce now says how far the date is from the clock: `a_node_whose_clock_was_put_back_while_it_last_caught_up_is_not_silent_the_next_time`.
 
 **A second reader** found the changed tests as strict. The two that were expected to fail ask the same of the ledger, and the herald now hears one validator and not four. The corrupt validator names the same last date, under the only kind of signature that
 it can get. But none had it show the node's *own* latest notice, and that was [a hole](L7b-a-store-of-notices.md).

@@ -22,7 +22,7 @@ A copy without `consensus/`, where the last blocks are, counted among the three 
 So did one with a gap before those votes, from one bad block or a damaged `ledger/`, which was read only up to the gap. It now counts only if some copy reaches them: `a_copy_with_a_gap_does_not_pass_for_one_that_ends_there`.
 One that lacked only its very last block, or only the votes for that, still counted, as a power cut leaves the same. But damage can too, to a block that it has signed. It now counts only if some copy reaches that block.
 So that a power cut does not make every copy useless, the missing half is looked for in the caches where consensus had put it before it was final:
-`nor_does_one_that_lacks_only_its_last_block_or_the_votes_for_that`. A copy that has lost both halves is an older copy in every way, and is borne as the one that there may be.
+`a_copy_that_lacks_only_its_last_block_or_the_votes_for_that_does_not_pass_for_whole`. A copy that has lost both halves is an older copy in every way, and is borne as the one that there may be.
 
 **Not chosen.** The newest state on a node's disk is no test: it is written before the vote, and may never become final.
 

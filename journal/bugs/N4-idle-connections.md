@@ -31,11 +31,11 @@ would only make them say something, and giving every newcomer a place would let 
 A call there now starts with a pass too, and commonware is given it only after that (`validator/src/consensus/door.rs`). Each validator has 16 places and a rate of its own, and all the strangers share as much. A pass counts only once.
 `strangers_who_call_and_say_nothing_keep_no_validator_out_of_consensus` and the three tests after it are on virtual time.
 At first a pass had to be later than its holder's last. So a validator that restarted with its clock behind had only the strangers' places, and they kept it out. Such a pass now gets a second set of places, which only that validator's passes open:
-`nor_one_whose_clock_is_behind_that_of_its_last_call`. It cost 25 bytes a call, and the memory for each validator's last 65,536 stamps.
+`strangers_cannot_keep_out_a_validator_whose_clock_is_behind_that_of_its_last_call`. It cost 25 bytes a call, and the memory for each validator's last 65,536 stamps.
 
 **Tests.** `idle_connections_make_way_for_a_listed_peer`, and those in `callers.rs`. On real sockets, `a_listed_peers_handshake_outlasts_a_flood_from_its_own_address` and
 `the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many`, which take the place of two of those names that tried only the table of addresses. Also
-`nor_can_whoever_has_overheard_its_passes_end_its_handshake_with_them`, `a_listed_peer_waits_for_no_strangers_handshake_and_no_other_peers` and `guests_second_connections_leave_files_for_listed_peers`.
+`whoever_has_overheard_a_peers_passes_cannot_end_its_handshake_with_them`, `a_listed_peer_waits_for_no_strangers_handshake_and_no_other_peers` and `guests_second_connections_leave_files_for_listed_peers`.
 On real processes, `idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart`.
 
 Those on sockets failed now and then, in 18 of 150 runs: a party's port was one that the kernel had handed out and taken back, and a flood's call was given it before the party listened. Parties now have ports from outside that range.

@@ -17,7 +17,7 @@
 A node that misses one seal in twelve may leave its calls unanswered, at the price of saying "I have none". `Bulletin::Absent` has a third field.
 
 **Tests.** `gaps_under_the_tolerance_cost_nothing_however_often_they_come` and `a_call_on_a_node_that_misses_a_seal_before_it_falls_due_ends_as_an_absence` in the ledger's rules;
-`nor_though_the_gap_begins_while_the_call_is_open` and the schedules of `Plan::flickering` in the simulator; `a_node_that_takes_three_tolerances_to_catch_up_is_not_silent_meanwhile` and
+`a_gap_within_the_tolerance_costs_nothing_though_it_begins_while_a_call_is_open` and the schedules of `Plan::flickering` in the simulator; `a_node_that_takes_three_tolerances_to_catch_up_is_not_silent_meanwhile` and
 `a_node_that_cannot_get_the_state_has_its_whole_tolerance_too` in the node's; `what_a_dossier_says_is_true_of_its_offence`. The tests that had a node fined for away notices now have one quit runs.
 
 **What is left.** `a_node_that_sends_only_away_notices_pays_in_the_end` and `a_node_that_sends_only_late_receipts_pays_in_the_end` are expected to fail. An honest node whose every gap is under the tolerance can put the very same

@@ -10,4 +10,4 @@ Its right to sign still comes from a notice with a fresh nonce. We thought of ke
 
 **What it cost.** At such a start each validator refuses six or seven short notices for each link that comes up, and the ledger takes one more. No format changes.
 
-**Test.** `nor_is_a_successor_though_it_has_yet_to_read_of_its_seat`, which fails without the fix.
+**Test.** `a_successor_that_has_yet_to_read_of_its_seat_is_not_silent_while_it_catches_up`, which fails without the fix.

@@ -33,6 +33,6 @@ by themselves. `keygen` does the same for an empty folder that it is given.
 
 **Fix.** All are given it. A daemon keeps its account's number in `data/account`, so only its first start needs a validator.
 
-**Tests.** `every_command_with_a_folder_dials_its_proxy_and_never_the_server_itself` and `so_does_a_validator_for_consensus_on_the_port_after`.
+**Tests.** `every_command_with_a_folder_dials_its_proxy_and_never_the_server_itself` and `a_validator_dials_its_proxy_for_consensus_on_the_port_after`.
 
 **Cost.** A validator's proxy for another validator must serve two ports.

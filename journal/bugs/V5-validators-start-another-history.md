@@ -25,21 +25,21 @@ Five tests that restart three validators with the fourth dead asked for the oppo
 
 The file was removed only if it had been there at the start. If the missing validator came back before the restart, it stayed, and vouched for whatever disk the next start had.
 A validator that votes now removes it whenever it was made: `a_word_that_was_not_needed_does_not_outlast_the_outage`.
-It also stayed if the start that it was for ended without a vote, as when a colleague's operator had not vouched. A start now removes it at once: `nor_does_one_that_was_of_no_use_outlast_its_start`.
-That still came after the data had been opened. If that failed, which is when an operator turns to a backup, the word stayed for it. It is now removed first: `nor_one_whose_start_failed`.
+It also stayed if the start that it was for ended without a vote, as when a colleague's operator had not vouched. A start now removes it at once: `an_operators_word_that_was_of_no_use_does_not_outlast_its_start`.
+That still came after the data had been opened. If that failed, which is when an operator turns to a backup, the word stayed for it. It is now removed first: `an_operators_word_does_not_outlast_a_start_that_failed`.
 
 A copy of the folder from before its first start has `founding` in it, and three of those founded the chain again. The first start now waits for every validator too, or for `vouched`:
-`so_it_does_if_its_backups_are_from_before_the_first_block`, which was expected to fail.
+`a_quorum_whose_backups_are_from_before_the_first_block_does_not_found_the_ledger_again`, which was expected to fail.
 
 **What has no fix.** Two cases are left, in which only the followers' certificates help. In each, all that the validators can read or hear is the same as in a case where they must go on.
-- Operators vouch for backups, with the fourth validator down. That is a power cut after which it stays down, and the word is true: `so_it_does_if_its_operators_vouch_for_backups`. To take no word would end a venue that lost one validator in a power cut.
+- Operators vouch for backups, with the fourth validator down. That is a power cut after which it stays down, and the word is true: `a_quorum_with_old_disks_waits_though_its_operators_vouch_for_backups`. To take no word would end a venue that lost one validator in a power cut.
   Once the venue has opened, three nodes must also have said that they know no better.
-- All four are put back to before the first block. That is the first start: `and_if_every_validators_backup_is`. They do not wait for nodes then, so one that is down at the time shows its certificate too late, and halts.
+- All four are put back to before the first block. That is the first start: `the_ledger_is_not_founded_again_if_every_validators_backup_is_from_before_the_first_block`. They do not wait for nodes then, so one that is down at the time shows its certificate too late, and halts.
   To wait for three would narrow that, and not close it: those may have been put back too.
 
 A node also counted from the moment that its link was up, a little before its certificate came. It then counted once it had shown one, or after 3 s, as a node with an empty disk has none:
-`it_waits_for_what_those_nodes_have_to_show`, which was expected to fail. A certificate could be later than that. A node with none now says so (`SeenNothing`), and no time ends the wait:
-`so_it_does_if_their_certificates_are_over_three_seconds_late`, which was expected to fail too.
+`a_quorum_whose_disks_may_be_old_waits_for_what_three_nodes_have_to_show`, which was expected to fail. A certificate could be later than that. A node with none now says so (`SeenNothing`), and no time ends the wait:
+`a_quorum_whose_disks_may_be_old_waits_for_nodes_certificates_that_are_over_three_seconds_late`, which was expected to fail too.
 
 **What a review tried.** A `Seen` holds a validator back only with a quorum's signatures, so an honest validator has that block and the votes that finalise it.
 A hostile validator showed a restarted one its latest certificates, also those on which it had kept back its signature, and then fell silent. The three went on.

@@ -48,8 +48,8 @@ difference: [setting it back](../../docs/ledger.md#setting-it-back). So no deadl
 | a price source keeps the old time, and no longer notices a fast clock | it forgets that | `a_clock_that_stays_ahead_after_a_set_back_is_noticed` |
 | a block of one-byte transactions fills the memory | it does not decode | `a_block_cannot_be_filled_with_the_shortest_transaction` |
 
-The four cases are `nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute`, `nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start`,
-`nor_one_that_is_on_their_clocks_for_the_first_block` and `nor_do_clocks_that_are_slewed`. They used to ask that the ledger be under 30 s ahead a second after the clocks were put right, with no word from anybody.
+The four cases are `an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute_is_set_back`, `an_hour_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start_is_set_back`,
+`an_hour_that_is_on_the_validators_clocks_for_the_first_block_is_set_back` and `the_time_that_slewed_clocks_have_gained_is_set_back`. They used to ask that the ledger be under 30 s ahead a second after the clocks were put right, with no word from anybody.
 They now ask that within 15 s it is not ahead at all, and seals the present slot. With every role: `an_hour_that_stays_on_the_clocks_of_all_the_servers_is_over_twenty_seconds_after_they_are_put_right` in the simulator, and `scripts/durability/clock_stays_ahead.py`.
 
 **What a review of the set-back found.**
@@ -60,7 +60,7 @@ They now ask that within 15 s it is not ahead at all, and seals the present slot
 - A leader proposed no set-back if a block that it built on held that transaction, even among others, where it does not count. So while blocks were executed late, one corrupt leader could put it off:
   `a_corrupt_leader_cannot_put_a_set_back_off_with_one_that_does_not_count`.
 - If the validators were down until the true time had reached the ledger's, nothing was set back, and every client sat out as long again: it had skipped slots by its reckoning, which ran on. One that is cleared now skips
-  only by the ledger's time (`a_client_trades_as_soon_as_a_leap_has_been_waited_out`). So does one that starts during the wait, now that [no clock bears on its pads](C3-a-pad-used-twice.md#no-clock-at-all): `so_does_one_that_started_during_the_wait`, which was expected to fail.
+  only by the ledger's time (`a_client_trades_as_soon_as_a_leap_has_been_waited_out`). So does one that starts during the wait, now that [no clock bears on its pads](C3-a-pad-used-twice.md#no-clock-at-all): `a_client_that_started_during_the_wait_trades_as_soon_as_a_leap_has_been_waited_out`, which was expected to fail.
 - A leap that is waited out could have a pad used twice: see [C3](C3-a-pad-used-twice.md).
 
 **What was dropped.** A set-back at once, on the validators' clocks alone, would let a second of a slow common clock cost an hour of slots and a leap. The doubt of leaps stays for the same reason.

@@ -13,6 +13,6 @@ anybody had, it asks again. If that fails too, so does the audit.
 Each validator and relay is now asked apart, and the furthest counts, once three validators have shown a ledger that moves or all have had [their time](V6d-a-server-that-drips.md): `one_validator_cannot_date_an_audit_by_blocks_from_before_a_set_back`.
 That needed one honest server in reach. It now needs [three validators' signed word](V6c-old-blocks-as-the-latest.md).
 
-**Tests.** `an_audit_does_not_end_early_if_no_validator_answers_at_its_start` and `nor_if_it_reaches_only_a_relay`, in `cli/tests/set_back.rs`.
+**Tests.** `an_audit_does_not_end_early_if_no_validator_answers_at_its_start` and `an_audit_does_not_end_early_if_it_reaches_only_a_relay`, in `cli/tests/set_back.rs`.
 
 **Cost.** An audit reads the ledger's state from up to six servers, and waits 15 s if fewer than three validators answer. One without `--to` fails if the ledger has stalled, even just after it was asked.

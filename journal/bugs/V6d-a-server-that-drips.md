@@ -8,7 +8,7 @@
 One validator alone cannot bring the deadline forward, or it could have a slow and honest one cut off.
 
 **A hole that this made.** If the honest readings were the ones cut off, an audit took its date from a corrupt server's old blocks, as in V6b. Now it takes none from a search that cut a reading off, unless three validators bear it out.
-A command likewise fails if such a reading had got further than the one that it would use. `nor_does_its_word_stand_because_a_slow_reading_was_cut_off` is for the first, and fails without it.
+A command likewise fails if such a reading had got further than the one that it would use. `one_validators_word_does_not_stand_because_a_slow_reading_was_cut_off` is for the first, and fails without it.
 
 **Test.** `a_server_that_keeps_sending_old_blocks_keeps_nobody_waiting_for_long`, on virtual time, with a reading that does not end. It fails without the deadline.
 

@@ -12,12 +12,12 @@ An archive's record already did. And a validator removes nothing at its start: a
 in `validator/src/tests/chain.rs`.
 
 **A damaged stamp** read as none, so a start with the wrong genesis file was not refused. To refuse every damaged stamp would have made one bad sector need an operator. So the id is now in the file's name, and
-what the file holds is never read: `so_it_is_if_its_stamp_is_damaged`, which was expected to fail, and now tries three kinds of damage.
+what the file holds is never read: `another_venues_data_is_refused_if_its_stamp_is_damaged`, which was expected to fail, and now tries three kinds of damage.
 
-**A stamp that was gone** did the same. Its name is now also kept outside the data, in `stamped`, which is asked only then: `and_if_its_stamp_is_gone`. To refuse all data without a stamp would have refused
+**A stamp that was gone** did the same. Its name is now also kept outside the data, in `stamped`, which is asked only then: `another_venues_data_is_refused_if_its_stamp_is_gone`. To refuse all data without a stamp would have refused
 a new disk for its `lost+found`, and a `ledger/` that was copied in by hand.
 
 **With both gone** the data was still taken by whichever venue the next start named. Data with no stamp is now refused, and the message names the file that says whose it is.
-`lost+found` and hidden files are no data: `and_if_both_its_stamps_are_gone_until_its_operator_says_whose_it_is`.
+`lost+found` and hidden files are no data: `data_that_has_lost_both_stamps_is_refused_until_its_operator_says_whose_it_is`.
 
 **Cost.** Two more files, `data/venue-ID` and `stamped`. Whoever deletes both, or copies a part of the data into a folder that has never been started, has to make the first by hand.

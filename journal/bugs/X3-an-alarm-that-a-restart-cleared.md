@@ -8,4 +8,4 @@
 
 **Cost.** A server that was down for long is unhealthy until an archive has answered.
 
-**Tests.** `a_restart_does_not_clear_the_alarm_for_a_moment` and `nor_one_that_only_the_budget_gives`. The second was seen to fail without its part of the fix.
+**Tests.** `a_restart_does_not_clear_the_alarm_for_a_moment` and `a_restart_does_not_clear_an_alarm_that_only_the_budget_gives`. The second was seen to fail without its part of the fix.

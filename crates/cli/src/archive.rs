@@ -306,7 +306,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn nor_one_that_only_the_budget_gives() {
+    async fn a_restart_does_not_clear_an_alarm_that_only_the_budget_gives() {
         let (folder, venue) = (tempfile::TempDir::new().unwrap(), Stage::new(|_| ()).venue);
         let settings = Settings::new(SigningKey::from_seed(&[9; 32]), &venue, Recipient::Watch);
         let gauges = Gauges::serve(&venue, &Default::default(), None).unwrap();

@@ -332,7 +332,7 @@ mod tests {
     }
 
     #[test]
-    fn so_it_is_if_its_stamp_is_damaged() {
+    fn another_venues_data_is_refused_if_its_stamp_is_damaged() {
         let [first, second] = [1000, 2000].map(|slot_ms| Stage::new(|it| it.terms.slot_ms = slot_ms).venue);
         let place = tempfile::tempdir().unwrap();
         let folder = Folder(place.path().into());
@@ -349,7 +349,7 @@ mod tests {
     }
 
     #[test]
-    fn and_if_its_stamp_is_gone() {
+    fn another_venues_data_is_refused_if_its_stamp_is_gone() {
         let [first, second] = [1000, 2000].map(|slot_ms| Stage::new(|it| it.terms.slot_ms = slot_ms).venue);
         let place = tempfile::tempdir().unwrap();
         let folder = Folder(place.path().into());
@@ -365,7 +365,7 @@ mod tests {
     }
 
     #[test]
-    fn and_if_both_its_stamps_are_gone_until_its_operator_says_whose_it_is() {
+    fn data_that_has_lost_both_stamps_is_refused_until_its_operator_says_whose_it_is() {
         let [first, second] = [1000, 2000].map(|slot_ms| Stage::new(|it| it.terms.slot_ms = slot_ms).venue);
         let place = tempfile::tempdir().unwrap();
         let folder = Folder(place.path().into());

@@ -352,7 +352,7 @@ mod tests {
 
     /// No colleague is up, so it never votes.
     #[tokio::test]
-    async fn nor_does_one_that_was_of_no_use_outlast_its_start() {
+    async fn an_operators_word_that_was_of_no_use_does_not_outlast_its_start() {
         let ports = qm_net::Ports::claim().unwrap();
         let stage = Stage::new(|it| it.validators = (0..4).map(|nth| ports.address(2 * nth)).collect());
         let place = tempfile::tempdir().unwrap();
@@ -369,7 +369,7 @@ mod tests {
 
     /// Its data is refused, which is just when an operator turns to a backup.
     #[tokio::test]
-    async fn nor_one_whose_start_failed() {
+    async fn an_operators_word_does_not_outlast_a_start_that_failed() {
         let (stage, place) = (Stage::new(|_| {}), tempfile::tempdir().unwrap());
         let (folder, secrets) = (Folder(place.path().into()), stage.keyring.validator(0));
         std::fs::create_dir_all(folder.data().join("ledger")).unwrap();

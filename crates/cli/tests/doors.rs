@@ -293,7 +293,7 @@ fn every_command_with_a_folder_dials_its_proxy_and_never_the_server_itself() {
 }
 
 #[test]
-fn so_does_a_validator_for_consensus_on_the_port_after() {
+fn a_validator_dials_its_proxy_for_consensus_on_the_port_after() {
     // Addresses of their own, as the ports before these are dialled too.
     let [server, proxy] = ["127.0.77.1:0", "127.0.77.2:0"].map(|address| TcpListener::bind(address).unwrap());
     [&server, &proxy].into_iter().for_each(|listener| listener.set_nonblocking(true).unwrap());

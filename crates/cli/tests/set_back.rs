@@ -115,7 +115,7 @@ async fn an_audit_does_not_end_early_if_no_validator_answers_at_its_start() {
 }
 
 #[tokio::test]
-async fn nor_if_it_reaches_only_a_relay() {
+async fn an_audit_does_not_end_early_if_it_reaches_only_a_relay() {
     assert_audit_reads_on(true).await;
 }
 
@@ -265,19 +265,19 @@ fn one_validator_cannot_pass_off_blocks_from_before_a_set_back_as_the_latest() {
 }
 
 #[test]
-fn nor_if_the_links_to_the_others_let_old_blocks_through_at_their_own_pace() {
+fn a_validator_cannot_pass_off_old_blocks_though_the_links_to_the_others_are_slowed_to_their_pace() {
     assert_status_is_new(50, &[Conduct::Slowed; 3]);
 }
 
 #[test]
-fn nor_if_no_other_is_in_reach() {
+fn a_validator_cannot_pass_off_old_blocks_though_no_other_is_in_reach() {
     let (_, _validators, folder) = replay(30, &[]);
     let [said, complaint] = status(&folder);
     assert!(said.is_empty() && complaint.contains("too few validators"), "it shows an old ledger: {said}{complaint}");
 }
 
 #[tokio::test]
-async fn nor_have_prices_signed_for_a_slot_that_is_long_past() {
+async fn a_validator_cannot_have_prices_signed_for_a_slot_that_is_long_past() {
     let (stage, mut validators, folder) = replay(40, &[Conduct::Honest; 3]);
     let mut prices = tokio::process::Command::new(env!("CARGO_BIN_EXE_quillmark"));
     let (input, mut feed) = std::io::pipe().unwrap();

@@ -63,7 +63,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_is_the_set_that_it_stands_for() {
+    fn gaps_are_the_set_of_slots_that_they_stand_for() {
         let (mut gaps, mut set) = (Gaps::default(), BTreeSet::new());
         for step in 0..2000 {
             let [start, length, action, ..] = Digest::of("step", &step).0;

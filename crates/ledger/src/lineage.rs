@@ -127,7 +127,7 @@ mod tests {
     }
 
     #[test]
-    fn it_stays_short_and_tells_a_descendant_from_a_fork() {
+    fn a_lineage_stays_short_and_tells_a_descendant_from_a_fork() {
         let common = grown(Lineage::default(), "true", 10_001);
         let seen = grown(common.clone(), "true", 100);
         for length in [0, 1, 99, 100, 101, 1600] {

@@ -140,7 +140,7 @@ async fn pair_with_both_lanes() -> ([Party; 2], [Shell<Note>; 2]) {
 }
 
 #[tokio::test]
-async fn one_that_is_listed_shows_a_pass_though_it_takes_no_calls() {
+async fn a_listed_process_shows_a_pass_though_it_takes_no_calls() {
     let (mut a, b) = (Party::new(1), Party::new(2));
     (a.settings.listen, a.settings.is_listed) = (None, true);
     let listener = tokio::net::TcpListener::bind(&b.endpoint.address).await.unwrap();

@@ -265,7 +265,7 @@ async fn a_copy_with_a_gap_does_not_pass_for_one_that_ends_there() {
 
 /// Its `ledger/` is lost, and so is the end of its final blocks, or of the votes for them.
 #[tokio::test]
-async fn nor_does_one_that_lacks_only_its_last_block_or_the_votes_for_that() {
+async fn a_copy_that_lacks_only_its_last_block_or_the_votes_for_that_does_not_pass_for_whole() {
     let mut cluster = Cluster::new();
     (0..4).for_each(|index| cluster.start(index));
     for index in 0..4 {

@@ -141,7 +141,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_objects_only_to_a_block_in_place_of_one_that_it_knows() {
+    fn a_trail_objects_only_to_a_block_in_place_of_one_that_it_knows() {
         let (disk, first) = (MemoryDisk::default(), Stage::new(|_| {}).block(Vec::new()).header);
         let header = |height, history| Header { height, time: Time(history), ..first.clone() };
         let (peer, end, jumped) = (Peer::Node(node(0)), 5 * PAGE_BLOCKS, 3 * PAGE_BLOCKS - 5..3 * PAGE_BLOCKS + 5);

@@ -109,7 +109,7 @@ fn any_chain_of_rearrangements_gives_the_right_words_and_has_the_right_transpose
 }
 
 #[test]
-fn so_does_one_that_is_split_among_threads() {
+fn a_chain_of_rearrangements_that_is_split_among_threads_gives_the_right_words() {
     (0..40).for_each(|seed| check_rearrangements([260, 264], 2, seed));
 }
 

@@ -88,7 +88,7 @@ mod tests {
 
     /// The blocks are from before a set-back, and come as fast as they are read.
     #[test]
-    fn nor_because_it_was_held_up_once() {
+    fn a_reader_does_not_stop_because_it_was_held_up_once() {
         for (ahead_ms, held_at, held_ms) in [(3_600_000, 51, 100), (3_600_000, 150, 6000), (1000, 50, 2000)] {
             let (now_ms, mut pace) = (1_000_000_000, Pace::default());
             let has_caught_up = |&height: &u64| {

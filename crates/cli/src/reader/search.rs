@@ -284,14 +284,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn nor_with_an_honest_one_that_it_keeps_behind() {
+    async fn a_validator_cannot_hurry_a_search_with_an_honest_one_that_it_keeps_behind() {
         let old = (0, 3, false);
         assert_eq!(search([old, old, DOWN, (10, 9, false)]).await, ((10, 9, false), true));
         assert_eq!(search([old, old, DOWN, DOWN]).await, ((15, 3, false), false));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn nor_does_its_word_stand_because_a_slow_reading_was_cut_off() {
+    async fn one_validators_word_does_not_stand_because_a_slow_reading_was_cut_off() {
         assert!(!finished([(0, 3, false), DOWN, DOWN, (200, 9, false)]).await.is_borne_out());
         assert!(!finished([MOVING, DOWN, DOWN, DOWN]).await.is_borne_out());
         assert!(!finished([MOVING, MOVING, DOWN, ENDLESS]).await.is_borne_out());
@@ -336,7 +336,7 @@ mod tests {
 
     /// Blocks from before a set-back, from a relay on a link that somebody slows, or from any server that is itself fed them so.
     #[test]
-    fn nor_if_its_link_lets_old_blocks_through_at_their_own_pace() {
+    fn old_blocks_that_a_link_lets_through_at_their_own_pace_do_not_pass_for_new() {
         for heights in [&[][..], &[1], &[1, 1], &[1, 1, 201, 201], &[201; 4]] {
             assert_eq!(tip(RELAY, saying(heights)), None, "old blocks passed for new ones");
         }

@@ -157,7 +157,7 @@ fn a_thiefs_order_raises_the_alarm_from_the_first_slot_that_the_owner_is_cleared
 }
 
 #[test]
-fn so_do_forged_quotes_though_the_makers_journal_is_new() {
+fn forged_quotes_raise_the_alarm_though_the_makers_journal_is_new() {
     let mut rig = Rig::new();
     let maker = rig.lone_maker();
     rig.has_secrets = true;

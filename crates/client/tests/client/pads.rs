@@ -274,7 +274,7 @@ fn a_client_trades_as_soon_as_a_leap_has_been_waited_out() {
 }
 
 #[test]
-fn so_does_one_that_started_during_the_wait() {
+fn a_client_that_started_during_the_wait_trades_as_soon_as_a_leap_has_been_waited_out() {
     trade_after_a_minutes_wait(true);
 }
 
@@ -306,7 +306,7 @@ fn no_pad_is_used_twice_after_a_leap_that_is_waited_out() {
 
 /// All that this life sees is a venue on time, and then an outage.
 #[test]
-fn nor_by_a_life_that_began_while_all_the_clocks_were_ahead() {
+fn no_pad_is_used_twice_by_a_life_that_began_while_all_the_clocks_were_ahead() {
     wait_out_a_leap(false, 10_500);
 }
 
@@ -334,7 +334,7 @@ fn hide_that_the_ledger_is_ahead() -> (Rig, MachineId, [Packets; 2]) {
 }
 
 #[test]
-fn nor_if_the_relays_hide_that_the_ledger_is_ahead() {
+fn no_pad_is_used_twice_if_the_relays_hide_that_the_ledger_is_ahead() {
     let (rig, machine, [first, second]) = hide_that_the_ledger_is_ahead();
     assert_random_differences(&first, &second);
     assert!(served(&rig, machine).contains(&18), "{:?}", served(&rig, machine));

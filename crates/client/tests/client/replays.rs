@@ -124,7 +124,7 @@ fn a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm() {
 /// D5, a known issue. It hears just what the owner does whose machine was suspended while a thief had its keys.
 #[test]
 #[should_panic(expected = "it takes an earlier life's packets for a thief's")]
-fn nor_one_whose_clock_is_put_right_after_it_has_begun_to_send() {
+fn a_replayed_past_raises_no_alarm_in_a_life_whose_clock_is_put_right_after_it_has_begun_to_send() {
     let (mut rig, machine, tape) = replay(ALICE, false);
     tape.lock().unwrap().hides_validators = true;
     rig.run_to(25, 0);
@@ -135,7 +135,7 @@ fn nor_one_whose_clock_is_put_right_after_it_has_begun_to_send() {
 /// D5, a known issue. It hears just what the owner does whose thief sends first, and keeps the validators out of reach.
 #[test]
 #[should_panic(expected = "it takes an earlier life's packets for a thief's")]
-fn nor_one_that_can_reach_no_validator() {
+fn a_replayed_past_raises_no_alarm_in_a_life_that_can_reach_no_validator() {
     let (mut rig, machine, tape) = replay(ALICE, false);
     tape.lock().unwrap().hides_validators = true;
     rig.run_to(42, 0);
@@ -163,7 +163,7 @@ fn a_thief_of_the_keys_who_sends_first_in_every_slot_raises_the_alarm_whether_or
 }
 
 #[test]
-fn so_does_one_who_sends_while_the_owners_machine_is_suspended_just_after_its_start() {
+fn a_thief_who_sends_while_the_owners_machine_is_suspended_just_after_its_start_raises_the_alarm() {
     let mut rig = Rig::new();
     rig.has_secrets = true;
     let thief = rig.alice(Config::default(), None);

@@ -46,18 +46,18 @@ fn withholding(what: Withheld) {
 }
 
 #[test]
-fn one_that_withholds_its_votes_is_outlasted() {
+fn a_validator_that_withholds_its_votes_is_outlasted() {
     withholding(Withheld::Votes);
 }
 
 #[test]
-fn one_that_withholds_its_blocks_is_outlasted() {
+fn a_validator_that_withholds_its_blocks_is_outlasted() {
     withholding(Withheld::Blocks);
 }
 
 /// It votes, so it is never taken for dead.
 #[test]
-fn one_that_withholds_its_blocks_is_soon_skipped() {
+fn a_validator_that_withholds_its_blocks_is_soon_skipped() {
     with_venue(|mut venue| async move {
         let healthy = venue.blocks_in(4 * SECOND).await;
         venue.kill(0).await;
@@ -74,7 +74,7 @@ fn one_that_withholds_its_blocks_is_soon_skipped() {
 /// It looks just like an honest one on a bad link.
 #[test]
 #[should_panic(expected = "it is still waited for")]
-fn so_is_one_that_sends_a_block_now_and_then() {
+fn a_validator_that_sends_a_block_only_now_and_then_is_soon_skipped() {
     with_venue(|mut venue| async move {
         let healthy = venue.blocks_in(4 * SECOND).await;
         venue.kill(0).await;
@@ -92,7 +92,7 @@ fn so_is_one_that_sends_a_block_now_and_then() {
 
 /// It may have been honest, and have had a bad link.
 #[test]
-fn one_that_sends_its_blocks_again_has_its_turns_back() {
+fn a_validator_that_sends_its_blocks_again_has_its_turns_back() {
     with_venue(|mut venue| async move {
         venue.kill(0).await;
         venue.boot(0, "forgiven");
@@ -135,7 +135,7 @@ fn a_disk_that_is_lost_while_one_withholds_its_votes_stalls_the_ledger_only_for_
 }
 
 #[test]
-fn one_whose_blocks_are_all_unsound_is_outlasted() {
+fn a_validator_whose_blocks_are_all_unsound_is_outlasted() {
     with_venue(|venue| async move {
         venue.record.lock().distrusted = Some(0);
         outlast(venue, "empty").await;
@@ -144,7 +144,7 @@ fn one_whose_blocks_are_all_unsound_is_outlasted() {
 
 /// It runs twice, once for validator 1 and once for the other two, so it proposes and votes for two blocks in a view.
 #[test]
-fn one_that_equivocates_is_outlasted() {
+fn a_validator_that_equivocates_is_outlasted() {
     runner(1).start(|context| async move {
         let mut venue = Venue::start(context, Arc::default(), &[]);
         venue.routes = [((0, 2), "nowhere"), ((0, 3), "nowhere")].into();
@@ -167,7 +167,7 @@ fn one_that_equivocates_is_outlasted() {
 /// On every channel it sends what is well formed, so as not to be cut off: votes for every view, blocks that nobody
 /// proposed, and questions. Every few seconds it also sends what is not.
 #[test]
-fn one_that_floods_is_outlasted() {
+fn a_validator_that_floods_is_outlasted() {
     with_venue(|mut venue| async move {
         venue.kill(0).await;
         let config = venue.place(0, "host0", "flood");
@@ -230,7 +230,7 @@ fn strangers_who_call_and_say_nothing_keep_no_validator_out_of_consensus() {
 
 /// What follows the first bytes is the start of a handshake.
 #[test]
-fn nor_do_those_who_show_a_false_pass() {
+fn strangers_who_show_a_false_pass_keep_no_validator_out_of_consensus() {
     assert_outlasts_calls(|_| Box::new(|_| vec![0x80; qm_net::PASS_BYTES + 1]));
 }
 
@@ -241,7 +241,7 @@ fn pass_key(caller: u8, callee: usize) -> qm_net::PassKey {
 }
 
 #[test]
-fn nor_do_those_who_show_one_that_they_have_overheard() {
+fn strangers_who_show_a_pass_that_they_have_overheard_keep_no_validator_out_of_consensus() {
     assert_outlasts_calls(|callee| {
         let pass = pass_key(3, callee).issue(qm_primitives::Time(1));
         Box::new(move |_| pass.to_vec())
@@ -250,7 +250,7 @@ fn nor_do_those_who_show_one_that_they_have_overheard() {
 
 /// The first call is from a life in which its clock was ahead. The rest are that one again, or have false passes.
 #[test]
-fn nor_one_whose_clock_is_behind_that_of_its_last_call() {
+fn strangers_cannot_keep_out_a_validator_whose_clock_is_behind_that_of_its_last_call() {
     assert_outlasts_calls(|callee| {
         let pass = pass_key(3, callee).issue(qm_primitives::Time(u64::MAX / 2));
         Box::new(move |nth| if nth % 2 == 1 { pass.to_vec() } else { vec![0x80; qm_net::PASS_BYTES + 1] })
@@ -258,7 +258,7 @@ fn nor_one_whose_clock_is_behind_that_of_its_last_call() {
 }
 
 #[test]
-fn nor_does_a_corrupt_validator_with_its_own() {
+fn a_corrupt_validator_with_its_own_passes_keeps_no_other_out_of_consensus() {
     assert_outlasts_calls(|callee| {
         let key = pass_key(0, callee);
         Box::new(move |nth| key.issue(qm_primitives::Time(u64::MAX / 2 + nth)).to_vec())

@@ -695,20 +695,20 @@ fn a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up() {
 /// A known issue. Nothing that they can read or hear contradicts that word.
 #[test]
 #[should_panic(expected = "a quorum went on from old disks")]
-fn so_it_does_if_its_operators_vouch_for_backups() {
+fn a_quorum_with_old_disks_waits_though_its_operators_vouch_for_backups() {
     assert_old_disks_wait(true);
 }
 
 /// To these three it looks just like the first start, with the fourth still to come.
 #[test]
-fn so_it_does_if_its_backups_are_from_before_the_first_block() {
+fn a_quorum_whose_backups_are_from_before_the_first_block_does_not_found_the_ledger_again() {
     assert_not_founded_again(3);
 }
 
 /// A known issue. To them it is the first start in every way.
 #[test]
 #[should_panic(expected = "they founded the chain again")]
-fn and_if_every_validators_backup_is() {
+fn the_ledger_is_not_founded_again_if_every_validators_backup_is_from_before_the_first_block() {
     assert_not_founded_again(4);
 }
 

@@ -159,7 +159,7 @@ fn no_header_is_demanded_of_a_node_that_has_restarted_or_missed_a_seal_nor_after
 }
 
 #[test]
-fn nor_of_one_that_hears_too_few_peers_to_finish_a_run() {
+fn no_header_is_demanded_of_a_node_that_hears_too_few_peers_to_finish_a_run() {
     let mut stage = Stage::opened();
     stage.cut_off = nodes([6]);
     let call = demanded(&mut stage);

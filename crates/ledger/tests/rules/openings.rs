@@ -47,7 +47,7 @@ fn every_result_is_proved_though_no_triple_ever_finishes_a_proof() {
 }
 
 #[test]
-fn so_it_is_if_two_of_the_five_makers_also_commit_to_something_else() {
+fn every_result_is_proved_though_no_triple_finishes_a_proof_and_two_of_five_makers_commit_to_something_else() {
     for miscommitters in nodes(0..5).subsets(2) {
         let mut stage = made_by_five();
         (stage.spoilers, stage.miscommitters) = (nodes(0..5), miscommitters);

@@ -65,7 +65,7 @@ fn no_two_nodes_can_use_up_a_commitments_padding_or_keep_a_result_unproved() {
 }
 
 #[test]
-fn nor_can_they_after_two_joins() {
+fn no_two_nodes_can_use_up_a_commitments_padding_after_two_joins() {
     no_two_nodes_can_keep_a_result_unproved(|| {
         let mut stage = Stage::new(|_| {});
         (stage.up, stage.senders) = (nodes(0..5), 0);

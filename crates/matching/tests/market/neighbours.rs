@@ -135,7 +135,7 @@ fn those_who_are_served_beside_a_trader_do_not_name_it() {
 }
 
 #[test]
-fn they_do_without_keys_or_with_short_ones() {
+fn those_who_are_served_beside_a_trader_name_it_without_keys_or_with_short_ones() {
     let suspects = suspects();
     for spies in [1, 300, 2_000] {
         assert!(is_named(&by_ties(suspects, spies, false, Some(0))[0]), "{spies} spies");

@@ -394,7 +394,7 @@ async fn the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outl
 }
 
 #[tokio::test]
-async fn nor_can_whoever_has_overheard_its_passes_end_its_handshake_with_them() {
+async fn whoever_has_overheard_a_peers_passes_cannot_end_its_handshake_with_them() {
     let (peer, host) = (Party::new(1), Party::new(2));
     let key = PassKey::new(&VENUE, &peer.settings.identity, &host.endpoint.key, &peer.endpoint.key).unwrap();
     let says = |nth: u8, latest: &[u8]| match nth % 2 {

@@ -148,7 +148,7 @@ fn successor() -> Bench {
 }
 
 #[test]
-fn nor_is_a_successor_though_it_has_yet_to_read_of_its_seat() {
+fn a_successor_that_has_yet_to_read_of_its_seat_is_not_silent_while_it_catches_up() {
     let mut bench = successor();
     bench.run(3000);
     restart_and_catch_up_slowly(&mut bench);
@@ -166,7 +166,7 @@ fn a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up() {
 }
 
 #[test]
-fn nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says() {
+fn a_successor_whose_clock_is_behind_is_not_silent_while_it_catches_up_whatever_one_validator_says() {
     let mut bench = successor();
     for _ in 0..20 {
         bench.run(100);
@@ -183,7 +183,7 @@ fn nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says() {
 
 /// Its notices then have consecutive dates, and the date that its next life is told is one of them.
 #[test]
-fn nor_is_one_whose_clock_was_put_back_while_it_last_caught_up() {
+fn a_node_whose_clock_was_put_back_while_it_last_caught_up_is_not_silent_the_next_time() {
     let mut bench = successor();
     bench.run(3000);
     bench.clock = |it| it + Duration::from_secs(600);

@@ -79,7 +79,7 @@ fn a_node_that_has_restarted_shows_validators_with_old_disks_a_block_that_they_l
 }
 
 #[test]
-fn one_with_an_empty_disk_tells_them_that_it_has_nothing_to_show() {
+fn a_node_with_an_empty_disk_tells_the_validators_that_it_has_nothing_to_show() {
     let bench = Bench::on(backed_up(), MemoryDisk::default());
     assert!(bench.sent.contains(&(vec![VALIDATOR], Message::Ledger(LedgerMessage::SeenNothing))));
 }
@@ -90,19 +90,19 @@ fn a_node_neither_signs_nor_prunes_on_a_ledger_that_has_been_founded_again() {
 }
 
 #[test]
-fn nor_on_one_that_has_gone_back_to_a_backup() {
+fn a_node_takes_no_part_in_a_ledger_that_has_gone_back_to_a_backup() {
     takes_no_part(stopped(), backed_up(), false);
 }
 
 #[test]
-fn nor_once_that_has_grown_longer_than_the_true_one() {
+fn a_node_takes_no_part_in_a_fork_that_has_grown_longer_than_the_true_ledger() {
     for up in [NodeSet::EMPTY, NodeSet::ALL - seat().into()] {
         takes_no_part(stopped(), fork(up, 8), false);
     }
 }
 
 #[test]
-fn nor_if_it_is_given_only_a_checkpoint_of_that() {
+fn a_node_takes_no_part_in_a_fork_of_which_it_is_given_only_a_checkpoint() {
     for up in [NodeSet::EMPTY, NodeSet::ALL - seat().into()] {
         takes_no_part(stopped(), fork(up, 70), true);
     }
@@ -110,13 +110,13 @@ fn nor_if_it_is_given_only_a_checkpoint_of_that() {
 
 /// The lineage has by then let go of the milestones at which the two parted.
 #[test]
-fn nor_however_long_the_other_nodes_have_traded_on_that() {
+fn a_node_takes_no_part_in_a_fork_however_long_the_other_nodes_have_traded_on_it() {
     takes_no_part(stopped(), fork(NodeSet::ALL - seat().into(), 700), true);
 }
 
 /// The validators' backups are put back after the last of the lost blocks, so those slots are skipped.
 #[test]
-fn nor_if_every_seat_has_traded_on_one_that_began_after_an_outage() {
+fn a_node_takes_no_part_in_a_fork_that_began_after_an_outage_though_every_seat_has_traded_on_it() {
     let (bench, mut other) = (stopped(), backed_up());
     other.now = bench.stage.now + std::time::Duration::from_secs(2);
     other.block(Vec::new());
@@ -126,13 +126,13 @@ fn nor_if_every_seat_has_traded_on_one_that_began_after_an_outage() {
 
 /// This one has no lull: it was made at the same time as the true one, with every seat signing for both.
 #[test]
-fn nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that() {
+fn a_node_takes_no_part_in_a_fork_though_all_who_signed_in_the_lost_blocks_have_traded_on_it() {
     takes_no_part(stopped(), fork(NodeSet::ALL, 700), true);
 }
 
 /// The backups were made while it was stopped, so on both histories a life of its begins at the same point.
 #[test]
-fn nor_if_it_was_started_from_the_backups_on_both() {
+fn a_node_takes_no_part_in_a_fork_though_it_was_started_from_the_backups_on_both_histories() {
     let mut other = backed_up();
     other.block(vec![other.away(seat(), other.now.0)]);
     other.slots(700);
@@ -155,7 +155,7 @@ fn running_through_the_backups() -> (Bench, Stage) {
 
 /// Its seat signs on the other history with another disk, in so many lives.
 #[test]
-fn nor_if_its_own_seat_has_traded_on_that_however_often_it_was_restarted() {
+fn a_node_takes_no_part_in_a_fork_though_its_own_seat_has_traded_on_it_however_often_restarted() {
     for lives in [1, 200] {
         let (bench, mut other) = running_through_the_backups();
         for life in 1..=lives {
@@ -169,7 +169,7 @@ fn nor_if_its_own_seat_has_traded_on_that_however_often_it_was_restarted() {
 
 /// No node was restarted: a copy of each running machine has gone on signing, for the other history.
 #[test]
-fn nor_if_every_node_has_signed_for_both_histories_in_one_life() {
+fn a_node_takes_no_part_in_a_fork_though_every_node_has_signed_for_both_histories_in_one_life() {
     let (bench, mut other) = running_through_the_backups();
     other.slots(700);
     takes_no_part_beside(bench, other, pruned_disk);
@@ -178,14 +178,14 @@ fn nor_if_every_node_has_signed_for_both_histories_in_one_life() {
 /// A known issue. Nobody that it can ask knows any longer which block that history has in place of its own.
 #[test]
 #[should_panic(expected = "it has taken part")]
-fn nor_if_the_validators_have_since_lost_their_disks_as_well() {
+fn a_node_takes_no_part_in_a_fork_that_all_have_signed_though_the_validators_have_since_lost_their_disks() {
     let (bench, mut other) = running_through_the_backups();
     other.slots(700);
     takes_no_part_beside(bench, other, new_disk);
 }
 
 #[test]
-fn it_deletes_nothing_while_only_one_validator_shows_it_that_and_halts_when_it_reaches_the_others() {
+fn a_node_deletes_nothing_while_only_one_validator_shows_it_a_fork_and_halts_when_it_reaches_the_others() {
     let (mut bench, mut other) = running_through_the_backups();
     other.slots(700);
     let before = bench.disk.list("").unwrap();
@@ -204,7 +204,7 @@ fn it_deletes_nothing_while_only_one_validator_shows_it_that_and_halts_when_it_r
 
 /// Its seat signs there only in a new life, but seems to have signed for longer before that.
 #[test]
-fn nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that() {
+fn a_node_takes_no_part_in_a_fork_though_a_receipt_from_the_lost_blocks_is_played_again_on_it() {
     let (bench, mut other) = running_through_the_backups();
     let lost = bench.all_receipts().into_iter().find(|receipt| receipt.slot >= other.ledger.next_seal()).unwrap();
     let lost = other.operator(lost.epoch, seat()).identity.sign(&other.venue.id, lost);
@@ -217,7 +217,7 @@ fn nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that() {
 }
 
 #[test]
-fn nor_if_any_one_of_its_files_is_damaged() {
+fn a_node_takes_no_part_in_a_fork_though_any_one_of_its_files_is_damaged() {
     for name in stopped().disk.list("").unwrap() {
         let bench = stopped();
         bench.disk.write(&name, b"damaged").unwrap();
@@ -226,7 +226,7 @@ fn nor_if_any_one_of_its_files_is_damaged() {
 }
 
 #[test]
-fn it_goes_on_from_a_checkpoint_of_the_true_ledger_however_long_it_was_away() {
+fn a_node_goes_on_from_a_checkpoint_of_the_true_ledger_however_long_it_was_away() {
     for slots in [35, 300] {
         let mut bench = stopped();
         bench.stage.slots(slots);
@@ -243,7 +243,7 @@ fn it_goes_on_from_a_checkpoint_of_the_true_ledger_however_long_it_was_away() {
 
 /// Its seat has signed on since this disk was copied, which is just how those other histories look.
 #[test]
-fn so_it_does_from_an_old_disk_whatever_the_validators_have_kept_and_though_one_objects() {
+fn a_node_with_an_old_disk_goes_on_whatever_the_validators_have_kept_and_though_one_objects() {
     for disk in [None, Some(pruned_disk as fn(&Stage) -> MemoryDisk), Some(new_disk)] {
         let mut bench = stopped();
         bench.stage.slots(300);

@@ -41,7 +41,7 @@ fn a_liar_that_tells_different_peers_different_things_loses_its_bond_and_costs_n
 }
 
 #[test]
-fn so_it_does_in_a_triple_where_it_cannot_bring_about_two_transcripts() {
+fn a_liar_that_tells_the_peers_in_its_triple_different_things_loses_its_bond() {
     let plan = Plan { catch_all: true, ..stocked(2, 10) }
         .with(1500..8500, Role::nodes([0, 2, 3, 6]), Harm::Pause)
         .with(3000..6000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::TwoFaced));
@@ -103,7 +103,7 @@ fn a_shirker_is_slashed_for_a_run_that_finishes_slots_late() {
 
 /// No run has five signers, and the shirker lets none begin, so there is no round to demand.
 #[test]
-fn so_it_is_among_three_where_it_is_called_to_account() {
+fn a_shirker_among_three_is_called_to_account_and_slashed() {
     let plan = attack(impatient(stocked(23, 18)), Role::nodes([0]), Misbehaviour::Shirk);
     let record = keeps_its_promises(&plan.with(0..18_000, Role::nodes(3..7), Harm::Pause));
     let ground = record.slashings.iter().find(|slashing| slashing.node == node(0)).map(|slashing| slashing.ground);
@@ -120,7 +120,7 @@ fn a_node_that_gives_up_on_every_job_is_slashed_for_its_absences_and_costs_no_sl
 }
 
 #[test]
-fn so_it_is_beside_an_accomplice() {
+fn a_node_that_gives_up_on_every_job_beside_an_accomplice_is_slashed_for_its_absences() {
     for accomplice in [Misbehaviour::Quit, Misbehaviour::Snub] {
         let plan = attack(impatient(stocked(24, 75)), Role::nodes([3]), Misbehaviour::Quit);
         let record = keeps_its_promises(&attack(plan, Role::nodes([5]), accomplice));
@@ -129,7 +129,7 @@ fn so_it_is_beside_an_accomplice() {
 }
 
 #[test]
-fn its_runs_are_absences_during_a_handover_too() {
+fn the_runs_that_a_node_gives_up_on_are_absences_during_a_handover_too() {
     let plan = Plan { stock_slots: 12, weather: Weather::JITTERY, ..Plan::calm(1095, 16) }
         .with(2329..14_716, Role::nodes([3]), Harm::Misbehave(Misbehaviour::Squander))
         .with(1061..12_982, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Quit));
@@ -140,7 +140,7 @@ fn its_runs_are_absences_during_a_handover_too() {
 }
 
 #[test]
-fn one_that_gives_up_for_less_than_half_of_the_window_is_absent_and_not_yet_fined() {
+fn a_node_that_gives_up_for_less_than_half_of_the_window_is_absent_and_not_yet_fined() {
     let drags = Harm::Misbehave(Misbehaviour::Drag(Tactic::InProofs, 4000));
     let plan = Plan { stock_slots: 12, weather: Weather::JITTERY, ..Plan::calm(106, 33) }
         .with(1216..32_152, Role::nodes([6]), Harm::Misbehave(Misbehaviour::Quit))
@@ -213,7 +213,7 @@ fn two_nodes_that_squander_openings_keep_no_result_unproved() {
 
 /// With five openings even the first try is guarded. Its only honest prover crashes once the opening is counted.
 #[test]
-fn nor_do_they_if_the_third_prover_crashes_for_five_nodes_finish_that_very_proof() {
+fn five_nodes_finish_the_very_proof_whose_third_prover_crashes_beside_two_that_squander_openings() {
     let plan = Plan { openings: 5, ..stocked(20, 6) }.with(3000..3500, Role::nodes([2]), KILL);
     let record = keeps_its_promises(&attack(plan, Role::nodes([0, 1]), Misbehaviour::Squander));
     assert!(!record.salvages.is_empty());
@@ -221,7 +221,7 @@ fn nor_do_they_if_the_third_prover_crashes_for_five_nodes_finish_that_very_proof
 }
 
 #[test]
-fn nor_do_they_if_they_are_two_of_only_five_makers_and_the_others_crash_in_turn() {
+fn two_of_only_five_makers_that_squander_openings_keep_no_result_unproved_though_the_others_crash_in_turn() {
     let mut plan = attack(stocked(21, 30), Role::nodes([0, 1]), Misbehaviour::Squander);
     (plan.openings, plan.latecomers) = (7, crate::seats(&[5, 6]));
     for turn in 0..6 {

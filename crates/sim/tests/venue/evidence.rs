@@ -130,7 +130,7 @@ fn enlarge(evidence: &mut Evidence) {
 /// Headers hold hashes, and do not grow with the market. The longest file for silence is one for absences, which has
 /// at most a header for each of 600 slots.
 #[test]
-fn so_is_one_for_silence() {
+fn an_evidence_file_for_silence_is_under_a_megabyte() {
     let record = simulate(&Plan::calm(53, 4).with(0..53_000, Role::nodes([1]), Harm::Pause));
     let (dossier, terms) = (&record.dossiers[0], &record.ledger.venue().genesis.terms);
     let longest = dossier.exhibits.iter().chain([&dossier.certificate]).map(|it| encode(it).len()).max().unwrap_or(0);

@@ -21,7 +21,7 @@ fn scheduled_rotations_cost_no_slot_with_two_nodes_down_who_then_serve_again() {
 }
 
 #[test]
-fn nor_do_they_when_disks_are_lost_in_the_middle_of_one() {
+fn a_scheduled_rotation_costs_no_slot_when_disks_are_lost_in_the_middle_of_it() {
     let plan = rotating(41).with(2100..2200, Role::nodes([0]), Harm::Kill(Leftovers::Nothing));
     let record = costs_no_slot(&plan.with(9000..9100, Role::nodes([1]), Harm::Kill(Leftovers::Nothing)));
     assert!(holding(&record) >= Epoch(3));

@@ -37,7 +37,7 @@ fn a_newcomer_helps_to_salvage_a_proof_of_the_epoch_before() {
 /// Node 0 lies in a triple with node 2, which is then replaced, as is node 6. Node 5 stays away, so the five witnesses
 /// include both newcomers, and seat 2 has two signers.
 #[test]
-fn and_to_name_a_liar_who_ran_a_slot_with_its_predecessor() {
+fn a_newcomer_helps_to_name_a_liar_who_ran_a_slot_with_its_predecessor() {
     let plan = Plan { new_epoch: Some((6, seats(&[2, 6]))), stock_slots: 14, ..Plan::calm(53, 70) }
         .with(1500..7000, Role::nodes(3..5), Harm::Pause)
         .with(1500..70_000, Role::nodes([5, 6]), KILL)

@@ -37,7 +37,7 @@ fn every_link_carries_the_same_trace_with_orders_and_without() {
 }
 
 #[test]
-fn so_it_does_when_processes_fail() {
+fn every_link_carries_the_same_trace_with_orders_and_without_when_processes_fail() {
     let plan = Plan::calm(2, 7)
         .with(1050..3000, Role::nodes([0]), Harm::Kill(Leftovers::Nothing))
         .with(0..3000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Lie))
@@ -47,7 +47,7 @@ fn so_it_does_when_processes_fail() {
 }
 
 #[test]
-fn so_it_does_when_three_nodes_are_left() {
+fn every_link_carries_the_same_trace_with_orders_and_without_when_three_nodes_are_left() {
     every_demand_looks_idle(&Plan::calm(3, 5).with(1050..4000, Role::nodes([0, 2, 3, 6]), Harm::Pause));
 }
 

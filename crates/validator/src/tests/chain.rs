@@ -105,7 +105,7 @@ fn a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_othe
 }
 
 #[test]
-fn so_is_one_that_calls_as_a_guest_if_its_notice_is_too_old() {
+fn a_node_that_calls_as_a_guest_is_told_a_date_if_its_away_notice_is_too_old() {
     let (mut stage, node) = (Stage::new(|_| {}), NodeId::new(6).unwrap());
     stage.block(Vec::from_iter((100..120).map(|life| stage.away(node, life))));
     let mut bench = Bench::new(&stage, Config::default());
@@ -259,7 +259,7 @@ fn a_validator_that_is_far_behind_catches_up_from_the_only_colleague_that_is_not
 
 /// That colleague has only snapshots to offer.
 #[test]
-fn so_it_does_if_that_colleague_has_pruned_the_blocks() {
+fn a_validator_catches_up_from_one_colleague_that_has_pruned_the_blocks() {
     let mut bench = bench(Some(1));
     bench.run_until(|bench| bench.chain.len() > 3 * 2048 + 20);
     follow(&mut bench, GUEST, 3, 1);
@@ -275,13 +275,13 @@ fn so_it_does_if_that_colleague_has_pruned_the_blocks() {
 }
 
 #[test]
-fn so_it_does_if_that_colleague_has_only_just_jumped_itself() {
+fn a_validator_catches_up_from_one_colleague_that_has_only_just_jumped_itself() {
     assert_catches_up_from_one_that_was_empty(None, 2048);
 }
 
 /// Now that one cannot have been sent the first blocks.
 #[test]
-fn and_if_the_others_had_pruned_theirs_before_that() {
+fn a_validator_catches_up_from_one_colleague_that_jumped_after_the_others_had_pruned_their_blocks() {
     assert_catches_up_from_one_that_was_empty(Some(1), 3 * 2048);
 }
 
@@ -355,12 +355,12 @@ fn a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_no
 
 /// A node's certificate comes a little after its link is up.
 #[test]
-fn it_waits_for_what_those_nodes_have_to_show() {
+fn a_quorum_whose_disks_may_be_old_waits_for_what_three_nodes_have_to_show() {
     assert_waits_for_certificates(100 * MS);
 }
 
 #[test]
-fn so_it_does_if_their_certificates_are_over_three_seconds_late() {
+fn a_quorum_whose_disks_may_be_old_waits_for_nodes_certificates_that_are_over_three_seconds_late() {
     assert_waits_for_certificates(4 * SECOND);
 }
 
@@ -462,7 +462,7 @@ fn a_validator_whose_own_blocks_all_come_too_late_says_how_far_it_has_signed() {
 
 /// It starts with an empty disk, and is given old blocks, more than it can have signed without storing them.
 #[test]
-fn nor_do_any_number_of_blocks_show_that_it_has() {
+fn no_number_of_old_blocks_makes_a_validator_with_an_empty_disk_say_how_far_it_has_signed() {
     let mut stage = Stage::new(|_| {});
     (0..2 * UNSTORED_BLOCKS).for_each(|_| _ = stage.block(Vec::new()));
     assert_eq!(how_far(&mut Bench::new(&stage, Config::default())), None);

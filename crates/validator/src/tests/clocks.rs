@@ -258,13 +258,13 @@ fn assert_set_back(mut bench: Bench, witnesses: &[Peer]) -> Bench {
 
 /// Until the clocks are put right, it is just as if they had all been an hour slow.
 #[test]
-fn nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute() {
+fn an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute_is_set_back() {
     assert_set_back(an_hour_ahead_for(30), &Vec::from_iter(nodes(0..3)));
 }
 
 /// It is just as if the outage had been longer.
 #[test]
-fn nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start() {
+fn an_hour_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start_is_set_back() {
     let mut bench = after_an_outage(&Stage::opened(), HOUR_MS);
     nodes(0..7).for_each(|node| bench.link(node, false));
     bench.link(Peer::Relay(RelayId(0)), true);
@@ -273,7 +273,7 @@ fn nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_th
 }
 
 #[test]
-fn nor_one_that_is_on_their_clocks_for_the_first_block() {
+fn an_hour_that_is_on_the_validators_clocks_for_the_first_block_is_set_back() {
     let mut bench = Bench::new(&Stage::new(|_| {}), Config::default());
     (0..4).for_each(|index| bench.kill(index));
     bench.set_clocks(0..4, HOUR_MS);
@@ -283,7 +283,7 @@ fn nor_one_that_is_on_their_clocks_for_the_first_block() {
 
 /// They run half as fast again, and no step is reported.
 #[test]
-fn nor_do_clocks_that_are_slewed() {
+fn the_time_that_slewed_clocks_have_gained_is_set_back() {
     let mut bench = bench(&Stage::opened());
     for _ in 0..700 {
         bench.seats.iter_mut().for_each(|seat| seat.skew += 50);

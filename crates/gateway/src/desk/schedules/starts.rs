@@ -108,14 +108,14 @@ fn alarm(daemon: Daemon) -> Option<String> {
 }
 
 #[test]
-fn nor_does_it_raise_the_alarm_if_a_seal_has_shown_how_far_the_ledger_was() {
+fn an_earlier_lifes_order_raises_no_alarm_if_a_seal_has_shown_how_far_the_ledger_was() {
     assert_eq!(alarm(start_behind_the_ledger(true)), None);
 }
 
 /// D5, a known issue. Only receipts have cleared the life, and a thief's order in a slot that they clear must raise it.
 #[test]
 #[should_panic(expected = "it takes an earlier life's order for a thief's")]
-fn nor_if_its_first_slot_was_refused_only_at_the_deadline() {
+fn an_earlier_lifes_order_raises_no_alarm_if_the_first_slot_was_refused_only_at_the_deadline() {
     assert_eq!(alarm(start_behind_the_ledger(false)), None, "it takes an earlier life's order for a thief's");
 }
 
