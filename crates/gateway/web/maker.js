@@ -69,6 +69,11 @@ function addCard(symbol) {
   cards.set(symbol, card);
 }
 
+function shortfalls(quoting, holding, quotes, unit) {
+  const told = (all, verdict) => all.filter((it) => it.holding === holding).map((it) => `The ${quotes} ${verdict}: they need ${grouped(it.needs)} ${unit}.`);
+  return [...told(quoting.not_live, "were not live"), ...told(quoting.trimmed, "are trimmed")];
+}
+
 function showAsset(symbol, quoting, activity) {
   const card = cards.get(symbol);
   const standing = quoting.rules.find((it) => it.rule.symbol === symbol);
@@ -94,7 +99,7 @@ function showAsset(symbol, quoting, activity) {
   ];
   rows(`quotes-${symbol}`, bands.map(cells), "No band has fills.");
   const reasons = standing?.withheld ? [`Not quoted, as ${standing.withheld}.`] : standing?.reduced.map((why) => `Reduced, as ${why}.`);
-  fill(card.section.lastElementChild, (reasons ?? []).map((text) => el("p", "warn", text)));
+  fill(card.section.lastElementChild, [...(reasons ?? []), ...shortfalls(quoting, symbol, "asks", "lots")].map((text) => el("p", "warn", text)));
 }
 
 function showQuoting(quoting, activity) {
@@ -106,10 +111,8 @@ function showQuoting(quoting, activity) {
   for (const [symbol, card] of cards) card.section.hidden = !symbols.has(symbol);
   $("no-rules").hidden = quoting.rules.length > 0;
   $("reset").hidden = !quoting.halted || me.role !== "owner";
-  const needs = (verdict) => ({ holding, needs }) =>
-    holding === "cash" ? `The bids ${verdict}: they need ${grouped(needs)} in cash.` : `The asks for ${holding} ${verdict}: they need ${grouped(needs)} lots.`;
   const halt = quoting.halted && `Halted: ${quoting.halted}. ${quoting.halted_only.length ? "The other assets go on." : "Nothing is quoted until a reset."}`;
-  say("halted", [halt, ...quoting.not_live.map(needs("were not live")), ...quoting.trimmed.map(needs("are trimmed"))].filter(Boolean).join("\n"));
+  say("halted", [halt, ...shortfalls(quoting, "cash", "bids", "in cash")].filter(Boolean).join("\n"));
 }
 
 function showFills(fills) {

@@ -420,17 +420,25 @@ fn the_records_are_private_even_in_a_folder_that_was_there_before() {
 }
 
 /// It needs Node.js, and says so if that is missing.
-#[test]
-fn the_page_keeps_an_id_just_while_an_order_with_it_may_have_got_through() {
+fn test_page(test: &str, page: &str) {
     use std::process::{Command, Stdio};
 
-    let Ok(mut node) = Command::new("node").args(["-e", include_str!("page_test.js")]).stdin(Stdio::piped()).spawn()
-    else {
+    let Ok(mut node) = Command::new("node").args(["-e", test]).stdin(Stdio::piped()).spawn() else {
         return eprintln!("the page was not tested: install Node.js");
     };
-    let source = concat!(include_str!("../../web/daemon.js"), include_str!("../../web/trader.js"));
+    let source = [include_str!("../../web/daemon.js"), page].concat();
     node.stdin.take().unwrap().write_all(source.as_bytes()).unwrap();
     assert!(node.wait().unwrap().success());
+}
+
+#[test]
+fn the_page_keeps_an_id_just_while_an_order_with_it_may_have_got_through() {
+    test_page(include_str!("page_test.js"), include_str!("../../web/trader.js"));
+}
+
+#[test]
+fn the_makers_page_sends_a_pull_again_until_the_daemon_answers() {
+    test_page(include_str!("maker_page_test.js"), include_str!("../../web/maker.js"));
 }
 
 impl Daemon {
