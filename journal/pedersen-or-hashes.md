@@ -9,7 +9,7 @@ product of public weights with a shared, committed vector. `crates/proof` commit
     cargo run --release -p qm-sigma --example sigma_cost -- 10000000
     RAYON_NUM_THREADS=1 cargo run --release -p qm-proof --example linear_claim -- 10000000
 
-One core, one run each, on a 32-core AMD EPYC that was doing other work.
+That example went when a making stopped [proving its own claim](one-proof-a-slot.md). One core, one run each, on a 32-core AMD EPYC that was doing other work.
 
 | words | a node, Pedersen | a node, hashes | verifier, Pedersen | verifier, hashes | proof, Pedersen | proof, hashes |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: |

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use qm_fuzz::toy::{nodes, second_slot};
 use qm_fuzz::{Choices, bend, bend_bytes};
 use qm_primitives::{NodeSet, Word};
-use qm_proof::testing::{Conduct, Play, World, pledge_again, read_proof};
+use qm_proof::testing::{Conduct, Play, Subject, World, pledge_again, read_proof};
 use qm_proof::{Evidence, Stock, fingerprints};
 
 /// Node 0 lies in the last shares that it opens, which are its response.
@@ -47,7 +47,8 @@ fn prepare() -> impl FnMut(&mut Choices) {
             if bends_statement {
                 bent.roots = bend(&bent.roots, choices);
             } else {
-                bent.proof = bend_bytes(bent.proof, |reader| read_proof(false, reader), choices);
+                let subject = if earlier.is_some() { Subject::Join } else { Subject::Making };
+                bent.proof = bend_bytes(bent.proof, |reader| read_proof(subject, reader), choices);
             }
             let verdict = match earlier {
                 None => setting.verify_making(*stock, *job, &bent.roots, &bent.proof),
@@ -62,7 +63,7 @@ fn prepare() -> impl FnMut(&mut Choices) {
                 (bent.provers, bent.proved.commitments, play.tape.proved.roots, play.sheet.proved.roots) =
                     bend(&stated, choices);
             } else {
-                bent.proved.proof = bend_bytes(bent.proved.proof, |reader| read_proof(true, reader), choices);
+                bent.proved.proof = bend_bytes(bent.proved.proof, |reader| read_proof(Subject::Slot, reader), choices);
             }
             _ = fingerprints(&bent.proved.proof, &bent.proved.commitments);
             let passes = world.verify_slot(&play, &outcomes, &bent).is_ok();

@@ -8,6 +8,8 @@
 //! | words | the masked words of the [`Role::Wire`] gates |
 //! | state words | the masked words of the state |
 //!
+//! The masks are followed by the pads of the tape's sumcheck, and the other two secret blocks by a [tag](crate::tag)'s blinder.
+//!
 //! The state has blocks of its own, so that the link to the next slot opens few rows. An open gate's mask is in no
 //! block, and neither is a random tensor's word: the rules take them to be zero, so nobody can choose them.
 

@@ -6,8 +6,8 @@
 //! | module | subject |
 //! | --- | --- |
 //! | `code`, `leaves`, `commitment` | how a node commits to its shares |
-//! | `layout`, `statement`, `rules` | what is committed, and what is proved of it |
-//! | `sumcheck`, `claim` | how the rules become one linear claim about one row |
+//! | `layout`, `tag`, `statement`, `rules` | what is committed, and what is proved of it |
+//! | `sumcheck`, `folding`, `claim` | how the rules become one linear claim about one row |
 //! | `verifier` | how that claim is checked |
 //! | `prover` | how a crew computes its messages on shares |
 //! | `fingerprint`, `evidence` | a party's own check, and blame |
@@ -19,6 +19,7 @@ mod commitment;
 mod convolution;
 mod evidence;
 mod fingerprint;
+mod folding;
 mod layout;
 mod leaves;
 mod params;
@@ -29,6 +30,7 @@ mod showing;
 mod state_masks;
 mod statement;
 mod sumcheck;
+mod tag;
 #[cfg(feature = "testing")]
 pub mod testing;
 #[cfg(test)]
@@ -60,7 +62,7 @@ pub enum Rejected {
     /// The provers are too few or too many, or have not committed to what they open.
     #[error("these nodes may not make this proof")]
     Crew,
-    /// The roots are for another job, or a join changed earlier ones.
+    /// The roots are for another job or another claim, or a join changed earlier ones.
     #[error("the roots are not those of this making or join")]
     Roots,
     /// The [`SlotCommitments`] are not those of this proof and statement.

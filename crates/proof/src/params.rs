@@ -24,7 +24,7 @@ const MAX_WORK_BITS: u32 = 17;
 const CHALLENGE_BITS: f64 = 123.99;
 
 /// The parameters of all of a venue's proofs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Params {
     /// A row has 2 to this power coefficients.

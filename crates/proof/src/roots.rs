@@ -1,19 +1,52 @@
 //! What the ledger records of a tape, a sheet and a slot proof.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_primitives::{Digest, NODES, NodeId, NodeSet};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Words};
+
+/// In the bytes of [`Roots`] it says that a [`Stated`] follows. Format 1 has the length of a short list there.
+const STATED: [u8; 4] = [0xff; 4];
 
 /// Each maker's commitment to one tape or sheet.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Roots {
     /// The hash of the making and of its first makers' roots. A join leaves it as it is.
     pub(crate) origin: Digest,
     /// For each node, the root of each block, or nothing if it is not a maker.
     pub(crate) seats: [Vec<Digest>; NODES],
+    /// A tape of format 1 has none: its own proof showed that all its makers' commitments agree.
+    pub(crate) stated: Option<Stated>,
+}
+
+/// What the first makers said of their commitments. Slot proofs show that it is true.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stated {
+    /// The [tag](crate::tag) of the last block.
+    pub tag: Words,
+    /// The hash of a tape's [claim](crate::rules::TapeClaim).
+    pub claim: Digest,
+}
+
+impl BorshSerialize for Roots {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.origin.serialize(writer)?;
+        self.stated.iter().try_for_each(|stated| (STATED, stated).serialize(writer))?;
+        self.seats.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Roots {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (origin, next) = <(Digest, [u8; 4])>::deserialize_reader(reader)?;
+        let stated = (next == STATED).then(|| Stated::deserialize_reader(reader)).transpose()?;
+        let unread = if stated.is_some() { &[][..] } else { &next };
+        Ok(Self { origin, seats: BorshDeserialize::deserialize_reader(&mut unread.chain(reader))?, stated })
+    }
 }
 
 impl Roots {
-    /// The nodes whose commitments a proof has checked. Only they can prove a slot with this tape or sheet.
+    /// The nodes that have committed. Only they can prove a slot with this tape or sheet.
     pub fn makers(&self) -> NodeSet {
         NodeId::all().filter(|&node| !self.of(node).is_empty()).collect()
     }
@@ -25,12 +58,13 @@ impl Roots {
 
     /// Whether these are for the same tape or sheet as `earlier`, and keep every one of its roots.
     pub fn extends(&self, earlier: &Self) -> bool {
-        self.origin == earlier.origin && earlier.makers().iter().all(|node| self.of(node) == earlier.of(node))
+        (self.origin, &self.stated) == (earlier.origin, &earlier.stated)
+            && earlier.makers().iter().all(|node| self.of(node) == earlier.of(node))
     }
 
     /// Roots that commit to nothing, and that no proof fits. For tests of what only stores and compares roots.
     pub fn placeholder(origin: Digest, makers: NodeSet) -> Self {
-        let mut roots = Self { origin, seats: Default::default() };
+        let mut roots = Self { origin, seats: Default::default(), stated: None };
         makers.iter().for_each(|node| roots.seats[node.index()].push(origin));
         roots
     }

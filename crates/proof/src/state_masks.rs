@@ -2,8 +2,8 @@
 //!
 //! Every maker of a tape has committed to its shares of the state's masks, in a block of their own. The padding and the
 //! salts of that block are degree-2 shares too, so any three nodes' blocks give every other node's, and with it that
-//! node's root. The making's proof showed that all the makers' commitments lie on one polynomial, and three points fix
-//! it. So three blocks are right if they give three makers' roots, and of five or more makers three are honest.
+//! node's root. Three blocks are right if they give three makers' roots, and masks that have the tape's
+//! [tag](crate::tag). Of five or more makers three are honest.
 //!
 //! This is verifiable secret sharing with the commitments that the proofs need anyway. A block holds pseudorandom
 //! words of one job, and says nothing of a key or of any other mask.
@@ -15,6 +15,8 @@ use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Word, Words};
 
 use crate::commitment::{Block, SALT, Shape};
 use crate::prover::Secret;
+use crate::tag::{BLINDER, TagWeights};
+use crate::vector::flatten;
 use crate::{Roots, Setting};
 
 /// Where a maker's roots for a tape have that of the state's masks.
@@ -25,6 +27,7 @@ const STATE_ROOT: usize = 1;
 pub struct MaskShare {
     /// The shares of the masks.
     pub masks: Words,
+    blinder: Words,
     padding: Words,
     pub(crate) salts: Words,
 }
@@ -50,20 +53,27 @@ impl MaskShare {
     /// `prss` is the node's for the job that made the tape.
     pub fn new(setting: &Setting, prss: &Prss) -> Self {
         let Block { words, padding, salts } =
-            Secret::StateMasks.block(&setting.params, prss, state_masks(setting.circuit, prss));
-        let [masks, padding, salts] = [words, padding, salts].map(|shares| shares.into_vec().into());
-        Self { masks, padding, salts }
+            Secret::StateMasks.tagged(&setting.params, prss, &[&state_masks(setting.circuit, prss)]);
+        let (masks, blinder) = words.split_at(words.len() - BLINDER);
+        let [masks, blinder, padding, salts] = [masks, blinder, &padding, &salts].map(|shares| shares.to_vec().into());
+        Self { masks, blinder, padding, salts }
+    }
+
+    /// The words of its block. In a tape that has no tag they have no blinder.
+    fn words(&self, roots: &Roots) -> Shares {
+        [&self.masks[..], if roots.stated.is_some() { &self.blinder[..] } else { &[] }].concat().into()
     }
 
     fn has_right_size(&self, setting: &Setting) -> bool {
         let (params, words) = (&setting.params, setting.circuit.state_len());
-        let padding = Shape::secret(params, words).rows() * params.padding();
-        (self.masks.len(), self.padding.len(), self.salts.len()) == (words, padding, params.columns() * SALT)
+        let padding = Shape::secret(params, words + BLINDER).rows() * params.padding();
+        [&self.masks, &self.blinder, &self.padding, &self.salts].map(|part| part.len())
+            == [words, BLINDER, padding, params.columns() * SALT]
     }
 
     fn is_committed(&self, setting: &Setting, roots: &Roots, node: NodeId) -> bool {
-        let [words, padding, salts] = [&self.masks, &self.padding, &self.salts].map(|words| words.to_vec().into());
-        let root = || Block { words, padding, salts }.commit(&setting.params).root();
+        let [padding, salts] = [&self.padding, &self.salts].map(|words| words.to_vec().into());
+        let root = || Block { words: self.words(roots), padding, salts }.commit(&setting.params).root();
         roots.of(node).get(STATE_ROOT).is_some_and(|committed| *committed == root())
     }
 
@@ -72,7 +82,12 @@ impl MaskShare {
         let part = |of: fn(&Self) -> &Words| {
             interpolate(&Vec::from_iter(basis.iter().map(|&(node, share)| (node, &**of(share)))), x).into()
         };
-        Self { masks: part(|it| &it.masks), padding: part(|it| &it.padding), salts: part(|it| &it.salts) }
+        Self {
+            masks: part(|it| &it.masks),
+            blinder: part(|it| &it.blinder),
+            padding: part(|it| &it.padding),
+            salts: part(|it| &it.salts),
+        }
     }
 }
 
@@ -86,8 +101,10 @@ impl Setting<'_> {
             let basis = Vec::from_iter(shares.iter().copied().filter(|&(node, _)| triple.contains(node)));
             let share_of = |node| MaskShare::interpolated(&basis, point(node));
             let mut agreeing = roots.makers().iter().filter(|&maker| share_of(maker).is_committed(self, roots, maker));
-            if agreeing.nth(SMALL_CREW - 1).is_some() {
-                let masks = MaskShare::interpolated(&basis, Word::ZERO).masks.into_vec().into();
+            let opened = MaskShare::interpolated(&basis, Word::ZERO);
+            let tag = flatten([TagWeights::new(&self.params, roots.origin).tag(&opened.words(roots))]);
+            if roots.stated.as_ref().is_none_or(|stated| *stated.tag == tag) && agreeing.nth(SMALL_CREW - 1).is_some() {
+                let masks = opened.masks.into_vec().into();
                 // No proof ties a maker's salts to the others', so those of this triple may not be the true ones.
                 return Ok(OpenedMasks { masks, wrong: such_that(&|node, share| share.masks != share_of(node).masks) });
             }

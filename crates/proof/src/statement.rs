@@ -6,9 +6,12 @@ use qm_mpc::{JobId, Memo, hash_words};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Word, Words, encode};
 
 use crate::commitment::{Block, Shape};
+use crate::folding::Folding;
 use crate::layout::Layout;
-use crate::rules::SlotBlocks;
+use crate::rules::{SlotBlocks, TapeClaim, TapeRules};
+use crate::tag::BLINDER;
 use crate::transcript::Transcript;
+use crate::vector::DEGREE;
 use crate::{Params, Rejected, Roots, SlotCommitments, need};
 
 const DIGESTS: Memo = Memo { name: "statements", keeps: 100 };
@@ -90,16 +93,6 @@ impl Instance {
     }
 }
 
-impl Stock {
-    /// The words in each of its blocks.
-    pub(crate) fn blocks(self, layout: &Layout) -> Vec<usize> {
-        match self {
-            Self::Tape => vec![layout.masks, layout.state],
-            Self::Sheet(_) => vec![layout.pads],
-        }
-    }
-}
-
 impl Setting<'_> {
     /// The root that a slot proof has for these masked balances, as [`SlotCommitments::state`]. The proof does not bind
     /// the hash that nodes fetch them by, so whoever takes them for proved must compare this.
@@ -107,17 +100,35 @@ impl Setting<'_> {
         Block::public(words.to_vec().into()).commit(&self.params).root()
     }
 
-    /// The roots of something that `job` has just made.
+    /// The roots of something that `job` has just committed to, and has yet to say anything of.
     pub(crate) fn first_roots(&self, stock: Stock, job: JobId, seats: [Vec<Digest>; NODES]) -> Roots {
-        Roots { origin: Digest::of("stock origin", &(self.venue, stock, job, &seats)), seats }
+        let origin = Transcript::new(&self.venue, job, &Digest::of("stock origin", &(stock, &seats))).seed();
+        Roots { origin, seats, stated: None }
     }
 
     pub(crate) fn making(&self, stock: Stock, job: JobId, roots: &Roots) -> Result<Instance, Rejected> {
-        need(*roots == self.first_roots(stock, job, roots.seats.clone()), Rejected::Roots)?;
+        need(roots.origin == self.first_roots(stock, job, roots.seats.clone()).origin, Rejected::Roots)?;
         self.stock("making", stock, job, roots.makers(), roots)
     }
 
-    /// Three earlier makers fix the polynomials, so the proof ties the newcomers to what the making proved.
+    /// The start of the sumcheck of the tape with these roots. A join does not change it.
+    pub(crate) fn tape_folding(&self, roots: &Roots) -> Folding {
+        let instance = self.instance("tape", JobId::default(), NodeSet::EMPTY, Vec::new(), &roots.origin);
+        Folding::new(instance.transcript, TapeRules(self.circuit).tiling(&self.params), 0)
+    }
+
+    /// The claim that a tape's makers left, if these are its words.
+    pub(crate) fn tape_claim(&self, roots: &Roots, words: &[Word]) -> Result<TapeClaim, Rejected> {
+        need(roots.stated.as_ref().is_some_and(|stated| stated.claim == hash_words(words)), Rejected::Roots)?;
+        TapeRules(self.circuit).claim(self.tape_folding(roots), words)
+    }
+
+    /// The words at the end of the block of masks that are the pads of the tape's sumcheck.
+    pub(crate) fn tape_pads(&self) -> usize {
+        DEGREE * TapeRules(self.circuit).tiling(&self.params).pads()
+    }
+
+    /// Three earlier makers fix the polynomials, so the proof leaves the newcomers no choice of their own.
     pub(crate) fn join(
         &self,
         stock: Stock,
@@ -155,6 +166,7 @@ impl Setting<'_> {
         need(opened.len() == layout.opened, Rejected::Malformed)?;
 
         let public = |words, root| Held { shape: Shape::public(&self.params, words), roots: vec![root; crew.len()] };
+        need(statement.tape.stated.is_some() && statement.sheet.stated.is_some(), Rejected::Roots)?;
         let tape = |roots| <[Held; 2]>::try_from(self.held(Stock::Tape, crew, roots)?).map_err(|_| Rejected::Roots);
         let (parent, parent_name) = match (statement.parent, commitments.parent_state) {
             (Parent::Opening(balances), None) => {
@@ -163,7 +175,8 @@ impl Setting<'_> {
             }
             (Parent::Run(roots), Some(state)) => {
                 let [_, masks] = tape(roots)?;
-                let masks = Held { shape: Shape::secret(&self.params, layout.carry), ..masks };
+                let blinder = if roots.stated.is_some() { BLINDER } else { 0 };
+                let masks = Held { shape: Shape::secret(&self.params, layout.carry + blinder), ..masks };
                 (Some((masks, public(layout.carry, state))), roots.origin)
             }
             _ => return Err(Rejected::Commitments),
@@ -179,12 +192,18 @@ impl Setting<'_> {
         };
         let lists = [statement.packets, statement.outcomes, opened].into_iter();
         let hashes: Vec<_> = lists.chain(statement.public.iter().map(|words| &**words)).map(hash_words).collect();
-        let rest = (statement.slot, commitments, parent_name, hashes);
+        let stated = statement.tagged().map(|roots| roots.and_then(|roots| roots.stated.as_ref()));
+        let rest = (statement.slot, commitments, parent_name, stated, hashes);
         Ok(self.instance("slot", statement.job, crew, blocks.into_list(), &rest))
     }
 
     fn held(&self, stock: Stock, crew: NodeSet, roots: &Roots) -> Result<Vec<Held>, Rejected> {
-        let blocks = stock.blocks(&Layout::of(self.circuit));
+        let layout = Layout::of(self.circuit);
+        let blocks = match stock {
+            Stock::Tape => vec![layout.masks + self.tape_pads(), layout.state + BLINDER],
+            Stock::Sheet(_) => vec![layout.pads + BLINDER],
+        };
+        need(roots.stated.as_ref().is_none_or(|stated| stated.tag.len() == DEGREE), Rejected::Roots)?;
         need(roots.makers().covers(crew), Rejected::Crew)?;
         need(crew.iter().all(|node| roots.of(node).len() == blocks.len()), Rejected::Roots)?;
         let held = |(block, words)| Held {
@@ -210,6 +229,12 @@ impl Setting<'_> {
 }
 
 impl SlotStatement<'_> {
+    /// The roots that have the tags of the state's masks, of the parent's, and of the pads.
+    pub(crate) fn tagged(&self) -> [Option<&Roots>; 3] {
+        let parent = if let Parent::Run(roots) = self.parent { Some(roots) } else { None };
+        [Some(self.tape), parent, Some(self.sheet)]
+    }
+
     pub(crate) fn fingerprint_seed(&self, venue: &Digest) -> Digest {
         Transcript::new(venue, JobId::default(), &Digest::of("fingerprints", &(self.tape.origin, self.sheet.origin)))
             .seed()

@@ -14,20 +14,21 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeCharacteristicRing;
-use qm_mpc::{JobId, interpolate, lagrange, point};
+use qm_mpc::{JobId, hash_words, interpolate, lagrange, point};
 use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Word, Words};
 
 use crate::claim::{Claim, Reduced};
 use crate::commitment::{Opening, Paths, Shape, evaluate};
 use crate::layout::Layout;
-use crate::rules::{Rules, SlotRules, TapeRules};
+use crate::roots::Stated;
+use crate::rules::SlotRules;
 use crate::statement::Instance;
 use crate::sumcheck::message_len;
 use crate::transcript::Transcript;
 use crate::vector::{DEGREE, Ext, Vector, View, elements};
 use crate::{Params, Rejected, Roots, Setting, SlotCommitments, SlotStatement, Stock, fingerprint, need};
 
-/// The proof of a making or a join, and the greater part of a slot proof.
+/// The proof of a join, and the greater part of a slot proof.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Proof {
     /// Each member's root for its kit.
@@ -51,26 +52,36 @@ pub(crate) struct Openings {
     pub rest: Vec<Paths>,
 }
 
+/// What a making publishes. The slot proofs that open its commitments show that it is true.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct MakingProof {
+    pub tag: Words,
+    /// A tape's messages and its folded `X`. A sheet has none.
+    pub claim: Words,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SlotProof {
     /// These come first, so that a relay need read no further.
     pub fingerprints: Words,
     pub opened: Words,
+    /// The tape's.
+    pub claim: Words,
     /// The root of the run's words.
     pub words: Digest,
     pub proof: Proof,
 }
 
 impl Setting<'_> {
-    /// Checks the proof that `job` made a tape or sheet with these roots: that its makers' commitments agree, and that
-    /// a tape's products, bits and inverses are right.
+    /// Checks that these are the first roots of what `job` made, so that its challenges came after them, and that they
+    /// name this tag and claim. Whether those are true is for [`Self::verify_slot`].
     pub fn verify_making(&self, stock: Stock, job: JobId, roots: &Roots, proof: &[u8]) -> Result<(), Rejected> {
-        let (instance, proof) = (self.making(stock, job, roots)?, decode::<Proof>(proof)?);
+        self.making(stock, job, roots)?;
+        let MakingProof { tag, claim } = decode(proof)?;
+        need(roots.stated == Some(Stated { tag, claim: hash_words(&claim) }), Rejected::Roots)?;
         match stock {
-            Stock::Tape => {
-                proof.verify(&instance, &TapeRules { circuit: self.circuit, layout: &Layout::of(self.circuit) })
-            }
-            Stock::Sheet(_) => proof.verify_without_rules(&instance),
+            Stock::Tape => self.tape_claim(roots, &claim).map(drop),
+            Stock::Sheet(_) => need(claim.is_empty(), Rejected::Malformed),
         }
     }
 
@@ -87,7 +98,7 @@ impl Setting<'_> {
         decode::<Proof>(proof)?.verify_without_rules(&self.join(stock, job, crew, earlier, roots)?)
     }
 
-    /// Checks a slot proof. It stands on the proofs of the tapes and the sheet, and on [`SlotCommitments::follows`],
+    /// Checks a slot proof, and with it the tape's claim. It stands on the proofs of the tapes and the sheet, and on [`SlotCommitments::follows`],
     /// which are checked apart.
     pub fn verify_slot(
         &self,
@@ -95,12 +106,13 @@ impl Setting<'_> {
         commitments: &SlotCommitments,
         proof: &[u8],
     ) -> Result<(), Rejected> {
-        let SlotProof { fingerprints, opened, words, proof } = decode(proof)?;
+        let SlotProof { fingerprints, opened, claim, words, proof } = decode(proof)?;
         need(fingerprints.len() == DEGREE * self.circuit.parties, Rejected::Malformed)?;
         need(fingerprint::pages(&fingerprints).root() == commitments.fingerprints, Rejected::Commitments)?;
         let instance = self.slot(statement, commitments, words, &opened)?;
-        let (circuit, layout) = (self.circuit, &Layout::of(self.circuit));
-        let rules = SlotRules { circuit, layout, statement, commitments, opened: &opened, fingerprints: &fingerprints };
+        let (Setting { circuit, params, .. }, layout) = (*self, &Layout::of(self.circuit));
+        let (tape, opened, fingerprints) = (&self.tape_claim(statement.tape, &claim)?, &*opened, &*fingerprints);
+        let rules = SlotRules { circuit, params, layout, tape, statement, commitments, opened, fingerprints };
         proof.verify(&instance, &rules)
     }
 }
@@ -110,18 +122,18 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Rejected> {
 }
 
 impl Proof {
-    fn verify(&self, instance: &Instance, rules: &impl Rules) -> Result<(), Rejected> {
+    fn verify(&self, instance: &Instance, rules: &SlotRules) -> Result<(), Rejected> {
         let (params, mut messages) = (&instance.params, self.messages.iter());
         let mut next =
             |len: usize| messages.next().filter(|words| words.len() == DEGREE * len).ok_or(Rejected::Malformed);
         let mut claim = Claim::new(instance, rules, &self.kits)?;
-        for arity in claim.product_arities() {
-            claim.round(arity, next(message_len(arity))?);
+        for arity in claim.folding.tiling.arities() {
+            claim.folding.round(arity, next(message_len(arity))?);
         }
         let functional = claim.publish(rules, next(params.tile())?);
         let (arities, last) = claim.row_arities();
         for arity in arities.into_iter().chain([last]) {
-            claim.round(arity, next(message_len(arity))?);
+            claim.folding.round(arity, next(message_len(arity))?);
         }
         let rows: Vec<_> = functional.iter().flat_map(|block| block.view().tiles(params.width())).collect();
         let functional = Vector::combination(params.width(), &claim.functional_weights(), &rows);

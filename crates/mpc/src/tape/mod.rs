@@ -11,7 +11,7 @@
 //!
 //! The corrections are public and the same at every node, so they are all that has to be stored. A zero in either of
 //! the first two rows ends the making, and only its seeds show whether that was chance. A liar can also spoil a tape
-//! unseen, so none may be used until its proof has been checked.
+//! unseen, so none may be used until its makers have checked it.
 
 mod draft;
 mod field;
@@ -32,7 +32,7 @@ use crate::{Fault, JobId, Label, Link, NodeKeys, OutcomeShares, Prss, Shares, ha
 /// One stream masks the whole state, so that its masks can be had without the rest of the tape.
 const STATE: Label = Label("state mask", 0);
 
-/// What is public about a tape: the corrections of each round of its making.
+/// What is public about a tape: the corrections of each round of its making, and then any [claim](Tape::with_claim).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TapeWords(pub Vec<Words>);
 
@@ -52,6 +52,7 @@ struct Expanded {
     job: JobId,
     name: Digest,
     words: TapeWords,
+    claim: Words,
     masks: Vec<Shares>,
     products: Vec<Shares>,
     blinders: Shares,
@@ -114,14 +115,32 @@ pub fn unmask_state(circuit: &Circuit, keys: [&NodeKeys; SMALL_CREW], tape: JobI
 impl Tape {
     /// Works out a node's shares of a tape, whether or not it was one of the makers. Check the words against the
     /// ledger's digest first.
-    pub fn expand(circuit: &Circuit, prss: &Prss, words: TapeWords, outcomes: OutcomeShares) -> Result<Self, Fault> {
+    pub fn expand(
+        circuit: &Circuit,
+        prss: &Prss,
+        mut words: TapeWords,
+        outcomes: OutcomeShares,
+    ) -> Result<Self, Fault> {
         let stages = Stage::all(circuit);
+        let claim = if words.0.len() > stages.len() { words.0.pop() } else { None };
         if !stages.iter().map(|stage| stage.len).eq(words.0.iter().map(|words| words.len())) {
             return Err(Fault::Unfit("the tape is for another circuit"));
         }
         let mut draft = Draft::new(circuit, prss);
         stages.iter().zip(&words.0).for_each(|(stage, corrections)| draft.correct(stage, corrections));
-        Ok(Self::new(prss, draft, words, outcomes))
+        Ok(claim.into_iter().fold(Self::new(prss, draft, words, outcomes), Self::with_claim))
+    }
+
+    /// Adds the public words that its makers leave for its slot's proof, so that they are stored with the corrections.
+    ///
+    /// # Panics
+    /// If its shares have been cloned.
+    #[must_use]
+    pub fn with_claim(mut self, claim: Words) -> Self {
+        let expanded = Arc::get_mut(&mut self.shares.0).expect("a new tape's shares have one owner");
+        expanded.words.0.push(claim.clone());
+        expanded.claim = claim;
+        self
     }
 
     /// What [`Self::expand`] would give for the ledger's words, unless the making that left this tape had others.
@@ -145,7 +164,8 @@ impl Tape {
             update!(offset, mask, product, |own, mask, product| mask + product - own);
         });
         let name = Digest::of("quillmark tape", &(prss.name(), words.digest()));
-        let expanded = Expanded { job: prss.job(), name, words, masks, products, blinders: outcomes.blinders };
+        let claim = Words::default();
+        let expanded = Expanded { job: prss.job(), name, words, claim, masks, products, blinders: outcomes.blinders };
         Self { shares: TapeShares(Arc::new(expanded)), offsets }
     }
 
@@ -170,7 +190,7 @@ impl TapeShares {
         self.0.job
     }
 
-    /// A public hash of the keys, the job and the words.
+    /// A public hash of the keys, the job and the corrections.
     pub fn name(&self) -> Digest {
         self.0.name
     }
@@ -178,6 +198,11 @@ impl TapeShares {
     /// What a node stores of the tape.
     pub fn words(&self) -> &TapeWords {
         &self.0.words
+    }
+
+    /// See [`Tape::with_claim`].
+    pub fn claim(&self) -> &Words {
+        &self.0.claim
     }
 
     /// The masks of a gate, or of any early tensor. Those of an open gate are zeros. Other tensors have none.

@@ -15,12 +15,13 @@ mod stock;
 #[cfg(feature = "testing")]
 pub(crate) use opening::Argued;
 use qm_mpc::{Announcement, Excerpt, Fault, Label, Link, Prss, Shares};
-use qm_primitives::{Digest, NodeSet};
+use qm_primitives::{Digest, NodeSet, Word};
 pub use slot::{ParentState, ProvedSlot, SlotWitness};
 pub use stock::{Holding, ProvedStock, replay_tape};
 
 use crate::commitment::{Block, Commitment, Leaves, SALT, Shape};
 use crate::evidence::FalseRoots;
+use crate::tag::BLINDER;
 use crate::{Evidence, Params, Rejected, Setting};
 
 /// One node's part in one proof.
@@ -48,6 +49,12 @@ pub(crate) enum Secret {
 }
 
 impl Secret {
+    /// A block that ends in the blinder of its [tag](crate::tag).
+    pub(crate) fn tagged(self, params: &Params, prss: &Prss, parts: &[&[Word]]) -> Block {
+        let blinder = prss.random(Label("tag blinder", 0), BLINDER);
+        self.block(params, prss, [parts, &[&blinder]].concat().concat().into())
+    }
+
     /// `prss` is that of the job that made the block, so a node that commits late, or again, gets the same block.
     pub(crate) fn block(self, params: &Params, prss: &Prss, words: Shares) -> Block {
         let padding =

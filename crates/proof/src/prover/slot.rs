@@ -16,6 +16,7 @@ use crate::commitment::{Block, Commitment};
 use crate::layout::Layout;
 use crate::rules::{SlotBlocks, SlotRules};
 use crate::statement::Held;
+use crate::vector::View;
 use crate::verifier::{Proof, SlotProof};
 use crate::{Parent, Setting, SlotCommitments, SlotStatement, fingerprint};
 
@@ -57,13 +58,14 @@ pub(crate) struct Preface {
     commitments: SlotCommitments,
     fingerprints: Words,
     opened: Words,
+    claim: Words,
     words: Digest,
 }
 
 impl Preface {
     pub fn with(self, proof: Proof) -> ProvedSlot {
-        let Self { commitments, fingerprints, opened, words } = self;
-        ProvedSlot { commitments, proof: encode(&SlotProof { fingerprints, opened, words, proof }) }
+        let Self { commitments, fingerprints, opened, claim, words } = self;
+        ProvedSlot { commitments, proof: encode(&SlotProof { fingerprints, opened, claim, words, proof }) }
     }
 }
 
@@ -73,19 +75,23 @@ impl SlotWitness<'_> {
     }
 
     /// The blocks, unless the witness is for another circuit.
-    fn blocks(&self, setting: &Setting, layout: &Layout, slot: u64) -> Option<SlotBlocks<Block>> {
-        let mut words = Shares::zeros(layout.words);
-        for (id, places) in layout.places.iter().enumerate() {
-            places.word.iter().for_each(|at| words[at.clone()].copy_from_slice(self.words.of(TensorId(id))));
-        }
+    fn blocks(&self, setting: &Setting, layout: &Layout, statement: &SlotStatement) -> Option<SlotBlocks<Block>> {
+        let wires = layout.places.iter().enumerate().filter(|(_, places)| places.word.is_some());
+        let words = Vec::from_iter(wires.map(|(id, _)| self.words.of(TensorId(id)))).concat().into();
         let fits = |parent: ParentState| (parent.masks.len(), parent.words.len()) == (layout.carry, layout.carry);
         if self.sheet.0.len() != layout.pads || !self.parent.is_none_or(fits) {
             return None;
         }
         let parent = self.parent.map(|ParentState { words, masks, prss }| {
-            (Secret::StateMasks.block(&setting.params, prss, masks.clone()), Block::public(words.to_vec().into()))
+            let masks = match statement.parent {
+                Parent::Run(roots) if roots.stated.is_none() => {
+                    Secret::StateMasks.block(&setting.params, prss, masks.clone())
+                }
+                _ => Secret::StateMasks.tagged(&setting.params, prss, &[masks]),
+            };
+            (masks, Block::public(words.to_vec().into()))
         });
-        let [tape, sheet] = self.holdings(slot);
+        let [tape, sheet] = self.holdings(statement.slot);
         let [masks, state_masks] = tape.blocks(setting).try_into().ok()?;
         let pads = sheet.blocks(setting).pop()?;
         let (words, state_words) = (Block::public(words), Block::public(self.words.state().into_vec().into()));
@@ -114,7 +120,7 @@ impl Prover<'_> {
             return Err(Fault::Unfit("the statement is another job's"));
         }
         let unfit = Fault::Unfit("the witness does not fit the circuit");
-        let (blocks, opened) = (witness.blocks(&setting, layout, statement.slot).ok_or(unfit)?, witness.words.opened());
+        let (blocks, opened) = (witness.blocks(&setting, layout, statement).ok_or(unfit)?, witness.words.opened());
         let blocks: Vec<_> =
             blocks.into_list().into_par_iter().chain([self.kit(KIT_ROWS)?]).map(self.committer()).collect();
         let named = SlotBlocks::from_list(&blocks[..blocks.len() - 1]).ok_or(unfit)?;
@@ -143,25 +149,32 @@ impl Prover<'_> {
         }
         let kits = self.announce_roots(&blocks[blocks.len() - 1..]).await?.concat();
 
+        let left_by_tape = witness.tape.0.claim().clone();
         let rules = SlotRules {
             circuit,
+            params: setting.params,
+            tape: &setting.tape_claim(statement.tape, &left_by_tape)?,
             layout,
             statement,
             commitments: &commitments,
             opened: &opened,
             fingerprints: &fingerprints,
         };
-        let claim = Claim::new(&instance, &rules, &kits)?;
+        let mut claim = Claim::new(&instance, &rules, &kits)?;
         let no_masks = Shares::zeros(if witness.parent.is_none() { layout.carry } else { 0 });
         let carry = match (witness.parent, statement.parent) {
             (Some(parent), _) => [parent.words, parent.masks],
             (None, Parent::Opening(balances)) => [balances, &no_masks],
             (None, Parent::Run(_)) => return Err(unfit),
         };
-        let segments = rules.factors(&claim.weights, witness.tape.0, witness.words, carry);
-        let mut argument = Argument::new(claim, &blocks);
-        let folded = argument.fold_products::<SlotRules>(self, segments).await?;
-        let (messages, reduced) = argument.fold_rows(self, &rules, &folded, &blocks).await?;
-        Ok((Preface { commitments, fingerprints, opened, words }, Argued { instance, blocks, kits, messages, reduced }))
+        let segments = rules.factors(&claim.folding.weights, witness.tape.0, witness.words, carry);
+        let (committed, kit) = (&blocks[..blocks.len() - 1], &blocks[blocks.len() - 1].block.words);
+        let (blinder, pads) = kit.split_at(kit.len() / 2);
+        let mut argument = Argument::new(View::of_planes(pads));
+        let (folded, _) = argument.fold_products(self, &mut claim.folding, segments).await?;
+        let reduced = argument.fold_rows(self, (claim, &rules), &folded, (committed, View::of_planes(blinder))).await?;
+        let preface = Preface { commitments, fingerprints, opened, claim: left_by_tape, words };
+        let messages = argument.messages;
+        Ok((preface, Argued { instance, blocks, kits, messages, reduced }))
     }
 }

@@ -1,21 +1,27 @@
 //! Making tapes and sheets, and joining them late. All five or more members commit, and all open their columns.
+//!
+//! That shows each member that the crew's commitments agree. A join publishes the columns, as its roots come after the
+//! making's challenges. A making does not: its [tag](crate::tag) and its claim serve outsiders.
 
 use std::sync::Arc;
 
 use qm_circuit::{Circuit, TensorId};
-use qm_mpc::{Fault, Link, OutcomeShares, Program, Prss, Shares, Tape, TapeShares};
+use qm_mpc::{Fault, Label, Link, OutcomeShares, Program, Prss, Shares, Tape, TapeShares, hash_words};
 use qm_primitives::{Digest, NODES, NodeSet, Words, encode};
 use rayon::prelude::*;
 
 use super::argument::Argument;
 use super::opening::Argued;
 use super::{Prover, Secret};
-use crate::claim::{Claim, KIT_ROWS, Reduced};
+use crate::claim::Reduced;
 use crate::commitment::{Block, Commitment};
 use crate::layout::Layout;
+use crate::roots::Stated;
 use crate::rules::TapeRules;
 use crate::statement::Instance;
-use crate::vector::DEGREE;
+use crate::tag::TagWeights;
+use crate::vector::{DEGREE, Ext, View, flatten};
+use crate::verifier::MakingProof;
 use crate::{Params, Roots, Setting, Stock};
 
 /// A tape or sheet that is made or joined.
@@ -57,20 +63,22 @@ impl Holding<'_> {
         match self {
             Self::Tape(tape, prss) => {
                 let layout = Layout::of(setting.circuit);
-                // The layout takes the tensors in this order, so nothing needs clearing first.
-                let (mut masks, mut state) = (Vec::with_capacity(layout.masks), Vec::with_capacity(layout.state));
+                // The layout takes the tensors in this order.
+                let (mut masks, mut state) = (Vec::new(), Vec::new());
                 for (id, places) in layout.places.iter().enumerate() {
                     let id = TensorId(id);
-                    places.mask.iter().for_each(|_| masks.extend_from_slice(tape.mask(id)));
-                    places.product.iter().for_each(|_| masks.extend_from_slice(tape.product(id)));
-                    places.state.iter().for_each(|_| state.extend_from_slice(tape.mask(id)));
+                    masks.extend(places.mask.as_ref().map(|_| tape.mask(id)));
+                    masks.extend(places.product.as_ref().map(|_| tape.product(id)));
+                    state.extend(places.state.as_ref().map(|_| tape.mask(id)));
                 }
-                masks.extend_from_slice(tape.blinders());
-                let (masks, state) = (masks.into(), state.into());
-                let params = &setting.params;
-                vec![Secret::Masks.block(params, prss, masks), Secret::StateMasks.block(params, prss, state)]
+                let (params, pads) = (&setting.params, prss.random(Label("tape pads", 0), setting.tape_pads()));
+                masks.extend([tape.blinders(), &pads]);
+                vec![
+                    Secret::Masks.block(params, prss, masks.concat().into()),
+                    Secret::StateMasks.tagged(params, prss, &state),
+                ]
             }
-            Self::Sheet(_, pads, prss) => vec![Secret::Pads.block(&setting.params, prss, pads.clone())],
+            Self::Sheet(_, pads, prss) => vec![Secret::Pads.tagged(&setting.params, prss, &[pads])],
         }
     }
 }
@@ -83,36 +91,69 @@ pub(crate) struct Committed {
     pub kits: Vec<Digest>,
 }
 
-impl Prover<'_> {
-    /// Makes a tape, and proves it. `outcomes` are this node's for the link's job.
-    pub async fn make_tape(&mut self, outcomes: OutcomeShares) -> Result<(Tape, ProvedStock), Fault> {
-        let tape = qm_mpc::make_tape(self.link, self.setting.circuit, self.prss, outcomes).await?;
-        let (roots, argued) = self.argue_tape(tape.shares()).await?;
-        Ok((tape, ProvedStock { roots, proof: encode(&self.conclude(argued).await?) }))
+impl Committed {
+    /// All that comes before the response, in showing that the commitments of `instance` agree.
+    pub fn argue(self, instance: Instance) -> Argued {
+        let reduced = Reduced::without_rules(&instance, &self.kits);
+        Argued { instance, blocks: self.blocks, kits: self.kits, messages: Vec::new(), reduced }
     }
 
-    /// Commits to this node's shares of a slot's pads, and proves that the crew's commitments agree.
+    /// This node's share of the tag, which is that of the last block before the kit.
+    pub fn tag(&self, params: &Params, roots: &Roots) -> Ext {
+        TagWeights::new(params, roots.origin).tag(&self.blocks[self.blocks.len() - 2].block.words)
+    }
+}
+
+impl ProvedStock {
+    fn of_making(roots: Roots, tag: Words, claim: Words) -> Self {
+        let stated = Some(Stated { tag: tag.clone(), claim: hash_words(&claim) });
+        Self { roots: Roots { stated, ..roots }, proof: encode(&MakingProof { tag, claim }) }
+    }
+}
+
+/// A tape whose makers have yet to compare their commitments.
+pub(crate) struct FoldedTape {
+    pub proved: ProvedStock,
+    pub claim: Words,
+    pub is_right: bool,
+    pub argued: Argued,
+}
+
+impl Prover<'_> {
+    /// Makes a tape, and checks it. `outcomes` are this node's for the link's job.
+    pub async fn make_tape(&mut self, outcomes: OutcomeShares) -> Result<(Tape, ProvedStock), Fault> {
+        let tape = qm_mpc::make_tape(self.link, self.setting.circuit, self.prss, outcomes).await?;
+        let FoldedTape { proved, claim, is_right, argued } = self.fold_tape(tape.shares()).await?;
+        if !is_right {
+            return Err(self.link.spoilt());
+        }
+        self.conclude(argued).await?;
+        Ok((tape.with_claim(claim), proved))
+    }
+
+    /// Commits to this node's shares of a slot's pads, and checks that the crew's commitments agree.
     pub async fn make_sheet(&mut self, slot: u64, pads: &Shares) -> Result<ProvedStock, Fault> {
-        let (stock, job) = (Stock::Sheet(slot), self.link.job());
-        let committed = self.commit_stock(Holding::Sheet(slot, pads, self.prss).blocks(&self.setting), DEGREE).await?;
-        let roots = self.setting.first_roots(stock, job, committed.seats.clone());
-        self.prove_agreement(self.setting.making(stock, job, &roots)?, committed, roots).await
+        let (proved, argued) =
+            self.tag_sheet(slot, Holding::Sheet(slot, pads, self.prss).blocks(&self.setting)).await?;
+        self.conclude(argued).await?;
+        Ok(proved)
     }
 
     /// Adds the crew's commitments to an `earlier` tape or sheet. At least three members must be among its makers.
     pub async fn join(&mut self, holding: Holding<'_>, earlier: &Roots) -> Result<ProvedStock, Fault> {
-        self.join_with(holding, holding.blocks(&self.setting), earlier).await
+        let (roots, argued) = self.argue_join(holding, holding.blocks(&self.setting), earlier).await?;
+        Ok(ProvedStock { roots, proof: encode(&self.conclude(argued).await?) })
     }
 
-    pub(crate) async fn join_with(
+    pub(crate) async fn argue_join(
         &mut self,
         holding: Holding<'_>,
         blocks: Vec<Block>,
         earlier: &Roots,
-    ) -> Result<ProvedStock, Fault> {
+    ) -> Result<(Roots, Argued), Fault> {
         let crew = self.link.crew().members;
         self.link.absorb(&holding.name());
-        let committed = self.commit_stock(blocks, DEGREE).await?;
+        let committed = self.commit_stock(blocks).await?;
         let mut roots = earlier.clone();
         crew.iter().for_each(|node| roots.seats[node.index()].clone_from(&committed.seats[node.index()]));
         let changed: NodeSet = earlier.makers().iter().filter(|&node| roots.of(node) != earlier.of(node)).collect();
@@ -120,24 +161,12 @@ impl Prover<'_> {
             return Err(Fault::Spoilt(changed));
         }
         let instance = self.setting.join(holding.stock(), self.link.job(), crew, earlier, &roots)?;
-        self.prove_agreement(instance, committed, roots).await
-    }
-
-    async fn prove_agreement(
-        &mut self,
-        instance: Instance,
-        committed: Committed,
-        roots: Roots,
-    ) -> Result<ProvedStock, Fault> {
         self.link.absorb(&instance.digest);
-        let (Committed { blocks, kits, .. }, messages) = (committed, Vec::new());
-        let reduced = Reduced::without_rules(&instance, &kits);
-        let proof = self.conclude(Argued { instance, blocks, kits, messages, reduced }).await?;
-        Ok(ProvedStock { roots, proof: encode(&proof) })
+        Ok((roots, committed.argue(instance)))
     }
 
-    pub(crate) async fn commit_stock(&mut self, mut blocks: Vec<Block>, kit_rows: usize) -> Result<Committed, Fault> {
-        blocks.push(self.kit(kit_rows)?);
+    pub(crate) async fn commit_stock(&mut self, mut blocks: Vec<Block>) -> Result<Committed, Fault> {
+        blocks.push(self.kit(DEGREE)?);
         let blocks: Vec<_> = blocks.into_par_iter().map(self.committer()).collect();
         self.leaves = blocks[..blocks.len() - 1].iter().map(Commitment::leaves).collect();
         let (mut seats, mut kits) = (<[Vec<Digest>; NODES]>::default(), Vec::new());
@@ -148,31 +177,47 @@ impl Prover<'_> {
         Ok(Committed { blocks, seats, kits })
     }
 
-    /// Takes a tape's proof through its first sumcheck, after which no message has degree four.
-    async fn fold_tape(&mut self, tape: &TapeShares) -> Result<(Roots, Instance, Committed, Argument, Words), Fault> {
-        let (Setting { circuit, .. }, job) = (self.setting, self.link.job());
-        let committed = self.commit_stock(Holding::Tape(tape, self.prss).blocks(&self.setting), KIT_ROWS).await?;
-        let roots = self.setting.first_roots(Stock::Tape, job, committed.seats.clone());
-        let instance = self.setting.making(Stock::Tape, job, &roots)?;
+    pub(crate) async fn commit_first(
+        &mut self,
+        stock: Stock,
+        blocks: Vec<Block>,
+    ) -> Result<(Roots, Instance, Committed), Fault> {
+        let (job, committed) = (self.link.job(), self.commit_stock(blocks).await?);
+        let roots = self.setting.first_roots(stock, job, committed.seats.clone());
+        let instance = self.setting.making(stock, job, &roots)?;
         self.link.absorb(&instance.digest);
-
-        let (rules, blocks) = (TapeRules { circuit, layout: &Layout::of(circuit) }, &committed.blocks);
-        let claim = Claim::new(&instance, &rules, &committed.kits)?;
-        let segments = rules.factors(&claim.weights, tape);
-        let mut argument = Argument::new(claim, blocks);
-        let folded = argument.fold_products::<TapeRules>(self, segments).await?;
-        Ok((roots, instance, committed, argument, folded))
+        Ok((roots, instance, committed))
     }
 
-    pub(crate) async fn argue_tape(&mut self, tape: &TapeShares) -> Result<(Roots, Argued), Fault> {
-        let (roots, instance, Committed { blocks, kits, .. }, argument, folded) = self.fold_tape(tape).await?;
-        let rules = TapeRules { circuit: self.setting.circuit, layout: &Layout::of(self.setting.circuit) };
-        let (messages, reduced) = argument.fold_rows(self, &rules, &folded, &blocks).await?;
-        Ok((roots, Argued { instance, blocks, kits, messages, reduced }))
+    /// Commits to a sheet, and opens its tag.
+    pub(crate) async fn tag_sheet(&mut self, slot: u64, blocks: Vec<Block>) -> Result<(ProvedStock, Argued), Fault> {
+        let (roots, instance, committed) = self.commit_first(Stock::Sheet(slot), blocks).await?;
+        let tag = self.link.open(flatten([committed.tag(&self.setting.params, &roots)])).await?.words;
+        Ok((ProvedStock::of_making(roots, tag, Words::default()), committed.argue(instance)))
+    }
+
+    /// Commits to a tape, folds its rules into a linear claim, and opens that claim's value with the tag.
+    pub(crate) async fn fold_tape(&mut self, tape: &TapeShares) -> Result<FoldedTape, Fault> {
+        let (setting, rules) = (self.setting, TapeRules(self.setting.circuit));
+        let (roots, instance, committed) =
+            self.commit_first(Stock::Tape, Holding::Tape(tape, self.prss).blocks(&setting)).await?;
+        let (mut folding, masks) = (setting.tape_folding(&roots), &committed.blocks[0].block.words);
+        let pads = View::of_planes(&masks[masks.len() - setting.tape_pads()..]);
+        let (segments, mut argument) = (rules.factors(&folding.weights, tape), Argument::new(pads));
+        let (folded, pair) = argument.fold_products(self, &mut folding, segments).await?;
+        // The crew has just opened the folded `X`, so that half of the claim needs no check.
+        let value = View::of_planes(&folded).dot(pair.right.view())
+            + rules.linear(&folding.weights, tape)
+            + folding.on_pads().view().dot(pads);
+        let opened = self.link.open(flatten([value, committed.tag(&setting.params, &roots)])).await?.words;
+        let (value, tag) = opened.split_at(DEGREE);
+        let claim = Words::from_iter(argument.messages.iter().flat_map(|message| message.iter().copied()));
+        let proved = ProvedStock::of_making(roots, tag.to_vec().into(), claim.clone());
+        Ok(FoldedTape { proved, claim, is_right: value == flatten([folding.sum]), argued: committed.argue(instance) })
     }
 }
 
-/// The [`Making`](qm_mpc::Making) that the wrong-tape rule replays: a tape and its proof, for as long as their
+/// The [`Making`](qm_mpc::Making) that the wrong-tape rule replays: a tape and its check, for as long as their
 /// messages follow from the tape's seeds. Those do not give the outcome masks, which no product reads.
 pub fn replay_tape(params: Params, circuit: Arc<Circuit>) -> impl Fn(Link, Prss) -> Program<()> + Send + Sync {
     move |mut link, prss| {

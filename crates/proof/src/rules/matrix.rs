@@ -11,8 +11,8 @@ use qm_circuit::kernel::{Dims, add_matmul};
 use qm_circuit::lanes::{add_vector, padded_vector};
 use qm_circuit::{Gate, Product, TensorId};
 use qm_mpc::Shares;
-use qm_primitives::Word;
 use qm_primitives::vectors::prefetch;
+use qm_primitives::{Digest, Word};
 use rayon::prelude::*;
 
 use super::adjoint::Adjoint;
@@ -38,8 +38,8 @@ pub struct Spread {
     rows: usize,
     c: Vector,
     cols: usize,
-    /// Whether `a` is the `u` that gates have in common.
-    is_common: bool,
+    /// If `a` is a `u` that gates have in common, its seed. A tape's is not its slot's.
+    common: Option<Digest>,
 }
 
 /// The weights `u[b, i] * v[j]` on one gate's outputs.
@@ -49,6 +49,8 @@ pub struct GateWeights<'a> {
     /// `rows`, written out.
     u: OnceCell<Arc<Vector>>,
     v: Vector,
+    /// See [`Spread::common`].
+    common: Option<Digest>,
 }
 
 /// Gives what `finish` makes of each product of `gates` and of its `sum_left`, in their order. Products that sum one
@@ -80,7 +82,8 @@ pub fn map_products<'a, L: Clone, T: Send>(
 
 impl<'a> GateWeights<'a> {
     pub fn new(weights: &'a RuleWeights, id: TensorId, gate: &'a Gate) -> Self {
-        Self { gate, rows: weights.rows(id, gate), u: OnceCell::new(), v: weights.columns(id, gate) }
+        let common = has_common_rows(gate).then_some(weights.seed);
+        Self { gate, rows: weights.rows(id, gate), u: OnceCell::new(), v: weights.columns(id, gate), common }
     }
 
     fn u(&self) -> &Arc<Vector> {
@@ -94,7 +97,18 @@ impl<'a> GateWeights<'a> {
             return add_outers(out, &[&self.rows.scaled(-v.get(0))]);
         }
         let c = (0..cols).map(|j| -v.get(j)).collect();
-        add_spreads(out, &[Spread { a: self.u().clone(), rows: self.rows.len, c, cols, is_common: false }]);
+        add_spreads(out, &[Spread { a: self.u().clone(), rows: self.rows.len, c, cols, common: None }]);
+    }
+
+    /// `sum(u[b, i] * v[j] * outputs[b, i, j])`.
+    pub fn sum_outputs(&self, outputs: &[Word]) -> Ext {
+        if self.gate.cols == 1 {
+            return self.rows.dot(outputs) * self.v.view().get(0);
+        }
+        let mut rows = self.sum_right(outputs);
+        let sum = self.u().view().par_dot(rows.view());
+        rows.wipe();
+        sum
     }
 
     /// `out[b, k] = sum(u[b, i] * left[b, i, k])`.
@@ -126,8 +140,8 @@ impl<'a> GateWeights<'a> {
     /// Adds `u[b, i] * sum(weights[b, k])` to the weights on `left[b, i, k]`.
     pub fn spread_left(&self, product: &Product, weights: &[&Outer], adjoint: &mut Adjoint) {
         if adjoint.matters(product.left) {
-            let (a, c, is_common) = (self.u().clone(), written_out(weights), has_common_rows(self.gate));
-            adjoint.spread(product.left, Spread { a, rows: self.gate.rows, c, cols: product.inner, is_common });
+            let (a, c, common) = (self.u().clone(), written_out(weights), self.common);
+            adjoint.spread(product.left, Spread { a, rows: self.gate.rows, c, cols: product.inner, common });
         }
     }
 
@@ -138,7 +152,7 @@ impl<'a> GateWeights<'a> {
             adjoint.on(product.right).into_iter().for_each(|out| add_outers(out, &[&weights]));
         } else if adjoint.matters(product.right) {
             let (a, c) = (weights.write_out().into(), self.v.clone());
-            adjoint.spread(product.right, Spread { a, rows: weights.len, c, cols: self.gate.cols, is_common: false });
+            adjoint.spread(product.right, Spread { a, rows: weights.len, c, cols: self.gate.cols, common: None });
         }
     }
 }
@@ -146,6 +160,18 @@ impl<'a> GateWeights<'a> {
 impl Outer<'_> {
     pub fn write_out(&self) -> Vector {
         written_out(&[self])
+    }
+
+    /// The sum of the words under their weights.
+    pub fn dot(&self, words: &[Word]) -> Ext {
+        let size = self.within_tile.len();
+        let tiles = words.par_chunks(size).zip(&self.tiles).with_min_len((8 * STRIPE).div_ceil(size));
+        tiles.map(|(words, &weight)| weight * View::from(words).dot(self.within_tile)).sum()
+    }
+
+    /// `out += self`.
+    pub fn add_to(&self, out: ViewMut) {
+        add_outers(out, &[self]);
     }
 
     /// Each weight, times its word.
@@ -194,12 +220,14 @@ pub fn add_pointwise(out: ViewMut, a: View, b: View) {
 impl Spread {
     /// Whether it is so much smaller than what it stands for that it is worth keeping.
     pub fn is_compact(&self) -> bool {
-        self.is_common || self.rows.min(self.cols) >= Lanes::WIDTH
+        self.common.is_some() || self.rows.min(self.cols) >= Lanes::WIDTH
     }
 
     /// Puts it among others on the same tensor. Two that have the same `a` become one.
     pub fn join(self, others: &mut Vec<Self>) {
-        match others.iter_mut().find(|other| self.is_common && other.is_common && self.shape() == other.shape()) {
+        let is_like =
+            |other: &&mut Self| self.common.is_some() && (self.common, self.shape()) == (other.common, other.shape());
+        match others.iter_mut().find(is_like) {
             Some(other) => add(other.c.view_mut(), self.c.view()),
             None => others.push(self),
         }
@@ -348,7 +376,7 @@ mod tests {
             (5, 17, 93),
             (9, 2, STRIPE + 5),
         ] {
-            let spread = |_| Spread { a: vector(2 * rows).into(), rows, c: vector(2 * cols), cols, is_common: false };
+            let spread = |_| Spread { a: vector(2 * rows).into(), rows, c: vector(2 * cols), cols, common: None };
             let (spreads, before) = (Vec::from_iter((0..count).map(spread)), vector(2 * rows * cols));
             let mut out = before.clone();
             add_spreads(out.view_mut(), &spreads);

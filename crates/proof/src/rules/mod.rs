@@ -20,33 +20,17 @@ mod slot;
 mod tape;
 mod wires;
 
-use std::hash::Hash;
 use std::ops::Range;
 
 use matrix::Outer;
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Gate, TensorId};
+use qm_circuit::{Gate, TensorId};
 use qm_primitives::Digest;
 pub use slot::{SlotBlocks, SlotRules};
-pub use tape::TapeRules;
+pub use tape::{TapeClaim, TapeRules};
 
 use crate::transcript::expand;
 use crate::vector::{Ext, Vector, View};
-
-/// The rules that one proof shows to hold.
-pub trait Rules: Sync {
-    /// Whether `X` is secret. The messages then have degree four, and `X` needs a pad before it is published.
-    const SECRET_LEFT: bool;
-
-    /// All that the rules are made of, after a name for their kind.
-    fn inputs(&self) -> (&Circuit, impl Hash);
-
-    /// The length of each segment.
-    fn segments(&self) -> Vec<usize>;
-
-    /// The linear terms of all the rules, plus `X` and `Y` under the weights of `point`.
-    fn functional(&self, weights: &RuleWeights, point: &Point) -> Functional;
-}
 
 /// A node's shares of one segment of `X` and `Y`.
 pub struct Segment {
@@ -101,6 +85,16 @@ impl RuleWeights {
     fn outer(&self, purpose: &str, tensor: TensorId, len: usize) -> Outer<'_> {
         let tiles = self.expand(purpose, tensor, len.div_ceil(self.within_tile.view().len()));
         Outer { tiles, within_tile: self.within_tile.view(), len }
+    }
+
+    /// A weight for each word of a block.
+    pub fn of_block(&self, words: usize) -> Outer<'_> {
+        self.entries(TensorId(0), words)
+    }
+
+    /// A weight for each tag.
+    fn tags(&self, tags: usize) -> Vec<Ext> {
+        self.expand("tags", TensorId(0), tags)
     }
 
     /// A weight for each party's fingerprint.

@@ -1,7 +1,8 @@
 //! A slot's rules. With `w` for a masked word, `m` for its mask and `v = w - m` for its value:
 //! - each gate has `sum(w_left * v_right - m_left * w_right) + product + v_linear - v = 0`. As the tape's product is
 //!   `sum(m_left * m_right)`, that says `v = sum(v_left * v_right) + v_linear`;
-//! - each party's fingerprint is as published.
+//! - each party's fingerprint is as published, and each [tag](crate::tag) is the ledger's;
+//! - the tape's [claim](TapeClaim) holds. This rule alone has the weight one, as its own weights are dear to scale.
 //!
 //! The rest needs no rule. An input's word is its packet, and its mask is its committed pad. The carry is the parent's
 //! committed state. Outcomes and opened words are read from the statement, and not from a commitment.
@@ -20,12 +21,14 @@ use qm_primitives::Word;
 use super::adjoint::{Adjoint, Home};
 use super::matrix::{GateWeights, map_products};
 use super::wires::Wires;
-use super::{Functional, Point, RuleWeights, Rules, Segment};
-use crate::SlotCommitments;
+use super::{Functional, Point, RuleWeights, Segment, TapeClaim};
 use crate::fingerprint::{self, Secret};
+use crate::folding::Tiling;
 use crate::layout::Layout;
 use crate::statement::{Parent, SlotStatement};
-use crate::vector::{Ext, Vector, coordinates, elements, subtract};
+use crate::tag::{BLINDER, TagWeights};
+use crate::vector::{DEGREE, Ext, Vector, add_combination, basis, coordinates, elements, subtract};
+use crate::{Params, SlotCommitments};
 
 /// The numbers of the blocks of masks, and of words, in the backward pass. Pads are masks that have no block of words.
 const WIRES: usize = 0;
@@ -36,7 +39,9 @@ const PADS: usize = 3;
 /// The rules of a slot. Its blocks are in the order of [`SlotBlocks::into_list`].
 pub struct SlotRules<'a> {
     pub circuit: &'a Circuit,
+    pub params: Params,
     pub layout: &'a Layout,
+    pub tape: &'a TapeClaim,
     pub statement: &'a SlotStatement<'a>,
     pub commitments: &'a SlotCommitments,
     pub opened: &'a [Word],
@@ -151,6 +156,27 @@ impl SlotRules<'_> {
         elements(self.fingerprints).zip(&parties).map(|(print, &weight)| print * weight).sum()
     }
 
+    /// Adds the tags' rules to the weights on the blocks of masks. Gives the ledger's tags, under their weights.
+    fn weigh_tags(&self, weights: &RuleWeights, masks: &mut [Vector]) -> Ext {
+        let blocks = [STATE, PARENT, PADS].into_iter().zip(self.statement.tagged());
+        let tags = weights.tags(blocks.len()).into_iter().zip(blocks).filter_map(|(weight, (block, roots))| {
+            let (origin, stated) = (roots?.origin, roots?.stated.as_ref()?);
+            TagWeights::new(&self.params, origin).add_to(&mut masks[block], weight);
+            Some(weight * elements(&stated.tag).sum::<Ext>())
+        });
+        tags.sum()
+    }
+
+    /// Adds the tape's claim to the weights on its pads, whose planes end the block of masks. Gives its constant.
+    fn weigh_tape_pads(&self, masks: &mut Vector) -> Ext {
+        let on_pads = self.tape.on_pads.view();
+        for c in 0..DEGREE {
+            let start = self.layout.masks + c * on_pads.len();
+            add_combination(masks.slice_mut(start..start + on_pads.len()), [(basis(c), on_pads)]);
+        }
+        self.tape.constant(self.circuit) - self.tape.sum
+    }
+
     /// The words of a tensor that the statement or the proof gives in the clear.
     fn published(&self, id: TensorId) -> Option<&[Word]> {
         let at = &self.layout.places[id.0];
@@ -163,40 +189,60 @@ impl SlotRules<'_> {
             }
         }
     }
-}
 
-impl Rules for SlotRules<'_> {
-    const SECRET_LEFT: bool = false;
-
-    fn inputs(&self) -> (&Circuit, impl std::hash::Hash) {
-        let Self { circuit, layout, statement, commitments, opened, fingerprints } = self;
-        (circuit, ("slot", layout, statement, commitments, opened, fingerprints))
+    /// All that the rules are made of, but for the circuit.
+    pub fn inputs(&self) -> impl std::hash::Hash {
+        let Self { circuit: _, params, layout, tape, statement, commitments, opened, fingerprints } = self;
+        (params, layout, tape, statement, commitments, opened, fingerprints)
     }
 
-    fn segments(&self) -> Vec<usize> {
+    pub fn tiling(&self) -> Tiling {
         let products = self.circuit.gates().flat_map(|(_, gate)| gate.products.iter().map(|p| gate.batch * p.inner));
-        products.flat_map(|len| [len; 2]).collect()
+        Tiling::new(self.params.tile(), products.flat_map(|len| [len; 2]), false)
     }
 
-    fn functional(&self, weights: &RuleWeights, point: &Point) -> Functional {
+    /// The linear terms of all the rules, plus `X` and `Y` under the weights of `point`.
+    pub fn functional(&self, weights: &RuleWeights, point: &Point) -> Functional {
         let (layout, has_parent) = (self.layout, matches!(self.statement.parent, Parent::Run(_)));
         let ([masks, words], parent) = (self.homes(has_parent), if has_parent { layout.carry } else { 0 });
+        let [state, on_parent, pads] =
+            self.statement.tagged().map(|roots| roots.and_then(|it| it.stated.as_ref()).map_or(0, |_| BLINDER));
+        let wires = layout.masks + DEGREE * self.tape.on_pads.view().len();
         let mut pass = BackwardPass {
             rules: self,
-            masks: Adjoint::new(self.circuit, &[layout.masks, layout.state, parent, layout.pads], masks),
+            masks: Adjoint::new(
+                self.circuit,
+                &[wires, layout.state + state, parent + on_parent, layout.pads + pads],
+                masks,
+            ),
             words: Adjoint::new(self.circuit, &[layout.words, layout.state, parent], words),
             segment: point.segments.len(),
             constant: Ext::ZERO,
         };
-        for (id, tensor) in self.circuit.tensors.iter().enumerate().rev() {
-            if let Source::Gate(gate) = &tensor.source {
-                pass.gate(TensorId(id), gate, weights, point);
+        let tensors =
+            || self.circuit.tensors.iter().enumerate().rev().map(|(id, tensor)| (TensorId(id), &tensor.source));
+        // Their factors come later in the list, and so are settled sooner.
+        for (id, source) in tensors() {
+            if let Source::MaskProducts(gate) = source
+                && gate.multiplies_masks()
+            {
+                pass.tape_rule(id);
+                pass.masks.on(id).into_iter().for_each(|out| self.tape.weigh_products(id, gate, out));
             }
-            pass.settle(TensorId(id));
+        }
+        for (id, source) in tensors() {
+            match source {
+                Source::MaskProducts(_) => {}
+                Source::Gate(gate) => pass.gate(id, gate, weights, point),
+                _ => pass.tape_rule(id),
+            }
+            pass.settle(id);
         }
         let (mut masks, mut words) = (pass.masks.into_blocks(), pass.words.into_blocks());
         // These weigh masks and not values, so they wait until all is settled.
-        let constant = pass.constant - self.weigh_fingerprints(weights, &mut masks);
+        let constant = pass.constant + self.weigh_tape_pads(&mut masks[WIRES])
+            - self.weigh_fingerprints(weights, &mut masks)
+            - self.weigh_tags(weights, &mut masks);
         let blocks = SlotBlocks {
             masks: take(&mut masks[WIRES]),
             state_masks: take(&mut masks[STATE]),
@@ -221,24 +267,33 @@ struct BackwardPass<'a> {
 }
 
 impl BackwardPass<'_> {
-    /// Adds a gate's rule.
+    /// Adds the weights that the tape's claim puts on a tensor's factors.
+    fn tape_rule(&mut self, id: TensorId) {
+        // A weight on a mask is that weight on `m - w`, and the same again on the word.
+        for adjoint in [&mut self.masks, &mut self.words] {
+            self.rules.tape.weigh_masks(id, &self.rules.circuit[id], adjoint);
+        }
+    }
+
+    /// Adds a gate's rule, and the tape's for its product of masks.
     fn gate(&mut self, id: TensorId, gate: &Gate, weights: &RuleWeights, point: &Point) {
         let on = GateWeights::new(weights, id, gate);
         for product in gate.products.iter().rev() {
             self.segment -= 2;
             let (first, second) = (self.segment, self.segment + 1);
-            // A weight on a mask is that weight on `m - w`, and the same again on the word.
             let on_mask = point.right(second);
             on.spread_left(product, &[&point.left(first), &on_mask], &mut self.words);
             on.spread_left(product, &[&on_mask], &mut self.masks);
             on.spread_right(product, &point.left(second).scaled(Ext::NEG_ONE), &mut self.words);
             on.spread_right(product, &point.right(first).scaled(Ext::NEG_ONE), &mut self.masks);
         }
+        self.tape_rule(id);
         let mut minus_outputs = Vector::zero(self.rules.circuit[id].len);
         on.subtract_outputs(minus_outputs.view_mut());
         self.masks.on(id).into_iter().for_each(|out| subtract(out, minus_outputs.view()));
         if let Some(at) = &self.rules.layout.places[id.0].product {
             subtract(self.masks.on_block(WIRES, at.clone()), minus_outputs.view());
+            self.rules.tape.weigh_products(id, gate, self.masks.on_block(WIRES, at.clone()));
         }
         if let Some(linear) = gate.linear {
             self.masks.add(linear, minus_outputs);

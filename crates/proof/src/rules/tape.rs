@@ -3,25 +3,38 @@
 //! - a random bit has `m * m + m = 0`, since the bit is `-m`;
 //! - a monomial has `m_a * m_b + m = 0`, for the same reason;
 //! - a unit and its inverse have `m * m' = 1`. Units that have no inverses are not shown to be other than zero.
+//!
+//! The products have degree four, so only five or more nodes can fold them. The makers do, and that leaves one linear
+//! **claim** on the masks. They check it on their shares, and the slot's proof shows it to everybody else.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Facts, Gate, Source, TensorId};
+use qm_circuit::{Circuit, Gate, Source, Tensor, TensorId};
 use qm_mpc::TapeShares;
+use qm_primitives::{Word, Words};
 use rayon::prelude::*;
 
-use super::adjoint::{Adjoint, Home};
+use super::adjoint::Adjoint;
 use super::matrix::{GateWeights, Outer, add_outers, add_pointwise, map_products};
-use super::{Functional, Point, RuleWeights, Rules, Segment, total};
-use crate::layout::Layout;
-use crate::vector::{Ext, Vector};
+use super::{Point, RuleWeights, Segment, total};
+use crate::folding::{Folding, Tiling};
+use crate::sumcheck::message_len;
+use crate::vector::{DEGREE, Ext, Vector, ViewMut};
+use crate::{Params, Rejected, need};
 
-const MASKS: usize = 0;
-const STATE_MASKS: usize = 1;
+/// The rules of a tape.
+pub struct TapeRules<'a>(pub &'a Circuit);
 
-/// The rules of a tape, on its blocks of masks and of state masks.
-pub struct TapeRules<'a> {
-    pub circuit: &'a Circuit,
-    pub layout: &'a Layout,
+/// `<point, X and Y> + linear + <on_pads, pads> = sum`.
+#[derive(Hash)]
+pub struct TapeClaim {
+    weights: RuleWeights,
+    point: Point,
+    /// A pointwise rule's weight, times that on its entry of `X`, is again a weight on the tile times one of these.
+    both: Vector,
+    /// By tensor.
+    first_segments: Vec<usize>,
+    pub on_pads: Vector,
+    pub sum: Ext,
 }
 
 /// The two factors in the rule of a tensor that the tape alone makes.
@@ -42,90 +55,109 @@ fn matrix_factors(source: &Source) -> Option<&Gate> {
     }
 }
 
+/// The length of each segment of a tensor's rule.
+fn segments(tensor: &Tensor) -> impl Iterator<Item = usize> {
+    let of_gate = matrix_factors(&tensor.source).map(|gate| gate.products.iter().map(|it| gate.batch * it.inner));
+    of_gate.into_iter().flatten().chain(pointwise_factors(TensorId(0), &tensor.source).map(|_| tensor.len))
+}
+
 impl TapeRules<'_> {
+    pub fn tiling(&self, params: &Params) -> Tiling {
+        Tiling::new(params.tile(), self.0.tensors.iter().flat_map(segments), true)
+    }
+
+    fn tensors(&self) -> impl Iterator<Item = (TensorId, &Source)> {
+        self.0.tensors.iter().enumerate().map(|(id, tensor)| (TensorId(id), &tensor.source))
+    }
+
     /// A node's shares of `X` and `Y`.
     pub fn factors(&self, weights: &RuleWeights, tape: &TapeShares) -> Vec<Segment> {
-        let tensors = || self.circuit.tensors.iter().enumerate().map(|(id, tensor)| (TensorId(id), &tensor.source));
         let mut segments = map_products(
             weights,
-            tensors().filter_map(|(id, source)| Some((id, matrix_factors(source)?))),
+            self.tensors().filter_map(|(id, source)| Some((id, matrix_factors(source)?))),
             |on, product| on.sum_left(product, tape.mask(product.left)),
             |on, product, left| Segment { left, right: on.sum_right(tape.mask(product.right)) },
         );
-        let pointwise = Vec::from_iter(tensors().filter_map(|(id, source)| Some((id, pointwise_factors(id, source)?))));
-        segments.par_extend(pointwise.into_par_iter().map(|(id, [a, b])| {
-            let left = weights.entries(id, self.circuit[id].len).times(tape.mask(a));
+        let pointwise = self.tensors().filter_map(|(id, source)| Some((id, pointwise_factors(id, source)?)));
+        segments.par_extend(Vec::from_iter(pointwise).into_par_iter().map(|(id, [a, b])| {
+            let left = weights.entries(id, self.0[id].len).times(tape.mask(a));
             (id, Segment { left, right: tape.mask(b).to_vec().into() })
         }));
         segments.sort_by_key(|&(id, _)| id);
         segments.into_iter().map(|(_, segment)| segment).collect()
     }
+
+    /// A node's share of the linear terms of all the rules.
+    pub fn linear(&self, weights: &RuleWeights, tape: &TapeShares) -> Ext {
+        let of_tensor = |(id, source): (TensorId, &Source)| match (source, matrix_factors(source)) {
+            (Source::Bits | Source::Monomials(..), _) => weights.entries(id, self.0[id].len).dot(tape.mask(id)),
+            (Source::Inverses(_), _) => -total(weights.entries(id, self.0[id].len).write_out().view()),
+            (Source::Gate(_), Some(gate)) => -GateWeights::new(weights, id, gate).sum_outputs(tape.product(id)),
+            (_, Some(gate)) => -GateWeights::new(weights, id, gate).sum_outputs(tape.mask(id)),
+            (_, None) => Ext::ZERO,
+        };
+        Vec::from_iter(self.tensors()).into_par_iter().map(of_tensor).sum()
+    }
+
+    /// Follows the makers' sumcheck. `words` are its messages, and then the folded `X`.
+    pub fn claim(&self, mut folding: Folding, mut words: &[Word]) -> Result<TapeClaim, Rejected> {
+        let mut next =
+            |len| words.split_off(..DEGREE * len).map(|it| Words::from(it.to_vec())).ok_or(Rejected::Malformed);
+        for arity in folding.tiling.arities() {
+            folding.round(arity, &next(message_len(arity))?);
+        }
+        let point = folding.publish(&next(folding.tiling.tile)?);
+        need(words.is_empty(), Rejected::Malformed)?;
+        let mut both = Vector::zero(folding.tiling.tile);
+        add_pointwise(both.view_mut(), folding.weights.within_tile.view(), point.left.within_tile.view());
+        let first = |next: &mut usize, tensor| Some(std::mem::replace(next, *next + segments(tensor).count()));
+        let first_segments = self.0.tensors.iter().scan(0, first).collect();
+        Ok(TapeClaim {
+            on_pads: folding.on_pads(),
+            sum: folding.sum,
+            weights: folding.weights,
+            point,
+            both,
+            first_segments,
+        })
+    }
 }
 
-impl Rules for TapeRules<'_> {
-    const SECRET_LEFT: bool = true;
-
-    fn inputs(&self) -> (&Circuit, impl std::hash::Hash) {
-        let Self { circuit, layout } = self;
-        (circuit, ("tape", layout))
-    }
-
-    fn segments(&self) -> Vec<usize> {
-        let lengths = self.circuit.tensors.iter().flat_map(|tensor| match &tensor.source {
-            Source::Bits | Source::Inverses(_) | Source::Monomials(..) => vec![tensor.len],
-            source => matrix_factors(source)
-                .map_or(Vec::new(), |gate| gate.products.iter().map(|product| gate.batch * product.inner).collect()),
-        });
-        lengths.collect()
-    }
-
-    fn functional(&self, weights: &RuleWeights, point: &Point) -> Functional {
-        let homes = self.circuit.tensors.iter().zip(&self.layout.places).map(|(tensor, at)| {
-            match (&tensor.source, &at.mask, &at.state) {
-                (Source::Sum(_), ..) => Home::Apart,
-                (_, Some(at), _) => Home::Block(MASKS, at.start),
-                (_, _, Some(at)) => Home::Block(STATE_MASKS, at.start),
-                // An open gate's mask is zero, and the input and the carry are no factors of the tape's.
-                _ => Home::Nowhere,
-            }
-        });
-        let mut adjoint = Adjoint::new(self.circuit, &[self.layout.masks, self.layout.state], homes.collect());
-        // A pointwise rule's weight, times that on its entry of `X`, is again a weight on the tile times one within it.
-        let mut both = Vector::zero(weights.within_tile.view().len());
-        add_pointwise(both.view_mut(), weights.within_tile.view(), point.left.within_tile.view());
-        let (mut constant, mut segment) = (Ext::ZERO, point.segments.len());
-        for (id, tensor) in self.circuit.tensors.iter().enumerate().rev() {
-            let (at, id) = (&self.layout.places[id], TensorId(id));
-            if let Some([a, b]) = pointwise_factors(id, &tensor.source) {
-                segment -= 1;
-                let (rows, on_b) = (weights.entries(id, tensor.len), point.right(segment));
-                let tiles = rows.tiles.iter().zip(point.left(segment).tiles).map(|(&rule, left)| rule * left).collect();
-                let on_a = Outer { tiles, within_tile: both.view(), len: tensor.len };
-                let mut terms = vec![(a, &on_a), (b, &on_b)];
-                match tensor.source {
-                    Source::Inverses(_) => constant -= total(rows.write_out().view()),
-                    _ => terms.push((id, &rows)),
-                }
-                for terms in terms.chunk_by(|x, y| x.0 == y.0) {
-                    let outers = Vec::from_iter(terms.iter().map(|&(_, outer)| outer));
-                    adjoint.on(terms[0].0).into_iter().for_each(|out| add_outers(out, &outers));
-                }
-            }
-            if let (Some(gate), Some(products)) =
-                (matrix_factors(&tensor.source), at.product.as_ref().or(at.mask.as_ref()))
-            {
-                let on = GateWeights::new(weights, id, gate);
-                on.subtract_outputs(adjoint.on_block(MASKS, products.clone()));
-                for product in gate.products.iter().rev() {
-                    segment -= 1;
-                    on.spread_left(product, &[&point.left(segment)], &mut adjoint);
-                    on.spread_right(product, &point.right(segment), &mut adjoint);
-                }
-            }
-            if let Source::Sum(sum) = &tensor.source {
-                adjoint.push_back(id, sum, &Facts::default());
+impl TapeClaim {
+    /// Adds the weights that one tensor's rule puts on masks. [`Self::weigh_products`] has the rest.
+    pub(super) fn weigh_masks(&self, id: TensorId, tensor: &Tensor, adjoint: &mut Adjoint) {
+        let (Self { weights, point, .. }, first) = (self, self.first_segments[id.0]);
+        if let Some([a, b]) = pointwise_factors(id, &tensor.source)
+            && [a, b, id].into_iter().any(|it| adjoint.matters(it))
+        {
+            let (rows, on_b) = (weights.entries(id, tensor.len), point.right(first));
+            let tiles = rows.tiles.iter().zip(point.left(first).tiles).map(|(&rule, left)| rule * left).collect();
+            let on_a = Outer { tiles, within_tile: self.both.view(), len: tensor.len };
+            let mut terms = vec![(a, &on_a), (b, &on_b)];
+            terms.extend((!matches!(tensor.source, Source::Inverses(_))).then_some((id, &rows)));
+            for terms in terms.chunk_by(|x, y| x.0 == y.0) {
+                let outers = Vec::from_iter(terms.iter().map(|&(_, outer)| outer));
+                adjoint.on(terms[0].0).into_iter().for_each(|out| add_outers(out, &outers));
             }
         }
-        Functional { blocks: adjoint.into_blocks(), constant }
+        if let Some(gate) = matrix_factors(&tensor.source) {
+            let on = GateWeights::new(weights, id, gate);
+            for (product, segment) in gate.products.iter().zip(first..) {
+                on.spread_left(product, &[&point.left(segment)], adjoint);
+                on.spread_right(product, &point.right(segment), adjoint);
+            }
+        }
+    }
+
+    /// Adds the weights on a tensor's products of masks.
+    pub(super) fn weigh_products(&self, id: TensorId, gate: &Gate, out: ViewMut) {
+        GateWeights::new(&self.weights, id, gate).subtract_outputs(out);
+    }
+
+    /// The part of the linear terms that is on no mask.
+    pub(super) fn constant(&self, circuit: &Circuit) -> Ext {
+        let rules = TapeRules(circuit);
+        let inverses = rules.tensors().filter(|(_, source)| matches!(source, Source::Inverses(_)));
+        inverses.map(|(id, _)| -total(self.weights.entries(id, circuit[id].len).write_out().view())).sum()
     }
 }

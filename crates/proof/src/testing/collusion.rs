@@ -9,7 +9,7 @@ use qm_primitives::{SMALL_CREW, Word, Words};
 use super::Conduct;
 use crate::Prover;
 use crate::prover::Argued;
-use crate::vector::{Ext, coordinates, elements};
+use crate::vector::{Ext, Vector, coordinates, elements};
 use crate::verifier::Proof;
 
 /// Changes the values of a gate. All later gates are worked out from the changed values.
@@ -18,11 +18,16 @@ pub type Tamper<'a> = &'a mut dyn FnMut(TensorId, &mut [Word]);
 /// Finishes a proof, true or not, and checks no other member.
 pub(super) async fn persist(prover: &mut Prover<'_>, mut argued: Argued, conduct: Conduct) -> Result<Proof, Fault> {
     let (params, mut shares) = (prover.setting.params, prover.respond(&argued).await?);
+    let first: Vec<_> = argued.instance.crew.iter().take(SMALL_CREW).collect();
+    let value: Ext = elements(&argued.values(&shares)).zip(lagrange(&first, Word::ZERO)).map(|(a, b)| a * b).sum();
+    if conduct == Conduct::Glib
+        && let Some((weights, sum)) = &mut argued.reduced.claim
+    {
+        *weights = Vector::combination(params.width(), &[*sum * value.inverse()], &[weights.view()]);
+    }
     if conduct == Conduct::Persistent
         && let Some((weights, sum)) = &argued.reduced.claim
     {
-        let first: Vec<_> = argued.instance.crew.iter().take(SMALL_CREW).collect();
-        let value: Ext = elements(&argued.values(&shares)).zip(lagrange(&first, Word::ZERO)).map(|(a, b)| a * b).sum();
         let bend = (*sum - value) * weights.view().get(0).inverse();
         for share in &mut shares {
             let mut words = share.to_vec();

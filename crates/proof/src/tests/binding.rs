@@ -6,8 +6,6 @@ use rayon::prelude::*;
 
 use super::*;
 use crate::claim::Claim;
-use crate::layout::Layout;
-use crate::rules::TapeRules;
 use crate::{Parent, Rejected, Roots, Setting, SlotCommitments, SlotStatement, Stock};
 
 /// Keeps the proofs short, as every byte is tried.
@@ -73,7 +71,17 @@ fn a_slot_proof_cannot_be_moved_and_its_first_challenge_covers_the_whole_stateme
 
     let (packets, other_outcomes, public) = (bump(&play.packets), bump(&outcomes), [bump(&play.public[0])]);
     let unread = [play.public[0].clone(), Words::default()];
+    let retagged = |roots: &Roots| {
+        let mut roots = roots.clone();
+        roots.stated.iter_mut().for_each(|stated| stated.tag = bump(&stated.tag));
+        roots
+    };
+    let made = [&play.tape.proved, &play.sheet.proved, &play.parent.tape.as_ref().unwrap().proved];
+    let [tape, sheet, parent] = &made.map(|made| retagged(&made.roots));
     let statements = [
+        SlotStatement { tape, ..statement },
+        SlotStatement { sheet, ..statement },
+        SlotStatement { parent: Parent::Run(parent), ..statement },
         SlotStatement { job: JobId(99), ..statement },
         SlotStatement { provers: nodes(&[0, 3, 6]), ..statement },
         SlotStatement { slot: 2, ..statement },
@@ -115,21 +123,47 @@ fn a_slot_proof_cannot_be_moved_and_its_first_challenge_covers_the_whole_stateme
 #[test]
 fn each_challenge_covers_every_message_before_it() {
     let world = world(SMALL);
-    let tape = world.make_tape(NodeSet::ALL).unwrap();
-    let instance = world.setting().making(Stock::Tape, tape.job, &tape.proved.roots).unwrap();
-    let rules = TapeRules { circuit: &world.circuit, layout: &Layout::of(&world.circuit) };
-    let queries = |changed: usize| {
-        let message = |at: usize, len| Words::from(vec![Word::from_bool(at == changed); 4 * len]);
-        let mut claim = Claim::new(&instance, &rules, &[Digest([u8::from(changed == 1); 32])]).unwrap();
-        claim.product_arities().into_iter().for_each(|arity| _ = claim.round(arity, &message(2, 2 * arity - 2)));
-        claim.publish(&rules, &message(3, SMALL.tile()));
-        claim.round(2, &message(4, 2));
-        let mut reduced = claim.finish(Default::default(), &message(5, 2));
-        reduced.member_weights(&message(6, 3));
-        reduced.after_response(&message(7, SMALL.row()));
-        reduced.queries(&SMALL, u32::from(changed == 8))
+    with_slot(&world, |_, _, instance, rules| {
+        let queries = |changed: usize| {
+            let message = |at: usize, len| Words::from(vec![Word::from_bool(at == changed); 4 * len]);
+            let mut claim = Claim::new(instance, rules, &[Digest([u8::from(changed == 1); 32])]).unwrap();
+            claim
+                .folding
+                .tiling
+                .arities()
+                .into_iter()
+                .for_each(|arity| _ = claim.folding.round(arity, &message(2, 2 * arity - 2)));
+            claim.publish(rules, &message(3, SMALL.tile()));
+            claim.folding.round(2, &message(4, 2));
+            let mut reduced = claim.finish(Default::default(), &message(5, 2));
+            reduced.member_weights(&message(6, 3));
+            reduced.after_response(&message(7, SMALL.row()));
+            reduced.queries(&SMALL, u32::from(changed == 8))
+        };
+        assert_eq!((1..=8).find(|&changed| queries(changed) == queries(0)), None);
+    });
+}
+
+#[test]
+fn each_challenge_of_a_tape_covers_its_first_roots_and_every_word_before_it_and_the_ledger_names_its_claim() {
+    let world = world(SMALL);
+    let [tape, other] = [(); 2].map(|()| world.make_tape(NodeSet::ALL).unwrap());
+    let (setting, roots, words) = (world.setting(), &tape.proved.roots, tape.words.0.last().unwrap());
+    // The weight on the fold pad has the last challenge in it.
+    let last_challenge = |roots: &Roots, words: &[Word]| {
+        let claim = crate::rules::TapeRules(&world.circuit).claim(setting.tape_folding(roots), words);
+        claim.map(|claim| claim.on_pads.view().get(0))
     };
-    assert_eq!((1..=8).find(|&changed| queries(changed) == queries(0)), None);
+    let honest = last_challenge(roots, words).unwrap();
+    assert_ne!(last_challenge(&other.proved.roots, words).unwrap(), honest);
+    for at in 0..words.len() {
+        let mut changed = words.to_vec();
+        changed[at] += Word::ONE;
+        assert_ne!(last_challenge(roots, &changed).unwrap(), honest, "word {at}");
+        assert_eq!(setting.tape_claim(roots, &changed).err(), Some(Rejected::Roots));
+        assert_eq!(last_challenge(roots, &words[..at]), Err(Rejected::Malformed));
+    }
+    assert_eq!(last_challenge(roots, &[words, &[Word::ZERO][..]].concat()), Err(Rejected::Malformed));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::claim::{KIT_ROWS, Reduced};
 use crate::commitment::{Block, Opening, SALT, Shape};
 use crate::evidence::{BrokenPledge, Pledge};
 use crate::layout::Layout;
-use crate::prover::Argued;
+use crate::tag::BLINDER;
 use crate::vector::{DEGREE, flatten};
 use crate::{Evidence, Holding, Prover, Rejected, Stock, replay_tape};
 
@@ -29,7 +29,7 @@ fn broken_pledge(world: &World) -> BrokenPledge {
     *broken
 }
 
-/// Makes a sheet in which `liars` commit to a wrong pad.
+/// Makes a sheet in which `liars` commit to a wrong pad. Gives its roots, and its columns as the proof of a join.
 async fn wrong_sheet(
     world: World,
     mut link: Link,
@@ -40,12 +40,10 @@ async fn wrong_sheet(
     pads[0] += Word::from_bool(liars.contains(link.me()));
     let (setting, job, accuse) = (world.setting(), link.job(), |evidence| world.accused.lock().unwrap().push(evidence));
     let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse, leaves: Vec::new() };
-    let committed = prover.commit_stock(Holding::Sheet(0, &pads, &prss).blocks(&setting), 4).await?;
-    let roots = setting.first_roots(Stock::Sheet(0), job, committed.seats);
-    let instance = setting.making(Stock::Sheet(0), job, &roots)?;
-    let reduced = Reduced::without_rules(&instance, &committed.kits);
-    let argued = Argued { instance, blocks: committed.blocks, kits: committed.kits, messages: Vec::new(), reduced };
-    Ok((roots, encode(&conduct.conclude(&mut prover, argued).await?)))
+    let (made, mut argued) = prover.tag_sheet(0, Holding::Sheet(0, &pads, &prss).blocks(&setting)).await?;
+    argued.instance = setting.join(Stock::Sheet(0), job, made.roots.makers(), &made.roots, &made.roots)?;
+    argued.reduced = Reduced::without_rules(&argued.instance, &argued.kits);
+    Ok((made.roots, encode(&conduct.conclude(&mut prover, argued).await?)))
 }
 
 /// Has every node respond with the share that nodes 0, 1 and 2 imply. They are polled first.
@@ -80,13 +78,13 @@ fn a_node_that_commits_to_a_wrong_share_is_convicted_however_it_responds() {
 }
 
 #[test]
-fn commitments_that_do_not_agree_are_refused_even_if_all_collude() {
+fn a_join_whose_commitments_do_not_agree_is_refused_even_if_all_collude() {
     let world = with_true_responses(&world(SMALL));
     for liars in [nodes(&[6]), nodes(&[4, 5, 6])] {
         let job = world.next_job();
         let (roots, proof) =
             world.work(job, NodeSet::ALL, |world, link| wrong_sheet(world, link, liars, Conduct::Persistent)).unwrap();
-        let refusal = world.setting().verify_making(Stock::Sheet(0), job, &roots, &proof);
+        let refusal = world.setting().verify_join(Stock::Sheet(0), job, NodeSet::ALL, &roots, &roots, &proof);
         assert_eq!(refusal, Err(Rejected::Consistency(liars.iter().next().unwrap())));
     }
 }
@@ -176,17 +174,15 @@ fn a_void_tapes_seeds_convict_the_sender_of_any_wrong_message_of_degree_four_and
         evidence.iter().map(|evidence| evidence.verify(committee, &making).unwrap()).collect::<NodeSet>()
     });
     let verdicts: Vec<_> = verdicts.collect();
-    // The messages after the folded `X` have degree two: two or more rounds over the rows, and the response.
-    let tape = honest.make_tape(crew.members).unwrap();
-    let instance = honest.setting().making(Stock::Tape, tape.job, &tape.proved.roots).unwrap();
-    let later = crate::sumcheck::arities(instance.rows(), crate::sumcheck::MAX_ARITY - 1).len() + 3;
-    assert_eq!(verdicts, [vec![liar; messages - later], vec![NodeSet::EMPTY; later + 1]].concat());
+    // The last is the response, which has the outcome masks in it, and so does not follow from the seeds.
+    assert_eq!(verdicts, [vec![liar; messages - 1], vec![NodeSet::EMPTY; 2]].concat());
 }
 
 /// The evidence against a prover of a slot, if all its words were zero.
 fn blank_evidence(params: &Params, circuit: &qm_circuit::Circuit, like: &BrokenPledge) -> BrokenPledge {
     let Layout { masks, state, pads, words, .. } = Layout::of(circuit);
-    let secret = [masks, state, pads, state].map(|words| Shape::secret(params, words));
+    let masks = masks + crate::Setting { venue: Default::default(), params: *params, circuit }.tape_pads();
+    let secret = [masks, state + BLINDER, pads + BLINDER, state + BLINDER].map(|words| Shape::secret(params, words));
     let kit = Shape { rows: KIT_ROWS as u32, secret: true };
     let shapes = [&secret[..], &[kit], &[words, state, state].map(|words| Shape::public(params, words))].concat();
     let zeros = |len: usize| Words::from(vec![Word::ZERO; len]);

@@ -6,16 +6,38 @@ use qm_mpc::{Fault, JobId, Pair, Stream, TapeWords};
 
 use super::honest::{cheated, verify_public_outcome};
 use super::*;
-use crate::{Rejected, Stock};
+use crate::{Prover, Rejected};
 
 const PROVERS: [usize; 3] = [1, 4, 6];
 
 /// Checks that `run` cannot be passed off as the run of `play`.
 #[track_caller]
-fn cannot_be_proved(world: &World, play: &Play, run: &RunWords) {
+pub fn cannot_be_proved(world: &World, play: &Play, run: &RunWords) {
     assert!(matches!(world.prove_slot(nodes(&PROVERS), play, run, Conduct::Honest), Err(Fault::Spoilt(_))));
     let proving = world.prove_slot(nodes(&PROVERS), play, run, Conduct::Persistent).unwrap();
     assert_eq!(world.verify_slot(play, &run.outcomes(), &proving), Err(Rejected::Response));
+}
+
+/// The verdict on a slot whose tape has these `corrections`, if all collude. Honest makers must come to the same.
+#[track_caller]
+fn verdict_on_tape(world: &World, job: JobId, corrections: &TapeWords) -> Result<(), Rejected> {
+    let makers = nodes(&[0, 1, 2, 3, 4]);
+    let is_right = world.work(job, makers, |world, mut link| {
+        let (tape, prss) =
+            (world.dealer.expand(link.me(), &world.circuit, job, corrections), world.prss(link.me(), job));
+        async move {
+            let mut prover =
+                Prover { setting: world.setting(), link: &mut link, prss: &prss, accuse: &drop, leaves: Vec::new() };
+            Ok(prover.fold_tape(tape.shares()).await?.is_right)
+        }
+    });
+    let (tape, sheet) = (world.forge_tape(job, makers, corrections).unwrap(), world.make_sheet(makers, 0).unwrap());
+    let parent = State { words: Word::zero_vec(world.circuit.carry_len()).into(), tape: None };
+    let packets = world.dealer.packets(&world.circuit, 0, &words(&[-4, 30, 4, 5, -9, 11]));
+    let verdict =
+        world.verdict_on_tape(&Play { tape, sheet, parent, packets, public: vec![words(&[1, 2, 3]).into()] }).unwrap();
+    assert_eq!(is_right, Ok(verdict.is_ok()));
+    verdict
 }
 
 #[test]
@@ -66,8 +88,7 @@ fn errors_in_two_products_of_masks_with_the_same_weights_on_their_rows_do_not_ca
         let mut words = honest.0[0].to_vec();
         words[up] += Word::ONE;
         words[down] -= Word::ONE;
-        let tape = world.prove_tape(job, NodeSet::ALL, &TapeWords(vec![words.into()]), Conduct::Persistent).unwrap();
-        let verdict = world.setting().verify_making(Stock::Tape, job, &tape.proved.roots, &tape.proved.proof);
+        let verdict = verdict_on_tape(&world, job, &TapeWords(vec![words.into()]));
         assert_eq!(verdict, if up == down { Ok(()) } else { Err(Rejected::Response) }, "{up} and {down}");
     }
 }
@@ -154,10 +175,7 @@ fn colluders_cannot_choose_a_non_bit_a_zero_unit_a_wrong_monomial_or_a_wrong_pro
     let world = world(SMALL);
     let job = world.next_job();
     let honest = world.dealer.make_tape(&world.circuit, job).unwrap();
-    let verify = |words: &TapeWords| {
-        let tape = world.prove_tape(job, nodes(&[0, 1, 2, 3, 4]), words, Conduct::Persistent).unwrap();
-        world.setting().verify_making(Stock::Tape, job, &tape.proved.roots, &tape.proved.proof)
-    };
+    let verify = |words: &TapeWords| verdict_on_tape(&world, job, words);
     assert_eq!(verify(&honest), Ok(()));
     // Each correction sets one committed word. This tries the first and the last of each tensor.
     let (circuit, mut places) = (&world.circuit, Vec::new());
@@ -193,8 +211,7 @@ fn a_unit_that_is_zero_has_no_inverse_to_commit_to() {
     };
     let words = Dealer::new(1, SENDERS + 1).make_tape(&circuit, JobId(1)).unwrap();
     let world = World::new(Dealer::with_tweak(1, SENDERS + 1, Arc::new(zeroed)), circuit, SMALL);
-    let tape = world.prove_tape(JobId(1), NodeSet::ALL, &words, Conduct::Persistent).unwrap().proved;
-    assert_eq!(world.setting().verify_making(Stock::Tape, JobId(1), &tape.roots, &tape.proof), Err(Rejected::Response));
+    assert_eq!(verdict_on_tape(&world, world.next_job(), &words), Err(Rejected::Response));
 }
 
 #[test]

@@ -5,24 +5,22 @@
 //! Roots and paths are left out of the view. They are hashes of salted columns, and the salts too come from that key.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Mutex;
 
 use p3_field::batch_multiplicative_inverse;
 use qm_circuit::{Builder, Circuit, Quadratic, Role, Secret, Source, TensorId};
-use qm_mpc::{BLINDER_WORDS, JobId, Label, Pair, Stream};
+use qm_mpc::{BLINDER_WORDS, Fault, JobId, Label, Link, Pair, Stream};
 use rayon::prelude::*;
 
 use super::algebra::Span;
 use super::*;
-use crate::claim::Claim;
-use crate::layout::Layout;
+use crate::commitment::{Opening, Shape};
 use crate::rules::TapeRules;
-use crate::testing::MadeTape;
+use crate::testing::{MadeSheet, MadeTape};
 use crate::transcript::FROZEN_VENUE;
 use crate::vector::DEGREE;
-use crate::verifier::{Proof, SlotProof};
-use crate::{Setting, Stock};
+use crate::verifier::SlotProof;
+use crate::{Roots, Stock};
 
 /// The state's masks are opened three times: with their tape, with their slot, and with the next slot.
 const TINY: Params = Params { log_row: 6, log_blowup: 2, log_tile: 1, queries: 1, openings: 3 };
@@ -69,12 +67,46 @@ impl Seen {
     /// Each tape's folded `X`, and what its making opened to invert a unit. Later shares are not linear in these.
     fn early(&self) -> Vec<Word> {
         let of_tape = |tape: &MadeTape| {
-            // The messages end with the folded `X`, one round over the rows, and the round that takes in the pads.
-            let messages = borsh::from_slice::<Proof>(&tape.proved.proof).unwrap().messages;
-            [messages[messages.len() - 3].to_vec(), batch_multiplicative_inverse(&tape.words.0[0][..2])].concat()
+            let claim = tape.words.0.last().unwrap();
+            [&claim[claim.len() - DEGREE * TINY.tile()..], &batch_multiplicative_inverse(&tape.words.0[0][..2])]
+                .concat()
         };
         self.slots.iter().flat_map(|(play, _)| of_tape(&play.tape)).collect()
     }
+}
+
+/// Has five nodes make something, and gives it with the columns that the first three showed the others.
+fn watch_making<T, F>(
+    world: &World,
+    stock: Stock,
+    roots: impl Fn(&T) -> &Roots,
+    program: impl Fn(World, Link) -> F,
+) -> (T, Vec<Word>)
+where
+    T: std::fmt::Debug + PartialEq + Send + 'static,
+    F: Future<Output = Result<T, Fault>> + Send + 'static,
+{
+    let (job, last_said) = (world.next_job(), Arc::new(Mutex::new(BTreeMap::new())));
+    let made = world.work(job, nodes(&[0, 1, 2, 3, 4]), |world, mut link| {
+        let (me, last_said) = (link.me(), last_said.clone());
+        link.garble(Box::new(move |bytes| {
+            last_said.lock().unwrap().insert(me, bytes.clone());
+            bytes
+        }));
+        program(world, link)
+    });
+    let (made, mut columns) = (made.unwrap(), Vec::new());
+    let blocks = world.setting().making(stock, job, roots(&made)).unwrap().blocks;
+    for bytes in last_said.lock().unwrap().values().take(3) {
+        let mut bytes = &bytes[size_of::<qm_primitives::Signature>()..];
+        for shape in blocks.iter().map(|held| held.shape).chain([Shape { rows: DEGREE as u32, secret: true }]) {
+            let (cap, query) = Opening::lengths(&TINY, shape.rows() + shape.salt());
+            let [cap, queries] = [cap, query * TINY.queries()].map(|len| bytes.split_off(..len).unwrap());
+            columns.extend(Opening::read(&TINY, shape, cap, queries).unwrap().columns.iter());
+        }
+        assert!(bytes.is_empty());
+    }
+    (made, columns)
 }
 
 /// A venue whose missing key can be changed.
@@ -108,23 +140,24 @@ impl Laboratory {
         world.wire = Arc::new(move |_, _, shares| log.lock().unwrap().extend_from_slice(shares));
         world.venue = FROZEN_VENUE;
         let (mut seen, mut state) = (Seen::default(), State { words: words(&[5, 2, 3]).into(), tape: None });
-        let mut record = |job, proof: Proof| {
-            let columns =
-                proof.openings.iter().flat_map(|block| &block.first).flat_map(|opening| opening.columns.iter());
-            seen.view.insert(job, sent.lock().unwrap().drain(..).chain(columns.copied()).collect());
-        };
-        let (makers, mut packets) = (nodes(&[0, 1, 2, 3, 4]), Vec::new());
+        let mut record =
+            |job, columns: Vec<Word>| seen.view.insert(job, sent.lock().unwrap().drain(..).chain(columns).collect());
+        let mut packets = Vec::new();
         for (slot, crew) in [(0, nodes(&[0, 1, 2])), (1, nodes(&[1, 3, 4]))] {
-            let tape = world.make_tape(makers).unwrap();
-            record(tape.job, borsh::from_slice(&tape.proved.proof).unwrap());
-            let sheet = world.make_sheet(makers, slot).unwrap();
-            record(sheet.job, borsh::from_slice(&sheet.proved.proof).unwrap());
+            let (tape, columns) =
+                watch_making(&world, Stock::Tape, |it: &MadeTape| &it.proved.roots, World::tape_program);
+            record(tape.job, columns);
+            let program = |world: World, link| world.sheet_program(link, slot);
+            let (sheet, columns) = watch_making(&world, Stock::Sheet(slot), |it: &MadeSheet| &it.proved.roots, program);
+            record(sheet.job, columns);
             let sealed = self.dealer.packets(&self.circuit, slot, &words(&orders[slot as usize]));
             packets.extend_from_slice(&sealed);
             let play = Play { tape, sheet, parent: state, packets: sealed, public: Vec::new() };
             let run = world.run(crew, &play).unwrap();
             let proving = world.prove_slot(crew, &play, &run, Conduct::Honest).unwrap();
-            record(proving.job, borsh::from_slice::<SlotProof>(&proving.proved.proof).unwrap().proof);
+            let blocks = borsh::from_slice::<SlotProof>(&proving.proved.proof).unwrap().proof.openings;
+            let openings = blocks.iter().flat_map(|block| &block.first);
+            record(proving.job, openings.flat_map(|opening| opening.columns.to_vec()).collect());
             state = play.state_after(&run);
             seen.slots.push((play, run));
         }
@@ -165,8 +198,8 @@ impl Laboratory {
     }
 
     /// What a word of the missing key is for, if the view is linear in it once the masks are set.
-    fn kind(&self, (stream, index): Knob, tapes: [JobId; 2], fold_pad: &Range<usize>) -> Option<&'static str> {
-        let (plane, at) = (index / TINY.width(), index % TINY.width());
+    fn kind(&self, (stream, index): Knob) -> Option<&'static str> {
+        let (plane, tape_pads) = (index / TINY.width(), TapeRules(&self.circuit).tiling(&TINY).pads());
         Some(match stream {
             Stream::Zero(_, Label("sumcheck", _), _) => "zero in a sumcheck",
             Stream::Zero(..) => "zero in a making",
@@ -184,7 +217,9 @@ impl Laboratory {
                 "product mask"
             }
             Stream::Random(_, Label("kit", _)) if plane < DEGREE => "blinder row",
-            Stream::Random(job, Label("kit", _)) if tapes.contains(&job) && fold_pad.contains(&at) => "fold pad",
+            Stream::Random(_, Label("tape pads", _)) if index % tape_pads < TINY.tile() => "fold pad",
+            Stream::Random(_, Label("tape pads", _)) => "pad of a tape's message",
+            Stream::Random(_, Label("tag blinder", _)) => "tag blinder",
             Stream::Random(_, Label("kit", _)) => "pad row",
             _ => return None,
         })
@@ -262,12 +297,7 @@ fn two_nodes_see_the_same_for_other_orders_but_not_if_any_kind_of_mask_is_remove
     let target = laboratory.watch(ORDERS, &Shifts::new());
     let drawn: Vec<_> = laboratory.shifts.lock().unwrap().keys().copied().collect();
     let tapes = [0, 1].map(|slot| target.slots[slot].0.tape.job);
-    let (circuit, tape) = (&*laboratory.circuit, &target.slots[0].0.tape);
-    let instance = Setting { venue: FROZEN_VENUE, params: TINY, circuit }
-        .making(Stock::Tape, tape.job, &tape.proved.roots)
-        .unwrap();
-    let fold_pad = Claim::new(&instance, &TapeRules { circuit, layout: &Layout::of(circuit) }, &[]).unwrap().fold_pad;
-    let kind = |knob: &Knob| laboratory.kind(*knob, tapes, &fold_pad);
+    let kind = |knob: &Knob| laboratory.kind(*knob);
     let mut shifts = laboratory.match_words(&target);
 
     let early = |shifts: &Shifts| laboratory.watch(OTHER_ORDERS, shifts).early();
@@ -284,7 +314,7 @@ fn two_nodes_see_the_same_for_other_orders_but_not_if_any_kind_of_mask_is_remove
 
     let base = laboratory.watch(OTHER_ORDERS, &shifts);
     let (effects, wanted) = (effects(&shifts, &base, &knobs), gap(&target.all(), &base.all()));
-    shifts.extend(solve_with_every_kind(&effects, &wanted, &kind, 8));
+    shifts.extend(solve_with_every_kind(&effects, &wanted, &kind, 10));
     assert!(laboratory.watch(OTHER_ORDERS, &shifts).all() == target.all());
 
     // One word less of padding is the same as one column too many.

@@ -4,11 +4,11 @@ use std::fmt::Debug;
 
 use qm_mpc::testing::Network;
 use qm_mpc::{Crew, Fault, Header, Inquiry, JobId, Kind, Link, Mode, Part, Session, Setup, Unproven, point};
-use qm_primitives::Digest;
+use qm_primitives::{Digest, encode};
 
 use super::showing::{false_opening, no_bit_turns_it_true, no_column_turns_it_true, turned_on};
 use super::*;
-use crate::{Holding, Prover, Stock};
+use crate::{Holding, ProvedStock, Prover, Stock};
 
 /// What is left of a guarded job whose members all fall silent when they have asked for the permit.
 struct Abandoned {
@@ -109,7 +109,8 @@ fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_th
             let mut blocks = holding.blocks(&setting);
             // A wrong salt shows in no share.
             blocks[0].salts.iter_mut().for_each(|salt| *salt += Word::from_bool(liars.contains(me)));
-            prover.join_with(holding, blocks, &sheet.proved.roots).await
+            let (roots, argued) = prover.argue_join(holding, blocks, &sheet.proved.roots).await?;
+            Ok(ProvedStock { roots, proof: encode(&prover.conclude(argued).await?) })
         }
     };
     let honest = |link| join(link, NodeSet::EMPTY);

@@ -7,10 +7,8 @@ use qm_mpc::{Crew, Fault, JobId, Link, point};
 use qm_primitives::encode;
 
 use super::*;
-use crate::claim::Reduced;
 use crate::commitment::Block;
-use crate::prover::Argued;
-use crate::vector::DEGREE;
+use crate::testing::{MadeSheet, MadeTape};
 use crate::{Holding, ProvedStock, Prover, Rejected, Stock};
 
 /// A message is cut into this many, and changed where they meet.
@@ -142,14 +140,31 @@ fn two_provers_cannot_get_the_third_to_sign_a_false_slot_proof() {
     }
 }
 
-async fn make_tape(world: World, mut link: Link, conduct: Conduct) -> Result<ProvedStock, Fault> {
+/// A making is true if its own proof verifies, and so does that of a slot by its honest makers.
+fn verify_stock(world: &World, play: &Play, honest: NodeSet) -> Result<(), Rejected> {
+    let Play { tape, sheet, .. } = play;
+    world.setting().verify_making(Stock::Tape, tape.job, &tape.proved.roots, &tape.proved.proof)?;
+    world.setting().verify_making(Stock::Sheet(0), sheet.job, &sheet.proved.roots, &sheet.proved.proof)?;
+    let run = honest_run(world, play);
+    world.verify_slot(play, &run.outcomes(), &world.prove_slot(honest, play, &run, Conduct::Careless).unwrap())
+}
+
+async fn make_tape(world: World, mut link: Link, conduct: Conduct) -> Result<MadeTape, Fault> {
+    if conduct == Conduct::Honest {
+        return world.tape_program(link).await;
+    }
     let (prss, outcomes) =
         (world.prss(link.me(), link.job()), world.dealer.outcome_shares(link.me(), &world.circuit, link.job()));
     let tape = qm_mpc::make_tape(&mut link, &world.circuit, &prss, outcomes).await?;
     let mut prover =
         Prover { setting: world.setting(), link: &mut link, prss: &prss, accuse: &drop, leaves: Vec::new() };
-    let (roots, argued) = prover.argue_tape(tape.shares()).await?;
-    Ok(ProvedStock { roots, proof: encode(&conduct.conclude(&mut prover, argued).await?) })
+    let folded = prover.fold_tape(tape.shares()).await?;
+    conduct.conclude(&mut prover, folded.argued).await?;
+    Ok(MadeTape {
+        job: link.job(),
+        words: tape.with_claim(folded.claim).shares().words().clone(),
+        proved: folded.proved,
+    })
 }
 
 #[test]
@@ -157,8 +172,8 @@ fn two_makers_cannot_get_the_others_to_sign_a_false_tape() {
     let (world, makers) = (world(SMALL), nodes(&[0, 1, 2, 3, 4]));
     let lists = openings_in(&world, |world| world.make_tape(makers));
     let program = |link, conduct| make_tape(world.clone(), link, conduct);
-    let verify = |job, tape: ProvedStock| world.setting().verify_making(Stock::Tape, job, &tape.roots, &tape.proof);
-    // The verifier reads the first liar's columns from the proof, and works out the second's from the first three.
+    let play = play(&world, NodeSet::ALL, 0, opening());
+    let verify = |_, tape| verify_stock(&world, &Play { tape, ..play.clone() }, nodes(&[0, 2, 3]));
     signs_only_true_proofs(&world, (makers, nodes(&[1, 4])), lists, program, verify);
 }
 
@@ -170,37 +185,33 @@ async fn make_sheet(
     mut link: Link,
     conduct: Conduct,
     (spoil, responds_truly): (Spoil, bool),
-) -> Result<ProvedStock, Fault> {
+) -> Result<MadeSheet, Fault> {
+    if conduct == Conduct::Honest {
+        return world.sheet_program(link, 0).await;
+    }
     let (setting, job) = (world.setting(), link.job());
     let (prss, pads) = (world.prss(link.me(), job), world.pads(link.me(), 0));
-    let true_blocks = || Holding::Sheet(0, &pads, &prss).blocks(&setting);
-    let mut blocks = true_blocks();
-    if conduct != Conduct::Honest {
-        spoil(&mut blocks[0]);
-    }
+    let true_block = || Holding::Sheet(0, &pads, &prss).blocks(&setting).remove(0);
+    let mut block = true_block();
+    spoil(&mut block);
     let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &drop, leaves: Vec::new() };
-    let committed = prover.commit_stock(blocks, DEGREE).await?;
-    let roots = setting.first_roots(Stock::Sheet(0), job, committed.seats);
-    let instance = setting.making(Stock::Sheet(0), job, &roots)?;
-    let reduced = Reduced::without_rules(&instance, &committed.kits);
-    let mut argued = Argued { instance, blocks: committed.blocks, kits: committed.kits, messages: Vec::new(), reduced };
-    if conduct == Conduct::Honest || !responds_truly {
-        return Ok(ProvedStock { roots, proof: encode(&conduct.conclude(&mut prover, argued).await?) });
-    }
-    let spoilt = std::mem::replace(&mut argued.blocks[0].block, true_blocks().remove(0));
+    let (roots, instance, mut committed) = prover.commit_first(Stock::Sheet(0), vec![block]).await?;
+    let spoilt = responds_truly.then(|| std::mem::replace(&mut committed.blocks[0].block, true_block()));
+    prover.link.open(crate::vector::flatten([committed.tag(&setting.params, &roots)])).await?;
+    let mut argued = committed.argue(instance);
     let shares = prover.respond(&argued).await?;
-    argued.blocks[0].block = spoilt;
+    spoilt.into_iter().for_each(|spoilt| argued.blocks[0].block = spoilt);
     let drawn = argued.draw(&shares, 0);
-    let shown = prover.show(&argued, &shares, drawn).await?;
-    Ok(ProvedStock { roots, proof: encode(&argued.into_proof(shown)) })
+    prover.show(&argued, &shares, drawn).await?;
+    Ok(MadeSheet { job, slot: 0, proved: ProvedStock { roots, proof: Vec::new() } })
 }
 
-/// A join is this very proof, on earlier roots.
+/// A join makes these very checks, on earlier roots.
 #[test]
 fn two_makers_cannot_get_the_others_to_sign_a_false_sheet_whatever_they_commit_to() {
     let (world, makers) = (world(SMALL), nodes(&[0, 1, 2, 3, 4]));
-    let verify =
-        |job, sheet: ProvedStock| world.setting().verify_making(Stock::Sheet(0), job, &sheet.roots, &sheet.proof);
+    let play = play(&world, NodeSet::ALL, 0, opening());
+    let verify = |liars, sheet| verify_stock(&world, &Play { sheet, ..play.clone() }, makers - liars);
     let spoils: [(Spoil, bool); 3] = [
         (|block| block.words[0] += Word::ONE, false),
         (|block| block.padding[0] += Word::ONE, false),
@@ -215,9 +226,31 @@ fn two_makers_cannot_get_the_others_to_sign_a_false_sheet_whatever_they_commit_t
             let program = |link, conduct| make_sheet(world.clone(), link, conduct, (spoil, responds_truly));
             let sheets = signed(&world, job, makers, liars, program);
             assert_eq!(sheets.len(), if is_harmless { 3 } else { 0 });
-            sheets.into_iter().for_each(|sheet| assert_eq!(verify(job, sheet), Ok(())));
+            sheets.into_iter().for_each(|sheet| assert_eq!(verify(liars, sheet), Ok(())));
         }
     }
     let program = |link, conduct| make_sheet(world.clone(), link, conduct, (|_| (), false));
-    signs_only_true_proofs(&world, (makers, nodes(&[1, 4])), 1, program, verify);
+    signs_only_true_proofs(&world, (makers, nodes(&[1, 4])), 2, program, |_, sheet| verify(nodes(&[1, 4]), sheet));
+}
+
+#[test]
+fn two_members_cannot_get_the_others_to_sign_a_false_join() {
+    let (world, crew) = (world(SMALL), nodes(&[0, 1, 2, 5, 6]));
+    let sheet = world.make_sheet(nodes(&[0, 1, 2, 3, 4]), 0).unwrap();
+    let program = |mut link: Link, conduct: Conduct| {
+        let (world, sheet) = (world.clone(), sheet.clone());
+        async move {
+            let (me, setting) = (link.me(), world.setting());
+            let (prss, pads, made) = (world.prss(me, link.job()), world.pads(me, 0), world.prss(me, sheet.job));
+            let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &drop, leaves: Vec::new() };
+            let holding = Holding::Sheet(0, &pads, &made);
+            let (roots, argued) = prover.argue_join(holding, holding.blocks(&setting), &sheet.proved.roots).await?;
+            Ok(ProvedStock { roots, proof: encode(&conduct.conclude(&mut prover, argued).await?) })
+        }
+    };
+    let verify = |job, joined: ProvedStock| {
+        world.setting().verify_join(Stock::Sheet(0), job, crew, &sheet.proved.roots, &joined.roots, &joined.proof)
+    };
+    // The verifier reads the first liar's columns from the proof, and works out the second's from the first three.
+    signs_only_true_proofs(&world, (crew, nodes(&[1, 6])), 1, program, verify);
 }

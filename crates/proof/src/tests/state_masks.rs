@@ -65,7 +65,7 @@ fn two_makers_that_chose_their_own_salts_neither_stop_the_opening_nor_have_an_ho
     let masks = open(&roots, &shares, NodeSet::ALL).masks;
     for cheat in nodes(&[0, 1]).iter() {
         let prss = world.dealer.node(cheat).prss(play.tape.job);
-        let mut block = Secret::StateMasks.block(&SMALL, &prss, state_masks(&world.circuit, &prss));
+        let mut block = Secret::StateMasks.tagged(&SMALL, &prss, &[&state_masks(&world.circuit, &prss)]);
         block.salts[0] += Word::ONE;
         shares[cheat.index()].salts = block.salts.to_vec().into();
         roots.seats[cheat.index()][1] = block.commit(&SMALL).root();

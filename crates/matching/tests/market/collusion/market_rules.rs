@@ -143,13 +143,14 @@ fn a_proof_cannot_be_moved_to_another_slot_or_venue() {
 fn a_tape_cannot_leave_the_next_run_a_wrong_product_of_masks() {
     let Venue { world, play, .. } = Venue::seal(&Facts::usual());
     let (tensors, mut words) = (&world.circuit.tensors, play.tape.words.clone());
+    words.0.pop();
     let before = tensors.iter().take_while(|tensor| !matches!(tensor.source, Source::MaskProducts(_)));
     let at: usize = before.filter(|it| matches!(it.source, Source::Bits | Source::Units)).map(|it| it.len).sum();
     let verdict = |words: &TapeWords| {
-        let made = world.prove_tape(play.tape.job, NodeSet::ALL, words, Conduct::Persistent).unwrap();
-        world.setting().verify_making(Stock::Tape, made.job, &made.proved.roots, &made.proved.proof)
+        let tape = world.forge_tape(play.tape.job, NodeSet::ALL, words).unwrap();
+        world.verdict_on_tape(&Play { tape, ..play.clone() }).unwrap()
     };
     assert_eq!(verdict(&words), Ok(()));
     words.0[0] = Words::from_iter((0..).zip(words.0[0].iter()).map(|(it, &word)| word + Word::from_bool(it == at)));
-    assert!(verdict(&words).is_err());
+    assert_eq!(verdict(&words), Err(Rejected::Response));
 }
