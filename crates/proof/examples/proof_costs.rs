@@ -1,4 +1,4 @@
-//! Makes and checks one slot's three proofs of the real market, and prints their sizes and what they take.
+//! Makes and checks one slot's tape, sheet and proof in the real market, and prints their sizes and what they take.
 //!
 //!     RAYON_NUM_THREADS=1 cargo run --release -p qm-proof --example proof_costs -- [TRADERS MAKERS ASSETS PEAK [LOG_ROW LOG_BLOWUP]]
 //!
@@ -22,11 +22,12 @@ use qm_proof::{Params, ParentState, Prover, SlotWitness, Stock, replay_tape};
 #[global_allocator]
 static ALLOCATOR: qm_alloc::Reusing = qm_alloc::Reusing::new();
 
-/// Milliseconds on the clock, and of this process's processor time where the system says.
+/// Milliseconds on the clock, and of this process's user time where the system says. System time is nearly all the
+/// first touch of memory, which a node pays for only once.
 fn timed<T>(work: impl FnOnce() -> T) -> (T, [f64; 2]) {
     let processor_ms = || {
         let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
-        10.0 * stat.split(' ').skip(13).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>()
+        10.0 * stat.split(' ').nth(13).and_then(|ticks| ticks.parse().ok()).unwrap_or(0.0)
     };
     let (start, used) = (Instant::now(), processor_ms());
     (work(), [start.elapsed().as_secs_f64() * 1e3, processor_ms() - used])
@@ -122,11 +123,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("sheet", &sheet.proved.proof, sheet_time.map(|ms| ms / 7.0)),
         ("slot", &proving.proved.proof, slot_time.map(|ms| ms / 3.0)),
     ];
+    let [of_tape, of_sheet, of_slot] = proofs.map(|(_, _, [_, cpu])| cpu);
+    let bytes: usize = proofs.iter().map(|(_, proof, _)| proof.len()).sum();
     println!("{:8}{:>10}{:>22}{:>22}", "", "bytes", "a node: ms, CPU ms", "verifier: ms, CPU ms");
     for ((name, proof, [wall, cpu]), (verdict, verifying)) in proofs.into_iter().zip(checks) {
         verdict?;
         println!("{name:8}{:10}{wall:14.0}{cpu:8.0}{:14.0}{:8.0}", proof.len(), verifying[0], verifying[1]);
     }
+    println!("In all: {bytes} bytes, and {:.0} CPU ms for the mean node.", of_tape + of_sheet + of_slot * 3.0 / 7.0);
     println!(
         "The sheet's time includes deriving the pads. Making the tape takes {:.0} CPU ms more.",
         bare_making[1] / 7.0

@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use qm_circuit::{Circuit, Known, Sum, TensorId};
+use qm_circuit::{Circuit, Known, Map, Sum, TensorId};
 
 use super::matrix::{Spread, add_spreads};
 use crate::vector::{Vector, View, ViewMut, add, planes_a_task};
@@ -47,6 +47,11 @@ impl<'a> Adjoint<'a> {
     /// Whether the weights on `tensor` are worked out.
     pub fn matters(&self, tensor: TensorId) -> bool {
         self.homes[tensor.0] != Home::Nowhere
+    }
+
+    /// Whether a tensor that is kept apart has been given any weight.
+    pub fn has_weight(&self, tensor: TensorId) -> bool {
+        self.apart[tensor.0].is_some() || self.waiting[tensor.0].as_ref().is_some_and(|spreads| !spreads.is_empty())
     }
 
     /// Adds to the weights on `tensor`.
@@ -105,12 +110,14 @@ impl<'a> Adjoint<'a> {
     /// Moves the weights on `id`, which is this `sum`, to its terms.
     pub fn push_back(&mut self, id: TensorId, sum: &Sum, known: &dyn Known) {
         let Some(weights) = self.take(id) else { return };
-        for (term, map) in &sum.terms {
-            let Some(out) = self.on(*term) else { continue };
-            let least = planes_a_task(weights.view().len().max(out[0].len()));
-            let mut planes = Vec::from_iter(weights.view().0.into_iter().zip(out));
-            map.add_each_transposed(known, &mut planes, least);
-        }
+        sum.terms.iter().for_each(|(term, map)| self.add_through(*term, &**map, known, weights.view()));
+    }
+
+    /// Adds to the weights on `term` what these `weights` on its image come to.
+    pub fn add_through(&mut self, term: TensorId, map: &dyn Map, known: &dyn Known, weights: View) {
+        let Some(out) = self.on(term) else { return };
+        let least = planes_a_task(weights.len().max(out[0].len()));
+        map.add_each_transposed(known, &mut Vec::from_iter(weights.0.into_iter().zip(out)), least);
     }
 
     fn unread(&mut self, tensor: TensorId) -> &mut Vec<Spread> {

@@ -38,8 +38,8 @@ pub struct Spread {
     rows: usize,
     c: Vector,
     cols: usize,
-    /// If `a` is a `u` that gates have in common, its seed. A tape's is not its slot's.
-    common: Option<Digest>,
+    /// If `a` is from a `u` that gates have in common: its seed, and the factor's rows and columns.
+    common: Option<(Digest, usize, usize)>,
 }
 
 /// The weights `u[b, i] * v[j]` on one gate's outputs.
@@ -49,7 +49,7 @@ pub struct GateWeights<'a> {
     /// `rows`, written out.
     u: OnceCell<Arc<Vector>>,
     v: Vector,
-    /// See [`Spread::common`].
+    /// The seed of `u`, if gates have it in common. A tape's is not its slot's.
     common: Option<Digest>,
 }
 
@@ -97,7 +97,7 @@ impl<'a> GateWeights<'a> {
             return add_outers(out, &[&self.rows.scaled(-v.get(0))]);
         }
         let c = (0..cols).map(|j| -v.get(j)).collect();
-        add_spreads(out, &[Spread { a: self.u().clone(), rows: self.rows.len, c, cols, common: None }]);
+        add_spreads(out, &[self.rows.spread_over(c, || self.u().clone())]);
     }
 
     /// `sum(u[b, i] * v[j] * outputs[b, i, j])`.
@@ -137,12 +137,20 @@ impl<'a> GateWeights<'a> {
         deinterleave(&sums, 1)
     }
 
-    /// Adds `u[b, i] * sum(weights[b, k])` to the weights on `left[b, i, k]`.
-    pub fn spread_left(&self, product: &Product, weights: &[&Outer], adjoint: &mut Adjoint) {
-        if adjoint.matters(product.left) {
-            let (a, c, common) = (self.u().clone(), written_out(weights), self.common);
-            adjoint.spread(product.left, Spread { a, rows: self.gate.rows, c, cols: product.inner, common });
+    /// Adds `u[b, i] * weights[b, k]` to the weights on `left[b, i, k]`.
+    pub fn spread_left(&self, product: &Product, weights: &Outer, adjoint: &mut Adjoint) {
+        let Gate { batch, rows, .. } = *self.gate;
+        if !adjoint.matters(product.left) {
+            return;
         }
+        let spread = if (rows, product.inner) == (1, 1) {
+            self.rows.entry_by_entry(weights)
+        } else if batch == 1 {
+            self.rows.spread_over(weights.write_out(), || self.u().clone())
+        } else {
+            Spread { a: self.u().clone(), rows, c: weights.write_out(), cols: product.inner, common: None }
+        };
+        adjoint.spread(product.left, Spread { common: self.common.map(|seed| (seed, rows, product.inner)), ..spread });
     }
 
     /// Adds `weights[b, k] * v[j]` to the weights on `right[b, k, j]`.
@@ -151,15 +159,34 @@ impl<'a> GateWeights<'a> {
             let weights = weights.scaled(self.v.view().get(0));
             adjoint.on(product.right).into_iter().for_each(|out| add_outers(out, &[&weights]));
         } else if adjoint.matters(product.right) {
-            let (a, c) = (weights.write_out().into(), self.v.clone());
-            adjoint.spread(product.right, Spread { a, rows: weights.len, c, cols: self.gate.cols, common: None });
+            adjoint.spread(product.right, weights.spread_over(self.v.clone(), || weights.write_out().into()));
         }
     }
 }
 
 impl Outer<'_> {
     pub fn write_out(&self) -> Vector {
-        written_out(&[self])
+        Vector::by_chunks(self.len, self.within_tile.len(), |tile, out| add_tile(out, tile, &[self]))
+    }
+
+    /// The weights `self[i] * c[k]`. `written_out` gives `self`, if that is needed.
+    fn spread_over(&self, c: Vector, written_out: impl FnOnce() -> Arc<Vector>) -> Spread {
+        let (size, cols) = (self.within_tile.len(), c.view().len());
+        if cols > NARROW || self.tiles.len() < 4 {
+            return Spread { a: written_out(), rows: self.len, c, cols, common: None };
+        }
+        // Long rows are the cheapest, so each tile of short ones is taken as one.
+        let (a, mut tile) = (Vector(self.within_tile.0.map(<[_]>::to_vec)).into(), Vector::zero(size * cols));
+        add_spreads(tile.view_mut(), &[Spread { a, rows: size, c, cols, common: None }]);
+        Spread::of_tiles(self.tiles.iter().copied().collect(), tile)
+    }
+
+    /// The weights `self[i] * other[i]`. Their tiles are equally long.
+    fn entry_by_entry(&self, other: &Outer) -> Spread {
+        let size = self.within_tile.len().min(self.len.max(1));
+        let mut tile = Vector::zero(size);
+        add_pointwise(tile.view_mut(), self.within_tile.slice(0..size), other.within_tile.slice(0..size));
+        Spread::of_tiles(self.tiles.iter().zip(&other.tiles).map(|(&a, &b)| a * b).collect(), tile)
     }
 
     /// The sum of the words under their weights.
@@ -195,11 +222,6 @@ pub fn add_outers(out: ViewMut, outers: &[&Outer]) {
     par_chunks(out, first.within_tile.len()).enumerate().for_each(|(tile, out)| add_tile(out, tile, outers));
 }
 
-/// The sum of one or more that are equally long.
-fn written_out(outers: &[&Outer]) -> Vector {
-    Vector::by_chunks(outers[0].len, outers[0].within_tile.len(), |tile, out| add_tile(out, tile, outers))
-}
-
 fn add_tile(out: ViewMut, tile: usize, outers: &[&Outer]) {
     let len = out[0].len();
     add_combination(out, outers.iter().map(|outer| (outer.tiles[tile], outer.within_tile.slice(0..len))));
@@ -218,6 +240,11 @@ pub fn add_pointwise(out: ViewMut, a: View, b: View) {
 }
 
 impl Spread {
+    /// The weights `tiles[t] * tile[c]`. The last tile may be cut short.
+    fn of_tiles(tiles: Vector, tile: Vector) -> Self {
+        Self { rows: tiles.view().len().max(1), a: tiles.into(), cols: tile.view().len(), c: tile, common: None }
+    }
+
     /// Whether it is so much smaller than what it stands for that it is worth keeping.
     pub fn is_compact(&self) -> bool {
         self.common.is_some() || self.rows.min(self.cols) >= Lanes::WIDTH
@@ -225,8 +252,7 @@ impl Spread {
 
     /// Puts it among others on the same tensor. Two that have the same `a` become one.
     pub fn join(self, others: &mut Vec<Self>) {
-        let is_like =
-            |other: &&mut Self| self.common.is_some() && (self.common, self.shape()) == (other.common, other.shape());
+        let is_like = |other: &&mut Self| self.common.is_some() && self.common == other.common;
         match others.iter_mut().find(is_like) {
             Some(other) => add(other.c.view_mut(), self.c.view()),
             None => others.push(self),
@@ -241,7 +267,7 @@ impl Spread {
 /// `out += sum(spreads)`, in one pass. They are all of one shape.
 pub fn add_spreads(out: ViewMut, spreads: &[Spread]) {
     let Some(&Spread { rows, cols, .. }) = spreads.first() else { return };
-    if (Lanes::WIDTH.div_ceil(3)..=NARROW).contains(&cols) && rows > 1 {
+    if (Lanes::WIDTH.div_ceil(3)..=NARROW).contains(&cols) && rows > 1 && out[0].len().is_multiple_of(cols) {
         return add_narrow_rows(out, spreads);
     }
     if cols < Lanes::WIDTH {
@@ -360,6 +386,31 @@ fn deinterleave(words: &[Word], run: usize) -> Vector {
 mod tests {
     use super::*;
     use crate::transcript::Transcript;
+
+    #[test]
+    fn weights_that_are_kept_by_tiles_are_the_same_however_the_last_tile_is_cut() {
+        let mut coins = Transcript::new(&Default::default(), Default::default(), &Default::default());
+        for (size, len) in [(2, 9), (8, 1), (8, 5), (8, 24), (8, 25), (8, 32), (8, 203), (64, 1100)] {
+            let tiles: [Vector; 2] = std::array::from_fn(|_| coins.challenges(size).into_iter().collect());
+            let [a, b] = tiles.each_ref().map(|it| Outer {
+                tiles: coins.challenges(usize::div_ceil(len, size)),
+                within_tile: it.view(),
+                len,
+            });
+            let entry = |outer: &Outer, at: usize| outer.tiles[at / size] * outer.within_tile.get(at % size);
+            let gives = |spread: Spread, len, expected: &dyn Fn(usize) -> Ext| {
+                let mut out = Vector::zero(len);
+                add_spreads(out.view_mut(), &[spread]);
+                (0..len).all(|at| out.view().get(at) == expected(at))
+            };
+            assert!(gives(a.entry_by_entry(&b), len, &|at| entry(&a, at) * entry(&b, at)), "{len}");
+            for cols in [1, 2, 3, 13, NARROW, NARROW + 1] {
+                let c = coins.challenges(cols);
+                let spread = a.spread_over(c.iter().copied().collect(), || a.write_out().into());
+                assert!(gives(spread, len * cols, &|at| entry(&a, at / cols) * c[at % cols]), "{len} by {cols}");
+            }
+        }
+    }
 
     #[test]
     fn any_number_of_spreads_add_up_entry_by_entry() {

@@ -27,7 +27,7 @@ use crate::folding::Tiling;
 use crate::layout::Layout;
 use crate::statement::{Parent, SlotStatement};
 use crate::tag::{BLINDER, TagWeights};
-use crate::vector::{DEGREE, Ext, Vector, add_combination, basis, coordinates, elements, subtract};
+use crate::vector::{DEGREE, Ext, Vector, View, add_combination, basis, coordinates, elements, subtract};
 use crate::{Params, SlotCommitments};
 
 /// The numbers of the blocks of masks, and of words, in the backward pass. Pads are masks that have no block of words.
@@ -216,6 +216,7 @@ impl SlotRules<'_> {
                 masks,
             ),
             words: Adjoint::new(self.circuit, &[layout.words, layout.state, parent], words),
+            values: Adjoint::new(self.circuit, &[], vec![Home::Apart; self.circuit.tensors.len()]),
             segment: point.segments.len(),
             constant: Ext::ZERO,
         };
@@ -226,15 +227,16 @@ impl SlotRules<'_> {
             if let Source::MaskProducts(gate) = source
                 && gate.multiplies_masks()
             {
-                pass.tape_rule(id);
+                self.tape.weigh_masks(id, &self.circuit[id], &mut pass.masks);
                 pass.masks.on(id).into_iter().for_each(|out| self.tape.weigh_products(id, gate, out));
             }
         }
         for (id, source) in tensors() {
-            match source {
-                Source::MaskProducts(_) => {}
-                Source::Gate(gate) => pass.gate(id, gate, weights, point),
-                _ => pass.tape_rule(id),
+            if !matches!(source, Source::MaskProducts(_)) {
+                self.tape.weigh_masks(id, &self.circuit[id], &mut pass.masks);
+            }
+            if let Source::Gate(gate) = source {
+                pass.gate(id, gate, weights, point);
             }
             pass.settle(id);
         }
@@ -255,71 +257,74 @@ impl SlotRules<'_> {
     }
 }
 
-/// Most tensors have weights on their values alone, and those should be carried back once, and not twice. So `masks`
-/// has the weights on `m - w`, and `words` the rest of those on `w`, until a tensor is settled.
+/// Most sums have weights on their values alone, and those are carried back once, and not for masks and words each.
 struct BackwardPass<'a> {
     rules: &'a SlotRules<'a>,
     masks: Adjoint<'a>,
     words: Adjoint<'a>,
+    /// The weights on `m - w`. A tensor whose words are zero has them in `masks`.
+    values: Adjoint<'a>,
     /// The segments from this one on are done.
     segment: usize,
     constant: Ext,
 }
 
-impl BackwardPass<'_> {
-    /// Adds the weights that the tape's claim puts on a tensor's factors.
-    fn tape_rule(&mut self, id: TensorId) {
-        // A weight on a mask is that weight on `m - w`, and the same again on the word.
-        for adjoint in [&mut self.masks, &mut self.words] {
-            self.rules.tape.weigh_masks(id, &self.rules.circuit[id], adjoint);
-        }
+impl<'a> BackwardPass<'a> {
+    /// Where the weights on a tensor's `m - w` go.
+    fn of_values(&mut self, id: TensorId) -> &mut Adjoint<'a> {
+        if self.words.matters(id) { &mut self.values } else { &mut self.masks }
     }
 
-    /// Adds a gate's rule, and the tape's for its product of masks.
+    /// Adds a gate's rule, and the tape's weights on its product of masks.
     fn gate(&mut self, id: TensorId, gate: &Gate, weights: &RuleWeights, point: &Point) {
         let on = GateWeights::new(weights, id, gate);
         for product in gate.products.iter().rev() {
             self.segment -= 2;
             let (first, second) = (self.segment, self.segment + 1);
-            let on_mask = point.right(second);
-            on.spread_left(product, &[&point.left(first), &on_mask], &mut self.words);
-            on.spread_left(product, &[&on_mask], &mut self.masks);
+            on.spread_left(product, &point.left(first), &mut self.words);
+            on.spread_left(product, &point.right(second), &mut self.masks);
             on.spread_right(product, &point.left(second).scaled(Ext::NEG_ONE), &mut self.words);
-            on.spread_right(product, &point.right(first).scaled(Ext::NEG_ONE), &mut self.masks);
+            on.spread_right(product, &point.right(first).scaled(Ext::NEG_ONE), self.of_values(product.right));
         }
-        self.tape_rule(id);
         let mut minus_outputs = Vector::zero(self.rules.circuit[id].len);
         on.subtract_outputs(minus_outputs.view_mut());
-        self.masks.on(id).into_iter().for_each(|out| subtract(out, minus_outputs.view()));
+        self.of_values(id).on(id).into_iter().for_each(|out| subtract(out, minus_outputs.view()));
         if let Some(at) = &self.rules.layout.places[id.0].product {
             subtract(self.masks.on_block(WIRES, at.clone()), minus_outputs.view());
             self.rules.tape.weigh_products(id, gate, self.masks.on_block(WIRES, at.clone()));
         }
         if let Some(linear) = gate.linear {
-            self.masks.add(linear, minus_outputs);
+            self.of_values(linear).add(linear, minus_outputs);
         }
     }
 
     /// Moves the weights on a tensor, which are now complete, to what it is made of.
     fn settle(&mut self, id: TensorId) {
         let (rules, tensor) = (self.rules, &self.rules.circuit[id]);
-        if let Source::Sum(sum) = &tensor.source {
+        let (sum, published) =
+            (if let Source::Sum(sum) = &tensor.source { Some(sum) } else { None }, rules.published(id));
+        let has_only_values = sum.is_some() && !self.masks.has_weight(id) && !self.words.has_weight(id);
+        let mut on_values = self.values.take(id);
+        if let Some(weights) = on_values.take_if(|_| !has_only_values) {
+            self.words.on(id).into_iter().for_each(|out| subtract(out, weights.view()));
+            self.masks.add(id, weights);
+        }
+        let on_values = on_values.as_ref().map(Vector::view);
+        if let Some(sum) = sum {
             if !sum.constants.is_empty() {
                 let mut addends = Word::zero_vec(tensor.len);
                 sum.constants.iter().for_each(|constant| constant.add_to(rules, &mut addends));
-                self.add_known(id, &addends);
+                let weigh = |weights: View| weights.par_dot(addends[..].into());
+                self.constant += weigh(self.words.read(id)) - weigh(on_values.unwrap_or_default());
+            }
+            for (weights, (term, map)) in on_values.into_iter().cycle().zip(&sum.terms) {
+                self.of_values(*term).add_through(*term, &**map, rules, weights);
             }
             rayon::join(|| self.masks.push_back(id, sum, rules), || self.words.push_back(id, sum, rules));
-        } else if let Some(words) = rules.published(id) {
-            self.add_known(id, words);
+        } else if let Some(words) = published {
+            self.constant += self.words.read(id).par_dot(words.into());
+            // An open gate's mask is zero, and so are those of the opening balances.
             drop((self.masks.take(id), self.words.take(id)));
-        } else if let Some(out) = self.words.on(id) {
-            subtract(out, self.masks.read(id));
         }
-    }
-
-    /// Adds a part of a tensor's words that everybody knows, under their weights.
-    fn add_known(&mut self, id: TensorId, words: &[Word]) {
-        self.constant += self.words.read(id).par_dot(words.into()) - self.masks.read(id).par_dot(words.into());
     }
 }

@@ -127,9 +127,7 @@ impl TapeClaim {
     /// Adds the weights that one tensor's rule puts on masks. [`Self::weigh_products`] has the rest.
     pub(super) fn weigh_masks(&self, id: TensorId, tensor: &Tensor, adjoint: &mut Adjoint) {
         let (Self { weights, point, .. }, first) = (self, self.first_segments[id.0]);
-        if let Some([a, b]) = pointwise_factors(id, &tensor.source)
-            && [a, b, id].into_iter().any(|it| adjoint.matters(it))
-        {
+        if let Some([a, b]) = pointwise_factors(id, &tensor.source) {
             let (rows, on_b) = (weights.entries(id, tensor.len), point.right(first));
             let tiles = rows.tiles.iter().zip(point.left(first).tiles).map(|(&rule, left)| rule * left).collect();
             let on_a = Outer { tiles, within_tile: self.both.view(), len: tensor.len };
@@ -143,7 +141,7 @@ impl TapeClaim {
         if let Some(gate) = matrix_factors(&tensor.source) {
             let on = GateWeights::new(weights, id, gate);
             for (product, segment) in gate.products.iter().zip(first..) {
-                on.spread_left(product, &[&point.left(segment)], adjoint);
+                on.spread_left(product, &point.left(segment), adjoint);
                 on.spread_right(product, &point.right(segment), adjoint);
             }
         }
