@@ -56,7 +56,7 @@ At 100,000 traders and 1,500 orders the three proofs verify, and are 4.49, 1.46 
 - *That clearing and copying were the waste.* Within the proofs they are about a tenth of the backward pass, and less elsewhere.
 
 ## Not built
-These gains are reckoned from the table, for the mean node's 987 ms.
+The first of these [was built later](one-proof-a-slot.md). These gains are reckoned from the table, for the mean node's 987 ms.
 
 | design | would give | what it needs |
 | --- | --- | --- |

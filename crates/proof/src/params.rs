@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use crate::code::MAX_LOG_COLUMNS;
 use crate::layout::Layout;
 use crate::sumcheck::{MAX_ARITY, MAX_PADS};
+use crate::tag::MAX_CANDIDATES;
 
 /// The strength that a real venue needs.
 const SECURE_BITS: f64 = 100.0;
 
-/// A tape is opened by its own proof, by its slot's, and by the next slot's.
+/// A tape is opened by its making, by its slot's proof, and by the next slot's.
 const FEWEST_OPENINGS: u8 = 3;
 
 /// Those three, two joins, two that corrupt nodes can waste, and two to spare, which triples may risk.
@@ -83,15 +84,15 @@ impl Params {
     }
 
     fn soundness_with(&self, work_bits: u32) -> f64 {
-        // The two worst rounds: the queries, and a fold of rows, whose error does not grow with the number of rows.
+        // The two worst rounds: the queries, and a tag or a fold of rows. Neither's error grows with the words.
         let (row, columns) =
             (f64::from(self.log_row).exp2(), (f64::from(self.log_row) + f64::from(self.log_blowup)).exp2());
         let queries = ((1.0 + (row + 1.0) / columns) / 2.0).powi(self.queries.into()) / f64::from(work_bits).exp2();
-        let worst_challenge = MAX_ARITY as f64 * (columns + 2.0) / CHALLENGE_BITS.exp2();
+        let worst_challenge = (MAX_ARITY as f64 * (columns + 2.0)).max(MAX_CANDIDATES.powi(2)) / CHALLENGE_BITS.exp2();
         -(queries + worst_challenge).log2()
     }
 
-    /// How many times the ledger may let one tape or sheet be opened, its own proof included.
+    /// How many times the ledger may let one tape or sheet be opened, its making included.
     pub fn openings(&self) -> usize {
         self.openings.into()
     }

@@ -17,6 +17,10 @@ use crate::vector::{DEGREE, Ext, Vector, add, basis, element};
 /// The words at the end of a block that has a tag.
 pub const BLINDER: usize = DEGREE;
 
+/// The most lists that one making can stand for. Of five first makers there are ten triples, and a join puts each of
+/// two newcomers on the polynomial of one of those. So this counts the provers with no newcomer, with one, and with both.
+pub const MAX_CANDIDATES: f64 = 10.0 + 20.0 * 10.0 + 5.0 * 100.0;
+
 /// The weights of one making's tag.
 pub struct TagWeights(RuleWeights);
 

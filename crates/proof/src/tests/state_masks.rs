@@ -56,7 +56,7 @@ fn two_shares_open_nothing_and_a_short_one_is_wrong() {
     assert_eq!(opened.err(), Some(TooFewRightShares { wrong: nodes(&[6]) }));
 }
 
-/// A making's proof does not look at salts, so a corrupt maker can commit to any.
+/// A making does not look at salts, so a corrupt maker can commit to any.
 #[test]
 fn two_makers_that_chose_their_own_salts_neither_stop_the_opening_nor_have_an_honest_share_named() {
     let (world, play, mut shares) = shares();
