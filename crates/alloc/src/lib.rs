@@ -1,191 +1,109 @@
-//! An allocator that keeps large blocks for reuse.
+//! An allocator that uses the same pages over and over.
 //!
-//! A node allocates and frees gigabytes in every slot, in lists of the same few sizes. A general allocator gives such
-//! lists back to the kernel, which then has to map and clear every page again. This one rounds them to a few size
-//! classes and keeps them, so after the first slots a node asks the kernel for nothing. `journal/allocator.md` has the
-//! figures.
+//! A node allocates and frees gigabytes in every slot. A general allocator gives long lists back to the kernel, which then
+//! has to map and clear every page again, and on a virtual machine that can take two seconds a gigabyte. This one packs
+//! them into the low end of an **arena**, so after the first slots a node asks the kernel for nothing.
 //!
-//! Left at that, each class would stay as large as it had ever been, and every burst would add to the process for good.
-//! So the program calls [`Reusing::release_idle`] now and then.
+//! Background work comes in bursts, and has an [arena of its own](in_background). So it never leaves a run with only
+//! fresh pages. The program calls [`Reusing::release_idle`] now and then, or every burst would add to it for good.
+//! `journal/allocator.md` has the figures.
 //!
-//! Small blocks are the system's, and are wiped when they are freed or moved. A key is wiped when it is dropped, but a
+//! Small blocks are wiped when they are freed or moved. A key is wiped when it is dropped, but a
 //! growing list, a rebalanced tree or the buffer of a hash would otherwise leave copies that outlast its epoch.
 //!
 //! This is the only unsafe code in the project, so [`never_yield`] is here too.
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
+mod arena;
 mod yielding;
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::ptr::{self, null_mut};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::cell::Cell;
+use std::ptr;
 
+use arena::{Arena, UNIT_BYTES};
 pub use yielding::never_yield;
 
-/// Smaller and larger blocks are the system's.
-const SMALLEST_BYTES: usize = 64 << 10;
-const LARGEST_BYTES: usize = 1 << 30;
-const CLASSES_PER_DOUBLING: usize = 4;
-const CLASSES: usize = (LARGEST_BYTES / SMALLEST_BYTES).ilog2() as usize * CLASSES_PER_DOUBLING + 1;
-/// A page, at least.
-const ALIGN: usize = 4096;
-/// Beyond this, freed blocks go back to the kernel at once.
-const MAX_KEPT_BYTES: usize = 4 << 30;
+/// Smaller blocks, such as a TLS record, are the system's.
+const SMALLEST_BYTES: usize = 20 << 10;
+/// Those who own a larger block wipe it themselves, if it holds secrets.
+const WIPED_BYTES: usize = 64 << 10;
+
+thread_local! {
+    static IS_IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+}
+
+/// From now on the calling thread's large blocks come from the arena for work that no trader waits for.
+pub fn in_background() {
+    IS_IN_BACKGROUND.set(true);
+}
 
 /// The allocator.
 pub struct Reusing {
-    free: [Mutex<FreeList>; CLASSES],
-    kept_bytes: AtomicUsize,
-}
-
-/// The free blocks of a class, newest first. Each starts with a pointer to the next, or null.
-struct FreeList {
-    first: *mut u8,
-    len: usize,
-    /// The shortest that it has been since the last release. So many blocks have lain idle all that time.
-    idle: usize,
-}
-
-impl FreeList {
-    fn pop(&mut self) -> Option<*mut u8> {
-        let first = Some(self.first).filter(|first| !first.is_null())?;
-        // SAFETY: `dealloc` wrote this pointer, and nobody has had the block since.
-        self.first = unsafe { first.cast::<*mut u8>().read() };
-        self.len -= 1;
-        self.idle = self.idle.min(self.len);
-        Some(first)
-    }
-}
-
-// SAFETY: the list owns its blocks, which are plain memory.
-unsafe impl Send for FreeList {}
-
-/// The class that serves `layout`.
-fn class_of(layout: Layout) -> Option<usize> {
-    if !(SMALLEST_BYTES..=LARGEST_BYTES).contains(&layout.size()) || layout.align() > ALIGN {
-        return None;
-    }
-    let doubling = layout.size().ilog2();
-    let step = (1 << doubling) / CLASSES_PER_DOUBLING;
-    let steps = layout.size().div_ceil(step);
-    Some((doubling - SMALLEST_BYTES.ilog2()) as usize * CLASSES_PER_DOUBLING + steps - CLASSES_PER_DOUBLING)
-}
-
-fn size_of_class(class: usize) -> usize {
-    let step = (SMALLEST_BYTES << (class / CLASSES_PER_DOUBLING)) / CLASSES_PER_DOUBLING;
-    step * (CLASSES_PER_DOUBLING + class % CLASSES_PER_DOUBLING)
-}
-
-/// Fresh pages, or null. They come straight from the kernel, as the system's allocator may keep what it is given back.
-fn map(bytes: usize) -> *mut u8 {
-    let (access, kind) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-    // SAFETY: a new anonymous mapping touches nothing that exists.
-    let pages = unsafe { libc::mmap(null_mut(), bytes, access, kind, -1, 0) };
-    if pages == libc::MAP_FAILED {
-        return null_mut();
-    }
-    // Long lists are read many at a time from end to end, and the processor does not read ahead across pages.
-    #[cfg(target_os = "linux")]
-    // SAFETY: this is only advice, about the new mapping.
-    unsafe {
-        libc::madvise(pages, bytes, libc::MADV_HUGEPAGE)
-    };
-    pages.cast()
+    /// The second is for background work.
+    arenas: [Arena; 2],
 }
 
 impl Reusing {
     /// One that holds nothing.
     #[expect(clippy::new_without_default, reason = "it is only ever a static")]
     pub const fn new() -> Self {
-        Self {
-            free: [const { Mutex::new(FreeList { first: null_mut(), len: 0, idle: 0 }) }; CLASSES],
-            kept_bytes: AtomicUsize::new(0),
-        }
+        Self { arenas: [const { Arena::new() }; 2] }
     }
 
-    /// The size of the blocks that wait to be used again.
-    pub fn kept_bytes(&self) -> usize {
-        self.kept_bytes.load(Relaxed)
+    /// The size of the large blocks that are in use: of other threads, and of those in the background.
+    pub fn used_bytes(&self) -> [usize; 2] {
+        self.arenas.each_ref().map(Arena::used_bytes)
     }
 
-    /// Gives the kernel back as many blocks as have not been needed since the last call, and returns their size.
-    pub fn release_idle(&self) -> usize {
-        let mut released = 0;
-        for class in 0..CLASSES {
-            // The lock is not held while the kernel works.
-            let next = || {
-                let mut list = self.list(class);
-                let Some(idle) = list.idle.checked_sub(1) else {
-                    list.idle = list.len;
-                    return None;
-                };
-                list.idle = idle;
-                list.pop()
-            };
-            for block in std::iter::from_fn(next) {
-                self.kept_bytes.fetch_sub(size_of_class(class), Relaxed);
-                released += size_of_class(class);
-                // SAFETY: it was mapped with its class's size, and is in no list now.
-                unsafe { libc::munmap(block.cast(), size_of_class(class)) };
-            }
-        }
-        released
+    /// Gives the kernel back the pages that have not been needed since the last call.
+    pub fn release_idle(&self) {
+        self.arenas.iter().for_each(Arena::release_idle);
     }
 
-    fn list(&self, class: usize) -> MutexGuard<'_, FreeList> {
-        self.free[class].lock().unwrap_or_else(PoisonError::into_inner)
+    fn home(&self, block: *mut u8) -> Option<&Arena> {
+        self.arenas.iter().find(|arena| arena.holds(block))
     }
 }
 
-// SAFETY: a layout always maps to the same class, so a block is freed to the list, or to the system, that it
-// came from. A class's blocks are at least as large and as aligned as any layout that maps to it. A block is in a list
-// only between its `dealloc` and the one `pop` that takes it out under the lock.
+// SAFETY: a block's address says whether it came from an arena or from the system, and it goes back there. An arena gives
+// out only free pages, under its lock, and they are free again only once their block has been freed or has shrunk.
 unsafe impl GlobalAlloc for Reusing {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let is_large = layout.size() >= SMALLEST_BYTES && layout.align() <= UNIT_BYTES;
+        let block = is_large.then(|| self.arenas[usize::from(IS_IN_BACKGROUND.get())].take(layout.size()));
         // SAFETY: the caller's layout is not empty.
-        let Some(class) = class_of(layout) else { return unsafe { System.alloc(layout) } };
-        let Some(block) = self.list(class).pop() else { return map(size_of_class(class)) };
-        self.kept_bytes.fetch_sub(size_of_class(class), Relaxed);
-        block
+        block.flatten().unwrap_or_else(|| unsafe { System.alloc(layout) })
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        let Some(class) = class_of(layout) else {
-            // SAFETY: the block is ours again, and came from the system with this layout.
-            return unsafe {
-                pointer.write_bytes(0, layout.size());
-                // Without this the compiler drops a write to memory that is about to be freed.
-                System.dealloc(std::hint::black_box(pointer), layout);
-            };
-        };
-        if self.kept_bytes() > MAX_KEPT_BYTES {
-            // SAFETY: it was mapped with its class's size.
-            unsafe { libc::munmap(pointer.cast(), size_of_class(class)) };
-            return;
+        if layout.size() < WIPED_BYTES {
+            // SAFETY: the block is ours again.
+            unsafe { pointer.write_bytes(0, layout.size()) };
         }
-        self.kept_bytes.fetch_add(size_of_class(class), Relaxed);
-        let mut list = self.list(class);
-        // SAFETY: the block is ours again, and is large and aligned enough for a pointer.
-        unsafe { pointer.cast::<*mut u8>().write(list.first) };
-        (list.first, list.len) = (pointer, list.len + 1);
+        // Without this the compiler drops a write to memory that is about to be freed.
+        let pointer = std::hint::black_box(pointer);
+        match self.home(pointer) {
+            Some(arena) => _ = arena.resize(pointer, layout.size(), 0),
+            // SAFETY: it came from the system with this layout.
+            None => unsafe { System.dealloc(pointer, layout) },
+        }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, old: Layout, size: usize) -> *mut u8 {
-        // SAFETY: the caller promises that this is a valid layout.
-        let new = unsafe { Layout::from_size_align_unchecked(size, old.align()) };
-        match (class_of(old), class_of(new)) {
-            (Some(from), Some(to)) if from == to => pointer,
-            // SAFETY: the two blocks are distinct, and each has room for what is copied.
-            _ => unsafe {
-                let moved = self.alloc(new);
-                if !moved.is_null() {
-                    ptr::copy_nonoverlapping(pointer, moved, old.size().min(size));
-                    self.dealloc(pointer, old);
-                }
-                moved
-            },
+        if size >= WIPED_BYTES && self.home(pointer).is_some_and(|arena| arena.resize(pointer, old.size(), size)) {
+            return pointer;
+        }
+        // SAFETY: the caller promises that the new layout is valid. The two blocks are distinct, and each has room for what
+        // is copied.
+        unsafe {
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, old.align()));
+            if !moved.is_null() {
+                ptr::copy_nonoverlapping(pointer, moved, old.size().min(size));
+                self.dealloc(pointer, old);
+            }
+            moved
         }
     }
 }
@@ -197,39 +115,67 @@ mod tests {
     #[global_allocator]
     static ALLOCATOR: Reusing = Reusing::new();
 
+    const MB: usize = 1 << 20;
+
+    fn layout(bytes: usize) -> Layout {
+        Layout::array::<u8>(bytes).unwrap()
+    }
+
     #[test]
-    fn each_class_has_one_size_that_fits_all_its_layouts() {
-        let mut is_used = [false; CLASSES];
-        let edges = (14..=30).flat_map(|bit| (0..=8).map(move |eighths| (1 << bit) + (eighths << (bit - 3))));
-        for size in edges.flat_map(|edge: usize| [edge - 1, edge, edge + 1]) {
-            let Some(class) = class_of(Layout::from_size_align(size, 4).unwrap()) else { continue };
-            assert!((size..=size + size / 4).contains(&size_of_class(class)));
-            is_used[class] = true;
+    fn freed_pages_serve_a_block_of_any_size_and_are_cleared_when_that_is_asked_for() {
+        let allocator = Reusing::new();
+        // SAFETY: each block is used within its layout, and freed at most once.
+        unsafe {
+            let blocks = [MB, 70_001, 2 * MB].map(|bytes| (allocator.alloc(layout(bytes)), bytes));
+            for (block, bytes) in blocks {
+                block.write_bytes(7, bytes);
+                allocator.dealloc(block, layout(bytes));
+            }
+            let clean = allocator.alloc_zeroed(layout(3 * MB));
+            assert_eq!((clean, allocator.used_bytes()), (blocks[0].0, [3 * MB, 0]));
+            assert!(std::slice::from_raw_parts(clean, 3 * MB).iter().all(|&byte| byte == 0));
         }
-        assert_eq!(is_used, [true; CLASSES]);
     }
 
     #[test]
-    fn a_freed_block_is_used_again_and_is_cleared_when_that_is_asked_for() {
-        let dirty = vec![7u8; 50_000_000];
-        let address = dirty.as_ptr().addr();
-        drop(dirty);
-        let clean = vec![0u8; 49_000_000];
-        assert_eq!(clean.as_ptr().addr(), address);
-        assert!(clean.iter().all(|&byte| byte == 0));
+    fn a_block_grows_where_it_lies_but_never_into_another() {
+        let arena = Arena::new();
+        let [first, second, _] = [MB; 3].map(|bytes| arena.take(bytes).unwrap());
+        assert!(!arena.resize(first, MB, MB + 1));
+        assert!(arena.resize(second, MB, 0) && !arena.resize(first, MB, 2 * MB + 1));
+        assert!(arena.resize(first, MB, 2 * MB) && arena.resize(first, 2 * MB, MB));
+        assert_eq!((arena.take(MB), arena.take(usize::MAX / 2)), (Some(second), None));
     }
 
     #[test]
-    fn what_a_burst_leaves_goes_back_and_what_is_in_steady_use_stays() {
-        let (allocator, layout) = (Reusing::new(), Layout::new::<[u8; 1 << 20]>());
-        // SAFETY: each block is freed once, with its own layout.
-        let cycle = |count| unsafe {
-            let blocks = Vec::from_iter((0..count).map(|_| allocator.alloc(layout)));
-            blocks.into_iter().for_each(|block| allocator.dealloc(block, layout));
+    fn background_work_takes_none_of_the_pages_that_other_work_has_freed() {
+        let allocator = Reusing::new();
+        // SAFETY: the block is freed once, with its own layout.
+        let borrow = || unsafe {
+            let block = allocator.alloc(layout(MB));
+            allocator.dealloc(block, layout(MB));
+            block
         };
-        for (count, released, kept) in [(10, 0, 10), (3, 7, 3), (3, 0, 3), (0, 3, 0)] {
-            cycle(count);
-            assert_eq!((allocator.release_idle(), allocator.kept_bytes()), (released << 20, kept << 20));
+        let warm = borrow();
+        assert_eq!(borrow(), warm);
+        in_background();
+        assert_ne!(borrow(), warm);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn what_a_burst_leaves_goes_back_and_what_is_in_steady_use_stays() {
+        let arena = Arena::new();
+        let blocks = [2 * MB; 4].map(|bytes| arena.take(bytes).unwrap());
+        // SAFETY: the pages stay mapped. Those that have gone back read as zeros.
+        let marks = || blocks.map(|block| unsafe { block.read_volatile() });
+        // SAFETY: they are ours.
+        blocks.iter().for_each(|block| unsafe { block.write(1) });
+        blocks[..3].iter().for_each(|&block| assert!(arena.resize(block, 2 * MB, 0)));
+        for (needed, kept) in [(MB, [1, 1, 1, 1]), (MB, [1, 0, 0, 1]), (0, [0, 0, 0, 1])] {
+            assert!(needed == 0 || arena.resize(arena.take(needed).unwrap(), needed, 0));
+            arena.release_idle();
+            assert_eq!(marks(), kept);
         }
     }
 

@@ -11,14 +11,15 @@ const COMMIT: &str = git_version::git_version!(
     fallback = "unknown"
 );
 
-/// Long enough for every kind of job to come round.
-const RELEASE_EVERY: Duration = Duration::from_secs(30);
+/// Longer than the lulls between a busy node's bursts, as pages are dear to get back.
+const RELEASE_EVERY: Duration = Duration::from_mins(5);
 
 fn release_idle_memory() {
     loop {
         std::thread::sleep(RELEASE_EVERY);
-        let released_mb = ALLOCATOR.release_idle() >> 20;
-        tracing::debug!(target: "qm_alloc", released_mb, kept_mb = ALLOCATOR.kept_bytes() >> 20, "idle memory");
+        ALLOCATOR.release_idle();
+        let [urgent_mb, background_mb] = ALLOCATOR.used_bytes().map(|bytes| bytes >> 20);
+        tracing::debug!(target: "qm_alloc", urgent_mb, background_mb, "large blocks in use");
     }
 }
 

@@ -32,7 +32,10 @@ impl Threads {
     }
 
     fn start() -> io::Result<Self> {
-        Ok(Self { urgent: runtime("urgent-io", 4)?, bulk: runtime("bulk-io", 2)? })
+        Ok(Self {
+            urgent: runtime("urgent-io", 4)?,
+            bulk: builder("bulk-io", 2).on_thread_start(qm_alloc::in_background).build()?,
+        })
     }
 }
 
@@ -66,9 +69,15 @@ fn once<T>(cell: &OnceLock<io::Result<T>>, start: impl FnOnce() -> io::Result<T>
 }
 
 fn runtime(name: &str, most_threads: usize) -> io::Result<Runtime> {
+    builder(name, most_threads).build()
+}
+
+fn builder(name: &str, most_threads: usize) -> Builder {
     // Asking starts the global pool here. Started from a background thread, it would inherit that priority.
     let threads = rayon::current_num_threads().clamp(1, most_threads);
-    Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(threads).enable_all();
+    builder
 }
 
 /// Runs `work` in a pool of its own that ends with it. In the background that is small, and has low priority.
@@ -95,6 +104,7 @@ pub(crate) fn spawn_in_pool(name: String, urgency: Urgency, work: impl FnOnce() 
 
 /// Makes the calling thread nicer. Only on Linux does each thread have a niceness of its own.
 fn lower_priority() {
+    qm_alloc::in_background();
     if cfg!(target_os = "linux")
         && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
     {

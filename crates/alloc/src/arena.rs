@@ -1,0 +1,134 @@
+//! One stretch of addresses, from which each large block takes the lowest free pages that it fits in.
+
+use std::ops::Range;
+use std::ptr::{self, null_mut};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+
+use rangemap::RangeSet;
+
+/// Blocks start and end on multiples of this.
+pub(crate) const UNIT_BYTES: usize = 4096;
+/// Only addresses are set aside, and no memory.
+const ARENA_BYTES: usize = 128 << 30;
+/// An arena grows and shrinks by whole huge pages.
+const STEP_BYTES: usize = 2 << 20;
+
+pub(crate) struct Arena {
+    /// Zero until its first block.
+    start: AtomicUsize,
+    pages: LazyLock<Mutex<Pages>>,
+}
+
+#[derive(Default)]
+struct Pages {
+    /// This tree's own blocks are small, so they never come from an arena.
+    free: RangeSet<usize>,
+    /// The end of what may be written to.
+    usable: usize,
+    /// The end of the highest block that has been given out since the last release.
+    reach: usize,
+}
+
+impl Arena {
+    pub const fn new() -> Self {
+        Self { start: AtomicUsize::new(0), pages: LazyLock::new(Mutex::default) }
+    }
+
+    pub fn holds(&self, block: *mut u8) -> bool {
+        let start = self.start.load(Relaxed);
+        start != 0 && (start..start + ARENA_BYTES).contains(&block.addr())
+    }
+
+    /// `None` if the arena is full, or the kernel refuses.
+    pub fn take(&self, bytes: usize) -> Option<*mut u8> {
+        let mut pages = self.lock();
+        if self.start.load(Relaxed) == 0 {
+            let start = set_aside()?;
+            self.start.store(start, Relaxed);
+            *pages = Pages { free: RangeSet::from_iter(Some(start..start + ARENA_BYTES)), usable: start, reach: start };
+        }
+        let block = pointer(pages.free.iter().find(|free| free.len() >= bytes)?.start);
+        pages.claim(span(block, bytes)).then_some(block)
+    }
+
+    /// Changes a block's length where it lies, if there is room. A length of zero frees it.
+    pub fn resize(&self, block: *mut u8, from_bytes: usize, to_bytes: usize) -> bool {
+        let (old, new, mut pages) = (span(block, from_bytes).end, span(block, to_bytes).end, self.lock());
+        if new < old {
+            pages.free.insert(new..old);
+        }
+        new <= old || pages.free.get(&old).is_some_and(|free| free.end >= new) && pages.claim(old..new)
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        let pages = self.lock();
+        pages.free.gaps(&(self.start.load(Relaxed)..pages.usable)).map(|used| used.len()).sum()
+    }
+
+    /// Gives the kernel back the free pages above all that has been needed since the last call.
+    pub fn release_idle(&self) {
+        let mut from = std::mem::take(&mut self.lock().reach);
+        while let Some(idle) = self.take_idle(from) {
+            // SAFETY: they are in no block, and cannot be given out meanwhile.
+            unsafe { libc::madvise(pointer(idle.start).cast(), idle.len(), libc::MADV_DONTNEED) };
+            from = idle.end;
+            self.lock().free.insert(idle);
+        }
+    }
+
+    /// The first free huge pages from an address on. They are taken out, so that the lock is not held while the kernel works.
+    fn take_idle(&self, from: usize) -> Option<Range<usize>> {
+        let mut pages = self.lock();
+        let whole = |free: &Range<usize>| {
+            free.start.max(from).next_multiple_of(STEP_BYTES)..free.end.min(pages.usable) / STEP_BYTES * STEP_BYTES
+        };
+        let idle = pages.free.iter().map(whole).find(|idle| !idle.is_empty())?;
+        pages.free.remove(idle.clone());
+        Some(idle)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Pages> {
+        self.pages.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Pages {
+    /// Takes pages that are free, unless the kernel refuses.
+    fn claim(&mut self, pages: Range<usize>) -> bool {
+        let more = pages.end.next_multiple_of(STEP_BYTES).saturating_sub(self.usable);
+        let access = libc::PROT_READ | libc::PROT_WRITE;
+        // SAFETY: the addresses are the arena's, and have never been used.
+        if more > 0 && unsafe { libc::mprotect(pointer(self.usable).cast(), more, access) } != 0 {
+            return false;
+        }
+        (self.usable, self.reach) = (self.usable + more, self.reach.max(pages.end));
+        self.free.remove(pages);
+        true
+    }
+}
+
+fn span(block: *mut u8, bytes: usize) -> Range<usize> {
+    block.addr()..block.addr() + bytes.next_multiple_of(UNIT_BYTES)
+}
+
+fn pointer(address: usize) -> *mut u8 {
+    ptr::with_exposed_provenance_mut(address)
+}
+
+/// The start of a new arena's addresses.
+fn set_aside() -> Option<usize> {
+    let (bytes, kind) = (ARENA_BYTES + STEP_BYTES, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+    // SAFETY: a new anonymous mapping touches nothing that exists.
+    let pages = unsafe { libc::mmap(null_mut(), bytes, libc::PROT_NONE, kind, -1, 0) };
+    if pages == libc::MAP_FAILED {
+        return None;
+    }
+    // Long lists are read many at a time from end to end, and the processor does not read ahead across pages.
+    #[cfg(target_os = "linux")]
+    // SAFETY: this is only advice, about the new mapping.
+    unsafe {
+        libc::madvise(pages, bytes, libc::MADV_HUGEPAGE)
+    };
+    Some(pages.expose_provenance().next_multiple_of(STEP_BYTES))
+}
