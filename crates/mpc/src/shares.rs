@@ -3,13 +3,14 @@
 use std::ops::{Deref, DerefMut};
 
 use p3_field::{Field, PackedValue, PrimeCharacteristicRing};
-use qm_primitives::{NodeId, Word};
+use qm_circuit::lanes::{weight, weighted_sums};
+use qm_primitives::{NODES, NodeId, Word};
 use rayon::prelude::*;
 
 pub(crate) type Packed = <Word as Field>::Packing;
 
 /// The fewest words that are worth a task of their own.
-pub(crate) const GRAIN_WORDS: usize = 1 << 14;
+pub(crate) const GRAIN_WORDS: usize = 1 << 16;
 
 /// A list of secret words: shares, pads or masks. It is zeroised when dropped.
 #[derive(Clone, Default)]
@@ -86,22 +87,29 @@ pub fn interpolate(shares: &[(NodeId, &[Word])], x: Word) -> Vec<Word> {
 
 /// `out[i] = sum(weights[j] * lists[j][start + i])`.
 pub(crate) fn combine(weights: &[Word], lists: &[&[Word]], start: usize, out: &mut [Word]) {
-    out.fill(Word::ZERO);
-    // Three products are added up before they are reduced.
-    let ((by_three, weights), (three_lists, lists)) = (weights.as_chunks::<3>(), lists.as_chunks::<3>());
-    by_three.iter().zip(three_lists).for_each(|(weights, lists)| add_combined(weights, lists, start, out));
-    weights.iter().zip(lists).for_each(|(&weight, &list)| add_combined(&[weight], &[list], start, out));
+    // All the products are added up before they are reduced.
+    let combine = match weights.len() {
+        1 => combine_of::<1>,
+        2 => combine_of::<2>,
+        3 => combine_of::<3>,
+        4 => combine_of::<4>,
+        5 => combine_of::<5>,
+        6 => combine_of::<6>,
+        _ => combine_of::<NODES>,
+    };
+    combine(weights, lists, start, out);
 }
 
-fn add_combined<const N: usize>(weights: &[Word; N], lists: &[&[Word]; N], start: usize, out: &mut [Word]) {
-    let (lists, wide) =
-        (lists.map(|list| Packed::pack_slice_with_suffix(&list[start..][..out.len()])), weights.map(Packed::from));
+fn combine_of<const N: usize>(weights: &[Word], lists: &[&[Word]], start: usize, out: &mut [Word]) {
+    assert!(weights.len() == N && lists.len() == N, "a weight for each list, and a list for each node at most");
+    let lists: [_; N] = std::array::from_fn(|j| Packed::pack_slice_with_suffix(&lists[j][start..][..out.len()]));
+    let wide: [_; N] = std::array::from_fn(|j| weight(weights[j]));
     let (out, out_rest) = Packed::pack_slice_with_suffix_mut(out);
     for (i, out) in out.iter_mut().enumerate() {
-        *out += Packed::dot_product(&wide, &std::array::from_fn(|j| lists[j].0[i]));
+        [*out] = weighted_sums([&wide], |j| lists[j].0[i]);
     }
     for (i, out) in out_rest.iter_mut().enumerate() {
-        *out += Word::dot_product(weights, &std::array::from_fn(|j| lists[j].1[i]));
+        *out = weights.iter().zip(&lists).map(|(&weight, list)| weight * list.1[i]).sum();
     }
 }
 

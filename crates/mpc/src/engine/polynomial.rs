@@ -104,7 +104,7 @@ impl Polynomial {
             (hash_chunk(out), hashes)
         };
         let (opened, by_chunk): (Vec<_>, Vec<_>) =
-            words.par_chunks_mut(CHUNK_WORDS).enumerate().with_min_len(2).map(hash).unzip();
+            words.par_chunks_mut(CHUNK_WORDS).enumerate().with_min_len(3).map(hash).unzip();
         let mut hashes = std::array::from_fn(|node| by_chunk.iter().map(|hashes| hashes[node]).collect());
         hashes[own.author.index()] = own.hashes.clone();
         Self { basis, words: words.into(), digest: hash_of_chunks(&opened), hashes }

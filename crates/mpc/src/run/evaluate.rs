@@ -1,13 +1,18 @@
-//! A node's own work between two rounds. It is all on shares of values.
+//! A node's own work between two rounds.
+//!
+//! It is all on shares of **negated** values, `M - W`. Two of those have the same product as the values, and a tensor
+//! that has no words is read straight from the tape.
+
+use std::ops::Deref;
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Gate, Known, Source, TensorId};
+use qm_circuit::{Circuit, Gate, Known, Source, Sum, TensorId};
 use qm_primitives::{Word, Words};
-use rayon::prelude::*;
 
-use super::plan::{Step, Work, plan};
+use super::plan::{Step, Task, plan};
 use super::{Inputs, RunWords};
-use crate::shares::{split, update};
+use crate::shares::{GRAIN_WORDS, split, update};
 use crate::{Link, Shares, TapeShares};
 
 pub(super) struct Evaluation<'a> {
@@ -16,8 +21,8 @@ pub(super) struct Evaluation<'a> {
     offsets: Vec<Shares>,
     inputs: Inputs<'a>,
     words: RunWords,
-    /// By tensor, from the first step that needs it to the last.
-    values: Vec<Shares>,
+    /// By tensor, from the first step that needs it to the last. Those that are on the tape are not here.
+    negated: Vec<OnceLock<Shares>>,
     steps: std::vec::IntoIter<Step>,
     rounds: Vec<Coming>,
 }
@@ -53,9 +58,9 @@ impl Known for Evaluation<'_> {
 
 impl<'a> Evaluation<'a> {
     pub fn new(circuit: &'a Circuit, tape: &'a TapeShares, offsets: Vec<Shares>, inputs: Inputs<'a>) -> Self {
-        let (words, values) = (RunWords::empty(circuit), vec![Shares::default(); circuit.tensors.len()]);
+        let (words, negated) = (RunWords::empty(circuit), vec![OnceLock::new(); circuit.tensors.len()]);
         let (steps, rounds) = (plan(circuit).into_iter(), vec![Coming::default(); circuit.rounds]);
-        Self { circuit, tape, offsets, inputs, words, values, steps, rounds }
+        Self { circuit, tape, offsets, inputs, words, negated, steps, rounds }
     }
 
     /// This node's shares of a round's masked words, when all earlier rounds have been opened.
@@ -74,11 +79,7 @@ impl<'a> Evaluation<'a> {
     }
 
     fn step(&mut self) {
-        let Step { layers, gates, spent } = self.steps.next().unwrap_or_default();
-        for layer in &layers {
-            let values: Vec<_> = layer.par_iter().map(|&(tensor, work)| self.value(tensor, work)).collect();
-            layer.iter().zip(values).for_each(|((tensor, _), values)| self.values[tensor.0] = values);
-        }
+        let Step { tasks, gates, spent } = self.steps.next().unwrap_or_default();
         let gates = Vec::from_iter(gates.into_iter().filter_map(|id| match &self.circuit[id].source {
             Source::Gate(gate) => Some((id, gate)),
             _ => None,
@@ -87,20 +88,24 @@ impl<'a> Evaluation<'a> {
         let mut outs = Vec::new();
         for (round, coming) in rounds.iter_mut().enumerate() {
             let lens = gates.iter().filter(|(_, gate)| gate.round == round).map(|&(id, _)| self.circuit[id].len);
-            outs.extend(coming.take(self.words.round_lens[round], lens));
+            outs.extend(coming.take(self.words.round_lens[round], lens).into_iter().map(Mutex::new));
         }
-        outs.into_par_iter().zip(&gates).for_each(|(out, &(id, gate))| self.gate(id, gate, out));
+        tasks.run(|&task| match task {
+            Task::Values(id) => _ = self.negated[id.0].set(self.work_out(id)),
+            Task::Shares(at) => {
+                self.gate(gates[at].0, gates[at].1, &mut outs[at].lock().unwrap_or_else(PoisonError::into_inner));
+            }
+        });
         self.rounds = rounds;
-        spent.iter().for_each(|tensor| self.values[tensor.0] = Shares::default());
-        gates.iter().for_each(|(id, _)| self.offsets[id.0] = Shares::default());
+        let spent = spent.iter().filter_map(|id| self.negated[id.0].take());
+        discard(spent.chain(gates.iter().map(|(id, _)| std::mem::take(&mut self.offsets[id.0]))).collect());
     }
 
     /// Unmasks the parent state. No step before the circuit's carry round reads it.
     pub fn take_state(&mut self, words: &[Word]) {
         let carry = self.circuit.tensors.iter().position(|tensor| matches!(tensor.source, Source::Carry));
-        if let Some(values) = carry.map(|carry| &mut self.values[carry]) {
-            *values = Shares::zeros(words.len());
-            update!(values, words, self.inputs.state_masks, |_, word, mask| word - mask);
+        if let Some(carry) = carry {
+            self.negated[carry] = unmask(words, self.inputs.state_masks).into();
         }
     }
 
@@ -116,35 +121,54 @@ impl<'a> Evaluation<'a> {
         self.words
     }
 
-    fn value(&self, id: TensorId, work: Work) -> Shares {
-        let tensor = &self.circuit[id];
-        let (words, masks) = match (&tensor.source, work) {
-            (Source::Sum(sum), Work::Sum) => return sum.affine(tensor.len, self, |part| &self.values[part.0]).into(),
-            (_, Work::Negate) => (None, self.tape.mask(id)),
-            (Source::Input, _) => (Some(self.inputs.packets), self.inputs.pads),
-            _ => (Some(self.words.of(id)), self.tape.mask(id)),
-        };
-        let mut values = Shares::zeros(tensor.len);
-        match words {
-            Some(words) => update!(&mut values, words, masks, |_, word, mask| word - mask),
-            None => update!(&mut values, masks, masks, |_, mask, _| -mask),
+    fn negated(&self, id: TensorId) -> &[Word] {
+        self.negated[id.0].get().map_or(self.tape.mask(id), Shares::deref)
+    }
+
+    fn work_out(&self, id: TensorId) -> Shares {
+        match &self.circuit[id].source {
+            Source::Sum(sum) => self.sum(sum, self.circuit[id].len),
+            Source::Input => unmask(self.inputs.packets, self.inputs.pads),
+            _ => unmask(self.words.of(id), self.tape.mask(id)),
         }
-        values
+    }
+
+    fn sum(&self, sum: &Sum, len: usize) -> Shares {
+        let mut out = Shares::zeros(len);
+        if !sum.constants.is_empty() {
+            sum.constants.iter().for_each(|constant| constant.add_to(self, &mut out));
+            out.iter_mut().for_each(|word| *word = -*word);
+        }
+        sum.terms.iter().for_each(|(part, map)| map.add_image(self, self.negated(*part), &mut out));
+        out
     }
 
     fn gate(&self, id: TensorId, gate: &Gate, out: &mut [Word]) {
         let offset = if gate.multiplies_masks() { &self.offsets[id.0] } else { self.tape.mask(id) };
         match gate.linear {
-            Some(linear) => update!(out, offset, &self.values[linear.0], |_, offset, linear| offset + linear),
+            Some(linear) => update!(out, offset, self.negated(linear), |_, offset, negated| offset - negated),
             None => update!(out, offset, offset, |_, offset, _| offset),
         }
         for product in &gate.products {
-            gate.add_product(product, &self.values[product.left.0], &self.values[product.right.0], out);
+            gate.add_product(product, self.negated(product.left), self.negated(product.right), out);
             if gate.carried {
                 let masks = |id| Shares::from(self.circuit.of_carry(id, self, self.inputs.state_masks).into_owned());
                 let minus_right: Shares = masks(product.right).iter().map(|&mask| -mask).collect();
                 gate.add_product(product, &masks(product.left), &minus_right, out);
             }
         }
+    }
+}
+
+fn unmask(words: &[Word], masks: &[Word]) -> Shares {
+    let mut negated = Shares::zeros(words.len());
+    update!(&mut negated, words, masks, |_, word, mask| mask - word);
+    negated
+}
+
+/// Long lists are zeroised by another thread, if there is one, while the run goes on.
+fn discard(spent: Vec<Shares>) {
+    if rayon::current_num_threads() > 1 && spent.iter().map(|list| list.len()).sum::<usize>() > 4 * GRAIN_WORDS {
+        rayon::spawn(move || drop(spent));
     }
 }

@@ -23,6 +23,7 @@
 //! transcript before the first share that follows from it, in the same round whenever it came.
 
 mod evaluate;
+mod graph;
 mod plan;
 mod relayed;
 mod words;
