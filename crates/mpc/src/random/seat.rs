@@ -48,20 +48,20 @@ impl Seat {
 #[derive(Clone, Copy)]
 pub(super) struct Weight {
     size: u32,
-    /// All ones if it is negative, as flipping a word's bits negates it.
+    /// 31 ones if it is negative, as flipping a word's bits negates it.
     flip: u32,
 }
 
 impl Weight {
     #[inline(always)]
     pub fn new(weight: i32) -> Self {
-        Self { size: weight.unsigned_abs(), flip: (weight >> 31) as u32 }
+        Self { size: weight.unsigned_abs(), flip: (weight >> 31) as u32 & MODULUS }
     }
 
-    /// Adds the weight times the low 31 bits of each draw, by turns to `even` and `odd`.
+    /// Adds the weight times each of these numbers of 31 bits, by turns to `even` and `odd`.
     #[inline(always)]
-    pub fn accumulate(self, [even, odd]: &mut [U64s; 2], draws: U32s) {
-        let words: U64s = cast((draws ^ U32s::splat(self.flip)) & U32s::splat(MODULUS));
+    pub fn accumulate(self, [even, odd]: &mut [U64s; 2], words: U32s) {
+        let words: U64s = cast(words ^ U32s::splat(self.flip));
         let size = low_half(cast(U32s::splat(self.size)));
         (*even, *odd) = (*even + low_half(words) * size, *odd + (words >> 32) * size);
     }

@@ -40,7 +40,7 @@ impl Source {
     }
 
     /// Writes the draws from a block on.
-    fn draw(&self, first_block: usize, draws: &mut [U32s]) {
+    fn draw(&self, cipher: &Aes128Enc, first_block: usize, draws: &mut [U32s]) {
         // The counters are little-endian, as are the draws.
         const { assert!(cfg!(target_endian = "little")) };
         let blocks =
@@ -51,7 +51,7 @@ impl Source {
             *counters = cast(origin ^ positions);
             positions += step;
         }
-        self.cipher().encrypt_blocks(Array::cast_slice_from_core_mut(cast_slice_mut(draws)));
+        cipher.encrypt_blocks(Array::cast_slice_from_core_mut(cast_slice_mut(draws)));
     }
 
     /// The word at `index` on its second draw, which has a bias of 2^-97.
@@ -77,37 +77,62 @@ pub(super) fn mix(sources: &[Source], hook: &Hook, mut start: usize, mut out: &m
         let draws = &mut [U32s::ZERO; PAIRS][..sources.len()];
         short::draw(sources, draws);
         sources.iter().zip(draws.chunks_mut(1)).for_each(|(source, draws)| source.settle(hook, 0, out.len(), draws));
-        out.copy_from_slice(&sum::<1>(weights, draws, 1)[0][..out.len()]);
+        out.copy_from_slice(&sum::<1>(weights, draws, 1, &mut { U32s::ZERO })[0][..out.len()]);
         return wipe(draws);
     }
     let vectors = BATCH_WORDS.min(start % BLOCK_WORDS + out.len()).div_ceil(LANES).next_multiple_of(VECTORS);
     let (weights, mut draws) = (Vec::from_iter(weights), vec![U32s::ZERO; sources.len() * vectors]);
+    let ciphers = Vec::from_iter(sources.iter().map(Source::cipher));
     while !out.is_empty() {
         // A start within a block is got over first, so that all the rest are whole vectors.
         let skipped = start % BLOCK_WORDS;
         let len = out.len().min(if skipped == 0 { BATCH_WORDS } else { BLOCK_WORDS - skipped });
-        for (source, draws) in sources.iter().zip(draws.chunks_mut(vectors)) {
-            let draws = &mut draws[..len.div_ceil(LANES)];
-            source.draw(start / BLOCK_WORDS, draws);
-            source.settle(hook, start, len, draws);
+        let out = out.split_off_mut(..len).unwrap_or_default();
+        for ((source, cipher), draws) in sources.iter().zip(&ciphers).zip(draws.chunks_mut(vectors)) {
+            source.draw(cipher, start / BLOCK_WORDS, &mut draws[..len.div_ceil(LANES)]);
         }
-        let sum = |at: usize| sum::<VECTORS>(weights.iter().copied(), &draws[at * VECTORS..], vectors);
-        let (whole, rest) = out.split_off_mut(..len).unwrap_or_default().as_chunks_mut::<{ VECTORS * LANES }>();
-        whole.iter_mut().enumerate().for_each(|(at, out)| out.copy_from_slice(sum(at).as_flattened()));
-        if !rest.is_empty() {
-            rest.copy_from_slice(&sum(whole.len()).as_flattened()[skipped..][..rest.len()]);
+        // Nearly always every draw is a word already, and the sum itself sees when one is not.
+        if hook.is_set() || !sum_batch(&weights, &draws, skipped, out) {
+            for (source, draws) in sources.iter().zip(draws.chunks_mut(vectors)) {
+                source.settle(hook, start, len, &mut draws[..len.div_ceil(LANES)]);
+            }
+            sum_batch(&weights, &draws, skipped, out);
         }
         start += len;
     }
     wipe(&mut draws);
 }
 
-/// The sources' draws are `stride` apart.
+/// Sums the sources' draws, less the first few, and says whether they were all words.
+fn sum_batch(weights: &[Weight], draws: &[U32s], skipped: usize, out: &mut [Word]) -> bool {
+    let (stride, mut most) = (draws.len() / weights.len(), U32s::ZERO);
+    let (whole, rest) = out.as_chunks_mut::<{ VECTORS * LANES }>();
+    for (at, out) in whole.iter_mut().enumerate() {
+        let words = sum::<VECTORS>(weights.iter().copied(), &draws[at * VECTORS..], stride, &mut most);
+        out.copy_from_slice(words.as_flattened());
+    }
+    if !rest.is_empty() {
+        let words = sum::<VECTORS>(weights.iter().copied(), &draws[whole.len() * VECTORS..], stride, &mut most);
+        rest.copy_from_slice(&words.as_flattened()[skipped..][..rest.len()]);
+    }
+    !most.as_array().contains(&MODULUS)
+}
+
+/// The sources' draws are `stride` apart. It raises `most` to the greatest of their low 31 bits.
 #[inline(always)]
-fn sum<const N: usize>(weights: impl Iterator<Item = Weight>, draws: &[U32s], stride: usize) -> [[Word; LANES]; N] {
+fn sum<const N: usize>(
+    weights: impl Iterator<Item = Weight>,
+    draws: &[U32s],
+    stride: usize,
+    most: &mut U32s,
+) -> [[Word; LANES]; N] {
     let mut sums = [[U64s::ZERO; 2]; N];
     for (at, weight) in weights.enumerate() {
-        sums.iter_mut().zip(&draws[at * stride..][..N]).for_each(|(sums, &draws)| weight.accumulate(sums, draws));
+        for (sums, &draws) in sums.iter_mut().zip(&draws[at * stride..][..N]) {
+            let words = draws & U32s::splat(MODULUS);
+            *most = (*most).max(words);
+            weight.accumulate(sums, words);
+        }
     }
     let mut words = [[Word::default(); LANES]; N];
     words.iter_mut().zip(sums).for_each(|(words, sums)| *words = reduce(sums));
@@ -148,6 +173,18 @@ mod tests {
             let mut words = vec![Word::default(); len];
             mix(&source, &Hook::default(), start, &mut words);
             assert!(words == Vec::from_iter((start..start + len).map(word)), "{len} from {start}");
+        }
+    }
+
+    #[test]
+    fn a_sum_sees_all_ones_in_any_place_of_any_source() {
+        let (weights, mut out) = ([3, -5].map(Weight::new), [Word::default(); 2 * VECTORS * LANES - 1]);
+        let sound = [U32s::splat(MODULUS - 1); 4 * VECTORS];
+        assert!(sum_batch(&weights, &sound, 0, &mut out));
+        for at in 0..sound.len() * LANES {
+            let mut draws = sound;
+            cast_slice_mut::<_, u32>(&mut draws)[at] = MODULUS | (at as u32) << 31;
+            assert!(!sum_batch(&weights, &draws, 0, &mut out));
         }
     }
 
