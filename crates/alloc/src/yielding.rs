@@ -20,14 +20,17 @@ pub fn never_yield() {
 #[cfg(target_os = "linux")]
 #[unsafe(no_mangle)]
 extern "C" fn sched_yield() -> libc::c_int {
-    /// About as long as the system call takes.
-    const PAUSES: usize = 16;
+    /// Thirty of these are about as long as it takes to wake a thread.
+    const SPIN: std::time::Duration = std::time::Duration::from_micros(3);
     let Some(spins) = SPINS.get() else {
         // SAFETY: the call takes no arguments, and touches no memory.
         return unsafe { libc::syscall(libc::SYS_sched_yield) } as libc::c_int;
     };
     SPINS.set(Some(spins + 1));
-    (0..PAUSES).for_each(|_| std::hint::spin_loop());
+    let began = std::time::Instant::now();
+    while began.elapsed() < SPIN {
+        (0..16).for_each(|_| std::hint::spin_loop());
+    }
     0
 }
 
