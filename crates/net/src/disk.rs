@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use qm_protocol::Disk;
 
+use crate::uncached::write_uncached;
+
 const UNFINISHED: &str = ".unfinished";
 /// The modes of new files, before the umask.
 const PRIVATE: u32 = 0o600;
@@ -39,7 +41,10 @@ impl Draft {
     }
 
     fn append(mut self, parts: &[&[u8]]) -> io::Result<Self> {
-        parts.iter().try_for_each(|part| self.file.write_all(part))?;
+        for part in parts {
+            let written = write_uncached(&mut self.file, part)?;
+            self.file.write_all(&part[written..])?;
+        }
         self.file.sync_data().map(|()| self)
     }
 }
@@ -231,6 +236,22 @@ mod tests {
         disk.remove("tape/2").unwrap();
         assert_eq!(disk.read("tape/2").unwrap(), None);
         assert!(disk.write("../outside", b"").is_err());
+    }
+
+    #[test]
+    fn a_long_file_is_whole_wherever_its_bytes_lie_in_memory() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FolderDisk::open(folder.path()).unwrap();
+        let bytes = Vec::from_iter((0..3 << 20).map(|at: usize| (at % 251) as u8));
+        let page = bytes.as_ptr().align_offset(4096);
+        for (start, len, ahead) in
+            [(page, 2 << 20, 0), (page, 2_000_001, 0), (page + 1, 2 << 20, 0), (page, 2_100_000, 1 << 20)]
+        {
+            let bytes = &bytes[start..][..len];
+            (ahead > 0).then(|| disk.write_ahead(bytes[..ahead].to_vec()).unwrap());
+            disk.write("long", bytes).unwrap();
+            assert!(disk.read("long").unwrap().unwrap() == bytes);
+        }
     }
 
     fn mode(path: &Path) -> u32 {
