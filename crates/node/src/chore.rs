@@ -16,6 +16,11 @@ pub(crate) struct Later<T>(Arc<OnceLock<T>>);
 pub(crate) type Delivery = Box<dyn FnOnce() + Send>;
 
 impl<T: Send + Sync + 'static> Later<T> {
+    /// One that needs no worker.
+    pub fn ready(value: T) -> Self {
+        Self(Arc::new(value.into()))
+    }
+
     /// The value, once it is made.
     pub fn get(&self) -> Option<&T> {
         self.0.get()

@@ -143,18 +143,6 @@ impl Tape {
         self
     }
 
-    /// What [`Self::expand`] would give for the ledger's words, unless the making that left this tape had others.
-    pub fn confirmed(self, words: &TapeWords) -> Option<Self> {
-        (self.shares.words() == words).then_some(self)
-    }
-
-    /// About how much memory its shares take.
-    pub fn bytes(&self) -> usize {
-        let Expanded { words, masks, products, .. } = &*self.shares.0;
-        let shares = masks.iter().chain(products).chain(&self.offsets).map(|shares| shares.len());
-        size_of::<Word>() * shares.chain(words.0.iter().map(|words| words.len())).sum::<usize>()
-    }
-
     fn new(prss: &Prss, draft: Draft, words: TapeWords, outcomes: OutcomeShares) -> Self {
         let [mut masks, products, mut offsets] = draft.finish();
         for (mask, outcome) in masks.iter_mut().zip(outcomes.masks).filter(|(_, outcome)| !outcome.is_empty()) {

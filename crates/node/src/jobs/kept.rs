@@ -1,17 +1,18 @@
 //! What a making leaves in memory for the run and the proofs that will use its tape or sheet.
 //!
 //! All of it can be worked out again from the keys, and is after a restart. Most is small, and costs much for its
-//! size: about 10 MB a slot at 40,000 traders. A tape's own shares are over ten times that, so only some are kept.
+//! size: about 10 MB a slot at 40,000 traders. A tape's own shares are over ten times that, so only the newest are kept.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qm_ledger::Ledger;
 use qm_mpc::{JobId, OutcomeShares, Shares, Tape};
+use qm_primitives::Digest;
 use qm_proof::Leaves;
 
-/// The most memory for tapes' shares. Those that do not fit are expanded again before their runs.
-const TAPES_BYTES: usize = 256 << 20;
+/// Of so many tapes the shares are kept. Runs take the newest first, and any other is expanded again.
+const MOST_TAPES: usize = 2;
 /// The most tapes and sheets of which anything is kept: the usual working stock, and those of the longest backlog.
 const MOST_ITEMS: usize = 320;
 
@@ -21,7 +22,8 @@ pub(crate) struct Keepsake {
     pub leaves: Vec<Leaves>,
     pub outcomes: Option<Arc<OutcomeShares>>,
     pub pads: Option<Arc<Shares>>,
-    pub tape: Option<Tape>,
+    /// With the hash of its words.
+    pub tape: Option<(Digest, Tape)>,
 }
 
 /// By the job that made the tape or sheet.
@@ -46,8 +48,9 @@ impl Kept {
         self.0.get(&sheet)?.pads.clone()
     }
 
-    pub fn take_tape(&mut self, tape: JobId) -> Option<Tape> {
-        self.0.get_mut(&tape)?.tape.take()
+    /// A tape, if it has these `words`. This node's own making may have gone otherwise than the ledger has it.
+    pub fn take_tape(&mut self, tape: JobId, words: Digest) -> Option<Tape> {
+        self.0.get_mut(&tape)?.tape.take_if(|(made, _)| *made == words).map(|(_, tape)| tape)
     }
 
     /// Gives up what the ledger has no more use for, or has set aside, and the newest that there is no room for.
@@ -57,7 +60,7 @@ impl Kept {
         };
         let mut spare = Vec::from_iter(self.0.extract_if(.., is_spent));
         spare.extend(self.shed_items());
-        spare.extend(self.shed_tapes(TAPES_BYTES));
+        spare.extend(self.shed_tapes());
         spare
     }
 
@@ -65,13 +68,9 @@ impl Kept {
         (MOST_ITEMS..self.0.len()).filter_map(|_| self.0.pop_last())
     }
 
-    /// Keeps the oldest tapes that fit in `room` bytes. A first tape is larger than the others.
-    fn shed_tapes(&mut self, room: usize) -> impl Iterator<Item = (JobId, Keepsake)> {
-        let mut bytes = 0;
-        self.0.iter_mut().filter_map(move |(&id, it)| {
-            bytes += it.tape.as_ref()?.bytes();
-            (bytes > room).then(|| (id, Keepsake { tape: it.tape.take(), ..Keepsake::default() }))
-        })
+    fn shed_tapes(&mut self) -> impl Iterator<Item = (JobId, Keepsake)> {
+        let older = self.0.iter_mut().rev().filter(|(_, it)| it.tape.is_some()).skip(MOST_TAPES);
+        older.map(|(&id, it)| (id, Keepsake { tape: it.tape.take(), ..Keepsake::default() }))
     }
 }
 
@@ -85,8 +84,8 @@ mod tests {
 
     use super::*;
 
-    fn tape(senders: usize) -> Tape {
-        let circuit = Arc::new(toy::circuit(senders));
+    fn tape() -> Tape {
+        let circuit = Arc::new(toy::circuit(1));
         let world = World::new(Dealer::new(0, circuit.parties), circuit, Params::toy());
         world.expand(NodeId::new(0).unwrap(), &world.make_tape(NodeSet::ALL).unwrap())
     }
@@ -102,15 +101,20 @@ mod tests {
     }
 
     #[test]
-    fn the_oldest_tapes_that_fit_are_kept_whatever_their_sizes_and_each_is_given_once() {
-        let (mut kept, tapes) = (Kept::default(), [1, 1, 20, 1].map(tape));
-        let room = tapes[..3].iter().map(Tape::bytes).sum::<usize>() - 1;
-        for (id, tape) in (0..).zip(tapes) {
-            kept.insert(JobId(id), Keepsake { tape: Some(tape), pads: Some(Arc::default()), ..Keepsake::default() });
+    fn the_newest_tapes_are_kept_and_each_is_given_once_and_only_for_its_own_words() {
+        let (mut kept, words) = (Kept::default(), Digest([1; 32]));
+        for id in (0..4).map(JobId) {
+            kept.insert(
+                id,
+                Keepsake { tape: Some((words, tape())), pads: Some(Arc::default()), ..Keepsake::default() },
+            );
         }
-        let shed = Vec::from_iter(kept.shed_tapes(room).map(|(id, it)| (id.0, it.tape.is_some())));
-        assert_eq!(shed, [(2, true), (3, true)]);
-        assert!(kept.pads(JobId(2)).is_some(), "only the tape's shares go");
-        assert_eq!([0, 0, 1, 2, 3].map(|id| kept.take_tape(JobId(id)).is_some()), [true, false, true, false, false]);
+        kept.insert(JobId(4), Keepsake::default());
+        let shed = Vec::from_iter(kept.shed_tapes().map(|(id, it)| (id.0, it.tape.is_some())));
+        assert_eq!(shed, [(1, true), (0, true)]);
+        assert!(kept.pads(JobId(1)).is_some(), "only the tape's shares go");
+        assert!(kept.take_tape(JobId(2), Digest::default()).is_none());
+        let given = [0, 1, 2, 2, 3].map(|id| kept.take_tape(JobId(id), words).is_some());
+        assert_eq!(given, [false, false, true, false, true]);
     }
 }

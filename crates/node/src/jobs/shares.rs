@@ -35,6 +35,12 @@ pub(super) struct Expanded {
     pub shares: TapeShares,
 }
 
+impl Expanded {
+    fn new(tape: Tape) -> Arc<Self> {
+        Arc::new(Self { shares: tape.shares().clone(), unused: Mutex::new(Some(tape)) })
+    }
+}
+
 /// Values by the job that made their tape or sheet.
 struct Cache<T>(BTreeMap<JobId, Entry<T>>);
 
@@ -79,26 +85,28 @@ impl Prepared {
         item: &StockItem,
         urgency: Urgency,
     ) -> Option<Arc<Expanded>> {
+        self.adopt(item);
         self.tapes.get(item.id, urgency, || {
             let (accounts, kept) = (keys.of_accounts(item.epoch, item.roster)?.clone(), self.kept.outcomes(item.id));
             let Goods::Tape(words) = store.need(cx, Label::of_tape(item))? else { return None };
             let (venue, id, covered) = (cx.own.venue.clone(), item.id, parties(&cx.own.venue, item.roster));
-            let made = self.kept.take_tape(id);
             Some(cx.vital_chore("tape", urgency, move || {
                 let circuit = venue.circuit_of(id);
-                // The store has checked the words against the ledger, and this node's own making may have gone otherwise.
-                let tape = if let Some(made) = made.and_then(|made| made.confirmed(&words)) {
-                    made
-                } else {
-                    let outcomes = match kept {
-                        Some(outcomes) => Arc::unwrap_or_clone(outcomes),
-                        None => accounts.outcome_shares(circuit, id, &covered).map_err(unfit)?,
-                    };
-                    Tape::expand(circuit, &accounts.keys().prss(id), words, outcomes).map_err(unfit)?
+                let outcomes = match kept {
+                    Some(outcomes) => Arc::unwrap_or_clone(outcomes),
+                    None => accounts.outcome_shares(circuit, id, &covered).map_err(unfit)?,
                 };
-                Ok(Arc::new(Expanded { shares: tape.shares().clone(), unused: Mutex::new(Some(tape)) }))
+                Tape::expand(circuit, &accounts.keys().prss(id), words, outcomes).map(Expanded::new).map_err(unfit)
             }))
         })
+    }
+
+    /// Has a tape ready at once, if its making has left it in memory.
+    fn adopt(&mut self, item: &StockItem) {
+        if let Some(made) = self.kept.take_tape(item.id, item.words) {
+            let value = Later::ready(Expanded::new(made));
+            self.tapes.0.insert(item.id, Entry { value, urgency: Urgency::Now, is_wanted: true });
+        }
     }
 
     /// Takes the right to run a tape. A rerun or an inquiry finds it gone, and has the tape expanded again.
@@ -149,8 +157,7 @@ impl Prepared {
         let next_slot = ledger.waiting().next().map_or(ledger.next_seal(), |record| record.slot);
         let next_tapes = ledger.next_tapes();
         tapes.extend(next_tapes.iter().take(AHEAD_SLOTS));
-        // After a fault each new tape goes before those that some node missed, which must not be expanded over and
-        // over.
+        // Each new tape goes before the old ones, which must not be expanded over and over.
         next_tapes.iter().take(2 * AHEAD_SLOTS).for_each(|tape| _ = self.tapes.keep(tape.id));
         sheets.extend((next_slot.0..).take(AHEAD_SLOTS).filter_map(|slot| ledger.sheet_of(Slot(slot))));
         // A proof may have to wait before it starts, and must not then find its run's tape thrown away.
@@ -159,6 +166,7 @@ impl Prepared {
             _ = (self.tapes.keep(id), self.pads.keep(id), self.state_masks.keep(id));
         }
         for tape in tapes {
+            self.adopt(tape);
             if self.tapes.keep(tape.id).is_none() && (may_start || store.is_seeking(&tape.words)) {
                 self.tape(cx, (keys, store), tape, Urgency::Background);
             }
