@@ -9,6 +9,7 @@ use qm_primitives::{Word, Words};
 use rayon::prelude::*;
 
 use super::exchange::{MAX_CHUNKS, MAX_ROUNDS};
+use super::packing::{pack, unpack};
 
 /// Shares are hashed this many at a time, so that evidence needs only a small part of a round.
 pub const CHUNK_WORDS: usize = 4096;
@@ -97,11 +98,11 @@ pub enum Payload {
     /// The header is all.
     None,
     /// All the author's words, or in a [`Kind::Products`] round the receiver's slice.
-    Words(Words),
+    Words(#[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
     /// What the author announces.
     Bytes(Arc<Vec<u8>>),
     /// The [fold](super::fold) of the author's shares, less what was sent [ahead](Message::Ahead).
-    Fold(Words),
+    Fold(#[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
 }
 
 /// One node's part in one round.
@@ -134,7 +135,7 @@ pub enum Message {
     /// What others signed: for an inquiry, or to find who told two members different things.
     Record(JobId, Vec<Part>),
     /// The next words of the sender's fold in a later round. That round's header will vouch for them.
-    Ahead(JobId, u32, Words),
+    Ahead(JobId, u32, #[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
 }
 
 impl Statement for Header {

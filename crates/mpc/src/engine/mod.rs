@@ -26,6 +26,7 @@ mod exchange;
 mod folds;
 mod link;
 mod message;
+mod packing;
 mod polynomial;
 mod products;
 mod session;
