@@ -52,6 +52,8 @@ struct Expanded {
     job: JobId,
     name: Digest,
     words: TapeWords,
+    /// Of each list of words.
+    hashes: Vec<Digest>,
     claim: Words,
     masks: Vec<Shares>,
     products: Vec<Shares>,
@@ -63,8 +65,16 @@ opaque_debug!(TapeShares);
 impl TapeWords {
     /// The hash that the ledger knows the words by.
     pub fn digest(&self) -> Digest {
-        Digest::of("quillmark tape words", &Vec::from_iter(self.0.iter().map(|words| hash_words(words))))
+        digest_of(&self.hashes())
     }
+
+    fn hashes(&self) -> Vec<Digest> {
+        self.0.iter().map(|words| hash_words(words)).collect()
+    }
+}
+
+fn digest_of(hashes: &[Digest]) -> Digest {
+    Digest::of("quillmark tape words", hashes)
 }
 
 /// Whether each round of a circuit's makings and runs is short enough for one header.
@@ -139,6 +149,7 @@ impl Tape {
     pub fn with_claim(mut self, claim: Words) -> Self {
         let expanded = Arc::get_mut(&mut self.shares.0).expect("a new tape's shares have one owner");
         expanded.words.0.push(claim.clone());
+        expanded.hashes.push(hash_words(&claim));
         expanded.claim = claim;
         self
     }
@@ -151,9 +162,11 @@ impl Tape {
         offsets.par_iter_mut().zip(&masks).zip(&products).for_each(|((offset, mask), product)| {
             update!(offset, mask, product, |own, mask, product| mask + product - own);
         });
-        let name = Digest::of("quillmark tape", &(prss.name(), words.digest()));
+        let hashes = words.hashes();
+        let name = Digest::of("quillmark tape", &(prss.name(), digest_of(&hashes)));
         let claim = Words::default();
-        let expanded = Expanded { job: prss.job(), name, words, claim, masks, products, blinders: outcomes.blinders };
+        let expanded =
+            Expanded { job: prss.job(), name, words, hashes, claim, masks, products, blinders: outcomes.blinders };
         Self { shares: TapeShares(Arc::new(expanded)), offsets }
     }
 
@@ -186,6 +199,11 @@ impl TapeShares {
     /// What a node stores of the tape.
     pub fn words(&self) -> &TapeWords {
         &self.0.words
+    }
+
+    /// The [`TapeWords::digest`] of those.
+    pub fn digest(&self) -> Digest {
+        digest_of(&self.0.hashes)
     }
 
     /// See [`Tape::with_claim`].

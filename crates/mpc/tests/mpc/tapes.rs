@@ -57,6 +57,8 @@ fn a_makers_own_tape_is_the_same_as_an_expanded_one() {
     };
     let expanded = dealer.expand(node(0), &circuit, TAPE, &words);
     assert!(contents(made()) == contents(expanded));
+    let claimed = made().with_claim(vec![Word::ONE].into()).into_shares();
+    assert_eq!(claimed.digest(), claimed.words().digest());
 }
 
 /// Keys with which the secrets of every stream of this label are all `secret`.

@@ -121,7 +121,7 @@ impl Bench {
                 let outcomes = accounts.outcome_shares(circuit, job, &parties(&self.venue, roster)).map_err(no_keys)?;
                 let (tape, proved) = prover.make_tape(outcomes.clone()).await?;
                 let (words, outcomes) = (tape.shares().words().clone(), Some(Arc::new(outcomes)));
-                let label = Label { kind: Kind::Tape, number: job.0, digest: words.digest() };
+                let label = Label { kind: Kind::Tape, number: job.0, digest: tape.shares().digest() };
                 let keepsake =
                     Keepsake { leaves: prover.leaves, outcomes, pads: None, tape: Some((label.digest, tape)) };
                 let mut made = self.stock(label.digest, proved, (job, keepsake));
