@@ -89,7 +89,7 @@ the three steps of a replay on separate machines ran only in their tests. Nothin
 
 ## The desk and emergencies, from the manual alone (1241d648)
 A reader who wrote none of it killed a daemon nine times in mid-block, restored it three times more, and saw no overfill. Limits, cancels and replaces held in races, none of 86 variants of the files was misread, and every decree and measure did what its page says.
-The faults that can cost money or slots are in the known issues. These smaller ones are open too:
+The faults that could cost money or slots are [mended](bugs/G9-what-the-desk-did-not-know.md). So are these smaller ones, but for the cause that a barred key is given:
 - `POST /v1/parents` needs `slots`, though the command has a default. The manual's own `limits.toml` refuses its own block.
 - `cancel` of an order that was replaced says `cancelled`, while the replacement goes on.
 - A frozen account's order says only that it was not in the slot, and its status is `ready`. One that a new key bars ends `expired`, with the wrong cause.

@@ -36,3 +36,11 @@ and the check took the first id that had been given for a slot and terms. The ri
 ## `cancel` of a replaced order said `cancelled`
 That was true of the old order, and the replacement went on. Over FIX it was "too late", with OrdStatus 4. Refusing with the new id would have been safe to read, and would leave an order working that its owner wants stopped.
 So every door now cancels the order that is in its place, and answers about that. The tests begin `a_cancel_of_a_replaced_order`, `a_cancel_of_an_order_that_is_being_replaced` and `a_cancel_that_names_a_replaced_order`.
+
+## Smaller faults from the same use
+Each has a test in `qm-gateway` that failed first.
+- **A read token could hold all 64 streams.** Each named token has 8 of its own now, and the owner 64. One pool for each role was passed over, as one reader could still keep another out.
+- **It could take an unused SenderCompID for good.** A drop copy's session is now kept under its token's name too, 8 for each. Requiring the token's name as its SenderCompID would have been simpler, but an engine's name is seldom free to choose.
+- A frozen account's daemon is not ready, and refuses orders. That costs up to eight slots after a thaw, until it hears of that.
+- A slice that is found after a restore gets its parent and user in the export. Its own entry stays as it was, since FIX tells a found order by its having no user.
+- `slots` has its default over HTTP. A `min_position` above `max_position`, and a `count` over 1,000, are refused. A block that a halt stops says so.

@@ -201,6 +201,10 @@ impl Line {
         self.status.desk_halt.as_deref()
     }
 
+    pub(crate) fn is_frozen(&self) -> bool {
+        self.status.restrictions.iter().any(|it| it == standing::FROZEN)
+    }
+
     pub(crate) fn set_desk_halt(&mut self, halt: Option<String>) {
         self.status.desk_halt = halt;
         self.events.push(Event::Status(self.status()));

@@ -12,6 +12,8 @@ use crate::Listing;
 /// The relays that have replaced those of a genesis file. A daemon keeps it beside its records.
 pub const RELAYS_FILE: &str = "relays";
 
+pub(crate) const FROZEN: &str = "this account is frozen, and misses every slot";
+
 /// A file that is missing, damaged or another venue's names none.
 pub fn read_relays(file: &Path, venue: Digest) -> NewRelays {
     let kept = std::fs::read(file).ok().and_then(|bytes| borsh::from_slice::<(Digest, NewRelays)>(&bytes).ok());
@@ -25,7 +27,7 @@ pub fn write_relays(file: &Path, venue: Digest, relays: &NewRelays) -> io::Resul
 
 /// Why this account's orders or quotes may not trade.
 pub(crate) fn restrictions(standing: &Standing, account: Account, listing: &Listing) -> Vec<String> {
-    let frozen = standing.frozen.contains(&account).then(|| "this account is frozen, and misses every slot".into());
+    let frozen = standing.frozen.contains(&account).then(|| FROZEN.into());
     let halted = standing.halted.iter().map(|&asset| format!("{} is halted", listing.symbol(asset)));
     frozen.into_iter().chain(halted).collect()
 }

@@ -1,5 +1,6 @@
 //! A day's fills, a trader's or a maker's, as a back office wants them. All of it comes from the daemon's own folder.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use qm_protocol::Venue;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::desk::{ADOPTED, Adoption};
 use crate::line::{DAY_US, Line};
 use crate::slot_log::SlotLog;
 use crate::store::Mark;
@@ -89,6 +91,7 @@ struct Export {
     mark: Mark,
     slot_ms: u32,
     voids: Vec<Range<Slot>>,
+    adopted: BTreeMap<u64, Adoption>,
 }
 
 /// The longest that an export waits for the verdicts of the slots that have just closed.
@@ -110,6 +113,7 @@ pub(crate) fn prepare(
         mark: line.mark.clone(),
         slot_ms: line.span(1).as_millis() as u32,
         voids: line.voids().collect(),
+        adopted: ADOPTED.range(&line.store, "", 0..=u64::MAX, usize::MAX)?.into_iter().collect(),
     };
     if !is_partial {
         check_whole(line, export.date, now).map_err(|why| Code::NotReady.because(why))?;
@@ -142,7 +146,11 @@ fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
 
 impl Export {
     /// Nothing, unless it is a fill of this day.
-    fn trade(&self, entry: Entry) -> Option<Trade> {
+    fn trade(&self, mut entry: Entry) -> Option<Trade> {
+        if let Some(Adoption { parent, user, arrival }) = self.adopted.get(&entry.number) {
+            (entry.parent, entry.user) = (Some(parent.clone()), Some(user.clone()));
+            entry.arrival = arrival.map(|price| self.listing.cash(price.0));
+        }
         let Entry { number, symbol, side, lots, id, parent, user, .. } = entry;
         let (slot, listing) = (Slot(entry.slot), &self.listing);
         let read = |text: &Option<String>| listing.price(text.as_deref()?).ok();

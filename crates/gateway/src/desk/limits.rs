@@ -145,6 +145,12 @@ impl RiskLimits {
             }
         }
         limits.add(&table, None, listing)?;
+        for asset in listing.assets() {
+            let [least, most] = [Kind::MinPosition, Kind::MaxPosition].map(|kind| limits.bound(asset, kind));
+            if least.zip(most).is_some_and(|((_, least), (_, most))| least > most) {
+                return Err(format!("{}'s min_position is above its max_position", listing.symbol(asset)));
+            }
+        }
         if limits.bounds.is_empty() { Err("it sets no limit: set one, or remove the file".into()) } else { Ok(limits) }
     }
 
@@ -162,12 +168,16 @@ impl RiskLimits {
         Ok(())
     }
 
+    /// The one that holds for an asset, which it names if the bound is its own.
+    fn bound(&self, asset: Asset, kind: Kind) -> Option<(Option<Asset>, i128)> {
+        [Some(asset), None].into_iter().find_map(|of| Some((of, i128::from(*self.bounds.get(&(of, kind))?))))
+    }
+
     /// Fails if the order, whose first slot is `slot`, breaks a limit beside those that are `working`.
     pub fn check(&self, line: &Line, slot: Slot, order: Order, working: &[Order]) -> Result<(), Problem> {
         let exposure = Exposure { line, slot, orders: [working, &[order]].concat() };
         for kind in Kind::ALL {
-            let own = |asset| Some((asset, i128::from(*self.bounds.get(&(asset, kind))?)));
-            let Some((asset, bound)) = own(Some(order.asset)).or_else(|| own(None)) else { continue };
+            let Some((asset, bound)) = self.bound(order.asset, kind) else { continue };
             let (amount, what) = match (kind, order.side) {
                 (Kind::OrderLots, _) => (Ok(order.size.0.into()), "its size is"),
                 (Kind::CollarBps, _) => {

@@ -28,6 +28,7 @@ pub(crate) use intake::Origin;
 pub use limits::Limit;
 pub(crate) use limits::Traded;
 pub use parent::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};
+pub(crate) use slicing::{ADOPTED, Adoption};
 pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
 
 use crate::line::Line;

@@ -116,6 +116,7 @@ impl Open {
                 Some(Reason::Cancelled.to_string())
             }
             Some(why) if ticket.stopped => Some(format!("{}, after a try in which {why}", Reason::Cancelled)),
+            Some(_) if line.is_frozen() && !ending.is_served() => Some(crate::standing::FROZEN.into()),
             why => why,
         };
         self.sending = None;

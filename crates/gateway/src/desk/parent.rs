@@ -21,8 +21,13 @@ pub struct ParentRequest {
     /// One for each asset. Nothing is bought until every sale has filled.
     pub legs: Vec<LegRequest>,
     /// For how many slots it works. What is left then is not sent.
-    #[schema(example = 60)]
+    #[serde(default = "usual_slots")]
+    #[schema(default = 60)]
     pub slots: u32,
+}
+
+fn usual_slots() -> u32 {
+    60
 }
 
 /// What to trade of one asset. It needs a `limit`, a `limit_bps` or both, of which the tighter holds.

@@ -31,6 +31,17 @@ pub const PLANS: Shelf<Plan> = Shelf::new("parents");
 /// By the parent's id and the slot, so that a halt of the venue can undo them.
 const FILLS: Shelf<(usize, Sum)> = Shelf::new("parents' fills");
 
+/// With no name, and by its number, each found order that a parent has counted as its slice.
+pub const ADOPTED: Shelf<Adoption> = Shelf::new("parents' found slices");
+
+/// What such an order's own entry lacks.
+#[derive(Serialize, Deserialize)]
+pub struct Adoption {
+    pub parent: String,
+    pub user: String,
+    pub arrival: Option<Price>,
+}
+
 /// A parent order, as it is kept.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -174,6 +185,8 @@ impl Plan {
                 && let Some(at) = Self::leg_of(&self.request, &found).filter(|&at| found.size <= self.legs[at].left())
             {
                 self.count_fill(line, at, &found);
+                let (parent, user, arrival) = (self.request.id.clone(), self.user.clone(), self.legs[at].arrival);
+                line.changes.push(ADOPTED.put("", found.number, &Adoption { parent, user, arrival }));
             }
         }
         Ok(true)
@@ -330,7 +343,7 @@ impl Blotter {
             if !plan.is_cancelled && plan.legs.iter().any(|leg| leg.left() > 0 && is_meant(&plan.request.id, leg.whole))
             {
                 plan.is_cancelled = true;
-                plan.stop(format!("it was cancelled by {user}"));
+                plan.stop(line.desk_halt().map_or_else(|| format!("it was cancelled by {user}"), str::to_owned));
                 let slices = self.open.iter_mut().filter(|open| open.ticket.parent.as_ref() == Some(&plan.request.id));
                 slices.for_each(|open| open.cancel(line, self.trader, Some(user)));
                 plan.publish(line)?;

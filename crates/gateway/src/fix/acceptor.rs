@@ -87,10 +87,11 @@ impl Acceptor {
         let late = |_| Err(format!("send a whole Logon (35=A) within {} s of connecting", PATIENCE.as_secs()));
         let first = timeout(PATIENCE, first_message(socket, &mut decoder)).await.unwrap_or_else(late)?;
         let (logon, visitor) = self.settings.admit(&first, Time::now())?;
-        if !self.logged_on().insert(logon.client.clone()) {
+        let session = visitor.session(&logon.client);
+        if !self.logged_on().insert(session.clone()) {
             return Err("that SenderCompID (49) is logged on: close its other connection, or use another name".into());
         }
-        let seat = Seat(self, logon.client.clone());
+        let seat = Seat(self, session);
         let user = visitor.user.clone();
         let opened = self.desk.call(|_, line| Conversation::open(line, logon, visitor, decoder, Time::now()));
         Ok((seat, user, opened.await.map_err(|problem| problem.message)?))

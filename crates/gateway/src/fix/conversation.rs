@@ -18,7 +18,7 @@ use super::dealer::{Dealer, Visitor};
 use super::profile::Profile;
 use super::reports;
 use super::session::{Logon, Output, Session};
-use super::tables::{COPIES, KEPT_NUMBERS, MAX_SESSIONS, Progress, SENT, SESSIONS};
+use super::tables::{COPIES, KEPT_NUMBERS, MAX_COPIES, MAX_SESSIONS, Progress, PutOff, SENT, SESSIONS};
 use super::tag;
 use super::turn::Turn;
 use super::wire::{Decoder, Garbled, Message};
@@ -70,7 +70,7 @@ pub enum Next {
 
 /// See the module.
 pub struct Conversation {
-    client: String,
+    name: String,
     session: Session,
     dealer: Dealer,
     decoder: Decoder,
@@ -94,21 +94,26 @@ pub struct Conversation {
 
 impl Conversation {
     /// Answers a Logon that has been admitted. `decoder` holds what came after it.
-    pub fn open(line: &Line, logon: Logon, visitor: Visitor, decoder: Decoder, now: Time) -> Result<Self, Problem> {
-        let (client, resets) = (logon.client.clone(), logon.resets);
-        let stored = SESSIONS.get(&line.store, &client, 0)?;
-        let copies = COPIES.count(&line.store)?;
-        let alike = if visitor.is_copy() { copies } else { SESSIONS.count(&line.store)?.saturating_sub(copies) };
-        let changes = Vec::from_iter((stored.is_none() && visitor.is_copy()).then(|| COPIES.put(&client, 0, &())));
-        if stored.is_none() && alike >= MAX_SESSIONS {
-            let advice = format!("the daemon keeps {MAX_SESSIONS} sessions: use a SenderCompID (49) that it knows");
-            return Err(Code::TooMany.because(advice));
-        }
+    pub fn open(line: &Line, mut logon: Logon, visitor: Visitor, decoder: Decoder, now: Time) -> Result<Self, Problem> {
+        logon.name = visitor.session(&logon.client);
+        let (name, resets) = (logon.name.clone(), logon.resets);
+        let (stored, copies) = (SESSIONS.get(&line.store, &name, 0)?, COPIES.count(&line.store)?);
+        let (is_full, room) = if visitor.is_copy() {
+            (
+                COPIES.has_at_least(&line.store, &visitor.user.name, MAX_COPIES)?,
+                format!("{MAX_COPIES} drop copies for a token"),
+            )
+        } else {
+            (SESSIONS.count(&line.store)?.saturating_sub(copies) >= MAX_SESSIONS, format!("{MAX_SESSIONS} sessions"))
+        };
+        let changes = Vec::from_iter(
+            (stored.is_none() && visitor.is_copy()).then(|| COPIES.put(&visitor.user.name, PutOff::key(&name), &())),
+        );
         let stored = match stored {
-            // Whoever may only read must not take a trading session's reports from it.
-            Some(stored) if stored.owed.copy_from.is_some() != visitor.is_copy() => {
-                let advice = "a SenderCompID (49) is a drop copy's or a trader's for good: use another, or the other kind of token";
-                return Err(Code::Forbidden.because(advice));
+            None if is_full => {
+                return Err(
+                    Code::TooMany.because(format!("the daemon keeps {room}: use a SenderCompID (49) that it knows"))
+                );
             }
             Some(stored) => stored,
             None => Progress { owed: Dealer::owed_at_first(line, &visitor, now)?, ..Progress::default() },
@@ -116,7 +121,7 @@ impl Conversation {
         let mut conversation = Self {
             dealer: Dealer::new(&logon, visitor, line.uptime, stored.owed.clone()),
             session: Session::open(logon, stored.numbers, now),
-            client,
+            name,
             decoder,
             waiting: None,
             outbox: VecDeque::new(),
@@ -141,7 +146,7 @@ impl Conversation {
 
     /// Notes that the client has stopped reading, so that its next connection is told.
     pub fn cut_off(self, line: &mut Line) -> Result<(), Problem> {
-        line.changes.push(SESSIONS.put(&self.client, 0, &Progress { was_slow: true, ..self.stored }));
+        line.changes.push(SESSIONS.put(&self.name, 0, &Progress { was_slow: true, ..self.stored }));
         Ok(())
     }
 
@@ -242,13 +247,13 @@ impl Conversation {
     /// Forgets the messages from before a reset, but for the endings that may not have been read.
     fn start_over(&mut self, line: &Line, now: Time) -> Result<(), StoreError> {
         self.say_again(line, now)?;
-        self.changes.push(SENT.clear(&self.client, 0..u64::MAX));
+        self.changes.push(SENT.clear(&self.name, 0..u64::MAX));
         (self.unread_from, self.last_ending) = (0, 0);
         Ok(())
     }
 
     fn say_again(&mut self, line: &Line, now: Time) -> Result<(), StoreError> {
-        let unread = SENT.range(&line.store, &self.client, self.unread_from..=u64::MAX, usize::MAX)?;
+        let unread = SENT.range(&line.store, &self.name, self.unread_from..=u64::MAX, usize::MAX)?;
         let endings = unread.into_iter().map(|(_, sent)| sent.body).filter(reports::is_ending);
         endings.for_each(|report| self.session.send(reports::perhaps_again(report), now));
         Ok(())
@@ -261,7 +266,7 @@ impl Conversation {
             if let Output::Fresh(sent) = output
                 && sent.is_kept()
             {
-                self.changes.push(SENT.put(&self.client, sent.number, sent));
+                self.changes.push(SENT.put(&self.name, sent.number, sent));
                 if reports::is_ending(&sent.body) {
                     let is_rejection = sent.body.get(tag::ORDER_ID) == Some("NONE");
                     let due = if is_rejection { uptime + REJECTIONS_WAIT } else { uptime };
@@ -279,8 +284,8 @@ impl Conversation {
         let (numbers, owed) = (self.session.numbers(), self.dealer.owed(&self.session).clone());
         let progress = Progress { numbers, unread_from: self.unread_from, owed, was_slow: self.was_slow };
         if progress != self.stored {
-            self.changes.push(SENT.clear(&self.client, 0..numbers.next_out.saturating_sub(KEPT_NUMBERS)));
-            self.changes.push(SESSIONS.put(&self.client, 0, &progress));
+            self.changes.push(SENT.clear(&self.name, 0..numbers.next_out.saturating_sub(KEPT_NUMBERS)));
+            self.changes.push(SESSIONS.put(&self.name, 0, &progress));
             self.stored = progress;
         }
         line.changes.append(&mut self.changes);
@@ -293,7 +298,7 @@ impl Conversation {
             Some(Output::Fresh(sent)) => Some(self.session.encode(&sent)),
             Some(Output::Again(numbers)) => {
                 let (first, last) = numbers.into_inner();
-                let kept = SENT.range(&line.store, &self.client, first..=last, RESENT_AT_ONCE)?;
+                let kept = SENT.range(&line.store, &self.name, first..=last, RESENT_AT_ONCE)?;
                 let end = kept.get(RESENT_AT_ONCE - 1).map_or(last, |&(number, _)| number);
                 if end < last {
                     self.outbox.push_front(Output::Again(end + 1..=last));

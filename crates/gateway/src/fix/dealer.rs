@@ -61,6 +61,12 @@ impl Visitor {
     pub fn is_copy(&self) -> bool {
         self.user.role == Role::Read
     }
+
+    /// The name of its session with this SenderCompID. Drop copies are each token's own, so that whoever may only read takes
+    /// nobody's name or reports. No field can hold the separator.
+    pub fn session(&self, client: &str) -> String {
+        if self.is_copy() { format!("{}\x01{client}", self.user.name) } else { client.into() }
+    }
 }
 
 /// See the module.
@@ -175,7 +181,7 @@ impl Dealer {
 
     fn answer_put_off(&mut self, turn: &mut Turn) -> Result<(), Problem> {
         let keys = self.put_off_from..=u64::MAX;
-        let mut rows = PUT_OFF.range(&turn.line.store, turn.session.client(), keys, PUT_OFF_AT_ONCE + 1)?;
+        let mut rows = PUT_OFF.range(&turn.line.store, turn.session.name(), keys, PUT_OFF_AT_ONCE + 1)?;
         self.put_off_from = rows.get(PUT_OFF_AT_ONCE).map_or(0, |&(key, _)| key);
         rows.truncate(PUT_OFF_AT_ONCE);
         rows.sort_by(|(_, one), (_, other)| one.id.cmp(&other.id));
@@ -262,7 +268,7 @@ impl Dealer {
         }
         let origin = Origin {
             user: Some(self.visitor.user.name.clone()),
-            session: Some(turn.session.client().into()),
+            session: Some(turn.session.name().into()),
             replaces: message.get(tag::ORIG_CL_ORD_ID).map(str::to_owned),
             expires,
             parent: None,
@@ -472,7 +478,7 @@ fn waited(message: &Message, since: Time) -> Duration {
 
 /// It asks nothing of the desk, as a fill's being void follows from its slot.
 fn undo_known_fills(turn: &mut Turn, void: RangeInclusive<u64>) -> Result<(), StoreError> {
-    for (slot, fill) in FILLS.range(&turn.line.store, turn.session.client(), void, usize::MAX)? {
+    for (slot, fill) in FILLS.range(&turn.line.store, turn.session.name(), void, usize::MAX)? {
         if let Fill::Stands(report) = fill {
             turn.undo(slot, &report);
         }

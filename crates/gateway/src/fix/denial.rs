@@ -26,14 +26,14 @@ pub fn refuse(turn: &mut Turn, row: PutOff) -> Result<(), Problem> {
         // A request for the status does not take the place of an order.
         Denial::Pending(answer) if is_status && turn.is_waiting(&row.id)? => answer,
         Denial::Pending(answer)
-            if is_status && PUT_OFF.has_at_least(&turn.line.store, turn.session.client(), MAX_PUT_OFF)? =>
+            if is_status && PUT_OFF.has_at_least(&turn.line.store, turn.session.name(), MAX_PUT_OFF)? =>
         {
             let doubt = answer.get(tag::TEXT).unwrap_or_default();
             let text = format!("{doubt}. {MAX_PUT_OFF} ids are waiting, so no answer will follow by itself");
             answer.set(tag::TEXT, text)
         }
         Denial::Pending(answer) => {
-            turn.changes.push(PUT_OFF.put(turn.session.client(), PutOff::key(&row.id), &row));
+            turn.changes.push(PUT_OFF.put(turn.session.name(), PutOff::key(&row.id), &row));
             answer
         }
     };

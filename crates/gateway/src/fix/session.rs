@@ -75,6 +75,8 @@ pub enum Output {
 
 /// A Logon that is in order, but for its password and its sequence number.
 pub struct Logon {
+    /// That of its session in the records.
+    pub name: String,
     /// Its SenderCompID, which names the session.
     pub client: String,
     /// Whether both directions start again from 1.
@@ -117,7 +119,16 @@ impl Logon {
             let expects = message.optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?.filter(|_| !resets);
             let expects = expects.map(|_| message.number(tag::NEXT_EXPECTED_MSG_SEQ_NUM)).transpose()?;
             let (heartbeat, sent) = (Duration::from_secs(seconds), message.time(tag::SENDING_TIME)?);
-            Ok(Self { client: client.into(), resets, sent, own_name: own_name.into(), number, expects, heartbeat })
+            Ok(Self {
+                client: client.into(),
+                name: client.into(),
+                resets,
+                sent,
+                own_name: own_name.into(),
+                number,
+                expects,
+                heartbeat,
+            })
         };
         read().map_err(|flaw: Flaw| flaw.advice)
     }
@@ -194,12 +205,12 @@ impl Session {
     pub(super) fn reset_in(&self, message: &Message, now: Time) -> Option<Logon> {
         let is_reset = message.kind == kind::LOGON && message.flag(tag::RESET_SEQ_NUM_FLAG);
         let logon = is_reset.then(|| Logon::read(message, &self.logon.own_name, now).ok())??;
-        (logon.client == self.logon.client).then_some(logon)
+        (logon.client == self.logon.client).then(|| Logon { name: self.logon.name.clone(), ..logon })
     }
 
-    /// Its SenderCompID.
-    pub(super) fn client(&self) -> &str {
-        &self.logon.client
+    /// See [`Logon::name`].
+    pub(super) fn name(&self) -> &str {
+        &self.logon.name
     }
 
     /// The client has read every message with a lower number that it knows it was sent.

@@ -1,4 +1,4 @@
-//! What FIX keeps in the desk's records. A row's name is its session's SenderCompID, unless it says otherwise.
+//! What FIX keeps in the desk's records. A row's name is its session's, unless it says otherwise.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use crate::store::Shelf;
 
 /// Under the number 0.
 pub const SESSIONS: Shelf<Progress> = Shelf::new("fix sessions");
-/// Under the number 0, those of them that are drop copies.
+/// Those of them that are drop copies, with their token's name, and by the [key](PutOff::key) of their own.
 pub const COPIES: Shelf<()> = Shelf::new("fix drop copies");
 /// By MsgSeqNum, the messages that may be asked for again.
 pub const SENT: Shelf<Sent> = Shelf::new("fix sent");
@@ -27,8 +27,10 @@ pub const NOTES: Shelf<Notes> = Shelf::new("fix notes");
 /// With no name, and under the number 0: how many orders format 1 took. Their fills keep the ExecIDs that it gave.
 pub const FORMAT_1_ORDERS: Shelf<u64> = Shelf::new("fix format 1");
 
-/// Of each kind, so that whoever may only read cannot keep a trader out.
+/// Of those that trade.
 pub const MAX_SESSIONS: u64 = 64;
+/// For each token that may only read.
+pub const MAX_COPIES: usize = 8;
 /// Numbers are used only while the client is connected and reading, so it misses at most what a socket holds.
 pub const KEPT_NUMBERS: u64 = 200_000;
 

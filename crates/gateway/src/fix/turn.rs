@@ -47,7 +47,7 @@ impl<'a> Turn<'a> {
     }
 
     pub fn subject<'t>(&self, ticket: &'t Ticket) -> Result<Subject<'t>, StoreError> {
-        Subject::of(self.line, ticket, self.session.client())
+        Subject::of(self.line, ticket, self.session.name())
     }
 
     pub fn send(&mut self, mut message: Message) {
@@ -64,23 +64,23 @@ impl<'a> Turn<'a> {
     pub fn fill(&self, slot: u64) -> Result<Option<Fill>, StoreError> {
         match self.fills.get(&slot) {
             Some(fill) => Ok(Some(fill.clone())),
-            None => FILLS.get(&self.line.store, self.session.client(), slot),
+            None => FILLS.get(&self.line.store, self.session.name(), slot),
         }
     }
 
     pub fn note(&mut self, slot: u64, fill: Fill) {
-        self.changes.push(FILLS.put(self.session.client(), slot, &fill));
+        self.changes.push(FILLS.put(self.session.name(), slot, &fill));
         self.fills.insert(slot, fill);
     }
 
     /// The id gets its answer now, and not later.
     pub fn stop_waiting(&mut self, id: &str) {
         let key = PutOff::key(id);
-        self.changes.push(PUT_OFF.clear(self.session.client(), key..key + 1));
+        self.changes.push(PUT_OFF.clear(self.session.name(), key..key + 1));
     }
 
     pub fn is_waiting(&self, id: &str) -> Result<bool, StoreError> {
-        Ok(PUT_OFF.get(&self.line.store, self.session.client(), PutOff::key(id))?.is_some())
+        Ok(PUT_OFF.get(&self.line.store, self.session.name(), PutOff::key(id))?.is_some())
     }
 
     /// Keeps the fill of an order that the session is told of, or sends its Trade Cancel if it is void and has had none.

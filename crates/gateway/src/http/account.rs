@@ -118,7 +118,7 @@ async fn stream<K: Streamed>(
     let upgrade =
         upgrade.map_err(|error| Code::Malformed.because(format!("open this path as a WebSocket: {error}")))?;
     // Subscribing before the answer means that nothing is missed which happens after the caller sees the stream open.
-    let (place, events) = (guard.admit_stream()?, office.subscribe());
+    let (place, events) = (guard.admit_stream(&user)?, office.subscribe());
     let upgrade = upgrade.protocols(["bearer"]).max_message_size(LARGEST_BODY).max_frame_size(LARGEST_BODY);
     Ok(upgrade.on_upgrade(async move |socket| {
         stream::run(socket, office, events, guard, user).await;

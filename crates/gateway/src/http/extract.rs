@@ -48,6 +48,9 @@ pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     }
     let mut reader = serde_json::Deserializer::from_slice(bytes);
     let value = serde_path_to_error::deserialize(&mut reader).map_err(|error| match error.inner().is_data() {
+        true if error.inner().to_string().contains("`, expected a string") => {
+            Code::Malformed.because(format!("{error}. Put it in quotes, as a price is never rounded"))
+        }
         true => Code::Malformed.because(format!("{error}. /openapi.json describes each field")),
         false => not_json(error.into_inner()),
     })?;
@@ -79,11 +82,20 @@ pub struct Page {
     /// Only those with lower numbers.
     pub before: Option<u64>,
     /// How many: 100 unless this says otherwise, and 1000 at most.
+    #[serde(default, deserialize_with = "at_most_a_page")]
     count: Option<usize>,
+}
+
+/// A page that was cut short would pass for the last.
+fn at_most_a_page<'de, D: serde::Deserializer<'de>>(query: D) -> Result<Option<usize>, D::Error> {
+    match usize::deserialize(query)? {
+        count @ ..=LARGEST_PAGE => Ok(Some(count)),
+        _ => Err(serde::de::Error::custom(format!("ask for {LARGEST_PAGE} at most, and for the rest with `before`"))),
+    }
 }
 
 impl Page {
     pub fn count(&self) -> usize {
-        self.count.unwrap_or(100).min(LARGEST_PAGE)
+        self.count.unwrap_or(100)
     }
 }

@@ -20,7 +20,8 @@ use super::extract::{LARGEST_BODY, parse};
 use crate::{Code, Problem, Role, RuleSet, User, Users};
 
 pub(super) const CALLS_A_SECOND: u32 = 200;
-const MAX_STREAMS: usize = 64;
+const OWNERS_STREAMS: usize = 64;
+const NAMED_STREAMS: usize = 8;
 const SHORTEST_TOKEN: usize = 16;
 
 /// The secret that callers show.
@@ -78,12 +79,13 @@ pub(super) struct Guard {
     access: Access,
     /// When each user's calls so far would have been made, at the allowed rate. It may run a second ahead.
     paid_until: Mutex<BTreeMap<String, Instant>>,
-    streams: Arc<Semaphore>,
+    /// Each user has places of its own, so that none can keep another out.
+    streams: Mutex<BTreeMap<String, Arc<Semaphore>>>,
 }
 
 impl Guard {
     pub fn new(access: Access) -> Arc<Self> {
-        Arc::new(Self { access, paid_until: Mutex::default(), streams: Arc::new(Semaphore::new(MAX_STREAMS)) })
+        Arc::new(Self { access, paid_until: Mutex::default(), streams: Mutex::default() })
     }
 
     pub fn users(&self) -> &Users {
@@ -103,9 +105,12 @@ impl Guard {
         Ok(())
     }
 
-    pub fn admit_stream(&self) -> Result<OwnedSemaphorePermit, Problem> {
-        let full = |_| Code::TooMany.because(format!("{MAX_STREAMS} streams are open: close one"));
-        self.streams.clone().try_acquire_owned().map_err(full)
+    pub fn admit_stream(&self, user: &User) -> Result<OwnedSemaphorePermit, Problem> {
+        let most = if user.role == Role::Owner { OWNERS_STREAMS } else { NAMED_STREAMS };
+        let mut all = self.streams.lock().unwrap_or_else(PoisonError::into_inner);
+        let places = all.entry(user.name.clone()).or_insert_with(|| Semaphore::new(most).into());
+        let full = |_| Code::TooMany.because(format!("{} has {most} streams open: close one", user.name));
+        places.clone().try_acquire_owned().map_err(full)
     }
 }
 

@@ -94,6 +94,7 @@ fn a_bad_order_is_told_what_to_change() {
         ("101.25", "101.255", 422, "at most 2"),
         ("250", "70000", 422, "from 1 to 65535 lots"),
         ("\"101.25\"", "101.25", 400, "limit: invalid type: floating point `101.25`, expected a string"),
+        ("\"101.25\"", "101", 400, "Put it in quotes"),
         ("buy", "hold", 400, "expected `buy` or `sell`"),
         ("size", "lots", 400, "unknown field `lots`"),
         ("}", "", 400, "not JSON: EOF while parsing an object at line 1"),
@@ -108,6 +109,30 @@ fn a_bad_order_is_told_what_to_change() {
     }
     daemon.expect(&daemon.request("GET /v1/orders", ""), 200, "\r\n[]");
     daemon.expect(&daemon.request("GET /v1/orders?count=many", ""), 400, "count");
+}
+
+#[test]
+fn a_page_of_history_is_never_cut_short_in_silence() {
+    let daemon = Daemon::start();
+    daemon.expect(&daemon.request("GET /v1/orders?count=1000", ""), 200, "[]");
+    daemon.expect(&daemon.request("GET /v1/orders?count=1001", ""), 400, "1000 at most");
+}
+
+#[test]
+fn a_block_that_names_no_slots_reaches_the_desk() {
+    let (daemon, block) =
+        (Daemon::start(), r#"{"id": "b", "legs": [{"side": "buy", "size": 9, "symbol": "ACME", "limit": "1"}]}"#);
+    daemon.expect(&daemon.request("POST /v1/parents", block), 503, "Nothing was sent");
+}
+
+#[test]
+fn a_named_token_uses_up_nobody_elses_streams() {
+    let daemon = Daemon::start();
+    let issued = daemon.send(&daemon.request("POST /v1/tokens", r#"{"name": "ann", "role": "read"}"#));
+    let request = ClientRequestBuilder::new(format!("ws://{}/v1/stream", daemon.address).parse().unwrap());
+    let request = request.with_header("Authorization", format!("Bearer {}", issued.rsplit('"').nth(1).unwrap()));
+    let held = Vec::from_iter((0..64).map_while(|_| tungstenite::connect(request.clone()).ok()));
+    assert_eq!((held.len(), (0..64).map(|_| daemon.stream()).collect::<Vec<_>>().len()), (8, 64));
 }
 
 #[test]

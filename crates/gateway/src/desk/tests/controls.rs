@@ -83,6 +83,7 @@ fn a_limits_file_that_is_wrong_names_the_cause_and_lifts_no_limit() {
         ("order_lot = 500", "\"order_lot\" is no limit"),
         ("order_lots = 5,000", "line 1"),
         ("order_lots = 5.000", "order_lots: write a whole number"),
+        ("min_position = 9\n[asset.BOLT]\nmax_position = 8", "above its max_position"),
         ("order_lots = -1", "not negative"),
         ("order_value = '1,000'", "order_value: \"1,000\" is not an amount"),
         ("[asset.acme]\norder_lots = 500", "use one of ACME, BOLT"),
@@ -316,4 +317,21 @@ fn a_cancel_of_an_order_that_is_being_replaced_stops_its_replacement_too() {
         (["a", "b"].map(|id| rig.ticket(id).cancel), rig.slots_ordered()),
         ([Some(Cancel::Cancelled); 2], vec![10])
     );
+}
+
+#[test]
+fn a_frozen_account_is_not_ready_and_its_orders_say_why() {
+    let mut rig = rig();
+    rig.submit(request("a", 0)).unwrap();
+    let standing = |frozen| {
+        let (halted, notices, relays) = Default::default();
+        Report::Standing(qm_protocol::Standing { slot: Slot(9), halted, frozen, notices, relays }.into())
+    };
+    rig.hear(standing(vec![Account::Trader(ME)]));
+    rig.sent(10);
+    rig.idles(10..11);
+    assert!(rig.ticket("a").why.unwrap().contains("frozen") && !rig.line.status().ready);
+    assert!(rig.take(other("b", 0), Origin::default()).unwrap_err().message.contains("frozen"));
+    rig.hear(standing(Vec::new()));
+    assert_eq!(rig.submit(other("b", 0)), Ok(true));
 }

@@ -124,6 +124,9 @@ fn a_backup_sends_no_more_of_a_block_and_counts_or_names_the_slices_that_it_lack
         assert!(terms(&rig.serve(12..20, 100)).is_empty());
         if has_the_block {
             assert_eq!((again, rig.progress()), (Ok(false), (ParentState::Stopped, vec![200])));
+            let trades = crate::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()().unwrap();
+            let whose = Vec::from_iter(trades.iter().map(|it| (it.parent.as_deref(), it.user.as_deref())));
+            assert_eq!(whose, [(Some("block"), Some("ann")); 2]);
         } else {
             assert_eq!(
                 (again, Blotter::find_parent(&rig.line, "block").err().unwrap().code),
@@ -142,4 +145,13 @@ fn a_block_that_can_get_no_slot_before_its_end_makes_no_slice_and_holds_up_no_or
     assert_eq!((rig.progress(), rig.line.mark.entries), ((ParentState::Stopped, vec![0]), 5));
     rig.submit(OrderRequest { size: 100, limit: "100.20".into(), ..request("alike", 0) }).unwrap();
     assert_eq!(terms(&rig.serve(15..16, 100)), ["buy 100 at 10020"]);
+}
+
+#[test]
+fn a_block_that_the_desks_halt_stops_says_so() {
+    let mut rig = limited("collar_bps = 50");
+    rig.work(block()).unwrap();
+    rig.keeper.halt(&mut rig.line, rig.now, "risk").unwrap();
+    rig.commit();
+    assert!(Blotter::find_parent(&rig.line, "block").unwrap().why.unwrap().contains("halted by risk"));
 }

@@ -202,18 +202,28 @@ fn a_drop_copy_hears_of_the_orders_of_every_door_even_while_it_is_away_and_can_c
     let mut desk = desk.crash(12);
     let reports = ["a|150=F", "http|150=A", "http|150=0", "http|150=F"].map(|it| format!("8|11={it}|797=Y"));
     assert_eq!(brief(&copy.log_on(&mut desk), &[11, 150, 797]), reports);
+}
 
-    let logon = Logon::read(&from_client("A|34=1|98=0|108=30|141=Y", desk.now), "QUILLMARK", desk.now).unwrap();
-    assert!(Conversation::open(&desk.line, logon, visitor(Role::Read), Decoder::default(), desk.now).is_err());
+#[test]
+fn a_drop_copy_takes_neither_a_trading_sessions_name_nor_its_reports() {
+    let (mut desk, mut caller) = resting();
+    let mut copies = ["FUND", "LATER"].map(|name| call(&mut desk, name, || visitor(Role::Read)));
+    settle(&mut desk, 10, Some(("a", 1)));
+    assert_eq!(brief(&copies[0].hear(&mut desk), &[11, 150, 797]), ["8|11=a|150=F|797=Y"]);
+    assert_eq!(brief(&caller.log_on(&mut desk), &[11, 150, 797]), ["8|11=a|150=F"]);
+    let mut later = call(&mut desk, "LATER", || visitor(Role::Trade));
+    assert_eq!(brief(&later.ask(&mut desk, &[&order("b", 2)]), &[150]), ["8|150=A"]);
 }
 
 #[test]
 fn drop_copies_use_up_none_of_the_trading_sessions() {
     let mut desk = desk();
-    (0..crate::fix::tables::MAX_SESSIONS).for_each(|nth| _ = call(&mut desk, &nth.to_string(), || visitor(Role::Read)));
+    (0..8).for_each(|nth| _ = call(&mut desk, &nth.to_string(), || visitor(Role::Read)));
     let logon = Logon::read(&from_client("A|34=1|98=0|108=30", desk.now), "QUILLMARK", desk.now).unwrap();
     assert!(Conversation::open(&desk.line, logon, visitor(Role::Read), Decoder::default(), desk.now).is_err());
-    assert!(call(&mut desk, "FUND", || visitor(Role::Trade)).engine.is_on);
+    for nth in 0..crate::fix::tables::MAX_SESSIONS {
+        assert!(call(&mut desk, &nth.to_string(), || visitor(Role::Trade)).engine.is_on);
+    }
 }
 
 #[test]
