@@ -10,6 +10,9 @@ use qm_protocol::Schedule;
 /// client's thread do.
 const FREEZE_DIVISOR: u32 = 50;
 
+/// A lead that adapts is a whole number of these parts of a slot, so that it seldom changes.
+const STEPS: u32 = 200;
+
 /// A venue's schedule, and one client's choice of when to send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timetable {
@@ -29,6 +32,11 @@ impl Timetable {
     /// after the one before has gone.
     pub fn leads(slot: Duration) -> std::ops::RangeInclusive<Duration> {
         slot * 3 / 16..=slot * 3 / 4
+    }
+
+    /// What a lead that adapts is a multiple of.
+    pub fn lead_step(&self) -> Duration {
+        self.schedule.slot_length() / STEPS
     }
 
     /// When the slot's cover and pads are made.

@@ -1,6 +1,6 @@
 //! The tests that are put to every stream, and the level that they are held to.
 //!
-//! A slot's **window** runs from its moment of sending to the next slot's. Each of the [`MEASURES`] is taken of each
+//! A slot's **window** runs from its moment of sending to the next slot's, or from the earliest such moment if the lead adapts. Each of the [`MEASURES`] is taken of each
 //! window, and gives a [`Series`], as does each of the relays' probes. For each of the [`LAGS`], the values that far from an order are compared with those that far from cover, by
 //! each of the [`METHODS`]. A test **fires** if its p-value is below [`LEVEL`] divided by the number of tests on the
 //! honest venue (Bonferroni's correction).
@@ -18,8 +18,10 @@ use super::tap::Read;
 pub const LEVEL: f64 = 0.01;
 
 /// Of a window's reads. Times are microseconds from its start, and an empty window's are its length.
-pub const MEASURES: [&str; 7] = [FIRST_READ, "median", "last", "longest gap", "reads", "bytes", "largest read"];
-pub const FIRST_READ: &str = "first";
+pub const MEASURES: [&str; 8] =
+    ["first", FIRST_READ, "median", "last", "longest gap", "reads", "bytes", "largest read"];
+/// A lead moves in whole steps, so what is left over shows a small delay whatever the lead is.
+pub const FIRST_READ: &str = "first, within a step of the lead";
 
 /// The order is handed in during the window before its own. Its outcome and its proof come in the three after.
 pub const LAGS: [i64; 5] = [-1, 0, 1, 2, 3];
@@ -64,6 +66,7 @@ impl Trace {
         let sizes = reads.iter().map(|read| u64::from(read.bytes));
         [
             offset(reads.first()),
+            offset(reads.first()) % self.timetable.lead_step().as_micros() as u64,
             offset(reads.get(reads.len() / 2)),
             offset(reads.last()),
             reads.windows(2).map(|pair| pair[1].at.0 - pair[0].at.0).max().unwrap_or(offset(None)),

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use qm_client::Timetable;
 use qm_gateway::fix::{Message, timestamp};
-use qm_gateway::{Fill, OrderRequest, OrderState, Ticket};
+use qm_gateway::{Cancel, Fill, OrderRequest, OrderState, Ticket};
 use qm_market::{Side, Slot};
 use qm_primitives::Time;
 use serde::de::DeserializeOwned;
@@ -40,6 +40,29 @@ impl Kind {
     pub fn name(self) -> &'static str {
         ["trader over HTTP", "trader over FIX", "maker over HTTP"][self as usize]
     }
+}
+
+/// What a daemon did. A count is `None` if its kind has no such thing.
+#[derive(Clone, Copy)]
+pub struct Traded {
+    /// Its orders or quotes that filled.
+    pub fills: usize,
+    /// Those of them that were slices of a block.
+    pub slices: Option<usize>,
+    /// Its orders that were cancelled or replaced.
+    pub cancels: Option<usize>,
+}
+
+/// How a trader comes by a slot's order.
+#[derive(Clone, Copy)]
+enum Manner {
+    Plain,
+    /// It sends another first, and cancels that.
+    AfterACancel,
+    /// It sends another first, and replaces that.
+    AsAReplacement,
+    /// As the first of so many slices of a block. FIX has none, and sends it plainly.
+    InABlock(u32),
 }
 
 /// Compiles the library that makes a process's disk slow.
@@ -85,9 +108,16 @@ impl Daemon {
 
     /// Starts its program. A trader's has an order for each of the coins' slots that is heads, and hands it in at any
     /// moment of the slot before it is due to be sent, however late. A maker's looks for fills at such a moment in every slot.
-    pub fn drive(&mut self, timetable: Timetable, coins: &Coins, symbol: String, limits: [String; 2]) -> Result<()> {
+    pub fn drive(
+        &mut self,
+        timetable: impl Fn() -> Timetable + Send + 'static,
+        coins: &Coins,
+        symbol: String,
+        limits: [String; 2],
+    ) -> Result<()> {
         let (kind, remote, coins, folder) = (self.kind, self.remote()?, coins.to_vec(), self.folder.clone());
         let wait_for = move |slot: Slot| {
+            let timetable = timetable();
             let moment = timetable.send_time(slot) - timetable.schedule.slot_length().mul_f64(rand::random());
             thread::sleep(moment.since(Time::now()));
         };
@@ -100,15 +130,23 @@ impl Daemon {
                 });
             }
             let mut session = (kind == Kind::FixTrader).then(|| FixSession::log_on(&folder)).transpose()?;
-            for (slot, _) in coins.into_iter().filter(|coin| coin.1) {
+            let mut slots = coins.into_iter().filter_map(|(slot, is_heads)| is_heads.then_some(slot)).peekable();
+            while let Some(slot) = slots.next() {
                 let (side, size) = (Side::BOTH[rand::random_range(0..2)], rand::random_range(1..=1000));
                 let (id, limit) = (slot.0.to_string(), limits[side.index()].clone());
                 let order = OrderRequest { id, side, size, symbol: symbol.clone(), limit, retry_slots: 0 };
+                let decoy = OrderRequest { id: format!("{slot}-first"), size: size + 1, ..order.clone() };
+                let manner = match rand::random_range(0..4) {
+                    0 => Manner::Plain,
+                    1 => Manner::AfterACancel,
+                    2 => Manner::AsAReplacement,
+                    _ => Manner::InABlock(1 + u32::from(session.is_none() && slots.next_if_eq(&slot.next()).is_some())),
+                };
                 wait_for(slot);
                 match &mut session {
-                    Some(session) => session.order(&order)?,
+                    Some(session) => session.hand_in(manner, &order, &decoy)?,
                     // One that is refused shows in the count of fills.
-                    None => _ = remote.post::<Ticket>("/v1/orders", &order),
+                    None => _ = hand_in(&remote, manner, &order, &decoy),
                 }
             }
             Ok(())
@@ -127,13 +165,18 @@ impl Daemon {
         }
     }
 
-    /// The slots in which it traded, once for each order or quote.
-    pub fn traded(&self) -> Result<Vec<u64>> {
+    pub fn traded(&self) -> Result<Traded> {
         if self.kind == Kind::Maker {
-            return Ok(self.all("fills", |fill: &Fill| fill.number)?.iter().map(|fill| fill.slot).collect());
+            let fills = self.all("fills", |fill: &Fill| fill.number)?.len();
+            return Ok(Traded { fills, slices: None, cancels: None });
         }
         let orders = self.all("orders", |ticket: &Ticket| ticket.number)?;
-        Ok(orders.iter().filter(|ticket| ticket.state == OrderState::Filled).map(|ticket| ticket.slot).collect())
+        let filled = || orders.iter().filter(|ticket| ticket.state == OrderState::Filled);
+        Ok(Traded {
+            fills: filled().count(),
+            slices: (self.kind == Kind::HttpTrader).then(|| filled().filter(|ticket| ticket.parent.is_some()).count()),
+            cancels: Some(orders.iter().filter(|ticket| ticket.cancel == Some(Cancel::Cancelled)).count()),
+        })
     }
 
     fn all<T: DeserializeOwned>(&self, path: &str, number: fn(&T) -> u64) -> Result<Vec<T>> {
@@ -157,6 +200,26 @@ impl Drop for Daemon {
     }
 }
 
+fn hand_in(remote: &Remote, manner: Manner, order: &OrderRequest, decoy: &OrderRequest) -> Result<Value> {
+    let send = |order| remote.post("/v1/orders", order);
+    match manner {
+        Manner::Plain => send(order),
+        Manner::AfterACancel => {
+            send(decoy)?;
+            remote.post::<Value>(&format!("/v1/orders/{}/stop", decoy.id), &())?;
+            send(order)
+        }
+        Manner::AsAReplacement => {
+            send(decoy).and_then(|_| remote.post(&format!("/v1/orders/{}/replace", decoy.id), order))
+        }
+        Manner::InABlock(slices) => {
+            let OrderRequest { id, side, size, symbol, limit, .. } = order;
+            let leg = json!({"side": side, "size": slices * size, "symbol": symbol, "limit": limit, "slice": size});
+            remote.post("/v1/parents", &json!({"id": id, "legs": [leg]}))
+        }
+    }
+}
+
 /// Streams a rule that is tighter than the simulated maker's, and another whenever there has been a fill since `seen`. The
 /// daemon also skews it by its inventory. So its quotes move after each fill, and at no other time.
 fn reprice(remote: &Remote, symbol: &str, seen: &mut Option<u64>) -> Result<()> {
@@ -173,7 +236,7 @@ fn reprice(remote: &Remote, symbol: &str, seen: &mut Option<u64>) -> Result<()> 
     Ok(())
 }
 
-/// As much of a FIX initiator as sends orders. It reads its reports, and throws them away.
+/// As much of a FIX initiator as sends, cancels and replaces orders. It reads its reports, and throws them away.
 struct FixSession {
     socket: TcpStream,
     next_number: u64,
@@ -190,9 +253,27 @@ impl FixSession {
         Ok(session)
     }
 
-    fn order(&mut self, OrderRequest { id, side, size, symbol, limit, .. }: &OrderRequest) -> Result<()> {
+    fn hand_in(&mut self, manner: Manner, order: &OrderRequest, decoy: &OrderRequest) -> Result<()> {
+        match manner {
+            Manner::Plain | Manner::InABlock(_) => self.order(order, None),
+            Manner::AfterACancel => {
+                self.order(decoy, None)?;
+                self.send("F", &[(11, &format!("{}-cancel", order.id)), (41, &decoy.id)])?;
+                self.order(order, None)
+            }
+            Manner::AsAReplacement => self.order(decoy, None).and_then(|()| self.order(order, Some(&decoy.id))),
+        }
+    }
+
+    fn order(
+        &mut self,
+        OrderRequest { id, side, size, symbol, limit, .. }: &OrderRequest,
+        replaces: Option<&str>,
+    ) -> Result<()> {
         let (side, size) = (if *side == Side::Buy { "1" } else { "2" }, size.to_string());
-        self.send("D", &[(11, id), (55, symbol), (54, side), (38, &size), (40, "2"), (44, limit), (59, "4")])
+        let mut fields = vec![(11, &**id), (55, symbol), (54, side), (38, &size), (40, "2"), (44, limit), (59, "4")];
+        fields.extend(replaces.map(|old| (41, old)));
+        self.send(if replaces.is_some() { "G" } else { "D" }, &fields)
     }
 
     fn send(&mut self, kind: &str, fields: &[(u32, &str)]) -> Result<()> {

@@ -9,6 +9,7 @@ use qm_market::Slot;
 use rayon::prelude::*;
 
 use super::battery::{FIRST_READ, LEVEL, Series, Test, resolution};
+use super::daemons::Traded;
 use super::plot::histograms;
 use crate::output::{self, tell};
 
@@ -19,8 +20,8 @@ const LEAST_FILLED: f64 = 0.9;
 pub struct Case {
     pub title: String,
     pub coins: Vec<(Slot, bool)>,
-    /// For a daemon, the slot of each of its fills.
-    pub traded: Option<Vec<u64>>,
+    /// Only for a daemon.
+    pub traded: Option<Traded>,
     /// The first is of what the subject sent.
     pub series: Vec<Series>,
 }
@@ -72,8 +73,9 @@ pub fn judge(honest: &[Case], planted: &[Case], slot_ms: u32, out: &Path) -> Res
         of_planted.iter().all(fires),
         "a planted leak was missed, so this run shows nothing: give it more --slots, or a quieter machine"
     );
-    for case in honest.iter().filter(|case| case.traded.is_some()) {
-        let (title, fills) = (&case.title, case.traded.iter().flatten().count());
+    for (case, Traded { fills, slices, cancels }) in honest.iter().filter_map(|case| Some((case, case.traded?))) {
+        let title = &case.title;
+        ensure!(slices != Some(0) && cancels != Some(0), "the {title} filled no slice, or cancelled no order");
         ensure!(
             fills as f64 >= LEAST_FILLED * case.orders() as f64,
             "too few orders filled ({title}): try longer slots"
@@ -85,8 +87,11 @@ pub fn judge(honest: &[Case], planted: &[Case], slot_ms: u32, out: &Path) -> Res
 }
 
 fn describe_daemons(text: &mut String, cases: &[Case], threshold: f64) -> Result<()> {
-    writeln!(text, "| daemon | fills | first byte after an order (10%, 50%, 90%) | after cover | would have seen |")?;
-    writeln!(text, "| --- | --- | --- | --- | --- |")?;
+    writeln!(
+        text,
+        "| daemon | fills | of blocks | cancels | first byte after an order (10%, 50%, 90%) | after cover | would have seen |"
+    )?;
+    writeln!(text, "| --- | --- | --- | --- | --- | --- | --- |")?;
     for (case, traded) in cases.iter().filter_map(|case| Some((case, case.traded.as_ref()?))) {
         let times = case.first_reads();
         let delay = resolution(&times, threshold).map_or("nothing".into(), |delay| format!("{delay} µs"));
@@ -95,7 +100,12 @@ fn describe_daemons(text: &mut String, cases: &[Case], threshold: f64) -> Result
             let quantile = |percent| times.get(times.len() * percent / 100).map_or("-".into(), u64::to_string);
             [10, 50, 90].map(quantile).join(", ")
         });
-        writeln!(text, "| {} | {} | {orders} µs | {cover} µs | {delay} |", case.title, traded.len())?;
+        let [slices, cancels] = [traded.slices, traded.cancels].map(|it| it.map_or("-".into(), |it| it.to_string()));
+        writeln!(
+            text,
+            "| {} | {} | {slices} | {cancels} | {orders} µs | {cover} µs | {delay} |",
+            case.title, traded.fills
+        )?;
     }
     Ok(())
 }

@@ -74,6 +74,11 @@ pub struct Capture {
     /// Take the daemons from another build of this program, which must speak the same protocol
     #[arg(long, value_name = "PROGRAM")]
     daemons: Option<PathBuf>,
+    // Keeps the daemons from waking together, and so shows a smaller delay on a small machine. Off by default, as a
+    // daemon's own default is a lead that adapts. Give it to look for the smallest delays. See journal/capture.md.
+    /// Give each daemon a fixed lead of its own
+    #[arg(long)]
+    fixed_leads: bool,
 }
 
 /// Some of a process's connections.
@@ -96,7 +101,7 @@ struct Site<'a> {
     venue: &'a Venue,
     keyring: &'a Keyring,
     machine: &'a Path,
-    /// Whether each gets a send lead of its own.
+    /// Whether each gets a fixed lead of its own.
     staggers: bool,
     started: u64,
 }
@@ -114,7 +119,7 @@ impl Capture {
 
         let (servers, notebook) = (watch_servers(&venue, &machine)?, Notebook::default());
         let mut relays = start_relays(&machine, &notebook)?;
-        let staggers = self.daemons.is_none();
+        let staggers = self.fixed_leads;
         let mut site = Site { venue: &venue, keyring: &keyring, machine: &machine, staggers, started: 0 };
         let mut daemons = self.start_daemons(&mut site, &notebook)?;
         let mut planted = self.start_planted(&mut site)?;
@@ -125,7 +130,9 @@ impl Capture {
         let (coins, listing) = (self.toss(), Listing::of(&venue.genesis));
         for (asset, daemon) in &mut daemons {
             let (symbol, limits) = (listing.symbol(*asset).to_owned(), SURE_LIMITS.map(|limit| listing.cash(limit)));
-            daemon.process.drive(Timetable::new(schedule, daemon.lead), &coins, symbol, limits)?;
+            let (notebook, account) = (notebook.clone(), daemon.account);
+            let timetable = move || notebook.timetable(account).unwrap_or(Timetable::new(schedule, None));
+            daemon.process.drive(timetable, &coins, symbol, limits)?;
         }
         let last = self.last_slot();
         while Time::now() < schedule.close(last) {
@@ -204,7 +211,7 @@ impl Capture {
 }
 
 impl Site<'_> {
-    /// Makes an account's folder, with a tap in its `via`. Send points are 2 ms apart, as processes that woke together
+    /// Makes an account's folder, with a tap in its `via`. Fixed send points are 2 ms apart, as processes that woke together
     /// on a small machine would blur each other's times.
     fn start<P>(
         &mut self,
@@ -212,10 +219,8 @@ impl Site<'_> {
         name: &str,
         start: impl FnOnce(Folder) -> Result<P>,
     ) -> Result<Watched<P>> {
-        let lead_ms =
-            u64::from(self.venue.genesis.terms.slot_ms) / 2 + if self.staggers { 2 * (self.started + 1) } else { 0 };
-        // The measures are from the moment of sending, so that must stand still.
-        let send_lead_ms = Some(lead_ms);
+        let half_ms = u64::from(self.venue.genesis.terms.slot_ms) / 2;
+        let send_lead_ms = self.staggers.then_some(half_ms + 2 * (self.started + 1));
         let mut config = Config { genesis: "../genesis.json".into(), send_lead_ms, ..Config::default() };
         let watch = Watch::calls(name, &self.venue.genesis.relays, &mut config.via)?;
         let secrets = match account {

@@ -44,8 +44,10 @@ pub struct Notebook(Arc<Mutex<Notes>>);
 
 #[derive(Default)]
 struct Notes {
-    /// Each daemon's send lead.
+    /// Each daemon's send lead, if it is fixed.
     targets: BTreeMap<Account, Option<Duration>>,
+    /// Each other's, as its last packet showed it.
+    leads: BTreeMap<Account, Duration>,
     schedule: Option<Schedule>,
     micros: BTreeMap<(Account, &'static str), BTreeMap<Slot, u64>>,
 }
@@ -67,9 +69,16 @@ impl Notebook {
         own.map(|(&(_, measure), values)| Series { stream: stream.into(), measure, values: values.clone() }).collect()
     }
 
-    fn timetable(&self, account: Account) -> Option<Timetable> {
+    pub fn timetable(&self, account: Account) -> Option<Timetable> {
         let notes = self.lock();
-        Some(Timetable::new(notes.schedule?, *notes.targets.get(&account)?))
+        Some(Timetable::new(notes.schedule?, notes.targets.get(&account)?.or(notes.leads.get(&account).copied())))
+    }
+
+    /// Tells a daemon's lead from when its packet came.
+    fn note_lead(&self, account: Account, slot: Slot, now: Time) {
+        let Some(timetable) = self.timetable(account) else { return };
+        let (left, step) = (timetable.schedule.close(slot).since(now), timetable.lead_step());
+        self.lock().leads.insert(account, step * left.as_micros().div_ceil(step.as_micros()) as u32);
     }
 
     fn note(&self, account: Account, measure: &'static str, slot: Slot, wait: Duration) {
@@ -141,6 +150,9 @@ impl Prober {
             }
         }
         let Some((&account, target)) = self.targets.iter_mut().find(|(_, target)| target.link == link) else { return };
+        if let (ToRelay::Packets(packets), true) = (message, self.is_first) {
+            packets.iter().for_each(|packet| self.notebook.note_lead(account, packet.slot, now));
+        }
         if let (ToRelay::Position(_), Some(timetable), true) =
             (message, self.notebook.timetable(account), self.is_first)
         {
