@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_quillmark");
-const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// For any one step. It is there only so that a venue that has died fails the test.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -112,9 +112,13 @@ fn traders_and_makers_can_use_a_local_venue() {
     an_order_is_shown_placed_then_filled_then_proved(&home("trader"));
     a_script_gets_its_errors_in_json(&home("trader"));
     std::thread::scope(|all| {
-        all.spawn(|| a_daemon_that_is_killed_over_and_over_trades_each_order_once(&home("spare-trader")));
+        all.spawn(|| {
+            a_daemon_that_is_killed_over_and_over_trades_each_order_once(&home("spare-trader"));
+            the_python_clients_tests_pass(&home(".").0, "across_a_crash");
+        });
         all.spawn(|| a_makers_bids_are_trimmed_to_its_cash_and_can_be_pulled(&home("spare-maker")));
         the_python_examples_work(&home("trader").0, &home("maker"));
+        the_python_clients_tests_pass(&home(".").0, "not across_a_crash");
         a_desk_is_limited_and_halted_and_its_blocks_are_exported(&home("trader"));
     });
 }
@@ -222,12 +226,30 @@ fn a_makers_bids_are_trimmed_to_its_cash_and_can_be_pulled(maker: &Home) {
     maker.until("rule show", |it| it["rules"][0]["in_force"] == true);
 }
 
+/// One that has had `pip install './python[test]'`. `.ci/run` makes it.
+fn python() -> Option<Command> {
+    let Some(program) = std::env::var_os("QUILLMARK_PYTHON") else {
+        eprintln!("QUILLMARK_PYTHON is not set, so the Python client and its examples are not tried");
+        return None;
+    };
+    let mut python = Command::new(program);
+    python.current_dir(ROOT);
+    Some(python)
+}
+
+fn the_python_clients_tests_pass(local: &Path, which: &str) {
+    let Some(mut python) = python() else { return };
+    python.args(["-m", "pytest", "-v", "-p", "no:cacheprovider", "python/tests", "-k", which]);
+    let (code, lines) = Running::start(python.env("QUILLMARK_LOCAL", local).env("QUILLMARK_PROGRAM", PROGRAM)).finish();
+    assert_eq!(code, Some(0), "{}", lines.join("\n"));
+}
+
 fn the_python_examples_work(trader: &Path, maker: &Home) {
-    if Command::new("python3").arg("--version").output().is_err() {
-        return eprintln!("there is no python3, so the Python examples are not tried");
+    if python().is_none() {
+        return;
     }
     let python = |script, folder: &Path, number| {
-        Running::start(Command::new("python3").arg(Path::new(EXAMPLES).join(script)).arg(folder).args(["ACME", number]))
+        Running::start(python().unwrap().arg(format!("examples/{script}")).arg(folder).args(["ACME", number]))
     };
     // It is short of its target, so it leans up and has the best bid.
     let _repricing = python("reprice.py", &maker.0, "104000");

@@ -410,29 +410,6 @@ fn a_reset_with_its_symbol_in_the_body_ends_no_pull() {
 }
 
 #[test]
-fn the_example_trader_fails_on_a_fill_whose_proof_is_a_mismatch() {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    for (proof, code) in [("proved", 0), ("mismatch", 1)] {
-        // One answer does for both the quotes and the order.
-        let answer = serde_json::json!({
-            "assets": [{ "symbol": "ACME", "reference": "100.00" }], "done": true, "state": "filled", "proof": proof,
-        });
-        let (listener, folder) = (runtime.block_on(listen("127.0.0.1:0")).unwrap(), tempfile::tempdir().unwrap());
-        std::fs::write(folder.path().join("address"), listener.local_addr().unwrap().to_string()).unwrap();
-        std::fs::write(folder.path().join("pass"), "any").unwrap();
-        let routes = Router::new().fallback(move |_: String| std::future::ready(answer.to_string()));
-        runtime.spawn(serve::serve_up_to(CONNECTIONS, listener, routes));
-        let mut python = std::process::Command::new("python3");
-        python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/trade.py")).arg(folder.path());
-        let Ok(ran) = python.args(["ACME", "1"]).output() else {
-            return eprintln!("there is no python3, so the example is not tried");
-        };
-        let is_warned = String::from_utf8_lossy(&ran.stderr).contains("stop trading");
-        assert_eq!((ran.status.code(), is_warned), (Some(code), code == 1), "{ran:?}");
-    }
-}
-
-#[test]
 fn the_records_are_private_even_in_a_folder_that_was_there_before() {
     use std::os::unix::fs::PermissionsExt;
     let (stage, folder) = (Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());

@@ -1,0 +1,222 @@
+"""The calls of a trader and of a maker."""
+
+import datetime
+import os
+import secrets
+from collections.abc import Iterable
+from typing import Any, Literal, TypeVar
+from urllib.parse import quote
+
+from .errors import Refused
+from .events import AsyncEvents
+from .link import Link
+from .memory import MakersMemory, TradersMemory
+from .models import (
+    Activity,
+    Answer,
+    Balances,
+    Cancellation,
+    Fill,
+    Leg,
+    Limit,
+    Number,
+    Order,
+    Parent,
+    Preview,
+    Quotes,
+    Quoting,
+    Request,
+    Rule,
+    Side,
+    Sides,
+    Status,
+    Trade,
+)
+
+A = TypeVar("A", bound=Answer)
+
+
+def each(kind: type[A], rows: list[Any]) -> list[A]:
+    return [kind.model_validate(row) for row in rows]
+
+
+def in_json(requests: Iterable[Request]) -> list[Any]:
+    return [request.model_dump(mode="json", exclude_none=True) for request in requests]
+
+
+def path(collection: str, named: str | Order | Parent) -> str:
+    return f"{collection}/{quote(named if isinstance(named, str) else named.id, safe=':')}"
+
+
+class AsyncDaemon:
+    """A daemon, named by its folder, or by its address and a token. The defaults are those of the command line.
+
+    A call that is safe to repeat is repeated for `patience` seconds while the daemon is away, busy or not ready.
+    """
+
+    def __init__(
+        self, daemon: str | os.PathLike[str] | None = None, *, token: str | None = None, patience: float = 30
+    ) -> None:
+        self._link = Link(daemon, token, patience)
+
+    async def status(self) -> Status:
+        """Whether it is ready, and the venue's symbols and decimals."""
+        return Status.model_validate(await self._link.get("status"))
+
+    async def balances(self) -> Balances:
+        """What the account holds."""
+        return Balances.model_validate(await self._link.get("balances"))
+
+    async def quotes(self) -> Quotes:
+        """The references, and the spreads of the account's own recent fills. Asking tells nobody anything."""
+        return Quotes.model_validate(await self._link.get("quotes"))
+
+    async def trades(self, date: datetime.date | str | None = None, *, partial: bool = False) -> list[Trade]:
+        """Every fill so far of a day of UTC, by default today. With `partial`, only those that the daemon has."""
+        day = str(date or datetime.datetime.now(datetime.UTC).date())
+        return each(Trade, await self._link.get("trades", date=day, partial=str(partial).lower()))
+
+
+class AsyncTrader(AsyncDaemon):
+    """A trader's daemon. An order is named by its id, or by any `Order` that it has been."""
+
+    async def new_id(self) -> str:
+        """An id that even a daemon with an old or empty disk takes. Store it first, if your program may crash."""
+
+        async def attempt() -> str:
+            settled = (await self._link.once("GET", "status"))["settled"]
+            if settled is None:
+                raise Refused("not_ready", "the daemon has heard of no slot yet. Nothing was sent")
+            return f"after:{settled}:{secrets.token_hex(8)}"
+
+        return await self._link.insist(attempt)
+
+    async def _id(self, given: str | None) -> str:
+        return await self.new_id() if given is None else given
+
+    async def send(
+        self, side: Side, size: int, symbol: str, *, limit: Number, retry_slots: int = 0, id: str | None = None
+    ) -> Order:
+        """Sends an order, and returns once it is on the daemon's disk. From then on it may fill."""
+        terms = {"side": side, "size": size, "symbol": symbol, "limit": str(limit), "retry_slots": retry_slots}
+        return Order.model_validate(await self._link.post("orders", {"id": await self._id(id), **terms}))
+
+    async def order(self, order: str | Order) -> Order:
+        """How an order stands."""
+        return Order.model_validate(await self._link.get(path("orders", order)))
+
+    async def wait(self, order: str | Order, *, proof: bool = False) -> Order:
+        """Waits for an order's outcome, and if asked for its proof too."""
+        now = await self.order(order)
+        while now.working or (proof and not now.done):
+            now = Order.model_validate(await self._link.get(path("orders", now), after=now.revision))
+        return now
+
+    async def working(self) -> list[Order]:
+        """Every order that may still fill, newest first."""
+        return each(Order, await self._link.get("working"))
+
+    async def history(self, count: int = 100, *, before: int | None = None) -> list[Order]:
+        """Up to 1,000 orders with numbers below `before`, newest first."""
+        return each(Order, await self._link.get("orders", count=count, before=before))
+
+    async def cancel(self, order: str | Order) -> Cancellation:
+        """Cancels an order, or the one that has replaced it."""
+        return Cancellation.model_validate(await self._link.post(f"{path('orders', order)}/cancel"))
+
+    async def cancel_all(self, symbol: str | None = None, side: Side | None = None) -> list[Cancellation]:
+        """Cancels the working orders, blocks and lists, whoever sent them."""
+        return each(Cancellation, await self._link.post("cancel", {"symbol": symbol, "side": side}))
+
+    async def replace(
+        self,
+        order: str | Order,
+        *,
+        size: int | None = None,
+        limit: Number | None = None,
+        retry_slots: int | None = None,
+        id: str | None = None,
+    ) -> Cancellation:
+        """Cancels an order, and sends one with these changes only if that succeeds."""
+        old = await self.order(order)
+        changes = {"size": size, "limit": None if limit is None else str(limit), "retry_slots": retry_slots}
+        new = old.model_dump(mode="json", include={"side", "symbol", *changes}) | {"id": await self._id(id)}
+        new |= {name: value for name, value in changes.items() if value is not None}
+        return Cancellation.model_validate(await self._link.post(f"{path('orders', old)}/replace", new))
+
+    async def preview(self, *legs: Leg) -> Preview:
+        """Checks a block or a list, and gives its worst prices and the cash needed. Nothing is sent."""
+        return Preview.model_validate(await self._link.post("preview", {"id": "preview", "legs": in_json(legs)}))
+
+    async def send_parent(self, *legs: Leg, slots: int = 60, id: str | None = None) -> Parent:
+        """Has the daemon work a block or a list in slices. Asking in many slots helps those who would name a trader."""
+        request = {"id": await self._id(id), "legs": in_json(legs), "slots": slots}
+        return Parent.model_validate(await self._link.post("parents", request))
+
+    async def parent(self, parent: str | Parent) -> Parent:
+        """How a block or a list stands."""
+        return Parent.model_validate(await self._link.get(path("parents", parent)))
+
+    async def wait_parent(self, parent: str | Parent) -> Parent:
+        """Waits until no more of it can fill."""
+        now = await self.parent(parent)
+        while now.working:
+            now = Parent.model_validate(await self._link.get(path("parents", now), after=now.revision))
+        return now
+
+    async def cancel_parent(self, parent: str | Parent) -> Parent:
+        """Cancels what is left of it."""
+        return Parent.model_validate(await self._link.post(f"{path('parents', parent)}/cancel"))
+
+    async def halt(self) -> list[Cancellation]:
+        """Cancels every order, and has the daemon take no more until `unhalt`."""
+        return each(Cancellation, await self._link.post("halt"))
+
+    async def unhalt(self) -> Status:
+        """It is tried only once, as a repeat might end somebody else's halt."""
+        return Status.model_validate(await self._link.once("POST", "unhalt"))
+
+    async def limits(self) -> list[Limit]:
+        """Those in force."""
+        return each(Limit, await self._link.get("limits"))
+
+    def events(self) -> AsyncEvents:
+        """Each `Order`, `Execution`, `Parent`, `Balances`, `Quotes` and `Status`. Book the executions."""
+        return AsyncEvents(TradersMemory(self._link))
+
+
+class AsyncMaker(AsyncDaemon):
+    """A maker's daemon. A call that starts quotes is tried only once, as a late one might no longer be meant."""
+
+    async def quote(self, *rules: Rule, life_slots: int = 20, on_lapse: Literal["file", "stop"] = "file") -> Quoting:
+        """Replaces these assets' rules from the next packet on, until they lapse."""
+        request = {"life_slots": life_slots, "on_lapse": on_lapse, "rule": in_json(rules)}
+        return Quoting.model_validate(await self._link.once("POST", "rules", request))
+
+    async def quoting(self) -> Quoting:
+        """The rules, what they quote, and why any does not."""
+        return Quoting.model_validate(await self._link.get("rules"))
+
+    async def pull(self, symbol: str | None = None, side: Sides | None = None) -> Quoting:
+        """Pulls an asset or a side until `unpull`, or everything until `reset`."""
+        return Quoting.model_validate(await self._link.post("pull", symbol=symbol, side=side))
+
+    async def unpull(self, symbol: str | None = None, side: Sides | None = None) -> Quoting:
+        """Ends the pull of an asset or a side, or all of those."""
+        return Quoting.model_validate(await self._link.once("POST", "unpull", symbol=symbol, side=side))
+
+    async def reset(self, *, jump: str | None = None, cap: str | None = None) -> Quoting:
+        """Ends a whole pull and the caps' halts. With a symbol, it only accepts its `jump`, or ends its `cap`'s halt."""
+        return Quoting.model_validate(await self._link.once("POST", "reset", symbol=jump, cap=cap))
+
+    async def fills(self, count: int = 100, *, before: int | None = None) -> list[Fill]:
+        """Up to 1,000 fills with numbers below `before`, newest first."""
+        return each(Fill, await self._link.get("fills", count=count, before=before))
+
+    async def activity(self) -> list[Activity]:
+        """For each asset, since the daemon started."""
+        return each(Activity, await self._link.get("activity"))
+
+    def events(self) -> AsyncEvents:
+        """Each `Fill`, `Quoting`, `Balances`, `Quotes` and `Status`."""
+        return AsyncEvents(MakersMemory(self._link))

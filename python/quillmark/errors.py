@@ -1,0 +1,28 @@
+"""What a call can raise."""
+
+
+class QuillmarkError(Exception):
+    """Any of the errors below."""
+
+
+class Refused(QuillmarkError):
+    """The daemon refused. `code` is its word for why, such as `over_limit`, and `message` says what to change."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code, self.message = code, message
+
+    def __str__(self) -> str:
+        return self.message
+
+
+class Unreachable(QuillmarkError):
+    """The daemon could not be reached, and nothing was done."""
+
+
+class InDoubt(QuillmarkError):
+    """A call got no answer, and may have been carried out. If it has an `id`, send it again with that and no other."""
+
+    def __init__(self, message: str, id: str | None = None) -> None:
+        super().__init__(message)
+        self.id = id

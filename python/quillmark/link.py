@@ -1,0 +1,118 @@
+"""Finds a daemon, calls it, and calls again where that is safe."""
+
+import asyncio
+import fcntl
+import os
+import re
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import aiohttp
+
+from .errors import InDoubt, QuillmarkError, Refused, Unreachable
+
+T = TypeVar("T")
+
+# The wait for an answer is longer than the daemon's longest.
+TIMEOUT = aiohttp.ClientTimeout(connect=5, sock_read=30)
+HEARTBEAT_SECONDS = 10
+PAUSE_SECONDS = 0.2
+
+
+def may_pass(error: QuillmarkError) -> bool:
+    return not isinstance(error, Refused) or error.code in ("not_ready", "too_many", "too_slow")
+
+
+class Link:
+    def __init__(self, daemon: str | os.PathLike[str] | None, token: str | None, patience: float) -> None:
+        self.daemon = os.fspath(daemon or os.environ.get("QUILLMARK_DAEMON", "."))
+        self.token = os.environ.get("QUILLMARK_TOKEN") if token is None else token
+        self.patience = patience
+        self.is_folder = Path(self.daemon).is_dir()
+        if not self.is_folder and not (self.token and re.fullmatch(r"https?://.+|[^/]+:\d+", self.daemon)):
+            raise ValueError(f"{self.daemon!r} is no folder: name a daemon's, or give HOST:PORT and a token")
+
+    def _live_pass(self) -> str | None:
+        """Anybody may have a stopped daemon's port, so its pass is used only while the daemon has it locked."""
+        with Path(self.daemon, "pass").open() as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return file.read().strip()
+        return None
+
+    def _find(self) -> tuple[str, dict[str, str]]:
+        """The daemon's address, and the headers that let a call in. Both may change at each start."""
+        try:
+            secret = self._live_pass() if self.token is None else self.token.strip()
+            address = Path(self.daemon, "address").read_text().strip() if self.is_folder else self.daemon.rstrip("/")
+        except FileNotFoundError:
+            secret = None
+        if secret is None:
+            raise Unreachable(f"no daemon is running in {self.daemon!r}")
+        return address if "://" in address else f"http://{address}", {"Authorization": f"Bearer {secret}"}
+
+    async def once(self, method: str, path: str, body: Any = None, **query: str | int | None) -> Any:
+        url, headers = found = self._find()
+        params = {name: value for name, value in query.items() if value is not None}
+        try:
+            # A session heeds no proxy in the environment, which must not see orders.
+            async with (
+                aiohttp.ClientSession(headers=headers, timeout=TIMEOUT) as session,
+                session.request(method, f"{url}/v1/{path}", json=body, params=params, allow_redirects=False) as reply,
+            ):
+                answer = await reply.json()
+            if self._find() != found:
+                raise Unreachable("the daemon has been restarted")
+            if reply.status < 300:
+                return answer
+            if answer["error"] == "stopped":
+                raise Unreachable(answer["message"])
+            raise Refused(answer["error"], answer["message"])
+        except aiohttp.ClientConnectorError as error:
+            raise Unreachable(f"cannot reach {url}: check that the daemon is running") from error
+        except (aiohttp.ClientError, OSError, ValueError, LookupError, Unreachable) as error:
+            raise (Unreachable if method == "GET" else InDoubt)(f"no answer from {url}: {error}") from error
+
+    async def insist(self, attempt: Callable[[], Awaitable[T]], id: str | None = None) -> T:
+        """Repeats a call that is safe to repeat, for as long as the patience lasts."""
+        deadline, is_in_doubt = time.monotonic() + self.patience, False
+        while True:
+            try:
+                return await attempt()
+            except QuillmarkError as error:
+                # A later refusal may be a restored backup's, and says nothing of a try that got no answer.
+                is_in_doubt |= isinstance(error, InDoubt)
+                if may_pass(error) and time.monotonic() + PAUSE_SECONDS < deadline:
+                    await asyncio.sleep(PAUSE_SECONDS)
+                elif is_in_doubt:
+                    advice = f"send it again with id={id!r}" if id else "look before you repeat it"
+                    raise InDoubt(f"it may have been carried out, so {advice}. The last try: {error}", id) from error
+                else:
+                    raise
+
+    async def get(self, path: str, **query: str | int | None) -> Any:
+        return await self.insist(lambda: self.once("GET", path, None, **query))
+
+    async def post(self, path: str, body: dict[str, Any] | None = None, **query: str | None) -> Any:
+        return await self.insist(lambda: self.once("POST", path, body, **query), (body or {}).get("id"))
+
+    @asynccontextmanager
+    async def stream(self) -> AsyncIterator[AsyncIterator[Any]]:
+        """One WebSocket's messages, until it ends."""
+        url, headers = found = self._find()
+        try:
+            async with (
+                aiohttp.ClientSession(headers=headers, timeout=TIMEOUT) as session,
+                session.ws_connect(f"{url}/v1/stream", heartbeat=HEARTBEAT_SECONDS) as socket,
+            ):
+                if self._find() != found:
+                    raise Unreachable("the daemon has been restarted")
+                yield (message.json() async for message in socket if message.type == aiohttp.WSMsgType.TEXT)
+        except (aiohttp.ClientError, OSError) as error:
+            # A refused handshake comes without its reason, which a plain call gives.
+            await self.once("GET", "balances")
+            raise Unreachable(f"no stream from {url}: {error}") from error

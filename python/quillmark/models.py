@@ -1,0 +1,342 @@
+"""What a daemon takes and gives. Its /openapi.json describes each field. Prices and cash are exact decimals."""
+
+from datetime import datetime
+from decimal import Decimal
+from typing import Literal
+
+from pydantic import BaseModel, ConfigDict
+
+Side = Literal["buy", "sell"]
+Sides = Literal["both", "bid", "ask"]
+Cancel = Literal["cancelled", "too_late", "pending"]
+Proof = Literal["pending", "proved", "mismatch", "unchecked"]
+Number = Decimal | str | float
+
+
+class Answer(BaseModel):
+    """Fields that a later daemon adds are passed over."""
+
+    model_config = ConfigDict(frozen=True)
+
+
+class Request(BaseModel):
+    """A misspelt field goes to the daemon, which refuses it by name."""
+
+    model_config = ConfigDict(frozen=True, extra="allow", allow_inf_nan=False)
+
+
+class Status(Answer):
+    venue: str
+    account: str
+    ready: bool
+    relays: int
+    slot_ms: int
+    send_lead_ms: int | None
+    sent: int | None
+    settled: int | None
+    proved: int | None
+    missing_slots: int
+    new_floor: str | None
+    new_key: str | None
+    restrictions: list[str]
+    symbols: list[str]
+    decimals: int
+    trouble: str | None
+    alarm: str | None
+    halted: str | None
+    desk_halt: str | None
+
+
+class Balances(Answer):
+    """Each is None until the venue has stated it."""
+
+    cash: Decimal | None
+    lots: dict[str, int | None]
+
+
+class BandQuote(Answer):
+    up_to: int
+    bid: Decimal | None
+    bid_spread_bps: float | None
+    ask: Decimal | None
+    ask_spread_bps: float | None
+
+
+class AssetQuotes(Answer):
+    symbol: str
+    reference: Decimal | None
+    bands: list[BandQuote]
+
+
+class Quotes(Answer):
+    """An indication, which binds nobody. `quotes["ACME"]` is one asset's."""
+
+    slot: int
+    assets: list[AssetQuotes]
+
+    def __getitem__(self, symbol: str) -> AssetQuotes:
+        return {asset.symbol: asset for asset in self.assets}[symbol]
+
+
+class Trade(Answer):
+    """A row of the day's export. Book none that is void."""
+
+    time: datetime
+    slot: int
+    number: int
+    id: str | None
+    parent: str | None
+    user: str | None
+    symbol: str
+    side: Side
+    lots: int
+    price: Decimal
+    value: Decimal
+    arrival: Decimal | None
+    reference: Decimal | None
+    arrival_cost_bps: float | None
+    cost_bps: float | None
+    markout_1_bps: float | None
+    markout_10_bps: float | None
+    markout_60_bps: float | None
+    proof: Proof | None
+    void: bool
+
+
+class Order(Answer):
+    """An order as it stood at one moment."""
+
+    number: int
+    id: str
+    side: Side
+    size: int
+    symbol: str
+    limit: Decimal
+    retry_slots: int
+    taken_ms: int
+    state: Literal["queued", "placed", "unknown", "filled", "unfilled", "lost", "void"]
+    slot: int
+    try_slot: int
+    last_slot: int
+    tries: int
+    receipts: int
+    reason: Literal["no_quote", "unfunded", "invalid", "busy", "missed", "expired", "refused", "cancelled"] | None
+    why: str | None
+    stopped: bool
+    user: str | None
+    session: str | None
+    cancel: Cancel | None
+    cancelled_by: str | None
+    replaces: str | None
+    replaced_by: str | None
+    expires_ms: int | None
+    timed_out: bool
+    parent: str | None
+    arrival: Decimal | None
+    price: Decimal | None
+    reference: Decimal | None
+    proof: Proof | None
+    revision: int
+    done: bool
+
+    @property
+    def working(self) -> bool:
+        """Whether it may still turn out to have filled."""
+        return self.state in ("queued", "placed", "unknown")
+
+
+class Execution(Answer):
+    """A trader's fill, to be booked. A stream has it once, and once more as `void` if a halt of the venue undoes it."""
+
+    id: str
+    slot: int
+    symbol: str
+    side: Side
+    lots: int
+    price: Decimal
+    void: bool
+
+
+class Cancellation(Answer):
+    result: Cancel
+    order: Order
+    replacement: Order | None
+
+
+class Limit(Answer):
+    name: str
+    bound: Decimal
+    used: Decimal | None
+
+
+class Leg(Request):
+    """What a block or a list is to trade of one asset. It needs a `limit`, a `limit_bps` or both."""
+
+    side: Side
+    size: int
+    symbol: str
+    limit: Decimal | None = None
+    limit_bps: int | None = None
+    slice: int | None = None
+
+
+class LegProgress(Answer):
+    terms: Leg
+    filled: int
+    found: int
+    value: Decimal
+    average: Decimal | None
+
+
+class Parent(Answer):
+    """A block or a list as it stood at one moment."""
+
+    id: str
+    state: Literal["working", "unknown", "filled", "stopped"]
+    why: str | None
+    legs: list[LegProgress]
+    user: str
+    last_slot: int
+    cancel: Cancel | None
+    revision: int
+    warning: str
+
+    @property
+    def working(self) -> bool:
+        """Whether its fills may yet grow."""
+        return self.state in ("working", "unknown")
+
+
+class LegPreview(Answer):
+    terms: Leg
+    band: int
+    slices: int
+    reference: Decimal | None
+    worst_price: Decimal
+    value: Decimal
+
+
+class Preview(Answer):
+    legs: list[LegPreview]
+    cash_needed: Decimal
+    warning: str
+
+
+class Inventory(Request):
+    target_lots: int
+    range_lots: int
+    skew_bps: Number
+
+
+class Cap(Request):
+    window_slots: int
+    lots: int | None = None
+    net_lots: int | None = None
+    pause_slots: int | None = None
+
+
+class Rule(Request):
+    """How a maker quotes one asset: by `spread_bps`, or by `bid` and `ask`. See docs/making.md."""
+
+    symbol: str
+    fills: list[int]
+    spread_bps: Number | None = None
+    bid: Number | list[Number | None] | None = None
+    ask: Number | list[Number | None] | None = None
+    widen_bps: Number | None = None
+    skew_bps: Number | None = None
+    sides: Sides | None = None
+    priority: int | None = None
+    fair: Number | None = None
+    floor: Number | None = None
+    ceiling: Number | None = None
+    max_jump_bps: Number | None = None
+    max_reference_age_slots: int | None = None
+    inventory: Inventory | None = None
+    cap: Cap | None = None
+
+
+class BandOffer(Answer):
+    up_to: int
+    bid: Decimal | None
+    bid_fills: int
+    ask: Decimal | None
+    ask_fills: int
+    wanted_bid: Decimal | None
+    wanted_ask: Decimal | None
+
+
+class Offer(Answer):
+    symbol: str
+    reference: Decimal | None
+    bands: list[BandOffer]
+
+
+class Standing(Answer):
+    rule: Rule
+    lapses: int | None
+    stopped: bool
+    offer: Offer
+    withheld: str | None
+    reduced: list[str]
+    in_force: bool
+
+
+class Scope(Answer):
+    symbol: str | None
+    side: Sides | None
+
+
+class Shortfall(Answer):
+    holding: str
+    needs: Decimal
+
+
+class Quoting(Answer):
+    """A maker's rules, what they quote, and why any does not."""
+
+    slot: int | None
+    halted: str | None
+    halted_only: list[str]
+    pulled: list[Scope]
+    rules: list[Standing]
+    not_live: list[Shortfall]
+    trimmed: list[Shortfall]
+
+
+class Fill(Answer):
+    """A maker's fill. A stream has it once, and once more as `void` if a halt of the venue undoes it."""
+
+    number: int
+    slot: int
+    symbol: str
+    side: Side
+    orders: int
+    lots: int
+    price: Decimal
+    void: bool
+    time_ms: int | None
+    reference: Decimal | None
+
+
+class Spell(Answer):
+    first: int
+    last: int
+    side: Sides
+    why: str
+
+
+class Activity(Answer):
+    """In how many slots an asset's quotes were live, and why not in the others."""
+
+    symbol: str
+    first_slot: int
+    slots: int
+    bid_slots: int
+    ask_slots: int
+    bought: int
+    sold: int
+    spells: list[Spell]
+
+
+Event = Order | Execution | Parent | Fill | Quoting | Balances | Quotes | Status

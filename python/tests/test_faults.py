@@ -1,0 +1,198 @@
+"""The client against a scripted daemon, for the faults that a real one cannot be made to have on cue."""
+
+import asyncio
+import fcntl
+import sys
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import pytest
+from aiohttp import test_utils, web
+
+from quillmark import (
+    AsyncMaker,
+    AsyncTrader,
+    Balances,
+    Execution,
+    Fill,
+    InDoubt,
+    Order,
+    Refused,
+    Rule,
+    Status,
+    Unreachable,
+)
+
+
+def order(number, state="filled", **changes):
+    counts = dict.fromkeys(["size", "retry_slots", "taken_ms", "try_slot", "last_slot", "tries", "receipts"], 1)
+    terms = {"id": f"o{number}", "side": "buy", "symbol": "ACME", "limit": "2", "stopped": False, "timed_out": False}
+    has_filled = state in ("filled", "void")
+    outcome = {"state": state, "price": "1.50" if has_filled else None, "done": has_filled, "revision": 1}
+    return dict.fromkeys(Order.model_fields) | counts | terms | outcome | {"number": number, "slot": number} | changes
+
+
+def fill(number, slot, void=False):
+    terms = {"symbol": "ACME", "side": "buy", "orders": 1, "lots": 5, "price": "1.50"}
+    return dict.fromkeys(Fill.model_fields) | terms | {"number": number, "slot": slot, "void": void}
+
+
+class Daemon:
+    def __init__(self):
+        self.records, self.posted, self.answers, self.sockets, self.cash = [], [], [], [], 0
+        self.status = dict.fromkeys(Status.model_fields) | {"venue": "", "account": "", "ready": True, "settled": 7}
+        self.status |= {"relays": 1, "slot_ms": 1, "missing_slots": 0, "restrictions": [], "symbols": [], "decimals": 2}
+
+    async def handle(self, request):
+        path = request.match_info["path"]
+        if path == "stream":
+            self.sockets.append(socket := web.WebSocketResponse())
+            await socket.prepare(request)
+            await socket.receive()
+            return socket
+        if request.method == "POST":
+            self.posted.append(await request.json())
+            answer = self.answers.pop(0)
+            if answer is None:
+                request.transport.close()
+            is_refusal = isinstance(answer, str)
+            return web.json_response(
+                {"error": answer, "message": ""} if is_refusal else answer, status=200 + 222 * is_refusal
+            )
+        older = [row for row in self.records[::-1] if row["number"] < int(request.query.get("before", 10**9))]
+        page = older[: int(request.query.get("count", 0))]
+        answers = {f"orders/{row.get('id')}": row for row in older} | {
+            "status": self.status,
+            "balances": {"cash": str(self.cash), "lots": {}},
+            "quotes": {"slot": 1, "assets": [{"symbol": "ACME", "reference": "100.00", "bands": []}]},
+            "working": [row for row in older if row.get("state") in ("queued", "unknown")],
+            "rules": {"slot": 1, "halted": None}
+            | {it: [] for it in ("halted_only", "pulled", "rules", "not_live", "trimmed")},
+        }
+        return web.json_response(answers.get(path, page))
+
+    async def tell(self, events, *messages, records=None):
+        """What the subscriber makes of these messages, or of a cut after which the records are these."""
+        self.cash += 1
+        if records is None:
+            for message in [*messages, {"type": "balances", "cash": str(self.cash), "lots": {}}]:
+                await self.sockets[-1].send_json({"type": "order" if "id" in message else "fill"} | message)
+        else:
+            self.records = records
+            await self.sockets[-1].close()
+        told = []
+        while (event := await anext(events)) != Balances(cash=self.cash, lots={}):
+            told.append(event)
+        return told
+
+
+@asynccontextmanager
+async def serving(folder):
+    daemon, app = Daemon(), web.Application()
+    app.router.add_route("*", "/v1/{path:.*}", daemon.handle)
+    async with test_utils.TestServer(app) as server, asyncio.timeout(120):
+        (folder / "address").write_text(f"127.0.0.1:{server.port}\n")
+        (folder / "pass").write_text("secret")
+        with (folder / "pass").open() as daemon.lock:
+            fcntl.flock(daemon.lock, fcntl.LOCK_EX)
+            yield daemon
+
+
+def scripted(test):
+    async def play(folder):
+        async with serving(folder) as daemon:
+            await test(daemon, folder)
+
+    return lambda tmp_path: asyncio.run(play(tmp_path))
+
+
+def booked(events):
+    return [(event.slot, event.void) for event in events if isinstance(event, Execution | Fill)]
+
+
+@scripted
+async def test_an_order_whose_answer_is_lost_goes_again_with_the_same_dated_id(daemon, folder):
+    daemon.answers = [None, "not_ready", order(1)]
+    await AsyncTrader(folder).send("buy", 1, "ACME", limit=101.1)
+    first = daemon.posted[0]
+    assert daemon.posted == [first] * 3 and first["id"].startswith("after:7:") and first["limit"] == "101.1"
+
+
+@scripted
+async def test_a_refusal_after_a_lost_answer_leaves_the_order_in_doubt(daemon, folder):
+    daemon.answers = ["desk_halted", None, "desk_halted", "stopped", "over_limit"]
+    for kind in (Refused, InDoubt, InDoubt):
+        with pytest.raises(kind) as raised:
+            await AsyncTrader(folder).send("buy", 1, "ACME", limit=1)
+    assert raised.value.id == daemon.posted[-1]["id"]
+
+
+@scripted
+async def test_nothing_goes_to_the_port_of_a_daemon_that_has_stopped(daemon, folder):
+    fcntl.flock(daemon.lock, fcntl.LOCK_UN)
+    with pytest.raises(Unreachable):
+        await AsyncTrader(folder, patience=0).send("buy", 1, "ACME", limit=1, id="a")
+    assert daemon.posted == []
+
+
+@scripted
+async def test_a_makers_prices_are_never_sent_late(daemon, folder):
+    daemon.answers = ["not_ready"]
+    with pytest.raises(Refused):
+        await AsyncMaker(folder).quote(Rule(symbol="ACME", bid=[1, None, None, None], fills=[1, 0, 0, 0]))
+    assert [body["rule"][0]["bid"] for body in daemon.posted] == [[1, None, None, None]]
+
+
+def test_a_price_that_is_no_number_is_not_sent_as_none():
+    with pytest.raises(ValueError, match="finite"):
+        Rule(symbol="ACME", spread_bps=1, fair=float("nan"), fills=[1, 0, 0, 0])
+
+
+@scripted
+async def test_a_cut_loses_no_fill_however_many_pages_it_lasts(daemon, folder):
+    daemon.records = [order(1, "queued"), *map(order, range(2, 1500))]
+    async with AsyncTrader(folder).events() as events:
+        assert booked(await daemon.tell(events, order(1500))) == [(1500, False)]
+        told = await daemon.tell(events, records=[order(1, slot=4000), *map(order, range(2, 4000))])
+        assert booked(told) == [(slot, False) for slot in range(1501, 4001)]
+        assert await daemon.tell(events, order(3999, "queued"), order(3999)) == []
+
+
+@scripted
+async def test_a_fill_that_a_backup_finds_again_is_booked_once_and_undone_once(daemon, folder):
+    async with AsyncTrader(folder).events() as events:
+        assert len(booked(await daemon.tell(events, order(1, done=False), order(1), order(2, slot=5)))) == 2
+        assert await daemon.tell(events, records=[order(1, "unknown", revision=9)]) == []
+        found = {"id": "found:5", "slot": 5}
+        assert booked(await daemon.tell(events, order(1, revision=10), order(2, **found))) == []
+        daemon.status["halted"] = "it is"
+        told = await daemon.tell(events, records=[order(1), order(2, "void", **found)])
+        assert booked(told) == [(5, True)] and told[-1].id == "o2"
+
+
+@scripted
+async def test_a_makers_fills_are_told_once_though_a_backup_numbers_them_anew(daemon, folder):
+    daemon.records = [fill(1, 1)]
+    async with AsyncMaker(folder).events() as events:
+        assert booked(await daemon.tell(events, fill(2, 5), fill(3, 5), fill(4, 6))) == [(5, False)] * 2 + [(6, False)]
+        assert booked(await daemon.tell(events, records=[fill(1, 1), fill(2, 6), fill(3, 7)])) == [(7, False)]
+        assert booked(await daemon.tell(events, fill(3, 7), fill(4, 5), fill(5, 5), fill(3, 7, True))) == [(7, True)]
+
+
+@scripted
+async def test_a_read_that_times_out_does_not_end_the_events(daemon, folder):
+    async with AsyncTrader(folder).events() as events:
+        await daemon.tell(events)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(anext(events), 0.01)
+        assert booked(await daemon.tell(events, records=[order(1)])) == [(1, False)]
+
+
+@scripted
+async def test_the_example_trader_fails_on_a_fill_whose_proof_is_a_mismatch(daemon, folder):
+    command = [sys.executable, Path(__file__).parents[2] / "examples/trade.py", folder, "ACME", "1"]
+    for proof, code in [("proved", 0), ("mismatch", 1)]:
+        daemon.answers, daemon.records = [order(1, "queued")], [order(1, proof=proof)]
+        example = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
+        _, said = await example.communicate()
+        assert (example.returncode, b"stop trading" in said) == (code, code == 1)
