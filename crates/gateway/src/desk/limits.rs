@@ -129,7 +129,7 @@ pub fn count_history(line: &mut Line) -> Result<(), StoreError> {
 
 impl RiskLimits {
     fn from_toml(text: &str, listing: &Listing) -> Result<Self, String> {
-        let mut table: Table = toml::from_str(text).map_err(|error| error.to_string().trim_end().to_owned())?;
+        let mut table: Table = crate::read_toml(text)?;
         let (mut limits, advice) = (Self::default(), "put an asset's limits under a line such as [asset.ACME]");
         if let Some(assets) = table.remove("asset") {
             for (symbol, own) in assets.as_table().ok_or(advice)? {

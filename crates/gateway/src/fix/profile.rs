@@ -53,8 +53,7 @@ impl Source {
 impl Profile {
     /// Reads the file's text, or says what to change.
     pub fn from_toml(text: &str, listing: &Listing) -> Result<Self, Problem> {
-        let profile: Self =
-            toml::from_str(text).map_err(|error| Code::Malformed.because(error.to_string().trim_end()))?;
+        let profile: Self = crate::read_toml(text).map_err(|why| Code::Malformed.because(why))?;
         let mut seen = BTreeSet::new();
         for symbol in profile.asset.keys() {
             listing.asset(symbol)?;

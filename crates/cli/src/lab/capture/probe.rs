@@ -1,4 +1,4 @@
-//! Relays that probe as well as listen. Both collude, send only true messages, and time what comes back.
+//! Relays that probe as well as listen. Both collude, send only true messages but for their margins, and time what comes back.
 //!
 //! They hold back the opening that a daemon needs to finish a slot, so that they choose the moment at which all its work
 //! on the slot's outcome begins. Then they try one of the [`Probe`]s, each in a third of the slots.
@@ -19,6 +19,8 @@ use super::battery::Series;
 const LONGEST_HOLD_SLOTS: u32 = 3;
 /// Long enough for a daemon to have started a sync.
 const MOMENT: Duration = Duration::from_millis(3);
+
+const STAGGER_MICROS: i32 = 10_000;
 
 /// What the relays do once they have all that ends a slot.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -164,6 +166,15 @@ impl Prober {
         }
     }
 
+    /// Gives each account's margins as if its path were of a length of its own. On loopback all would find the same lead,
+    /// and processes that wake together blur each other's times.
+    fn stagger(&self, peers: &[Peer], message: &mut Message) {
+        let account = self.targets.iter().find(|(_, target)| peers == [Peer::Guest(target.link)]).map(|(&it, _)| it);
+        if let (Message::ToClient(ToClient::Margin(_, micros)), Some(account)) = (message, account) {
+            *micros -= STAGGER_MICROS * self.targets.range(..account).count() as i32;
+        }
+    }
+
     /// Whether a message for this peer is kept back.
     fn intercept(&mut self, now: Time, peer: Peer, message: &Message) -> bool {
         let mut targets = self.targets.iter_mut();
@@ -245,6 +256,7 @@ impl Core for Prober {
         self.relay.handle(now, event, &mut honest);
         for mut action in honest {
             if let Action::Send(peers, message) = &mut action {
+                self.stagger(peers, message);
                 peers.retain(|&peer| !self.intercept(now, peer, message));
             }
             out.push(action);
