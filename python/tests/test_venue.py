@@ -103,7 +103,7 @@ def test_a_maker_quotes_hears_of_its_fill_and_pulls(trader):
         sales = []
         while not sales or sales[-1].price < sales[-1].reference:
             sales.append(trader.wait(trader.send("sell", 9, "ACME", limit=90, retry_slots=LONG)))
-        fill = until(events, lambda event: isinstance(event, Fill) and event.slot == sales[-1].slot)[-1]
+        fill = until(events, lambda it: isinstance(it, Fill) and (it.slot, it.side) == (sales[-1].slot, "buy"))[-1]
     assert (fill.side, fill.lots, fill.price) == ("buy", 9, sales[-1].price) and fill in maker.fills()
     assert maker.activity()[0].bought >= 9
     assert maker.quote(Rule(symbol="ACME", bid=99.123456, ask="101.5", fills=[1, 0, 0, 0])).rules[0].rule.ask == "101.5"
