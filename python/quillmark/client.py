@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from typing import Any, Literal, TypeVar
 from urllib.parse import quote
 
+from pydantic import TypeAdapter
+
 from .errors import Refused
 from .events import AsyncEvents
 from .link import Link
@@ -74,7 +76,8 @@ class AsyncDaemon:
     async def trades(self, date: datetime.date | str | None = None, *, partial: bool = False) -> list[Trade]:
         """Every fill so far of a day of UTC, by default today. With `partial`, only those that the daemon has."""
         day = str(date or datetime.datetime.now(datetime.UTC).date())
-        return each(Trade, await self._link.get("trades", date=day, partial=str(partial).lower()))
+        rows = await self._link.get("trades", date=day, partial=str(partial).lower())
+        return TypeAdapter(list[Trade]).validate_python(rows)
 
 
 class AsyncTrader(AsyncDaemon):

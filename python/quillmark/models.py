@@ -1,5 +1,6 @@
 """What a daemon takes and gives. Its /openapi.json describes each field. Prices and cash are exact decimals."""
 
+from dataclasses import dataclass
 from datetime import datetime
 from decimal import Decimal
 from typing import Literal
@@ -78,7 +79,9 @@ class Quotes(Answer):
         return {asset.symbol: asset for asset in self.assets}[symbol]
 
 
-class Trade(Answer):
+# A day has many, and as models they take twice the time and the memory.
+@dataclass(frozen=True, slots=True)
+class Trade:
     """A row of the day's export. Book none that is void."""
 
     time: datetime

@@ -62,6 +62,7 @@ def test_each_model_has_the_fields_that_the_daemons_describe():
     for name in ("trader", "maker"):
         with direct.open(f"http://{(LOCAL / name / 'address').read_text().strip()}/openapi.json") as answer:
             schemas |= json.load(answer)["components"]["schemas"]
+    assert set(models.Trade.__slots__) == set(schemas["Trade"]["properties"])
     renamed = {"Order": "Ticket", "Balances": "Holdings", "Rule": "RuleSpec", "Leg": "LegRequest", "LegProgress": "Leg"}
     for model in {*models.Answer.__subclasses__(), *models.Request.__subclasses__()} - {Execution}:
         assert set(model.model_fields) == set(schemas[renamed.get(model.__name__, model.__name__)]["properties"])

@@ -96,6 +96,7 @@ impl Profile {
 
     /// Fails if a message names an account, currency, market or party that is not this one's.
     pub(super) fn check(&self, message: &Message) -> Result<(), Problem> {
+        let mut faults = Vec::new();
         for (tag, value) in &message.fields {
             let (setting, names) = match *tag {
                 tag::ACCOUNT => ("accounts", &self.accounts[..]),
@@ -110,10 +111,12 @@ impl Profile {
             };
             if !names.contains(value) {
                 let name = tag::name(*tag);
-                return Err(Code::Malformed
-                    .because(format!("{name} is {value:.64}, which `{setting}` in the daemon's fix.toml lacks")));
+                faults.push(
+                    Code::Malformed
+                        .because(format!("{name} is {value:.64}, which `{setting}` in the daemon's fix.toml lacks")),
+                );
             }
         }
-        Ok(())
+        super::request::together(faults)
     }
 }

@@ -99,9 +99,11 @@ fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
         if kind != "2" {
             return Err(Code::Malformed.because("only limit orders are taken: send OrdType (40=2)"));
         }
-        check_honoured(message).and(profile.check(message))?;
-        let (expires, symbol, size) =
-            (expiry(message, first_sent)?, profile.symbol(message)?, lots(size.unwrap_or_default())?);
+        let (expires, symbol) = (expiry(message, first_sent), profile.symbol(message));
+        let faults =
+            [check_honoured(message).err(), profile.check(message).err(), expires.clone().err(), symbol.clone().err()];
+        together(faults.into_iter().flatten())?;
+        let (expires, symbol, size) = (expires?, symbol?, lots(size.unwrap_or_default())?);
         if message.get(tag::MIN_QTY).is_some_and(|least| !least.parse().is_ok_and(|least: f64| least <= size.into())) {
             return Err(Code::BadSize.because("MinQty (110) must be at most OrderQty (38)"));
         }
@@ -159,6 +161,15 @@ fn quote(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
         Ok(Request::Quote { symbol, side: side.transpose()?, size: size.map(lots).transpose()? })
     };
     Ok(read().unwrap_or_else(|problem| Request::Refused(market::no_quote(message, &problem))))
+}
+
+/// Fails with the first fault's code and the advice for several, as each try costs a ClOrdID.
+pub fn together(faults: impl IntoIterator<Item = Problem>) -> Result<(), Problem> {
+    faults
+        .into_iter()
+        .take(NAMED_FIELDS)
+        .reduce(|all, next| all.code.because(format!("{all}; {next}")))
+        .map_or(Ok(()), Err)
 }
 
 fn check_honoured(message: &Message) -> Result<(), Problem> {

@@ -90,6 +90,15 @@ fn an_orders_account_security_parties_and_route_are_checked_and_are_in_each_of_i
 }
 
 #[test]
+fn a_rejection_names_each_field_that_is_wrong() {
+    let (mut desk, mut caller) = start();
+    let told = caller.ask(&mut desk, &[&(order("a", 1).replace("59=4", "59=1") + "|1=X|15=JPY|48=X|22=4|111=1")]);
+    for tag in ["(1)", "(15)", "(48)", "(59)", "111"] {
+        assert!(told[0].get(58).unwrap().contains(tag), "{tag}");
+    }
+}
+
+#[test]
 fn an_order_tries_for_as_long_as_its_time_in_force_says() {
     let until = format!("59=6|126={}", timestamp(desk().line.close(Slot(12)).unwrap()));
     for (force, tries, ending) in
