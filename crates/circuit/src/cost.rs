@@ -15,7 +15,8 @@ pub struct Cost {
     pub tape_words: usize,
     /// Masks and products of masks, which a node draws and commits to.
     pub committed_words: usize,
-    /// Pairs of entries in the tape's sumcheck: one for each bit or monomial, and a gate's batch times its inner length.
+    /// Pairs of entries in the tape's sumcheck: one for each bit and each entry of a monomial's second factor, and a gate's
+    /// batch times its inner length.
     pub pairs: usize,
     /// Words in factors, once for each product that reads them.
     pub factor_words: usize,
@@ -48,7 +49,7 @@ impl Cost {
         Duration::from_nanos(picoseconds.iter().map(|&(count, price)| count as u64 * price).sum::<u64>() / 1000)
     }
 
-    fn count(mut self, Tensor { len, source, early, .. }: &Tensor) -> Self {
+    fn count(mut self, circuit: &Circuit, Tensor { len, source, early, .. }: &Tensor) -> Self {
         self.tensors += 1;
         let (corrected, drawn) = match source {
             Source::Bits | Source::Inverses(_) | Source::Monomials(..) | Source::MaskProducts(_) => (true, false),
@@ -67,6 +68,10 @@ impl Cost {
                 self.factor_words += pairs * (gate.rows + gate.cols);
                 self.terms += pairs * gate.rows * gate.cols;
             }
+            Source::Monomials(_, right) => {
+                self.pairs += circuit[*right].len;
+                self.factor_words += len - circuit[*right].len;
+            }
             _ => self.pairs += usize::from(corrected) * len,
         }
         if let Source::Gate(gate) = source {
@@ -81,7 +86,7 @@ impl Cost {
 impl Circuit {
     /// The cost of the whole.
     pub fn cost(&self) -> Cost {
-        self.tensors.iter().fold(Cost::default(), Cost::count)
+        self.tensors.iter().fold(Cost::default(), |cost, tensor| cost.count(self, tensor))
     }
 
     /// The cost of each stage, in the order in which they first appear.
@@ -89,8 +94,8 @@ impl Circuit {
         let mut stages = Vec::<(&str, Cost)>::new();
         for tensor in &self.tensors {
             match stages.iter_mut().find(|(name, _)| *name == tensor.stage) {
-                Some((_, cost)) => *cost = cost.count(tensor),
-                None => stages.push((tensor.stage, Cost::default().count(tensor))),
+                Some((_, cost)) => *cost = cost.count(self, tensor),
+                None => stages.push((tensor.stage, Cost::default().count(self, tensor))),
             }
         }
         stages

@@ -71,6 +71,8 @@ pub enum Source {
     /// The product, entry by entry, of two tensors whose words are zero: random ones, inverses, other monomials, or
     /// fixed sums of those with no constants. Its word is zero too, so its mask is minus the product of their masks.
     ///
+    /// The second may be one row of the first's several, and then multiplies each. The proof's cost follows its length.
+    ///
     /// It is made and proved with the tape. So it costs a run nothing, and no liar in a run can add an error to it.
     Monomials(TensorId, TensorId),
     /// What the next run needs to multiply two of this run's state gates: its mask is `sum(mask_left * mask_right)`, and

@@ -255,8 +255,9 @@ impl<'b> Secret<'b> {
     }
 
     /// The product, entry by entry, of two secrets that depend on the tape alone. A run pays nothing for it.
+    /// `other` may lack some leading axes, which makes the proof cheaper than repeating it would.
     pub fn monomials(&self, other: &Self) -> Self {
-        assert_eq!(self.shape, other.shape);
+        assert!(self.shape.ends_with(&other.shape), "cannot multiply {:?} by {:?}", self.shape, other.shape);
         self.builder.source(&self.shape, Source::Monomials(self.tensor(), other.tensor()))
     }
 

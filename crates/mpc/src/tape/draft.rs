@@ -110,7 +110,9 @@ impl<'a> Draft<'a> {
                 Source::Bits => update!(out, mask, mask, |zero, r, _| zero + r * r),
                 Source::Units => update!(out, mask, extra, |zero, unit, r| zero + unit * r),
                 Source::Monomials(a, b) => {
-                    update!(out, &self.masks[a.0], &self.masks[b.0], |zero, a, b| zero - a * b);
+                    let (a, b) = (&self.masks[a.0], &self.masks[b.0]);
+                    let rows = out.chunks_mut(b.len().max(1)).zip(a.chunks(b.len().max(1)));
+                    rows.for_each(|(out, a)| update!(out, a, b, |zero, a, b| zero - a * b));
                     update!(out, mask, mask, |sum, r, _| sum + r);
                 }
                 Source::MaskProducts(gate) => {

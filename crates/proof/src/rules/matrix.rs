@@ -222,6 +222,24 @@ pub fn add_outers(out: ViewMut, outers: &[&Outer]) {
     par_chunks(out, first.within_tile.len()).enumerate().for_each(|(tile, out)| add_tile(out, tile, outers));
 }
 
+/// `out[k] = sum(rows[i][k] * words[i, k])`, for one row or more.
+pub fn sum_rows(rows: &[Outer], words: &[Word]) -> Vector {
+    let Outer { len, within_tile, .. } = rows[0];
+    if let [row] = rows {
+        return row.times(words);
+    }
+    Vector::by_chunks(len, within_tile.len(), |tile, out| {
+        let (start, mut sums) = (tile * within_tile.len(), Vector::zero(out[0].len()));
+        let part = |row: usize| View::from(&words[row * len + start..][..out[0].len()]);
+        add_combination(
+            sums.view_mut(),
+            rows.iter().enumerate().map(|(row, weights)| (weights.tiles[tile], part(row))),
+        );
+        add_products(out, sums.view(), within_tile.slice(0..sums.view().len()));
+        sums.wipe();
+    })
+}
+
 fn add_tile(out: ViewMut, tile: usize, outers: &[&Outer]) {
     let len = out[0].len();
     add_combination(out, outers.iter().map(|outer| (outer.tiles[tile], outer.within_tile.slice(0..len))));

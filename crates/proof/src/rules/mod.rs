@@ -69,6 +69,14 @@ impl RuleWeights {
         self.outer("rows", tensor, len)
     }
 
+    /// The same for `rows` lists of `len` rules, each of which starts on a new tile.
+    fn entries_by_row(&self, tensor: TensorId, rows: usize, len: usize) -> Vec<Outer<'_>> {
+        let within_tile = self.within_tile.view();
+        let each = len.div_ceil(within_tile.len());
+        let tiles = self.expand("rows", tensor, rows * each);
+        (0..rows).map(|row| Outer { tiles: tiles[row * each..][..each].to_vec(), within_tile, len }).collect()
+    }
+
     /// `u`: a weight for each of a gate's rows.
     fn rows(&self, id: TensorId, gate: &Gate) -> Outer<'_> {
         let len = gate.batch * gate.rows;

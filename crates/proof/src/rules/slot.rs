@@ -227,13 +227,13 @@ impl SlotRules<'_> {
             if let Source::MaskProducts(gate) = source
                 && gate.multiplies_masks()
             {
-                self.tape.weigh_masks(id, &self.circuit[id], &mut pass.masks);
+                self.tape.weigh_masks(self.circuit, id, &mut pass.masks);
                 pass.masks.on(id).into_iter().for_each(|out| self.tape.weigh_products(id, gate, out));
             }
         }
         for (id, source) in tensors() {
             if !matches!(source, Source::MaskProducts(_)) {
-                self.tape.weigh_masks(id, &self.circuit[id], &mut pass.masks);
+                self.tape.weigh_masks(self.circuit, id, &mut pass.masks);
             }
             if let Source::Gate(gate) = source {
                 pass.gate(id, gate, weights, point);

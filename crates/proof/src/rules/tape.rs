@@ -1,20 +1,21 @@
 //! A tape's rules. With `m` for a mask:
 //! - a gate's committed product is `sum(m_left * m_right)`, and so is the mask of a product that is left for the next run;
 //! - a random bit has `m * m + m = 0`, since the bit is `-m`;
-//! - a monomial has `m_a * m_b + m = 0`, for the same reason;
+//! - a monomial has `m_a * m_b + m = 0`, for the same reason. Rows that share `m_b` share a segment: its `Y` is
+//!   `m_b`, and its `X` is the sum of their `m_a`, each under its own rule's weight;
 //! - a unit and its inverse have `m * m' = 1`. Units that have no inverses are not shown to be other than zero.
 //!
 //! The products have degree four, so only five or more nodes can fold them. The makers do, and that leaves one linear
 //! **claim** on the masks. They check it on their shares, and the slot's proof shows it to everybody else.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Gate, Source, Tensor, TensorId};
+use qm_circuit::{Circuit, Gate, Source, TensorId};
 use qm_mpc::TapeShares;
 use qm_primitives::{Word, Words};
 use rayon::prelude::*;
 
 use super::adjoint::Adjoint;
-use super::matrix::{GateWeights, Outer, add_outers, add_pointwise, map_products};
+use super::matrix::{GateWeights, Outer, add_outers, add_pointwise, map_products, sum_rows};
 use super::{Point, RuleWeights, Segment, total};
 use crate::folding::{Folding, Tiling};
 use crate::sumcheck::message_len;
@@ -56,14 +57,20 @@ fn matrix_factors(source: &Source) -> Option<&Gate> {
 }
 
 /// The length of each segment of a tensor's rule.
-fn segments(tensor: &Tensor) -> impl Iterator<Item = usize> {
+fn segments(circuit: &Circuit, id: TensorId) -> impl Iterator<Item = usize> {
+    let tensor = &circuit[id];
     let of_gate = matrix_factors(&tensor.source).map(|gate| gate.products.iter().map(|it| gate.batch * it.inner));
-    of_gate.into_iter().flatten().chain(pointwise_factors(TensorId(0), &tensor.source).map(|_| tensor.len))
+    of_gate.into_iter().flatten().chain(pointwise_factors(id, &tensor.source).map(|[_, b]| circuit[b].len))
+}
+
+/// The weights of a pointwise rule, in rows that are as long as its second factor.
+fn pointwise_weights<'a>(weights: &'a RuleWeights, circuit: &Circuit, id: TensorId, b: TensorId) -> Vec<Outer<'a>> {
+    weights.entries_by_row(id, circuit[id].len.checked_div(circuit[b].len).unwrap_or(1), circuit[b].len)
 }
 
 impl TapeRules<'_> {
     pub fn tiling(&self, params: &Params) -> Tiling {
-        Tiling::new(params.tile(), self.0.tensors.iter().flat_map(segments), true)
+        Tiling::new(params.tile(), self.tensors().flat_map(|(id, _)| segments(self.0, id)), true)
     }
 
     fn tensors(&self) -> impl Iterator<Item = (TensorId, &Source)> {
@@ -80,7 +87,7 @@ impl TapeRules<'_> {
         );
         let pointwise = self.tensors().filter_map(|(id, source)| Some((id, pointwise_factors(id, source)?)));
         segments.par_extend(Vec::from_iter(pointwise).into_par_iter().map(|(id, [a, b])| {
-            let left = weights.entries(id, self.0[id].len).times(tape.mask(a));
+            let left = sum_rows(&pointwise_weights(weights, self.0, id, b), tape.mask(a));
             (id, Segment { left, right: tape.mask(b).to_vec().into() })
         }));
         segments.sort_by_key(|&(id, _)| id);
@@ -90,7 +97,11 @@ impl TapeRules<'_> {
     /// A node's share of the linear terms of all the rules.
     pub fn linear(&self, weights: &RuleWeights, tape: &TapeShares) -> Ext {
         let of_tensor = |(id, source): (TensorId, &Source)| match (source, matrix_factors(source)) {
-            (Source::Bits | Source::Monomials(..), _) => weights.entries(id, self.0[id].len).dot(tape.mask(id)),
+            (&Source::Monomials(_, b), _) => {
+                let rows = tape.mask(id).chunks(self.0[b].len.max(1));
+                pointwise_weights(weights, self.0, id, b).iter().zip(rows).map(|(weights, row)| weights.dot(row)).sum()
+            }
+            (Source::Bits, _) => weights.entries(id, self.0[id].len).dot(tape.mask(id)),
             (Source::Inverses(_), _) => -total(weights.entries(id, self.0[id].len).write_out().view()),
             (Source::Gate(_), Some(gate)) => -GateWeights::new(weights, id, gate).sum_outputs(tape.product(id)),
             (_, Some(gate)) => -GateWeights::new(weights, id, gate).sum_outputs(tape.mask(id)),
@@ -110,8 +121,8 @@ impl TapeRules<'_> {
         need(words.is_empty(), Rejected::Malformed)?;
         let mut both = Vector::zero(folding.tiling.tile);
         add_pointwise(both.view_mut(), folding.weights.within_tile.view(), point.left.within_tile.view());
-        let first = |next: &mut usize, tensor| Some(std::mem::replace(next, *next + segments(tensor).count()));
-        let first_segments = self.0.tensors.iter().scan(0, first).collect();
+        let first = |next: &mut usize, (id, _)| Some(std::mem::replace(next, *next + segments(self.0, id).count()));
+        let first_segments = self.tensors().scan(0, first).collect();
         Ok(TapeClaim {
             on_pads: folding.on_pads(),
             sum: folding.sum,
@@ -125,17 +136,23 @@ impl TapeRules<'_> {
 
 impl TapeClaim {
     /// Adds the weights that one tensor's rule puts on masks. [`Self::weigh_products`] has the rest.
-    pub(super) fn weigh_masks(&self, id: TensorId, tensor: &Tensor, adjoint: &mut Adjoint) {
-        let (Self { weights, point, .. }, first) = (self, self.first_segments[id.0]);
+    pub(super) fn weigh_masks(&self, circuit: &Circuit, id: TensorId, adjoint: &mut Adjoint) {
+        let (Self { weights, point, .. }, first, tensor) = (self, self.first_segments[id.0], &circuit[id]);
         if let Some([a, b]) = pointwise_factors(id, &tensor.source) {
-            let (rows, on_b) = (weights.entries(id, tensor.len), point.right(first));
-            let tiles = rows.tiles.iter().zip(point.left(first).tiles).map(|(&rule, left)| rule * left).collect();
-            let on_a = Outer { tiles, within_tile: self.both.view(), len: tensor.len };
+            let (rows, on_x, on_b) =
+                (pointwise_weights(weights, circuit, id, b), point.left(first), vec![point.right(first)]);
+            let on_a = Vec::from_iter(rows.iter().map(|row| {
+                let tiles = row.tiles.iter().zip(&on_x.tiles).map(|(&rule, &left)| rule * left).collect();
+                Outer { tiles, within_tile: self.both.view(), len: row.len }
+            }));
             let mut terms = vec![(a, &on_a), (b, &on_b)];
             terms.extend((!matches!(tensor.source, Source::Inverses(_))).then_some((id, &rows)));
             for terms in terms.chunk_by(|x, y| x.0 == y.0) {
-                let outers = Vec::from_iter(terms.iter().map(|&(_, outer)| outer));
-                adjoint.on(terms[0].0).into_iter().for_each(|out| add_outers(out, &outers));
+                let Some(mut out) = adjoint.on(terms[0].0) else { continue };
+                for row in 0..terms[0].1.len() {
+                    let out = out.each_mut().map(|plane| &mut plane[row * on_x.len..][..on_x.len]);
+                    add_outers(out, &Vec::from_iter(terms.iter().map(|(_, rows)| &rows[row])));
+                }
             }
         }
         if let Some(gate) = matrix_factors(&tensor.source) {

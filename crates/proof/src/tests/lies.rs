@@ -93,6 +93,25 @@ fn errors_in_two_products_of_masks_with_the_same_weights_on_their_rows_do_not_ca
     }
 }
 
+/// The rows are longer than a tile, and end within one.
+#[test]
+fn errors_in_monomials_that_share_a_factor_do_not_cancel() {
+    let (builder, len) = (Builder::default(), 2 * SMALL.tile() + 3);
+    builder.words(&[3, len]).monomials(&builder.words(&[len]));
+    Quadratic::from(builder.carry(SENDERS) + builder.input(SENDERS, 2).at(1, 0)).state();
+    let world = World::new(Dealer::new(1, SENDERS + 1), Arc::new(builder.finish(SENDERS + 1)), SMALL);
+    let job = world.next_job();
+    let honest = world.dealer.make_tape(&world.circuit, job).unwrap();
+    assert_eq!(Vec::from_iter(honest.0.iter().map(|stage| stage.len())), [3 * len]);
+    for (up, down) in [(0, 0), (0, len), (len, 2 * len), (len - 1, 3 * len - 1), (len - 1, len), (SMALL.tile(), len)] {
+        let mut words = honest.0[0].to_vec();
+        words[up] += Word::ONE;
+        words[down] -= Word::ONE;
+        let verdict = verdict_on_tape(&world, job, &TapeWords(vec![words.into()]));
+        assert_eq!(verdict, if up == down { Ok(()) } else { Err(Rejected::Response) }, "{up} and {down}");
+    }
+}
+
 #[test]
 fn provers_cannot_draw_their_queries_without_the_work() {
     let params = Params { log_row: 10, openings: 3, ..SMALL }.with_enough_queries();
