@@ -5,7 +5,8 @@ use qm_primitives::Word;
 use rayon::prelude::*;
 
 use super::binomials::shift;
-use super::{Block, Fixed, PARALLEL_WORDS, Step, Strided, wipe};
+use super::{Block, PARALLEL_WORDS, Step, Strided, wipe};
+use crate::kernel::Dims;
 use crate::{Constant, Known, Map, TensorId, kernel};
 
 /// From the powers of `y`, as `[exponent - 1, column]`, to `[column, polynomial]`: its value at `c + y`, less that in
@@ -19,18 +20,23 @@ pub(crate) struct Rises {
     run: usize,
     degree: usize,
     count: usize,
-    /// From one run's `[exponent, column]` to `[column, exponent - 1]`.
+    /// From one run's `[polynomial, column]` to `[column, polynomial]`. That comes last, as long rows fill vectors best.
     turn: Strided,
-    coefficients: Fixed,
+    /// As `[polynomial, exponent - 1]`, and transposed.
+    coefficients: [Vec<Word>; 2],
 }
 
 impl Rises {
     /// The totals start again after `run` columns. Polynomials have their lowest power first, and none above `degree`.
     pub fn new(gate: TensorId, run: usize, degree: usize, polynomials: &[Vec<Word>]) -> Self {
-        let steps = vec![Step { count: run, from: 1, to: degree }, Step { count: degree, from: run, to: 1 }];
-        let (turn, count) = (Strided::new(vec![Block::new(Word::ONE, run, 0, steps)]), polynomials.len());
-        let coefficient = |k: usize, which: usize| polynomials[which].get(k + 1).copied().unwrap_or_default();
-        Self { gate, run, degree, count, turn, coefficients: Fixed::new(degree, count, coefficient) }
+        let count = polynomials.len();
+        let steps = vec![Step { count: run, from: 1, to: count }, Step { count, from: run, to: 1 }];
+        let coefficient = |which: usize, k: usize| polynomials[which].get(k + 1).copied().unwrap_or_default();
+        let coefficients = [
+            (0..count * degree).map(|at| coefficient(at / degree, at % degree)).collect(),
+            (0..count * degree).map(|at| coefficient(at % count, at / count)).collect(),
+        ];
+        Self { gate, run, degree, count, turn: Strided::new(vec![Block::new(Word::ONE, 0, 0, steps)]), coefficients }
     }
 
     /// `c`, for the run that starts at this column.
@@ -45,14 +51,16 @@ impl Rises {
         let Self { run, degree, count, .. } = *self;
         let runs = out.par_chunks_exact_mut(run * count).with_min_len(PARALLEL_WORDS.div_ceil(run * count));
         runs.enumerate().for_each(|(at, out)| {
-            let (mut powers, mut turned) = (Word::zero_vec((degree + 1) * run), Word::zero_vec(run * degree));
+            let [mut powers, mut values, mut rises] = [degree + 1, count, count].map(|rows| Word::zero_vec(rows * run));
             write(at * run, &self.totals(known, at * run), &mut powers);
-            self.turn.add_image(known, &powers, &mut turned);
-            let rises = &mut powers[..turned.len()];
-            rises.copy_from_slice(&turned);
-            kernel::add_scaled(Word::NEG_ONE, &turned[..(run - 1) * degree], &mut rises[degree..]);
-            self.coefficients.add_image(known, rises, out);
-            [powers, turned].into_iter().for_each(wipe);
+            let dims = Dims { batch: 1, rows: count, inner: degree, cols: run };
+            kernel::add_matmul(dims, &self.coefficients[0], &powers[run..], &mut values);
+            rises.copy_from_slice(&values);
+            for (rises, values) in rises.chunks_exact_mut(run).zip(values.chunks_exact(run)) {
+                kernel::add_scaled(Word::NEG_ONE, &values[..run - 1], &mut rises[1..]);
+            }
+            self.turn.add_image(known, &rises, out);
+            [powers, values, rises].into_iter().for_each(wipe);
         });
     }
 }
@@ -73,15 +81,17 @@ impl Map for Rises {
 
     fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]) {
         let (Self { run, degree, count, .. }, columns) = (self, out.len() / self.degree);
-        let (mut powers, mut turned) = (Word::zero_vec((degree + 1) * run), Word::zero_vec(run * degree));
+        let [mut powers, mut values, mut rises] = [degree + 1, *count, *count].map(|rows| Word::zero_vec(rows * run));
         for (first, weights) in (0..).step_by(*run).zip(weights.chunks_exact(run * count)) {
-            let rises = &mut powers[..turned.len()];
             rises.fill(Word::ZERO);
-            self.coefficients.add_transposed(known, weights, rises);
-            turned.copy_from_slice(rises);
-            kernel::add_scaled(Word::NEG_ONE, &rises[*degree..], &mut turned[..(run - 1) * degree]);
+            self.turn.add_transposed(known, weights, &mut rises);
+            values.copy_from_slice(&rises);
+            for (values, rises) in values.chunks_exact_mut(*run).zip(rises.chunks_exact(*run)) {
+                kernel::add_scaled(Word::NEG_ONE, &rises[1..], &mut values[..run - 1]);
+            }
             powers.fill(Word::ZERO);
-            self.turn.add_transposed(known, &turned, &mut powers);
+            let dims = Dims { batch: 1, rows: *degree, inner: *count, cols: *run };
+            kernel::add_matmul(dims, &self.coefficients[1], &values, &mut powers[*run..]);
             shift(&self.totals(known, first), true, &mut powers);
             for (powers, out) in powers.chunks_exact(*run).skip(1).zip(out.chunks_exact_mut(columns)) {
                 kernel::add_scaled(Word::ONE, powers, &mut out[first..][..*run]);
