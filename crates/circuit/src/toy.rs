@@ -27,7 +27,7 @@ pub fn circuit(senders: usize) -> Circuit {
     builder.stage("toy");
     let (packets, carry) = (builder.input(senders, 2).wire(), builder.carry(senders + REST));
     let (amounts, balances) = (packets.at(1, 1), carry.slice(0, 0..senders));
-    let asks = non_squares(&packets.at(1, 0)).wire();
+    let asks = non_squares(&packets.at(1, 0)).bits().wire();
     let pays = asks.times(&not_negative(&balances - &amounts, 10).wire()).wire();
     let balances = (Quadratic::from(balances) - pays.times(&amounts)).state();
     Quadratic::from(Secret::stack(1, &[pays.clone(), balances.clone()])).outcome(0);
@@ -40,10 +40,12 @@ pub fn circuit(senders: usize) -> Circuit {
     Quadratic::from(square).state();
 
     let paid = pays.times(&amounts).wire().map(&[1, 1], Matrix { matrix: 0, inner: senders, cols: 1 });
-    // This adds zero, by way of a matrix product and of inverses.
+    // This adds zero, by way of a matrix product, of inverses, and of monomials that share a factor.
     let (units, inverses) = builder.units(&[2, 3]);
     let squared = units.matmul(&inverses.transpose()).wire();
-    Quadratic::from(paid + (squared.slice(0, 0..1).slice(1, 0..1) - 3)).outcome(senders);
+    let [three, one] = [squared, units.monomials(&inverses.at(0, 0))].map(|it| it.slice(0, 0..1).slice(1, 0..1));
+    Quadratic::from(paid + three + one - 4).outcome(senders);
+
     builder.finish(senders + 1)
 }
 

@@ -20,8 +20,6 @@ const STRETCH: u8 = 4;
 /// So few lanes are never cheaper as two groups, as each group needs spare ones.
 const SMALL_GROUP: u32 = 256;
 const MOST_GROUPS: u32 = 16;
-/// The peak times the root of the makers' turns, from which a step more in the search saves more than its rounds cost.
-const LARGE_SEARCH: f64 = 7_000.0;
 /// The most [work](qm_circuit::Cost::work), in microseconds, that a node of eight cores is given for each millisecond of
 /// a slot. `journal/what-a-word-costs.md` has the measurements.
 const WORK_PER_MS: u128 = 3_400;
@@ -44,7 +42,7 @@ impl Shape {
         }
         let transfers = (traders / 8).clamp(2, 32);
         let peak = peak.min(traders).max(1);
-        let benches = benches(makers, peak);
+        let benches = benches(makers);
         let with_groups = |groups: u32| {
             let mut shapes = Vec::new();
             for block in (0..=MAX_BLOCK.ilog2()).map(|bits| 1 << bits).filter(|&block| block / 2 < traders) {
@@ -103,13 +101,10 @@ impl Shape {
     }
 }
 
-/// A lane compares its rank with a pivot for each bench, and then reads one bench's quotes. Up to six benches are searched
-/// together with the rungs of a stretch. More take three more rounds, which are worth it where there is much to search.
-fn benches(makers: u16, peak: u32) -> u16 {
+/// A lane compares its rank with a pivot for each bench, and then reads one bench's quotes.
+fn benches(makers: u16) -> u16 {
     let turns = f64::from(u32::from(makers).next_power_of_two());
-    let is_large = f64::from(peak) * turns.sqrt() > LARGE_SEARCH;
-    let benches = if is_large { (turns / 2.0).sqrt() } else { (turns / 4.0).sqrt().min(6.0) };
-    (benches.round() as u16).clamp(1, makers.max(1))
+    ((turns / 2.0).sqrt().round() as u16).clamp(1, makers.max(1))
 }
 
 /// The room that each of `count` bins needs, if each of `tries` falls in it with this chance. A deal is no worse.

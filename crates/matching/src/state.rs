@@ -20,7 +20,7 @@
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_market::plain::Accounts;
-use qm_market::{Account, Asset, Balances, Holding};
+use qm_market::{Account, Asset, Balances, Holding, Transfer};
 use qm_primitives::{MODULUS, Word};
 
 use crate::{Garbled, Matching, Seating, Shape};
@@ -93,6 +93,19 @@ impl Layout {
             Holding::Lots(asset) => (None, asset.index()),
         };
         low.map(|low| (0, low)).into_iter().chain([(1, high)])
+    }
+
+    /// Each word of a maker's account that these transfers test: the maker, the column, and its place in `[transfer, 3]`.
+    pub fn makers_limbs(self, transfers: &[Transfer]) -> Vec<(usize, usize, usize)> {
+        let mut limbs = Vec::new();
+        for (at, transfer) in transfers.iter().enumerate() {
+            let Account::Maker(maker) = transfer.account else { continue };
+            match transfer.holding {
+                Holding::Cash => limbs.extend((0..3).map(|limb| (maker.0.into(), self.low + limb, 3 * at + limb))),
+                Holding::Lots(asset) => limbs.push((maker.0.into(), asset.index(), 3 * at + 2)),
+            }
+        }
+        limbs
     }
 
     /// For transfers of these balances, each word of the moves that is a trader's: the trader, the column, the word.

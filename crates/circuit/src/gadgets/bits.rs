@@ -3,14 +3,16 @@
 //! Every function of k bits is a linear combination of their 2^k monomials. The tape holds the monomials, and the
 //! opened word picks the coefficients.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::iter::successors;
 use std::ops::Range;
 use std::sync::Arc;
 
 use p3_field::PrimeCharacteristicRing;
 use qm_primitives::Word;
 
-use crate::maps::{Key, Lookup, Table};
+use super::monomials::{Found, Monomials};
+use crate::maps::{Key, Lookup, Piece, Scatter, Table};
 use crate::{Secret, TensorId};
 
 /// Some functions of one key and one stretch of bits.
@@ -53,71 +55,83 @@ impl Query {
     }
 }
 
-/// Random bits `[bit, column]`, and those of their monomials that have been asked for.
+/// Random bits `[bit, column]`, and those of their monomials that have been asked for, each named by its set of bits.
 #[derive(Debug)]
-pub(super) struct Bits<'b> {
-    /// The bits, and then each batch of monomials.
-    tensors: Vec<Secret<'b>>,
-    /// A monomial's tensor and row.
-    places: BTreeMap<u32, (usize, usize)>,
-}
+pub(super) struct Bits<'b>(Monomials<'b, u32>);
 
 impl<'b> Bits<'b> {
     pub fn new(bits: Secret<'b>) -> Self {
-        Self { places: (0..bits.shape()[0]).map(|bit| (1 << bit, (0, bit))).collect(), tensors: vec![bits] }
+        let count = bits.shape()[0];
+        Self(Monomials::new(bits, (0..count).map(|bit| 1 << bit)))
     }
 
     /// The number that some of the bits spell.
     pub fn number(&self, bits: Range<usize>) -> Secret<'b> {
-        self.tensors[0].slice(0, bits).weigh(0, |bit| 1 << bit)
+        self.0.first().slice(0, bits).weigh(0, |bit| 1 << bit)
     }
 
     /// All the queries' functions, as `[function, column]`. It can be read once `opened` is.
     pub fn look_up(&mut self, opened: TensorId, queries: &[Query]) -> Secret<'b> {
-        let terms = queries.iter().flat_map(|query| (0..query.coefficients.len()).flat_map(|which| query.terms(which)));
-        self.make(terms.map(|(monomial, _)| monomial).collect());
-
-        let columns = self.tensors[0].shape()[1];
-        let shape = [queries.iter().map(|query| query.coefficients.len()).sum(), columns];
-        let lookup = |row_of: &dyn Fn(u32) -> Option<usize>| {
-            let (mut tables, mut first_row) = (Vec::new(), 0);
-            for query in queries {
-                let row = |which| query.terms(which).filter_map(|(set, by_key)| Some((row_of(set)?, by_key.clone())));
-                let rows = (0..query.coefficients.len()).map(|which| row(which).collect()).collect();
-                tables.push(Table { key: query.key, first_row, rows });
-                first_row += query.coefficients.len();
-            }
-            tables.iter().flat_map(|table| &table.rows).any(|row| !row.is_empty()).then_some(Lookup { columns, tables })
-        };
-        let builder = self.tensors[0].builder();
-        let constant = lookup(&|set| (set == 0).then_some(0));
-        let mut sum = constant.map_or(builder.constant(&shape, 0), |constant| builder.public(&shape, constant));
-        for (index, tensor) in self.tensors.iter().enumerate() {
-            if let Some(map) = lookup(&|set| self.places.get(&set).filter(|at| at.0 == index).map(|at| at.1)) {
-                sum = sum + tensor.map(&shape, map);
-            }
-        }
-        sum.reading(opened)
+        self.make(queries);
+        find(&self.0, opened, queries).value()
     }
 
-    /// Puts the monomials that are still missing on the tape, each as the product of its two halves.
-    fn make(&mut self, mut missing: BTreeSet<u32>) {
-        missing.retain(|set| *set != 0 && !self.places.contains_key(set));
-        let Some(degree) = missing.iter().map(|set| set.count_ones().next_power_of_two()).max() else { return };
-        let (layer, mut lower): (BTreeSet<u32>, BTreeSet<u32>) =
-            missing.iter().partition(|set| 2 * set.count_ones() > degree);
-        lower.extend(layer.iter().flat_map(|&set| halves(set)));
-        self.make(lower);
-        let row = |set: u32| self.tensors[self.places[&set].0].at(0, self.places[&set].1);
-        let factor =
-            |half: usize| Secret::stack(0, &layer.iter().map(|&set| row(halves(set)[half])).collect::<Vec<_>>());
-        let monomials = factor(0).monomials(&factor(1));
-        self.places.extend(layer.iter().enumerate().map(|(row, &set)| (set, (self.tensors.len(), row))));
-        self.tensors.push(monomials);
+    /// The same for one query, in a form that can be multiplied.
+    pub fn find(&mut self, opened: TensorId, query: Query) -> Found<'b, Lookup> {
+        let queries = [query];
+        let sets = self.make(&queries);
+        find(&self.0.only(sets), opened, &queries)
+    }
+
+    /// The one-hot of `digit(piece, value)`, cut off at `count`, where `value` is the number in the piece's own bits.
+    pub fn one_hot(&self, piece: Piece, count: usize, digit: impl Fn(usize, usize) -> usize) -> Found<'b, Scatter> {
+        let values = 1 << piece.width;
+        let rows = Arc::from_iter((0..values * values).map(|at| digit(at / values, at % values)));
+        let one_hot = spelt(&self.0.first().slice(0, piece.start..piece.start + piece.width));
+        Monomials::new(one_hot, 1..values).find(piece.gate, count, |row_of| {
+            Some(Scatter { piece, rows: rows.clone(), is_of_sum: row_of(None).is_some() })
+        })
+    }
+
+    /// Gives the monomials that the queries use. Those that the tape lacks are made as their highest bit times the rest.
+    fn make(&mut self, queries: &[Query]) -> BTreeSet<u32> {
+        let terms = queries.iter().flat_map(|query| (0..query.coefficients.len()).flat_map(|which| query.terms(which)));
+        let used = BTreeSet::from_iter(terms.map(|(set, _)| set).filter(|&set| set != 0));
+        let highest = |set: u32| 1 << set.ilog2();
+        let parts =
+            used.iter().flat_map(|&set| successors(Some(set), |&set| Some(set - highest(set)).filter(|&it| it > 0)));
+        let mut missing = BTreeSet::from_iter(parts.filter(|&set| !self.0.has(set)));
+        while !missing.is_empty() {
+            let products = missing.iter().map(|&set| [set, set - highest(set), highest(set)]);
+            // A bit's products wait for each other, so that they share it.
+            let waiting = products.clone().filter(|it| !self.0.has(it[1])).fold(0, |bits, it| bits | it[2]);
+            self.0.multiply(&Vec::from_iter(products.filter(|it| it[2] & waiting == 0)));
+            missing.retain(|&set| !self.0.has(set));
+        }
+        used
     }
 }
 
-fn halves(set: u32) -> [u32; 2] {
-    let high = (0..set.count_ones() / 2).fold(set, |rest, _| rest & (rest - 1));
-    [set ^ high, high]
+fn find<'b>(monomials: &Monomials<'b, u32>, opened: TensorId, queries: &[Query]) -> Found<'b, Lookup> {
+    let (count, columns) = (queries.iter().map(|query| query.coefficients.len()).sum(), monomials.first().shape()[1]);
+    monomials.find(opened, count, |row_of| {
+        let (mut tables, mut first_row) = (Vec::new(), 0);
+        for query in queries {
+            let term = |(set, by_key): (u32, &Arc<[Word]>)| Some((row_of((set > 0).then_some(set))?, by_key.clone()));
+            let rows = (0..query.coefficients.len()).map(|which| query.terms(which).filter_map(term).collect());
+            tables.push(Table { key: query.key, first_row, rows: rows.collect() });
+            first_row += query.coefficients.len();
+        }
+        tables.iter().flat_map(|table| &table.rows).any(|row| !row.is_empty()).then_some(Lookup { columns, tables })
+    })
+}
+
+/// From the tape's `[bit, column]` to `[number - 1, column]`: whether the bits spell that number. Zero is left out, as a
+/// factor on the tape can have no constant.
+pub fn spelt<'b>(bits: &Secret<'b>) -> Secret<'b> {
+    (1..bits.shape()[0]).map(|bit| bits.at(0, bit).shared()).fold(bits.slice(0, 0..1), |lower, bit| {
+        let lower = lower.shared();
+        let with_bit = lower.monomials(&bit);
+        Secret::concat(0, &[lower - &with_bit, (bit - with_bit.sum(0)).repeat(0, 1), with_bit])
+    })
 }

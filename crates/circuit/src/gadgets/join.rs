@@ -4,6 +4,8 @@
 //! most, so the answer is a sum with a term for each. A term asks whether a count of bits is full, which is a function of
 //! a short number. So all the terms take one round together, and the tape grows only with the square of the digits.
 
+use std::ops::Range;
+
 use super::powers::{Functions, look_up};
 use crate::Secret;
 
@@ -13,7 +15,7 @@ const ONE_ROUND_COLUMNS: usize = 2048;
 /// The first round then joins this many digits at a time.
 const GROUP: usize = 3;
 
-/// How a digit, or a run of digits, compares. Each is a list of bits. The lowest one's `equal` is not read.
+/// How a digit, or a run of digits, compares. Each is bits, of one shape. The lowest one's `equal` is not read.
 pub(super) struct Verdict<'b> {
     pub above: Secret<'b>,
     pub equal: Secret<'b>,
@@ -28,35 +30,47 @@ pub(super) fn is_above<'b>(digits: &[Verdict<'b>]) -> Secret<'b> {
     }
 }
 
+/// A short sum, and the one function that is asked of it.
+type Test<'b> = (Secret<'b>, Functions);
+
+/// Whether a sum from zero to `most` is among the highest `passing` of its values.
+fn test(sum: Secret<'_>, most: usize, passing: usize) -> Test<'_> {
+    (sum, Functions::new(0..=most as i64, 1, |_, sum| (sum as usize + passing > most).into()))
+}
+
+fn equals<'b>(first: &Secret<'b>, digits: &[Verdict<'b>]) -> Secret<'b> {
+    digits.iter().fold(first.clone(), |count, digit| count + &digit.equal)
+}
+
+/// The terms of the answer, but for the highest digit's, which is just its `above`. Two neighbours' terms are one test.
+pub(super) fn terms<'b>(digits: &[Verdict<'b>]) -> impl ExactSizeIterator<Item = Test<'b>> {
+    (0..digits.len() - 1).step_by(2).map(|low| match &digits[low..] {
+        [digit, highest] => test(&digit.above + &highest.equal, 2, 1),
+        [low, high, higher @ ..] => {
+            test(&low.above + &high.equal + equals(&high.above, higher) * 2, 3 + 2 * higher.len(), 2)
+        }
+        _ => unreachable!("the highest digit is left out"),
+    })
+}
+
 /// The verdict of each `size` digits, in one round.
 fn join<'b>(digits: &[Verdict<'b>], size: usize) -> Vec<Verdict<'b>> {
-    let zero = digits[0].above.builder().constant(digits[0].above.shape(), 0);
-    let equals = |digits: &[Verdict<'b>]| digits.iter().fold(zero.clone(), |count, digit| count + &digit.equal);
-    // Each test is whether a sum is among the highest `passing` of its values. It gives its row among the answers.
-    let (mut sums, mut functions) = (Vec::new(), Vec::new());
-    let mut test = |sum: Secret<'b>, most: usize, passing: usize| {
-        sums.push(sum);
-        functions.push(Functions::new(0..=most as i64, 1, |_, sum| (sum as usize + passing > most).into()));
-        sums.len() - 1
-    };
-    let mut rows = Vec::new();
+    let (mut tests, mut rows) = (Vec::new(), Vec::new());
     for (at, group) in digits.chunks(size).enumerate() {
-        // Two neighbours' terms share an opening. The highest digit's needs none.
-        let terms = (0..group.len() - 1).step_by(2).map(|low| match &group[low..] {
-            [digit, highest] => test(&digit.above + &highest.equal, 2, 1),
-            [low, high, higher @ ..] => {
-                test(&low.above + &high.equal + (equals(higher) + &high.above) * 2, 3 + 2 * higher.len(), 2)
-            }
-            _ => unreachable!("the highest digit is left out"),
-        });
-        let terms = Vec::from_iter(terms);
-        rows.push((terms, (at > 0 && group.len() > 1).then(|| test(equals(group), group.len(), 1))));
+        let (terms, has_equal) = (terms(group), at > 0 && group.len() > 1);
+        rows.push((tests.len()..tests.len() + terms.len(), has_equal));
+        tests.extend(terms.chain(has_equal.then(|| test(equals(&group[0].equal, &group[1..]), group.len(), 1))));
     }
-    let answers = if sums.is_empty() { zero } else { look_up(Secret::stack(0, &sums), &functions) };
-    let verdict = |(group, (terms, equal)): (&[Verdict<'b>], (Vec<usize>, Option<usize>))| {
+    let (sums, functions): (Vec<_>, Vec<_>) = tests.into_iter().unzip();
+    let answers = (!sums.is_empty()).then(|| {
+        let all = Secret::stack(0, &sums);
+        look_up(all.reshape(&[sums.len(), sums[0].size()]), &functions).reshape(all.shape())
+    });
+    let answers = Vec::from_iter(answers.iter().flat_map(|answers| (0..sums.len()).map(|row| answers.at(0, row))));
+    let verdict = |(group, (terms, has_equal)): (&[Verdict<'b>], (Range<usize>, bool))| {
         let highest = &group[group.len() - 1];
-        let above = terms.into_iter().fold(highest.above.clone(), |above, row| above + answers.at(0, row));
-        Verdict { above, equal: equal.map_or(highest.equal.clone(), |row| answers.at(0, row)) }
+        let equal = if has_equal { &answers[terms.end] } else { &highest.equal }.clone();
+        Verdict { above: answers[terms].iter().fold(highest.above.clone(), |above, term| above + term), equal }
     };
     digits.chunks(size).zip(rows).map(verdict).collect()
 }

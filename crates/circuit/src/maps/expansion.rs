@@ -10,7 +10,7 @@ use super::PARALLEL_WORDS;
 use crate::{Constant, Known, Map, TensorId, kernel};
 
 /// What one row of the result is a sum of.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Row {
     /// The row of the opened gate that its coefficients depend on.
     pub opened: usize,
@@ -19,7 +19,7 @@ pub(crate) struct Row {
 }
 
 /// `out[row, i] += sum(polynomial(gate[opened, i]) * x[source_row, i])`. As a constant, its source is a row of ones.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Expansion {
     pub gate: TensorId,
     pub columns: usize,

@@ -7,7 +7,7 @@ use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_primitives::Word;
 use rayon::prelude::*;
 
-use super::PARALLEL_WORDS;
+use super::{Diagonal, PARALLEL_WORDS};
 use crate::{Constant, Known, Map, TensorId, kernel};
 
 /// Some bits of each word of an opened gate: `(opened - less) >> start`, cut to `width` bits.
@@ -20,7 +20,7 @@ pub(crate) struct Piece {
 }
 
 impl Piece {
-    fn read(self, known: &dyn Known) -> impl Iterator<Item = u32> {
+    pub(super) fn read(self, known: &dyn Known) -> impl Iterator<Item = u32> {
         let cut = move |&word: &Word| ((word - self.less).as_canonical_u32() >> self.start) & ((1 << self.width) - 1);
         known.opened(self.gate).iter().map(cut)
     }
@@ -29,6 +29,21 @@ impl Piece {
 impl Constant for Piece {
     fn add_to(&self, known: &dyn Known, out: &mut [Word]) {
         out.iter_mut().zip(self.read(known)).for_each(|(out, piece)| *out += Word::new(piece));
+    }
+}
+
+/// As a map, it multiplies each row of the source by the pieces.
+impl Map for Piece {
+    fn is_fixed(&self) -> bool {
+        false
+    }
+
+    fn add_image(&self, known: &dyn Known, x: &[Word], out: &mut [Word]) {
+        Diagonal::Fixed(self.read(known).map(Word::new).collect()).add_image(known, x, out);
+    }
+
+    fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]) {
+        self.add_image(known, weights, out);
     }
 }
 
@@ -61,7 +76,7 @@ impl Key {
 }
 
 /// For some rows of the result, the rows of the source that they read, and each one's coefficient by key.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Table {
     pub key: Key,
     pub first_row: usize,
@@ -77,7 +92,7 @@ impl Table {
 }
 
 /// `out[row, i] += sum(coefficients[key[i]] * x[source_row, i])`. As a constant, its source is a row of ones.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Lookup {
     pub columns: usize,
     /// In the order of their rows, which they cover without gaps.

@@ -57,11 +57,16 @@ pub fn traders<'b>(matching: &Matching, old: &Carry<'b>) -> [Secret<'b>; 2] {
     })
 }
 
-/// The makers' accounts, `[maker, account]`, with their three limbs of cash carried into two. Not early.
+/// The makers' accounts as the state has them, `[maker, account + 1]`. Not early.
 pub fn makers<'b>(matching: &Matching, carry: &Secret<'b>) -> Secret<'b> {
-    carry.builder().stage("accounts");
     let layout = matching.layout();
-    let words = carry.slice(0, layout.makers..layout.len).reshape(&[matching.makers(), layout.account + 1]).shared();
+    carry.slice(0, layout.makers..layout.len).reshape(&[matching.makers(), layout.account + 1])
+}
+
+/// The same as `[maker, account]`, with their three limbs of cash carried into two.
+pub fn carried<'b>(matching: &Matching, words: &Secret<'b>) -> Secret<'b> {
+    words.builder().stage("accounts");
+    let layout = matching.layout();
     let [units, middle, high] = [0, 1, 2].map(|limb| words.at(1, layout.low + limb));
     let cash = Amount { units: Split::new(units), middle: Split::new(middle) }.cash();
     Secret::concat(1, &[words.slice(1, 0..layout.low), Secret::stack(1, &[cash.low, cash.high + high])]).shared()

@@ -7,7 +7,7 @@
 //! The queue is laid out in a few rows. A word gets to its lane's row in one round, and to its column in another.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::gadgets::Split;
+use qm_circuit::gadgets::{Functions, Split, look_up_times};
 use qm_circuit::{Builder, Quadratic, Secret};
 use qm_primitives::Word;
 
@@ -56,15 +56,30 @@ impl<'b> Queue<'b> {
         Self { rows: by_lane.times_each(&self.rows).wire(), columns: self.columns.clone() }
     }
 
-    /// The same by its column. That costs more, but is not needed until a round later.
+    /// The same for each row's function of `x[row, lane]`, a round sooner than those could be words of their own.
+    pub fn rows_times_each(&self, x: Secret<'b>, by_row: &[Functions]) -> Vec<Self> {
+        let products = look_up_times(x, by_row, &self.rows).products.wire();
+        (0..by_row.len()).map(|row| Self { rows: products.at(0, row), columns: self.columns.clone() }).collect()
+    }
+
+    /// With its rows' factors less those of another.
+    pub fn rows_less(&self, other: &Self) -> Self {
+        Self { rows: &self.rows - &other.rows, columns: self.columns.clone() }
+    }
+
+    /// The same as [`Self::rows_times`], by its column. That costs more, but takes the same round.
     pub fn columns_times(&self, by_lane: &Secret<'b>) -> Self {
         Self { rows: self.rows.clone(), columns: by_lane.times_each(&self.columns).wire() }
     }
 
     /// From early `[lane]` to `[place]`, the spare ones included.
     pub fn forth(&self, by_lane: &Secret<'b>) -> Quadratic<'b> {
-        let moved = self.rows_times(by_lane).rows.transpose().matmul(&self.columns);
-        moved.reshape(&[self.rows.shape()[1] * self.columns.shape()[1]])
+        self.rows_times(by_lane).products()
+    }
+
+    /// `[place]`: all that its lane's row and column have been multiplied by.
+    pub fn products(&self) -> Quadratic<'b> {
+        self.rows.transpose().matmul(&self.columns).reshape(&[self.rows.shape()[1] * self.columns.shape()[1]])
     }
 
     /// From early `[place]` to `[lane]`.

@@ -8,7 +8,7 @@
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
-use qm_circuit::gadgets::{Split, not_negative};
+use qm_circuit::gadgets::Split;
 use qm_circuit::maps::{Fixed, Matrix};
 use qm_market::{BOOKS_PER_ASSET, Ladder, PRICE_BOUND, ReferencePrices, Rungs};
 use qm_primitives::Word;
@@ -24,13 +24,13 @@ const SCALE_WORDS: usize = 4;
 /// The steps are read as two digits, of which the low one has this many bits.
 const LOW_BITS: usize = 4;
 
-/// How many rungs each lane's order accepts. All are early `[lane]`, and any words unless it is valid.
+/// How many rungs each lane's order accepts. All are `[lane]`.
 pub struct Reach<'b> {
-    /// Whether it accepts all.
+    /// Whether it accepts all. It is a bit whatever the order is, and is not early.
     pub beyond: Secret<'b>,
-    /// Whether it accepts some, and not all.
-    pub on_ladder: Secret<'b>,
-    /// If so, twice their number, or one more. Otherwise any word.
+    /// Whether it accepts any. The same holds of this.
+    pub reaches: Secret<'b>,
+    /// If it accepts some and not all, twice their number, or one more. Otherwise any word. It is early.
     pub halves: Secret<'b>,
 }
 
@@ -41,12 +41,8 @@ pub fn find<'b>(matching: &Matching, orders: &Orders<'b>) -> Reach<'b> {
         Matrix { matrix: Input::Scales as usize, inner: matching.assets(), cols: BOOKS_PER_ASSET * SCALE_WORDS };
     let by_kind = orders.late_asset.map(&[lanes, BOOKS_PER_ASSET, SCALE_WORDS], table).wire();
     let ends = orders.kind.select(&by_kind.slice(2, 0..2));
-    let passed = not_negative(ends * -1 + limit.repeat(1, 2), PRICE_BOUND.ilog2() as usize).wire();
-    let scale = orders.kind.dot(&by_kind.at(2, 2)).wire();
-    let scaled = Split::new(
-        Secret::concat(1, &[limit.repeat(1, 1), orders.kind.clone()])
-            .dot(&Secret::concat(1, &[scale.repeat(1, 1), by_kind.at(2, 3)])),
-    );
+    let [passed] = Split::new(ends * -1 + limit.repeat(1, 2)).reaches([0], 0..PRICE_BOUND.ilog2() as usize + 2);
+    let scaled = Split::new(orders.bound_by_kind().wire().dot(&by_kind.at(2, 2)) + orders.kind.dot(&by_kind.at(2, 3)));
 
     let (radix, span) = (1 << LOW_BITS, i64::from(spreads[spreads.len() - 1] - spreads[0]));
     let borrow = scaled.rough(Ladder::FRACTION_BITS) - scaled.floor(Ladder::FRACTION_BITS);
@@ -60,7 +56,7 @@ pub fn find<'b>(matching: &Matching, orders: &Orders<'b>) -> Reach<'b> {
         Word::from_usize(within(steps) + within(steps - 1))
     });
     let halves = low.wire().dot(&high.map(&[lanes, lows], by_low).wire()) + (-borrow + 1);
-    Reach { beyond: passed.at(1, 1), on_ladder: passed.at(1, 0) - passed.at(1, 1), halves: halves.wire() }
+    Reach { beyond: passed.at(1, 1), reaches: passed.at(1, 0), halves: halves.wire() }
 }
 
 pub fn publish(matching: &Matching, references: &ReferencePrices, inputs: &mut Inputs) {

@@ -59,19 +59,16 @@ impl<'b> Shuffle<'b> {
 fn matrices<'b>(swaps: &Secret<'b>) -> Secret<'b> {
     let &[layers, half, hands] = swaps.shape() else { panic!("expected [layer, swap, hand]") };
     let (hand, in_halves) = (2 * half, |layer: usize| [half >> layer, 1 << layer]);
-    let by_place = |layer| {
-        let swaps = swaps.at(0, layer).reshape(&[&in_halves(layer)[..], &[hands]].concat());
-        swaps.repeat(1, 2).reshape(&[hand, hands])
-    };
+    let swaps = |layer| swaps.at(0, layer).reshape(&[&in_halves(layer)[..], &[hands]].concat());
     // `[place, d - 1, hand]`: whether it holds what was in `place ^ d`. Having no constant, it can be a factor on the tape.
-    let mut moved = by_place(0).repeat(1, 1);
+    let mut moved = swaps(0).repeat(1, 2).reshape(&[hand, 1, hands]);
     for layer in 1..layers {
-        let ([pairs, places], swapped) = (in_halves(layer), by_place(layer));
-        let again = moved.monomials(&swapped.repeat(1, places - 1));
-        let leaving = Secret::concat(1, &[(swapped - again.sum(1)).repeat(1, 1), again.clone()]);
-        let leaving = leaving.reshape(&[pairs, 2, places, places, hands]);
-        let coming = Secret::stack(1, &[leaving.at(1, 1), leaving.at(1, 0)]).reshape(&[hand, places, hands]);
-        moved = Secret::concat(1, &[moved - again, coming]).shared();
+        let [pairs, places] = in_halves(layer);
+        let before = moved.reshape(&[pairs, 2, places, places - 1, hands]);
+        let again = before.permute(&[1, 3, 0, 2, 4]).monomials(&swaps(layer)).permute(&[2, 0, 3, 1, 4]);
+        let leaving = Secret::concat(3, &[(swaps(layer).repeat(1, 2) - again.sum(3)).repeat(3, 1), again.clone()]);
+        let coming = Secret::stack(1, &[leaving.at(1, 1), leaving.at(1, 0)]);
+        moved = Secret::concat(3, &[before - again, coming]).shared().reshape(&[hand, 2 * places - 1, hands]);
     }
     let entry = |to: usize, from: usize| match to ^ from {
         0 => -moved.at(0, to).sum(0) + 1,

@@ -13,8 +13,8 @@ fn apart(round_trip_ms: u64, slots: u64) -> Plan {
 
 #[test]
 fn runs_whose_hops_outlast_a_slot_build_no_queue() {
-    let record = costs_no_slot(&apart(60, 12));
-    assert_arose(&record, record.ledger.venue().circuit().rounds * 30 >= 1020, "a run outlasts its slot");
+    let record = costs_no_slot(&apart(74, 12));
+    assert_arose(&record, record.ledger.venue().circuit().rounds * 37 >= 1020, "a run outlasts its slot");
     let waits = record.waits_ms();
     assert!(waits[11] < waits[1] + 60, "{waits:?}");
 }

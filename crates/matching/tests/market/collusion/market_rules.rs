@@ -41,7 +41,7 @@ fn an_order_cannot_be_filled_past_its_limit() {
 #[test]
 fn a_buyer_cannot_overdraw() {
     let one_short = Facts::usual().but(|facts| facts.accounts.traders[0].cash = 5 * 101 - 1);
-    let (truth, forged) = attempt(one_short, |wish| *wish = Facts::usual(), Gates::Last("funds"));
+    let (truth, forged) = attempt(one_short, |wish| *wish = Facts::usual(), Gates::All("funds"));
     assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Unfunded, filled(101)));
     assert!(truth.accounts.is_ok() && forged.accounts.is_err());
 }
