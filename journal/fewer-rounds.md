@@ -7,10 +7,10 @@ The aims were 26 rounds, a much shorter chain from state to state, and fewer wor
 
 | traders, peak | rounds | from state to state | run, millions of words | tape | pairs | `Cost::work`, ms |
 | --- | --- | --- | --- | --- | --- | --- |
-| 40,000, 500 | 34 to 28 | 24 | 5.24 to 5.30 | 8.77 to 9.87 | 6.7 to 4.4 | 1,593 to 1,579 |
-| 100,000, 500 | 34 to 30 | 24 | 8.85 to 8.92 | 13.43 to 14.05 | 9.3 to 6.4 | 2,451 to 2,392 |
-| 40,000, 1,500 | 39 to 36 | 31 | 8.60 to 8.60 | 14.75 to 15.92 | 11.7 to 6.9 | 2,888 to 2,782 |
-| 40,000, 4,096 | 39 to 36 | 32 | 18.91 to 18.72 | 35.49 to 38.06 | 29.0 to 17.2 | 6,689 to 6,350 |
+| 40,000, 500 | 34 to 28 | 24 | 5.24 to 5.30 | 8.77 to 9.87 | 6.7 to 4.4 | 1,593 to 1,581 |
+| 100,000, 500 | 34 to 30 | 24 | 8.85 to 8.92 | 13.43 to 14.05 | 9.3 to 6.4 | 2,451 to 2,394 |
+| 40,000, 1,500 | 39 to 36 | 31 | 8.60 to 8.60 | 14.75 to 15.92 | 11.7 to 6.9 | 2,888 to 2,789 |
+| 40,000, 4,096 | 39 to 36 | 32 | 18.91 to 18.72 | 35.49 to 38.06 | 29.0 to 17.2 | 6,689 to 6,382 |
 
 At full size a node sends 6.5 MB more in a making and 0.8 MB more in a run, and a slot's proof grows from 5.10 MB to 5.34. No packet, outcome, state or rule of the market changed.
 

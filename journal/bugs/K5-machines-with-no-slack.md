@@ -25,4 +25,7 @@ The gap may be in the bound: it takes every worker to be evenly busy, and a roun
 
 A cure for A would be in the engine, so that any four peers finish a round. That is [speed work, and held back](../held-back.md). A real link is TCP, and loses no single message.
 
-**Tests.** `five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must` is expected to fail, and [the pinned seeds](../../docs/testing.md#schedules-that-refuse-slots) are held to what they refuse.
+**With [fewer rounds](../fewer-rounds.md), B's two plans pass.** They also do with hops of 14, 17, 18, 19, 20 and 23 ms in place of 16, of which the last three make a run as long as before.
+So shorter runs may not be the whole cause. We did not find the rest, or try B's other seeds.
+
+**Tests.** `five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must` is an ordinary test, and [the pinned seeds](../../docs/testing.md#schedules-that-refuse-slots) are held to what they refuse.

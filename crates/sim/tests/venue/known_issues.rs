@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_sim::adversary::Misbehaviour::{Drag, Snub, Squander};
-use qm_sim::adversary::Tactic::{Ambush, InMakings, InRuns, InTurns};
+use qm_sim::adversary::Tactic::{Ambush, InRuns};
 use qm_sim::world::Weather;
 use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
@@ -69,30 +69,6 @@ fn the_one_sound_triple_among_five_is_found_within_two_slots() {
             .with(1140..19_703, Role::nodes([dragger]), Harm::Misbehave(Drag(InRuns, 3000)));
         may_refuse(&Plan { new_epoch: Some((2, seats(&[1, 5]))), ..plan }, 3..18, 12).assert_promises_kept();
     }
-}
-
-/// K5, with five nodes on machines that need over a slot for each run. They start on time, and fall behind.
-#[test]
-#[should_panic(expected = "though five nodes were sound: there was no result by the deadline")]
-fn five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must() {
-    let slow = |seed, slots| Plan {
-        stock_slots: 24,
-        weather: Weather::JITTERY,
-        costs: Some(Costs::FULL_SIZE),
-        ..Plan::calm(seed, slots)
-    };
-    let plans = [
-        Plan { rotation_slots: Some(39), ..slow(750_008, 72) }
-            .with(3005..71_102, Role::nodes([2]), Harm::Misbehave(Drag(InMakings, 3000)))
-            .with(11_102..71_102, Role::nodes([5]), Harm::Misbehave(Snub))
-            .with(24_115..27_272, [Role::Validator(0)], KILL),
-        slow(750_009, 63).with(2498..62_498, Role::nodes([3]), Harm::Misbehave(Drag(InTurns, 8000))).with(
-            1703..62_498,
-            Role::nodes([1]),
-            Harm::Misbehave(Drag(InTurns, 8000)),
-        ),
-    ];
-    plans.iter().for_each(|plan| may_refuse(plan, 15..72, 20).assert_promises_kept());
 }
 
 /// P56, what is left. These machines refuse no slot while they have stock. Four nodes are away until it is used up. A
