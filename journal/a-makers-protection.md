@@ -19,3 +19,5 @@ slots. With the feed stopped it traded on for 30 s, and for 13 s after its own d
 | a FIX quote for a trader with no fills | the reference on both sides, and a text that says so | no bid or offer | FIX 4.4 requires one of them |
 
 The guard has to believe the first reference that a new daemon sees, and a drift of under 5% a minute passes it. Only a floor and a ceiling, or a fair price, stop those.
+
+A cap once halted every asset. [A maker's controls](a-makers-controls.md) has why it no longer does.

@@ -23,3 +23,6 @@ An order adds writes, and they hold up the next slot's. A daemon that dies in be
 By reading, there are two more of the kind. If an order's write is the one that finds the disk full, the records end at that order. And in its first slot a client may reserve one more slot for having been woken by an order, which a second restart at once would show.
 
 Resuming from further back would make it rarer, and would not end it, as the records can be behind by any time. That was not tried. `a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up` is expected to fail.
+
+A better point to resume from would be the client's own journal's cursor less about eight slots, as that never waits for the records. Records that are no further behind would then show nothing. This was only read, and not run.
+It would add half a slot to every start, and `Line::hear` would have to stop counting slots that it has proved as unchecked when a relay no longer has them.

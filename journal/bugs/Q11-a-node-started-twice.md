@@ -16,4 +16,4 @@
 A node also takes `flock` on its `data/` folder itself, so there is no file to go stale or into a backup. The away notices that a start sends during its self-test look at the lock too: with another `listen` they spoke for a node that was running.
 Where a folder cannot be locked, as on some network file systems, the node starts and only the port guards it.
 
-`a_second_start_of_a_node_whose_port_is_free_leaves_the_drafts_of_the_first` fails without the lock.
+`a_second_start_of_a_node_whose_port_is_free_leaves_the_drafts_of_the_first` is the test. It was not run without the lock, and the away notices have none.
