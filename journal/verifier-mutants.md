@@ -47,7 +47,7 @@ again by hand. The tests had charged only the first column of a block, in announ
 | --- | --- | --- |
 | a query's place may equal the number of queries | the bytes after a block read as a column: a panic, or an honest node framed | `no_column_turns_it_true` |
 | `-` for `+`, or `/` for `*`, in a column's place among a salvage's shares | an honest node framed with another column than the one that its path leads to | the same |
-| the witnesses need follow the accused's paths *or* a round that has its header | an honest node framed with shares of another round | `so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_they_convict_it` |
+| the witnesses need follow the accused's paths *or* a round that has its header | an honest node framed with shares of another round | `five_nodes_make_the_permitted_proof_for_a_join_or_convict_a_member_that_committed_to_something_else` |
 | terms need the right number of queries *or* few enough blocks | a layout of any size, for terms that a corrupt node signed | `terms_that_no_proof_has_are_refused_before_they_are_laid_out` |
 | a charge takes an empty stretch for its column | a liar goes free if that column spans two chunks | `each_flaw_is_charged_as_what_it_is_even_in_a_column_that_spans_chunks` |
 | `charge` gives other words | a wrong explanation | the same |

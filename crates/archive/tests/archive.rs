@@ -212,7 +212,7 @@ fn an_archive_that_is_killed_again_and_again_keeps_every_block_and_proofs_for_th
 // scripts/with-s3 after a change to the store, as CI does. See journal/the-archive.md.
 #[test]
 #[ignore = "needs an S3 server: .ci/run starts one, and sets QUILLMARK_TEST_BUCKET and the AWS variables"]
-fn the_same_holds_in_an_s3_bucket() {
+fn an_archive_in_an_s3_bucket_that_is_killed_again_and_again_keeps_every_block() {
     let (mut scene, bucket) = (Scene::new(), std::env::var("QUILLMARK_TEST_BUCKET").unwrap());
     let location = format!("s3://{bucket}/venues/{}", Time::now().0);
     scene.keep_through_crashes(&Record::create(&location, &scene.stage.venue).unwrap());

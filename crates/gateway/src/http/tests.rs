@@ -250,7 +250,7 @@ fn a_stream_that_is_not_read_ends_with_the_reason() {
 }
 
 #[test]
-fn so_does_one_that_is_sent_too_long_a_message() {
+fn a_stream_that_is_sent_too_long_a_message_ends_with_the_reason() {
     let daemon = Daemon::start();
     let mut socket = daemon.stream();
     socket.send(Message::text("x".repeat(extract::LARGEST_BODY + 1))).unwrap();

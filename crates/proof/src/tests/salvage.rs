@@ -95,7 +95,7 @@ fn five_nodes_make_the_very_proof_that_was_permitted_and_none_that_was_not() {
 }
 
 #[test]
-fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_they_convict_it() {
+fn five_nodes_make_the_permitted_proof_for_a_join_or_convict_a_member_that_committed_to_something_else() {
     let world = world(SMALL);
     let (sheet, crew) = (world.make_sheet(nodes(&[0, 1, 2, 3, 4]), 0).unwrap(), nodes(&[0, 1, 2, 5, 6]));
     let join = |mut link: Link, liars: NodeSet| {
