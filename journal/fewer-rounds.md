@@ -9,10 +9,12 @@ The aims were 26 rounds, a much shorter chain from state to state, and fewer wor
 | --- | --- | --- | --- | --- | --- | --- |
 | 40,000, 500 | 34 to 28 | 24 | 5.24 to 5.30 | 8.77 to 9.87 | 6.7 to 4.4 | 1,593 to 1,581 |
 | 100,000, 500 | 34 to 30 | 24 | 8.85 to 8.92 | 13.43 to 14.05 | 9.3 to 6.4 | 2,451 to 2,394 |
-| 40,000, 1,500 | 39 to 36 | 31 | 8.60 to 8.60 | 14.75 to 15.92 | 11.7 to 6.9 | 2,888 to 2,789 |
-| 40,000, 4,096 | 39 to 36 | 32 | 18.91 to 18.72 | 35.49 to 38.06 | 29.0 to 17.2 | 6,689 to 6,382 |
+| 40,000, 1,500 | 39 to 37 | 32 | 8.60 to 8.57 | 14.75 to 15.77 | 11.7 to 6.9 | 2,888 to 2,773 |
+| 40,000, 4,096 | 39 to 37 | 33 | 18.91 to 18.69 | 35.49 to 37.66 | 29.0 to 17.1 | 6,689 to 6,344 |
 
 At full size a node sends 6.5 MB more in a making and 0.8 MB more in a run, and a slot's proof grows from 5.10 MB to 5.34. No packet, outcome, state or rule of the market changed.
+Processor time did not measurably move. Two runs of `proof_costs` side by side, on a loaded machine and before the two maps below were mended, gave 562 and 619 ms for a tape with its making before, and 628 and 559 after.
+A slot's proof took 1,923 and 1,463 before, and 1,950 and 990 after.
 
 ## The idea: a lookup times a secret, in the lookup's own round
 Nearly half of the rounds only made a looked-up value early, so that it could be a factor. But such a value is linear in the tape's monomials. If the other factor is opened too, as `c = y + s`,
@@ -41,8 +43,9 @@ The makers' chain from the state to the first search fell from 17 rounds to 13.
 | the books' ends are fetched in the gate that compares them, and the rank is relayed | 1 | 0 |
 | every rung's end is needed at once, and not each stretch's | -3 | 0 |
 
-**Large venues keep the slower ways,** as their processors and links are the limit. Over 65,536 places the coins are not multiplied by signs. Over 768 lanes the rung is found in two steps, and only the last product above is fused.
+**Large venues keep the slower ways,** as their processors and links are the limit. Over 65,536 places the coins are not multiplied by signs. Over 768 lanes, or fewer with over 128 makers, the rung is found in two steps, and no lookup in the queue or the search is multiplied in its own round.
 With the rung in one step and signs everywhere, the last three rows of the first table had 28, 32 and 32 rounds, for 2,471, 2,891 and 6,769 ms.
+Our first rule ignored the makers. With 480 of them the tape grew by 3.0 million words, and `genesis` then refused 160,000 traders, as a false proof would have been 17 MB. Its test caught that.
 
 ## Monomials that share a factor
 Nearly all monomials are many rows times one: powers by doubling, a bit times the lower bits' products, and all the products above. In the tape's sumcheck such rows now share a segment. Its `Y` is the common factor, and its `X` is the rows' sum, each under its own rule's weight.

@@ -368,7 +368,7 @@ mod tests {
     fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
         let shape = |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms);
-        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 1_900, 1_924);
+        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 1_900, 1_944);
         let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
         assert!(complaint.ends_with(&advice), "{complaint}");
         assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
