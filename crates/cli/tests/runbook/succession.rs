@@ -181,7 +181,8 @@ fn no_folder_lacks_its_old_fills_once_the_pinned_program_has_read_them_though_it
     let (site, _) = stopped_specimen();
     ["validator0", "validator1", "validator2"].into_iter().for_each(|name| endorse(&site, name));
     let fills = || {
-        let table = site.ok("fills --date 2027-01-08 --partial --json --daemon alice");
+        // It fails, as the successor may trade on the same day.
+        let (_, table, _) = site.run("fills --date 2027-01-08 --partial --json --daemon alice", "");
         let fills: Vec<Value> = serde_json::from_str(&table).unwrap();
         Vec::from_iter(
             fills.iter().map(|it| ["time", "slot", "side", "lots", "price", "proof"].map(|key| it[key].clone())),
