@@ -38,5 +38,18 @@ Which key an account has in an epoch is in the committee's own announcement. A r
 Daemons that have lost both relays could ask the validators by themselves. But then any outage of the relays would have 40,000 daemons download a checkpoint each. So that is a command.
 
 ## What was run
-The ledger's rules, the client's part and the daemon's notices have tests on virtual time, and seven real nodes in lockstep serve an account through a change of key. No seeded schedule of the simulator has a decree or a measure.
+The ledger's rules, the client's part and the daemon's notices have tests on virtual time, and seven real nodes in lockstep serve an account through a change of key.
 On real processes the specimen of format 1 was succeeded with a trustee, and each command was given. That found that a founding account's daemon refused its new key, as the client checked it against the genesis file.
+
+
+## Under faults
+`Plan::with_emergencies` takes a drawn schedule and adds a halt, a freeze, new keys for all of one client's accounts, and three decrees. Thieves go on using the two keys that were replaced.
+A notice lasts at least 16 slots, so the faults are put off by 0 to 16 slots, mostly to when it ends. Old seeds keep their plans. Beside every usual promise, a run must show no reference for the halted asset,
+no packet read from the frozen account, nothing of a thief's, and at the end the new keys taking part.
+
+The first 40 schedules, of about ten processor-seconds each, found no fault in the venue. They found three in our plan and checks:
+- A new custodian drops open notices, as it should, so that decree waits until the notice is over.
+- A barred trader whose cover a node has let in is told `cover`, and not `missed`. It cannot tell, and an order is `missed`.
+- In seed 29 an outage ran past the new epoch's first slot. The old client had taken orders for slots that only the new keys hear of, and the check called them forgotten. The change of keys is a crash with an empty disk, and is judged as one.
+
+The relay in a decree only moves, as a simulated machine has one key. A veto is not drawn.

@@ -55,6 +55,11 @@ struct Args {
     /// Draws a node that lies while too few are up to convict it, in place of any other faults.
     #[arg(long)]
     cornered: bool,
+    // Tests decrees, halts, freezes and new keys under the faults. Off by default, as a run is then three times as long.
+    // Turn it on after a change to those, or to epochs. See journal/decrees-and-measures.md.
+    /// Adds every kind of decree and measure.
+    #[arg(long)]
+    emergencies: bool,
 }
 
 fn main() -> ExitCode {
@@ -69,6 +74,7 @@ fn main() -> ExitCode {
         };
         let plan = if args.tampered { plan.tampered() } else { plan };
         let plan = if args.forging { plan.forging() } else { plan };
+        let plan = if args.emergencies { plan.with_emergencies() } else { plan };
         let costs = if args.main_job { Some(Costs::MAIN_JOB) } else { plan.costs };
         let stock_slots = if args.main_job { plan.stock_slots.max(plan.least_stock()) } else { plan.stock_slots };
         Plan { costs, stock_slots, ..plan }

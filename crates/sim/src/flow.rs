@@ -123,6 +123,9 @@ impl Flow {
             _ => Custody::Transfer(transfer(&mut self.market)),
         };
         commands.push((Role::Feed, self.instruct(cast, plan, order)));
+        for measure in plan.emergencies.iter().flat_map(|it| it.measures(cast, slot)) {
+            commands.push((Role::Feed, self.instruct(cast, plan, Custody::Measure(measure))));
+        }
         commands
     }
 
@@ -151,10 +154,10 @@ impl Flow {
         command
     }
 
-    /// What the custodian must send again for its new epoch to begin, if the ledger has only `applied` instructions.
+    /// What the custodian must send again for its new epoch or its measures, if the ledger has only `applied` instructions.
     /// One that was lost on its way to every relay holds up all the rest, and is its sender's to repeat.
     pub fn overdue(&self, plan: &Plan, applied: u64) -> Vec<Command> {
-        let needed = plan.new_epoch.map_or(0, |(at, _)| at + 3);
+        let needed = if plan.emergencies.is_some() { u64::MAX } else { plan.new_epoch.map_or(0, |(at, _)| at + 3) };
         self.instructions.iter().take(needed as usize).skip(applied as usize).cloned().collect()
     }
 }

@@ -9,6 +9,7 @@
 pub mod adversary;
 mod cast;
 mod costs;
+mod emergencies;
 mod flow;
 mod ordering;
 mod plan;
@@ -23,6 +24,7 @@ pub mod world;
 
 pub use cast::Role;
 pub use costs::Costs;
+pub use emergencies::Emergencies;
 pub use flow::{Demand, Pricing};
 pub use plan::{Fault, Harm, Leftovers, Plan};
 pub use playback::{Heard, Playback};

@@ -50,6 +50,8 @@ pub struct Plan {
     pub latecomers: NodeSet,
     /// The slot in which the custodian starts a new epoch, and the seats that it gives to new operators.
     pub new_epoch: Option<(u64, NodeSet)>,
+    /// The decrees and measures, if there are any.
+    pub emergencies: Option<crate::Emergencies>,
     /// How long an epoch serves, if not for a day.
     pub rotation_slots: Option<u32>,
     // Lets a short run reach pruning, and show that disks stay flat. Off by default, so that servers keep what real
@@ -178,6 +180,7 @@ impl Plan {
             pricing: Pricing::Restless,
             latecomers: NodeSet::EMPTY,
             new_epoch: None,
+            emergencies: None,
             rotation_slots: None,
             history_slots: None,
             tapped: false,

@@ -17,6 +17,7 @@ use qm_protocol::{LedgerMessage, Message, Schedule, Venue};
 
 use crate::adversary::{Misbehaviour, tilted};
 use crate::cast::Cast;
+use crate::emergencies::signed_anew;
 use crate::flow::Flow;
 use crate::ordering::Ordering;
 use crate::plan::SLOT_MS;
@@ -41,6 +42,8 @@ enum Cue {
     BackUp,
     /// The custodian looks whether its new epoch has begun.
     Remind,
+    /// Those who deal with the emergencies look at the ledger.
+    Attend(Slot),
     /// Ends the run if the venue has recovered.
     Look,
 }
@@ -197,6 +200,9 @@ impl Run {
         for slot in quiet..quiet + RECOVERY_LIMIT_SLOTS {
             cue(at(slot * SLOT_MS + SLOT_MS * 9 / 10), Cue::Look);
         }
+        for slot in (first..quiet + RECOVERY_LIMIT_SLOTS).filter(|_| plan.emergencies.is_some()) {
+            cue(at(slot * SLOT_MS + SLOT_MS / 4), Cue::Attend(Slot(slot)));
+        }
         cue(at((quiet + REMINDER_SLOTS) * SLOT_MS), Cue::Remind);
     }
 
@@ -205,7 +211,7 @@ impl Run {
             Cue::Feed(slot) => {
                 self.record.disk_bytes.extend(self.record.plan.history_slots.map(|_| self.cast.weigh_disks()));
                 for (role, command) in self.flow.commands(&self.cast, &self.record.plan, slot) {
-                    self.command(role, command);
+                    self.command(role, signed_anew(&self.cast, &self.record.ledger, command));
                 }
             }
             Cue::Orders(slot) => {
@@ -221,13 +227,29 @@ impl Run {
             Cue::Strike(fault) => self.strike(&fault),
             Cue::Heal(fault) => self.heal(&fault),
             Cue::BackUp => self.cast.back_up(),
-            Cue::Remind => {
-                for command in self.flow.overdue(&self.record.plan, self.record.ledger.next_instruction()) {
-                    self.command(Role::Feed, command);
-                }
-            }
+            Cue::Remind => self.remind(),
+            Cue::Attend(slot) => self.attend(slot),
             Cue::Look if self.record.has_recovered() => self.cues.clear(),
             Cue::Look => {}
+        }
+    }
+
+    fn remind(&mut self) {
+        for command in self.flow.overdue(&self.record.plan, self.record.ledger.next_instruction()) {
+            self.command(Role::Feed, signed_anew(&self.cast, &self.record.ledger, command));
+        }
+    }
+
+    fn attend(&mut self, slot: Slot) {
+        let Some(emergencies) = self.record.plan.emergencies.clone() else { return };
+        for command in emergencies.decrees_and_forgeries(&self.cast, &self.record.ledger, slot) {
+            self.command(Role::Feed, command);
+        }
+        self.remind();
+        if let Some(tenure) = emergencies.tenure(&self.record.ledger).filter(|_| self.cast.rekeyed.is_none()) {
+            self.cast.rekeyed = Some((emergencies.rekeyed, tenure));
+            self.world.kill(self.cast.machine(emergencies.rekeyed));
+            self.restart(emergencies.rekeyed, Leftovers::Nothing);
         }
     }
 
@@ -248,6 +270,7 @@ impl Run {
     fn start(&mut self, role: Role) {
         let resume =
             self.record.settled(role).next_back().map_or(self.record.first_slot(), |(_, settled)| settled.slot.next());
+        let resume = self.cast.rekeyed.filter(|it| it.0 == role).map_or(resume, |(_, (_, first))| resume.max(first));
         self.cast.start(&mut self.world, &self.record.plan, role, resume);
     }
 

@@ -3,6 +3,7 @@
 mod bonds;
 mod liveness;
 mod market;
+mod measures;
 mod service;
 mod wire;
 
@@ -43,6 +44,7 @@ impl Record {
         let mut broken = self.on_the_wire.clone();
         service::one_result_in_order(self, &mut broken);
         market::answers_follow_the_rules(self, &mut broken);
+        measures::measures_hold(self, &mut broken);
         bonds::only_offenders_are_slashed(self, &mut broken);
         // A shorter tolerance may be there only to reach a fine, among delays that were drawn for the usual one.
         if self.plan.tolerance_slots.is_none() {
@@ -80,6 +82,7 @@ impl Record {
 
     fn unfinished(&self, broken: &mut Vec<Broken>) {
         service::the_venue_recovers(self, broken);
+        measures::emergencies_end(self, broken);
         bonds::offenders_are_slashed(self, broken);
         liveness::trading_resumes(self, broken);
     }

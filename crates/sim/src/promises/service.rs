@@ -25,8 +25,10 @@ pub fn one_result_in_order(record: &Record, broken: &mut Vec<Broken>) {
         promise!(broken, ONE, *slot == Slot(at), "the ledger's verdict number {at} is for slot {slot}");
     }
     for client in clients() {
-        for (at, (_, settled)) in record.settled(client).enumerate() {
-            let agrees = record.verdicts.get(at) == Some(&(settled.slot, settled.verdict.clone()));
+        let is_due = |slot| !record.is_between_keys(client, slot);
+        let mut due = record.verdicts.iter().filter(|(slot, _)| is_due(*slot));
+        for (at, (_, settled)) in record.settled(client).filter(|(_, it)| is_due(it.slot)).enumerate() {
+            let agrees = due.next() == Some(&(settled.slot, settled.verdict.clone()));
             promise!(broken, ONE, agrees, "{client:?} delivered {settled:?} in place {at}");
         }
     }
@@ -51,7 +53,9 @@ pub fn answers_come_in_time(record: &Record, broken: &mut Vec<Broken>) {
     let served =
         struck(|role| matches!(role, Role::Validator(_))) < 2 && struck(|role| matches!(role, Role::Relay(_))) < 2;
     for client in clients().filter(|&client| record.plan.faults_of(client).next().is_none()) {
-        for slot in (record.first_slot().0..record.plan.slots).map(Slot) {
+        for slot in
+            (record.first_slot().0..record.plan.slots).map(Slot).filter(|&it| !record.is_between_keys(client, it))
+        {
             let bound = schedule.close(slot) + terms.span(terms.deadline_slots + 2);
             let told = record.reports.get(&client).into_iter().flatten().any(|(at, report)| match report {
                 Report::Settled(settled) => settled.slot == slot && *at <= bound,
@@ -67,7 +71,9 @@ pub fn answers_come_in_time(record: &Record, broken: &mut Vec<Broken>) {
 
 pub fn nothing_is_amiss(record: &Record, broken: &mut Vec<Broken>) {
     for (role, why) in &record.halts {
-        let has_cause = record.plan.faults_of(*role).any(|fault| fault.harm == Harm::FullDisk);
+        let has_cause = record.plan.faults_of(*role).any(|fault| fault.harm == Harm::FullDisk)
+            || why.contains("given a new key")
+                && record.plan.emergencies.as_ref().is_some_and(|it| it.rekeyed == *role);
         promise!(broken, "no process stops", has_cause, "{role:?} halted: {why}");
     }
     for (client, reports) in record.reports.iter().filter(|(client, _)| !record.plan.is_corrupt(**client)) {
@@ -100,13 +106,16 @@ pub fn the_venue_recovers(record: &Record, broken: &mut Vec<Broken>) {
         promise!(broken, "every result is proved", record.proved.contains(slot), "slot {slot} is not");
     }
     for client in clients() {
-        let seen = record.first_slot().0 + record.settled(client).count() as u64;
+        let seen = record.settled(client).next_back().map_or(record.first_slot(), |(_, it)| it.slot.next()).0;
         promise!(broken, "every order gets its answer", seen >= plan.slots, "{client:?} has seen only {seen} slots");
         let checked = |slot: Slot| {
             let mut reports = record.reports.get(&client).into_iter().flatten();
             reports.any(|(_, report)| matches!(report, Report::Proved(proved) if *proved == slot))
         };
-        let unchecked = record.runs.keys().find(|&&slot| slot.0 < plan.slots && !checked(slot));
+        let unchecked = record
+            .runs
+            .keys()
+            .find(|&&slot| slot.0 < plan.slots && !checked(slot) && !record.is_between_keys(client, slot));
         let is_excused = plan.faults_of(client).next().is_some();
         promise!(
             broken,

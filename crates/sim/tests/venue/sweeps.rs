@@ -42,6 +42,12 @@ fn schedules_of_mixed_faults_keep_every_promise_when_clients_wait_to_be_cleared(
     assert!(broken.is_empty(), "{broken:?}");
 }
 
+#[test]
+fn schedules_of_mixed_faults_keep_every_promise_through_decrees_halts_freezes_and_new_keys() {
+    let draw = |seed| Plan::drawn(seed).with_emergencies();
+    assert_none_broken(&explore(0..u64::max(schedules() / 32, 4), draw), "--emergencies ");
+}
+
 /// The findings of the known class, counted by seed, and all the others.
 fn sort_out(broken: Vec<(u64, Broken)>) -> (BTreeMap<u64, usize>, Vec<(u64, Broken)>) {
     let is_slow = |seed| Plan::drawn_with_costs(seed).costs.is_some_and(|costs| costs.run_ms >= SLOW_RUN_MS);
