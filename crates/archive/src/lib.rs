@@ -32,6 +32,7 @@ use std::time::Duration;
 pub use archive::Archive;
 pub use filler::Filler;
 use qm_protocol::{Action, Endpoint, Progress, Venue};
+pub use recall::{Cache, recall};
 
 type Out = Vec<Action<Note>>;
 

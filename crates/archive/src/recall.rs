@@ -37,7 +37,7 @@ struct Past {
 
 /// The slots that were worked out last. Clients that were cut off together ask for the same ones.
 #[derive(Clone, Default)]
-pub(crate) struct Cache(Arc<Mutex<Cached>>);
+pub struct Cache(Arc<Mutex<Cached>>);
 
 #[derive(Default)]
 struct Cached {
@@ -74,7 +74,7 @@ impl Cache {
 }
 
 /// The answer to a request: the first of its slots that the record has whole.
-pub(crate) fn recall(venue: &Venue, record: &Record, cache: &Cache, request: &Recall) -> io::Result<Vec<ToClient>> {
+pub fn recall(venue: &Venue, record: &Record, cache: &Cache, request: &Recall) -> io::Result<Vec<ToClient>> {
     if !request.accounts.is_sorted_by(|a, b| a < b) {
         return Ok(Vec::new());
     }
