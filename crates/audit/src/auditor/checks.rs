@@ -8,6 +8,7 @@ use std::time::Duration;
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::proof_digest;
+use rayon::prelude::*;
 
 use super::{Auditor, Event};
 use crate::{Fetched, Kind, ProofError, SlotProofs, Source};
@@ -57,7 +58,7 @@ impl Auditor {
         }
     }
 
-    /// Finishes the first check for which the source has answered, and says whether there was one.
+    /// Finishes a batch of the checks for which the source has answered, and says whether there were any.
     pub(super) fn check_next(&mut self, source: &mut dyn Source, now: Time) -> io::Result<bool> {
         // The clock may have been set back.
         self.retry_at = self.retry_at.min(now + RETRY);
@@ -66,19 +67,39 @@ impl Auditor {
             self.checks.extend(self.lacking.pop_front());
         }
         self.checks.retain(|check| self.pending.contains_key(&check.proofs.slot()));
-        let mut answered = None;
-        for (at, check) in self.checks.iter_mut().take(AT_ONCE).enumerate() {
-            check.proofs.skip(&self.verified_makings);
-            answered = answered.or(check.fetch(source)?.then_some(at));
+        // More blocks are at hand, and may fill the batch.
+        let has_more = self.is_reading_on && self.wants_blocks() && self.ledger.next_verdict() < self.range().end;
+        if has_more && self.checks.len() < self.batch {
+            return Ok(false);
         }
-        let Some(check) = answered.and_then(|at| self.checks.remove(at)) else { return Ok(false) };
-        self.finish_check(check, source).map(|()| true)
+        let mut answered = Vec::new();
+        for (at, check) in self.checks.iter_mut().enumerate() {
+            if at - answered.len() == AT_ONCE || at == AT_ONCE.max(self.batch) {
+                break;
+            }
+            check.proofs.skip(&self.verified_makings);
+            answered.extend(check.fetch(source)?.then_some(at));
+        }
+        let answered = answered.into_iter().take(self.batch).enumerate();
+        let batch = Vec::from_iter(answered.filter_map(|(taken, at)| self.checks.remove(at - taken)));
+        let venue = self.ledger.venue();
+        let outcomes = Vec::from_par_iter(batch.par_iter().map(|it| it.proofs.verify(venue, |digest| it.body(digest))));
+        let has_checked = !batch.is_empty();
+        batch.into_iter().zip(outcomes).try_for_each(|(check, outcome)| self.finish_check(check, outcome, source))?;
+        Ok(has_checked)
     }
 
-    fn finish_check(&mut self, check: Check, source: &mut dyn Source) -> io::Result<()> {
-        let slot = check.proofs.slot();
-        let body = |digest: &Digest| check.bodies.get(digest).cloned().flatten();
-        let outcome = check.proofs.verify(self.ledger.venue(), body);
+    fn finish_check(
+        &mut self,
+        check: Check,
+        outcome: Result<(), ProofError>,
+        source: &mut dyn Source,
+    ) -> io::Result<()> {
+        let (slot, body) = (check.proofs.slot(), |digest: &Digest| check.body(digest));
+        // A batch may hold two checks of one result, and the first may have finished with it.
+        if !self.pending.contains_key(&slot) {
+            return Ok(());
+        }
         let schedule = self.ledger.schedule().expect("a slot has a result");
         let closed = schedule.set_back.steady(schedule.close(slot));
         let proved = self.pending.get(&slot).and_then(|pending| pending.proved.as_ref());
@@ -170,6 +191,10 @@ impl Auditor {
 }
 
 impl Check {
+    fn body(&self, digest: &Digest) -> Option<Arc<Vec<u8>>> {
+        self.bodies.get(digest).cloned().flatten()
+    }
+
     /// Asks for the proofs that it lacks, and says whether the source has answered for all.
     fn fetch(&mut self, source: &mut dyn Source) -> io::Result<bool> {
         let mut is_answered = true;

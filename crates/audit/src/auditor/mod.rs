@@ -104,6 +104,10 @@ pub struct Auditor {
     ahead: Ahead,
     pending: BTreeMap<Slot, Pending>,
     checks: VecDeque<Check>,
+    /// How many of them it verifies side by side.
+    batch: usize,
+    /// Whether its last step read a block.
+    is_reading_on: bool,
     /// The checks for which a proof was missing.
     lacking: VecDeque<Check>,
     retry_at: Time,
@@ -167,6 +171,8 @@ impl Auditor {
             ahead: Ahead::NotBegun,
             pending: BTreeMap::new(),
             checks: VecDeque::new(),
+            batch: 1,
+            is_reading_on: false,
             lacking: VecDeque::new(),
             retry_at: Time::default(),
             verified_makings: BTreeSet::new(),
@@ -233,12 +239,19 @@ impl Auditor {
         self.scope.as_of = Some(as_of);
     }
 
-    /// Reads a block and checks a result, if the source has them at hand. An error is the source's, which cannot be read
+    /// Has it gather results while it is behind its source, and verify one on each thread. One proof alone keeps only a few
+    /// threads busy.
+    pub fn use_every_thread(&mut self) {
+        self.batch = rayon::current_num_threads().min(READ_AHEAD);
+    }
+
+    /// Reads a block and checks results, if the source has them at hand. An error is the source's, which cannot be read
     /// or has given what is not this venue's. It is no finding, since anybody could have forged it.
     pub fn step(&mut self, source: &mut dyn Source, now: Time) -> io::Result<Step> {
         self.ask_for_shelved(source, now)?;
         let has_checked = self.check_next(source, now)?;
         let has_read = self.wants_blocks() && self.checks.len() < READ_AHEAD && self.read_next(source)?;
+        self.is_reading_on = has_read;
         self.report_overdue();
         self.move_place();
         if !self.wants_blocks() && self.checks.is_empty() {

@@ -71,6 +71,7 @@ pub fn run_to_end(
     mut after_step: impl FnMut(&mut Auditor) -> Result<()>,
 ) -> Result<()> {
     let (mut status, mut moved) = (StatusLine::default(), Instant::now());
+    auditor.use_every_thread();
     let failure = loop {
         let (height, verified) = (auditor.height(), auditor.report().verified);
         let step = auditor.step(&mut **source, Time::now());
