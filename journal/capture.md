@@ -119,3 +119,10 @@ slot they did not change:
 Those are that commit's counts: the circuit, and the way that tables are sent, have changed since. The ledger's own traffic is not in them. The simulator's traces and the capture test include it.
 
 The check now allows no slot to differ. It has [passed so with 400 traders](bugs/K28-loose-checks.md#the-same-traffic), and needs a machine with time to spare.
+
+## Leads that adapt, blocks and cancels
+We first only left the leads free. On loopback every daemon found the same one, and eleven processes woke together on four cores: the first byte's 10% to 90% spread was 1.5 to 3 ms. So the relays now understate each account's margins by another 10 ms.
+That also lifts each lead off its floor, so that it really follows the margins. A lead moves in steps of 5 ms, which would drown a small delay, so one more measure takes the first read modulo a step.
+
+**No whole run has been made with these.** In 60 slots without the stagger every order filled, 31 of them as slices, 85 were cancelled or replaced, and no test fired. It missed the planted delay, so it shows only that the rig works.
+A run with the stagger was stopped after some 300 slots, none refused, as the cores were needed. Its files had levelled off at 1.3 GB.

@@ -18,7 +18,7 @@ and tells a fill by its slot. An order's `filled` comes twice, before and after 
 What it costs: memory for each order that a subscription has seen. It begins with one page of history, as a maker's whole history would take minutes. States that passed during a cut are not played again,
 and a block that began and ended in a cut without one slice is not seen.
 
-A refusal after a lost answer is `InDoubt`, and not `Refused`, as a backup that lacks the order can refuse it for a halt.
+A refusal after a lost answer is `InDoubt`, and not `Refused`, as a backup that lacks the order can refuse it for a halt. So is `id_in_use`: a review saw that refusal for an order which had filled before a restore.
 
 ## Timings
 `quillmark up` with one-second slots, on four cores of a busy machine. Milliseconds, as median (worst), of 5 orders, 3 blocks, or 9 of the others. Orders came at random moments of the slot, which explains the spread. All 52 orders and slices filled.
@@ -34,6 +34,6 @@ A refusal after a lost answer is `InDoubt`, and not `Refused`, as a backup that 
 | an export of 52 fills | 26 (93) | 6 (68) | | | 15 (177) |
 
 For a long day, one real fill was copied 100,000 times in a daemon's records. `fills --csv` took 0.6, 0.8 and 1.1 s with the daemon stopped, and 2.6, 2.8 and 3.0 s with it running. The target is 5 s.
-Python's `trades()` took 5.6, 5.8 and 6.6 s. Its parsing alone, on idle cores, took 1.70 s with a model for each row, 0.96 s by `validate_json`, and 0.65 s with dataclasses, which it now uses.
+Python's `trades()` took 5.6, 5.8 and 6.6 s. Its parsing alone, on idle cores, took 1.70 s with a model for each row, 0.96 s by `validate_json`, and 0.65 s with dataclasses. With those the whole call takes 3.0, 3.0 and 3.7 s.
 
 The examples of 5c40f285 ran unchanged against this daemon.

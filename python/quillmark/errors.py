@@ -21,7 +21,7 @@ class Unreachable(QuillmarkError):
 
 
 class InDoubt(QuillmarkError):
-    """A call got no answer, and may have been carried out. If it has an `id`, send it again with that and no other."""
+    """It may have traded: a call got no answer, or its `id` is in use. Send nothing in its place under another id."""
 
     def __init__(self, message: str, id: str | None = None) -> None:
         super().__init__(message)

@@ -88,6 +88,9 @@ class Link:
                 is_in_doubt |= isinstance(error, InDoubt)
                 if may_pass(error) and time.monotonic() + PAUSE_SECONDS < deadline:
                     await asyncio.sleep(PAUSE_SECONDS)
+                elif isinstance(error, Refused) and error.code == "id_in_use":
+                    # It may be this very order that has the id, and has filled.
+                    raise InDoubt(error.message, id) from error
                 elif is_in_doubt:
                     advice = f"send it again with id={id!r}" if id else "look before you repeat it"
                     raise InDoubt(f"it may have been carried out, so {advice}. The last try: {error}", id) from error

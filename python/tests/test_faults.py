@@ -120,8 +120,8 @@ async def test_an_order_whose_answer_is_lost_goes_again_with_the_same_dated_id(d
 
 @scripted
 async def test_a_refusal_after_a_lost_answer_leaves_the_order_in_doubt(daemon, folder):
-    daemon.answers = ["desk_halted", None, "desk_halted", "stopped", "over_limit"]
-    for kind in (Refused, InDoubt, InDoubt):
+    daemon.answers = ["desk_halted", None, "desk_halted", "stopped", "over_limit", "id_in_use"]
+    for kind in (Refused, InDoubt, InDoubt, InDoubt):
         with pytest.raises(kind) as raised:
             await AsyncTrader(folder).send("buy", 1, "ACME", limit=1)
     assert raised.value.id == daemon.posted[-1]["id"]
