@@ -45,7 +45,7 @@ impl Traces {
             Timing::Lasted(length) => length.as_micros() as i64,
         };
         let (ms, mut kept) = ((micros / 100) as f64 / 10.0, self.0.lock());
-        if ms.abs() > STALE_MS || slot < kept.open_from {
+        if matches!(timing, Timing::Since(_)) && ms.abs() > STALE_MS || slot < kept.open_from {
             return;
         }
         let times = kept.slots.entry(slot).or_default().entry(step).or_default();
@@ -86,5 +86,14 @@ mod tests {
         assert_eq!(traces.since(Slot(0)), wanted.map(|(step, ms)| (Slot(0), step, ms)));
         (2..2000).for_each(|slot| record(&traces, slot, Step::Verdict, 5));
         assert_eq!(traces.since(Slot(0)).len(), KEPT_SLOTS - 1);
+    }
+
+    #[test]
+    fn a_step_that_is_minutes_late_is_dropped_and_a_length_of_minutes_is_kept() {
+        let traces = Traces::default();
+        traces.record(CLOSE, Slot(0), Step::Stock, Timing::Lasted(std::time::Duration::from_secs(120)));
+        record(&traces, 0, Step::Sealed, 120_000);
+        record(&traces, 1, Step::Verdict, 5);
+        assert_eq!(traces.since(Slot(0)), [(Slot(0), Step::Stock, 120_000.0)]);
     }
 }
