@@ -177,7 +177,7 @@ impl<Note: Send + 'static> Seat<Note> {
                 self.role == Role::Main && matches!(action, Action::Send(peers, _) if peers.iter().all(is_guest))
             };
             self.driver.links.send_together(std::iter::from_fn(|| match actions.next_if(to_guests)? {
-                Action::Send(peers, message) => Some((peers, route(Urgency::Now, &message).0, message)),
+                Action::Send(peers, message) => Some((peers, route(Urgency::Now, &message), message)),
                 _ => None,
             }));
             let Some(action) = actions.next() else { return };
@@ -191,12 +191,10 @@ impl<Note: Send + 'static> Seat<Note> {
         match action {
             Action::Send(peers, message) => {
                 let urgency = if let Role::Worker(urgency) = self.role { urgency } else { Urgency::Now };
-                let (lane, may_wait) = route(urgency, &message);
-                links.send(&peers, &message, lane, may_wait);
+                links.send(&peers, &message, route(urgency, &message));
             }
             Action::Know { peer, endpoint, dial } => links.know(peer, endpoint, dial),
             Action::Hangup(peer) => links.link_to(peer).iter().for_each(|link| links.end(link, &LinkError::HungUp)),
-            Action::Hush(until) => links.hush.set(until.since(self.clock.now())),
             Action::Spawn(id, urgency, core) => self.driver.start_worker(id, urgency, core),
             Action::Tell(id, note) => {
                 if let Some(worker) = workers.lock().get(&id) {
@@ -221,15 +219,11 @@ impl<Note: Send + 'static> Drop for Seat<Note> {
     }
 }
 
-/// A message's lane, and whether its sender waits for the end of a hush.
-fn route(sender: Urgency, message: &Message) -> (Lane, bool) {
+fn route(sender: Urgency, message: &Message) -> Lane {
     match (message, sender) {
         // A follower needs snapshots and blocks in the order in which they were sent.
-        (Message::Ledger(_), _) => (Lane::Urgent, false),
-        (Message::Missed(_), _) => (Lane::Bulk, false),
-        // A run may be waiting for a fetched state or tape.
-        (Message::Fetched(..), _) | (Message::Proof(..), Urgency::Now) => (Lane::Bulk, false),
-        (_, Urgency::Background) => (Lane::Bulk, true),
-        (_, Urgency::Now) => (Lane::Urgent, false),
+        (Message::Ledger(_), _) => Lane::Urgent,
+        (Message::Missed(_) | Message::Fetched(..) | Message::Proof(..), _) | (_, Urgency::Background) => Lane::Bulk,
+        (_, Urgency::Now) => Lane::Urgent,
     }
 }

@@ -5,7 +5,7 @@
 //! - `shell` is the handle that a program holds, and `driver` gives each core its thread, or `task` a share of one.
 //! - `links` knows who is who, `connect` dials and answers, and `link` moves the frames of one link.
 //! - `door`, `pass`, `callers`, `budget` and `inbox` bound what others can take of a process's sockets, memory and time.
-//! - `threads`, `hush` and `congestion` keep background work out of the way of what a trader waits for.
+//! - `threads` and `congestion` keep background work out of the way of what a trader waits for.
 //! - `tls` proves identity keys, and `frame` is the format on the wire.
 //!
 //! `docs/network.md` states what a core may rely on.
@@ -20,7 +20,6 @@ mod disk;
 mod door;
 mod driver;
 mod frame;
-mod hush;
 mod inbox;
 mod link;
 mod links;

@@ -22,7 +22,6 @@ use crate::budget::{Allowance, Budget};
 use crate::callers::{Call, Callers};
 use crate::connect::{self, PATIENCE};
 use crate::frame::{self, Frame, LinkError};
-use crate::hush::Hush;
 use crate::link::{Drain, Lane, Link, Pulse, Ticket, queue};
 use crate::pass::{Pass, PassKey};
 use crate::threads::{CallersThreads, Threads};
@@ -50,7 +49,6 @@ pub(crate) struct Links {
     pub via: BTreeMap<String, String>,
     pub tls: Tls,
     pub cable: Cable,
-    pub hush: Hush,
     pub meter: Meter,
     pub threads: &'static Threads,
     /// Only a server has these.
@@ -116,7 +114,6 @@ impl Links {
             tls: Tls::new(settings.identity.clone()).map_err(io::Error::other)?,
             identity: settings.identity,
             cable: settings.cable,
-            hush: Hush::default(),
             meter: settings.meter,
             threads: Threads::shared()?,
             stopped: CancellationToken::new(),
@@ -135,14 +132,11 @@ impl Links {
         self.table.read().up.get(&peer).cloned()
     }
 
-    pub fn send(&self, peers: &[Peer], message: &Message, lane: Lane, may_wait: bool) {
+    pub fn send(&self, peers: &[Peer], message: &Message, lane: Lane) {
         let frame = match frame::encode(message) {
             Ok(frame) => frame,
             Err(error) => return error!(%error, "a message cannot be encoded"),
         };
-        if may_wait {
-            self.hush.admit(frame.len());
-        }
         for link in peers.iter().filter_map(|&peer| self.link_to(peer)) {
             self.push(&link, lane, &frame, message.counted_under());
         }

@@ -115,8 +115,6 @@ pub enum Action<Note> {
     },
     /// Ends a link.
     Hangup(Peer),
-    /// Keeps background workers' long messages off the network until this time, in place of any earlier such time.
-    Hush(Time),
     /// Starts a worker, which may take long over an event without holding up the main core.
     Spawn(WorkerId, Urgency, Box<dyn Core<Note = Note>>),
     /// Passes a note to a worker.

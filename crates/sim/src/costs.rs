@@ -1,7 +1,7 @@
 //! What work would cost in a larger venue. The simulated market is tiny, so by itself it takes no time at all.
 //!
 //! This is a coarse model. It shows whether the rules let a venue keep up, and does not predict a wait. Arithmetic and
-//! bytes are one cost, and neither fetches nor the hush on long frames are in it.
+//! bytes are one cost, and fetches are not in it.
 
 use std::time::Duration;
 

@@ -19,7 +19,6 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use gather::Supplies;
-use hush::Hush;
 use member::Member;
 pub(crate) use member::{Order, Progress};
 pub(crate) use post::Post;
@@ -51,7 +50,6 @@ pub(crate) struct Jobs {
     prepared: Prepared,
     /// The latest job that has been seen open.
     newest: JobId,
-    hush: Hush,
 }
 
 impl Jobs {
@@ -133,7 +131,7 @@ impl Jobs {
         store.expect(self.posts.values().filter_map(|post| post.is_about_to_make(cx)).collect());
         self.hand_on_states(cx, store);
 
-        let is_hushed = self.hush.pass(cx);
+        let is_hushed = hush::is_hushed(cx);
         let gathering = std::mem::take(&mut self.gathering);
         for work in ledger.jobs() {
             self.newest = self.newest.max(work.job.id);

@@ -54,8 +54,6 @@ impl<Note: Send + 'static> Hosted<Note> {
             Action::Send(peers, message) => Effect::Send(peers, message),
             Action::Know { peer, endpoint, dial } => Effect::Know { peer, key: endpoint.key, dial },
             Action::Hangup(peer) => Effect::Hangup(peer),
-            // Simulated links are never full, so no message is in another's way.
-            Action::Hush(_) => return None,
             Action::Trace(slot, step, _) => Effect::Trace(slot, step),
             Action::Spawn(worker, urgency, new) => {
                 self.urgencies.insert(worker, urgency);
