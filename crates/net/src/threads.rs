@@ -12,8 +12,8 @@ use tokio::runtime::{Builder, Runtime};
 
 /// The most threads that one background worker has.
 const WORKER_THREADS: usize = 4;
-/// About so many background jobs are under way at once. More threads than cores would add nothing but waits.
-const BACKGROUND_JOBS: usize = 4;
+/// About so many background jobs compute at once. With fewer threads each would last longer, and more would hold memory.
+const BACKGROUND_JOBS: usize = 2;
 /// The most that an urgent one has.
 const URGENT_THREADS: usize = 16;
 /// On a core that both want, a normal thread gets nine times as much as one this nice. In the idle class it would be
