@@ -13,6 +13,9 @@ pub(crate) const UNIT_BYTES: usize = 4096;
 const ARENA_BYTES: usize = 128 << 30;
 /// An arena grows and shrinks by whole huge pages.
 const STEP_BYTES: usize = 2 << 20;
+/// What may be written to doubles, by at most this much. Each change waits for every thread that is being given a fresh
+/// page, and holds up all that map memory meanwhile.
+const MOST_GROWTH_BYTES: usize = 512 << 20;
 
 pub(crate) struct Arena {
     /// Zero until its first block.
@@ -24,10 +27,13 @@ pub(crate) struct Arena {
 struct Pages {
     /// This tree's own blocks are small, so they never come from an arena.
     free: RangeSet<usize>,
-    /// The end of what may be written to.
+    /// The end of what may be written to, and its length.
     usable: usize,
+    grown: usize,
     /// The end of the highest block that has been given out since the last release.
     reach: usize,
+    /// No page below this is given back.
+    warm: usize,
 }
 
 impl Arena {
@@ -40,14 +46,43 @@ impl Arena {
         start != 0 && (start..start + ARENA_BYTES).contains(&block.addr())
     }
 
-    /// `None` if the arena is full, or the kernel refuses.
-    pub fn take(&self, bytes: usize) -> Option<*mut u8> {
-        let mut pages = self.lock();
+    /// Its start, unless the kernel refuses.
+    fn open(&self, pages: &mut Pages) -> Option<usize> {
         if self.start.load(Relaxed) == 0 {
             let start = set_aside()?;
             self.start.store(start, Relaxed);
-            *pages = Pages { free: RangeSet::from_iter(Some(start..start + ARENA_BYTES)), usable: start, reach: start };
+            let free = RangeSet::from_iter(Some(start..start + ARENA_BYTES));
+            *pages = Pages { free, usable: start, grown: 0, reach: start, warm: start };
         }
+        Some(self.start.load(Relaxed))
+    }
+
+    /// Writes to the free pages among its first `bytes`, and keeps all those for good.
+    pub fn keep_warm(&self, bytes: usize) {
+        let Some(mut from) = self.open(&mut self.lock()) else { return };
+        let end = from + bytes.next_multiple_of(STEP_BYTES);
+        self.lock().warm = end;
+        while let Some(cold) = self.take_some_of(from..end) {
+            // SAFETY: they are usable, in no block, and cannot be given out meanwhile.
+            cold.clone().step_by(UNIT_BYTES).for_each(|page| unsafe { pointer(page).write_volatile(0) });
+            from = cold.end;
+            self.lock().free.insert(cold);
+        }
+    }
+
+    /// The first free pages in a range, up to a huge page of them.
+    fn take_some_of(&self, range: Range<usize>) -> Option<Range<usize>> {
+        let mut pages = self.lock();
+        let free = pages.free.iter().find(|free| free.end > range.start)?;
+        let start = free.start.max(range.start);
+        let some = start..free.end.min(range.end).min(start + STEP_BYTES);
+        (!some.is_empty() && pages.claim(some.clone())).then_some(some)
+    }
+
+    /// `None` if the arena is full, or the kernel refuses.
+    pub fn take(&self, bytes: usize) -> Option<*mut u8> {
+        let mut pages = self.lock();
+        self.open(&mut pages)?;
         let block = pointer(pages.free.iter().find(|free| free.len() >= bytes)?.start);
         pages.claim(span(block, bytes)).then_some(block)
     }
@@ -81,7 +116,8 @@ impl Arena {
     fn take_idle(&self, from: usize) -> Option<Range<usize>> {
         let mut pages = self.lock();
         let whole = |free: &Range<usize>| {
-            free.start.max(from).next_multiple_of(STEP_BYTES)..free.end.min(pages.usable) / STEP_BYTES * STEP_BYTES
+            free.start.max(from).max(pages.warm).next_multiple_of(STEP_BYTES)
+                ..free.end.min(pages.usable) / STEP_BYTES * STEP_BYTES
         };
         let idle = pages.free.iter().map(whole).find(|idle| !idle.is_empty())?;
         pages.free.remove(idle.clone());
@@ -96,13 +132,15 @@ impl Arena {
 impl Pages {
     /// Takes pages that are free, unless the kernel refuses.
     fn claim(&mut self, pages: Range<usize>) -> bool {
-        let more = pages.end.next_multiple_of(STEP_BYTES).saturating_sub(self.usable);
+        let needed = pages.end.next_multiple_of(STEP_BYTES).saturating_sub(self.usable);
+        let more = if needed > 0 { needed.max(self.grown.min(MOST_GROWTH_BYTES)) } else { 0 };
         let access = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: the addresses are the arena's, and have never been used.
         if more > 0 && unsafe { libc::mprotect(pointer(self.usable).cast(), more, access) } != 0 {
             return false;
         }
         (self.usable, self.reach) = (self.usable + more, self.reach.max(pages.end));
+        self.grown += more;
         self.free.remove(pages);
         true
     }

@@ -62,6 +62,12 @@ impl Reusing {
         self.arenas.iter().for_each(Arena::release_idle);
     }
 
+    /// Has the kernel supply so many bytes of each arena now, in the order of [`Self::used_bytes`], and keeps them for good.
+    /// That can take seconds, in which other threads may allocate.
+    pub fn keep_warm(&self, bytes: [usize; 2]) {
+        self.arenas.iter().zip(bytes).for_each(|(arena, bytes)| arena.keep_warm(bytes));
+    }
+
     fn home(&self, block: *mut u8) -> Option<&Arena> {
         self.arenas.iter().find(|arena| arena.holds(block))
     }
@@ -177,6 +183,28 @@ mod tests {
             arena.release_idle();
             assert_eq!(marks(), kept);
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn pages_that_are_kept_warm_are_in_memory_for_good_and_no_block_among_them_is_written_to() {
+        let arena = Arena::new();
+        let [freed, held] = [3 * MB, 70_001].map(|bytes| arena.take(bytes).unwrap());
+        // SAFETY: it is ours.
+        let held = unsafe { std::slice::from_raw_parts_mut(held, 70_001) };
+        held.fill(7);
+        assert!(arena.resize(freed, 3 * MB, 0));
+        arena.keep_warm(12 * MB);
+        (0..2).for_each(|_| arena.release_idle());
+        let is_in_memory = |mb: &usize| {
+            let mut state = 0;
+            // SAFETY: the page is the arena's, and the answer for one page is one byte.
+            assert_eq!(unsafe { libc::mincore(freed.wrapping_add(mb * MB).cast(), 1, &raw mut state) }, 0);
+            state & 1 == 1
+        };
+        assert_eq!(Vec::from_iter((0..32).filter(is_in_memory)), Vec::from_iter(0..12));
+        assert!(held.iter().all(|&byte| byte == 7));
+        assert_eq!(arena.used_bytes(), held.len().next_multiple_of(UNIT_BYTES));
     }
 
     #[test]

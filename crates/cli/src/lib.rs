@@ -20,6 +20,7 @@ mod own_account;
 mod pass;
 mod reader;
 mod server;
+mod slack;
 mod status_line;
 mod succeed;
 mod trace;
@@ -126,7 +127,8 @@ struct Home {
 }
 
 /// Runs the command that the program was given. It was built from `commit`.
-pub fn main(commit: &str) -> ExitCode {
+pub fn main(commit: &str, allocator: &'static qm_alloc::Reusing) -> ExitCode {
+    slack::ALLOCATOR.get_or_init(|| allocator);
     // A script that asks for JSON gets it even if the rest of its command line is wrong.
     let in_json = std::env::args_os().any(|word| word == "--json");
     let matches = Cli::command().version(&*build_info::version(commit).leak()).try_get_matches();

@@ -26,5 +26,5 @@ fn release_idle_memory() {
 fn main() -> std::process::ExitCode {
     // Without it the program is only larger.
     let _ = std::thread::Builder::new().name("allocator".into()).spawn(release_idle_memory);
-    quillmark::main(COMMIT)
+    quillmark::main(COMMIT, &ALLOCATOR)
 }

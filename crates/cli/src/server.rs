@@ -118,6 +118,7 @@ impl Server {
         let gauges = self.take_place(Recipient::Node, venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         // Opening the disk removes its drafts, which would halt a node that is running on it.
         let _lock = take_over(&self.folder, self.settings.listen.as_deref().unwrap_or_default()).await?;
+        crate::slack::take_memory(&venue);
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let config = qm_node::Config { keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs, None)? };
         // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
