@@ -46,3 +46,6 @@ directly too, as glibc starts to keep large blocks once it has been given some b
 
 In a third run, each node's lists held 101 to 109 MB after the opening stock, and 28 to 53 MB from then on, with up to 13 MB going back each time. That is what used to stay.
 **We did not run this at full size**, nor measure what mapping those blocks again costs. `QUILLMARK_LOG=info,qm_alloc=debug` shows both figures.
+
+## Arenas
+The size classes have since given way to two arenas, in which a freed page serves a block of any size. [What a node spends outside its provers](outside-the-provers.md) has the reasons and figures.

@@ -48,3 +48,5 @@ The public inputs take 6 ms more. From the end of a run to its state being on di
 ## On 8-core machines
 With this change a run's computing was still 182 ms in the median at 20 ms round trips, against 194 before. So the gain above did not show in a healthy venue.
 We then guessed that waking eight threads costs more than it gives. That was wrong too: at 2 ms the median wait and the slowest 1% were 460 and 728 ms with eight, and 543 and 830 with three, in one run each.
+
+They have since been made to [spin ten times as long, and to share a step by chains](outside-the-provers.md).
