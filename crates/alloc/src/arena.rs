@@ -133,7 +133,8 @@ impl Pages {
     /// Takes pages that are free, unless the kernel refuses.
     fn claim(&mut self, pages: Range<usize>) -> bool {
         let needed = pages.end.next_multiple_of(STEP_BYTES).saturating_sub(self.usable);
-        let more = if needed > 0 { needed.max(self.grown.min(MOST_GROWTH_BYTES)) } else { 0 };
+        let growth = self.grown.min(MOST_GROWTH_BYTES).min(ARENA_BYTES - self.grown);
+        let more = if needed > 0 { needed.max(growth) } else { 0 };
         let access = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: the addresses are the arena's, and have never been used.
         if more > 0 && unsafe { libc::mprotect(pointer(self.usable).cast(), more, access) } != 0 {

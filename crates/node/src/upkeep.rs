@@ -72,8 +72,8 @@ pub(crate) fn prune(cx: &mut Context, store: &mut Store, shelves: &mut Shelves) 
     shelves.review(cx, store);
     let (ledger, config) = (cx.ledger, &cx.own.config);
     let (runs, states) = runs_in_use(ledger);
-    // An archive asks for a making's proof only when a result stands on it, and a quiet venue may keep a tape for days.
-    // So none that is in stock grows older than this, which a busy venue's never reach, and all are kept that much longer.
+    // An archive asks for a making's proof only when a result stands on it, and a tape may lie in stock for days.
+    // So none that is in stock grows older than this, and all are kept that much longer.
     let oldest_in_stock = 2 * u64::from(cx.own.venue.genesis.terms.working_slots());
     let in_stock = ledger.stock().flat_map(|item| &item.makings).map(|making| making.proof);
     store.renew_proofs(cx, oldest_in_stock, in_stock.clone());
