@@ -74,6 +74,18 @@ The means are 1,286, 947 and 974. Four more runs of each with the program's allo
 **Spreading each weight once.** The backward pass kept weights on `m - w` and on `w`, so a weight on a mask alone was spread twice, and a tape's claim has nothing else. It now has three lists.
 Rows of two or three words also cost 12 ns an entry, and are now spread a tile at a time. With timers in the code, spreads, outer products and writing weights out went from 410 ms to 185 in a slot's proof, while work that had not changed moved by up to a third either way.
 
+**Cross terms without IFMA.** The kernel took its odd words by loading one word on, which splits every 512-bit load over two lines of the cache. We timed it alone, on 100 MB in huge pages, with the variants in turn.
+Figures are nanoseconds an entry, the least and the median of 15. We kept the third, which is also the shortest.
+
+| | words by elements, 512 bits | elements by elements, 512 bits | the same two at 256 bits |
+| --- | --- | --- | --- |
+| as it was | 2.38, 2.89 | 7.60, 7.69 | 3.19, 4.57 and 11.4, 11.9 |
+| shifting for the odd words | 1.96, 2.72 | 7.01, 7.08 | 2.59, 4.94 and 13.0, 13.4 |
+| **and plain products** | 1.78, 2.52 | 6.49, 6.66 | the same code: 2.54, 4.95 and 11.4, 13.4 |
+| and one side's sums kept in registers | 1.90, 2.23 | 6.47, 6.71 | 2.74, 4.62 and 11.7, 12.7 |
+
+Fetching 256 or 512 words ahead was slower than 128. In small pages, and with no fetching ahead, it took three times as long.
+
 **What it costs.** A slot's own proof takes about an eighth longer than before. A triple's verdict waits for that. A venue of three nodes makes no tapes, so it has the cost and none of the gain.
 
 ## Where the time is now

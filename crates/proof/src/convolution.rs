@@ -8,9 +8,7 @@ use std::array;
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_primitives::vectors::{LANES, LINE_WORDS, U32s, U64s, prefetch};
 use qm_primitives::{MODULUS, Word};
-use wide::bytemuck::{cast, cast_slice};
-
-use crate::vector::STRIPE;
+use wide::bytemuck::cast;
 
 /// This many lists of each side are crossed at once.
 pub const CROSSED: usize = 8;
@@ -21,13 +19,13 @@ pub const STEP: usize = VECTORS * LANES;
 const VECTORS: usize = 4;
 const POINTS: usize = 27;
 
-/// They are equally long: a multiple of [`STEP`], and at most a stripe.
+/// They are equally long: a multiple of [`STEP`].
 pub type Lists<'a> = [&'a [Word]; CROSSED];
 
 type Diagonals = [Word; 2 * CROSSED - 1];
 
-/// One step of each of the sums of lists, below the modulus. The vector after the last lets that be read one word on.
-type Points = [U32s; POINTS * VECTORS + 1];
+/// One step of each of the sums of lists, below the modulus.
+type Points = [U32s; POINTS * VECTORS];
 
 /// For each of `right`, and then each of `left`: `out[i + CROSSED - 1 - j] = sum(<left[i], right[j]>)`.
 pub fn convolve(left: &[Lists], right: &[Lists]) -> Vec<Diagonals> {
@@ -81,37 +79,25 @@ fn evaluate(lists: &Lists, start: usize, points: &mut Points) {
 /// Adds each point's products to its sum, for each of `left`.
 #[inline(never)]
 fn add_products(left: &[Points], right: &Points, sums: &mut [[U64s; POINTS]]) {
-    /// A point's even words and then its odd ones, in 64-bit lanes. Loading one word on costs less than shifting.
+    /// A point's even words and then its odd ones, in 64-bit lanes.
     #[inline(always)]
     fn halves(points: &Points, point: usize) -> [[U64s; VECTORS]; 2] {
-        let (words, mut halves) = (cast_slice::<_, u32>(points), [[U64s::ZERO; VECTORS]; 2]);
-        for (half, vectors) in halves.iter_mut().enumerate() {
-            for (vector, words) in vectors.iter_mut().zip(words[point * STEP + half..][..STEP].as_chunks().0) {
-                *vector = cast::<[u32; LANES], U64s>(*words) & U64s::splat(u32::MAX.into());
-            }
+        let [mut even, mut odd] = [[U64s::ZERO; VECTORS]; 2];
+        for at in 0..VECTORS {
+            let pairs: U64s = cast(points[point * VECTORS + at]);
+            (even[at], odd[at]) = (pairs & U64s::splat(u32::MAX.into()), pairs >> 32u32);
         }
-        halves
+        [even, odd]
     }
-    // With IFMA a step adds less than 2^56.
-    const { assert!(STRIPE / STEP <= 256) };
     for point in 0..POINTS {
         let right = halves(right, point);
         for (left, sums) in left.iter().zip(&mut *sums) {
-            let (mut sum, mut high) = (sums[point], U64s::ZERO);
+            let mut sum = sums[point];
             for (left, right) in halves(left, point).iter().zip(&right) {
-                for (&a, &b) in left.iter().zip(right) {
-                    if cfg!(target_feature = "avx512ifma") {
-                        (sum, high) = (sum.add_mul_lo::<52>(a, b), high.add_mul_hi::<52>(a, b));
-                    } else {
-                        sum += a * b;
-                    }
-                }
-                if !cfg!(target_feature = "avx512ifma") {
-                    sum = fold(sum);
-                }
+                left.iter().zip(right).for_each(|(&a, &b)| sum += a * b);
+                sum = fold(sum);
             }
-            // 2^52 is 2^21 in the field.
-            sums[point] = sum + (high << 21u32);
+            sums[point] = sum;
         }
     }
 }
