@@ -28,7 +28,7 @@ Two sets of five out of seven share three, so that crew has three *first* makers
 | 6 | 20 | 15 x 20 | | 320 |
 | 5 | 10 | 2 x 10 x 10 | 5 x 10 x 10 | 710 |
 
-That counts every history of joins at once. So whatever happens later, any proof that opens a making is about one of at most 710 lists, all fixed before the first challenge.
+That counts every history of verified joins at once. A result stands on all the joins that it used, and [nothing else may read one](bugs/S8-a-join-that-nobody-verified.md). So whatever happens later, any proof that opens a making is about one of at most 710 lists, all fixed before the first challenge.
 
 **Tags.** Word `c` of tile `t` has the weight `a[t] * b[c]`, from the origin, and the blinder's four words are one element of `E` with the weight one. Two different blocks differ by a polynomial of degree at most two that is not zero.
 So any two of 710 collide with a chance of at most `710 * 709 / q`, which is 2^-105.0. The makers may choose the tag after the weights, which only chooses among the candidates, once and before any order is sent.

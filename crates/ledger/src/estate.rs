@@ -92,7 +92,7 @@ impl Ledger {
             state_root: item.state_root,
             epoch: epoch.0,
             tape,
-            roots: item.roots.clone(),
+            roots: item.first_roots().clone(),
             openings: item.openings,
             seating: hidden.seating.clone(),
         };

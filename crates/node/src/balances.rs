@@ -182,7 +182,7 @@ fn unmask(
         return Err(BalancesError::TooFewShares);
     }
     let (tape, setting) = (ledger.stock_item(tape).ok_or(BalancesError::Forgotten)?, meaning.setting(ledger));
-    let opened = setting.open_masks(&tape.roots, &Vec::from_iter(masks));
+    let opened = setting.open_masks(tape.first_roots(), &Vec::from_iter(masks));
     let opened = opened.map_err(|error| BalancesError::WrongShares(error.wrong))?;
     let mut states = shares.iter().filter_map(|share| share.state.as_ref()).chain(copy);
     // A proof binds the state's commitment, and not the hash that its crew claimed for it.

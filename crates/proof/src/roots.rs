@@ -3,7 +3,10 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_primitives::{Digest, NODES, NodeId, NodeSet, Words};
+use qm_mpc::JobId;
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Words};
+
+use crate::Stock;
 
 /// In the bytes of [`Roots`] it says that a [`Stated`] follows. Format 1 has the length of a short list there.
 const STATED: [u8; 4] = [0xff; 4];
@@ -60,6 +63,17 @@ impl Roots {
     pub fn extends(&self, earlier: &Self) -> bool {
         (self.origin, &self.stated) == (earlier.origin, &earlier.stated)
             && earlier.makers().iter().all(|node| self.of(node) == earlier.of(node))
+    }
+
+    /// The roots that a tape of format 1 had before any join, which are those that its origin is the hash of. `None` if
+    /// `job` of that `venue` made no such tape.
+    pub fn first_of_format_1(&self, venue: Digest, job: JobId) -> Option<Self> {
+        let mut crews = (FULL_CREW..=NODES).flat_map(|size| self.makers().subsets(size));
+        crews.find_map(|crew| {
+            let mut first = self.clone();
+            (NodeSet::ALL - crew).iter().for_each(|node| first.seats[node.index()].clear());
+            (Digest::of("stock origin", &(venue, Stock::Tape, job, &first.seats)) == self.origin).then_some(first)
+        })
     }
 
     /// Roots that commit to nothing, and that no proof fits. For tests of what only stores and compares roots.

@@ -92,7 +92,8 @@ impl MaskShare {
 }
 
 impl Setting<'_> {
-    /// Opens the state's masks on the tape with these `roots`, from the shares of different nodes.
+    /// Opens the state's masks on the tape with these `roots`, from the shares of different nodes. The roots must have
+    /// no join whose proof has not been verified: its newcomers could have committed to any masks with the same tag.
     pub fn open_masks(&self, roots: &Roots, shares: &[(NodeId, &MaskShare)]) -> Result<OpenedMasks, TooFewRightShares> {
         let such_that = |holds: &dyn Fn(NodeId, &MaskShare) -> bool| -> NodeSet {
             shares.iter().filter(|(node, share)| holds(*node, share)).map(|&(node, _)| node).collect()

@@ -202,7 +202,7 @@ pub struct MaskedState {
     /// The tape that those masks are part of.
     #[serde(with = "json::hex")]
     pub tape: JobId,
-    /// Each seat's commitments to that tape.
+    /// The first makers' commitments to that tape. Format 1 also has those of the seats that joined it.
     #[serde(with = "json::hex")]
     pub roots: Roots,
     /// How many times their columns have been opened. The padding hides only [`Params::openings`], in all venues

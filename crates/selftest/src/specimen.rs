@@ -136,6 +136,8 @@ fn an_estate_of_format_1_is_read_and_has_the_hash_that_its_own_program_gave() {
     let estate = estate();
     assert_eq!((estate.format, hex::encode(estate.id().0)), (1, ESTATE_ID.into()));
     assert_eq!(Estate::from_json(&estate.to_json()).unwrap(), estate);
+    let state = estate.masked().unwrap();
+    assert!(state.roots.first_of_format_1(estate.venue.id, state.tape).is_some(), "its first makers can be found");
 }
 
 #[test]

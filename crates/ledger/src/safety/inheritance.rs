@@ -19,7 +19,9 @@ const FIRST_TAPES: usize = 4;
 
 impl StockItem {
     pub(super) fn inherited(venue: &Venue) -> Option<Self> {
-        let state = venue.predecessor()?.masked()?;
+        let (estate, state) = (venue.predecessor()?, venue.predecessor()?.masked()?);
+        // Only an estate of format 1 has joins among its roots.
+        let first_roots = state.roots.first_of_format_1(estate.venue.id, state.tape);
         Some(Self {
             id: state.tape,
             epoch: Epoch(state.epoch),
@@ -27,7 +29,7 @@ impl StockItem {
             sheet_of: None,
             roster: Roster { traders: 0, makers: 0 },
             words: Digest::default(),
-            roots: state.roots.clone(),
+            roots: first_roots.unwrap_or_else(|| state.roots.clone()),
             makings: Vec::new(),
             openings: state.openings,
             // Its own slot's proof was the predecessor's to make.

@@ -90,6 +90,12 @@ impl StockItem {
         self.roots.makers()
     }
 
+    /// The commitments of its first makers. A join is verified only if a result stands on it, so whatever reads a state
+    /// outside this venue's own proofs must keep to these.
+    pub fn first_roots(&self) -> &Roots {
+        self.makings.first().map_or(&self.roots, |making| &making.roots)
+    }
+
     /// Whether it is a sheet, and not a tape.
     pub fn is_sheet(&self) -> bool {
         self.pad.is_some()

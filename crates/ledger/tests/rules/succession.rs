@@ -7,7 +7,7 @@ use qm_ledger::{Ledger, Proposal};
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_matching::Shape;
 use qm_mpc::{Crew, Mode};
-use qm_primitives::NodeSet;
+use qm_primitives::{Digest, NODES, NodeSet, encode};
 use qm_protocol::estate::{Estate, LastBalances};
 use qm_protocol::{Accusation, Command, Epoch, Genesis, Says, Task, Venue};
 
@@ -46,6 +46,29 @@ fn successor(old: &Stage) -> Stage {
 
 fn has_taken_over(ledger: &Ledger) -> bool {
     ledger.hidden_state().slot >= Some(ledger.venue().first_slot())
+}
+
+/// Nobody verifies such a join, so colluders could commit to any balances in it.
+#[test]
+fn a_successor_takes_no_commitment_from_a_join_that_no_result_stands_on() {
+    let mut old = Stage::new(|_| {});
+    old.up = nodes(0..5);
+    old = old.open();
+    old.slots(2);
+    old.hold = |job| matches!(job.task, Task::Run(_));
+    old.until(|ledger| ledger.backlog() == 0);
+    let (_, tape) = old.ledger.hidden_state().tape.unwrap();
+    old.up = NodeSet::ALL;
+    old.until(|ledger| ledger.stock_item(tape).unwrap().makers() == NodeSet::ALL);
+    assert_eq!(successor(&old).ledger.stock_item(tape).unwrap().makers(), nodes(0..5));
+
+    let mut estate = old.ledger.estate().unwrap();
+    let LastBalances::Masked(state) = &mut estate.balances else { panic!("a result stands") };
+    let seats =
+        |count| std::array::from_fn::<_, NODES, _>(|at| vec![Digest([at as u8; 32]); 2 * usize::from(at < count)]);
+    let origin_in_format_1 = Digest::of("stock origin", &(estate.venue.id, 0u8, tape, seats(5)));
+    state.roots = borsh::from_slice(&encode(&(origin_in_format_1, seats(NODES)))).unwrap();
+    assert_eq!(successor_with(&old, genesis(estate)).ledger.stock_item(tape).unwrap().makers(), nodes(0..5));
 }
 
 #[test]
