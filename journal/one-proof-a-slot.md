@@ -4,6 +4,7 @@
 Counting the bytes showed that 2.2 MB were seven makers' Merkle paths, and 1.0 MB two responses. Counting the time showed that seven makers each carried the tape's weights back through the circuit and folded all its rows, and that the slot's provers then did both again.
 
 **The result.** A slot's proofs are **5.11 MB**, with the same parameters, so a successor of a format 1 venue gains too. They cost the mean node **about a quarter less**. A slot's own proof is dearer, which is the price.
+With [the circuit of 28 rounds](fewer-rounds.md), which came just afterwards, they are 5.36 MB. All other figures here are for the circuit before it.
 
 ## The design
 1. **A tape's makers stop after the first sumcheck.** Only that has degree four. It leaves a linear claim on the masks. They work its value out forwards on their shares, which is four products a word, and open it.
