@@ -40,3 +40,5 @@ But the code before was not run beside these, so they do not rule the changes ou
 Makings leave 10 MB a slot in memory, which would have been 36 GB. Only 320 items' are kept. So with 3,600 slots of stock, about 96% of slots work out their pads and masks again, and their provers encode the tape and sheet again.
 By the sizes at 5c40f285, the disk takes 152 GB of tapes, and up to 77 GB more of proofs. A new account waits an hour for its first slot, and a rotation takes as long.
 Counting the sheets ahead was quadratic in the depth, and is no longer. **No venue has been run with such a stock.** Every block and every pass still reads all of it, and checkpoints, joins and rotation were not timed.
+
+The stock beyond 120 slots has since become [a reserve](an-hours-stock.md).

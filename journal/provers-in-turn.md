@@ -24,3 +24,5 @@ Not tried: starting a proof before its result is final, letting it start and sen
 ## What it cost the priced schedules
 Folds and overlap had cut the schedules that refuse slots from 14 to 3. With the turn and the changes to memory, seed 249 refuses a slot that it never had, and seed 364 has five findings again, not two.
 That is a regression. We listed both in `refusals.txt`, and have not looked for the cause. A guess is that the turn hands a proof to a node that has only just come back.
+
+That guess was wrong: see [K5e](bugs/K5e-two-seeds-that-got-worse.md).

@@ -24,3 +24,6 @@ The honest member that waits for the saboteur may not have spoken when the other
 No further rule was tried, as two had each mended one draw and bounded nothing. `the_one_sound_triple_among_five_is_found_within_two_slots` now tries up to 25 draws, and is expected to fail. It fails in earnest if any other promise breaks, or a slot is refused after the attack.
 
 **Tests.** `a_full_crew_that_stalls_is_not_tried_again_at_the_cost_of_the_slots_that_it_held_up`, unchanged, and `the_next_triple_leaves_out_a_member_that_blames_the_two_who_blame_it`.
+
+**The first 25 draws** are kept as `a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_the_others`. Draw 2701 fails without `named_again`. With clients' default leads, in place of the half slot that those plans have, draws 2706, 2712 and 2718 fail too.
+The full crew's run then holds the slot for two seconds before the search begins. In all three the fourth triple holds the member that the first had outvoted, as a suspicion weighs only a third as much after two seconds. One that lasts for a deadline is the next thing to try.

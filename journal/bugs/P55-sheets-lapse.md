@@ -1,6 +1,6 @@
 # P55: after an outage longer than the stock, three or four nodes cannot trade
 
-**Open.** [A cure](#the-prototype) works in the simulator. It is not in, as it changes which pad hides an order, and has had neither a review nor the other tests.
+**Fixed,** by [spare sheets](#the-fix). One case is left: an outage that reaches into an epoch that has been announced.
 
 **How it showed.** Stop everything with a full stock of 24, and start three nodes a minute later. Orders are refused for want of stock, while `status` shows 23 tapes and no sheet.
 `three_nodes_that_come_back_after_a_long_outage_trade_while_their_stock_lasts` shows it on virtual time, and `blackbox.py --scenario three-come-back` stages it on real processes.
@@ -44,4 +44,32 @@ Those two runs are all that it has had.
 - `status` and the alerts do not count spares. They double the sheets that a node keeps, and the sheets made in the first `stock_slots` of each epoch.
 - A barred trader's order may have been reported `placed`. A client that restarts cannot read back an order that went under a spare pad in a slot that was then refused.
 
-**Meanwhile** a larger stock covers a longer outage: one of an hour leaves three nodes half an hour's trading after half an hour down.
+## The fix
+It is the prototype's design, with five changes. The rules are in `ledger/src/safety/reserve.rs`.
+
+| the prototype | now | why |
+| --- | --- | --- |
+| a bit in each row marks its pad, and the ledger bars the wrong kind | the tags cover the pad's number, in place of the slot's | a barred order could have been told `placed`. The fear of a node that is behind was unfounded: a node signs for a slot only once it has read the seal before, and the ledger gives a spare only before that seal. So a node need only empty a table that it began under the other pad. Rows, seals and relays are as they were |
+| verdicts repeat the news | it goes to every client at once, and each seal repeats it | a triple's verdicts can be slots late. The notice is two slots, and was three |
+| a spare is a sheet for a slot with a very high number | it is in a reserve of its own, with a task of its own | no query of the stock has to leave spares out, and [a deep stock](../an-hours-stock.md) needed the same |
+| a spare that lacks an account is thrown away | it stays until a newer one replaces it | one admission would have left the venue with no spares for two minutes, and daily business with none at all |
+| a spare is drawn for every slot | not while the traders are away, or no tape is left for it | it lapses with its slot |
+
+**Why no pad serves twice.** A spare's pad is numbered by its job, and no slot has such a number. The ledger takes it out of the reserve as it gives it a slot, and gives a slot only one. A client uses it only on a certificate, for that slot.
+Two lives of a client that send for one slot are kept apart by clearance, as before, and if they use different pads there is nothing to subtract. A client also refuses a second slot for a spare that it has heard of, which only a second history could give.
+The slot proof's statement has the pad's number, which names one slot, and its job and public inputs are that slot's.
+
+**Stored data.** The client's journal now notes each slot's spare, so that an order can be read back. A journal of another venue was always passed over, and format 1's is one. The daemons' records have not changed.
+
+**Tests.** `sim/tests/venue/reserve.rs` has the first case: of a stock of 12, three nodes refuse two slots and serve twelve. It also has four nodes, a new account, and clients that are cut off, restart or lose their disks.
+`ledger/tests/rules/reserve.rs` and the hostile scheduler have the rules, `a_receipt_for_a_slot_with_a_spare_sheet_lists_only_packets_under_that_pad` the node that is behind, and `results_on_spare_sheets_are_verified_and_a_viewing_key_shows_their_orders` the auditor.
+Only the first was seen to fail without the fix.
+
+**Cost.** A venue makes twice as many sheets before it opens, and in each rotation. A sheet is about a twelfth of a tape's work at full size, and half in a tiny venue. After an admission, one more is made in every fourth slot until all are new.
+The recorded run in the genesis file grew from under 1.2 MB to nearly 1.3.
+
+**Left.**
+- Tapes and spares belong to an epoch, and an announced epoch takes over at its slot, outage or not. So if everything stops during a rotation, which is four minutes a day, three nodes have only what the new epoch had made.
+  To withdraw the announcement would leave clients unsure whose keys a slot is under. Not tried.
+- Five nodes that reach each other, and whose makings a saboteur spoils, are given no spares.
+- An account that is newer than the reserve misses the slots that use it. With the usual stock that is one admitted within eight minutes.

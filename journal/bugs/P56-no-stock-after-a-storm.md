@@ -1,6 +1,6 @@
 # P56: after a storm on slow cores the stock did not come back
 
-**Mended in part.** Two fixes were tried in the simulator, and the second is in.
+**Fixed** in the simulator. Both fixes below are in.
 
 **How it showed.** In [r76](../outside-checks.md#the-runs), at 60905de, with keys rotated every 20 slots, the stock ran out during the faults and was still empty 66 s after the last. Slots were served as their tapes were made,
 and two were refused after the 30 s that are allowed. No answer was wrong.
@@ -31,4 +31,7 @@ On the first two the stock stays empty, whatever is done. The first fix acts whe
 The ledger's rules changed, and at first [no known answer showed it](K25b-a-rule-that-no-answer-reached.md).
 
 **Tests.** `slow_machines_that_rotate_their_keys_refuse_no_slot_half_a_minute_after_the_stock_ran_out` is the first row, and fails without the fix.
-`machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out` is the second, and is expected to fail.
+`machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out` is the second.
+
+**Later.** The first cause showed at full size too: with a stock of 0, half-idle machines made one tape a slot for 40 slots, and every order waited 4 s. So the window now takes tapes under strain, while there are no more of them than waiting slots.
+The second test had by then stopped failing without that, once a run took 28 rounds and its newest tape, and is an ordinary test. The fix has not been run at full size.

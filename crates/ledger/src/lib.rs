@@ -48,4 +48,4 @@ pub use safety::{
 };
 
 /// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
-pub const RULES_LABEL: &str = "quillmark ledger rules 5";
+pub const RULES_LABEL: &str = "quillmark ledger rules 6";

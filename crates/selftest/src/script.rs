@@ -39,10 +39,12 @@ fn staged() -> Stage {
     stage.slots(5);
     lie(&mut stage);
     rotate(&mut stage);
-    // Every process was down for a while.
-    stage.now = stage.now + Duration::from_secs(8);
+    // Every process was down for a while, and three nodes are back before the rest.
+    (stage.now, stage.up) = (stage.now + Duration::from_secs(8), nodes(0..3));
     stage.step();
-    stage.slots(5);
+    stage.slots(4);
+    stage.up = NodeSet::ALL;
+    stage.slots(3);
     halt(&mut stage);
     stage
 }

@@ -75,7 +75,7 @@ fn main() -> ExitCode {
         let plan = if args.tampered { plan.tampered() } else { plan };
         let plan = if args.forging { plan.forging() } else { plan };
         let plan = if args.emergencies { plan.with_emergencies() } else { plan };
-        let costs = if args.main_job { Some(Costs::MAIN_JOB) } else { plan.costs };
+        let costs = if args.main_job { Some(Costs::MEASURED) } else { plan.costs };
         let stock_slots = if args.main_job { plan.stock_slots.max(plan.least_stock()) } else { plan.stock_slots };
         Plan { costs, stock_slots, ..plan }
     };

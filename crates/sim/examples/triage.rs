@@ -22,7 +22,7 @@ fn main() {
         plan = plan.tampered();
     }
     if has("--main-job") {
-        plan = Plan { costs: Some(Costs::MAIN_JOB), stock_slots: plan.stock_slots.max(plan.least_stock()), ..plan };
+        plan = Plan { costs: Some(Costs::MEASURED), stock_slots: plan.stock_slots.max(plan.least_stock()), ..plan };
     }
     let lossless = Weather { loss: 0.0, doubling: 0.0, reordering: 0.0, ..plan.weather };
     let idle = |it| Costs { proof_ms: 0, tape_ms: 0, sheet_ms: 0, expansion_ms: 0, ..it };
@@ -33,7 +33,7 @@ fn main() {
         ("lossless", Plan { weather: lossless, ..plan.clone() }),
         ("free-background", Plan { costs: plan.costs.map(idle), ..plan.clone() }),
         ("no-faults", Plan { faults: Vec::new(), new_epoch: None, slots: plan.slots.max(30), ..plan.clone() }),
-        ("main-job", Plan { costs: Some(Costs::MAIN_JOB), ..plan.clone() }),
+        ("main-job", Plan { costs: Some(Costs::MEASURED), ..plan.clone() }),
         ("no-costs", Plan { costs: None, ..plan.clone() }),
         ("no-rotation", Plan { rotation_slots: None, ..plan.clone() }),
         ("big-stock", Plan { stock_slots: 120, ..plan.clone() }),

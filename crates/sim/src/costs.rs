@@ -50,8 +50,11 @@ impl Costs {
         hop_ms: 16,
     };
 
-    /// What they cost in the main job of `docs/performance.md`, where a run takes 160 ms. Background jobs are priced at
-    /// their time on one thread, from `journal/processor-time.md`.
+    /// What they cost in the main job of `docs/performance.md`. Background jobs are priced at their time on one thread.
+    pub const MEASURED: Self =
+        Self { run_ms: 170, proof_ms: 930, tape_ms: 600, sheet_ms: 50, hop_ms: 9, ..Self::MAIN_JOB };
+
+    /// The same with less to spare, for tests of faults.
     pub const MAIN_JOB: Self = Self {
         run_ms: 200,
         slow_run: None,
@@ -71,7 +74,7 @@ impl Costs {
     /// The least mean time from one run to the next in which this many `nodes` can serve every slot for good, under any
     /// scheduler. It counts no wasted work, and no lost or overtaken message.
     ///
-    /// Beside its run each slot needs an expansion, its share of a proof, and a tape and a sheet if five can make them.
+    /// Beside its run each slot needs its share of a proof, and a tape and a sheet: made if five can, or else expanded.
     /// That keeps some workers busy, which slow the run and each other. In each round the run also waits for the fourth
     /// fastest peer. A triple's waits twice for the slower of two, and then for the ledger.
     pub fn least_run_ms(&self, nodes: usize, weather: Weather, rounds: usize) -> u64 {
@@ -80,9 +83,9 @@ impl Costs {
         let (making_ms, provers, wait_ms) = if nodes >= FULL_CREW {
             (self.tape_ms + self.sheet_ms, nodes, nth_of(FULL_CREW - 1, nodes - 1) * rounds as u64 / 1000)
         } else {
-            (0, SMALL_CREW, 2 * nth_of(2, 2) * rounds as u64 / 1000 + 3 * self.hop_ms)
+            (self.expansion_ms * 6 / 5, SMALL_CREW, 2 * nth_of(2, 2) * rounds as u64 / 1000 + 3 * self.hop_ms)
         };
-        let work_ms = making_ms + self.expansion_ms * 6 / 5 + self.proof_ms * SMALL_CREW as u64 / provers as u64;
+        let work_ms = making_ms + self.proof_ms * SMALL_CREW as u64 / provers as u64;
         let (slots, by) = (|ms: u64| ms as f64 / SLOT_MS as f64, |of, on| f64::from(drag(of, on)) / 100.0);
         let run = |workers: f64| slots(self.run_ms) * (1.0 + by(Background, Now) * workers);
         let workers = (0..100).fold(0.0, |workers: f64, _| {

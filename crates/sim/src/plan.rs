@@ -80,10 +80,10 @@ pub struct Plan {
     // then have no orders. Turn it on to test clients that crash. See journal/simulator.md.
     /// Whether clients hold their orders and quotes back until they are cleared, as real ones do.
     pub client_secrets: bool,
-    // Tries the lead that a daemon has by default. Off, as plans step clocks by up to 3/8 of a slot and expect no order to
-    // be missed, which takes a lead of half a slot. Turn it on for a test of the lead. See journal/the-lead.md.
-    /// Whether clients find their own leads.
-    pub short_leads: bool,
+    // Keeps the timing of a plan that was found with such leads. Off by default, as daemons find their own. Turn it on if a
+    // plan's situation does not arise without it. See journal/the-lead.md.
+    /// Whether clients send half a slot ahead, whatever the faults.
+    pub fixed_leads: bool,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
     pub openings: u8,
     // Its gain is that the real program can check a run's evidence. Off by default for its cost. Neither was measured.
@@ -189,7 +189,7 @@ impl Plan {
             coins: false,
             keys: true,
             client_secrets: false,
-            short_leads: false,
+            fixed_leads: false,
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,
@@ -343,6 +343,12 @@ impl Plan {
         let faults = self.faults.iter().map(|fault| format!("{:?} {:?} {:?}", fault.role, fault.harm, fault.ms));
         let epoch = self.new_epoch.map(|(slot, seats)| format!("new epoch in slot {slot} for {seats:?}"));
         Vec::from_iter([format!("stock {}", self.stock_slots)].into_iter().chain(epoch).chain(faults)).join("; ")
+    }
+
+    /// Whether clients send half a slot ahead, and do not find their own leads as daemons do by default. A plan that steps a
+    /// clock or delays a link by up to 3/8 of a slot expects no packet to be missed, which takes that much.
+    pub(crate) fn has_fixed_leads(&self) -> bool {
+        self.fixed_leads || self.faults.iter().any(|fault| matches!(fault.harm, Harm::Skew(_) | Harm::Lag(_)))
     }
 
     /// When the last fault ends.

@@ -214,3 +214,17 @@ fn a_triple_proves_the_last_result_after_its_rest_though_one_opening_is_left_to_
 fn a_second_alarm_gets_its_inquiry_however_long_the_failed_jobs_are() {
     assert!(proposals::alarms_beyond_the_bytes()[1], "this lie goes free");
 }
+
+/// P55, what is left. The new epoch takes over during the outage, and the old one's stock goes with its keys.
+#[test]
+#[should_panic(expected = "the old epoch's stock is lost")]
+fn three_nodes_use_the_whole_stock_after_an_outage_that_began_in_a_rotation() {
+    let mut stage = Stage::opened();
+    stage.block(vec![stage.instruct(qm_protocol::Command::NewEpoch(Vec::new()), &[])]);
+    stage.until(|ledger| ledger.latest_epoch().committee.is_some());
+    stage.up = NodeSet::EMPTY;
+    stage.slots(20);
+    stage.up = nodes(0..3);
+    stage.slots(1);
+    assert!(stage.ledger.usable_stock().slots() >= 7, "the old epoch's stock is lost");
+}

@@ -48,7 +48,7 @@ fn a_node_that_is_40_ms_late_is_in_every_seal_and_puts_none_off() {
 
 #[test]
 fn leads_shorten_to_suit_the_links_and_no_packet_is_missed() {
-    let record = costs_no_slot(&Plan { short_leads: true, ..far_apart(13) });
+    let record = costs_no_slot(&far_apart(13));
     let sent = &record.steps[&(Slot(12), Step::PacketsSent)];
     let close = record.ledger.schedule().unwrap().close(Slot(12));
     assert!(sent.iter().all(|&at| close.since(at).as_millis() == 85), "{sent:?}");

@@ -10,7 +10,6 @@ use qm_sim::adversary::Tactic::{Ambush, InRuns};
 use qm_sim::world::Weather;
 use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
-use crate::keeping_up::runs_out_of_stock;
 use crate::{KILL, NEEDLESS, keeps_its_promises, offences, seats};
 
 /// Runs a plan that is known to refuse `most` of these `slots` at most. Anything else that goes wrong panics in words
@@ -68,21 +67,6 @@ fn the_one_sound_triple_among_five_is_found_within_two_slots() {
             .with(3581..17_226, Role::nodes([late]), Harm::Misbehave(Drag(Ambush, 40)))
             .with(1140..19_703, Role::nodes([dragger]), Harm::Misbehave(Drag(InRuns, 3000)));
         may_refuse(&Plan { new_epoch: Some((2, seats(&[1, 5]))), ..plan }, 3..18, 12).assert_promises_kept();
-    }
-}
-
-/// P56, what is left. These machines refuse no slot while they have stock. Four nodes are away until it is used up. A
-/// slot is then lost only now and again, so it tries several such machines.
-#[test]
-#[should_panic(expected = "30 s after the last fault")]
-fn machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out() {
-    for tape_ms in (2200..2600).step_by(50) {
-        let plan = runs_out_of_stock(Costs { tape_ms, run_ms: 400, ..Costs::MAIN_JOB }, 66);
-        let record = may_refuse(&plan, 10..66, 16);
-        if record.refused().iter().any(|slot| slot.0 > 14 + 30) {
-            assert_eq!(simulate(&Plan { faults: Vec::new(), ..plan }).refused(), [], "{tape_ms} ms is too slow anyway");
-            panic!("slots are refused 30 s after the last fault, at {tape_ms} ms: {}", record.strip());
-        }
     }
 }
 

@@ -56,7 +56,7 @@ fn four_nodes_trade_on_spare_sheets_and_an_account_that_is_newer_than_those_is_n
 fn clients_that_miss_the_news_of_spare_sheets_or_restart_get_right_answers_and_trade_again() {
     let plan = outage(Plan { stock_slots: 12, demand: Demand::Flood, ..Plan::calm(78, 34) }, 1500..16_000, 3)
         .with(19_000..23_300, [Role::Traders(0)], Harm::Partition(1))
-        .with(25_600..26_100, [Role::Traders(1)], KILL)
+        .with(25_990..26_490, [Role::Traders(1)], KILL)
         .with(26_600..27_100, [Role::Makers], Harm::Kill(Leftovers::Nothing));
     let record = keeps_its_promises(&plan);
     let last = Slot(*served_on_spares(&record).last().expect("some slots are served"));

@@ -70,7 +70,7 @@ fn a_saboteur_among_three_costs_no_more_than_it_may() {
 #[test]
 fn a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_the_others() {
     let draw = |seed| {
-        jittery(Plan { new_epoch: Some((2, seats(&[1, 5]))), ..stocked(seed, 24, 20) })
+        jittery(Plan { new_epoch: Some((2, seats(&[1, 5]))), fixed_leads: true, ..stocked(seed, 24, 20) })
             .with(3581..17_226, Role::nodes([6]), Harm::Misbehave(Drag(Ambush, 40)))
             .with(1140..19_703, Role::nodes([2]), Harm::Misbehave(Drag(InRuns, 3000)))
     };
@@ -115,7 +115,7 @@ fn a_triple_that_starts_late_does_not_lose_its_whole_chain() {
             .with(2700..8528, Role::nodes([5, 3]), KILL)
             .with(5282..6375, [Role::Validator(1)], Harm::Kill(Leftovers::Nothing))
             .with(120..3159, [Role::Traders(0)], Harm::FullDisk),
-        priced(Costs::with_runs_of(500), stocked(740_046, 12, 12))
+        priced(Costs::with_runs_of(500), Plan { fixed_leads: true, ..stocked(740_046, 12, 12) })
             .with(4620..5207, Role::nodes([6]), Harm::Misbehave(Garble))
             .with(5319..7714, Role::nodes([4]), accuses)
             .with(2037..9017, Role::nodes([1, 5]), Harm::Pause)
