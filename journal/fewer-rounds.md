@@ -55,6 +55,9 @@ Two dear maps went too. These are single passes from `arithmetic`, on one loaded
 - A one-hot digit was a dense lookup in its bits' monomials: 8,192 terms a lane for the queue's columns. The tape now holds the one-hot of the mask's bits, for the same words, and the map only moves its entries. All such maps took 11 ms of 45.
 - The seats' map multiplied rows of 21 words, which fill vectors badly. With the transposition last, it and its constant fell from about 13 ms to 8.
 
+**Larger pieces for other threads gained nothing.** With `PARALLEL_TERMS` and `PARALLEL_WORDS` eight times as large, a node's run in `on_shares` on four loaded cores took 68, 113 and 127 ms, against 65, 106 and 98.
+Each is the median of four, and the builds ran in turn. That example's threads never sleep, so a real node may differ.
+
 ## Not built
 These are counted on paper, at 500 lanes.
 
