@@ -23,6 +23,10 @@ Of the ten pairs of such saboteurs, two now cost a triple less, and none costs m
 The honest member that waits for the saboteur may not have spoken when the other two have, and is then the one suspected. Attempts that a deadline cuts short leave no suspicion at all. And a triple that is dragged out to 1.8 s a run has not failed, so it keeps the venue and loses every other slot.
 No further rule was tried, as two had each mended one draw and bounded nothing. `the_one_sound_triple_among_five_is_found_within_two_slots` now tries up to 25 draws, and is expected to fail. It fails in earnest if any other promise breaks, or a slot is refused after the attack.
 
+**With 28 rounds, three of the 25 draws of `a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_the_others` lost 4, 8 and 9 slots.** In each, a triple was ended as soon as two members blamed the third, about 4 ms before that one would have named the saboteur.
+It now has a 24th of its allowance, 42 ms, in which to speak. That is what a takeover from a member that is really silent costs more, or the wait for the next block. With twice that time the three draws lost 0, 0 and 1.
+A full crew's run still ends at the first complaint that leaves it under five. Our one try at waiting there used `have_all_reported`, which a stall does not set, so the run never ended and every draw failed.
+
 **Tests.** `a_full_crew_that_stalls_is_not_tried_again_at_the_cost_of_the_slots_that_it_held_up`, unchanged, and `the_next_triple_leaves_out_a_member_that_blames_the_two_who_blame_it`.
 
 **The first 25 draws** are kept as `a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_the_others`. Draw 2701 fails without `named_again`. With clients' default leads, in place of the half slot that those plans have, draws 2706, 2712 and 2718 fail too.
