@@ -32,7 +32,7 @@ On four cores of a busy machine, one run each. `cargo run --release -p qm-ledger
 | a new account's first deposit | 122 slots |
 | the custodian's new epoch | 122 slots, and a stock of 143 was left |
 | a node meanwhile | 344 ms a slot, 637 MB of memory, 136 MB of disk |
-| an order just after the handover | filled after 22 s, against 6 s at the start. We did not find why |
+| an order just after the handover | filled after 22 s, against 6 s at the start. One order ended as `no_quote`, perhaps as the script's one price grew old. We did not check |
 
 No venue with a stock of 120 was run beside it, so equal memory is by design, and not shown. Joins of the reserve and a routine rotation have run only on the staged ledger.
 A profile of the opening had 15% of a node in `Tape::bytes`, called in each pass for every kept tape. That went when nodes came to keep only two.

@@ -93,3 +93,11 @@ nothing for 250 ms repeats its signatures and follows a peer up to the tip, whic
 
 `HowFar(nonce)` asks a validator for the last height that it has signed, whether or not it has the certificate. It signs the answer, with the nonce, so a relay can pass it on. Every certificate has an honest signer among any three validators,
 so whoever has read as far as three answers has every block that was certified before the question. After a start a validator does not answer until a block that it has proposed is final, as its disk cannot say what it signed before.
+
+## Proposing and voting
+- A validator signs a header only once the block and its final votes are on its disk, where the last resort can read them. References and late receipts do not hurry a block.
+- All guests share one queue, and a block takes from the queues in turn. An invalid transaction gets `Rejected`, with the reason. A block may also hold one finding on a false proof, of up to 16 MB.
+- A leader does not wait for the receipt of a node that five receipts have just ceased to hear. With fewer than three it seals within 750 ms of the close or the previous seal. A receipt that misses the seal becomes a `LateReceipt`.
+- A validator remembers each seat's last 1,024 receipts and claims, until it restarts. A claim that four others contradict is evidence too.
+- A voter waits until a block's time is at most half a slot ahead, and allows more than 3 s behind while timeouts are long. The 125 ms are a quarter of a slot if that is less, and also hold for a receipt that came that long before the cutoff from a node of the last seal. No seal or result may be longer than a true one can be.
+- Timeouts shrink after two quick blocks (`consensus/src/pace.rs`). Each validator calls those listed before it. Snapshots are 256 blocks apart or more, and the trail takes a sixteenth of `keep_gb` more.

@@ -63,7 +63,7 @@ The slot proof's statement has the pad's number, which names one slot, and its j
 
 **Tests.** `sim/tests/venue/reserve.rs` has the first case: of a stock of 12, three nodes refuse two slots and serve twelve. It also has four nodes, a new account, and clients that are cut off, restart or lose their disks.
 `ledger/tests/rules/reserve.rs` and the hostile scheduler have the rules, `a_receipt_for_a_slot_with_a_spare_sheet_lists_only_packets_under_that_pad` the node that is behind, and `results_on_spare_sheets_are_verified_and_a_viewing_key_shows_their_orders` the auditor.
-Only the first was seen to fail without the fix.
+Only the first was seen to fail without the fix. On real processes, with a stock of 24 and an outage of a minute, three nodes filled an order ten seconds after the stop, with the clocks moved on.
 
 **Cost.** A venue makes twice as many sheets before it opens, and in each rotation. A sheet is about a twelfth of a tape's work at full size, and half in a tiny venue. After an admission, one more is made in every fourth slot until all are new.
 The recorded run in the genesis file grew from under 1.2 MB to nearly 1.3.
