@@ -42,7 +42,7 @@ def slot() -> int:
 
 
 CAPACITY = "traders = 3\nmakers = 1\npeak = 1\n[ladder]\nrungs = [0, 1, 2, 4, 8, 16, 32, 64]\nmost_fills = 1"
-with Venue(*sys.argv[1:3], capacity=CAPACITY, terms=f"stock_slots = {STOCK}") as venue:
+with Venue(sys.argv[1], sys.argv[2], capacity=CAPACITY, terms=f"stock_slots = {STOCK}") as venue:
     (venue.folder / "maker0/rules.toml").write_text('[[rule]]\nsymbol = "ACME"\nspread_bps = 2\nfills = [1, 0, 0, 0]\nmax_reference_age_slots = 30\n')
     venue.start(*NODES, *RELAYS, *VALIDATORS, *DAEMONS)
     timed("the opening stock is made", slot, 60 + 3 * STOCK)
