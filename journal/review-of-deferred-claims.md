@@ -21,7 +21,7 @@ But the estate (`Ledger::last_balances`) and the last resort (`unmask` in `node/
 4. Nodes 0, 1 and 5 interpolate to any balances that they like. The successor's first proof verifies and links, and `open_masks` accepts the same three blocks.
 
 The join is in no `ProvedResult`, so it costs no bond. Owners would see wrong statements, and withdrawals cannot exceed the venue's totals, but the custodian's auditor would pass them.
-Format 1 picked the joins to check in the same way, so tags did not open this gap.
+Format 1 picked the joins to check in the same way, so tags did not open this gap. It [was then closed](bugs/S8-a-join-that-nobody-verified.md).
 
 | cure | cost |
 | --- | --- |
