@@ -50,7 +50,7 @@ It is the prototype's design, with five changes. The rules are in `ledger/src/sa
 | the prototype | now | why |
 | --- | --- | --- |
 | a bit in each row marks its pad, and the ledger bars the wrong kind | the tags cover the pad's number, in place of the slot's | a barred order could have been told `placed`. The fear of a node that is behind was unfounded: a node signs for a slot only once it has read the seal before, and the ledger gives a spare only before that seal. So a node need only empty a table that it began under the other pad. Rows, seals and relays are as they were |
-| verdicts repeat the news | it goes to every client at once, and each seal repeats it | a triple's verdicts can be slots late. The notice is two slots, and was three |
+| verdicts repeat the news | it goes to every client at once, and each seal repeats it | a triple's verdicts can be slots late. The notice is two slots, and was three. For the first spare it is one, as a check from outside saw three slots refused where two are allowed |
 | a spare is a sheet for a slot with a very high number | it is in a reserve of its own, with a task of its own | no query of the stock has to leave spares out, and [a deep stock](../an-hours-stock.md) needed the same |
 | a spare that lacks an account is thrown away | it stays until a newer one replaces it | one admission would have left the venue with no spares for two minutes, and daily business with none at all |
 | a spare is drawn for every slot | not while the traders are away, or no tape is left for it | it lapses with its slot |
@@ -61,7 +61,7 @@ The slot proof's statement has the pad's number, which names one slot, and its j
 
 **Stored data.** The client's journal now notes each slot's spare, so that an order can be read back. A journal of another venue was always passed over, and format 1's is one. The daemons' records have not changed.
 
-**Tests.** `sim/tests/venue/reserve.rs` has the first case: of a stock of 12, three nodes refuse two slots and serve twelve. It also has four nodes, a new account, and clients that are cut off, restart or lose their disks.
+**Tests.** `sim/tests/venue/reserve.rs` has the first case: of a stock of 12, three nodes refuse one slot and serve twelve. It also has four nodes, a new account, and clients that are cut off, restart or lose their disks.
 `ledger/tests/rules/reserve.rs` and the hostile scheduler have the rules, `a_receipt_for_a_slot_with_a_spare_sheet_lists_only_packets_under_that_pad` the node that is behind, and `results_on_spare_sheets_are_verified_and_a_viewing_key_shows_their_orders` the auditor.
 Only the first was seen to fail without the fix. On real processes, with a stock of 24 and an outage of a minute, three nodes filled an order ten seconds after the stop, with the clocks moved on.
 

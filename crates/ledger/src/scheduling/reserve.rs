@@ -41,11 +41,16 @@ impl<'a> View<'a> {
         items.map(|(item, _)| item).max_by_key(|item| (self.users(item).map(NodeSet::len), item.roster))
     }
 
-    /// A spare sheet for a slot that three or four nodes could not run without. Clients get as much notice as makers do
-    /// of the references. It lapses with that slot, so none is drawn while the slots have too few traders to be run.
+    /// Clients hear of a spare sheet a slot before makers hear of that slot's references, or of the first just as they do.
     fn next_spare(self) -> Option<Proposal> {
+        let open = self.cx.registry.schedule()?.open_slot(self.cx.time).max(self.safety.next_seal());
+        (1..=ANNOUNCED_AHEAD).find_map(|ahead| self.spare_for(Slot(open.0 + ahead)))
+    }
+
+    /// A spare sheet, if three or four nodes could not run the slot without. It lapses with that slot, so none is drawn
+    /// while the slots have too few traders to be run.
+    fn spare_for(self, slot: Slot) -> Option<Proposal> {
         let (cx, safety) = (self.cx, self.safety);
-        let slot = Slot(cx.registry.schedule()?.open_slot(cx.time).max(safety.next_seal()).0 + ANNOUNCED_AHEAD);
         let epoch = cx.registry.epoch_of(slot).epoch;
         if self.can_make_stock(epoch) || safety.pad_of(slot).is_spare() {
             return None;

@@ -33,7 +33,7 @@ fn assert_no_placed_packet_is_left_out(record: &Record) {
 fn three_nodes_that_come_back_after_a_long_outage_trade_while_their_stock_lasts() {
     let record = keeps_its_promises(&outage(Plan { stock_slots: 12, ..Plan::calm(76, 44) }, 2500..26_000, 3));
     let served = served_on_spares(&record);
-    assert!(served.len() == 12 && served[0] <= 30 && served[11] == served[0] + 11, "{}", record.timeline());
+    assert!(served.len() == 12 && served[0] <= 28 && served[11] == served[0] + 11, "{}", record.timeline());
     assert_no_placed_packet_is_left_out(&record);
 }
 
