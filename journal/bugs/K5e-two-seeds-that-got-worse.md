@@ -25,4 +25,4 @@ So the turn helps 364, if anything. It may cost 249 a little, as disputes then p
 
 **Cost.** Beside a late triple and a stalled crew, stock and old proofs wait longer. A run that is given up might have been quicker than the last three.
 
-**Tests,** on the staged ledger: `only_the_tape_that_ends_a_stall_is_made_beside_a_late_triple`, `a_run_that_the_one_before_leaves_too_little_time_is_given_up_at_once` and `the_only_crew_is_not_given_a_sheet_twice_for_being_late_with_it`.
+**Tests,** on the staged ledger: `only_the_tape_that_ends_a_stall_is_made_beside_a_late_triple`, `a_run_that_the_one_before_leaves_too_little_time_is_given_up_at_once` and `the_only_crew_is_not_given_its_work_twice_for_being_late_with_it`.
