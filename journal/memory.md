@@ -42,3 +42,16 @@ By the sizes at 5c40f285, the disk takes 152 GB of tapes, and up to 77 GB more o
 Counting the sheets ahead was quadratic in the depth, and is no longer. **No venue has been run with such a stock.** Every block and every pass still reads all of it, and checkpoints, joins and rotation were not timed.
 
 The stock beyond 120 slots has since become [a reserve](an-hours-stock.md).
+
+## Memory taken ahead
+**The problem.** A healthy node had come down to about 3.4 GB, and grew by 300 to 800 MB a second when two peers failed. On virtual machines that took two or three of its cores, [just when it had none to spare](runs-and-background-work.md#what-the-slow-slots-waited-for).
+
+| option | |
+| --- | --- |
+| give nothing back | it helps only the second failure, and not a node that has just started |
+| keep twice the recent peak warm | after one burst that is 14 GB |
+| **touch 320 bytes for each word of a run and its tape at the start, and keep them** | chosen. That is 4.8 GB at full size: a run, and about seven jobs. Four threads do it while the node agrees its keys |
+
+**It costs** a healthy node about 1.8 GB, for 5.1 in all, and 8.5 GB at 1,500 orders. A burst that outgrows it is as slow as before. Small venues take nothing. A review found that it ignored what the machine has, so it takes half of that at most.
+
+**Its own gain is not well shown.** In one pair of runs of `two-down`, the slowest 1% was 632 ms with it and 798 without, the least stock 19 and 17, and the largest node 7.1 and 8.9 GB. The second had a worse host.

@@ -38,3 +38,42 @@ One run of `two-down` each, on different machines, whose hosts took up to a fift
 The hush's rule has not been run at 100,000 traders.
 
 **So all three rules were taken out again.** Their code and tests are in the commit "Keep background work and runs from starving each other".
+
+## What the slow slots waited for
+The letters are [runs on separate machines](separate-machines.md#every-run). This time each seal logged the stock and the open jobs, and each node's threads were sampled four times a second.
+
+| cause | how we knew | what was done |
+| --- | --- | --- |
+| **Fresh pages.** A making holds about 0.7 GB and a proof 0.8. A failure reopens five or six at once, which took the blocks that runs had been using | a gigabyte took 1.6 to 2.9 s to touch, against 0.05 s if just freed. In j, clearing pages was a quarter and a third of two nodes' busy time. With a reserve, a run's computing stayed under 440 ms in the slots that we read (a, b), where it had reached 1,500 | background work has its own arena, and [a burst's memory is taken at the start](memory.md#memory-taken-ahead) |
+| **The arena grew by one block at a time,** under its lock, and each `mprotect` waited for other threads' page faults | the sampler found workers, links and thread starts asleep there (i, j) | it doubles |
+| **The hush on long frames starved makings** whenever runs were slow. Five makers send more on each link, and had two fifths of a slot for it | the stock fell to 2 and 5 with it (f, a), and to 13 without (b, g). The earlier pair that cleared it had page faults to hide this | deleted. Jobs still do not start during a run |
+| **Eight joins at once,** a few slots after a node was back | the logs of 3edf5c63: the first slot over a second came as seven joins stalled | a large venue joins through the window |
+| **Two threads for a making,** which then lasted over two slots beside idle cores | the quickest tenth took 1.6 s with two (g), and 0.9 and 1.0 with four (b, e) | half the cores |
+| **A stock of nothing stayed so.** Slots that wait for tapes count as behind, and a venue that is behind opened one tape a slot | d had waits of 4 s for 36 slots, on half-idle machines | the scheduler makes that up |
+| **Void tapes' replays,** about 3 GB each. They are why one node after another was slow, two slots apart | the blocks in use at each node, in b | left. They cannot take a run's pages |
+| **One slow host among the five** | in k, the five slots over 900 ms waited most for a node that was losing three cores of eight. In g too the slow slots waited for the node with most stolen | nothing can be: five need everybody |
+
+**Wrong guesses.** We expected a cold node to be named too soon. But it returns to a crew of six or seven, which does not wait for it. In k the slots after a return took at most 624 ms, and in l 429, against medians of 371 and 339.
+The slow ones are those among five. The healthy tail of 3edf5c63 was no steady thing either: its first 79 slots were all under 440 ms, with proofs under 1.8 s but for the last. One node then missed three slots, and the same pile-up followed.
+
+### A bound in the node lost, three times
+We had meant to have each node do its background work oldest first, with a bound on what is under way.
+
+| option | what happened |
+| --- | --- |
+| a job waits behind three older ones whose members are all in its own crew, so that no liar can hold up an honest crew | the first failure's memory stayed at 3.3 GB, not 4.5. But a job's nine slots run from its opening, and members with shorter queues start, wait and blame the rest. Makings began at six seconds and died at nine (a, d) |
+| every job begins, but takes a step only while under two older ones are computing | each of a hundred short rounds then waits for the busiest member. A sheet took 1.0 s in the median, not 0.3 (h, on very bad hosts) |
+| the ledger opens four makings, not sixteen | those that a slow node held up kept a sound crew's out (e) |
+| the idle class | b was good, and j very bad, probably as an idle thread holds the arena's lock or the kernel's. It also starves on a shared machine |
+| a run's threads pinned to cores | no change in its computing (e) |
+| a window of two for what was lost, not four | l and o were the best runs, but their slow hosts were not the same as k's. Not adopted, and worth a paired run |
+
+So the ledger's window is the only bound, as only there do a job's clocks not run while it waits.
+
+### What is still wrong
+**Overload can still feed itself.** 1,500 orders now fit (m), mostly as the jobs are cheaper. At 100,000 traders the stock was falling and proofs were piling up (p).
+At 20 ms (n), one slow host made makings spend their three slots of waiting before any node had failed. An overdue job is not counted, so others were opened beside it, for crews of five, whose makings are slower. Many died at their nine slots together, and each was then replayed.
+The stock ran out at slot 34. Until then no wait was over 1,500 ms, so the usual stock of 120 might have met the target, but we did not run that.
+The next things to try are an allowance that grows with the round trip, and a life that does not end a job whose rounds still advance.
+
+**What deleting the hush may cost.** The urgent lane goes first in a machine's own queue, but not in a router's. No run had a capped link.

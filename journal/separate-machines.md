@@ -49,3 +49,35 @@ Touching fresh memory takes 1.6 to 2.9 s a gigabyte on such virtual machines. On
 2. Which of these keeps `two-down` under a second, and 1,500 orders from refusing slots: warm pages kept for runs, a bound on the jobs that a node has begun, more threads for each job, or no joins in haste?
 
 The same sixteen machines are the smallest set that answers them.
+
+### Every run
+Each is one run on a new seed, in this order, at 40,000 traders, with a stock of 24. Unless a row says otherwise it has 500 orders, 80 slots of `two-down` and 2 ms. "Stolen" is the largest share of a node's machine that its host withheld, over the whole run with its start.
+**It moved more than most switches did,** so no one pair of rows proves much. The runs that refused nothing pass all three checkers. The others fail for their refusals, and pass `audit`. All had debug logs, and a sampler of threads beside each node.
+
+Rows a to g are 17472509 with [switches](background-switches.patch), for AVX2. "Reserve" is three of them: background threads leave a run's warm blocks alone, all blocks are in one mapping, and none is given back. "No hush" lets long frames pass during a run.
+From h on, builds are for AVX-512, and also have the two arenas, the newest tape first, cheaper makings, 28 rounds, no hush and four threads. They open more than one tape a slot while runs are behind. Only f joins in haste.
+
+| | what was on | median | slowest 1% | refused | least stock | slowest 1% of proofs | GB | stolen |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| | **Zen 5** | | | | | | | |
+| a | reserve, four threads, a node begins three jobs at most | 507 | 995 | 0 | 5, falling | 5.5 s | 11.4 | 12% |
+| b | reserve, four threads, no hush, the idle class | 391 | 799 | 0 | 13 | 5.7 s | 13.3 | 4% |
+| c | as b, at 1,500 orders, 40 healthy slots | 851 | for ever | 9 | 0 | 31.5 s | 24.9 | 12% |
+| d | as a, with no hush | 938 | for ever | 12 | 0 | 12.1 s | 12.4 | 14% |
+| e | reserve, four threads, no hush, a run's threads pinned, the ledger opens four makings | 458 | 1,926 | 0 | 0 | 8.5 s | 11.3 | 23% |
+| f | **nothing: the control** | 527 | 3,852 | 0 | 2 | 7.8 s | 11.3 | 16% |
+| g | reserve, no hush | 530 | 2,171 | 0 | 13 | 7.4 s | 12.9 | 16% |
+| h | [turns, oldest first](background-turns.patch) | 2,456 | for ever | 12 | 0 | 28.5 s | 10.5 | 33% |
+| | **other Zen 5 machines** | | | | | | | |
+| i | nothing more | 398 | 1,443 | 0 | 15 | 8.5 s | 9.2 | 5% |
+| j | the idle class, a window of two, and `perf` on two nodes for five slots | 2,993 | for ever | 9 | 0 | 37.5 s | 13.6 | 8% |
+| | **Zen 4,** with arenas that grow in long steps | | | | | | | |
+| k | **memory taken at the start: what was chosen** | 371 | 1,141 | 0 | 15 | 9.0 s | 9.2 | 5% |
+| l | as k, with a window of two | 339 | 632 | 0 | 19 | 5.1 s | 7.1 | 2% |
+| m | as k, at 1,500 orders, 40 healthy slots | 530 | 584 | 0 | 21 | 2.9 s | 8.5 | 2% |
+| n | as k, at 20 ms | 789 | 3,139 | 0 | 0 | 22.6 s | 14.7 | 10% |
+| o | as l, with no memory taken at the start | 363 | 798 | 0 | 17 | 6.2 s | 8.9 | 9% |
+| p | as k, at 100,000 traders, 40 healthy slots | 647 | 824 | 0 | 15, falling | 8.6 s | 13.9 | 6% |
+
+In a and f the traders missed 2,952 packets of 3.2 million, and in j one slot's. We did not look into that.
+[What they showed](runs-and-background-work.md#what-the-slow-slots-waited-for) is with the design.
