@@ -6,6 +6,7 @@ One 32-core machine is full at 250 orders a slot, so its waits say more about cr
 1. With eight cores for each node, 40,000 traders and 500 orders, where does a slot's time go at 2 and at 20 ms round trips, before any of the work on hops, overlap and cost?
 2. What do the same runs give after it, and with two nodes down, one late, 40 ms, 1% loss, 100,000 traders and 1,500 orders?
 3. The jobs add up to 1.6 core-seconds a slot, and a node takes 3.5. Where is the rest, and what do the slow slots of `two-down` wait for?
+4. With one proof a slot, 28 rounds, arenas and no hush on frames, all merged, which of the targets hold over long runs?
 
 The smallest set that answers them is seven machines of 8 cores, and nine smaller ones for the validators, the relays and the clients.
 
