@@ -5,12 +5,13 @@ import threading
 import time
 from datetime import datetime, timezone
 
-from .history import now
+from .history import lost_disk, now
 from .network import FIX_PORT, address
 
 SOH = "\x01"
 MSG_TYPE, NUMBER, IS_REPEAT, SENT_AT, FIRST_SENT_AT, NEW_NUMBER, BEGIN, END, TEST_ID, TEXT = 35, 34, 43, 52, 122, 36, 7, 16, 112, 58
 CL_ORD_ID, ORDER_ID, EXEC_TYPE, LAST_PX, LAST_QTY = 11, 37, 150, 31, 32
+NEXT_EXPECTED, EXEC_ID, IS_RESENT, SYMBOL, SIDE = 789, 17, 97, 55, 54
 HEARTBEAT, TEST_REQUEST, RESEND_REQUEST, GAP_FILL, EXECUTION_REPORT, LOGON, NEW_ORDER = "0", "1", "2", "4", "8", "A", "D"
 HEARTBEAT_SECONDS, PATIENCE = 30, 5
 
@@ -32,7 +33,14 @@ class Session:
     def __init__(self, trader, folder, history):
         self.trader, self.token, self.history = trader, folder / trader / "token", history
         self.link, self.is_on, self.sending, self.next_number = None, False, threading.Lock(), 1
-        self.received, self.answers = set(), {}
+        self.received, self.answers, self.exec_ids = set(), {}, set()
+
+    def next_expected(self):
+        return next(it for it in itertools.count(1) if it not in self.received)
+
+    def was_restored(self):
+        """Only then may the daemon need to be told its next number, or send a report again under a new one."""
+        return lost_disk(self.history, self.trader, 0, now())
 
     def send(self, kind, fields, in_place_of=None):
         with self.sending:
@@ -49,7 +57,8 @@ class Session:
             try:
                 with socket.create_connection((address(self.trader), FIX_PORT), timeout=2) as self.link:
                     self.link.settimeout(2 * HEARTBEAT_SECONDS)
-                    self.send(LOGON, {98: 0, 108: HEARTBEAT_SECONDS, 554: self.token.read_text().strip()})
+                    hint = {NEXT_EXPECTED: self.next_expected()} if self.was_restored() else {}
+                    self.send(LOGON, {98: 0, 108: HEARTBEAT_SECONDS, 554: self.token.read_text().strip()} | hint)
                     for message in messages(self.link):
                         self.take(message)
             except OSError:
@@ -68,16 +77,24 @@ class Session:
         self.received |= set(range(number, int(message[NEW_NUMBER]))) if kind == GAP_FILL else {number}
         if kind == LOGON:
             self.is_on = True
-            if (missed := next(it for it in itertools.count(1) if it not in self.received)) < number:
+            if (missed := self.next_expected()) < number:
                 self.send(RESEND_REQUEST, {BEGIN: missed, END: 0})
         elif kind == TEST_REQUEST:
             self.send(HEARTBEAT, {TEST_ID: message[TEST_ID]})
         elif kind == RESEND_REQUEST:
             self.send(GAP_FILL, {123: "Y"}, in_place_of=int(message[BEGIN]))
         elif kind == EXECUTION_REPORT and is_new:
-            said = [message.get(tag) for tag in (ORDER_ID, EXEC_TYPE, LAST_PX, LAST_QTY, TEXT)]
-            self.history["fix_reports"].setdefault(message[CL_ORD_ID], []).append([number, *said])
+            if not (message[EXEC_ID] in self.exec_ids and message.get(IS_RESENT) == "Y" and self.was_restored()):
+                self.book(number, message)
             self.answers[message[CL_ORD_ID]] = message
+
+    def book(self, number, report):
+        self.exec_ids.add(report[EXEC_ID])
+        said = [report.get(tag) for tag in (ORDER_ID, EXEC_TYPE, LAST_PX, LAST_QTY, TEXT)]
+        self.history["fix_reports"].setdefault(report[CL_ORD_ID], []).append([number, *said])
+        if report[EXEC_TYPE] == "F":
+            side = "buy" if report[SIDE] == "1" else "sell"
+            self.history["booked"].append([self.trader, report[SYMBOL], side, int(report[LAST_QTY]), report[LAST_PX]])
 
     def order(self, request):
         """Whether the daemon has the order, or None if it did not answer. The same request is always safe to send again.

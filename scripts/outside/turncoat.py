@@ -129,7 +129,8 @@ class Turncoat:
 
         def inwards(message):
             if message[:2] in (TRADERS_PACKETS, MAKERS_PACKETS):
-                tell(daemon=peer, slot=int.from_bytes(message[6:14], "little"), bytes=len(message), words=message[14:-TAGS_BYTES][-12:].hex())
+                words = message[18 if message[:2] == TRADERS_PACKETS else 22:-TAGS_BYTES]
+                tell(daemon=peer, slot=int.from_bytes(message[6:14], "little"), bytes=len(message), words=words[-12:].hex(), first=words[:12].hex())
             # A daemon's mandate is for its link's key, and the server has been shown another.
             if message[:2] == CARRY:
                 mandate = keys.text("quillmark mandate") + hello[:32] + inner.identity.public_key().public_bytes_raw()
