@@ -67,7 +67,7 @@ Validators endorse before nodes and daemons move, so `--check` lets those object
 - **A node's mark of the ledger** holds types that change with every format. Only its first 40 bytes are read: any later block is reason enough to refuse.
 - **A daemon's records** keep a short row for each earlier venue: its id, schedule and void slots. To stamp each old fill with its time, name and standing would have meant rewriting them all, and FIX's Trade Cancels go by slot.
 - **Slots that a daemon lacks** stay gaps, but are never asked for. To drop them would let a backup say that an order which filled never traded. Those after the last result are known from the estate to be empty, so a daemon that ran until the floor stopped the venue lacks none.
-  To read the rest takes the old format's packets and outcomes. Importing what the old program's viewing key shows would do for released slots, and was not built.
+  To read the rest takes the old format's packets and outcomes. [That came later](bugs/U1-slots-missed-at-a-predecessor.md).
 
 ## A venue that died
 Proofs lag by seconds, so a busy venue that is killed leaves results with none. One with no release keys is rarer, as those take a block or two.
@@ -117,12 +117,29 @@ At 40,000 traders, with a lost validator, 4 assets, 8 makers, a peak of 100, slo
 That is 121 s in all, with all twelve servers on the four cores. A node used 25 s of a processor. All 80,004 balances were right by the last resort.
 A new venue of the full size opened in about 40 s on machines of its own. A successor adds four first tapes, which we have not timed there.
 
+## The same, from scripts in the tree
+`scripts/succession/upgrade.py` makes a venue of format 1 and takes it over twice. At 67c24078, from a new venue of 5c40f285, `succeed` was killed at 377 steps, a daemon's reading of its missed slots among them, and the successor then passed with two nodes dead.
+It took 8.5 minutes on four cores, as each command spends over a second on its self-test. Our first version ran each role's kills in turn, and did not finish in seven.
+
+`scripts/succession/lost_validator.py` ran three times at that commit, with all thirteen servers on one 32-core machine: 40,000 traders, 120 makers, 32 assets, a peak of 500, one-second slots and the usual stock. No daemon ran, so the first slot held only a deposit.
+
+| step | seconds |
+| --- | --- |
+| the copies, and `estate` | 1.5, 1.5, 1.9 |
+| `genesis` | 3.8, 3.8, 5.4 |
+| `succeed --check` | 4.0, 4.0, 5.3 |
+| the validators' `succeed` | 2.6, 2.5, 3.3 |
+| the others' | 4.2, 4.0, 5.1 |
+| from the start to the first proved slot | 112, 161, 125 |
+| in all | **128, 177, 146** |
+
+The host kept the second run's processors waiting for 1,640 s in all. All 80,241 balances were right each time. The old ledger was under a minute long, so a real one's 5.5 GB would take longer to copy.
+
 ## More wrong guesses
 - The successor's record was first named `venue-ID`, as a stamp is. The first succession passed, and the archive failed at the second.
 - A carried report kept its range of blocks, and so claimed the successor's first 1,740 before they were made.
 
 ## What is left
-- An order in a result that its daemon missed stays `unknown`: see above. For a result that was never released, no tool reads the outcome, though the genesis file has all that it would need.
 - Open accusations and demands do not carry over, so a liar in the predecessor's last slots keeps its bond.
 - A daemon takes the successor's statements of its balances, and raises no alarm if they differ from its own. The first proof is what shows that they cannot.
 - A successor keeps its predecessor's row length, so a tiny venue that grows to full size has long proofs.
