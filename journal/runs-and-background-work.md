@@ -74,6 +74,19 @@ So the ledger's window is the only bound, as only there do a job's clocks not ru
 **Overload can still feed itself.** 1,500 orders now fit (m), mostly as the jobs are cheaper. At 100,000 traders the stock was falling and proofs were piling up (p).
 At 20 ms (n), one slow host made makings spend their three slots of waiting before any node had failed. An overdue job is not counted, so others were opened beside it, for crews of five, whose makings are slower. Many died at their nine slots together, and each was then replayed.
 The stock ran out at slot 34. Until then no wait was over 1,500 ms, so the usual stock of 120 might have met the target, but we did not run that.
-The next things to try are an allowance that grows with the round trip, and a life that does not end a job whose rounds still advance.
+That was before the longer allowance below. The next thing to try is a life that does not end a job whose rounds still advance.
 
 **What deleting the hush may cost.** The urgent lane goes first in a machine's own queue, but not in a router's. No run had a capped link.
+
+## At 40 ms every making was overdue
+**How it showed.** In a healthy run at 40 ms round trips, waits were level at 1,250 ms, but the stock of 24 was gone in 66 slots. Ninety makings stalled, from the very first, in which each of the seven named several others.
+A making lasted 4.8 s in the median, and its three slots of waiting had no room for its hops. So from slot 9 or sooner the ledger tried one crew of five after another.
+
+| option | |
+| --- | --- |
+| six slots for everybody | each crew that a liar holds up would cost a venue in one building twice the stock |
+| go by how long makings take | any maker can drag those out |
+| **six times the usual run, from three slots to six** | chosen. Two of seven cannot slow a run. A job's life is still three allowances |
+
+In one run of 110 slots the stock then stayed between 8 and 20, with a median of 1,226 ms and a slowest 1% of 1,609, and 12 GB. `two-down` at 20 ms has not been run with it.
+**It costs** a venue whose runs take over half a slot up to twice as long to find a node that holds makings up, so that search needs up to twice the stock. One liar among just five can bring that about.
