@@ -50,6 +50,21 @@ All but the last two, in turn with the commit before them, on one 32-core Zen 3 
 
 In the last, two nodes sent a quarter less than the rest, and runs started up to 3.9 s late. We take it that they were left out of makings, and that the small stock ran out. We kept no logs, so the host is only the likely cause.
 
+## The newest tape, by itself
+48ec48fd, in turn with the same code changed to take the oldest tape. They ran on such a machine too, with 500 orders, 40 slots and a stock of 12. All pass `audit`, and all but the first, which refused a slot, pass `check.py`.
+
+| tape | seed | median | slowest 1% | slowest 1% of proofs | median stock | cores | MB/s | GB | the host withheld |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| oldest | 24383 | 517 | for ever | 34 s | 4 | 4.36 | 131 | 13.7 | 32 s |
+| **newest** | 10205 | 492 | **575** | 6.0 s | 7 | 3.51 | 131 | 5.8 | 42 s |
+| oldest | 13451 | 504 | 596 | 51 s | 6 | 3.93 | 132 | 12.1 | 9 s |
+| **newest** | 8836 | 442 | **478** | 3.9 s | 9 | 3.54 | 131 | 5.6 | 2 s |
+| oldest | 9558 | 483 | 563 | 42 s | 7 | 3.82 | 128 | 14.9 | 7 s |
+| **newest** | 3565 | 478 | **627** | 8.5 s | 8 | 3.48 | 129 | 6.7 | 43 s |
+
+With the oldest, the nodes logged 279 to 387 stalls, and with the newest none. But that machine is full even so: its proofs lag, and 40 slots do not show that it would keep up for 300.
+A run computed for 259 to 292 ms there, beside six other nodes.
+
 ## A run's floor
 With 34 rounds, one Zen 5 thread took 61 ms for the gates that rounds wait for, 43 for those worked out while a round travels, and 52 for opening. Hashing eight lists of 21 MB is over half of that last part.
 Eight whole cores could do it all in 20 ms. But there are 102 steps, of which over half take under a millisecond, and waking a thread added 100 to 300 us to each. Four threads took about 90 ms after these changes, against their floor of 40.
