@@ -25,6 +25,7 @@ No further rule was tried, as two had each mended one draw and bounded nothing. 
 
 **With 28 rounds, three of the 25 draws of `a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_the_others` lost 4, 8 and 9 slots.** In each, a triple was ended as soon as two members blamed the third, about 4 ms before that one would have named the saboteur.
 It now has a 24th of its allowance, 42 ms, in which to speak. That is what a takeover from a member that is really silent costs more, or the wait for the next block. With twice that time the three draws lost 0, 0 and 1.
+All 25 draws of `the_one_sound_triple_among_five_is_found_within_two_slots` then passed too, so it is an ordinary test. Its clients' leads changed at the same time, and we did not try the two apart.
 A full crew's run still ends at the first complaint that leaves it under five. Our one try at waiting there used `have_all_reported`, which a stall does not set, so the run never ended and every draw failed.
 
 **Tests.** `a_full_crew_that_stalls_is_not_tried_again_at_the_cost_of_the_slots_that_it_held_up`, unchanged, and `the_next_triple_leaves_out_a_member_that_blames_the_two_who_blame_it`.

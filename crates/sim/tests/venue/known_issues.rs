@@ -5,12 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_sim::adversary::Misbehaviour::{Drag, Snub, Squander};
-use qm_sim::adversary::Tactic::{Ambush, InRuns};
-use qm_sim::world::Weather;
+use qm_sim::adversary::Misbehaviour::{Snub, Squander};
 use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
-use crate::{KILL, NEEDLESS, keeps_its_promises, offences, seats};
+use crate::{KILL, NEEDLESS, keeps_its_promises, offences};
 
 /// Runs a plan that is known to refuse `most` of these `slots` at most. Anything else that goes wrong panics in words
 /// that no test expects, so that it cannot hide behind the known failure.
@@ -51,22 +49,6 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
             .with(at_ms..9500, Role::nodes(4..7), Harm::Pause)
             .with(1000..9000, Role::nodes([saboteur]), Harm::Misbehave(Squander));
         may_refuse(&plan, 2..9, 4).assert_promises_kept();
-    }
-}
-
-/// H2, what is left. Two operators are being replaced. A third holds up runs, and a fourth is late towards one member of
-/// each triple, and has that one suspected with it. That shows only if the first triple is not the sound one, so each
-/// draw gives the two other seats.
-#[test]
-#[should_panic(expected = "though three nodes could finish")]
-fn the_one_sound_triple_among_five_is_found_within_two_slots() {
-    let five = [6, 2, 0, 3, 4];
-    let pairs = five.into_iter().flat_map(|dragger| five.map(|late| (late, dragger))).filter(|(a, b)| a != b);
-    for (seed, (late, dragger)) in (2695..2720).zip(pairs.cycle()) {
-        let plan = Plan { stock_slots: 24, weather: Weather::JITTERY, ..Plan::calm(seed, 20) }
-            .with(3581..17_226, Role::nodes([late]), Harm::Misbehave(Drag(Ambush, 40)))
-            .with(1140..19_703, Role::nodes([dragger]), Harm::Misbehave(Drag(InRuns, 3000)));
-        may_refuse(&Plan { new_epoch: Some((2, seats(&[1, 5]))), ..plan }, 3..18, 12).assert_promises_kept();
     }
 }
 

@@ -77,6 +77,21 @@ fn a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_th
     assert_eq!(qm_sim::explore(2695..2720, draw), []);
 }
 
+/// The same, with the two saboteurs in each pair of the five seats, so that the first triple is seldom the sound one.
+#[test]
+fn the_one_sound_triple_among_five_is_found_within_two_slots() {
+    let five = [6, 2, 0, 3, 4];
+    let pairs = five.into_iter().flat_map(|dragger| five.map(|late| (late, dragger))).filter(|(a, b)| a != b);
+    let pairs = Vec::from_iter(pairs);
+    let draw = |seed: u64| {
+        let (late, dragger) = pairs[(seed - 2695) as usize % pairs.len()];
+        jittery(Plan { new_epoch: Some((2, seats(&[1, 5]))), ..stocked(seed, 24, 20) })
+            .with(3581..17_226, Role::nodes([late]), Harm::Misbehave(Drag(Ambush, 40)))
+            .with(1140..19_703, Role::nodes([dragger]), Harm::Misbehave(Drag(InRuns, 3000)))
+    };
+    assert_eq!(qm_sim::explore(2695..2720, draw), []);
+}
+
 /// The second split's triple holds disputes from the first, and the other side has none, nor the balances.
 #[test]
 fn a_split_stays_with_the_side_that_has_the_balances() {
