@@ -26,6 +26,6 @@ So the lead by itself gains 395 ms. At 20 ms round trips it was 120 ms, and at 1
 so the lead was 425 ms in the median of 50 slots. It had come down to 355 by the end, and was still falling by 5 ms a slot. No packet was missed. With 868 ms from close to fill there, and half a slot's wait for the next freeze,
 950 ms from call to fill is out of reach at any lead. Keeping the maximum of a window, in place of a fading peak, would forget a bad start sooner.
 
-**What it costs.** A new delay of over 40 ms on the way to both relays loses two slots' packets, where it took 375 ms. Relays send nine batches, and not three. The simulator's plans that step clocks or delay links expect no miss, so they keep half a slot. So do two whose situations were found with it. All others run the default. When they were changed over, 257 of 260 tests passed as they were.
+**What it costs.** A new delay of over 40 ms on the way to both relays loses two slots' packets, where it took 375 ms. Relays send nine batches, and not three. The simulator's plans that step clocks or delay links expect no miss, so they keep half a slot. So do two whose situations were found with it. All others run the default. When they were changed over, 257 of 260 tests passed as they were. That moved their timing, and only those with `assert_arose` show that they still reach their situations.
 
 **Left.** The daemon keeps still for 40 ms before it sends. be665ae halved that, but it guards against timing, and we did not repeat the capture test.

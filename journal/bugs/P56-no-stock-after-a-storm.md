@@ -1,6 +1,6 @@
 # P56: after a storm on slow cores the stock did not come back
 
-**Fixed** in the simulator. Both fixes below are in.
+**It no longer shows** in the simulator. Both fixes below are in.
 
 **How it showed.** In [r76](../outside-checks.md#the-runs), at 60905de, with keys rotated every 20 slots, the stock ran out during the faults and was still empty 66 s after the last. Slots were served as their tapes were made,
 and two were refused after the 30 s that are allowed. No answer was wrong.

@@ -36,3 +36,6 @@ No test shows the nodes' memory: on virtual time all share one process, and thei
 ## What does grow
 A validator's own memory rose steadily, from 44 to 57 MB in 1,000 s, and was still 57 MB 400 s later. By reading, it keeps the last 1,024 receipts and claims of each seat, to notice conflicts (`validator/src/conflicts.rs`).
 [Half an hour at full size](../../docs/performance.md) levels off at the same age.
+
+## Since runs take the newest tape
+The old tapes stay in stock while nodes are away, so they have only sheets to join. The test's stock of 30 then stayed within the tenth, and is an ordinary test. The expected failure has the usual stock of 120.

@@ -358,9 +358,25 @@ mod tests {
     }
 
     #[test]
-    fn stock_that_a_node_has_yet_to_join_is_not_counted() {
+    fn old_tapes_and_spare_sheets_count_for_nodes_that_were_away_as_three_can_trade_on_them() {
         let mut stage = Stage::opened();
         stage.up = qm_ledger::testing::nodes(0..5);
+        stage.slots(10);
+        stage.up = NodeSet::ALL;
+        stage.hold = |job| matches!(job.task, Task::Join(_));
+        stage.slots(3);
+        assert!(!raises(&stage, "StockLow") && Status::of(&stage.ledger, false).sheets == 0);
+        let shown = stage.ledger.usable_stock().slots() as u64;
+        stage.up = qm_ledger::testing::nodes([0, 5, 6]);
+        stage.slots(2 + shown);
+        assert_eq!(Vec::from_iter(stage.refusals().into_iter().map(|(slot, _)| slot)), [13, 14]);
+    }
+
+    #[test]
+    fn stock_that_a_node_has_yet_to_join_is_not_counted() {
+        let mut stage = Stage::new(|_| {});
+        stage.up = qm_ledger::testing::nodes(0..5);
+        stage = stage.open();
         stage.slots(10);
         assert!(!raises(&stage, "StockLow"));
         stage.up = NodeSet::ALL;

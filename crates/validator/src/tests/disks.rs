@@ -14,15 +14,25 @@ fn weigh(stage: &Stage) -> usize {
     disk.list("").unwrap().iter().map(|name| disk.read(name).unwrap().unwrap().len()).sum()
 }
 
-/// P86. Two nodes are away while the whole stock is made anew. The disk is weighed just before it is pruned, both times.
+#[test]
+fn a_validators_disk_stays_within_a_tenth_while_nodes_that_were_away_join_a_small_stock() {
+    assert_disk_stays_level_in_joins(30);
+}
+
+/// P86.
 #[test]
 #[should_panic(expected = "the disk grew by over a tenth")]
 fn a_validators_disk_stays_within_a_tenth_while_nodes_that_were_away_join_the_stock() {
-    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (30, 30)).open();
+    assert_disk_stays_level_in_joins(120);
+}
+
+/// Two nodes are away while every slot's sheet is made anew. The disk is weighed just before it is pruned, both times.
+fn assert_disk_stays_level_in_joins(stock: u32) {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (stock, stock)).open();
     stage.slots(119);
     let healthy = weigh(&stage);
     stage.up = nodes(2..7);
-    stage.slots(30);
+    stage.slots(stock.into());
     stage.up = NodeSet::ALL;
     stage.slots(60);
     assert_eq!(stage.refusals(), []);
