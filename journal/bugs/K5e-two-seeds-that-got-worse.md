@@ -26,3 +26,8 @@ So the turn helps 364, if anything. It may cost 249 a little, as disputes then p
 **Cost.** Beside a late triple and a stalled crew, stock and old proofs wait longer. A run that is given up might have been quicker than the last three.
 
 **Tests,** on the staged ledger: `only_the_tape_that_ends_a_stall_is_made_beside_a_late_triple`, `a_run_that_the_one_before_leaves_too_little_time_is_given_up_at_once` and `the_only_crew_is_not_given_its_work_twice_for_being_late_with_it`.
+
+## Seed 411
+The next sweep had none of the known class, and this one, with runs of 500 ms. A member of a triple lied in slot 5's proof while slot 4 was still a candidate. Only the same three may follow a candidate, so they were given slot 5 again, and the sound triple began it a second too late.
+That lost three slots, and three more for the tapes that it burnt. A triple now gets no second try behind its own candidate if a fourth node could prove. The slot waited 0.4 s for the verdict, and none was refused.
+If the first failure was an accident, that wait is the cost. The test is `a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another`.

@@ -173,3 +173,12 @@ fn the_ejection_of_a_triples_member_for_an_earlier_lie_costs_no_more_than_it_may
     assert_arose(&record, chain.count() >= 2, "the liar's triple has two slots to prove as the others come back");
     assert_eq!(offences(&record), [(1, qm_protocol::Offence::WrongShare)]);
 }
+
+/// Two nodes pause while a third is out, and a member of the triple lies in its second proof.
+#[test]
+fn a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another() {
+    let record = keeps_its_promises(&Plan::drawn_with_costs(411));
+    let tried = Vec::from_iter(triples(&record).filter(|it| it.0 == Slot(5)).map(|(_, triple, _)| triple));
+    assert_arose(&record, tried.len() > 1, "a triple fails slot 5");
+    assert_ne!(tried[0], tried[1]);
+}
