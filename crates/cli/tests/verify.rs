@@ -179,9 +179,11 @@ fn a_false_proof() {
     stage.up = nodes([0, 1, 3, 4, 5]);
     let mut stage = stage.open();
     let tapes_proof = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(0)).remove(1)));
+    let tape = stage.ledger.proved(Slot(0)).unwrap().attempt().tape;
     stage.block(vec![stage.finding(0, &tapes_proof, true), stage.finding(3, &tapes_proof, true)]);
     let dossier = Clerk::new(&stage.venue).observe(stage.blocks.last().unwrap()).remove(1);
-    is_explained(&dossier, &stage.venue.genesis, ["signed a false proof", "of the tape of job 1 is false"]);
+    let subject = format!("of the tape of job {} is false", tape.0);
+    is_explained(&dossier, &stage.venue.genesis, ["signed a false proof", &subject]);
 }
 
 /// Node 1 lies in its response in the proof of a toy slot, and pledges that under its key in the staged venue.
