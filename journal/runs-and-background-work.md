@@ -86,7 +86,9 @@ A making lasted 4.8 s in the median, and its three slots of waiting had no room 
 | --- | --- |
 | six slots for everybody | each crew that a liar holds up would cost a venue in one building twice the stock |
 | go by how long makings take | any maker can drag those out |
-| **six times the usual run, from three slots to six** | chosen. Two of seven cannot slow a run. A job's life is still three allowances |
+| the ledger allows six times the usual run, from three slots to six, and a life of three such allowances | built first. In one run of 110 slots at 40 ms the stock stayed between 8 and 20, with a median of 1,226 ms, a slowest 1% of 1,609, and 12 GB. But slow machines have long runs too, and two draggers then cost `five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must` three slots |
+| the same, only while more than five are present; and then with a life of nine slots too | the test still failed, at last by one slot. We had wrongly taken it for one of five nodes alone |
+| **each node allows six times its least wait in its last three runs, from three slots to six** | chosen. A run's waiting shows distance, and its computing does not. The ledger is as it was |
 
-In one run of 110 slots the stock then stayed between 8 and 20, with a median of 1,226 ms and a slowest 1% of 1,609, and 12 GB. `two-down` at 20 ms has not been run with it.
-**It costs** a venue whose runs take over half a slot up to twice as long to find a node that holds makings up, so that search needs up to twice the stock. One liar among just five can bring that about.
+**What was chosen has run only in the simulator.** By the trace at 40 ms it allows about 4.2 s, where the first form allowed about 6, and a job still ends after nine slots. So it has less room on bad hosts.
+**It costs** a venue whose runs wait for over half a slot up to twice as long to find a node that holds makings up, so that search needs up to twice the stock.

@@ -39,6 +39,8 @@ pub(crate) enum Progress {
     Stalled(NodeSet),
     /// A run has opened most of its new state.
     Midway(RunWords),
+    /// A run is over, and waited for this long in all.
+    Waited(Duration),
     Ended(Result<Made, Fault>),
     /// What the crew signed in a job that has failed.
     Record(Vec<Part>),
@@ -134,12 +136,14 @@ impl Core for Member {
             self.waits.begin(now, self.session.waiting_for(), self.session.is_deadlocked());
         }
         self.stopwatch.iter_mut().for_each(|it| it.note(now, from, self.session.rounds(), is_idle));
-        if let Some(stopwatch) = self.stopwatch.take_if(|_| self.session.is_finished()) {
+        let stopwatch = self.stopwatch.take_if(|_| self.session.is_finished());
+        let waited = stopwatch.is_some().then(|| Progress::Waited(self.waits.total()));
+        if let Some(stopwatch) = stopwatch {
             out.extend(stopwatch.stop(now).map(|(step, time)| Action::Trace(self.slot, step, Timing::Lasted(time))));
         }
         let midway = self.midway.try_recv().ok().map(Progress::Midway);
         let ended = self.session.take_result().map(Progress::Ended);
-        let news = [reply, stall, midway, self.new_permit(), ended];
+        let news = [reply, stall, midway, self.new_permit(), ended, waited];
         let job = self.job;
         let news = self.take_evidence().map(Progress::Evidence).chain(news.into_iter().flatten());
         out.extend(news.map(|progress| Action::Report(Inner::Progress(job, Box::new(progress)).into())));

@@ -28,6 +28,7 @@ use qm_mpc::{Inquiry, JobId, Message, Mode, Patience, Session, Setup};
 use qm_primitives::{ClockStep, Digest, NodeId, NodeSet};
 use qm_protocol::{Body, Peer, Says, Step, Task, Urgency};
 use shares::Prepared;
+use waits::Distance;
 
 use crate::context::Context;
 use crate::keys::Keys;
@@ -50,6 +51,7 @@ pub(crate) struct Jobs {
     prepared: Prepared,
     /// The latest job that has been seen open.
     newest: JobId,
+    distance: Distance,
 }
 
 impl Jobs {
@@ -105,6 +107,10 @@ impl Jobs {
 
     pub fn on_wanted(&mut self, cx: &mut Context, from: Peer, root: &Digest) {
         self.posts.values_mut().for_each(|post| post.on_wanted(cx, from, root));
+    }
+
+    pub fn on_run_waited(&mut self, waited: Duration) {
+        self.distance.note(waited);
     }
 
     /// A validator may have lost a vote with its link.
@@ -201,7 +207,9 @@ impl Jobs {
             cx.say(work.job.epoch, Says::Failed(work.job.id, failure));
             return None;
         };
-        let member = member(cx, work, urgency, (played, inquiry), own_keys, plan)?;
+        let allowance = cx.ledger.patience(work);
+        let allowance = if urgency == Urgency::Now { allowance } else { self.distance.stretch(allowance) };
+        let member = member(cx, work, (urgency, allowance), (played, inquiry), own_keys, plan)?;
         // Traders wait for a candidate's proof, but it gives way to the next run: proofs can overlap, and runs cannot.
         let has_run_behind = cx.ledger.chain().any(|(record, _)| record.slot > work.job.slot);
         let class =
@@ -246,7 +254,7 @@ fn patience(slot: Duration, urgency: Urgency, mode: Mode) -> Patience {
 fn member(
     cx: &Context,
     work: &OpenJob,
-    urgency: Urgency,
+    (urgency, allowance): (Urgency, Duration),
     (played, inquiry): (&OpenJob, Option<Inquiry>),
     keys: qm_mpc::NodeKeys,
     plan: Plan,
@@ -266,13 +274,7 @@ fn member(
     };
     let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations, midway };
-    Some(Member::new(
-        work,
-        Session::new(setup, |link| bench.play(link, plan)),
-        accused,
-        passed,
-        cx.ledger.patience(work),
-    ))
+    Some(Member::new(work, Session::new(setup, |link| bench.play(link, plan)), accused, passed, allowance))
 }
 
 /// Liars can pad a record in every round, and peers take no message that is much longer than a true one.

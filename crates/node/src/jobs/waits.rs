@@ -8,6 +8,26 @@ use qm_primitives::{NODES, NodeId, NodeSet, Time};
 /// it blames anyone.
 const STEPS: u32 = 8;
 
+/// A background job has several times a run's hops, so it may wait for as long as so many runs do.
+const BACKGROUND_RUNS: u32 = 6;
+
+/// How long this node waited in each of its last three runs, newest last. That shows how far away its peers are. A run's
+/// whole time does not, as slow machines lengthen it too, and have no stock to spare for a member that drags.
+#[derive(Default)]
+pub(super) struct Distance([Option<Duration>; 3]);
+
+impl Distance {
+    pub fn note(&mut self, waited: Duration) {
+        self.0 = [self.0[1], self.0[2], Some(waited)];
+    }
+
+    /// A background job's allowance, which is at least the ledger's, and at most twice that.
+    pub fn stretch(&self, allowance: Duration) -> Duration {
+        let least = self.0.into_iter().flatten().min().unwrap_or_default();
+        (least * BACKGROUND_RUNS).clamp(allowance, allowance * 2)
+    }
+}
+
 pub(super) struct Waits {
     allowance: Duration,
     /// Since when the session has been idle, and for want of whom.
@@ -39,6 +59,10 @@ impl Waits {
             self.total = self.allowance;
         }
         (self.total >= self.allowance).then(|| self.awaited())
+    }
+
+    pub fn total(&self) -> Duration {
+        self.total
     }
 
     /// The peers that have taken a good part of the allowance.
