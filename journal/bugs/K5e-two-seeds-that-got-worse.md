@@ -21,7 +21,7 @@ So the turn helps 364, if anything. It may cost 249 a little, as disputes then p
 3. **364: sheets made four times over.** One member of the only five was a slot late with a sheet. So all that crew's makings were doubtful, and were opened again on the same crew, until the window was full. A crew that has no alternative is now counted on.
    That saved no slot here. It is kept because it only removes work, just when there is too much.
 
-**Now.** With those, and that day's shorter runs, 89, 194, 249 and 364 pass as drawn. So do 8 to 149. Most of that is likely the shorter runs: we did not separate them. Other draws of 249 and 364 still have a finding or two, so [K5](K5-machines-with-no-slack.md) stays open.
+**Now.** With those, and that day's shorter runs, 89, 194, 249 and 364 pass as drawn. So do 8 to 149. Most of that is likely the shorter runs: we did not separate them. In the end six other draws of 249 passed too, and four of six of 364 had one to three findings. So [K5](K5-machines-with-no-slack.md) stays open, with `five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must`.
 
 **Cost.** Beside a late triple and a stalled crew, stock and old proofs wait longer. A run that is given up might have been quicker than the last three.
 

@@ -52,6 +52,15 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
     }
 }
 
+/// K5. Five nodes need over a slot for each run, on a network that loses messages. About half the draws show it.
+#[test]
+#[should_panic(expected = "though five nodes were sound: there was no result by the deadline")]
+fn five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must() {
+    for seed in 365..381 {
+        may_refuse(&Plan { seed, ..Plan::drawn_with_costs(364) }, 8..12, 2).assert_promises_kept();
+    }
+}
+
 /// K28. The run would end just before its deadline, 5 s after the close. It is cut short at 4.6, for the sake of the next
 /// slot.
 #[test]
