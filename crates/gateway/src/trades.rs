@@ -137,7 +137,7 @@ fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
     let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose) else { return Ok(()) };
     let (end, advice) = match start < line.first_slot {
         true => {
-            (end.min(line.first_slot), "They were an earlier key's, or a predecessor's: export them from its folder")
+            (end.min(line.first_slot), "Export an earlier key's from its folder, or read a predecessor's with `succeed --ledger`")
         }
         false => (end, "A running daemon gets them from its relays or an archive"),
     };
