@@ -119,7 +119,8 @@ A new venue of the full size opened in about 40 s on machines of its own. A succ
 
 ## The same, from scripts in the tree
 `scripts/succession/upgrade.py` makes a venue of format 1 and takes it over twice. At 67c24078, from a new venue of 5c40f285, `succeed` was killed at 377 steps, a daemon's reading of its missed slots among them, and the successor then passed with two nodes dead.
-It took 8.5 minutes on four cores, as each command spends over a second on its self-test. Our first version ran each role's kills in turn, and did not finish in seven.
+At 6bab0fbf the specimen passed the same, with 356 kills. It also passed with a liar in the first slot, and then through a second succession with a new validator and emptied daemons. No run of it has yet been killed with a result unproved, so only the simulator has that case.
+The kills took 8.5 minutes on four cores, as each command spends over a second on its self-test. Our first version ran each role's kills in turn, and did not finish in seven.
 
 `scripts/succession/lost_validator.py` ran three times at that commit, with all thirteen servers on one 32-core machine: 40,000 traders, 120 makers, 32 assets, a peak of 500, one-second slots and the usual stock. No daemon ran, so the first slot held only a deposit.
 

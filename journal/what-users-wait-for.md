@@ -17,7 +17,7 @@ There were three runs, alternating with the commit before the fix. The host took
 | an audit on 32 cores | 0.33, 0.79, 0.52 | 12 h | 0.09, 0.06, 0.11 | 2.2 h |
 | an archive's answer to a daemon (`archive/examples/recall.rs`, unpinned) | 0.008, 0.011, 0.010 | 15 min | 0.003 each | 4 min |
 
-`genesis` took 4.3, 5.3 and 4.8 s at full size.
+`genesis` took 4.3, 5.3 and 4.8 s at full size, and 3.2 s at a tenth, in one run on four other cores.
 
 A daemon's return was not timed as a whole. It trades on dated ids after 20 slots, however long it was away. Its history is bound less by the archive's time than by the 256 MB that an archive reads for one answer, proofs included.
 That is 40 slots at full size, and a client takes an answer in two slots at best. So a day is 70 minutes by reckoning, and 21 at a tenth. The manual had said eleven, from the 256 slots that an answer may hold.

@@ -221,7 +221,8 @@ class Lineage:
         until("the first slot", lambda: self.site.json("status").get("slots_decided", 0) > first)
         self.site.run("rule reset --daemon maker")
         if liar:
-            slashings = until("the liar's slashing", lambda: self.site.json("audit show custodian/audit")["slashings"])
+            inherited = len(json.loads(self.site.read("estate.json"))["penalties"])
+            slashings = until("a slashing", lambda: self.site.json("audit show custodian/audit")["slashings"][inherited:])
             assert [(it["node"].replace(" ", ""), it["slot"] <= first + 1) for it in slashings] == [(liar, True)], slashings
             say(f"{liar} lied in the first slot, and lost its bond")
 

@@ -136,9 +136,10 @@ fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
     let loose = line.mark.orders.loose_fills().map(|(slot, _)| slot..slot.next()).find(|it| slots.contains(&it.start));
     let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose) else { return Ok(()) };
     let (end, advice) = match start < line.first_slot {
-        true => {
-            (end.min(line.first_slot), "Export an earlier key's from its folder, or read a predecessor's with `succeed --ledger`")
-        }
+        true => (
+            end.min(line.first_slot),
+            "Export an earlier key's from its folder, or read a predecessor's with `succeed --ledger`",
+        ),
         false => (end, "A running daemon gets them from its relays or an archive"),
     };
     Err(format!("the records lack any fill in slots {start} to {}. {advice}", end.0 - 1))
