@@ -88,7 +88,13 @@ A making lasted 4.8 s in the median, and its three slots of waiting had no room 
 | go by how long makings take | any maker can drag those out |
 | the ledger allows six times the usual run, from three slots to six, and a life of three such allowances | built first. In one run of 110 slots at 40 ms the stock stayed between 8 and 20, with a median of 1,226 ms, a slowest 1% of 1,609, and 12 GB. But slow machines have long runs too, and two draggers then cost `five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must` three slots |
 | the same, only while more than five are present; and then with a life of nine slots too | the test still failed, at last by one slot. We had wrongly taken it for one of five nodes alone |
-| **each node allows six times its least wait in its last three runs, from three slots to six** | chosen. A run's waiting shows distance, and its computing does not. The ledger is as it was |
+| each node allows six times its least wait in its last three runs | built second. But slow machines wait for each other too |
+| **ten times what a run waits beyond its own computing, in the least of the last three, from three slots to six** | chosen. The ledger is as it was |
 
-**What was chosen has run only in the simulator.** By the trace at 40 ms it allows about 4.2 s, where the first form allowed about 6, and a job still ends after nine slots. So it has less room on bad hosts.
+**What was chosen has not been run at full size.** By the trace at 40 ms it allows about 5 s, where the first form allowed about 6, and a job still ends after nine slots. So it has less room on bad hosts.
 **It costs** a venue whose runs wait for over half a slot up to twice as long to find a node that holds makings up, so that search needs up to twice the stock.
+
+While that figure came in an event of its own, `machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out` refused a late slot, under both of the last two rules. It comes with the run's result instead.
+So one more pass in each slot is enough to fail that test, and the venue that it plays has next to no margin.
+
+A simulated venue at 74 and at 96 ms kept its crews of seven without the rule too, so that test showed nothing, and was taken out. Only the rule's arithmetic has a test.

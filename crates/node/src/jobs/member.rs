@@ -7,7 +7,7 @@ use qm_ledger::OpenJob;
 use qm_market::Slot;
 use qm_mpc::{Demand, Fault, Header, JobId, Message, Owed, Part, RunWords, Session};
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time, Words};
-use qm_protocol::{Action, Core, Event, Evidence, Peer, Task, Timing};
+use qm_protocol::{Action, Core, Event, Evidence, Peer, Step, Task, Timing};
 
 use super::Made;
 use super::stopwatch::Stopwatch;
@@ -39,9 +39,8 @@ pub(crate) enum Progress {
     Stalled(NodeSet),
     /// A run has opened most of its new state.
     Midway(RunWords),
-    /// A run is over, and waited for this long in all.
-    Waited(Duration),
-    Ended(Result<Made, Fault>),
+    /// A run also says how much longer it waited than it computed.
+    Ended(Result<Made, Fault>, Option<Duration>),
     /// What the crew signed in a job that has failed.
     Record(Vec<Part>),
     Evidence(Evidence),
@@ -136,14 +135,15 @@ impl Core for Member {
             self.waits.begin(now, self.session.waiting_for(), self.session.is_deadlocked());
         }
         self.stopwatch.iter_mut().for_each(|it| it.note(now, from, self.session.rounds(), is_idle));
-        let stopwatch = self.stopwatch.take_if(|_| self.session.is_finished());
-        let waited = stopwatch.is_some().then(|| Progress::Waited(self.waits.total()));
-        if let Some(stopwatch) = stopwatch {
-            out.extend(stopwatch.stop(now).map(|(step, time)| Action::Trace(self.slot, step, Timing::Lasted(time))));
-        }
+        let waited = self.stopwatch.take_if(|_| self.session.is_finished()).map(|stopwatch| {
+            let times = Vec::from_iter(stopwatch.stop(now));
+            out.extend(times.iter().map(|&(step, time)| Action::Trace(self.slot, step, Timing::Lasted(time))));
+            let time = |step| times.iter().find(|it| it.0 == step).map_or(Duration::ZERO, |it| it.1);
+            time(Step::Waiting).saturating_sub(time(Step::Computing))
+        });
         let midway = self.midway.try_recv().ok().map(Progress::Midway);
-        let ended = self.session.take_result().map(Progress::Ended);
-        let news = [reply, stall, midway, self.new_permit(), ended, waited];
+        let ended = self.session.take_result().map(|result| Progress::Ended(result, waited));
+        let news = [reply, stall, midway, self.new_permit(), ended];
         let job = self.job;
         let news = self.take_evidence().map(Progress::Evidence).chain(news.into_iter().flatten());
         out.extend(news.map(|progress| Action::Report(Inner::Progress(job, Box::new(progress)).into())));

@@ -92,7 +92,8 @@ impl Jobs {
     }
 
     pub fn on_progress(&mut self, cx: &mut Context, store: &mut Store, job: JobId, mut progress: Progress) {
-        if let Progress::Ended(Ok(made)) = &mut progress {
+        if let Progress::Ended(Ok(made), waited) = &mut progress {
+            waited.iter().for_each(|&waited| self.distance.note(waited));
             made.keepsake.take().into_iter().for_each(|(item, keepsake)| self.prepared.kept.insert(item, keepsake));
         }
         if let Some(post) = self.posts.get_mut(&job) {
@@ -107,10 +108,6 @@ impl Jobs {
 
     pub fn on_wanted(&mut self, cx: &mut Context, from: Peer, root: &Digest) {
         self.posts.values_mut().for_each(|post| post.on_wanted(cx, from, root));
-    }
-
-    pub fn on_run_waited(&mut self, waited: Duration) {
-        self.distance.note(waited);
     }
 
     /// A validator may have lost a vote with its link.

@@ -8,11 +8,11 @@ use qm_primitives::{NODES, NodeId, NodeSet, Time};
 /// it blames anyone.
 const STEPS: u32 = 8;
 
-/// A background job has several times a run's hops, so it may wait for as long as so many runs do.
-const BACKGROUND_RUNS: u32 = 6;
+/// A background job has several times a run's hops, and long rounds, so it may wait so many times as long for them.
+const BACKGROUND_RUNS: u32 = 10;
 
-/// How long this node waited in each of its last three runs, newest last. That shows how far away its peers are. A run's
-/// whole time does not, as slow machines lengthen it too, and have no stock to spare for a member that drags.
+/// How much longer this node waited than it computed in each of its last three runs. That shows how far away its peers are.
+/// Slow machines wait for each other too, but have no stock to spare for a member that drags.
 #[derive(Default)]
 pub(super) struct Distance([Option<Duration>; 3]);
 
@@ -61,10 +61,6 @@ impl Waits {
         (self.total >= self.allowance).then(|| self.awaited())
     }
 
-    pub fn total(&self) -> Duration {
-        self.total
-    }
-
     /// The peers that have taken a good part of the allowance.
     pub fn awaited(&self) -> NodeSet {
         NodeId::all().filter(|peer| self.by_peer[peer.index()] >= self.allowance / 3).collect()
@@ -72,5 +68,20 @@ impl Waits {
 
     pub fn wake_at(&self) -> Option<Time> {
         self.idle.map(|(since, _)| since + (self.allowance - self.total).min(self.allowance / STEPS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_allowance_follows_the_least_of_the_last_three_runs_and_is_at_most_doubled() {
+        let (mut distance, ms) = (Distance::default(), Duration::from_millis);
+        assert_eq!(distance.stretch(ms(3000)), ms(3000));
+        for (waited, allowance) in [(500, 5000), (20, 3000), (2000, 3000), (2000, 3000), (2000, 6000)] {
+            distance.note(ms(waited));
+            assert_eq!(distance.stretch(ms(3000)), ms(allowance));
+        }
     }
 }

@@ -34,13 +34,3 @@ fn two_nodes_that_die_in_mid_run_cost_that_run_under_a_round_trip() {
     assert_arose(&record, [0, last].map(|round| record.signers[&(run, round)].len()) == [7, 5], "they die in mid-run");
     assert!(waits[2] < waits[1] + 20, "{waits:?}");
 }
-
-/// A making's hops alone take over three slots here. Only the first begins before any run has been timed.
-#[test]
-fn makings_between_distant_nodes_are_not_overdue_so_all_seven_go_on_making_the_stock() {
-    let record = costs_no_slot(&Plan { stock_slots: 16, ..apart(74, 16) });
-    let jobs = record.jobs.values().map(|it| &it.work.job);
-    let makings = jobs.filter(|job| matches!(job.task, qm_protocol::Task::MakeTape(_)) && job.slot.0 >= 8);
-    let crews = Vec::from_iter(makings.map(|job| job.crew.members.len()));
-    assert!(crews.len() >= 8 && crews.iter().all(|&crew| crew == 7), "{crews:?}");
-}
