@@ -124,5 +124,8 @@ The check now allows no slot to differ. It has [passed so with 400 traders](bugs
 We first only left the leads free. On loopback every daemon found the same one, and eleven processes woke together on four cores: the first byte's 10% to 90% spread was 1.5 to 3 ms. So the relays now understate each account's margins by another 10 ms.
 That also lifts each lead off its floor, so that it really follows the margins. A lead moves in steps of 5 ms, which would drown a small delay, so one more measure takes the first read modulo a step.
 
-**No whole run has been made with these.** In 60 slots without the stagger every order filled, 31 of them as slices, 85 were cancelled or replaced, and no test fired. It missed the planted delay, so it shows only that the rig works.
+In 60 slots without the stagger every order filled, 31 of them as slices, 85 were cancelled or replaced, and no test fired. It missed the planted delay, so it shows only that the rig works.
 A run with the stagger was stopped after some 300 slots, none refused, as the cores were needed. Its files had levelled off at 1.3 GB.
+
+**The whole run, at 6f9dcc21,** [passed](capture/6f9dcc21.md): 2,000 slots, no test fired, and both planted leaks were caught. It had four cores of a machine whose load reached 200, and the first byte's spread was about 1.3 ms.
+So it would have seen 24 to 42 µs, where the earlier runs on a quiet machine would have seen 7 to 13.
