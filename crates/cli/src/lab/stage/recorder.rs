@@ -10,7 +10,7 @@ use qm_market::Slot;
 use qm_net::{Meter, write_atomically};
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Bulletin, Header, RelayId, Venue, proof_digest};
-use qm_record::{Record, Writer, proofs_of};
+use qm_record::{Record, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::{Part, Plan, Progress};
@@ -34,9 +34,10 @@ pub struct Standing {
 pub struct LastProofs(BTreeMap<Slot, Vec<Digest>>);
 
 impl LastProofs {
-    /// `ledger` has just announced that `slot` is proved.
+    /// `ledger` has just announced that `slot` is proved. A later join of its stock is left out, as no audit reads that.
     pub fn add(&mut self, ledger: &Ledger, slot: Slot) {
-        self.0.insert(slot, proofs_of(ledger, slot));
+        let Some(statement) = ledger.proved(slot) else { return };
+        self.0.insert(slot, statement.proofs().map(|(_, digest, _)| digest).collect());
         if self.0.len() > KEPT_RESULTS {
             self.0.pop_first();
         }
@@ -134,10 +135,33 @@ impl Needs {
 
 #[cfg(test)]
 mod tests {
-    use qm_ledger::testing::Stage;
+    use qm_ledger::testing::{Stage, nodes};
+    use qm_primitives::NodeSet;
     use qm_protocol::Task;
+    use qm_record::proofs_of;
 
     use super::*;
+
+    #[test]
+    fn a_record_has_no_proof_of_a_join_that_no_result_stands_on() {
+        let mut stage = Stage::new(|_| {});
+        stage.up = nodes(0..5);
+        stage = stage.open();
+        stage.hold = |job| matches!(job.task, Task::Prove(_));
+        stage.slots(1);
+        stage.hold = |job| matches!(job.task, Task::Prove(_) | Task::Run(_));
+        let (_, tape) = stage.ledger.hidden_state().tape.unwrap();
+        stage.up = NodeSet::ALL;
+        stage.until(|ledger| ledger.stock_item(tape).unwrap().makers() == NodeSet::ALL);
+        let makings = stage.ledger.stock_item(tape).unwrap().makings.clone();
+        stage.hold = |job| matches!(job.task, Task::Run(_));
+        stage.until(|ledger| ledger.proved(Slot(0)).is_some());
+
+        let mut kept = LastProofs::default();
+        kept.add(&stage.ledger, Slot(0));
+        assert!(proofs_of(&stage.ledger, Slot(0)).contains(&makings[1].proof));
+        assert_eq!([0, 1].map(|at| kept.digests().any(|it| *it == makings[at].proof)), [true, false]);
+    }
 
     #[test]
     fn the_last_ten_results_proofs_are_fetched_though_earlier_results_were_proved_after_them() {
