@@ -2,6 +2,88 @@
 
 [The promises](../docs/promises.md) say where each stands. This file has the checks behind them: every run, what it found, and the second readings of tests that were changed. The latest check comes first.
 
+## The check at bfdbdee0
+This followed spare sheets, runs on the newest tape, one proof a slot, 28 rounds, direct writes, a new allocator, and the makers' controls. It took 26 runs of three programs, with eight traders and `--heavy`.
+**None had a wrong fill or balance, a loss, a pad used twice or a wrong fine. Eighteen passed, and eight failed.** Two seeds were run again, each after the fix for A, and on more cores.
+
+The seed is 11000 and the run's number, unless it says otherwise, and `reserve` had `--seconds 5`. From r155 the program was the operators' build for AVX-512, but for `collusion.py`. There was no time to begin r159.
+Refused counts the slots while anybody traded. Other work shared the machine until r162.
+
+| run | scenario | cores | faults | orders | refused | idle | result |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | --- |
+| | **50b70c3b, a test build** | | | | | | |
+| r145 | `reserve`: four nodes, ledger down | 4 | 5 | 651 | 56 | 40% | **FAIL:** A, B |
+| r146 | `desk-backups --seconds 45` | 4 | 3 | 591 | 0 | 10% | **FAIL:** B, C |
+| r147 | `pulls --seconds 70` | 4 | 2 | 778 | 0 | 9% | **FAIL:** B |
+| r148 | `reserve`: three nodes, ledger down | 4 | 5 | 649 | 55 | 52% | **FAIL:** A, B |
+| r149 | `full-disks --stock 30 --seconds 40` | 4 | 3 | 489 | 0 | 10% | pass |
+| r150 | `reserve`: three nodes, ledger up | 4 | 5 | 949 | 54 | 54% | **FAIL:** A, B |
+| r151 | `collusion.py false-proof` | 4 |  |  |  |  | pass |
+| r153 | `collusion.py nonces-kept-back` | 4 |  |  |  |  | pass |
+| | **ef4c14a5** | | | | | | |
+| r152 | `reserve`, with r148's seed | 8 | 5 | 652 | 54 | 62% | pass |
+| r154 | `tolerated --seconds 20 --stock 24`, as in CI: seed 1, and not heavy | 8 | 2 | 290 | 0 | 56% | pass |
+| r155 | `between-tries --fix --stock 30 --seconds 40` | 8 | 3 | 580 | 0 | 52% | pass |
+| r156 | `desk-backups --seconds 45` | 8 | 3 | 584 | 0 | 2% | pass |
+| r157 | `conspiracy --seconds 40` | 8 | 3 | 686 | 0 | 0% | pass. Nobody was slashed |
+| r158 | `storm --seconds 40` | 8 | 4 | 404 | 6 | 28% | pass. The refusals were in outages |
+| r160 | `collusion.py no-proof` | 4 |  |  |  |  | pass |
+| r161 | `capped --stock 40 --seconds 50` | 4 | 4 | 653 | 0 | 2% | **FAIL:** D |
+| r162 | `guards --seconds 10` | 4 | 5 | 809 | 0 | 7% | pass |
+| | **bfdbdee0** | | | | | | |
+| r163 | `reserve`, with r145's seed | 6 | 5 | 658 | 54 | 55% | pass |
+| r164 | `power-failure --seconds 30` | 6 | 1 | 340 | 12 | 30% | pass |
+| r165 | `desk-power --seconds 35` | 6 | 3 | 636 | 0 | 30% | pass |
+| r166 | `power-cuts --fix --stock 30 --seconds 35` | 6 | 4 | 512 | 0 | 21% | pass |
+| r167 | `full-disks --stock 30 --seconds 35` | 6 | 3 | 469 | 0 | 33% | **FAIL:** E |
+| r168 | `pulls --seconds 70` | 6 | 2 | 752 | 0 | 31% | **FAIL:** F |
+| r169 | `two-away --stock 30 --seconds 10` | 6 | 1 | 756 | 0 | 44% | pass. Both were fined, with files that verify |
+| r170 | `rotation-split --seconds 45` | 6 | 2 | 683 | 0 | 15% | pass |
+| r171 | `collusion.py false-proof` | 6 |  |  |  |  | pass |
+
+- **A. Nodes that came back from an outage lost three slots for want of stock,** where a takeover may cost two (P55). They then traded until the rest returned. The first spare sheet was for the open slot plus two.
+  0f8f7dac draws it a slot sooner, and r152 and r163 lost two. The check was not changed. The case with the ledger up was not run again.
+- **B. On four saturated cores the stock was still low a minute after the last fault** (P67). In r145 the worst three had no tape or sheet, and there was no spare. In r147 it ran out with no server struck. No run on six or eight cores showed it.
+- **C. On those cores two restarted daemons took six seconds to be ready** (P35), which is a known issue.
+- **D. The check's own fault.** Under a cap it does not judge best prices, so the two plants of those went unnoticed. `capped` fails so whatever the venue does. The cap held. **Open:** it should judge the other makers, and let the capped one keep any number of its fills, as in F.
+- **E. A maker whose disk had been full for five seconds came back halted** (P43), and quoted nothing until it was reset, ten seconds later. It said that its records lacked its packet of slot 15.
+  While its disk has failed it goes on sending packets that it cannot record, and more than two such look like a backup (`STRAY_PACKETS` in `maker/quoter.rs`). That rule is older than these changes. It traded in no slot after the first of the fault.
+  Five other full disks of makers, in r149 and r167, needed no reset. It errs on the safe side, but takes a person. **Open: no fix has been tried, and it has no test.**
+- **F. The check's own fault:** "best price", in three slots. The trimmed maker held 190, 126 and 130 lots, and rightly offered one fill of up to 100 where its rule has two. The check lets a maker have all of a band's fills or none.
+  With [a patch](trimmed-fills.patch) that lets a short maker keep some, the same history passes, and every plant is noticed. **It is not applied,** as nobody else has read it.
+
+**What was added.** The scenarios `reserve`, `pulls`, `desk-power` and `desk-backups`, and thirteen breaches, each with a plant. The FIX engine follows a restore. Two of the plants lacked fields at first, so r145 to r147 were judged afterwards from their histories, the last two without plants.
+- A pad that is used twice shows in a maker's packets, or in two orders of one trader once their plain words are taken off. One that hid an order and a cover would not show. The orders' encoding was copied from the code, and only the plant exercises it.
+- The desks' scenarios allow `over_limit` and `desk_halted` only from a desk that has that control. They do not ask whether each `over_limit` was due. After a restore a cancelled order may give another reason, as the manual says.
+- A short maker is sure of a band only if it holds twice what that needs, as its daemon shares a holding with the slot that is not yet reported.
+
+**Not reached:** full size, separate machines, succession, decrees and freezes, a new account, a deep stock or one that runs out, trimming to cash, `bid` and `ask`, the Python client, cancels over FIX, wrong clocks, late links,
+one node that computes wrongly or signs twice, strangers, and runs long enough to show that the new allocator stays flat. The colluders forge no tape. Full disks were in memory, and power cuts on ext4. Whether any file of so small a venue is written directly was not checked.
+
+### A second reading of changed tests
+Every line that a test or rig lost or changed from 946df58b to bfdbdee0 was read by someone who changed none. Of 126 names that had gone by 48ec48fd, 113 are pure renames. None became ignored, and none that passed is now expected to fail.
+
+| change | verdict |
+| --- | --- |
+| The maker's model, `has_last_fill`, changed after it failed | The model was wrong, and is as strict as the manual. With room for one fill under a cap, one side must still be quoted |
+| The desk's rig, which forgets what a killed client had not sent ([G9](bugs/G9-what-the-desk-did-not-know.md)) | Stricter. Each check fails on a served order that has no entry, and halts have a list of their own |
+| The stuck archive (Q5) | Stricter: two archives, three times, and a working one that must count |
+| The relay that is down (Q8) | Stricter: a real relay is stopped, and `status` must name it |
+| Four other tests that were expected to fail | As strict or stricter. Two of them, of slow machines, began to pass with the day's shorter runs, and not with a fix of their own |
+| False tapes, sheets and joins | The same cheats, judged by the slot's proof. The makers' own check must agree. Blame and privacy ask more |
+| The simulator's checks of barred accounts and new keys | Unchanged for every plan that there was. The new plans take who is barred from the ledger |
+| A cap that halts one asset; `not_live`; exports; drop copies; the allocator; kept tapes; 74 ms for 28 hops | They follow a rule that changed, and are as strict |
+| `three_nodes_give_and_prove_…`, lengthened after it drew too few fills | As strict: every answer is checked, and it needs as many fills |
+| **Simulated clients find their own leads** | The limits are the same, but **nearly every fault test's timing moved**. Only tests with `assert_arose` show that they still reach their case. Two plans keep the old leads. The four pinned seeds pass on the new timing, and [other draws of two do not](bugs/K5e-two-seeds-that-got-worse.md) |
+| `a_buyer_cannot_overdraw` | **A little weaker.** It forges every gate of `funds`, and not just the last, so any one of them may catch it |
+| `a_venue_whose_tapes_no_node_could_fetch_…` | **Looser.** It no longer asks that 700,000 traders, or 160,000 with 1,000 makers, are let through |
+| `the_full_size_run_has_not_grown`; the known answers' size | **Looser:** a tape by 13%, a run by 1%, and the recorded run by 8%. None is a fault test |
+| The Python examples | Outside CI they are skipped unless `QUILLMARK_PYTHON` is set |
+| Two tests of joins, given other stocks after they failed (d703c823) | As strict: the same assertions. Each old plan is kept, with what it now shows |
+| The search for a sound triple; the tape that a false proof names | As strict. The first is no longer expected to fail |
+| `machines_whose_runs_are_slow_too_…` (P56) | Unchanged, but **one more event in each run made it fail again** (307b216e). So it passes by timing, and its cause is not shown to be mended |
+| The longer allowance between distant nodes | Its test passed without the rule, and was removed. Only the rule's arithmetic is tested |
+
 ## The check at 3edf5c63
 Fourteen runs, each with eight traders and `--heavy`, on ten cores of its own, three at a time. **None had a wrong fill or balance, a loss or a wrong fine. Eleven passed, and three failed.** None of the three was run again.
 The seed is 11000 and the run's number, but r131 has that of r128, which had failed before a fix. Refused counts the slots while anybody traded. A star marks [the additions](#the-check-at-1241d648).
