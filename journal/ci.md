@@ -100,3 +100,7 @@ Processor time of the whole build, once each, at a load of about 50 on 32 cores,
 
 Dependencies were 37% of the first row, and the gateway with its tests 9%. We had turned lower levels down because the tests would run a slower program than the one that ships.
 So they apply only to the everyday groups, on four cores or fewer. CI, and every venue, keep the optimised build.
+
+## Four venues at once
+A venue is cheaper than when it was given ten cores, so four now share the 32. They took 5.9 minutes, and not 7.5. With that, `.ci/run` took 18.0 minutes from a clean checkout at bfdbdee0.
+One venue's test failed in that run, for [a cause in the replay's recorder](bugs/a-record-that-lacked-a-proof.md#and-one-that-had-a-proof-too-many). The everyday profile for few cores has not been timed on two.

@@ -290,3 +290,56 @@ counterparts, and operators would need 8 to 14 Gbit/s to each other, day and nig
 
 The cheaper road is longer slots: by the same slopes today's one machine would need about 13 s a slot at today's traffic, and 42 GB. The better one is to stop rewriting every balance in
 every slot, which is not built either.
+
+## At 3edf5c63
+Unless a row says otherwise there are 40,000 traders, 120 makers that reprice in every slot, 32 assets and 500 orders in each one-second slot, and every slot is proved.
+All figures are of commit 3edf5c63, with 256-bit vectors, on virtual AMD EPYC machines of family 25. Each row is one run on a new seed. Waits are in milliseconds.
+
+### On separate machines
+Each node had 8 cores, each validator 2 and each relay 4, and the clients three machines of 4. Their links were tunnels, which use some of a node's cores, and their hosts were shared.
+
+    scripts/machines.py ssh --hosts HOST,HOST,... --dir /var/tmp/run --out results --set-clock --replay "--stock 24" \
+        --workload "--traders 40000 --rate 500 --reprice 1 --slots 150 --seed $RANDOM"
+
+| round trip, and conditions | slots | median | slowest 1% | its target | refused | slowest 1% of proofs | the most of any node: cores, MB/s out, GB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| 2 ms | 150 | 379 | **696** | 500 | 0 | 6.0 s | 3.5, 131, 11.0 |
+| 20 ms | 300 | 864 | **1,475** | 900 | 0 | 6.7 s | 3.5, 143, 12.5 |
+| 40 ms | 50 | 2,144 | for ever | 1,500 | 3 | 9.5 s | 3.0, 110, 11.2 |
+| 10 ms, and 1% loss | 70 | 620 | 847 | | 0 | 3.4 s | 3.4, 136, 8.4 |
+| 2 ms, and one node 40 ms late | 50 | 416 | 517 | | 0 | 2.6 s | 3.3, 128, 6.4 |
+| 2 ms, `--faults two-down` | 80 | 494 | **3,940** | 1,000 | 0 | 10.0 s | 4.5, 148, 14.2 |
+| 2 ms, and 1,500 orders | 40 | 1,770 | for ever | 1,000 | 7 | 22.4 s | 4.9, 163, 18.3 |
+| 2 ms, and 100,000 traders | 40 | 947 | for ever | 1,000 | 4 | 19.8 s | 4.7, 178, 19.1 |
+
+The runs that refused no slot pass `check.py`, `check_faults.py` and `audit`. A node misses its targets of 2.5 cores, 100 MB/s and 6 GB, and the proofs theirs of 3 s.
+**`genesis` allows the larger venues above, but on such machines they need longer slots, and so do operators who are 40 ms apart.**
+Give a node 8 cores and 32 GB. With a connection for each trader, a relay needs a core for each 1,000. The network page has the links.
+
+### On one 32-core machine
+
+    scripts/workload.py --out /dev/shm/W --traders 40000 --rate 250 --reprice 1 --slots 100 --seed $RANDOM
+    target/release/quillmark replay /dev/shm/W --record /dev/shm/R --dir /dev/shm/D --stock 12
+    target/release/quillmark audit /dev/shm/R && scripts/check.py /dev/shm/W /dev/shm/R
+
+| orders | median | slowest 1% | refused, of 100 | slowest 1% of proofs | the most of any node: cores, MB/s out, GB |
+| ---: | ---: | ---: | ---: | ---: | --- |
+| 250 | 515 | **601** | 0 | 3.9 s | 3.8, 106, 5.8 |
+| 250 | 487 | **559** | 0 | 3.1 s | 3.6, 106, 5.3 |
+| 250 | 560 | **676** | 0 | 4.9 s | 3.9, 106, 6.2 |
+| 500 | 3,626 | for ever | 17 | 17.7 s | 4.1, 117, 13.7 |
+
+### Where the time goes
+These are medians from the trace of the first two runs, so they do not add up exactly.
+
+| | 2 ms | 20 ms | its floor |
+| --- | ---: | ---: | --- |
+| from the close to the run | 22 | 58 | |
+| the run's computing | 192 | 215 | |
+| its waiting for peers | 106 | 464 | 34 hops, which are 34 and 340 ms. It also sends 63 MB |
+| from its end to the trader | 54 | 118 | |
+
+A slot's jobs are modelled at 1.6 core-seconds a node on a faster processor, and the proofs' kernels are within a factor of two of their floors. A slot's proofs are 9.5 MB.
+
+**From a call to its fill** a trader also waits half a slot for the next packet, on average, and then its lead. On a small venue on loopback `scripts/call_to_fill.py` measured a median of 837 ms in all, with a slightly earlier program.
+At full size and 2 ms the lead was 210 ms, which makes about 1,100 by reckoning. No run above missed a packet.

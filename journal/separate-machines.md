@@ -10,8 +10,8 @@ One 32-core machine is full at 250 orders a slot, so its waits say more about cr
 
 The smallest set that answers them is seven machines of 8 cores, and nine smaller ones for the validators, the relays and the clients.
 
-## The runs before the last
-[The manual](../docs/performance.md) has those of 3edf5c63, which were on slower processors than these, and on quieter hosts. Each group below had its own machines, so groups cannot be compared closely. The first two were Zen 5, and we did not look at the others.
+## The runs before 3edf5c63
+[Another entry](earlier-figures.md#at-3edf5c63) has those of 3edf5c63, which were on slower processors than these, and on quieter hosts. Each group below had its own machines, so groups cannot be compared closely. The first two were Zen 5, and we did not look at the others.
 Hosts took up to a fifth of some nodes' time. All builds were for AVX2, with a stock of 24 unless it says otherwise.
 
 | build | conditions | slots | median | slowest 1% | refused | cores, MB/s, GB | a run's computing and waiting |
@@ -82,3 +82,21 @@ From h on, builds are for AVX-512, and also have the two arenas, the newest tape
 
 In a and f the traders missed 2,952 packets of 3.2 million, and in j one slot's. We did not look into that.
 [What they showed](runs-and-background-work.md#what-the-slow-slots-waited-for) is with the design.
+
+## With everything merged
+[The manual](../docs/performance.md) has the later runs of this set of machines. These are the others. All builds were for AVX2, on Zen 5, with a stock of 24 unless it says otherwise. The first three were on other machines.
+
+| build | conditions | slots | median | slowest 1% | refused | proofs | cores, MB/s, GB | stock |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | --- | --- |
+| 3edf5c63 | `two-down`, and a host that withheld 334 s from one node | 80 | 3,478 | for ever | 24 | 28 s | 2.9, 100, 12.5 | |
+| | 2 ms, under `perf` for 14 s | 90 | 400 | 489 | 0 | 2.1 s | 3.1, 129, 5.5 | |
+| | 1,500 orders | 35 | 3,181 | for ever | 11 | 28 s | 4.1, 132, 17.4 | |
+| ef4c14a5 | 40 ms | 80 | 1,254 | 3,717 | 0 | 11.8 s | 2.8, 133, 9.4 | none from slot 65 |
+| | 40 ms, a stock of 16 | 30 | 1,209 | 1,560 | 0 | 6.2 s | 2.9, 135, 9.1 | 15 to 9 |
+| c2f1eec9 | 40 ms | 110 | 1,226 | 1,609 | 0 | 6.6 s | 3.3, 145, 12.1 | 8 to 20, and level |
+
+- **So on the same kind of processor, a healthy slot at 2 ms gained little:** 400 to about 370 in the median, and 3.1 cores to 2.7. The run's computing fell from 170 ms to 116, and its waiting rose from 133 to 160, as the wire now binds. The gains are under faults, at a distance, and at larger sizes.
+- **At 40 ms every making spent its three slots of waiting,** with no fault. All were then overdue, more were opened beside them, and crews of five followed. c2f1eec9 stretched the allowance on the ledger, which let two draggers exhaust slow machines in the simulator. 307b216e has each node stretch its own.
+- At 40 ms only the first three slots of 110 took over 1,500 ms. We guess that new connections' windows are still growing, and did not look.
+- **A peak of 4,096 at the 1,900 ms that `genesis` names ran two nodes out of their 32 GB,** from about slot 17, as proofs and makings piled up. `WORK_PER_MS` is 3,400. It held at about 2,480 (2,600 ms), and only just at 2,770 (1,500 orders, whose stock was falling at the end).
+  100,000 traders, at 2,390, failed while a host withheld 249 s from one node. So the figure should be about 2,300, and that change is not made.
