@@ -116,3 +116,8 @@ In turn with cdf23398, on new seeds, on one machine of family 25 with AVX2, for 
 | cdf23398 | 11101 | 963 | 1,269 | 8.7 s | 4.0, 98, 8.3 | 15 s |
 | **3edf5c63** | 27371 | 560 | **676** | 4.9 s | 3.9, 106, 6.2 | 2 s |
 | 3edf5c63, with 500 orders | 1794 | 3,626 | 17 refused | 17.7 s | 4.1, 117, 13.7 | 2 s |
+
+## 300 slots at 500 orders
+3edf5c63 and 307b216e ran in turn, three times each, on a quiet machine. [The manual](../docs/performance.md) has the newer one's waits, over 300 slots with a stock of 24, which we never saw under 19.
+The older had 30 slots and a stock of 12. Its medians were 1,694, 676 and 728 ms. It refused three slots in the first run, and its slowest 1% waited 1,720 and 3,576 in the others.
+We gave `check.py` a minute, which is too little for 300 slots, so those records have only `audit`'s verdict.
