@@ -2,15 +2,14 @@
 //!
 //! Every point sends every node a batch, even an empty one. So a relay's traffic depends only on who is connected.
 
-use std::time::Duration;
-
 use qm_market::Slot;
-use qm_primitives::{ClockStep, FULL_CREW, MODULUS, NODES, NodeId, Time};
+use qm_primitives::{ClockStep, MODULUS, NodeId, Time};
 use qm_protocol::{
-    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peak, Peer, QuotePacket, Schedule, Step, TableLayout,
+    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, Schedule, Step, TableLayout,
 };
 
 use crate::Out;
+use crate::transits::Transits;
 
 /// The packets of the slot that is being forwarded, and of the one after, for senders whose clocks are fast.
 pub(crate) struct Intake {
@@ -20,8 +19,7 @@ pub(crate) struct Intake {
     /// How many of the slot's forwarding points have passed.
     forwarded: usize,
     trays: [Tray; 2],
-    /// How long each node says that batches take to reach it, by its own clock.
-    transits: [Peak; NODES],
+    pub transits: Transits,
 }
 
 struct Tray {
@@ -67,22 +65,11 @@ impl Intake {
         Ok(tray)
     }
 
-    pub fn note_transit(&mut self, node: NodeId, transit: Duration) {
-        self.transits[node.index()].note(transit.min(self.schedule.slot_length() / 2));
-    }
-
-    /// Only a node's own words make its transit fade, so one that is gone would keep the leads long.
-    pub fn forget_transit(&mut self, node: NodeId) {
-        self.transits[node.index()] = Peak::default();
-    }
-
     /// How many microseconds a packet that comes now is ahead of the last point from which it would be in the nodes' tables
-    /// when they send those ahead. The slowest two may be lying, so they get only a tenth of a slot.
+    /// when they send those ahead.
     pub fn margin(&self, now: Time, slot: Slot) -> Option<i32> {
         (slot.0.abs_diff(self.slot.0) <= 1).then_some(())?;
-        let (mut transits, points) = (self.transits, self.schedule.forward_times(slot));
-        transits.sort();
-        let transit = transits[NODES - 1].0.min(self.schedule.slot_length() / 10).max(transits[FULL_CREW - 1].0);
+        let (transit, points) = (self.transits.allowed(self.schedule.slot_length()), self.schedule.forward_times(slot));
         let aim = points.into_iter().rfind(|&point| point + transit <= self.schedule.table_time(slot));
         ClockStep::between(now, aim.unwrap_or(points[0])).0.try_into().ok()
     }
@@ -148,6 +135,10 @@ impl Intake {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use qm_primitives::NODES;
+
     use super::*;
 
     #[test]
@@ -155,7 +146,9 @@ mod tests {
         let (schedule, slot) = (Schedule::new(Time(10_000_000), 1000), Slot(0));
         let aim_ms = |transits_ms: [u64; NODES]| {
             let mut intake = Intake::new(schedule, TableLayout::default(), schedule.send_time(slot));
-            NodeId::all().zip(transits_ms).for_each(|(node, ms)| intake.note_transit(node, Duration::from_millis(ms)));
+            for (node, ms) in (0..2).flat_map(|_| NodeId::all().zip(transits_ms)) {
+                intake.transits.note(node, Duration::from_millis(ms));
+            }
             intake.margin(schedule.close(slot), slot).unwrap() / 1000
         };
         let transits = [[1; NODES], [60; NODES], [1, 1, 1, 1, 1, 900, 900], [1, 1, 1, 1, 200, 900, 900]];

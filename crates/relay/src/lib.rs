@@ -20,6 +20,7 @@ mod reading;
 mod relay;
 mod serving;
 mod signatures;
+mod transits;
 
 pub use mandates::Mandates;
 pub use relay::Relay;

@@ -202,7 +202,7 @@ impl Core for Relay {
             Event::Connected { peer: Peer::Node(node), .. } => self.linked.insert(node),
             Event::Disconnected(Peer::Node(node)) => {
                 self.linked.remove(node);
-                self.intake.iter_mut().for_each(|intake| intake.forget_transit(node));
+                self.intake.iter_mut().for_each(|intake| intake.transits.forget(node));
             }
             Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
             Event::Disconnected(Peer::Guest(link)) => self.guests.disconnect(link),
