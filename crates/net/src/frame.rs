@@ -1,5 +1,5 @@
 //! The format on the wire: a length of four bytes, little-endian, and one message in Borsh. A length of zero is a
-//! heartbeat.
+//! heartbeat. Between servers a frame may also be [padding](crate::warming).
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +11,8 @@ pub(crate) const PREFIX: usize = 4;
 pub(crate) const HEARTBEAT: [u8; PREFIX] = [0; PREFIX];
 /// How many of a message's bytes say what kind it is.
 pub(crate) const KIND_BYTES: usize = 2;
+/// Padding starts with this, and no message does.
+pub(crate) const PADDING: [u8; KIND_BYTES] = [0xfe, 0];
 /// The shortest bulletin takes so many times its length in memory, and nothing takes more.
 const SWELLING: usize = 24;
 
@@ -52,6 +54,12 @@ pub(crate) fn encode(message: &Message) -> io::Result<Frame> {
     let length = u32::try_from(bytes.len() - PREFIX).map_err(io::Error::other)?;
     bytes[..PREFIX].copy_from_slice(&length.to_le_bytes());
     Ok(Arc::new(bytes))
+}
+
+pub(crate) fn padding(length: usize) -> Frame {
+    let mut bytes = [&(length as u32).to_le_bytes()[..], &PADDING].concat();
+    bytes.resize(PREFIX + length, 0);
+    Arc::new(bytes)
 }
 
 pub(crate) async fn read_length(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<usize, LinkError> {

@@ -36,6 +36,7 @@ mod threads;
 mod tls;
 mod traces;
 mod uncached;
+mod warming;
 
 pub use cable::Cable;
 pub use disk::{FolderDisk, make_private_file, make_private_folder, write_atomically, write_privately};

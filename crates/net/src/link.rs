@@ -19,9 +19,10 @@ use tracing::warn;
 
 use crate::budget::{Allowance, Holding};
 use crate::congestion::{self, Bursts};
-use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PREFIX};
+use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PADDING, PREFIX};
 use crate::links::Links;
 use crate::tls::Stream;
+use crate::warming::Warming;
 
 const SERVER_BEAT: Duration = Duration::from_millis(250);
 /// A relay has tens of thousands of clients to beat to.
@@ -90,6 +91,7 @@ pub(crate) struct Link {
     pub urgent: Outbox,
     pub bulk: Option<Outbox>,
     pub pulse: Pulse,
+    pub warming: Warming,
     pub ended: CancellationToken,
 }
 
@@ -153,10 +155,20 @@ impl Link {
         }
         if lane == Lane::Urgent && self.bulk.is_some() && self.holding.is_none() {
             tokio::spawn(self.ended.clone().run_until_cancelled_owned(self.clone().keep_fresh(Bursts::on(socket))));
+            if self.dialled_here {
+                self.pad(&links);
+            }
         } else {
             congestion::choose(socket);
         }
         self.move_frames(&links, lane, stream, drain).await;
+    }
+
+    /// Takes this end's next turn at [warming](crate::warming) the urgent lane.
+    fn pad(&self, links: &Links) {
+        if let Some(length) = self.warming.take_turn() {
+            links.push(self, Lane::Urgent, &frame::padding(length), None);
+        }
     }
 
     /// A lane with a backlog carries a steady flow, which BBR is left to pace.
@@ -210,6 +222,11 @@ impl Link {
             }
             let mut bytes = Vec::new();
             frame::read_more(&mut stream, &mut bytes, length.min(KIND_BYTES), heard).await?;
+            if self.bulk.is_some() && bytes == PADDING {
+                frame::skip(&mut stream, length - bytes.len(), heard).await?;
+                self.pad(links);
+                continue;
+            }
             let kind = frame::kind(&bytes)?;
             if length > links.admission.longest(self.peer, kind) {
                 // The link stays. A node whose seat has just changed hands is a guest here, and does not yet know it.

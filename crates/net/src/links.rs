@@ -26,6 +26,7 @@ use crate::link::{Drain, Lane, Link, Pulse, Ticket, queue};
 use crate::pass::{Pass, PassKey};
 use crate::threads::{CallersThreads, Threads};
 use crate::tls::{Stream, Tls};
+use crate::warming::Warming;
 use crate::{Bounds, Cable, Meter, Settings};
 
 /// A listed peer's connection has at most this many messages waiting for the core.
@@ -57,6 +58,7 @@ pub(crate) struct Links {
     pub admission: Admission,
     pub budget: Arc<Budget>,
     pub bounds: Bounds,
+    burst_bytes: usize,
     identity: SigningKey,
     has_passes: bool,
     /// For the guests that are connected, and for as many that the core has yet to hear have gone.
@@ -108,6 +110,7 @@ impl Links {
         Ok(Arc::new(Self {
             key: settings.identity.public(),
             venue: settings.venue,
+            burst_bytes: settings.burst_bytes,
             is_server: settings.listen.is_some(),
             has_passes: settings.listen.is_some() || settings.is_listed,
             via: settings.via,
@@ -164,7 +167,7 @@ impl Links {
         }
     }
 
-    fn push(&self, link: &Link, lane: Lane, frame: &Frame, under: Option<(Slot, usize)>) {
+    pub fn push(&self, link: &Link, lane: Lane, frame: &Frame, under: Option<(Slot, usize)>) {
         match link.push(lane, frame) {
             Ok(()) => self.meter.sent(under, frame.len()),
             Err(error) => self.end(link, &error),
@@ -300,6 +303,7 @@ impl Links {
             urgent,
             bulk,
             pulse,
+            warming: Warming::new(if two_lanes && name.is_some() { self.burst_bytes } else { 0 }),
             ended,
         });
         if let Some(drain) = bulk_drain {

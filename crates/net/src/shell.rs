@@ -92,6 +92,8 @@ pub struct Settings {
     pub admission: Admission,
     /// Its limits.
     pub bounds: Bounds,
+    /// The bursts that a new link to a listed server is made ready for.
+    pub burst_bytes: usize,
     /// Keep a clone to cut the process off.
     pub cable: Cable,
     /// Keep a clone to read its counters.
@@ -101,7 +103,8 @@ pub struct Settings {
 impl Settings {
     /// A process that only makes calls.
     pub fn new(identity: SigningKey, venue: &Venue, role: Recipient) -> Self {
-        Self { admission: Admission::new(venue, role), ..Self::taking_everything(identity, venue.id) }
+        let burst_bytes = venue.table_layout().paging().total_bytes;
+        Self { admission: Admission::new(venue, role), burst_bytes, ..Self::taking_everything(identity, venue.id) }
     }
 
     /// The same with no role, for a test of the links themselves.
@@ -114,6 +117,7 @@ impl Settings {
             via: BTreeMap::new(),
             admission: Admission::EVERYTHING,
             bounds: Bounds::default(),
+            burst_bytes: 0,
             cable: Cable::default(),
             meter: Meter::default(),
         }

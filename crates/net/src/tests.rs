@@ -401,3 +401,20 @@ async fn clients_that_share_threads_each_have_their_own_link_and_stop_alone() {
     act(&server, Action::Send(vec![second], small(5))).await;
     assert_eq!(message(&mut other).await, small(5));
 }
+
+#[tokio::test]
+async fn two_servers_pad_a_new_link_in_turn_and_their_cores_hear_nothing_of_it() {
+    let mut parties = [1, 2].map(Party::new);
+    parties.iter_mut().for_each(|party| party.settings.burst_bytes = 40_000);
+    let [a, b] = &parties;
+    let mut shells = [a.start(&[(b, true)]), b.start(&[(a, false)])];
+    assert_eq!([connected(&mut shells[0]).await, connected(&mut shells[1]).await], [b.peer, a.peer]);
+    let padded = async {
+        while parties.iter().any(|party| party.settings.meter.sent_bytes() < (8 + 16 + 32) << 10) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), padded).await.unwrap();
+    act(&shells[0], Action::Send(vec![b.peer], Message::Transit(7))).await;
+    assert!(matches!(message(&mut shells[1]).await, Message::Transit(7)));
+}
