@@ -25,6 +25,7 @@ impl Auditor {
         match source.next(self.ledger.height() + 1)? {
             Next::Block(block) => self.apply(&block, source)?,
             Next::Checkpoint(checkpoint) => {
+                self.finish_checks(0, source)?;
                 let known = self.halt;
                 self.jump(&checkpoint)?;
                 if let Some(halt) = self.halt.filter(|&halt| Some(halt) != known) {

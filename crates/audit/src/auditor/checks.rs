@@ -8,7 +8,6 @@ use std::time::Duration;
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::proof_digest;
-use rayon::prelude::*;
 
 use super::{Auditor, Event};
 use crate::{Fetched, Kind, ProofError, SlotProofs, Source};
@@ -58,7 +57,7 @@ impl Auditor {
         }
     }
 
-    /// Finishes a batch of the checks for which the source has answered, and says whether there were any.
+    /// Begins the checks for which the source has answered, and says whether any have finished.
     pub(super) fn check_next(&mut self, source: &mut dyn Source, now: Time) -> io::Result<bool> {
         // The clock may have been set back.
         self.retry_at = self.retry_at.min(now + RETRY);
@@ -67,26 +66,36 @@ impl Auditor {
             self.checks.extend(self.lacking.pop_front());
         }
         self.checks.retain(|check| self.pending.contains_key(&check.proofs.slot()));
-        // More blocks are at hand, and may fill the batch.
-        let has_more = self.is_reading_on && self.wants_blocks() && self.ledger.next_verdict() < self.range().end;
-        if has_more && self.checks.len() < self.batch {
-            return Ok(false);
-        }
         let mut answered = Vec::new();
-        for (at, check) in self.checks.iter_mut().enumerate() {
-            if at - answered.len() == AT_ONCE || at == AT_ONCE.max(self.batch) {
+        for (at, check) in self.checks.iter_mut().enumerate().take(AT_ONCE.max(self.lanes.room())) {
+            if at - answered.len() == AT_ONCE {
                 break;
             }
             check.proofs.skip(&self.verified_makings);
             answered.extend(check.fetch(source)?.then_some(at));
         }
-        let answered = answered.into_iter().take(self.batch).enumerate();
-        let batch = Vec::from_iter(answered.filter_map(|(taken, at)| self.checks.remove(at - taken)));
-        let venue = self.ledger.venue();
-        let outcomes = Vec::from_par_iter(batch.par_iter().map(|it| it.proofs.verify(venue, |digest| it.body(digest))));
-        let has_checked = !batch.is_empty();
-        batch.into_iter().zip(outcomes).try_for_each(|(check, outcome)| self.finish_check(check, outcome, source))?;
-        Ok(has_checked)
+        answered.truncate(self.lanes.room().max(1));
+        // Otherwise it waits for every check, so that how far it reads does not depend on how long they take.
+        let reads_on = self.is_reading_on && self.wants_blocks() && self.ledger.next_verdict() < self.range().end;
+        let is_alone = !reads_on && answered.len() == 1 && self.lanes.is_idle();
+        for check in answered.into_iter().enumerate().filter_map(|(taken, at)| self.checks.remove(at - taken)) {
+            let venue = self.ledger.venue().clone();
+            self.lanes.begin(is_alone, move || {
+                let outcome = check.proofs.verify(&venue, |digest| check.body(digest));
+                (check, outcome)
+            });
+        }
+        self.finish_checks(if reads_on { self.lanes.room() } else { 0 }, source)
+    }
+
+    /// Finishes the checks that are done, and more until at `most` so many are under way. Says whether there were any.
+    pub(super) fn finish_checks(&mut self, most: usize, source: &mut dyn Source) -> io::Result<bool> {
+        let mut has_finished = false;
+        while let Some((check, outcome)) = self.lanes.take(most) {
+            self.finish_check(check, outcome, source)?;
+            has_finished = true;
+        }
+        Ok(has_finished)
     }
 
     fn finish_check(
@@ -96,7 +105,7 @@ impl Auditor {
         source: &mut dyn Source,
     ) -> io::Result<()> {
         let (slot, body) = (check.proofs.slot(), |digest: &Digest| check.body(digest));
-        // A batch may hold two checks of one result, and the first may have finished with it.
+        // Two checks of one result may have been under way, and the first may have finished with it.
         if !self.pending.contains_key(&slot) {
             return Ok(());
         }
@@ -181,9 +190,11 @@ impl Auditor {
             }
         }
         if digests.iter().all(|digest| bodies.contains_key(digest)) {
-            let again =
+            self.finish_checks(0, source)?;
+            let mut again =
                 Self::resume(self.ledger.venue().clone(), self.scope, self.report.clone(), self.place.as_deref())?;
             let shelf = Shelf { found: Some((slot, bodies)), left_at: self.ledger.height(), ..Shelf::default() };
+            std::mem::swap(&mut again.lanes, &mut self.lanes);
             *self = Self { shelf, events: self.take_events(), ..again };
         }
         Ok(())

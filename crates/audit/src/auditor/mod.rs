@@ -14,6 +14,7 @@
 mod ahead;
 mod blocks;
 mod checks;
+mod lanes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -25,11 +26,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_mpc::JobId;
-use qm_primitives::Time;
+use qm_primitives::{Time, sharing_checks};
 use qm_protocol::{Certificate, Halt, Refusal, Slashing, Snapshot, Venue};
 
 use self::ahead::Ahead;
 use self::checks::{Check, Shelf};
+use self::lanes::Lanes;
 use crate::{Acceptance, Clerk, Dossier, Finding, Kind, ProofError, Report, Source, Viewer};
 
 /// No block is read while this many results wait to be checked.
@@ -104,8 +106,8 @@ pub struct Auditor {
     ahead: Ahead,
     pending: BTreeMap<Slot, Pending>,
     checks: VecDeque<Check>,
-    /// How many of them it verifies side by side.
-    batch: usize,
+    /// The checks whose proofs are being verified.
+    lanes: Lanes<(Check, Result<(), ProofError>)>,
     /// Whether its last step read a block.
     is_reading_on: bool,
     /// The checks for which a proof was missing.
@@ -171,7 +173,7 @@ impl Auditor {
             ahead: Ahead::NotBegun,
             pending: BTreeMap::new(),
             checks: VecDeque::new(),
-            batch: 1,
+            lanes: Lanes::new(0),
             is_reading_on: false,
             lacking: VecDeque::new(),
             retry_at: Time::default(),
@@ -239,10 +241,11 @@ impl Auditor {
         self.scope.as_of = Some(as_of);
     }
 
-    /// Has it gather results while it is behind its source, and verify one on each thread. One proof alone keeps only a few
-    /// threads busy.
+    /// Has it verify a result on each thread, and read on meanwhile, whenever it is behind its source.
     pub fn use_every_thread(&mut self) {
-        self.batch = rayon::current_num_threads().min(READ_AHEAD);
+        if self.lanes.room() == 0 {
+            self.lanes = Lanes::new(rayon::current_num_threads());
+        }
     }
 
     /// Reads a block and checks results, if the source has them at hand. An error is the source's, which cannot be read
@@ -250,11 +253,14 @@ impl Auditor {
     pub fn step(&mut self, source: &mut dyn Source, now: Time) -> io::Result<Step> {
         self.ask_for_shelved(source, now)?;
         let has_checked = self.check_next(source, now)?;
-        let has_read = self.wants_blocks() && self.checks.len() < READ_AHEAD && self.read_next(source)?;
+        // A source may have checked the same certificate, on this thread, to know that it has the block.
+        let may_read = self.wants_blocks() && self.checks.len() < READ_AHEAD;
+        let read = if may_read { sharing_checks(|| self.read_next(source)) } else { Ok(false) };
+        let has_read = read.or_else(|error| self.finish_checks(0, source).and(Err(error)))?;
         self.is_reading_on = has_read;
         self.report_overdue();
         self.move_place();
-        if !self.wants_blocks() && self.checks.is_empty() {
+        if !self.wants_blocks() && self.checks.is_empty() && self.lanes.is_idle() {
             if self.wants_later_headers() {
                 return self.look_for_halt(source);
             }

@@ -59,6 +59,7 @@ async fn wait_for(folder: &AuditFolder) -> Result<Tenancy> {
 }
 
 fn run(mut auditor: Auditor, mut source: BoxedSource, mut tenancy: Option<Tenancy>, gauges: &Gauges) -> Result<()> {
+    auditor.use_every_thread();
     loop {
         let step = auditor.step(&mut *source, Time::now());
         let events = auditor.take_events();
