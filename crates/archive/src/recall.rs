@@ -3,6 +3,8 @@
 //! The ledger has every packet, outcome and nonce, and a proof has the fingerprints. A block may also hold transactions
 //! that the ledger skipped, so each piece is taken only if it matches a root in a bulletin, or the committee's keys.
 //! No ledger is run. The client checks it all again.
+//!
+//! A few segments are read at a time, and each slot that is under way takes its pieces from them on a thread of its own.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,16 +13,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qm_market::Slot;
-use qm_mpc::{Collector, Purpose};
+use qm_market::{Account, Slot};
+use qm_mpc::{Collector, PairKeys, Purpose};
 use qm_primitives::{Digest, Pages, Signed, Words};
+use qm_proof::Fingerprint;
+use qm_protocol::{Block, RECALL_BYTES, ToClient, Transaction, Venue, Verdict, outcome_pages};
 use qm_protocol::{Bulletin, Certificate, Epoch, FinalBlock, Notice, Openings, RECALL_SLOTS, Recall, Says, Subject};
-use qm_protocol::{RECALL_BYTES, ToClient, Transaction, Venue, Verdict, outcome_pages};
 use qm_record::Record;
+use rayon::prelude::*;
 
 /// No more slots are begun once this much has been read for one answer, and none is waited for after twice as much.
-const READ_BYTES: usize = 256 << 20;
-const CACHE_BYTES: usize = 512 << 20;
+/// It is enough for [`RECALL_SLOTS`] at 40,000 traders.
+const READ_BYTES: usize = 640 << 20;
+/// Room for two such answers, as a client fills a gap from both ends.
+const CACHE_BYTES: usize = 2304 << 20;
+const SEGMENTS_AT_ONCE: usize = 8;
 /// A result that is still unproved after so many backlogs of later results, or in a venue that has halted, is given out
 /// without its fingerprints. Time would not do, as no proof can come during an outage.
 const PROOF_PATIENCE_BACKLOGS: u64 = 4;
@@ -78,47 +85,97 @@ pub fn recall(venue: &Venue, record: &Record, cache: &Cache, request: &Recall) -
     if !request.accounts.is_sorted_by(|a, b| a < b) {
         return Ok(Vec::new());
     }
-    let mut slots = cache.run(&request.slots);
-    if slots.is_empty() {
-        slots = Scan::new(venue, record, request.slots.clone()).run(cache)?;
+    let (mut answer, cached) = (Answer::new(venue, &request.accounts), cache.run(&request.slots));
+    if cached.is_empty() {
+        Scan::new(venue, record, request.slots.clone())?.run(cache, &mut answer)?;
     }
-    let (mut answer, mut bytes, mut epochs) = (Vec::new(), 0, BTreeSet::new());
-    for (slot, past) in slots {
-        let before = answer.len();
-        if let Some(epoch) = past.epoch.filter(|&epoch| epochs.insert(epoch)) {
-            answer.extend(record.committee(epoch)?.map(|certificate| ToClient::Certificate(Arc::new(certificate))));
+    cached.iter().for_each(|(slot, past)| answer.add(*slot, past));
+    answer.into_messages(record)
+}
+
+/// Some accounts' parts of each slot. They are cut as the slots come, since a whole slot is megabytes.
+struct Answer<'a> {
+    venue: &'a Venue,
+    accounts: &'a [Account],
+    slots: BTreeMap<Slot, (Option<Epoch>, Vec<ToClient>)>,
+    bytes: usize,
+}
+
+impl<'a> Answer<'a> {
+    fn new(venue: &'a Venue, accounts: &'a [Account]) -> Self {
+        Self { venue, accounts, slots: BTreeMap::new(), bytes: 0 }
+    }
+
+    /// Whether it has no room for this slot, or for any later one.
+    fn ends_before(&self, slot: Slot) -> bool {
+        self.bytes >= RECALL_BYTES && self.slots.range(slot..).next().is_none()
+    }
+
+    fn add(&mut self, slot: Slot, past: &Past) {
+        if self.ends_before(slot) {
+            return;
         }
-        // One certificate may refuse a whole run of slots.
-        let is_repeat = past.epoch.is_none() && answer.ends_with(&past.common);
-        answer.extend(past.common.iter().filter(|_| !is_repeat).cloned());
         let cut = |(subject, pages): &(_, Arc<Pages>)| {
-            ToClient::Openings(Openings::cut(venue, slot, *subject, pages, request.accounts.iter().copied()))
+            ToClient::Openings(Openings::cut(self.venue, slot, *subject, pages, self.accounts.iter().copied()))
         };
-        answer.extend(past.trees.iter().map(cut));
-        bytes += borsh::object_length(&answer[before..])?;
-        if bytes >= RECALL_BYTES {
-            break;
-        }
+        let messages = Vec::from_iter(past.common.iter().cloned().chain(past.trees.iter().map(cut)));
+        self.bytes += borsh::object_length(&messages).unwrap_or_default();
+        self.slots.insert(slot, (past.epoch, messages));
     }
-    Ok(answer)
+
+    fn into_messages(self, record: &Record) -> io::Result<Vec<ToClient>> {
+        let (mut answer, mut bytes, mut epochs) = (Vec::new(), 0, BTreeSet::new());
+        for (epoch, messages) in self.slots.into_values() {
+            let before = answer.len();
+            if let Some(epoch) = epoch.filter(|&epoch| epochs.insert(epoch)) {
+                answer.extend(record.committee(epoch)?.map(|certificate| ToClient::Certificate(Arc::new(certificate))));
+            }
+            // One certificate may refuse a whole run of slots.
+            if epoch.is_some() || !answer.ends_with(&messages) {
+                answer.extend(messages);
+            }
+            bytes += borsh::object_length(&answer[before..])?;
+            if bytes >= RECALL_BYTES {
+                break;
+            }
+        }
+        Ok(answer)
+    }
 }
 
 /// One pass over the blocks, from the seal of the first slot that is wanted.
 struct Scan<'a> {
     venue: &'a Venue,
     record: &'a Record,
+    /// The proofs that later blocks announce may still be on their way.
+    proofs_through: u64,
     /// The slots that may still be begun.
     wanted: Range<Slot>,
-    slots: BTreeMap<Slot, Gathered>,
+    begun: u64,
+    /// The height of the next block.
+    next: u64,
     keys: BTreeMap<Epoch, Option<Certificate>>,
     bytes_read: usize,
     /// How many results it has passed. A halt counts as no end of them.
     results: u64,
 }
 
+/// The slots that are under way.
+type Open = BTreeMap<Slot, Gathered>;
+
+/// A block, and what the scan knew when it came to it.
+struct Passed {
+    block: Arc<Block>,
+    certificate: Arc<Certificate>,
+    follows_hole: bool,
+    results_before: u64,
+}
+
 #[derive(Default)]
 struct Gathered {
     past: Past,
+    /// The block in which it was sealed or skipped.
+    first_height: u64,
     /// The outcomes of each result in a block so far. The verdict says which counts.
     candidates: Vec<(Digest, Words)>,
     /// How many results the scan had passed at its verdict.
@@ -127,6 +184,112 @@ struct Gathered {
     nonces: Option<Collector>,
     /// Its fingerprints are in, or never will be.
     is_proved: bool,
+    /// The record has a hole where it was settled.
+    is_lost: bool,
+}
+
+impl<'a> Scan<'a> {
+    fn new(venue: &'a Venue, record: &'a Record, wanted: Range<Slot>) -> io::Result<Self> {
+        let proofs_through = record.manifest()?.proofs_through_height;
+        let next = record.segment_of(wanted.start)?.map_or(1, |entry| entry.first);
+        let (begun, keys, bytes_read, results) = Default::default();
+        Ok(Self { venue, record, proofs_through, wanted, begun, next, keys, bytes_read, results })
+    }
+
+    fn run(mut self, cache: &Cache, answer: &mut Answer) -> io::Result<()> {
+        let (mut entries, mut open) = (self.record.segments_from(self.next)?, Open::new());
+        // A segment that cannot be read matters only if it turns out to be needed.
+        let mut unread = Ok(());
+        while !(self.wanted.is_empty() && open.is_empty()) && self.bytes_read < 2 * READ_BYTES {
+            unread?;
+            let entries = Vec::from_iter(entries.by_ref().take(SEGMENTS_AT_ONCE));
+            if entries.is_empty() {
+                break;
+            }
+            let segments = Vec::from_par_iter(entries.into_par_iter().map(|entry| self.record.segment(entry?)));
+            let mut blocks = Vec::new();
+            unread = segments.into_iter().try_for_each(|segment| -> io::Result<()> {
+                for block in segment?.blocks {
+                    blocks.extend(self.pass(block, &mut open)?);
+                }
+                Ok(())
+            });
+            Vec::from_iter(&mut open).into_par_iter().with_max_len(1).try_for_each(|(&slot, gathered)| {
+                blocks.iter().try_for_each(|passed| gathered.read(slot, passed, &self))
+            })?;
+            open.retain(|_, gathered| !gathered.is_lost);
+            for (slot, gathered) in open.extract_if(.., |_, gathered| gathered.is_whole()) {
+                answer.add(slot, &gathered.past);
+                cache.keep(slot, &Arc::new(gathered.past));
+            }
+            let has_any = !(open.is_empty() && answer.slots.is_empty());
+            if self.bytes_read >= READ_BYTES && has_any || answer.ends_before(self.wanted.start) {
+                self.wanted.end = self.wanted.start;
+            }
+        }
+
+        let patience = PROOF_PATIENCE_BACKLOGS * u64::from(self.venue.genesis.terms.backlog_slots);
+        open.retain(|_, it| it.is_settled() && it.decided.is_some_and(|before| self.results - before > patience));
+        open.iter().for_each(|(&slot, overdue)| answer.add(slot, &overdue.past));
+        Ok(())
+    }
+
+    /// Opens a slot, if it is the next that is wanted or a later one.
+    fn begin(&mut self, slot: Slot, first_height: u64, open: &mut Open) {
+        if slot >= self.wanted.start {
+            if slot < self.wanted.end {
+                open.insert(slot, Gathered { first_height, ..Gathered::default() });
+                // The start of its proof will be read too.
+                self.bytes_read += self.head_bytes();
+                self.begun += 1;
+            }
+            let is_full = self.begun >= RECALL_SLOTS;
+            self.wanted.start = if is_full { self.wanted.end } else { slot.next().min(self.wanted.end) };
+        }
+    }
+
+    /// Does the little that must be done in order of block, unless it has passed this one already.
+    fn pass(&mut self, block: FinalBlock, open: &mut Open) -> io::Result<Option<Passed>> {
+        self.bytes_read += borsh::object_length(&block)?;
+        let (height, results_before) = (block.certificate.header.height, self.results);
+        if height < self.next {
+            return Ok(None);
+        }
+        let follows_hole = std::mem::replace(&mut self.next, height + 1) < height;
+        for bulletin in &block.certificate.header.bulletins {
+            match *bulletin {
+                Bulletin::Sealed { slot, .. } => self.begin(slot, height, open),
+                Bulletin::Skipped(ref skipped) => {
+                    while !self.wanted.is_empty() && skipped.start.max(self.wanted.start) < skipped.end {
+                        self.begin(skipped.start.max(self.wanted.start), height, open);
+                    }
+                }
+                Bulletin::Verdict(slot, Verdict::Result { epoch, .. }) => {
+                    self.results = self.results.saturating_add(1);
+                    if let (true, Entry::Vacant(unknown)) = (open.contains_key(&slot), self.keys.entry(epoch)) {
+                        unknown.insert(self.record.committee(epoch)?);
+                    }
+                }
+                Bulletin::Halted(_) => self.results = u64::MAX,
+                _ => {}
+            }
+        }
+        Ok(Some(Passed { block: block.block, certificate: Arc::new(block.certificate), follows_hole, results_before }))
+    }
+
+    /// How much of a proof is its fingerprints.
+    fn head_bytes(&self) -> usize {
+        Fingerprint::head_bytes(self.venue.matching.parties())
+    }
+
+    fn keys_of(&self, epoch: Epoch) -> io::Result<&PairKeys> {
+        let mut bulletins = self.keys.get(&epoch).into_iter().flatten().flat_map(|it| &it.header.bulletins);
+        let keys = bulletins.find_map(|bulletin| match bulletin {
+            Bulletin::Committee(committee) if committee.epoch == epoch => Some(&committee.keys),
+            _ => None,
+        });
+        keys.ok_or_else(|| io::Error::other(format!("the committee of epoch {} is missing", epoch.0)))
+    }
 }
 
 impl Gathered {
@@ -137,145 +300,70 @@ impl Gathered {
     fn is_whole(&self) -> bool {
         self.is_settled() && (self.is_proved || self.past.epoch.is_none())
     }
-}
 
-impl<'a> Scan<'a> {
-    fn new(venue: &'a Venue, record: &'a Record, wanted: Range<Slot>) -> Self {
-        Self { venue, record, wanted, slots: BTreeMap::new(), keys: BTreeMap::new(), bytes_read: 0, results: 0 }
-    }
-
-    fn run(mut self, cache: &Cache) -> io::Result<Vec<(Slot, Arc<Past>)>> {
-        let proofs_through = self.record.manifest()?.proofs_through_height;
-        let mut next = self.record.segment_of(self.wanted.start)?.map_or(1, |entry| entry.first);
-        'blocks: for entry in self.record.segments_from(next)? {
-            let segment = self.record.segment(entry?)?;
-            self.bytes_read += borsh::object_length(&segment)?;
-            for block in &segment.blocks {
-                let height = block.certificate.header.height;
-                if height >= next {
-                    if height > next {
-                        self.slots.retain(|_, gathered| gathered.is_settled());
-                    }
-                    self.read(block, height <= proofs_through)?;
-                    next = height + 1;
-                }
-                if self.wanted.is_empty() && self.slots.values().all(Gathered::is_whole) {
-                    break 'blocks;
-                }
-            }
-            if self.bytes_read >= READ_BYTES && !self.slots.is_empty() {
-                self.wanted.end = self.wanted.start;
-            }
-            if self.bytes_read >= 2 * READ_BYTES {
-                break;
-            }
+    /// Takes what a block has of its slot.
+    fn read(&mut self, slot: Slot, passed: &Passed, scan: &Scan) -> io::Result<()> {
+        let Passed { block, certificate, follows_hole, results_before } = passed;
+        let height = certificate.header.height;
+        self.is_lost |= *follows_hole && height > self.first_height && !self.is_settled();
+        if height < self.first_height || self.is_lost {
+            return Ok(());
         }
-
-        let patience = PROOF_PATIENCE_BACKLOGS * u64::from(self.venue.genesis.terms.backlog_slots);
-        let mut found = Vec::new();
-        for (slot, gathered) in self.slots {
-            let is_overdue =
-                gathered.is_settled() && gathered.decided.is_some_and(|before| self.results - before > patience);
-            let (is_whole, past) = (gathered.is_whole(), Arc::new(gathered.past));
-            if is_whole {
-                cache.keep(slot, &past);
-            }
-            found.extend((is_whole || is_overdue).then_some((slot, past)));
-        }
-        Ok(found)
-    }
-
-    /// The slot's entry, which is made if it is the next that is wanted or a later one.
-    fn begin(&mut self, slot: Slot) -> Option<&mut Gathered> {
-        if slot >= self.wanted.start {
-            if slot < self.wanted.end {
-                self.slots.insert(slot, Gathered::default());
-            }
-            let is_full = self.slots.len() as u64 >= RECALL_SLOTS;
-            self.wanted.start = if is_full { self.wanted.end } else { slot.next().min(self.wanted.end) };
-        }
-        self.slots.get_mut(&slot)
-    }
-
-    fn read(&mut self, block: &FinalBlock, proofs_are_in: bool) -> io::Result<()> {
-        let (transactions, certificate) = (&block.block.transactions, Arc::new(block.certificate.clone()));
-        for transaction in transactions {
+        for transaction in &block.transactions {
             if let Transaction::Result(result) = transaction
-                && let Some(gathered) = self.slots.get_mut(&result.claim.slot)
+                && result.claim.slot == slot
             {
-                gathered.candidates.push((result.claim.outcomes, result.outcomes.clone()));
+                self.candidates.push((result.claim.outcomes, result.outcomes.clone()));
             }
         }
         for bulletin in &certificate.header.bulletins {
             match *bulletin {
-                Bulletin::Sealed { slot, packets, .. } => {
-                    if let Some(gathered) = self.begin(slot) {
-                        gathered.past.read_seal(slot, packets, transactions);
-                    }
+                Bulletin::Sealed { slot: sealed, packets, .. } if sealed == slot => {
+                    self.past.read_seal(slot, packets, &block.transactions);
                 }
-                Bulletin::Skipped(ref skipped) => {
-                    let results = self.results;
-                    for slot in (skipped.start.max(self.wanted.start).0..skipped.end.0).map(Slot) {
-                        let Some(gathered) = self.begin(slot) else { break };
-                        gathered.decided = Some(results);
-                        gathered.past.common.push(ToClient::Certificate(certificate.clone()));
-                    }
+                Bulletin::Skipped(ref skipped) if skipped.contains(&slot) => self.decide(*results_before, certificate),
+                Bulletin::Verdict(of, Verdict::Refused(_)) if of == slot => self.decide(*results_before, certificate),
+                Bulletin::Verdict(of, Verdict::Result { epoch, tape, outcomes, .. }) if of == slot => {
+                    self.decide(results_before.saturating_add(1), certificate);
+                    self.take_outcomes(outcomes);
+                    self.past.epoch = Some(epoch);
+                    self.nonces = Some(Collector::new(scan.keys_of(epoch)?, Purpose::Nonce(tape)));
                 }
-                Bulletin::Verdict(slot, ref verdict) => {
-                    self.results = self.results.saturating_add(matches!(verdict, Verdict::Result { .. }).into());
-                    self.read_verdict(slot, verdict, &certificate)?;
-                }
-                Bulletin::Halted(_) => self.results = u64::MAX,
-                Bulletin::Proved { slot, proof, ref commitments, .. } => {
-                    let Some(gathered) = self.slots.get_mut(&slot) else { continue };
-                    let proof = self.record.proof(&proof)?;
-                    self.bytes_read += proof.as_ref().map_or(0, |proof| proof.len());
-                    gathered.is_proved = proof.is_some() || proofs_are_in;
-                    if let Some(pages) = proof.and_then(|proof| qm_proof::fingerprints(&proof, commitments).ok()) {
-                        gathered.past.common.push(ToClient::Certificate(certificate.clone()));
-                        gathered.past.trees.push((Subject::Fingerprints, Arc::new(pages)));
+                Bulletin::Proved { slot: proved, proof, ref commitments, .. } if proved == slot => {
+                    let head = scan.record.proof_start(&proof, scan.head_bytes())?;
+                    self.is_proved = head.is_some() || height <= scan.proofs_through;
+                    if let Some(pages) = head.and_then(|head| qm_proof::fingerprints(&head, commitments).ok()) {
+                        self.past.common.push(ToClient::Certificate(certificate.clone()));
+                        self.past.trees.push((Subject::Fingerprints, Arc::new(pages)));
                     }
                 }
                 _ => {}
             }
         }
-        for transaction in transactions {
-            if let Transaction::Notice(Signed { body: Notice { says: Says::Release(slot, reveal), .. }, .. }) =
+        for transaction in &block.transactions {
+            if let Transaction::Notice(Signed { body: Notice { says: Says::Release(of, reveal), .. }, .. }) =
                 transaction
-                && let Some(gathered) = self.slots.get_mut(slot)
-                && let Some(collector) = &mut gathered.nonces
+                && *of == slot
+                && let Some(collector) = &mut self.nonces
                 && collector.add(reveal).is_ok()
                 && let Some(nonces) = collector.pack()
             {
-                gathered.past.common.push(ToClient::Nonces(*slot, nonces));
-                gathered.nonces = None;
+                self.past.common.push(ToClient::Nonces(slot, nonces));
+                self.nonces = None;
             }
         }
         Ok(())
     }
 
-    fn read_verdict(&mut self, slot: Slot, verdict: &Verdict, certificate: &Arc<Certificate>) -> io::Result<()> {
-        let Some(gathered) = self.slots.get_mut(&slot) else { return Ok(()) };
-        gathered.decided = Some(self.results);
-        gathered.past.common.push(ToClient::Certificate(certificate.clone()));
-        let &Verdict::Result { epoch, tape, outcomes, .. } = verdict else { return Ok(()) };
-        gathered.past.epoch = Some(epoch);
+    fn decide(&mut self, results: u64, certificate: &Arc<Certificate>) {
+        self.decided = Some(results);
+        self.past.common.push(ToClient::Certificate(certificate.clone()));
+    }
 
-        let candidates = std::mem::take(&mut gathered.candidates).into_iter().filter(|(root, _)| *root == outcomes);
-        let pages = candidates.map(|(_, words)| outcome_pages(&words)).find(|pages| pages.root() == outcomes);
-        gathered.past.trees.extend(pages.map(|pages| (Subject::Outcomes, Arc::new(pages))));
-
-        let announced = match self.keys.entry(epoch) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => unknown.insert(self.record.committee(epoch)?),
-        };
-        let keys = announced.iter().flat_map(|it| &it.header.bulletins).find_map(|bulletin| match bulletin {
-            Bulletin::Committee(committee) if committee.epoch == epoch => Some(&committee.keys),
-            _ => None,
-        });
-        let keys = keys.ok_or_else(|| io::Error::other(format!("the committee of epoch {} is missing", epoch.0)))?;
-        gathered.nonces = Some(Collector::new(keys, Purpose::Nonce(tape)));
-        Ok(())
+    fn take_outcomes(&mut self, root: Digest) {
+        let candidates = std::mem::take(&mut self.candidates).into_iter().filter(|(claimed, _)| *claimed == root);
+        let pages = candidates.map(|(_, words)| outcome_pages(&words)).find(|pages| pages.root() == root);
+        self.past.trees.extend(pages.map(|pages| (Subject::Outcomes, Arc::new(pages))));
     }
 }
 

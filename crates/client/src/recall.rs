@@ -12,8 +12,10 @@
 //! **What it asks for, and when, does not depend on any order.** It asks for every slot that it lacks, for all its
 //! accounts, at the send point. A worker checks each answer without unmasking anything, and the outcomes are read at the
 //! next draft time, well clear of the freeze. An archive can only withhold, so the client asks them in turn.
+//!
+//! It asks for more of a gap while earlier answers are checked. One answer is read in each slot, and that sets the pace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -39,6 +41,8 @@ const REST_SLOTS: u32 = 30;
 /// as it can expect in the time of so many.
 const FIRST_SLOTS: u64 = 2 * CATCH_UP_SLOTS;
 const EXPECTED_WITHIN_SLOTS: u64 = 6;
+/// It asks for no gap while it has this many answers that it has not read.
+const MAX_UNREAD: usize = 3;
 /// No true answer has more.
 const MAX_MESSAGES: usize = 12 * RECALL_SLOTS as usize;
 
@@ -60,10 +64,12 @@ pub(crate) struct Recalling {
     /// How many requests it has made, and how many since one last brought anything.
     turn: usize,
     fruitless: usize,
-    /// It makes no request before this, or while an answer is being checked or waits to be read.
+    /// It makes no request before this, unless an answer comes.
     ask_at: Time,
-    checking: usize,
-    checked: Vec<(ArchiveId, Vec<Past>)>,
+    /// What was asked for, for each answer that is being checked. Oldest first.
+    checking: VecDeque<Range<Slot>>,
+    /// The answers that wait to be read.
+    checked: VecDeque<(Range<Slot>, ArchiveId, Vec<Past>)>,
 }
 
 /// An archive's answer, on its way to the client's worker or back from it.
@@ -107,24 +113,32 @@ impl Recalling {
     /// Passes an answer to the worker, if one was due.
     pub fn hear(&mut self, archive: ArchiveId, answer: Vec<ToClient>, out: &mut Out) {
         if let Some((slots, _)) = self.links.get_mut(&archive).and_then(Option::take) {
-            self.checking += 1;
+            self.checking.push_back(slots.clone());
+            self.ask_at = Time(0);
             out.push(Action::Tell(CHECKER, Note::Recall(RecallWork(Work::Check(archive, slots, answer)))));
         }
     }
 
     pub fn take_checked(&mut self, RecallWork(work): RecallWork, out: &mut Out) {
         let Work::Checked(archive, checked) = work else { return };
-        (self.checking, self.ask_at) = (self.checking - 1, Time(0));
+        let Some(asked) = self.checking.pop_front() else { return };
         match checked {
-            Ok(past) => self.checked.push((archive, past)),
+            Ok(past) => self.checked.push_back((asked, archive, past)),
             Err(fault) => out.push(report(Report::Trouble(Trouble::Archive { archive, fault }))),
         }
     }
 
-    /// The gaps, less what this archive has denied.
+    /// The slots that each unread answer should have.
+    fn unread(&self) -> impl Iterator<Item = Range<Slot>> {
+        let asked = self.checking.iter().chain(self.checked.iter().map(|(asked, ..)| asked));
+        asked.map(|asked| asked.start..asked.end.min(Slot(asked.start.0 + RECALL_SLOTS)))
+    }
+
+    /// The gaps, less what this archive has denied, and what is about to be read.
     fn wanted_of(&self, archive: ArchiveId) -> Gaps {
         let mut wanted = self.gaps.clone();
         self.denied.get(&archive).into_iter().flat_map(Gaps::ranges).for_each(|slots| _ = wanted.remove(slots));
+        self.unread().for_each(|slots| _ = wanted.remove(&slots));
         wanted
     }
 
@@ -187,7 +201,9 @@ impl Client {
             |asked: &Option<(_, Time)>| asked.as_ref().is_none_or(|(_, at)| *at + terms.span(ANSWER_SLOTS) < now);
         let mut free = Vec::from_iter(recalling.links.iter().filter(|(_, asked)| is_free(asked)).map(|(&id, _)| id));
         free.retain(|&archive| is_behind || recalling.wanted_of(archive).count() > 0);
-        if free.is_empty() || now < recalling.ask_at || recalling.checking > 0 || !recalling.checked.is_empty() {
+        // Which slots are next is known only once all has been read.
+        let is_busy = recalling.unread().count() >= if is_behind { 1 } else { MAX_UNREAD };
+        if free.is_empty() || now < recalling.ask_at || is_busy {
             return;
         }
         // A relay that only claims to lack the next slot must not keep the gaps from their turn.
@@ -210,16 +226,16 @@ impl Client {
         out.push(Action::Send(vec![Peer::Archive(archive)], Message::ToArchive(ToArchive::Recall(request))));
     }
 
-    /// Reads and reports the answers that have been checked.
+    /// Reads and reports the oldest answer that has been checked. More at once might last until the freeze.
     pub(crate) fn read_recalled(&mut self, now: Time, out: &mut Out) {
+        let Some((_, archive, answer)) = self.recalling.checked.pop_front() else { return };
         let (mut batch, lacked) = (Recovered::default(), (self.next, self.recalling.gaps.count()));
         let flush = |batch: &mut Recovered, out: &mut Out| {
             if !batch.slots.is_empty() || !batch.void.is_empty() {
                 out.push(report(Report::Recovered(Arc::new(std::mem::take(batch)))));
             }
         };
-        let answers = std::mem::take(&mut self.recalling.checked).into_iter();
-        for (archive, past) in answers.flat_map(|(archive, all)| all.into_iter().map(move |past| (archive, past))) {
+        for past in answer {
             match past {
                 Past::Outage(slots) => {
                     batch.void.extend(self.recalling.gaps.remove(&slots));

@@ -276,6 +276,11 @@ impl Record {
         Ok(self.store.get(&proof_name(digest))?.map(Arc::new))
     }
 
+    /// Up to so many of its first bytes.
+    pub fn proof_start(&self, digest: &Digest, bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        self.store.get_start(&proof_name(digest), bytes as u64)
+    }
+
     /// Whether anything is filed as the proof with this hash.
     pub fn has_proof(&self, digest: &Digest) -> io::Result<bool> {
         self.store.has(&proof_name(digest))

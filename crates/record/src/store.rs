@@ -56,6 +56,18 @@ impl Store {
         if_found(self.run(name, |store, path| async move { Ok(store.get(&path).await?.bytes().await?.into()) }))
     }
 
+    /// Up to so many of an object's first bytes.
+    pub fn get_start(&self, name: &str, bytes: u64) -> io::Result<Option<Vec<u8>>> {
+        if_found(self.run(name, |store, path| async move {
+            match store.get_range(&path, 0..bytes).await {
+                Err(error @ object_store::Error::NotFound { .. }) => Err(error),
+                // An empty object has no range.
+                Err(_) if store.head(&path).await?.size == 0 => Ok(Vec::new()),
+                start => Ok(start?.into()),
+            }
+        }))
+    }
+
     pub fn has(&self, name: &str) -> io::Result<bool> {
         Ok(if_found(self.run(name, |store, path| async move { store.head(&path).await }))?.is_some())
     }
@@ -105,6 +117,16 @@ fn if_found<T>(answer: io::Result<T>) -> io::Result<Option<T>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_objects_start_is_read_however_short_the_object_is() {
+        let store = Store::in_memory();
+        for (whole, start) in [(&b"abcdef"[..], &b"abcd"[..]), (b"ab", b"ab"), (b"", b"")] {
+            store.put("object", whole.into()).unwrap();
+            assert_eq!(store.get_start("object", 4).unwrap().unwrap(), start);
+        }
+        assert_eq!(store.get_start("absent", 4).unwrap(), None);
+    }
 
     #[test]
     fn a_plain_endpoint_is_refused_with_the_setting_that_allows_it() {
