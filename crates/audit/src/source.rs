@@ -18,6 +18,11 @@ pub trait Source {
     /// The proof with this hash.
     fn proof(&mut self, digest: &Digest) -> io::Result<Fetched>;
 
+    /// The same for one that [has expired](Self::has_expired). No running server is asked for that.
+    fn expired_proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
+        self.proof(digest)
+    }
+
     /// A checkpoint from before `slot` was sealed, if it has one that saves reading blocks.
     fn checkpoint_before(&mut self, _slot: Slot) -> io::Result<Option<Arc<Snapshot>>> {
         Ok(None)
@@ -124,6 +129,10 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
             Fetched::Missing => Ok(self.archive.proof(digest).unwrap_or(Fetched::Missing)),
             fetched => Ok(fetched),
         }
+    }
+
+    fn expired_proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
+        Ok(self.archive.proof(digest).unwrap_or(Fetched::Missing))
     }
 
     fn checkpoint_before(&mut self, slot: Slot) -> io::Result<Option<Arc<Snapshot>>> {

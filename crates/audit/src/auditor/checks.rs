@@ -67,12 +67,15 @@ impl Auditor {
         }
         self.checks.retain(|check| self.pending.contains_key(&check.proofs.slot()));
         let mut answered = Vec::new();
-        for (at, check) in self.checks.iter_mut().enumerate().take(AT_ONCE.max(self.lanes.room())) {
+        for at in 0..self.checks.len().min(AT_ONCE.max(self.lanes.room())) {
             if at - answered.len() == AT_ONCE {
                 break;
             }
-            check.proofs.skip(&self.verified_makings);
-            answered.extend(check.fetch(source)?.then_some(at));
+            // The oldest expire first, and asking may cost the source a look at its store.
+            let has_expired = self.report.verified == 0
+                && self.may_lack_proofs(self.checks[at].proofs.slot(), source).unwrap_or(false);
+            self.checks[at].proofs.skip(&self.verified_makings);
+            answered.extend(self.checks[at].fetch(source, has_expired)?.then_some(at));
         }
         answered.truncate(self.lanes.room().max(1));
         // Otherwise it waits for every check, so that how far it reads does not depend on how long they take.
@@ -109,11 +112,7 @@ impl Auditor {
         if !self.pending.contains_key(&slot) {
             return Ok(());
         }
-        let schedule = self.ledger.schedule().expect("a slot has a result");
-        let closed = schedule.set_back.steady(schedule.close(slot));
-        let proved = self.pending.get(&slot).and_then(|pending| pending.proved.as_ref());
-        let excusable = proved.filter(|_| outcome.is_err() && !self.scope.needs_every_proof);
-        let may_lack = excusable.map_or(Ok(false), |proved| source.has_expired(slot, closed, &proved.header))?;
+        let may_lack = outcome.is_err() && self.may_lack_proofs(slot, source)?;
         match outcome {
             Ok(()) => {
                 self.verified_makings.extend(check.proofs.makings());
@@ -144,6 +143,15 @@ impl Auditor {
             }
         }
         Ok(())
+    }
+
+    /// Whether a pending result's proofs have expired, and it need not have them.
+    fn may_lack_proofs(&self, slot: Slot, source: &mut dyn Source) -> io::Result<bool> {
+        let schedule = self.ledger.schedule().expect("a slot has a result");
+        let closed = schedule.set_back.steady(schedule.close(slot));
+        let proved = self.pending.get(&slot).and_then(|pending| pending.proved.as_ref());
+        let excusable = proved.filter(|_| !self.scope.needs_every_proof);
+        excusable.map_or(Ok(false), |proved| source.has_expired(slot, closed, &proved.header))
     }
 
     fn cover(&mut self, slot: Slot, proof: Option<Arc<Vec<u8>>>) {
@@ -207,10 +215,10 @@ impl Check {
     }
 
     /// Asks for the proofs that it lacks, and says whether the source has answered for all.
-    fn fetch(&mut self, source: &mut dyn Source) -> io::Result<bool> {
+    fn fetch(&mut self, source: &mut dyn Source, has_expired: bool) -> io::Result<bool> {
         let mut is_answered = true;
         for digest in Vec::from_iter(self.proofs.digests().filter(|digest| !self.bodies.contains_key(digest))) {
-            match source.proof(&digest)? {
+            match if has_expired { source.expired_proof(&digest) } else { source.proof(&digest) }? {
                 Fetched::Found(body) => _ = self.bodies.insert(digest, Some(body)),
                 Fetched::Missing => _ = self.bodies.insert(digest, None),
                 Fetched::Wait => is_answered = false,

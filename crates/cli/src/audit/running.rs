@@ -90,7 +90,14 @@ pub fn run_to_end(
             Ok(Step::Waiting) => std::thread::sleep(NAP),
             Ok(Step::Worked) => {}
         }
-        status.show(&format_args!("auditing block {height}: {verified} results verified"));
+        if auditor.report().asked.is_empty() {
+            let slot = auditor.ledger().next_verdict();
+            status.show(&format_args!(
+                "at block {height} and slot {slot}: waiting for the first slot that was asked for"
+            ));
+        } else {
+            status.show(&format_args!("auditing block {height}: {verified} results verified"));
+        }
     };
     if let Some(why) = failure {
         auditor.give_up(&why);
