@@ -26,7 +26,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_mpc::JobId;
-use qm_primitives::{Time, sharing_checks};
+use qm_primitives::Time;
 use qm_protocol::{Certificate, Halt, Refusal, Slashing, Snapshot, Venue};
 
 use self::ahead::Ahead;
@@ -253,9 +253,8 @@ impl Auditor {
     pub fn step(&mut self, source: &mut dyn Source, now: Time) -> io::Result<Step> {
         self.ask_for_shelved(source, now)?;
         let has_checked = self.check_next(source, now)?;
-        // A source may have checked the same certificate, on this thread, to know that it has the block.
         let may_read = self.wants_blocks() && self.checks.len() < READ_AHEAD;
-        let read = if may_read { sharing_checks(|| self.read_next(source)) } else { Ok(false) };
+        let read = if may_read { self.read_next(source) } else { Ok(false) };
         let has_read = read.or_else(|error| self.finish_checks(0, source).and(Err(error)))?;
         self.is_reading_on = has_read;
         self.report_overdue();

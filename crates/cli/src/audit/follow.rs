@@ -13,7 +13,7 @@ use qm_protocol::Venue;
 use tracing::{error, info, warn};
 
 use super::folder::{AuditFolder, Tenancy};
-use super::running::{BoxedSource, NAP, live_source};
+use super::running::{BoxedSource, NAP, live_source, take_step};
 use crate::gauges::Gauges;
 
 /// An outage refuses all its slots at once. Up to this many get a line each in the log.
@@ -61,7 +61,7 @@ async fn wait_for(folder: &AuditFolder) -> Result<Tenancy> {
 fn run(mut auditor: Auditor, mut source: BoxedSource, mut tenancy: Option<Tenancy>, gauges: &Gauges) -> Result<()> {
     auditor.use_every_thread();
     loop {
-        let step = auditor.step(&mut *source, Time::now());
+        let step = take_step(&mut auditor, &mut source);
         let events = auditor.take_events();
         tenancy.iter_mut().try_for_each(|tenancy| tenancy.keep(&mut auditor, &events))?;
         events.iter().for_each(|event| log(auditor.ledger().venue(), event));

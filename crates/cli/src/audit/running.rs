@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use qm_audit::{Auditor, Backed, Event, Fetched, Live, Next, RecordSource, Source, Step};
 use qm_net::{Meter, Settings, Shell};
-use qm_primitives::{Digest, SigningKey, Time};
+use qm_primitives::{Digest, SigningKey, Time, sharing_checks};
 use qm_protocol::{FalseProof, Recipient, Venue};
 use qm_record::Record;
 use tokio::sync::mpsc;
@@ -64,6 +64,11 @@ pub fn live_source(venue: &Arc<Venue>, via: Via, archive: Option<&str>, meter: &
     })
 }
 
+/// An archive's source checks a block's certificate, to know that it has the block. The auditor need not do that again.
+pub fn take_step(auditor: &mut Auditor, source: &mut BoxedSource) -> io::Result<Step> {
+    sharing_checks(|| auditor.step(&mut **source, Time::now()))
+}
+
 /// Runs an audit until its report is final. `after_step` takes its events, if they are wanted.
 pub fn run_to_end(
     auditor: &mut Auditor,
@@ -74,7 +79,7 @@ pub fn run_to_end(
     auditor.use_every_thread();
     let failure = loop {
         let (height, verified) = (auditor.height(), auditor.report().verified);
-        let step = auditor.step(&mut **source, Time::now());
+        let step = take_step(auditor, source);
         after_step(auditor)?;
         auditor.take_events();
         if (height, verified) != (auditor.height(), auditor.report().verified) {
