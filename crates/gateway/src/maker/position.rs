@@ -122,9 +122,9 @@ impl Position {
     /// For each side that is meant to be quoted, why the next packet has no quote there, if it turns out to have none.
     pub fn intent(&self) -> Intent {
         Side::BOTH.map(|side| {
-            let rule = self.rule()?;
+            let Some(rule) = self.rule().filter(|rule| rule.has_fills()) else { return self.withheld.clone() };
             if !rule.faces(side) {
-                return if rule.has_fills() { None } else { self.withheld.clone() };
+                return None;
             }
             let cuts = Vec::from_iter(self.cuts.iter().filter(|(of, _)| *of == side).map(|(_, why)| why.as_str()));
             let cuts =

@@ -11,6 +11,10 @@
 //! packet or two that they lack, so each packet also names the **edition** of the stops that was on disk when it was made.
 //! One packet of an edition that the records never had is proof. So is the folder's own [anchor](super::anchor), which
 //! needs no packet.
+//!
+//! **Why a full disk is not taken for that.** The client goes on sending after the records have failed, but the daemon then
+//! gives it no quotes and takes no call. Those packets name the [`mirror`] of the last edition, and count as if the daemon had
+//! crashed before them. Records that never had that edition are still found out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -31,6 +35,13 @@ const JUMP_WINDOW_SLOTS: u64 = 60;
 /// Editions are counted in runs of up to this many, each from a random start, and so many runs are kept.
 const RUN_EDITIONS: usize = 1024;
 const KEPT_RUNS: usize = 8;
+/// A packet can name any number below this.
+const EDITIONS: u32 = 1 << 30;
+
+/// What a packet names in place of an edition once the records have failed, and the other way round.
+pub(super) fn mirror(edition: u32) -> u32 {
+    edition ^ (EDITIONS - 1)
+}
 
 /// Lots, by the trader's [`Side::index`]: what the maker sells, and what it buys.
 pub(super) type Volume = [u64; 2];
@@ -89,7 +100,7 @@ impl Stops {
         match self.editions.back_mut().filter(|run| has_own_run && run.len() < RUN_EDITIONS) {
             Some(run) => run.end += 1,
             None => {
-                let start = rand::random_range(1..(1 << 30) - RUN_EDITIONS as u32);
+                let start = rand::random_range(1..EDITIONS - RUN_EDITIONS as u32);
                 self.editions.push_back(start..start + 1);
                 self.editions.drain(..self.editions.len().saturating_sub(KEPT_RUNS));
             }

@@ -15,7 +15,7 @@ use super::Anchor;
 use super::activity::{Activity, ActivityLog};
 use super::funds::Funds;
 use super::position::{Position, fills, is_quoted};
-use super::protection::NEVER;
+use super::protection::{NEVER, mirror};
 use super::rule::{Rule, WINDOW_SLOTS};
 use crate::line::Line;
 use crate::store::{Entry, disk};
@@ -309,7 +309,9 @@ impl Quoter {
         let (slot, quotes) = self.packet.as_ref().map(|(slot, quotes)| (*slot, &quotes[..])).unzip();
         let (references, cut_off, stops) = (self.references(slot), line.why_cut_off(), &line.mark.stops);
         let standing = |position: &Position| {
-            let (rule, own_reason) = (position.rule()?, position.withheld.as_deref());
+            // A restart loses the rule that stopped an asset, and the file may have none for it.
+            let stop = position.is_stopped(stops).then(|| Rule::stop(position.asset, &line.listing));
+            let (rule, own_reason) = (position.rule().or(stop.as_ref())?, position.withheld.as_deref());
             let withheld = own_reason.filter(|&why| why != UNANNOUNCED).or(cut_off.as_deref()).or(own_reason);
             Some(Standing {
                 rule: rule.spec.clone(),
@@ -370,11 +372,13 @@ impl Quoter {
         let (slot, is_uncleared, stops) = (settled.slot, line.too_soon(settled.slot).is_some(), &mut line.mark.stops);
         let is_earlier = self.first_sent.is_none_or(|first| slot < first);
         let is_unaccounted = is_earlier && !stops.accounted_for.contains(slot);
-        let is_stray = is_unaccounted && own.quotes.is_some();
+        let follows_a_failure = own.edition.is_some_and(|named| stops.has_had(mirror(named)));
+        let is_stray = is_unaccounted && own.quotes.is_some() && !follows_a_failure;
         self.strays += u32::from(is_stray);
         // An earlier life's packet may have taken the place of one of this life's first.
         let may_be_anothers = is_unaccounted || (!is_earlier && is_uncleared);
-        let is_strange = may_be_anothers && own.edition.is_some_and(|edition| !stops.has_had(edition));
+        let is_strange =
+            may_be_anothers && !follows_a_failure && own.edition.is_some_and(|edition| !stops.has_had(edition));
         if is_strange || (is_stray && self.strays > STRAY_PACKETS) {
             stops.halted.get_or_insert(format!("{OLD_RECORDS}: they lack its packet of slot {slot}, {CHECK_STOPS}"));
         }
@@ -458,6 +462,14 @@ impl Keeper for Quoter {
             line.prompt_commands.push(Command::Edition(self.maker, *given));
         }
         Ok(())
+    }
+
+    fn give_up(&mut self, line: &mut Line) {
+        for slot in std::mem::take(&mut self.quoted) {
+            let quotes = vec![Quote::default(); line.listing.limits.book_count()];
+            line.prompt_commands.push(Command::Quotes { maker: self.maker, slot, quotes });
+        }
+        line.prompt_commands.push(Command::Edition(self.maker, mirror(line.stored().stops.edition())));
     }
 }
 

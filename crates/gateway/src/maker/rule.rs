@@ -165,6 +165,13 @@ impl Rule {
         Ok(rule)
     }
 
+    /// One with no fills.
+    pub fn stop(asset: Asset, listing: &Listing) -> Self {
+        let (max_jump, max_age, on_lapse, targets, floor, ceiling, inventory_skew) = Default::default();
+        let spec = RuleSpec::stop(listing.symbol(asset).into());
+        Self { spec, asset, max_jump, max_age, on_lapse, targets, floor, ceiling, inventory_skew }
+    }
+
     /// The same rule, with each of `file`'s bounds that is tighter than its own.
     pub fn bounded_by(self, file: &Self) -> Self {
         Self {

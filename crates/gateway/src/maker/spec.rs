@@ -53,9 +53,10 @@ pub struct RuleSpec {
     /// How far the bid is below the reference, or `fair`, and the ask above it, for the smallest sizes.
     #[serde(default, deserialize_with = "optional_number")]
     pub spread_bps: Option<f64>,
-    /// The most that the maker pays. With an `ask` alone, it does not buy.
+    /// What the maker pays, before `widen_bps`, `skew_bps` and `inventory` move that. Only `ceiling` bounds it. With an
+    /// `ask` alone, it does not buy.
     pub bid: Option<SidePrices>,
-    /// The least that the maker takes. With a `bid` alone, it does not sell.
+    /// What the maker takes, likewise. Only `floor` bounds it. With a `bid` alone, it does not sell.
     pub ask: Option<SidePrices>,
     // These two ask more for larger sizes, and lean both prices one way. Set them if its prices should depend on size
     // or side. See docs/making.md.
@@ -266,6 +267,30 @@ impl RuleSet {
 }
 
 impl RuleSpec {
+    /// One with no fills.
+    pub(super) fn stop(symbol: String) -> Self {
+        let (spread_bps, bid, ask, widen_bps, skew_bps, fills, sides, priority) = Default::default();
+        let (fair, floor, ceiling, inventory, cap) = Default::default();
+        Self {
+            symbol,
+            spread_bps,
+            bid,
+            ask,
+            widen_bps,
+            skew_bps,
+            fills,
+            sides,
+            priority,
+            fair,
+            floor,
+            ceiling,
+            max_jump_bps: usual_jump(),
+            max_reference_age_slots: usual_age(),
+            inventory,
+            cap,
+        }
+    }
+
     pub(super) fn has_fills(&self) -> bool {
         self.fills != [0; BANDS]
     }

@@ -270,3 +270,21 @@ fn the_stops_and_fills_of_format_1_are_read_as_they_were() {
         r#"{"number":1,"slot":8,"symbol":"ACME","side":"sell","orders":1,"lots":5,"price":"100.02","void":false}"#;
     assert!(serde_json::from_str(fill).is_ok_and(|fill: Fill| fill.lots == 5 && fill.time_ms.is_none()));
 }
+
+#[test]
+fn a_skew_moves_a_makers_own_prices_as_far_as_its_ceiling() {
+    let own = r#""bid": 99.98, "ask": 100.01, "skew_bps": 1.5"#;
+    assert_eq!(prices(&offer(own)), [Some("99.99"), Some("100.03")]);
+    assert_eq!(prices(&offer(&format!(r#"{own}, "ceiling": 99.98"#))), [Some("99.98"), Some("100.03")]);
+}
+
+#[test]
+fn a_stopped_asset_that_the_file_has_no_rule_for_is_shown_as_stopped_after_a_restart() {
+    let mut rig = rig(RuleSet::default());
+    rig.call(|quoter, line, now| quoter.stream(line, now, &rules("[8, 4", "[0, 0")));
+    let mut rig = rig.crash(10);
+    rig.sides(11);
+    let shown = rig.keeper.view(&rig.line).rules;
+    assert_eq!(Vec::from_iter(shown.iter().map(|it| (&*it.rule.symbol, it.stopped))), [("ACME", true)]);
+    assert!(rig.withheld().contains("stopped it") && rig.keeper.activity()[0].spells[0].why.contains("stopped it"));
+}
