@@ -22,6 +22,7 @@ class AsyncEvents:
 
     def __init__(self, memory: Memory) -> None:
         self._memory = memory
+        self._earlier_halts = 0
         self._connection: AsyncGenerator[Event | None, None] | None = None
 
     async def __aenter__(self) -> Self:
@@ -61,7 +62,9 @@ class AsyncEvents:
         memory, link = self._memory, self._memory.link
         async with link.stream() as messages:
             balances, status = await link.get("balances"), await link.get("status")
-            missed = await memory.catch_up(status["halted"] is not None)
+            halts = status["earlier_halts"]
+            missed = await memory.catch_up(status["halted"] is not None or halts != self._earlier_halts)
+            self._earlier_halts = halts
             yield None
             for event in [*memory.hear("status", status), *missed, *memory.hear("balances", balances)]:
                 yield event

@@ -45,6 +45,7 @@ class Status(Answer):
     trouble: str | None
     alarm: str | None
     halted: str | None
+    earlier_halts: int
     desk_halt: str | None
 
 

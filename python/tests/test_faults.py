@@ -42,6 +42,7 @@ class Daemon:
         self.records, self.posted, self.answers, self.sockets, self.cash = [], [], [], [], 0
         self.status = dict.fromkeys(Status.model_fields) | {"venue": "", "account": "", "ready": True, "settled": 7}
         self.status |= {"relays": 1, "slot_ms": 1, "missing_slots": 0, "restrictions": [], "symbols": [], "decimals": 2}
+        self.status["earlier_halts"] = 0
 
     async def handle(self, request):
         path = request.match_info["path"]
@@ -177,6 +178,19 @@ async def test_a_makers_fills_are_told_once_though_a_backup_numbers_them_anew(da
         assert booked(await daemon.tell(events, fill(2, 5), fill(3, 5), fill(4, 6))) == [(5, False)] * 2 + [(6, False)]
         assert booked(await daemon.tell(events, records=[fill(1, 1), fill(2, 6), fill(3, 7)])) == [(7, False)]
         assert booked(await daemon.tell(events, fill(3, 7), fill(4, 5), fill(5, 5), fill(3, 7, True))) == [(7, True)]
+
+
+@scripted
+async def test_an_old_fill_is_undone_at_a_successor_though_the_halt_was_never_seen(daemon, folder):
+    for client, kept, undone in [
+        (AsyncTrader, order, order(1, "void")),
+        (AsyncMaker, lambda n: fill(n, n), fill(1, 1, True)),
+    ]:
+        daemon.records = []
+        async with client(folder).events() as events:
+            assert len(booked(await daemon.tell(events, records=list(map(kept, range(1, 1100)))))) == 1099
+            daemon.status["earlier_halts"] += 1
+            assert booked(await daemon.tell(events, records=[undone, *daemon.records[1:]])) == [(1, True)]
 
 
 @scripted

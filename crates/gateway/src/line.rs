@@ -21,7 +21,7 @@ use qm_protocol::{Announced, Halt, Refusal, RelayId, Venue};
 use crate::indication::Spreads;
 use crate::maker::Anchor;
 use crate::slot_log::SlotLog;
-use crate::standing::{self, RELAYS_FILE};
+use crate::standing::{self, Bar, RELAYS_FILE};
 use crate::store::{Change, Entry, Mark, Store, disk};
 use crate::succession::Earlier;
 use crate::{Event, Holdings, Listing, Status, StoreError};
@@ -44,6 +44,10 @@ pub struct Line {
     /// Only a maker has one.
     pub(crate) anchor: Option<Anchor>,
     pub(crate) mark: Mark,
+    /// Those of the mark's `unproved` whose proofs have come since the last verdict. They leave it with the next one's write,
+    /// which saves a write in each slot. An order's own writes must not take them out sooner: see [`Self::resume`].
+    pub(crate) just_proved: BTreeSet<Slot>,
+    pub(crate) bar: Bar,
     pub(crate) tally: Tally,
     pub(crate) send_lead: Option<Duration>,
     pub(crate) timetable: Option<Timetable>,
@@ -127,6 +131,7 @@ impl Line {
             trouble: None,
             alarm: None,
             desk_halt: None,
+            earlier_halts: mark.earlier.iter().filter(|venue| !venue.void().is_empty()).count(),
             halted: mark.void_from.map(|void_from| Refusal::Halted(Halt { void_from }).to_string()),
         };
         Ok(Self {
@@ -136,6 +141,8 @@ impl Line {
             folder: file.with_file_name("."),
             slot_log: SlotLog::open(&file.with_file_name("slots")).map_err(disk)?.into(),
             anchor: None,
+            just_proved: BTreeSet::new(),
+            bar: Bar::default(),
             send_lead: None,
             timetable: None,
             entries: Vec::new(),
@@ -199,10 +206,6 @@ impl Line {
 
     pub(crate) fn desk_halt(&self) -> Option<&str> {
         self.status.desk_halt.as_deref()
-    }
-
-    pub(crate) fn is_frozen(&self) -> bool {
-        self.status.restrictions.iter().any(|it| it == standing::FROZEN)
     }
 
     pub(crate) fn set_desk_halt(&mut self, halt: Option<String>) {
@@ -334,8 +337,9 @@ impl Line {
         self.mark.first_close_us = self.timetable.map(|it| it.schedule.close(Slot(0)).0).or(self.mark.first_close_us);
         self.mark.balances = self.tally.balances();
         let (new, old) = (&self.mark, &self.stored);
-        let can_wait =
-            self.is_in_outage && (&new.stops, &new.alarm, new.outage_from) == (&old.stops, &old.alarm, old.outage_from);
+        let can_wait = self.is_in_outage
+            && (&new.stops, &new.alarm, new.outage_from) == (&old.stops, &old.alarm, old.outage_from)
+            && new.unproved == old.unproved;
         if (self.mark != self.stored && !can_wait) || self.has_rows_to_write() {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries), &std::mem::take(&mut self.changes))?;
             self.stored = self.mark.clone();

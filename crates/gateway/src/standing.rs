@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use qm_market::Account;
+use qm_market::{Account, Slot};
 use qm_primitives::{Digest, encode};
 use qm_protocol::{NewRelays, Standing};
 
@@ -12,7 +12,38 @@ use crate::Listing;
 /// The relays that have replaced those of a genesis file. A daemon keeps it beside its records.
 pub const RELAYS_FILE: &str = "relays";
 
-pub(crate) const FROZEN: &str = "this account is frozen, and misses every slot";
+const FROZEN: &str = "this account is frozen, and misses every slot";
+const REKEYED: &str = "this account has gone to a new key, and misses every slot until that can trade";
+
+/// What keeps an account out of the slots.
+#[derive(Default)]
+pub(crate) struct Bar {
+    /// As the venue last stated it.
+    pub stated: Option<&'static str>,
+    notice_ends: Option<Slot>,
+}
+
+impl Bar {
+    pub fn of(standing: &Standing, account: Account) -> Self {
+        let lists = [(&standing.frozen, FROZEN), (&standing.rekeyed, REKEYED)];
+        Self {
+            stated: lists.into_iter().find(|(accounts, _)| accounts.contains(&account)).map(|(_, why)| why),
+            notice_ends: standing.notices.iter().find(|(noticed, _)| *noticed == account).map(|&(_, ends)| ends),
+        }
+    }
+
+    /// Why a result lacks the account's packet, if this explains it. A notice runs out as the slot before its end is sealed,
+    /// and the venue states that only some slots later.
+    pub fn why_missed(&self, slot: Slot) -> Option<&'static str> {
+        self.stated.or(self.notice_ends.is_some_and(|ends| ends <= slot.next()).then_some(REKEYED))
+    }
+
+    /// For the status.
+    pub fn new_key(&self) -> Option<String> {
+        let advice = "If you did not ask for that, run `quillmark veto FOLDER` now";
+        self.notice_ends.map(|ends| format!("at slot {ends} this account goes to a new key. {advice}"))
+    }
+}
 
 /// A file that is missing, damaged or another venue's names none.
 pub fn read_relays(file: &Path, venue: Digest) -> NewRelays {
@@ -26,17 +57,9 @@ pub fn write_relays(file: &Path, venue: Digest, relays: &NewRelays) -> io::Resul
 }
 
 /// Why this account's orders or quotes may not trade.
-pub(crate) fn restrictions(standing: &Standing, account: Account, listing: &Listing) -> Vec<String> {
-    let frozen = standing.frozen.contains(&account).then(|| FROZEN.into());
+pub(crate) fn restrictions(standing: &Standing, bar: &Bar, listing: &Listing) -> Vec<String> {
     let halted = standing.halted.iter().map(|&asset| format!("{} is halted", listing.symbol(asset)));
-    frozen.into_iter().chain(halted).collect()
-}
-
-pub(crate) fn new_key(standing: &Standing, account: Account) -> Option<String> {
-    let (_, ends) = standing.notices.iter().find(|(noticed, _)| *noticed == account)?;
-    Some(format!(
-        "at slot {ends} this account goes to a new key. If you did not ask for that, run `quillmark veto FOLDER` now"
-    ))
+    bar.stated.map(str::to_owned).into_iter().chain(halted).collect()
 }
 
 #[cfg(test)]
@@ -57,7 +80,7 @@ mod tests {
         let mut status_after = |account| {
             let (halted, frozen, notices) = (vec![Asset(1)], vec![account], vec![(account, Slot(900))]);
             rig.hear(Report::Standing(
-                Standing { slot: Slot(8), halted, frozen, notices, relays: relays.clone() }.into(),
+                Standing { slot: Slot(8), halted, frozen, notices, rekeyed: Vec::new(), relays: relays.clone() }.into(),
             ));
             rig.line.status()
         };

@@ -110,7 +110,7 @@ pub(crate) fn prepare(
         date: parsed.ok_or_else(|| Code::Malformed.because(format!("{date:?} is no date: write one as 2027-01-04")))?,
         listing: line.listing.clone(),
         log: line.slot_log.clone(),
-        mark: line.mark.clone(),
+        mark: Mark { unproved: &line.mark.unproved - &line.just_proved, ..line.mark.clone() },
         slot_ms: line.span(1).as_millis() as u32,
         voids: line.voids().collect(),
         adopted: ADOPTED.range(&line.store, "", 0..=u64::MAX, usize::MAX)?.into_iter().collect(),

@@ -37,7 +37,7 @@ pub struct Status {
     pub new_floor: Option<String>,
     /// The custodian's notice that this account will get a new key, unless this one vetoes it.
     pub new_key: Option<String>,
-    /// A line for each halted asset, and one if this account is frozen.
+    /// A line for each halted asset, and one if this account is frozen or between two keys.
     #[serde(default)]
     pub restrictions: Vec<String>,
     /// The assets.
@@ -51,6 +51,9 @@ pub struct Status {
     pub alarm: Option<String>,
     /// If the venue has been halted for good, from which slot on its results are void.
     pub halted: Option<String>,
+    /// How many of its predecessors were halted with void slots. If it has risen, read the history again for `void` fills.
+    #[serde(default)]
+    pub earlier_halts: usize,
     /// If this trader's own desk is halted, by whom and when. It takes no order until that is ended, though it is `ready`.
     pub desk_halt: Option<String>,
 }

@@ -68,6 +68,8 @@ pub struct Standing {
     pub frozen: Vec<Account>,
     /// Those that have notice of a new key, and until which slot.
     pub notices: Vec<(Account, Slot)>,
+    /// Those whose notice has run out. They take no part until the epoch of their new key.
+    pub rekeyed: Vec<Account>,
     /// Where the relays are.
     pub relays: NewRelays,
 }

@@ -106,6 +106,7 @@ impl Open {
         let (why, ticket, mut ending) = (self.why_unfilled(), &mut self.ticket, self.claim.ending);
         let was_called_back = ticket.stopped && self.claim.tries < ticket.tries;
         let was_held = self.sending.as_ref().is_some_and(|sending| sending.follows.is_some());
+        let bar = line.bar.why_missed(ending.slot);
         ticket.why = match why.filter(|_| ending.state() == OrderState::Unfilled) {
             Some(_) if was_held && !ticket.stopped => {
                 ending.reason = Some(Reason::Cancelled);
@@ -116,7 +117,9 @@ impl Open {
                 Some(Reason::Cancelled.to_string())
             }
             Some(why) if ticket.stopped => Some(format!("{}, after a try in which {why}", Reason::Cancelled)),
-            Some(_) if line.is_frozen() && !ending.is_served() => Some(crate::standing::FROZEN.into()),
+            Some(_) if bar.is_some() && matches!(ending.reason, Some(Reason::Missed | Reason::Expired)) => {
+                bar.map(str::to_owned)
+            }
             why => why,
         };
         self.sending = None;

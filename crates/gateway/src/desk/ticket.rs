@@ -190,7 +190,8 @@ pub enum Reason {
     Busy,
     /// It was not in the sealed slot.
     Missed,
-    /// It was placed, and the certified slot lacks it, as too few of its receipts reached the ledger in time.
+    /// It was placed, and the certified slot lacks it: too few of its receipts reached the ledger in time, or the account
+    /// had been frozen or given a new key.
     Expired,
     /// The ledger refused the whole slot.
     Refused,

@@ -285,7 +285,7 @@ fn explain(ticket: &Ticket, status: char) -> String {
         (NEW, _) => "placed".into(),
         (SUSPENDED, _) => "its outcome cannot be read: three or more nodes are corrupt. It may have filled".into(),
         (FILLED, _) | (_, None) => format!("filled{proof}"),
-        (_, Some(reason)) => format!("{reason}{proof}"),
+        (_, Some(reason)) => format!("{}{proof}", ticket.why.as_ref().unwrap_or(&reason.to_string())),
     }
 }
 

@@ -9,7 +9,7 @@ use qm_protocol::{Refusal, Verdict};
 use tracing::{error, info, warn};
 
 use super::Line;
-use crate::standing::{self, RELAYS_FILE};
+use crate::standing::{self, Bar, RELAYS_FILE};
 use crate::{Event, Keeper};
 
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
@@ -19,6 +19,7 @@ impl Line {
     pub(crate) fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
+        self.note_proofs(report);
         self.slot_log.note(report, |slot| self.close(slot));
         keeper.hear(self, now, report);
         match report {
@@ -69,6 +70,14 @@ impl Line {
         }
     }
 
+    /// Has the mark show the proofs that have come, with a verdict or once none can be counted on.
+    fn note_proofs(&mut self, report: &Report) {
+        let is_overdue = matches!(report, Report::Sent(slot) if *slot > self.heard.next());
+        if is_overdue || self.mark.void_from.is_some() || matches!(report, Report::Settled(_) | Report::Silent(_)) {
+            std::mem::take(&mut self.just_proved).iter().for_each(|slot| _ = self.mark.unproved.remove(slot));
+        }
+    }
+
     fn note_verdict(&mut self, settled: &Settled) {
         if settled.slot >= self.heard {
             (self.heard, self.is_refused) = (settled.slot.next(), settled.verdict.refusal().is_some());
@@ -81,8 +90,8 @@ impl Line {
     }
 
     fn take_standing(&mut self, now: Time, standing: &qm_protocol::Standing) {
-        let new_key = standing::new_key(standing, self.account);
-        let restrictions = standing::restrictions(standing, self.account, &self.listing);
+        self.bar = Bar::of(standing, self.account);
+        let (new_key, restrictions) = (self.bar.new_key(), standing::restrictions(standing, &self.bar, &self.listing));
         if (&new_key, &restrictions) != (&self.status.new_key, &self.status.restrictions) {
             new_key.iter().for_each(|notice| error!("{notice}"));
             warn!(?restrictions, "the custodian has taken or ended a measure");
@@ -158,7 +167,7 @@ impl Line {
                 self.events.push(Event::Status(self.status()));
             }
             Report::Proved(slot) => {
-                self.mark.unproved.remove(slot);
+                self.just_proved.insert(*slot);
                 self.status.proved = self.status.proved.max(Some(slot.0));
             }
             Report::Unchecked(slot) => {

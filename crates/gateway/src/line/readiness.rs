@@ -71,8 +71,8 @@ impl Line {
             Some("this machine's clock is seconds ahead of the ledger's, so only cover is sent: check the clock")
         } else if self.held_back.is_some() {
             Some("the disk is too slow, so only cover is sent until it has caught up")
-        } else if self.is_frozen() {
-            Some(crate::standing::FROZEN)
+        } else if self.bar.stated.is_some() {
+            self.bar.stated
         } else if !self.takes_part {
             Some("the account cannot take part yet: a new one waits until the venue's stock has turned over")
         } else {

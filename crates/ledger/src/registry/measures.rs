@@ -50,9 +50,14 @@ impl Registry {
 
     /// The accounts that take no part in a slot.
     pub fn barred(&self, slot: Slot) -> BTreeSet<Account> {
-        let (Measures { frozen, rekeyed, .. }, epoch) = (&*self.measures, self.epoch_of(slot).epoch);
-        let frozen = frozen.iter().filter(|&(_, &from)| from <= slot).map(|(&account, _)| account);
-        frozen.chain(rekeyed.keys().filter(|&&(_, from)| epoch < from).map(|&(account, _)| account)).collect()
+        let frozen = self.measures.frozen.iter().filter(|&(_, &from)| from <= slot).map(|(&account, _)| account);
+        frozen.chain(self.between_keys(slot)).collect()
+    }
+
+    /// Those of them that wait for the epoch of a new key.
+    fn between_keys(&self, slot: Slot) -> impl Iterator<Item = Account> {
+        let waiting = self.measures.rekeyed.keys().filter(move |&&(_, from)| self.epoch_of(slot).epoch < from);
+        waiting.map(|&(account, _)| account)
     }
 
     /// What goes with this slot's verdict.
@@ -64,6 +69,7 @@ impl Registry {
                 halted: halted.iter().copied().collect(),
                 frozen: frozen.keys().copied().collect(),
                 notices: notices.iter().map(|(&account, &(ends, _))| (account, ends)).collect(),
+                rekeyed: self.between_keys(slot).collect(),
                 relays: self.posts.relays.clone(),
             }))
         })

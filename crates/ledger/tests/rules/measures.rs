@@ -85,6 +85,9 @@ fn a_new_key_waits_out_its_notice_and_is_only_for_epochs_that_come_after() {
     let (ledger, first) = (&stage.ledger, stage.ledger.epoch(Epoch(1)).unwrap().first_slot().unwrap());
     assert_eq!([0, 1].map(|epoch| ledger.account_in(ALICE, Epoch(epoch)).unwrap().identity), [old, new]);
     assert_eq!([first.0 - 1, first.0].map(|slot| ledger.barred(Slot(slot)).contains(&ALICE)), [true, false]);
+    let standings = stage.bulletins().filter_map(|it| if let Bulletin::Standing(it) = it { Some(it) } else { None });
+    let told = Vec::from_iter(standings.filter(|it| it.rekeyed == [ALICE]).map(|it| it.slot.0));
+    assert!(!told.is_empty() && told == Vec::from_iter((NOTICE..first.0).step_by(8)), "{told:?}");
     assert_eq!(ledger.tenure(&old), Some((ALICE, Epoch(0)..Epoch(1))));
     assert!(is_invalid(&stage, &stage.measure(Measure::Rekey(ALICE, stage.keyring.trader(0).account_keys()))));
 }

@@ -324,8 +324,8 @@ fn a_frozen_account_is_not_ready_and_its_orders_say_why() {
     let mut rig = rig();
     rig.submit(request("a", 0)).unwrap();
     let standing = |frozen| {
-        let (halted, notices, relays) = Default::default();
-        Report::Standing(qm_protocol::Standing { slot: Slot(9), halted, frozen, notices, relays }.into())
+        let (halted, notices, rekeyed, relays) = Default::default();
+        Report::Standing(qm_protocol::Standing { slot: Slot(9), halted, frozen, notices, rekeyed, relays }.into())
     };
     rig.hear(standing(vec![Account::Trader(ME)]));
     rig.sent(10);
@@ -334,4 +334,26 @@ fn a_frozen_account_is_not_ready_and_its_orders_say_why() {
     assert!(rig.take(other("b", 0), Origin::default()).unwrap_err().message.contains("frozen"));
     rig.hear(standing(Vec::new()));
     assert_eq!(rig.submit(other("b", 0)), Ok(true));
+}
+
+#[test]
+fn a_placed_order_that_a_new_key_bars_says_so_and_does_not_blame_its_receipts() {
+    let own = Account::Trader(ME);
+    for (ends, rekeyed) in [(Some(12), None), (Some(11), None), (None, Some(own))] {
+        let mut rig = rig();
+        rig.submit(request("a", 0)).unwrap();
+        rig.hear(Report::Queued(ME, Slot(10)));
+        rig.sent(10);
+        rig.hear(Report::Placed(Slot(10), vec![Placed { trader: ME, receipts: 7 }]));
+        let (halted, frozen, relays) = Default::default();
+        let (notices, rekeyed) = (Vec::from_iter(ends.map(|ends| (own, Slot(ends)))), Vec::from_iter(rekeyed));
+        rig.hear(Report::Standing(
+            qm_protocol::Standing { slot: Slot(8), halted, frozen, notices, rekeyed, relays }.into(),
+        ));
+        rig.ends(10, the_order(), Outcome::unfilled(Status::Missed));
+        let cause = if ends == Some(12) { "receipts" } else { "new key" };
+        assert!(rig.ticket("a").why.unwrap().contains(cause));
+        let refusal = rig.take(other("b", 0), Origin::default()).err();
+        assert_eq!(refusal.map(|it| it.message.contains("new key")), ends.is_none().then_some(true));
+    }
 }

@@ -56,7 +56,7 @@ fn a_fill_that_the_predecessors_halt_undid_is_void_at_the_successor_and_a_new_on
     assert_eq!(new.submit(request("b", 0)), Ok(true));
     new.ends(16, the_order(), FILLED);
     assert_eq!([new.ticket("a").state, new.ticket("b").state], [OrderState::Void, OrderState::Filled]);
-    assert_eq!(new.line.status().halted, None);
+    assert_eq!((new.line.status().halted, new.line.status().earlier_halts), (None, 1));
 }
 
 #[test]

@@ -135,6 +135,15 @@ fn a_cancel_is_pending_and_then_ends_its_order_or_is_too_late() {
 }
 
 #[test]
+fn the_report_of_an_order_that_is_cancelled_after_a_try_says_that_it_was_cancelled() {
+    let (mut desk, mut caller) = resting();
+    caller.ask(&mut desk, &["F|11=x|41=a"]);
+    no_quote(&mut desk, 10);
+    let told = brief(&caller.hear(&mut desk), &[58]);
+    assert!(told[0].contains("it was cancelled, after a try in which"), "{told:?}");
+}
+
+#[test]
 fn a_replace_is_pending_and_then_takes_the_orders_place_or_is_too_late() {
     let (replaced, late) =
         (["8|11=b|41=a|150=5|39=0", "8|11=b|150=F|39=2"], ["8|11=a|150=F|39=2", "9|11=b|41=a|39=2|434=2|102=0"]);
