@@ -71,21 +71,21 @@ def check_returns(faults, traffic, out, slots):
 
 
 def check_evidence(program, record, slashings):
-    """Each file must verify as it is, and not with any one bit changed."""
-    def verifies(path):
-        command = [program, "verify", path, "--genesis", record / "genesis.json"]
-        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+    """Each file must convict its own node as it is, and nobody with any one bit changed."""
+    def verdict(path):
+        done = subprocess.run([program, "verify", path, "--genesis", record / "genesis.json"], capture_output=True, text=True, check=False)
+        return done.stdout if done.returncode == 0 else None
 
     rng = random.Random(0)
     for row in slashings:
         whole = (record / row.evidence).read_bytes()
         expect(len(whole) < EVIDENCE_BYTES, f"{row.evidence}: {len(whole)} bytes")
-        expect(verifies(record / row.evidence), f"{row.evidence}: does not verify")
+        expect((verdict(record / row.evidence) or "").startswith(row.node), f"{row.evidence}: does not verify against {row.node}")
         for place in rng.sample(range(len(whole)), 20):
             with tempfile.NamedTemporaryFile() as altered:
                 altered.write(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1:])
                 altered.flush()
-                expect(not verifies(altered.name), f"{row.evidence}: verifies with byte {place} changed")
+                expect(verdict(altered.name) is None, f"{row.evidence}: verifies with byte {place} changed")
 
 
 def main():
