@@ -52,7 +52,7 @@ impl Costs {
 
     /// What they cost in the main job of `docs/performance.md`. Background jobs are priced at their time on one thread.
     pub const MEASURED: Self =
-        Self { run_ms: 170, proof_ms: 930, tape_ms: 600, sheet_ms: 50, hop_ms: 9, ..Self::MAIN_JOB };
+        Self { run_ms: 235, proof_ms: 880, tape_ms: 545, sheet_ms: 60, expansion_ms: 140, hop_ms: 6, ..Self::MAIN_JOB };
 
     /// The same with less to spare, for tests of faults.
     pub const MAIN_JOB: Self = Self {
