@@ -29,3 +29,5 @@ A cure for A would be in the engine, so that any four peers finish a round. That
 So shorter runs may not be the whole cause. We did not find the rest, or try B's other seeds.
 
 **Tests.** `five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must` is an ordinary test, and [the pinned seeds](../../docs/testing.md#schedules-that-refuse-slots) are held to what they refuse.
+
+**At [the measured prices](../turning-rules-off.md#prices)** the 16 draws of `five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must` refuse no slot. With its own runs of 800 ms it is still expected to fail.
