@@ -37,3 +37,14 @@ A postscript names its base by a hash, so a backup of `records` alone opens as t
 | and no write for the journal's cursor, which a daemon does not use | 25 | 2.1 |
 
 We had reckoned 4 KB a write, and each counted 8. A lone writer's counted 4, so the other page is probably the inode's, which this machine's ext4, with no journal, writes for the file's time.
+
+## A proof waits for the next verdict's write
+That left three writes in a slot: the journal's, the verdict's and the proof's.
+
+| option | why not |
+| --- | --- |
+| skip the write if only the awaited proofs have changed | an order's proof is written at once, so after a crash the relays would see from where the daemon resumes that the slot had an order |
+| **keep the slot among the awaited until the next verdict, with an order or without** | chosen |
+
+An order's ticket still gets its proof at once. If no verdict comes for a slot more, or the venue halts, the proofs get a write of their own. A restart goes back about one slot further.
+`a_proof_costs_an_idle_desk_no_write_and_an_orders_write_for_it_does_not_move_where_the_client_resumes` failed without it.

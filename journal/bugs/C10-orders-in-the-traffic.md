@@ -22,7 +22,20 @@ An order then had it found sooner, and the client stopped or began to send at an
 An order adds writes, and they hold up the next slot's. A daemon that dies in between resumes from an earlier slot than it would have. On a quick disk that is a matter of milliseconds, and we know of no way for a relay to choose the moment.
 By reading, there are two more of the kind. If an order's write is the one that finds the disk full, the records end at that order. And in its first slot a client may reserve one more slot for having been woken by an order, which a second restart at once would show.
 
-Resuming from further back would make it rarer, and would not end it, as the records can be behind by any time. That was not tried. `a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up` is expected to fail.
+`a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up` is expected to fail.
 
-A better point to resume from would be the client's own journal's cursor less about eight slots, as that never waits for the records. Records that are no further behind would then show nothing. This was only read, and not run.
-It would add half a slot to every start, and `Line::hear` would have to stop counting slots that it has proved as unchecked when a relay no longer has them.
+## An attempt
+[This patch](C10-attempt.patch) resumes from the client's own journal's cursor less eight slots, if the records go further, as the journal never waits for them. It has the experiment too. On virtual time a daemon gets an order in slot 17, or none,
+and is killed in each of the next six slots. The table counts the kills after which it resumed from another slot for having had the order.
+
+| an order's write takes | 0 | 0.3 s | 1 s | 2.8 s | 6 s | 12 s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| from the records | 0 | 0 | 5 | 5 | 6 | 6 |
+| from the journal, less eight | 0 | 0 | 0 | 0 | 0 | 0 |
+
+So it hides records that are a few slots behind, and every start hears seven more slots. The four tests in `schedules::starts` pass with it. It is not applied:
+
+- It does not end the leak. Records that are further behind still name their own slot, and that is the likeliest case: a full disk lets an idle slot's postscript through and fails an order's transaction, and a restart then takes a person.
+  Hiding that would take resuming 300 slots back, which adds 19 slots to every start, and an archive would see anything older.
+- By reading, a start after 293 to 300 slots would ask for slots that no relay has, and count them as unchecked.
+- The schedules of drawn faults were stopped after 100 s, before any had ended, so it is unchecked under them. Its cost to the five seconds of a start was not timed.

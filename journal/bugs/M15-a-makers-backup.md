@@ -10,7 +10,7 @@ from other slots, it halts until `rule reset`. (`gateway/src/maker/quoter.rs`). 
 **Tests.** `a_pull_outlasts_a_backup_from_before_it`, which was expected to fail, `a_pull_outlasts_a_snapshot_if_the_daemon_crashes_before_it_has_caught_up_or_is_never_shown_those_slots`,
 `a_daemon_that_has_lost_its_folder_halts_when_it_is_shown_its_earlier_packets`, and `a_daemon_on_its_latest_records_or_on_its_first_is_not_halted`.
 
-**Cost.** The records have a new field, and one more write a slot. A maker needs a reset after any restore, and after three slots on a failed or stuck disk and a restart.
+**Cost.** The records have a new field, and one more write a slot. A maker needs a reset after any restore, and after three slots on a stuck disk and a restart ([a failed one](M15b-a-makers-full-disk.md) needed it too, at first).
 The check from outside now gives that reset, as an operator would.
 
 ## A recent backup
