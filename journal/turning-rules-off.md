@@ -1,7 +1,7 @@
 # Turning the scheduler's rules off
 
 **The problem.** The scheduler had 34 predicates, many for machines with no slack, and nobody knew which still mattered.
-Two passes deleted one rule, and merged three into one. In the second, 46 of 70 rules changed some outcome when off, and none was deleted.
+Each of two passes deleted one rule, and the first merged three into one. In the second, 48 of 70 rules changed some outcome when off.
 
 ## The first pass
 [One build](scheduler-switches.patch), on the commit "Keep a reserve of spare sheets and tapes that no outage uses up", has a switch for 17 rules. The simulator's tests take an hour of processor time, so we did not turn each off alone.
@@ -68,12 +68,16 @@ Each rule was then turned off in those that it touches, cheap ones first, until 
 | without | draws that break the promise, of 50 |
 | --- | --- |
 | all four | four, with six slots refused in each |
-| `late_suspect` and `fresh` | three of those. We did not try the two apart |
+| `late_suspect` and `fresh` | three of those |
 | `named_again` | none |
+| `fresh` | none |
 
 **Our mistake** was to stop those two tests after 130 s in the survey, after nine or ten draws. So `late_suspect` and `agreed` seemed to touch no simulated run at all, and `fresh` one. The draws that fail are the 19th, 21st and 22nd.
 
-So no test needs `named_again`, which is 25 lines. It still changes decisions in the search for a sound triple, which it [once shortened](bugs/H2d-a-saboteur-named-again.md) for two pairs of saboteurs in ten. We did not count that again, and kept it.
+- **`fresh` is deleted.** Triples whose members have all noticed a split are tried first, and it left out those that had stalled twice. They get only one try in a slot anyway.
+- `late_suspect` stays, as those two tests then need it.
+- `named_again` stays, though no test needs it. Without it, two of the ten pairs of saboteurs on the staged ledger hold up four triples, and not three.
+- `agreed` stays. It was not tried alone, and may be why the fourth draw failed.
 
 ## Prices
 | ms | run | proof | tape | sheet | expansion | disk | hop |

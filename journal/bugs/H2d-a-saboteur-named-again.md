@@ -33,4 +33,4 @@ A full crew's run still ends at the first complaint that leaves it under five. O
 **The first 25 draws** are kept as `a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_the_others`. Draw 2701 fails without `named_again`. With clients' default leads, in place of the half slot that those plans have, draws 2706, 2712 and 2718 fail too.
 The full crew's run then holds the slot for two seconds before the search begins. In all three the fourth triple holds the member that the first had outvoted, as a suspicion weighs only a third as much after two seconds. One that lasts for a deadline is the next thing to try.
 
-**Later** both tests passed without `named_again`, draw 2701 too, and failed [without two rules that had seemed idle](../turning-rules-off.md#the-deletions-that-failed).
+**Later** both tests passed without `named_again`, draw 2701 too, though it still saves those two pairs a triple. They failed [without two rules that had seemed idle](../turning-rules-off.md#the-deletions-that-failed).
