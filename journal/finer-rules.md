@@ -419,3 +419,42 @@ Its clients hear again all from the bookmark on, if that is within the relays' 3
 reports that outcomes came late.
 
 A machine that is down at the end gives up on the others after 90 slots, and leaves its part all the same. One that is replaced after the end has no part: leave it out.
+
+## Users' and operators' pages
+These were cut from the manual later, as they stood at 0f7c497d.
+
+### Trading and the desk
+- With `--json`, a command's error code is the daemon's, `usage` or `failed`. `quotes` gives the mean spread of the last five fills for each side and band.
+- An order's slots are one, its retries, a spare, and up to 128 for other orders' turns. It goes again only once the ledger has certified that it did not fill.
+- A backup gives its orders the endings that they had. Only the reason of one that never reached the market may differ.
+- A packet holds only a short label of its order's id, which one id in 4,096 shares. That is why an unused id can get `id_in_use` after a restore.
+- A replacement is held to the limits in the old order's place. Each slice is an order whose `parent` names its block or list.
+- In `fills --csv`, an id that begins with `-` gets a `'`, for spreadsheets. Mark-outs come from `data/slots`, which grows by 137 bytes a slot.
+
+### FIX
+- Reports have the header's routing tags reversed. A resend's age comes from OrigSendingTime, and with PossResend from TransactTime. An unflagged resend after a restore is no new order if the first reached the market.
+- A new session gets the fills that were found in the last week. After a restore, an engine that has reset also gets a News.
+- After a halt, Trade Cancels for fills from before the daemon's start go to every session. An order whose slots were never read gets one for each slot, up to 64.
+
+### Making
+- A packet is fixed a 25th of a slot before it is sent. Where assets share cash, a large rule gets what the smaller ones leave.
+- After a restart, quoting waits one more slot for each sixteen that are read from the relays.
+
+### Operating
+- A node warns if its processor has wider vectors than its build. A validator that has just started counts for commands once it has led a block.
+- The price source signs nothing while its clock is over a slot and a second ahead of the ledger's.
+- Custodian's commands in one folder take turns. `withdraw` tells the ledger of a payment before it says "Pay", so any copy of the books learns of it.
+- A replaced node's bond stays at stake for sixty tolerances. After an outage, silence is counted once three nodes are heard.
+- If a three-node crew's disks are lost before an archive has its proofs, auditors report the gap.
+- A node whose `data/` is a backup from over 128 starts ago also reports another history, and needs its `data/seen-*` deleted.
+- A node is unhealthy once it owes receipts for over a third of the tolerance.
+- After a halt, the earlier results are audited because colluders could expose a later false proof to hide an earlier one.
+
+### Succession
+- A lower `opening_stock_slots` opens a successor sooner. It keeps the proof parameters of the commitments that it opens.
+- These are stored formats: the field, a state's layout, encoding, commitments and pseudorandom streams, the `keys-N` files with their dealings and handovers, release keys, the masks of transfers' verdicts, the first 40 bytes of `seen-N`, and what `quillmark missed` reads and prints.
+
+### The market, and the capture test
+- Above the peak, an order's chance is the first of 7/8, 6/8 and so on to 1/8, and then 1/16, 1/32 and so on, at which those who are kept fit.
+- In the capture test the leads adapt, and the relays understate each daemon's margins by another 10 ms, so that no two wake together. `--fixed-leads` fixes them. A preloaded library slows the syncs, in one queue for each daemon.
+- A quarter of its orders follow a cancel, a quarter replace an order, and over HTTP a quarter are blocks of one or two slices. Each is handed in during the slot before it is due, however late.

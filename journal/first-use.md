@@ -97,3 +97,32 @@ The faults that could cost money or slots are [mended](bugs/G9-what-the-desk-did
 
 Reading the changed tests found three successors that are weaker. `a_peak_that_nodes_cannot_keep_up_with...` takes its edge from the code's own message, where it pinned two numbers. The cases of `a_venue_whose_tapes_no_node_could_fetch...` that should pass do so on any other error. Both have since been mended: the numbers are pinned, and those cases must succeed.
 `the_one_sound_triple_among_five...` has new plans, and its old ones, which now pass, should be kept as an ordinary test.
+
+## Every command in the manual (0f7c497d)
+Three venues ran on four cores: one from `up`, one founded by the runbook with a trustee, and one founded by 5c40f285 and then upgraded. The last two had a stock of 16 or 24 slots, and short notices.
+For seven minutes they shared the cores with a build, so the longer times below are under overload. No answer was wrong then: a withdrawal said `NOT VERIFIED` while proofs were late.
+
+| page | what was run | took |
+| --- | --- | --- |
+| README, trading | `up`, every command, both Python samples, `trade.py`, every HTTP path, the stream, and 15 mistakes | 20 to 100 ms. An order was proved in 1.1 to 2.1 s |
+| desk | every command and stream message. `limits.toml` and a list with a BOM and CRLF, a list with semicolons, UTF-16 | 30 ms; the block 4.4 s |
+| FIX | every sample message, Day and GTD, `fix.toml`, a drop copy, from a bare socket | |
+| making | every command, path and stream message, and `reprice.py` | 20 ms; `rule check` 0.6 s |
+| operating | keygen, genesis, both feeds, admit, deposit, withdraw, old books, accept, floor, the self-test, new-epoch, a replaced node, a lost disk of each kind, the last resort, `trace` | 1 to 3 s, or up to 15. `genesis` 4 s, a new epoch 27 s, a new account's deposit 22 s |
+| emergencies | a decree for the prices, a relay and the custodian; `relays`, halt, freeze, rekey, veto, cancel-rekey, and a fill with the new key | 3 to 15 s |
+| CHANGELOG, succession | the seven steps from 5c40f285; then a fill, a withdrawal, an audit with the old viewing key, and the last resort. Every balance was right | 1 to 3 s a command |
+| audit, archive | each form of `audit`, `viewing-key` and `verify`; a second archive that names the first | 41 slots in 3.4 s |
+
+**Release 5c40f285's pages.** Its two example programs, its rule files, commands and requests work unchanged, but for what the changelog lists. No path or field has left either daemon's OpenAPI description, or the JSON of `status`, `audit`, `history` and `rule show`, and no metric has gone.
+
+**Where the page was wrong.**
+- `--ledger DATA...`, in the last resort and the upgrade, fails as written. Each copy needs its own `--ledger`.
+- The maker's first commands, pasted together, ran before the daemon had started.
+- An order with 537=0 gets a Reject, as the dictionary forbids it. Nothing said that a drop copy is silent until it answers a TestRequest.
+- A succession's first step waits an hour for the floor, and afterwards the old `genesis.json` reaches nothing. The last resort's `NOT VERIFIED` was not listed.
+
+**Where the program was wrong.**
+- [Four faults of the operators' commands](bugs/O20-an-operators-slips.md).
+- An audit of slots that had not happened yet waited without saying so. With `--archive`, it took a third of a second for each slot whose proofs had expired. Both have since been changed, and were not tried again.
+- Not mended: after `cancel_parent`, a stream gave `stopped`, `working` and `stopped`. `--daemon http://HOST:PORT` is taken for a folder. A deposit in `USD` is refused with a list that leaves out `cash`.
+- The runbook's venue of three accounts took 2 GB for each node in 45 minutes.
