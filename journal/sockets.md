@@ -43,3 +43,25 @@ A small venue at 10 ms and 1% loss on every link refused none of 40 slots, with 
 
 ## The timeout of consensus's links
 It was on a whole read or write, so a block of 32 MB needed 90 Mbit/s. `consensus/src/pieces.rs` moves 64 KB at a time. Its test uses a stand-in for the socket, and no real slow link was tried.
+
+## Cold connections
+At 40 ms round trips [a venue's first three slots were its slowest](near-misses.md#the-wait). Until then a node's urgent lanes to the validators, the relays and its peers have carried next to nothing.
+So we sent 570 KB, which is a table, once a second over plain sockets under `scripts/wan 40`, with BBR started afresh as above. Each connection had first been idle for five seconds. Figures are milliseconds, from two connections each.
+
+| | the first, MTU 1,500 | the next four | the first, MTU 60,000 | the next four |
+| --- | --- | --- | --- | --- |
+| cold | 240, 230 | 29 to 45 | 185, 192 | 25 to 32 |
+| 1 MB sent before the idle time | 29, 36 | 27 to 37 | 26, 28 | 26 to 30 |
+
+So a window that has once been opened stays open, and 2 or 4 MB did no better. `net/src/warming.rs` opens it when a link is made.
+
+| option | why not |
+| --- | --- |
+| a larger first window | it is a setting of the route, and needs root |
+| one frame of 1 MB | a returning node's first messages would wait five round trips behind it, on paths that may take seconds |
+| a piece on each heartbeat | the same, once a round trip is longer than a beat |
+| **the two ends answer each other's padding, from 8 KB, doubling up to a table's length** | chosen. It paces itself, and a tiny venue sends none |
+
+It costs 1 MB each way for each new link at full size, and is over after seven round trips. The bulk lanes are warmed by the first makings. Consensus's links are commonware's, and are not warmed.
+
+**No venue has shown the gain by itself.** We replayed 100 traders and 120 makers at 40 ms on four crowded cores. Slot 0's seal was proposed at 532 and 279 ms without padding, and at 308 with it. Later slots' ranged from 48 to 389, so that shows nothing.
