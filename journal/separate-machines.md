@@ -100,3 +100,12 @@ In a and f the traders missed 2,952 packets of 3.2 million, and in j one slot's.
 - At 40 ms only the first three slots of 110 took over 1,500 ms. We guess that new connections' windows are still growing, and did not look.
 - **A peak of 4,096 at the 1,900 ms that `genesis` names ran two nodes out of their 32 GB,** from about slot 17, as proofs and makings piled up. `WORK_PER_MS` is 3,400. It held at about 2,480 (2,600 ms), and only just at 2,770 (1,500 orders, whose stock was falling at the end).
   100,000 traders, at 2,390, failed while a host withheld 249 s from one node. So the figure should be about 2,300, and that change is not made.
+
+## Large venues
+**The questions, written before the machines were borrowed again.** A venue of 100,000 traders does not fit on one 32-core machine, and the traces of the runs that failed do not time makings or proofs.
+
+1. At 100,000 traders, with half the cores idle, what does a making wait for?
+2. Which rules keep a node's memory bounded, and let the venue recover, when it is given more work than it can do?
+3. How much work for each millisecond of a slot do such machines then keep up with?
+
+The same sixteen machines are the smallest set that answers them.
