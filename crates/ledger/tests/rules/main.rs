@@ -5,6 +5,7 @@
 mod accounts;
 mod attempts;
 mod calls;
+mod ceiling;
 mod chain;
 mod decrees;
 mod epochs;
