@@ -21,8 +21,8 @@ const STRETCH: u8 = 4;
 const SMALL_GROUP: u32 = 256;
 const MOST_GROUPS: u32 = 16;
 /// The most [work](qm_circuit::Cost::work), in microseconds, that a node of eight cores is given for each millisecond of
-/// a slot. `journal/what-a-word-costs.md` has the measurements.
-const WORK_PER_MS: u128 = 3_400;
+/// a slot. `journal/a-ceiling-on-jobs.md` has the measurements.
+const WORK_PER_MS: u128 = 2_000;
 /// Slots' lengths are named in steps of so many milliseconds.
 const SLOT_STEP_MS: u128 = 50;
 

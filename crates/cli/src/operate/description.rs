@@ -211,7 +211,8 @@ impl Description {
         let traders = estate.as_ref().map_or(self.traders.len(), |estate| estate.traders.len());
         let terms = terms(self.terms, traders as u32).context("in [terms]")?;
         let ladder = self.ladder.ladder(&self.symbols)?;
-        let shape = self.capacity.shape(limits, &ladder, terms.slot_ms)?;
+        let shape =
+            self.capacity.shape(limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Pace::of(&it.venue)))?;
         let matching = Matching::new(shape, limits, ladder.clone())?;
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
@@ -248,12 +249,34 @@ impl Description {
     }
 }
 
+/// What a venue has asked of its nodes.
+#[derive(Clone, Copy)]
+struct Pace {
+    shape: Shape,
+    assets: u8,
+    slot_ms: u32,
+}
+
+impl Pace {
+    fn of(venue: &qm_protocol::estate::Charter) -> Self {
+        Self { shape: venue.shape, assets: venue.limits.assets, slot_ms: venue.slot_ms }
+    }
+
+    fn covers(self, other: Self) -> bool {
+        let sizes = |Self { shape, assets, .. }| [shape.traders, shape.makers.into(), shape.admits, assets.into()];
+        self.slot_ms <= other.slot_ms && sizes(self).into_iter().zip(sizes(other)).all(|(own, other)| own >= other)
+    }
+}
+
 impl Capacity {
-    fn shape(&self, limits: Limits, ladder: &Ladder, slot_ms: u32) -> Result<Shape> {
+    /// A successor may keep its `predecessor`'s pace, which its operators have seen their own machines hold.
+    fn shape(&self, limits: Limits, ladder: &Ladder, slot_ms: u32, predecessor: Option<Pace>) -> Result<Shape> {
         let Self { traders, makers, peak } = *self;
         let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
         let needed_ms = Matching::new(shape, limits, ladder.clone())?.shortest_slot_ms();
-        if needed_ms > slot_ms {
+        if needed_ms > slot_ms
+            && !predecessor.is_some_and(|it| it.covers(Pace { shape, assets: limits.assets, slot_ms }))
+        {
             let smaller = Shape::highest_peak((traders, makers), (limits, ladder), peak, slot_ms)
                 .map_or("make room for fewer traders or makers".into(), |it| format!("lower capacity.peak to {it}"));
             bail!(
@@ -367,16 +390,31 @@ mod tests {
     #[test]
     fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
-        let shape = |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms);
-        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 1_900, 1_944);
+        let shape =
+            |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms, None);
+        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_200, 904);
         let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
         assert!(complaint.ends_with(&advice), "{complaint}");
         assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
         assert_eq!(shape(40_000, peak, 1000).unwrap().admits, peak);
         assert!(shape(40_000, 4_096, slot_ms - 1).is_err() && shape(40_000, peak + 1, 1000).is_err());
-        assert!(shape(40_000, 1_500, 1000).is_ok() && shape(100_000, 500, 1000).is_ok());
+        assert!(shape(40_000, 822, 1000).is_ok(), "format 1 allowed it");
+        assert!(shape(40_000, 1_500, 1400).is_ok() && shape(100_000, 500, 1200).is_ok());
         assert!(shape(100_000, 8, 100).unwrap_err().to_string().ends_with("fewer traders or makers"));
         assert_eq!(shape(8, 2_000, 250).unwrap().admits, 8, "nobody sends two orders");
+    }
+
+    #[test]
+    fn a_successor_may_keep_its_predecessors_size_and_slots_but_not_ask_more() {
+        let (limits, ladder) = (Limits::default(), Ladder::usual(32));
+        let before = Pace { shape: Shape::for_peak(160_000, 120, 32, 822).unwrap(), assets: 32, slot_ms: 1000 };
+        let is_allowed = |(traders, peak, slot_ms), before| {
+            Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms, before).is_ok()
+        };
+        assert!(is_allowed((160_000, 822, 1000), Some(before)) && !is_allowed((160_000, 822, 1000), None));
+        for more in [(160_001, 822, 1000), (160_000, 823, 1000), (160_000, 822, 999)] {
+            assert!(!is_allowed(more, Some(before)), "{more:?}");
+        }
     }
 
     /// Whether a capacity is turned down with these words. No card is there, so one that will do is turned down for that.
