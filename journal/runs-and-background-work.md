@@ -74,7 +74,7 @@ So the ledger's window is the only bound, as only there do a job's clocks not ru
 **Overload can still feed itself.** 1,500 orders now fit (m), mostly as the jobs are cheaper. At 100,000 traders the stock was falling and proofs were piling up (p).
 At 20 ms (n), one slow host made makings spend their three slots of waiting before any node had failed. An overdue job is not counted, so others were opened beside it, for crews of five, whose makings are slower. Many died at their nine slots together, and each was then replayed.
 The stock ran out at slot 34. Until then no wait was over 1,500 ms, so the usual stock of 120 might have met the target, but we did not run that.
-That was before the longer allowance below. The next thing to try is a life that does not end a job whose rounds still advance.
+That was before the longer allowance below. The next thing to try is a life that does not end a job whose rounds still advance. Large venues have since been given [a ceiling](a-ceiling-on-jobs.md).
 
 **What deleting the hush may cost.** The urgent lane goes first in a machine's own queue, but not in a router's. No run had a capped link.
 

@@ -109,3 +109,16 @@ In a and f the traders missed 2,952 packets of 3.2 million, and in j one slot's.
 3. How much work for each millisecond of a slot do such machines then keep up with?
 
 The same sixteen machines are the smallest set that answers them.
+
+Each row is one run on a new seed, in this order, for AVX2 on Zen 5, at 3 ms, with debug logs and a sampler. Row q is 307b216e, and r to u are 0f7c497d with [switches](overload-switches.patch).
+The stock was 24 at 100,000 traders, and 12 for the crash. **It ran out in every run.** "Withheld" is the most that a host kept from one node, in seconds. After q, the machine that had lost most was replaced.
+
+| | venue, and what was on | slots | median | slowest 1% | refused | proofs | GB | withheld |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| q | 100,000 traders: the control | 50 | 2,445 | for ever | 17 | 37.3 s | 21.1 | 247 |
+| r | five tapes, two proofs, and `perf` on one node for six slots | 50 | about 1,050 | for ever | 2 | 26.4 s | 11.7 | 231 |
+| s | a crash of 4,096 at 1,900 ms: three tapes, two proofs | 30 | 1,541 | for ever | 2 | 20.5 s | 22.0 | 321 |
+| t | 100,000 traders: five tapes, three proofs, longer clocks, two threads | 45 | 814 | 1,656 | 0 | 9.5 s | 9.7 | 153 |
+| u | the crash: five tapes, two proofs | 30 | 1,186 | for ever | 2 | 22.8 s | 24.0 | 144 |
+
+Row t passes all three checkers. The others fail `check.py` and `check_faults.py`, as any run with a refusal does, and pass `audit`. [What they showed](a-ceiling-on-jobs.md) is with the design.

@@ -7,3 +7,5 @@
 **Cause.** The cures for [C1](C1-ties-name-a-trader.md), [C2](C2-busy-names-a-trader.md) and [C4](C4-ties-name-a-maker.md) take a run from 32 rounds to 41, and from 4.1 million words to 6.8. That machine had no time to spare.
 
 **Test.** `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` is expected to fail. It shows the cause, and not the refusals, which need the whole machine for minutes.
+
+**At 100,000 traders** on separate machines, one slow host holds up the makings. [A ceiling on jobs](../a-ceiling-on-jobs.md) bounds what that costs, and `genesis` names 1,200 ms. One-second slots are still refused.
