@@ -44,3 +44,4 @@ It is 2,000, which still allows format 1's 822 orders in a second at 40,000 trad
 - A venue whose peak is much over 4,096 needs more than 32 GB for its five tapes, by reckoning.
 - Replays of void tapes are outside the ceiling. Unless a lie is suspected they wait for a nearly full stock.
 - A small venue on a full machine can still feed its own overload.
+- Under a ceiling of five, a member that drags each making out for five slots, and delivers, keeps lost stock from being made up. A review found that by reading. Six would mend it, for about 2 GB more at a peak of 4,096: not run.
