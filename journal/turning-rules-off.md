@@ -1,7 +1,7 @@
 # Turning the scheduler's rules off
 
 **The problem.** The scheduler had 34 predicates, many for machines with no slack, and nobody knew which still mattered.
-Each of two passes deleted one rule, and the first merged three into one. In the second, 48 of 70 rules changed some outcome when off.
+The first of two passes deleted one rule, and merged three into one. In the second, 49 of 70 rules changed some outcome when off, and none could be shown safe to delete.
 
 ## The first pass
 [One build](scheduler-switches.patch), on the commit "Keep a reserve of spare sheets and tapes that no outage uses up", has a switch for 17 rules. The simulator's tests take an hour of processor time, so we did not turn each off alone.
@@ -74,7 +74,8 @@ Each rule was then turned off in those that it touches, cheap ones first, until 
 
 **Our mistake** was to stop those two tests after 130 s in the survey, after nine or ten draws. So `late_suspect` and `agreed` seemed to touch no simulated run at all, and `fresh` one. The draws that fail are the 19th, 21st and 22nd.
 
-- **`fresh` is deleted.** Triples whose members have all noticed a split are tried first, and it left out those that had stalled twice. They get only one try in a slot anyway.
+- **`fresh` was deleted, and put back.** Triples whose members have all noticed a split are tried first, and it leaves out those that have stalled twice. We thought that their one try in a slot covered that.
+  A review saw that they would be first in every slot. That try can take the whole deadline, and a sound triple then gets no time. `a_triple_that_keeps_stalling_gives_way_to_one_with_a_member_that_still_hears_five` fails without the rule.
 - `late_suspect` stays, as those two tests then need it.
 - `named_again` stays, though no test needs it. Without it, two of the ten pairs of saboteurs on the staged ledger hold up four triples, and not three.
 - `agreed` stays. It was not tried alone, and may be why the fourth draw failed.

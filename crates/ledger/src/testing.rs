@@ -39,6 +39,8 @@ pub struct Stage {
     pub up: NodeSet,
     /// These and the other nodes say that they do not hear each other.
     pub cut_off: NodeSet,
+    /// Their receipts say that they hear everybody.
+    pub hearing_all: NodeSet,
     /// A whole crew with any of these in it reports its job spoilt: a proof after its permit, as late as can be.
     pub spoilers: NodeSet,
     /// An inquiry convicts these, and so salvages no job that they were in.
@@ -96,6 +98,7 @@ impl Stage {
             now: Time(1_000_000_000),
             up: NodeSet::ALL,
             cut_off: NodeSet::EMPTY,
+            hearing_all: NodeSet::EMPTY,
             spoilers: NodeSet::EMPTY,
             miscommitters: NodeSet::EMPTY,
             mute: NodeSet::EMPTY,
@@ -317,7 +320,8 @@ impl Stage {
         let (mut table, epoch) = (PacketTable::new(self.venue.table_layout()), self.ledger.epoch_of(slot).epoch);
         (0..self.senders).for_each(|trader| _ = table.insert(TraderId(trader), [trader, slot.0 as u32, 1]));
         let side = if self.cut_off.contains(node) { self.cut_off } else { NodeSet::ALL - self.cut_off };
-        let receipt = Receipt { epoch, slot, node, root: table.root(), heard: self.up & side };
+        let heard = if self.hearing_all.contains(node) { NodeSet::ALL } else { self.up & side };
+        let receipt = Receipt { epoch, slot, node, root: table.root(), heard };
         FullReceipt {
             receipt: self.operator(epoch, node).identity.sign(&self.venue.id, receipt),
             table: Arc::new(table),
