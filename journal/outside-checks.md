@@ -2,6 +2,50 @@
 
 [The promises](../docs/promises.md) say where each stands. This file has the checks behind them: every run, what it found, and the second readings of tests that were changed. The latest check comes first.
 
+## The check at 0f7c497d
+This mended the checker, and went for the promises that the check before had not reached. **No run had a wrong fill or balance, a loss or a wrong fine.** Of 21, twelve passed, six failed, and three were stopped.
+The seed is 12000 and the run's number, unless it says otherwise. Both programs were test builds. Other work shared the machine throughout, and four of its cores were then too few for a venue.
+The replays had 400 traders, 12 makers, 8 assets and 30 orders a slot, and were judged by `check.py`, `check_faults.py` and `audit`. Numbers that are missing were never begun.
+
+| run | scenario | cores | orders | refused | idle | result |
+| --- | --- | ---: | ---: | ---: | ---: | --- |
+| | **0f7c497d** | | | | | |
+| r172 | `capped --stock 30 --seconds 50 --heavy` | 4 | 698 | 0 | 8% | **FAIL:** the old check's D, below. Its history passes the mended one |
+| r173 | `pulls --heavy` | 4 | 711 | 0 | 17% | pass |
+| r174 | `wrong-clocks --stock 30 --seconds 50 --stranger --admit` | 4 | 327 | 0 | 1% | **FAIL:** A, B |
+| r175 | a replay of `liars`, 60 slots | 4 | 1,800 | 0 | | pass. Both lost their bonds |
+| r176 | `upgrade.py --only liar`, from a venue of the released 5c40f285 | 4 | | | | pass |
+| r177 | `emergencies --seconds 45` | 4 | 369 | 0 | 5% | **FAIL:** A, C |
+| r178 | `between-tries --stock 24 --seconds 40 --python` | 4 | 437 | 0 | 5% | pass. Its streams told 289 fills |
+| r179 | `desk-backups --seconds 35 --stock 24` | 4 | 384 | 0 | 7% | **FAIL:** A. 175 exports were whole, and 16 refused |
+| r180 | `tolerated`, as in CI, with seed 1 | 4 | 288 | 0 | 2% | pass |
+| r181 | a replay of mixed faults and two liars, 70 slots | 4 | 2,100 | 0 | | pass |
+| r182 | `emergencies --seconds 55 --stock 16` | 4 | 516 | 0 | 4% | **FAIL:** A, C |
+| r183 | `upgrade.py --only dead`, from r176's old venue | 4 | | | | pass. `succeed` was killed at 377 steps |
+| r184 | `emergencies --stock 16` | 4 | 643 | 0 | 16% | pass |
+| r185, r186 | a replay of 24 slots, and its twin with no orders | 4 | 720 | 0 | | pass. Their traffic is the same |
+| r187 | `twins --seconds 70 --stock 16` | 4 | 519 | 0 | 24% | pass, but it ended before any node had a twin |
+| | **e5b211f8, by mistake on cores that a whole CI run was using** | | | | | |
+| r189 | `full-disks --stock 30 --heavy --fix` | 7 | 643 | 0 | 0% | pass. A maker's disk was full four times, and it needed no reset |
+| r190 | `turncoats --seconds 45 --heavy` | 7 | 384 | 33 | 0% | **FAIL:** A, D |
+| r188, r191, r207 | `long-absence`, `late-links`, `three-half-heard` | | | | | stopped to free those cores, with no verdict |
+
+- **A. On saturated cores the stock was low at the end** (P67). In r174 the cores were a third idle until two nodes' clocks were put right, and never again: the stock went from 30 to nothing, with 22 jobs open and makings that stalled again and again.
+  That looks like [overload that feeds itself](runs-and-background-work.md#what-is-still-wrong), but the other work may have grown just then.
+- **B. The check's own fault.** The plant for "one relay is enough" went unnoticed, as the new account counted as a fault for all of so short a run. The plant now clears that, and is noticed in the same history.
+- **C. The new scenario's own faults.** It took the old price source's exit at the decree for a crash. Then it started the new one before the decree, against the manual, so that exited and nothing was quoted.
+- **D. With no processor time to spare** it refused 33 slots under tolerated faults (P54), two restarted daemons took 12 s to be ready and a wiped one 22 s (P35), and two proofs were late.
+
+### What was changed in the checkers
+Somebody who did not write them read these changes, and found them stricter. They did not read `library.py`, or what stages the faults.
+- **A band that is cut short.** The waiting patch let a maker that might be short keep any number of its fills, even more than it could cover. It now has a range. The most is what its holding covers.
+  The fewest is what is left once its smaller bands, and the slot before, are counted as filled. r168's history passes that.
+- **Best prices under a cap** were not judged. The capped maker must now have all its fills, unless the slots that it had not read leave no room, or that asset has been within a fill of its cap. Of the other makers it asks as much as ever.
+- **A fill's price** must fit the reference that the fill names. Any of about three had done.
+- **New, each with a plant:** no try after `last_slot`, a day's export, the Python client's stream (`--python`), and halts and freezes (`emergencies`).
+- **The replay's checkers had no plants,** so 16 breaches were put into r181's record, one at a time: in prices, outcomes, balances, reports, views, proofs, waits and slashings. **Two went unnoticed.**
+  `check.py` let 2% of orders be `busy` within the peak, and `check_faults.py` took one node's evidence for another's slashing. Both are noticed now. Those plants were made once, and are in no test.
+
 ## The check at bfdbdee0
 This followed spare sheets, runs on the newest tape, one proof a slot, 28 rounds, direct writes, a new allocator, and the makers' controls. It took 26 runs of three programs, with eight traders and `--heavy`.
 **None had a wrong fill or balance, a loss, a pad used twice or a wrong fine. Eighteen passed, and eight failed.** Two seeds were run again, each after the fix for A, and on more cores.
@@ -45,10 +89,10 @@ Refused counts the slots while anybody traded. Other work shared the machine unt
   0f8f7dac draws it a slot sooner, and r152 and r163 lost two. The check was not changed. The case with the ledger up was not run again.
 - **B. On four saturated cores the stock was still low a minute after the last fault** (P67). In r145 the worst three had no tape or sheet, and there was no spare. In r147 it ran out with no server struck. No run on six or eight cores showed it.
 - **C. On those cores two restarted daemons took six seconds to be ready** (P35), which is a known issue.
-- **D. The check's own fault.** Under a cap it does not judge best prices, so the two plants of those went unnoticed. `capped` fails so whatever the venue does. The cap held. **Open:** it should judge the other makers, and let the capped one keep any number of its fills, as in F.
+- **D. The check's own fault.** Under a cap it does not judge best prices, so the two plants of those went unnoticed. `capped` fails so whatever the venue does. The cap held. It has since been mended.
 - **E. A maker whose disk had been full for five seconds came back halted** (P43), and quoted nothing until it was reset, ten seconds later. It said that its records lacked its packet of slot 15.
   While its disk has failed it goes on sending packets that it cannot record, and more than two such look like a backup (`STRAY_PACKETS` in `maker/quoter.rs`). That rule is older than these changes. It traded in no slot after the first of the fault.
-  Five other full disks of makers, in r149 and r167, needed no reset. It errs on the safe side, but takes a person. **Open: no fix has been tried, and it has no test.**
+  Five other full disks of makers, in r149 and r167, needed no reset. It errs on the safe side, but takes a person. It has since been mended.
 - **F. The check's own fault:** "best price", in three slots. The trimmed maker held 190, 126 and 130 lots, and rightly offered one fill of up to 100 where its rule has two. The check lets a maker have all of a band's fills or none.
   A patch let a short maker keep any number, and the same history passed. A stricter rule has since taken its place.
 
