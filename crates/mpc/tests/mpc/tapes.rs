@@ -61,6 +61,25 @@ fn a_makers_own_tape_is_the_same_as_an_expanded_one() {
     assert_eq!(claimed.digest(), claimed.words().digest());
 }
 
+/// Makers report the first, and a node that fetches the tape checks it by the second.
+#[test]
+fn a_tapes_shares_and_its_words_have_one_digest_with_a_claim_and_without() {
+    let World { dealer, circuit, tape: (_, words), .. } = World::new(3);
+    let (expand, mut digests) = (|words: &_| dealer.expand(node(0), &circuit, TAPE, words), vec![words.digest()]);
+    assert_eq!(expand(&words).shares().digest(), words.digest());
+    for claim in [vec![], vec![Word::ZERO], vec![Word::ONE]] {
+        let mut stored = words.clone();
+        stored.0.push(claim.clone().into());
+        let digest = stored.digest();
+        assert_eq!(
+            [expand(&words).with_claim(claim.into()), expand(&stored)].map(|it| it.shares().digest()),
+            [digest; 2]
+        );
+        assert!(!digests.contains(&digest), "the claim is not in it");
+        digests.push(digest);
+    }
+}
+
 /// Keys with which the secrets of every stream of this label are all `secret`.
 fn forcing(name: &'static str, secret: Word, tensors: Vec<u64>) -> Dealer {
     let tweak =

@@ -34,16 +34,22 @@ fn a_quote_cannot_be_filled_past_its_cap() {
 #[test]
 fn an_order_cannot_be_filled_past_its_limit() {
     let too_low = Facts::usual().but(|facts| facts.packets[0] = order(Side::Buy, 5, 100));
-    let (truth, forged) = attempt(too_low, |wish| *wish = Facts::usual(), Gates::All("reach"));
-    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::NoQuote, filled(101)));
+    let mut attempts = attempts_on_one_gate(&too_low, &Facts::usual(), "reach", filled(101));
+    attempts.push(attempt(too_low, |wish| *wish = Facts::usual(), Gates::All("reach")));
+    for (truth, forged) in attempts {
+        assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::NoQuote, filled(101)));
+    }
 }
 
 #[test]
 fn a_buyer_cannot_overdraw() {
     let one_short = Facts::usual().but(|facts| facts.accounts.traders[0].cash = 5 * 101 - 1);
-    let (truth, forged) = attempt(one_short, |wish| *wish = Facts::usual(), Gates::All("funds"));
-    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Unfunded, filled(101)));
-    assert!(truth.accounts.is_ok() && forged.accounts.is_err());
+    let mut attempts = attempts_on_one_gate(&one_short, &Facts::usual(), "funds", filled(101));
+    attempts.push(attempt(one_short, |wish| *wish = Facts::usual(), Gates::All("funds")));
+    for (truth, forged) in attempts {
+        assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Unfunded, filled(101)));
+        assert!(truth.accounts.is_ok() && forged.accounts.is_err());
+    }
 }
 
 fn withdrawing_too_much() -> Facts {

@@ -185,17 +185,26 @@ impl Venue {
         self.world.forge(&self.play, &mut |_, _| ())
     }
 
+    /// The values of the gates of the stages whose names start so.
+    fn values(&self, play: &Play, stage: &str) -> BTreeMap<TensorId, Vec<Word>> {
+        let mut all = BTreeMap::new();
+        self.world.forge(play, &mut |gate, values| {
+            all.extend(self.world.circuit[gate].stage.starts_with(stage).then(|| (gate, values.to_vec())));
+        });
+        all
+    }
+
     fn forged_run(&self, wish: &Facts, gates: Gates) -> RunWords {
         let (Gates::First(stage) | Gates::Last(stage) | Gates::All(stage)) = gates;
-        let mut wished = BTreeMap::<TensorId, Vec<Word>>::new();
-        self.world.forge(&self.wished(wish), &mut |gate, values| {
-            wished.extend(self.world.circuit[gate].stage.starts_with(stage).then(|| (gate, values.to_vec())));
-        });
-        let wished = match gates {
+        let mut wished = self.values(&self.wished(wish), stage);
+        self.run_with(&match gates {
             Gates::First(_) => wished.pop_first().into_iter().collect(),
             Gates::Last(_) => wished.pop_last().into_iter().collect(),
             Gates::All(_) => wished,
-        };
+        })
+    }
+
+    fn run_with(&self, wished: &BTreeMap<TensorId, Vec<Word>>) -> RunWords {
         self.world.forge(&self.play, &mut |gate, values| {
             wished.get(&gate).into_iter().for_each(|wished| values.copy_from_slice(wished))
         })
@@ -253,6 +262,18 @@ fn triple() -> [NodeId; 3] {
 fn attempt(facts: Facts, wish: impl FnOnce(&mut Facts), gates: Gates) -> (Seen, Seen) {
     let venue = Venue::seal(&facts);
     venue.refuses(&venue.forged_run(&facts.but(wish), gates))
+}
+
+/// The same for each gate of a stage that is enough by itself to give trader 0 this outcome. Only that gate's own rule is
+/// then broken, so no other can catch the cheat in its place.
+#[track_caller]
+fn attempts_on_one_gate(facts: &Facts, wish: &Facts, stage: &str, outcome: Outcome) -> Vec<(Seen, Seen)> {
+    let venue = Venue::seal(facts);
+    let runs = venue.values(&venue.wished(wish), stage).into_iter().map(|gate| venue.run_with(&[gate].into()));
+    let cheats = runs.filter(|run| market().read_outcome(&venue.words_of(run, 0)).is_ok_and(|it| it.0 == outcome));
+    let attempts = Vec::from_iter(cheats.map(|run| venue.refuses(&run)));
+    assert!(!attempts.is_empty(), "no one gate of {stage} is enough");
+    attempts
 }
 
 fn filled(price: u32) -> Outcome {
