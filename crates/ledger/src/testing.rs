@@ -61,6 +61,8 @@ pub struct Stage {
     pub covered: bool,
     /// What a run on a tape claims as the hash of its state.
     pub state: fn(JobId) -> Digest,
+    /// What the crew of a making or a join reports as the roots of a tape or sheet, which then has these makers.
+    pub roots: fn(&Self, JobId, NodeSet) -> Roots,
     keys: BTreeMap<(Epoch, NodeId), NodeKeys>,
     operators: Vec<Secrets>,
 }
@@ -108,6 +110,7 @@ impl Stage {
             proof_bytes: 8,
             covered: true,
             state: |tape| Digest::of("staged state", &tape),
+            roots: |_, item, makers| Roots::placeholder(Digest::of("staged", &item), makers),
             keys: BTreeMap::new(),
         }
     }
@@ -382,7 +385,7 @@ impl Stage {
         }
         let (name, crew) = (|id| Digest::of("staged", &id), work.job.crew.members);
         let proof = proof_digest(&self.proof(work.job.id));
-        let stock = |id, makers| Product::Stock { words: name(id), roots: Roots::placeholder(name(id), makers), proof };
+        let stock = |id, makers| Product::Stock { words: name(id), roots: (self.roots)(self, id, makers), proof };
         match (&work.job.task, work.attempt.as_ref().zip(work.result.as_ref())) {
             (Task::MakeTape(_) | Task::MakeSheet(..) | Task::MakeSpare(_), _) => stock(work.job.id, crew),
             (Task::Join(id), _) => stock(*id, crew | self.ledger.stock_item(*id).unwrap().makers()),

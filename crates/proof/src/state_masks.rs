@@ -11,7 +11,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeCharacteristicRing;
 use qm_mpc::{Prss, Shares, interpolate, point, state_masks};
-use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Word, Words};
+use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Word, Words};
 
 use crate::commitment::{Block, SALT, Shape};
 use crate::prover::Secret;
@@ -71,10 +71,14 @@ impl MaskShare {
             == [words, BLINDER, padding, params.columns() * SALT]
     }
 
-    fn is_committed(&self, setting: &Setting, roots: &Roots, node: NodeId) -> bool {
+    /// The commitment to this share, in a tape like the one with these `roots`.
+    pub fn root(&self, setting: &Setting, roots: &Roots) -> Digest {
         let [padding, salts] = [&self.padding, &self.salts].map(|words| words.to_vec().into());
-        let root = || Block { words: self.words(roots), padding, salts }.commit(&setting.params).root();
-        roots.of(node).get(STATE_ROOT).is_some_and(|committed| *committed == root())
+        Block { words: self.words(roots), padding, salts }.commit(&setting.params).root()
+    }
+
+    fn is_committed(&self, setting: &Setting, roots: &Roots, node: NodeId) -> bool {
+        roots.of(node).get(STATE_ROOT).is_some_and(|committed| *committed == self.root(setting, roots))
     }
 
     /// The share at `x` of the polynomials through `basis`.
