@@ -154,6 +154,30 @@ fn a_life_is_served_in_the_fifth_slot_after_its_start() {
     }
 }
 
+/// Saturated cores keep it from running for a while, at some moment of its start. Its packets then come too late to clear it.
+#[test]
+fn a_life_that_is_starved_as_it_starts_is_served_late_but_in_the_fifth_slot_after_it_runs_again() {
+    for account in [TRADER, MAKER] {
+        let mut latest = 0;
+        for (after_ms, until) in [0, 300, 800, 1500].into_iter().flat_map(|ms| [4, 5, 11].map(|slot| (ms, slot))) {
+            let mut rig = Rig::new();
+            let machine = machine_for(&mut rig, account);
+            rig.run_to(3, -900);
+            live(&mut rig, machine, account, &Packets::default());
+            rig.run_for(after_ms);
+            rig.world.pause(machine);
+            rig.run_to(until, 0);
+            rig.world.resume(machine);
+            rig.run_to(until + 5, 400);
+            let served = served(&rig, machine);
+            assert!(served.contains(&(until + 5)), "{account} from {after_ms} ms until slot {until}: {served:?}");
+            assert!(rig.troubles(machine).iter().all(|trouble| trouble.alarm().is_none()));
+            latest = latest.max(served.into_iter().find(|&slot| slot > 3).unwrap());
+        }
+        assert!(latest > 3 + 5, "it was never held up");
+    }
+}
+
 /// K28, a known issue. That was the promise before a start had to wait for its clearance.
 #[test]
 #[should_panic(expected = "it takes a slot longer")]
