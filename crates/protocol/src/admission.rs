@@ -3,7 +3,7 @@
 //! A message's first two bytes say what [`Kind`] it is, so a shell can decide before it has read the rest, and decodes
 //! nothing that the sender's role has no business sending. A core must still check all that it is given.
 
-use qm_primitives::{NODES, Word};
+use qm_primitives::{NODES, Signature, Word};
 
 use crate::{
     ACCOUNTS_PER_MESSAGE, AccountKeys, FalseProof, FromArchive, LedgerMessage, MAKERS_PER_MESSAGE, Message, Packet,
@@ -219,7 +219,7 @@ impl Message {
             Self::FromArchive(FromArchive::Recalled(_)) => Kind::Recalled,
             Self::FromArchive(FromArchive::Evidence(_)) => Kind::Evidence,
             Self::FromArchive(FromArchive::Progress(_)) => Kind::Progress,
-            Self::Kept(_) => Kind::Kept,
+            Self::Kept(..) => Kind::Kept,
             Self::Transit(_) => Kind::Transit,
         }
     }
@@ -245,7 +245,7 @@ impl Recipient {
                 is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote | Fetch | Fetched)
             }
             (Self::Validator, Peer::Validator(_)) => {
-                is_for_validators || matches!(kind, Receipt | Attest | Block | Snapshot | Fetch | Fetched)
+                is_for_validators || matches!(kind, Receipt | Attest | Block | Snapshot | Fetch | Fetched | Kept)
             }
             (Self::Validator, Peer::Relay(_)) => is_for_validators,
             // An operator that has been replaced goes on as a guest.
@@ -359,9 +359,10 @@ impl Admission {
             return 0;
         }
         let growing_part = match kind {
-            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Kept | Transit => 0,
+            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Transit => 0,
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
+            Kept => usize::from(u8::MAX) * (1 + size_of::<Signature>()),
             Seen => crate::Certificate::SHORT_BYTES,
             Forerunner => crate::Abridged::SHORT_BYTES,
             Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),

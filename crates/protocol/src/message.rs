@@ -1,5 +1,6 @@
 //! Everything that crosses a link. Any message may be lost, doubled, late or hostile.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -58,8 +59,9 @@ pub enum Message {
     ToArchive(ToArchive),
     /// Its answer.
     FromArchive(FromArchive),
-    /// From a validator to a triple: the masked state with this hash, which their candidate left, is on its disk.
-    Kept(Digest),
+    /// From a validator to a triple and to its colleagues: all who have signed that they [keep](Keeping) the masked state
+    /// with this hash, which the triple's candidate left.
+    Kept(Digest, BTreeMap<ValidatorId, Signature>),
     /// From a node to a relay, after a slot's last batch: the most microseconds that one of them came after its point.
     Transit(u32),
 }
@@ -75,6 +77,14 @@ pub struct KeysWanted {
 
 impl Statement for KeysWanted {
     const DOMAIN: &'static str = "quillmark keys wanted";
+}
+
+/// A validator's word that the masked state with this hash is on its disk.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct Keeping(pub Digest);
+
+impl Statement for Keeping {
+    const DOMAIN: &'static str = "quillmark keeping a triple's state";
 }
 
 /// A validator's word that it had signed no later block when it was asked.
@@ -162,7 +172,7 @@ impl Message {
             | Self::Ledger(_)
             | Self::Fetch(_)
             | Self::Fetched(..)
-            | Self::Kept(_)
+            | Self::Kept(..)
             | Self::Transit(_)
             | Self::Wanted(_) => None,
             Self::KeysWanted(_) | Self::Handover(..) => None,

@@ -121,7 +121,8 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Validator, Peer::Node(node), masked_state.clone()),
         (Validator, VALIDATOR, masked_state.clone()),
         (Node, VALIDATOR, masked_state),
-        (Node, VALIDATOR, Message::Kept(root)),
+        (Node, VALIDATOR, kept_by_all()),
+        (Validator, VALIDATOR, kept_by_all()),
         (Relay, Peer::Node(node), Message::Proof(slot, false_proof.proof.clone())),
         (Reader, RELAY, Message::Fetched(root, Some(false_proof.proof.clone()))),
         (Validator, GUEST, Message::Ledger(LedgerMessage::Accuse(false_proof.into()))),
@@ -191,4 +192,9 @@ fn a_block_cannot_be_filled_with_the_shortest_transaction() {
         borsh::from_slice::<Block>(&encode(&block)).is_ok()
     };
     assert!(decodes(1) && !decodes(2));
+}
+
+fn kept_by_all() -> Message {
+    let signature = borsh::from_slice(&[0; 64]).unwrap();
+    Message::Kept(Digest::default(), (0..u8::MAX).map(|id| (ValidatorId(id), signature)).collect())
 }

@@ -67,7 +67,7 @@ impl LedgerRun {
         }
         answers.add("ledger", &tied_seal(&venue));
         answers.add("ledger", &Digest::of(qm_ledger::RULES_LABEL, &()));
-        answers.add("messages", &Message::Kept(Digest::default()));
+        answers.add("messages", &(Message::Kept(Digest::default(), [].into()), qm_protocol::Keeping::DOMAIN));
         answers.add("messages", &(Mandate::DOMAIN, KeysWanted::DOMAIN, qm_protocol::ordering::LABELS));
         answers.add("messages", &(Message::Fetch(qm_protocol::proof_digest(&[])), Message::Wanted(Digest::default())));
         sample

@@ -143,9 +143,11 @@ impl Lockstep {
             Message::Receipt(full) => drop(self.receipts.insert(seat, full)),
             Message::Vote(vote) if vote.outcomes.is_empty() => ask_for(vote.claim.outcomes),
             Message::Vote(vote) => {
-                let validators = (0..self.stage.venue.quorum()).map(|id| Peer::Validator(ValidatorId(id as u8)));
-                let kept = |validator| ((seat, None), Event::Message(validator, Message::Kept(vote.claim.state)));
-                self.events.extend(validators.map(kept));
+                let (Stage { venue, keyring, .. }, state) = (&self.stage, vote.claim.state);
+                let word =
+                    |id| (ValidatorId(id as u8), keyring.validator(id).identity.signature(&venue.id, &Keeping(state)));
+                let kept = Message::Kept(state, (0..venue.quorum()).map(word).collect());
+                self.events.extend([((seat, None), Event::Message(Peer::Validator(ValidatorId(0)), kept))]);
                 self.votes.insert(seat, vote);
             }
             _ => {}

@@ -121,6 +121,10 @@ pub enum Harm {
     Partition(usize),
     /// A node is cut off from the nodes on other sides, and from nobody else.
     SplitFromNodes(usize),
+    /// Its link to this one process is down.
+    CutFrom(Role),
+    /// It takes this many milliseconds longer to read or write a state or a tape.
+    SlowDisk(u64),
     /// All that it sends arrives this many milliseconds late.
     Lag(u64),
     /// Its clock is off by this many milliseconds.
@@ -159,6 +163,7 @@ impl Harm {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
             Self::SplitFromNodes(_) | Self::Lag(_) | Self::Skew(_) | Self::Tamper(_) => false,
+            Self::CutFrom(_) | Self::SlowDisk(_) => false,
             Self::Misbehave(how) => {
                 matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk | Misbehaviour::Quit)
             }

@@ -282,6 +282,8 @@ impl Run {
             Harm::Pause => self.world.pause(machine),
             Harm::Partition(side) => self.world.set_side(machine, side),
             Harm::SplitFromNodes(side) => self.world.set_clique(machine, side),
+            Harm::CutFrom(other) => self.world.set_cut(machine, self.cast.machine(other), true),
+            Harm::SlowDisk(ms) => _ = self.world.load.slow_disks.insert(machine, Duration::from_millis(ms)),
             Harm::Lag(ms) => self.world.set_lag(machine, Duration::from_millis(ms)),
             Harm::Skew(ms) => self.world.set_skew(machine, ms * 1000),
             Harm::FullDisk => self.cast.disk(role).set_full(true),
@@ -305,6 +307,8 @@ impl Run {
             Harm::Pause => self.world.resume(machine),
             Harm::Partition(_) => self.world.set_side(machine, 0),
             Harm::SplitFromNodes(_) => self.world.set_clique(machine, 0),
+            Harm::CutFrom(other) => self.world.set_cut(machine, self.cast.machine(other), false),
+            Harm::SlowDisk(_) => _ = self.world.load.slow_disks.remove(&machine),
             Harm::Lag(_) => self.world.set_lag(machine, Duration::ZERO),
             Harm::Skew(_) => self.world.set_skew(machine, 0),
             Harm::Tamper(_) | Harm::Misbehave(Misbehaviour::Tilt) => {

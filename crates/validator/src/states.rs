@@ -1,7 +1,8 @@
 //! Keeping each [state that only a triple has](ScarceState), so that it outlasts those three nodes' disks.
 //!
 //! A candidate's state is fetched while it is being proved. Once it is on disk the triple is told, and an honest member
-//! lets the proof go on only when a quorum has said so. Blocks never wait for any of this.
+//! lets the proof go on only when a quorum has said so. Validators pass on each other's signed word, so a member need reach only
+//! one of them. Blocks never wait for any of this.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -11,8 +12,10 @@ use std::time::Duration;
 use qm_ledger::{HiddenState, Ledger, ScarceState};
 use qm_market::Slot;
 use qm_mpc::{JobId, hash_words};
-use qm_primitives::{ClockStep, Digest, Time, Words};
-use qm_protocol::{Action, Core, Disk, Event, Fetching, Message, Peer, Urgency, ValidatorId, WorkerId, disk_trouble};
+use qm_primitives::{ClockStep, Digest, Signature, SigningKey, Time, Words};
+use qm_protocol::{
+    Action, Core, Disk, Event, Fetching, Keeping, Message, Peer, Urgency, ValidatorId, WorkerId, disk_trouble,
+};
 
 use crate::{Note, Out};
 
@@ -64,8 +67,8 @@ impl From<Errand> for Note {
 
 pub(crate) struct States {
     disk: Arc<dyn Disk>,
-    /// Where it starts in each list of peers, so that validators ask different ones.
-    turn: usize,
+    me: ValidatorId,
+    identity: SigningKey,
     files: BTreeSet<Key>,
     /// Those that the ledger names.
     wanted: BTreeMap<Key, Wanted>,
@@ -81,17 +84,19 @@ struct Wanted {
     fetching: Option<Fetching>,
     /// How many copies the worker has yet to check.
     checking: usize,
+    /// Each validator's own word that it keeps this. The triple checks them.
+    keepers: BTreeMap<ValidatorId, Signature>,
     tell_at: Time,
 }
 
 impl States {
-    pub fn open(disk: Arc<dyn Disk>, me: ValidatorId) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, me: ValidatorId, identity: SigningKey) -> io::Result<Self> {
         let parse = |name: &String| {
             let (slot, tape) = name.strip_prefix(PREFIX)?.split_once('-')?;
             Some((Slot(slot.parse().ok()?), JobId(tape.parse().ok()?)))
         };
         let (files, (wanted, answered)) = (disk.list(PREFIX)?.iter().filter_map(parse).collect(), Default::default());
-        Ok(Self { disk, turn: me.0.into(), files, wanted, supplier: None, answered, wake_at: None })
+        Ok(Self { disk, me, identity, files, wanted, supplier: None, answered, wake_at: None })
     }
 
     pub fn start(&self, out: &mut Out) {
@@ -132,6 +137,13 @@ impl States {
         }
     }
 
+    /// Only the sender's own word is taken, so that it cannot put a false one in a colleague's place.
+    pub fn on_kept(&mut self, from: ValidatorId, digest: Digest, keepers: &BTreeMap<ValidatorId, Signature>) {
+        if let Some(wanted) = self.wanted.values_mut().find(|wanted| wanted.digest == digest) {
+            wanted.keepers.extend(keepers.get_key_value(&from));
+        }
+    }
+
     pub fn errand_done(&mut self, StateNote(errand): StateNote) {
         match errand {
             Errand::Kept(key, supplier) => {
@@ -158,12 +170,17 @@ impl States {
                     let others = linked.clone().filter(|peer| matches!(peer, Peer::Node(_) | Peer::Validator(_)));
                     let (holders, others): (Vec<_>, _) = others.partition(|peer| members.contains(peer));
                     let supplier = Vec::from_iter(self.supplier.filter(|peer| holders.contains(peer)));
-                    Some(fetching.ask(now, &[supplier, holders, others], self.turn, out))
+                    // Each validator starts elsewhere in these lists.
+                    Some(fetching.ask(now, &[supplier, holders, others], self.me.0.into(), out))
                 }
                 None if state.slot >= ledger.next_verdict() => {
                     if wanted.tell_at <= now {
                         wanted.tell_at = now + TELL_AGAIN;
-                        out.push(Action::Send(members, Message::Kept(state.digest)));
+                        let sign = || self.identity.signature(&ledger.venue().id, &Keeping(state.digest));
+                        wanted.keepers.entry(self.me).or_insert_with(sign);
+                        let colleagues = linked.clone().filter(|peer| matches!(peer, Peer::Validator(_)));
+                        let kept = Message::Kept(state.digest, wanted.keepers.clone());
+                        out.push(Action::Send(members.into_iter().chain(colleagues).collect(), kept));
                     }
                     Some(wanted.tell_at)
                 }
@@ -180,7 +197,7 @@ impl States {
         let has_file = self.files.contains(&(slot, tape));
         out.extend(has_file.then(|| Action::Tell(KEEPER, Errand::Check((slot, tape), digest).into())));
         let fetching = Fetching::new(now, digest, ledger.venue().matching.state_len());
-        Wanted { digest, fetching: Some(fetching), checking: has_file.into(), tell_at: now }
+        Wanted { digest, fetching: Some(fetching), checking: has_file.into(), keepers: BTreeMap::new(), tell_at: now }
     }
 
     /// The last final state stays, and those that a halt can go back to. So do those of slots that have no verdict, as after

@@ -16,8 +16,8 @@ use std::sync::Arc;
 pub(crate) use goods::{Goods, Kind, Label};
 use proofs::KeptProofs;
 use qm_mpc::{JobId, Part, RunWords};
-use qm_primitives::{ClockStep, Digest, NodeId};
-use qm_protocol::{Disk, Peer, Urgency, ValidatorId};
+use qm_primitives::{ClockStep, Digest, NodeId, Signature};
+use qm_protocol::{Disk, Keeping, Peer, Urgency, ValidatorId};
 use search::Search;
 
 use crate::chore::Later;
@@ -137,10 +137,17 @@ impl Store {
         self.filed(digest).is_some() || self.writing.get(digest).is_some_and(|(_, write)| write.get().is_some())
     }
 
-    /// Takes a validator's word that it has a state on its disk.
-    pub fn on_kept(&mut self, by: ValidatorId, digest: Digest) {
-        if self.in_memory.contains_key(&digest) {
-            self.kept_by.entry(digest).or_default().insert(by);
+    /// Takes validators' signed word that they have a state on their disks.
+    pub fn on_kept(&mut self, cx: &Context, digest: Digest, keepers: &BTreeMap<ValidatorId, Signature>) {
+        if !self.in_memory.contains_key(&digest) {
+            return;
+        }
+        let (venue, kept_by) = (&cx.own.venue, self.kept_by.entry(digest).or_default());
+        for (&id, signature) in keepers {
+            let validator = venue.genesis.validators.get(usize::from(id.0)).filter(|_| !kept_by.contains(&id));
+            if validator.is_some_and(|it| it.key.verify(&venue.id, &Keeping(digest), signature).is_ok()) {
+                kept_by.insert(id);
+            }
         }
     }
 

@@ -9,7 +9,9 @@ pub struct Hoarder;
 impl Adversary for Hoarder {
     fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
         if scene.is_on() {
-            sent.retain(|(_, message)| !matches!(message, Message::Fetch(_) | Message::Fetched(..) | Message::Kept(_)));
+            sent.retain(|(_, message)| {
+                !matches!(message, Message::Fetch(_) | Message::Fetched(..) | Message::Kept(..))
+            });
         }
     }
 }

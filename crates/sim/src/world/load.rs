@@ -26,6 +26,8 @@ pub struct Load {
     pub jobs: BTreeMap<JobId, (Duration, u32)>,
     /// What a worker with this name costs.
     pub chores: Vec<(&'static str, Duration)>,
+    /// What the workers that read and write states and tapes cost on top, by machine.
+    pub slow_disks: BTreeMap<MachineId, Duration>,
     paid: BTreeMap<(MachineId, JobId), BTreeSet<u32>>,
     busy: BTreeMap<(MachineId, WorkerId), (Urgency, Time)>,
 }
@@ -44,7 +46,9 @@ impl Load {
         effects: &[Effect],
     ) -> Option<Time> {
         let chore = self.chores.iter().find(|(it, _)| *it == name && !effects.is_empty()).map(|&(_, cost)| cost);
-        let cost: Duration = effects.iter().filter_map(|effect| self.new_round(machine, effect)).chain(chore).sum();
+        let is_on_disk = matches!(name, "disk" | "states") && !effects.is_empty();
+        let chores = chore.into_iter().chain(self.slow_disks.get(&machine).copied().filter(|_| is_on_disk));
+        let cost: Duration = effects.iter().filter_map(|effect| self.new_round(machine, effect)).chain(chores).sum();
         if cost.is_zero() {
             return None;
         }

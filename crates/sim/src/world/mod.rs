@@ -226,6 +226,11 @@ impl World {
         self.network.cliques.insert(id, clique);
     }
 
+    /// Cuts the link between two machines, or mends it.
+    pub fn set_cut(&mut self, a: MachineId, b: MachineId, is_cut: bool) {
+        self.network.cuts.extend([((a, b), is_cut), ((b, a), is_cut)]);
+    }
+
     /// Makes all that a machine sends from now on arrive this much later.
     pub fn set_lag(&mut self, id: MachineId, lag: Duration) {
         self.network.lags.insert(id, lag);

@@ -75,6 +75,7 @@ pub struct Network {
     names: BTreeMap<(LinkId, MachineId), Peer>,
     pub sides: BTreeMap<MachineId, usize>,
     pub cliques: BTreeMap<MachineId, usize>,
+    pub cuts: BTreeMap<(MachineId, MachineId), bool>,
     /// How much later than others' a machine's messages arrive.
     pub lags: BTreeMap<MachineId, Duration>,
     links_made: u64,
@@ -84,13 +85,14 @@ pub struct Network {
 
 impl Network {
     pub fn new(weather: Weather) -> Self {
-        let (known, ends, names, sides, cliques, lags, closed) = Default::default();
-        Self { weather, trace: None, known, ends, names, sides, cliques, lags, links_made: 0, closed }
+        let (known, ends, names, sides, cliques, cuts, lags, closed) = Default::default();
+        Self { weather, trace: None, known, ends, names, sides, cliques, cuts, lags, links_made: 0, closed }
     }
 
     pub fn apart(&self, a: MachineId, b: MachineId) -> bool {
         self.sides.get(&a).unwrap_or(&0) != self.sides.get(&b).unwrap_or(&0)
             || self.cliques.get(&a).zip(self.cliques.get(&b)).is_some_and(|(a, b)| a != b)
+            || self.cuts.get(&(a, b)) == Some(&true)
     }
 
     /// As in the real shell, the name's last holder is hung up on, and so is the new one if it came early, as a guest.

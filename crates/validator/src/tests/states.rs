@@ -62,7 +62,8 @@ fn a_triple_is_told_that_its_candidates_state_is_kept_only_once_the_true_one_is_
     stage.until(|ledger| ledger.chain().any(|(record, _)| record.result.is_some()));
     let (states, mut bench) = (Vec::from_iter(stage.ledger.scarce_states()), Bench::new(&stage, Config::default()));
     let told = |bench: &Bench| {
-        let kept = bench.about_states.iter().filter(|it| it.2 == Message::Kept(states[1].digest));
+        let kept =
+            bench.about_states.iter().filter(|it| matches!(it.2, Message::Kept(of, _) if of == states[1].digest));
         BTreeSet::from_iter(kept.map(|it| (it.0, it.1)))
     };
     answer_fetches(&mut bench, &[], 100);
@@ -70,6 +71,24 @@ fn a_triple_is_told_that_its_candidates_state_is_kept_only_once_the_true_one_is_
     answer_fetches(&mut bench, &states, 1500);
     assert_eq!(told(&bench).len(), 4 * 3);
     assert_eq!(bench.failed, 0, "a block waited for it");
+}
+
+#[test]
+fn a_validator_passes_on_its_colleagues_word_and_no_word_that_one_gives_for_another() {
+    let mut stage = stage_of_a_triple();
+    stage.hold = |job| matches!(job.task, Task::Prove(_));
+    stage.until(|ledger| ledger.chain().any(|(record, _)| record.result.is_some()));
+    let (states, mut bench) = (Vec::from_iter(stage.ledger.scarce_states()), Bench::new(&stage, Config::default()));
+    let digest = states[1].digest;
+    let word =
+        |id: u8| stage.keyring.validator(id.into()).identity.signature(&stage.venue.id, &qm_protocol::Keeping(digest));
+    let signed_by = |signers: [u8; 4]| Message::Kept(digest, (0..4).map(ValidatorId).zip(signers.map(word)).collect());
+    answer_fetches(&mut bench, &states, 500);
+    (1..4).for_each(|validator| bench.kill(validator));
+    bench.send(Peer::Validator(ValidatorId(3)), [0], signed_by([3; 4]));
+    bench.about_states.clear();
+    answer_fetches(&mut bench, &states, 500);
+    assert!(!bench.about_states.is_empty() && bench.about_states.iter().all(|it| it.2 == signed_by([0, 1, 2, 3])));
 }
 
 #[test]
@@ -108,7 +127,7 @@ fn a_validator_that_never_restarts_deletes_the_states_that_it_has_fetched() {
     let (mut stage, disk, mut out) = (stage_of_a_triple(), Arc::new(MemoryDisk::default()), Vec::new());
     stage.up = nodes(0..7);
     stage.slots(30);
-    let mut states = States::open(disk.clone(), ValidatorId(0)).unwrap();
+    let mut states = States::open(disk.clone(), ValidatorId(0), stage.keyring.validator(0).identity).unwrap();
     states.start(&mut out);
     let Some(Action::Spawn(_, _, mut keeper)) = out.pop() else { panic!("it has no worker") };
     let (mut ledger, holder, mut seen) = (Ledger::new(stage.venue.clone()), Peer::Node(node(6)), BTreeSet::new());
