@@ -8,6 +8,7 @@ use qm_sim::adversary::{Misbehaviour, Tactic};
 use qm_sim::world::Weather;
 use qm_sim::{Costs, Demand, Harm, Plan, Record, Role};
 
+use crate::situations::{assert_lied_among, has_stalled, inquiries, lied_in};
 use crate::{KILL, assert_arose, costs_no_slot, keeps_its_promises, offences};
 
 fn node(seat: usize) -> NodeId {
@@ -45,7 +46,9 @@ fn a_liar_that_tells_the_peers_in_its_triple_different_things_loses_its_bond() {
     let plan = Plan { catch_all: true, ..stocked(2, 10) }
         .with(1500..8500, Role::nodes([0, 2, 3, 6]), Harm::Pause)
         .with(3000..6000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::TwoFaced));
-    assert!(matches!(offences(&keeps_its_promises(&plan))[..], [(1, _)]));
+    let record = keeps_its_promises(&plan);
+    assert_lied_among(&record, 1, 3);
+    assert!(matches!(offences(&record)[..], [(1, _)]));
 }
 
 #[test]
@@ -61,7 +64,16 @@ fn a_liar_keeps_to_the_truth_that_it_told_in_a_run_when_that_run_is_inquired_int
         .with(3849..8015, Role::nodes([5]), Harm::Misbehave(Misbehaviour::Accuse(node(2))))
         .with(5183..10_574, Role::nodes([0]), Harm::Misbehave(Misbehaviour::LieInProof))
         .with(2217..6218, [Role::Relay(0)], KILL);
-    assert!(!offences(&keeps_its_promises(&plan)).contains(&(0, Offence::Equivocation)));
+    let wrong_vote = stocked(7125, 12)
+        .with(2114..7491, Role::nodes([1, 3, 4, 6]), Harm::Partition(1))
+        .with(6000..7000, Role::nodes([5]), Harm::Misbehave(Misbehaviour::VoteWrongly))
+        .with(6000..10_574, Role::nodes([0]), Harm::Misbehave(Misbehaviour::LieInProof));
+    let records = [plan, wrong_vote].map(|plan| keeps_its_promises(&plan));
+    assert!(records.iter().all(|record| !offences(record).contains(&(0, Offence::Equivocation))));
+    let record = &records[1];
+    let mut voters = inquiries(record).filter_map(|(_, run)| record.voters.get(&(Slot(7), run.id)));
+    let arose = voters.any(|voters| voters.contains(&Role::Node(node(0))));
+    assert_arose(record, arose, "a run that the liar has finished truly is played again while it lies");
 }
 
 #[test]
@@ -98,7 +110,9 @@ fn a_shirker_is_slashed_for_a_run_that_finishes_slots_late() {
     let plan = Plan { stock_slots: 5, ..impatient(Plan::calm(2668, 12)) }
         .with(1072..4751, Role::nodes([1, 2, 3, 5]), Harm::Pause)
         .with(1125..21_000, Role::nodes([4]), Harm::Misbehave(Misbehaviour::Shirk));
-    assert_eq!(offences(&keeps_its_promises(&plan)), [(4, Offence::Silence)]);
+    let record = keeps_its_promises(&plan);
+    assert_arose(&record, record.finished_in.get(&Slot(2)) >= Some(&Slot(4)), "the first run that it shirks is late");
+    assert_eq!(offences(&record), [(4, Offence::Silence)]);
 }
 
 /// No run has five signers, and the shirker lets none begin, so there is no round to demand.
@@ -179,6 +193,7 @@ fn a_liar_on_tapes_is_caught_beside_an_accomplice_that_votes_twice() {
 fn a_liar_on_tapes_is_caught_though_its_accomplice_stalls_every_making_that_it_lies_in() {
     let plan = stocked(25, 12).with(1000..4500, Role::nodes([2]), Harm::Misbehave(Misbehaviour::LieOnTape));
     let record = keeps_its_promises(&attack(plan, Role::nodes([1]), Misbehaviour::Snub));
+    assert_arose(&record, lied_in(&record, 2).all(has_stalled), "every making with a lie stalls");
     assert_eq!(offences(&record), [(2, Offence::WrongTape)]);
 }
 

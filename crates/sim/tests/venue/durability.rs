@@ -6,6 +6,7 @@ use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Costs, Harm, Leftovers, Plan, Role, simulate};
 
 use crate::privacy::every_demand_looks_idle;
+use crate::situations::assert_a_triple_traded;
 use crate::{KILL, keeps_its_promises};
 
 const WIPE: Harm = Harm::Kill(Leftovers::Nothing);
@@ -21,7 +22,9 @@ fn three_alone(slots: u64) -> Plan {
 fn the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone() {
     let wiped = |seats| simulate(&three_alone(6).with(5500..6000, Role::nodes(seats), WIPE));
     assert!(wiped(4..6).balances.is_some(), "one of the three is not enough");
-    assert!(wiped(4..7).balances.is_some(), "the balances are lost");
+    let record = wiped(4..7);
+    assert_a_triple_traded(&record);
+    assert!(record.balances.is_some(), "the balances are lost");
 }
 
 /// The disks go in the very millisecond after a verdict, and one validator's with them.
@@ -52,8 +55,38 @@ fn a_dead_validator_and_members_that_withhold_the_state_cost_a_triple_no_slot() 
             .with(1500..10_000, Role::nodes(0..4).chain([Role::Validator(1)]), KILL)
             .with(0..10_000, Role::nodes(hoarders), HOARD);
         let record = keeps_its_promises(&plan);
+        assert_a_triple_traded(&record);
         assert_eq!(record.refused(), [], "{}", record.strip());
     }
+}
+
+/// The triple needs the word of all three validators that are left.
+#[test]
+fn a_triple_whose_members_cannot_reach_a_quorum_of_validators_loses_no_slot() {
+    for (members, out_of_reach) in [(4..5, 1..2), (4..7, 1..2), (4..7, 1..3)] {
+        let dead = Role::nodes(0..4).chain([Role::Validator(0)]);
+        let plan = Plan { stock_slots: 24, ..Plan::calm(2, 10) }.with(1500..10_000, dead, KILL);
+        let cut = |plan: Plan, member| {
+            plan.with(2500..10_000, out_of_reach.clone().map(Role::Validator), Harm::CutFrom(member))
+        };
+        let record = keeps_its_promises(&Role::nodes(members).fold(plan, cut));
+        assert_a_triple_traded(&record);
+        assert_eq!(record.refused(), [], "{}", record.timeline());
+    }
+}
+
+/// Nodes 4 to 6 are alone, and every validator takes this long to write a state.
+pub fn slow_to_keep_states(write_ms: u64) -> Plan {
+    Plan { stock_slots: 24, costs: Some(Costs::MAIN_JOB), ..Plan::calm(2, 10) }
+        .with(1500..10_000, Role::nodes(0..4), KILL)
+        .with(0..10_000, (0..4).map(Role::Validator), Harm::SlowDisk(write_ms))
+}
+
+#[test]
+fn validators_that_take_a_slot_to_write_each_state_cost_a_triple_no_slot() {
+    let record = keeps_its_promises(&slow_to_keep_states(1000));
+    assert_a_triple_traded(&record);
+    assert_eq!(record.refused(), [], "{}", record.timeline());
 }
 
 #[test]

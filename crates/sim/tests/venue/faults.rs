@@ -3,11 +3,12 @@
 use qm_client::{Report, Settled};
 use qm_market::{Slot, Status};
 use qm_primitives::NodeSet;
-use qm_protocol::{Offence, Refusal, Verdict};
+use qm_protocol::{Offence, Refusal, Task, Verdict};
 use qm_sim::adversary::{Misbehaviour, Tampering};
 use qm_sim::world::Weather;
 use qm_sim::{Demand, Harm, Leftovers, Plan, Role, simulate};
 
+use crate::situations::{assert_a_triple_traded, assert_lied_among, assert_the_keys_changed, is_in_a_run, under_way};
 use crate::{KILL, assert_arose, costs_no_slot, keeps_its_promises, offences, seats};
 
 #[test]
@@ -48,7 +49,10 @@ fn two_dead_nodes_cost_no_slot_and_are_slashed_for_silence() {
 #[test]
 fn a_node_comes_back_from_any_disk() {
     for leftovers in [Leftovers::Old, Leftovers::Garbled, Leftovers::Nothing] {
-        costs_no_slot(&Plan::calm(5, 10).with(3060..6000, Role::nodes([0, 2]), Harm::Kill(leftovers)));
+        let record = costs_no_slot(&Plan::calm(5, 10).with(3060..6000, Role::nodes([0, 2]), Harm::Kill(leftovers)));
+        let is_at_work = under_way(&record, 3060).any(|job| !(job.crew.members & seats(&[0, 2])).is_empty());
+        assert_arose(&record, is_at_work, "they die in the middle of a job");
+        assert_eq!(record.runs[&Slot(9)].0.crew.members, NodeSet::ALL);
     }
 }
 
@@ -111,9 +115,17 @@ fn a_hostile_relay_and_a_hostile_validator_cost_no_slot() {
 
 #[test]
 fn no_result_is_lost_when_everything_loses_power() {
-    for at_ms in (3000..3300).step_by(60) {
+    let cut = |seed, at_ms| {
         let everything = Role::nodes(0..7).chain((0..4).map(Role::Validator)).chain((0..2).map(Role::Relay));
-        keeps_its_promises(&Plan::calm(at_ms, 8).with(at_ms..at_ms + 1500, everything, KILL));
+        keeps_its_promises(&Plan::calm(seed, 8).with(at_ms..at_ms + 1500, everything, KILL))
+    };
+    (3000..3300).step_by(60).for_each(|at_ms| _ = cut(at_ms, at_ms));
+
+    let (_, final_ms) = simulate(&Plan::calm(1, 4)).results_ms().nth(3).expect("a calm venue trades");
+    let (run, proof) = (Task::Run(Slot(3)), Task::Prove(Slot(3)));
+    for (at_ms, task) in [(final_ms.midpoint(3000), &run), (final_ms - 1, &run), (final_ms + 3, &proof)] {
+        let record = cut(1, at_ms);
+        assert_arose(&record, under_way(&record, at_ms).any(|job| job.task == *task), &format!("a cut in {task:?}"));
     }
 }
 
@@ -168,7 +180,9 @@ fn a_liar_among_three_causes_no_wrong_answer_and_is_named_when_five_are_back() {
     let plan = Plan { stock_slots: 12, catch_all: true, ..Plan::calm(12, 12) }
         .with(1500..9500, Role::nodes([0, 2, 3, 6]), Harm::Pause)
         .with(3000..6000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Lie));
-    assert_eq!(offences(&keeps_its_promises(&plan)), [(1, Offence::WrongShare)]);
+    let record = keeps_its_promises(&plan);
+    assert_lied_among(&record, 1, 3);
+    assert_eq!(offences(&record), [(1, Offence::WrongShare)]);
 }
 
 /// Both triples reach the ledger, and neither reaches the other.
@@ -177,6 +191,8 @@ fn one_side_trades_on_when_the_nodes_alone_are_split_three_and_four() {
     for side in [[0, 1, 2], [1, 3, 5], [0, 5, 6]] {
         let plan = Plan { stock_slots: 16, ..Plan::calm(14, 12) };
         let record = keeps_its_promises(&plan.with(2030..9000, Role::nodes(side), Harm::SplitFromNodes(1)));
+        assert_arose(&record, is_in_a_run(&record, 2030), "the split cuts a run short");
+        assert_a_triple_traded(&record);
         assert_eq!(record.refused(), [], "{side:?}");
     }
 }
@@ -186,7 +202,16 @@ fn two_disjoint_triples_never_yield_two_results() {
     let plan = Plan { stock_slots: 12, ..Plan::calm(13, 10) }
         .with(2030..8000, Role::nodes([0, 1, 2]), Harm::SplitFromNodes(1))
         .with(2030..8000, Role::nodes([3, 4, 5]), Harm::SplitFromNodes(2));
-    keeps_its_promises(&plan);
+    let triples = |record: &qm_sim::Record| {
+        let attempts = record.attempts.values().filter(|it| it.slot == Slot(2) && it.crew.members.len() == 3);
+        Vec::from_iter(attempts.map(|it| (it.crew.members, record.ms(it.opened))))
+    };
+    let (first, opened_ms) = triples(&keeps_its_promises(&plan))[0];
+
+    // The first loses the ledger in mid-run, so the other takes its slot.
+    let record = keeps_its_promises(&plan.with(opened_ms + 30..5000, first.iter().map(Role::Node), Harm::Partition(1)));
+    let members = triples(&record).into_iter().fold(NodeSet::EMPTY, |all, (triple, _)| all | triple);
+    assert_arose(&record, members.len() == 6, "both triples are given one slot");
 }
 
 #[test]
@@ -219,42 +244,60 @@ fn a_node_that_has_just_come_back_with_an_empty_disk_can_be_one_of_the_last_thre
 
 #[test]
 fn keys_are_rotated_with_no_balance_lost() {
-    costs_no_slot(&Plan { new_epoch: Some((1, NodeSet::EMPTY)), ..Plan::calm(15, 24) });
+    assert_the_keys_changed(&costs_no_slot(&Plan { new_epoch: Some((1, NodeSet::EMPTY)), ..Plan::calm(15, 24) }));
 }
 
 #[test]
 fn an_ejected_node_is_replaced_with_no_balance_lost() {
     let plan = Plan { new_epoch: Some((4, seats(&[4]))), ..Plan::calm(16, 24) };
-    costs_no_slot(&plan.with(0..3000, Role::nodes([4]), Harm::Misbehave(Misbehaviour::Lie)));
+    let record = costs_no_slot(&plan.with(0..3000, Role::nodes([4]), Harm::Misbehave(Misbehaviour::Lie)));
+    assert_arose(&record, offences(&record) == [(4, Offence::WrongShare)], "node 4 is ejected");
+    assert_the_keys_changed(&record);
+    assert_eq!(record.ledger.latest_epoch().members(), NodeSet::ALL);
+}
+
+/// The slots of which a client was told that they held an order of its own.
+fn slots_with_orders(record: &qm_sim::Record, client: usize) -> Vec<u64> {
+    let has_order = |slot: &&Settled| slot.traders.iter().any(|told| told.order.is_some());
+    record.settled(Role::Traders(client)).map(|(_, slot)| slot).filter(has_order).map(|it| it.slot.0).collect()
 }
 
 #[test]
 fn a_trader_that_crashes_learns_what_became_of_its_orders() {
     for (seed, leftovers) in (17..).zip([Leftovers::Everything, Leftovers::Old, Leftovers::Nothing]) {
         let plan = Plan::calm(seed, 10).with(2600..2700, [Role::Traders(0)], Harm::Kill(leftovers));
-        costs_no_slot(&plan.with(3600..7000, [Role::Traders(1)], Harm::Kill(leftovers)));
+        let plan = plan.with(3600..7000, [Role::Traders(1)], Harm::Kill(leftovers));
+        costs_no_slot(&plan);
+        let record = costs_no_slot(&Plan { fixed_leads: true, demand: Demand::Flood, ..plan });
+        let arose = slots_with_orders(&record, 0).contains(&3) && slots_with_orders(&record, 1).contains(&4);
+        assert_arose(&record, arose, "each dies between sending an order and its result");
     }
 }
 
+/// With a fixed lead it dies after it has sent its orders for slot 9, and with its own before.
 #[test]
 fn a_trader_with_secrets_that_crashes_holds_its_orders_back_until_it_is_cleared_and_then_trades() {
     for (seed, leftovers) in (17..).zip([Leftovers::Everything, Leftovers::Old, Leftovers::Nothing]) {
-        let plan = Plan { client_secrets: true, demand: Demand::Flood, ..Plan::calm(seed, 20) };
-        let record = costs_no_slot(&plan.with(8600..8700, [Role::Traders(0)], Harm::Kill(leftovers)));
-        let has_order = |slot: &&Settled| slot.traders.iter().any(|told| told.order.is_some());
-        let settled = record.settled(Role::Traders(0)).map(|(_, slot)| slot);
-        let slots = Vec::from_iter(settled.filter(has_order).map(|it| it.slot.0));
-        assert!(slots.contains(&8) && !slots.contains(&10) && slots.contains(&19), "{leftovers:?}: {slots:?}");
+        for fixed_leads in [false, true] {
+            let plan = Plan { client_secrets: true, fixed_leads, demand: Demand::Flood, ..Plan::calm(seed, 20) };
+            let record = costs_no_slot(&plan.with(8600..8700, [Role::Traders(0)], Harm::Kill(leftovers)));
+            let slots = slots_with_orders(&record, 0);
+            assert_arose(
+                &record,
+                !fixed_leads || slots.contains(&9),
+                "it dies between sending an order and its result",
+            );
+            assert!(slots.contains(&8) && !slots.contains(&10) && slots.contains(&19), "{leftovers:?}: {slots:?}");
+        }
     }
 }
 
 #[test]
 fn a_trader_whose_clock_is_slow_is_told_with_each_slot_that_its_order_missed() {
-    costs_no_slot(&Plan { demand: Demand::Flood, ..Plan::calm(20, 6) }.with(
-        2044..4449,
-        [Role::Traders(1)],
-        Harm::Skew(-1191),
-    ));
+    let (plan, client) = (Plan { demand: Demand::Flood, ..Plan::calm(20, 6) }, Role::Traders(1));
+    let record = costs_no_slot(&plan.with(2044..4449, [client], Harm::Skew(-1191)));
+    let mut told = record.settled(client).filter(|(_, it)| it.slot == Slot(3)).flat_map(|(_, slot)| &slot.traders);
+    assert_arose(&record, told.any(|told| told.outcome.status == Status::Missed), "an order misses its slot");
 }
 
 #[test]

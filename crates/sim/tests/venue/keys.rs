@@ -1,9 +1,11 @@
 //! Rotations and handovers, on the real nodes and clients.
 
+use qm_market::Slot;
 use qm_protocol::{Epoch, Task};
 use qm_sim::Role;
 use qm_sim::adversary::Misbehaviour;
 
+use crate::situations::squandered;
 use crate::*;
 
 fn rotating(seed: u64) -> Plan {
@@ -24,6 +26,9 @@ fn scheduled_rotations_cost_no_slot_with_two_nodes_down_who_then_serve_again() {
 fn a_scheduled_rotation_costs_no_slot_when_disks_are_lost_in_the_middle_of_it() {
     let plan = rotating(41).with(2100..2200, Role::nodes([0]), Harm::Kill(Leftovers::Nothing));
     let record = costs_no_slot(&plan.with(9000..9100, Role::nodes([1]), Harm::Kill(Leftovers::Nothing)));
+    let is_prepared =
+        record.jobs.values().any(|it| it.work.job.epoch == Epoch(1) && record.ms(it.work.job.opened) < 9000);
+    assert_arose(&record, is_prepared && record.runs[&Slot(9)].0.epoch == Epoch(0), "a disk goes in mid-rotation");
     assert!(holding(&record) >= Epoch(3));
 }
 
@@ -40,6 +45,7 @@ fn two_who_stay_cannot_hold_up_a_handover_to_two_newcomers() {
     let plan = Plan { new_epoch: Some((2, seats(&[5, 6]))), stock_slots: 12, ..Plan::calm(43, 50) };
     let record =
         keeps_its_promises(&plan.with(3000..50_000, Role::nodes([0, 1]), Harm::Misbehave(Misbehaviour::Squander)));
+    assert_arose(&record, squandered(&record).next().is_some(), "they waste an opening");
     let first = record.runs.iter().find(|(_, (attempt, _))| attempt.epoch > Epoch(0));
     assert!(first.is_some_and(|(slot, _)| slot.0 < 40), "the handover was in {:?}", first.map(|(slot, _)| slot));
 }

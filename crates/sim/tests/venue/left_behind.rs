@@ -5,6 +5,7 @@ use qm_protocol::{Epoch, Task};
 use qm_sim::Role;
 use qm_sim::adversary::Misbehaviour::{Lie, Squander};
 
+use crate::situations::inquiries;
 use crate::*;
 
 /// With five openings even the first try at a proof is guarded.
@@ -19,6 +20,12 @@ fn assert_salvaged_before(record: &Record, slot: u64) {
     assert!(proof.at < record.ledger.schedule().expect("it has opened").close(Slot(slot)), "slot 0 is proved late");
 }
 
+#[track_caller]
+fn assert_newcomers_inquire(record: &Record) {
+    let arose = inquiries(record).any(|(inquiry, played)| played.epoch < inquiry.job.epoch);
+    assert_arose(record, arose, "a job is played again by a later committee");
+}
+
 #[test]
 fn a_guarded_proof_is_salvaged_though_its_only_honest_prover_loses_its_disk() {
     let plan = guarded(20, 20).with(0..20_000, Role::nodes([0, 1]), Harm::Misbehave(Squander));
@@ -31,7 +38,9 @@ fn a_newcomer_helps_to_salvage_a_proof_of_the_epoch_before() {
     let plan = Plan { new_epoch: Some((4, seats(&[6]))), ..guarded(52, 70) }
         .with(0..1900, Role::nodes([0, 1]), Harm::Misbehave(Squander))
         .with(2000..70_000, Role::nodes([0, 1, 6]), KILL);
-    assert_salvaged_before(&simulate(&plan), 70);
+    let record = simulate(&plan);
+    assert_newcomers_inquire(&record);
+    assert_salvaged_before(&record, 70);
 }
 
 /// Node 0 lies in a triple with node 2, which is then replaced, as is node 6. Node 5 stays away, so the five witnesses
@@ -43,6 +52,7 @@ fn a_newcomer_helps_to_name_a_liar_who_ran_a_slot_with_its_predecessor() {
         .with(1500..70_000, Role::nodes([5, 6]), KILL)
         .with(2000..4000, Role::nodes([0]), Harm::Misbehave(Lie));
     let record = simulate(&plan);
+    assert_newcomers_inquire(&record);
     let lies = record.slashings.iter().filter(|slashing| slashing.offence != Offence::Silence);
     let lies = Vec::from_iter(lies.map(|slashing| (slashing.node.index(), slashing.offence, slashing.slot < Slot(70))));
     assert_eq!(lies, [(0, Offence::WrongShare, true)]);
@@ -72,5 +82,6 @@ fn a_rotation_ends_though_two_nodes_take_no_part_and_a_third_loses_its_disk_in_t
         .with(0..95_000, Role::nodes([0, 1]), KILL)
         .with(3000..3500, Role::nodes([2]), Harm::Kill(Leftovers::Nothing));
     let record = simulate(&plan);
+    assert_arose(&record, record.runs.values().all(|(it, _)| it.epoch != Epoch(1)), "the first ceremony is stuck");
     assert!(record.runs.range(..Slot(95)).any(|(_, (attempt, _))| attempt.epoch > Epoch(0)), "the keys never changed");
 }

@@ -3,7 +3,7 @@
 use qm_market::Slot;
 use qm_primitives::{NodeSet, SMALL_CREW};
 use qm_protocol::Task;
-use qm_sim::adversary::Misbehaviour::{Accuse, Drag, Garble, Lie, Shirk, Squander, Withhold};
+use qm_sim::adversary::Misbehaviour::{Accuse, Drag, Garble, Lie, LieInProof, Shirk, Smuggle, Squander, Withhold};
 use qm_sim::adversary::Tactic::{Ambush, InRuns, LastLook};
 use qm_sim::world::Weather;
 use qm_sim::{Costs, Harm, Leftovers, Plan, Record, Role};
@@ -74,6 +74,8 @@ fn a_takeover_among_five_costs_two_slots_at_most_though_seats_2_and_6_hold_up_th
             .with(3581..17_226, Role::nodes([6]), Harm::Misbehave(Drag(Ambush, 40)))
             .with(1140..19_703, Role::nodes([2]), Harm::Misbehave(Drag(InRuns, 3000)))
     };
+    let record = qm_sim::simulate(&draw(2695));
+    assert_arose(&record, triples(&record).next().is_some(), "a triple takes over");
     assert_eq!(qm_sim::explore(2695..2720, draw), []);
 }
 
@@ -89,6 +91,8 @@ fn the_one_sound_triple_among_five_is_found_within_two_slots() {
             .with(3581..17_226, Role::nodes([late]), Harm::Misbehave(Drag(Ambush, 40)))
             .with(1140..19_703, Role::nodes([dragger]), Harm::Misbehave(Drag(InRuns, 3000)))
     };
+    let tries_another = |seed| failed_runs(&qm_sim::simulate(&draw(seed))).iter().any(|crew| crew.len() == SMALL_CREW);
+    assert!((2695..2720).any(tries_another), "no triple that took over had a saboteur");
     assert_eq!(qm_sim::explore(2695..2720, draw), []);
 }
 
@@ -177,7 +181,12 @@ fn the_ejection_of_a_triples_member_for_an_earlier_lie_costs_no_more_than_it_may
 /// Two nodes pause while a third is out, and a member of the triple lies in its second proof.
 #[test]
 fn a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another() {
-    let record = keeps_its_promises(&Plan::drawn_with_costs(411));
+    let plan = Plan { new_epoch: Some((1, seats(&[0]))), openings: 7, ..stocked(411, 12, 12) }
+        .with(1939..7398, Role::nodes([6]), Harm::Misbehave(LieInProof))
+        .with(4079..10_366, Role::nodes([3, 5]), Harm::Pause)
+        .with(4003..6682, [Role::Validator(0)], Harm::Misbehave(Smuggle))
+        .with(2209..3721, [Role::Relay(1)], Harm::Pause);
+    let record = keeps_its_promises(&priced(Costs::with_runs_of(500), plan));
     let tried = Vec::from_iter(triples(&record).filter(|it| it.0 == Slot(5)).map(|(_, triple, _)| triple));
     assert_arose(&record, tried.len() > 1, "a triple fails slot 5");
     assert_ne!(tried[0], tried[1]);
