@@ -97,4 +97,4 @@ A making lasted 4.8 s in the median, and its three slots of waiting had no room 
 While that figure came in an event of its own, `machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out` refused a late slot, under both of the last two rules. It comes with the run's result instead.
 So one more pass in each slot is enough to fail that test, and the venue that it plays has next to no margin.
 
-A simulated venue at 74 and at 96 ms kept its crews of seven without the rule too, so that test showed nothing, and was taken out. Only the rule's arithmetic has a test.
+A simulated venue at 74 and at 96 ms kept its crews of seven without the rule too, so that test showed nothing, and was taken out. [A later one](bugs/S9-tests-that-lost-their-case.md) fails without it.

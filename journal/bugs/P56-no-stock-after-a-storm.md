@@ -1,6 +1,6 @@
 # P56: after a storm on slow cores the stock did not come back
 
-**It no longer shows** in the simulator. Both fixes below are in.
+**Part of it is [left](#what-is-left).** Both fixes below are in.
 
 **How it showed.** In [r76](../outside-checks.md#the-runs), at 60905de, with keys rotated every 20 slots, the stock ran out during the faults and was still empty 66 s after the last. Slots were served as their tapes were made,
 and two were refused after the 30 s that are allowed. No answer was wrong.
@@ -35,3 +35,14 @@ The ledger's rules changed, and at first [no known answer showed it](K25b-a-rule
 
 **Later.** The first cause showed at full size too: with a stock of 0, half-idle machines made one tape a slot for 40 slots, and every order waited 4 s. So the window now takes tapes under strain, while there are no more of them than waiting slots.
 The second test had by then stopped failing without that, once a run took 28 rounds and its newest tape, and is an ordinary test. The fix has not been run at full size.
+
+## What is left
+Those tests pass with no margin. On such machines the stock stays empty and clients wait up to 4 s, so any small delay costs slots. Here runs take 400 ms, and one node pauses for 1.5 s in slot 46.
+
+| ms for a tape | slots refused after 20: the outage alone | the pause alone | both |
+| --- | --- | --- | --- |
+| 2,000 | not run | none | 1 |
+| 2,300 | none | none | 5, with rotations or without |
+
+Our first thought was just slower machines, but at 2,800 ms they refuse slots with no fault at all, which is another matter.
+`slow_machines_lose_no_slot_to_one_nodes_pause_half_a_minute_after_their_stock_ran_out` is the second row, and is expected to fail. Only refusing slots on purpose could refill such a stock. That was not tried.

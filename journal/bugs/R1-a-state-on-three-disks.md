@@ -46,7 +46,7 @@ Those are reckoned. It was run once with room for 40,000 traders, on four cores 
 after the triple's disks were wiped. What the wait adds to a triple's slot at that size has not been timed.
 
 ## What is left
-- Each member must reach a quorum of validators, where one was enough. With one validator dead and a member's link to another down, that triple finishes nothing. Signed words, passed on by validators, would mend it.
+- Each member must reach a quorum of validators, where one was enough. With one validator dead and a member's link to another down, that triple finishes nothing. That is [mended since](#a-member-that-reaches-too-few-validators).
 - A triple's *proofs* are on its disks, in the relays' memory, and in an archive once that has fetched them. If all are lost, auditors report a gap, which a person must accept.
 - If the three nodes and three validators all lose their disks, the state is gone. An archive's copy would have survived that.
 - A state of over 256 MB fits in no message, and a triple then finishes nothing. A tape of that venue would not fit either.
@@ -76,3 +76,21 @@ The tests that replaced the archive's had lost four things, which are back:
 - Deleting what was fetched in the same life: `a_validator_that_never_restarts_deletes_the_states_that_it_has_fetched`.
 - Reading an archive's copy, which nothing writes any more: `a_triples_state_in_an_archive_of_format_1_is_read`.
 - Refusing a changed copy in the last resort, in `scripts/money/state_of_a_triple.py`. It also passes over one validator's changed copy for another's.
+
+## A member that reaches too few validators
+The simulator can cut one link (`Harm::CutFrom`). With one validator dead and one member cut from another, a triple refused all 8 slots until the cut healed.
+
+| option | what came of it |
+| --- | --- |
+| members pass the validators' word to each other | not built: it fails if all three lack the same validators |
+| a validator says, unsigned, that a quorum has the state, and a member believes two | not built: a member must still reach two |
+| **each validator signs its word, and sends its colleagues' along with its own** | built. No slot is refused, even if all three members reach just one validator. The longest wait was 0.7 to 2.1 s |
+
+A validator takes from a colleague only that colleague's own word, so a corrupt one cannot displace another's. The member checks each signature. A word can be played again after its validator has lost its disk, but it names one attempt's state, and a member already remembered it for that long.
+**It costs** a signature at each validator and four checks at each member, for each slot of a triple. A cut-off member learns of the others up to 200 ms later. It has not run on real processes.
+`a_triple_whose_members_cannot_reach_a_quorum_of_validators_loses_no_slot` fails if a member counts only the sender's own word.
+
+## Slow disks, in the simulator
+At the main job's prices a triple lost no slot with hops of consensus of 130 ms and writes of 240 ms, nor with writes of a second. So the losses at 60 ms a sync were **not reproduced**, and their cause is still a guess.
+With writes of 2.5 s it finished nothing: its members called the first proof stalled, by nobody, and the ledger ended it.
+`validators_that_take_a_slot_to_write_each_state_cost_a_triple_no_slot` passes, and `three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_write_each_state` is expected to fail. No cure was tried.
