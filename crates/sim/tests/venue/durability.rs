@@ -49,6 +49,14 @@ fn a_triple_has_no_final_result_while_only_half_of_the_validators_keep_its_state
 }
 
 #[test]
+fn a_validator_cannot_make_up_a_quorum_by_saying_that_its_colleagues_keep_a_state() {
+    let plan = three_alone(6).with(0..6000, (0..2).map(Role::Validator), HOARD);
+    let record = simulate(&plan.with(0..6000, [Role::Validator(2)], Harm::Misbehave(Misbehaviour::Boast)));
+    assert_eq!(record.results_ms().find(|(_, ms)| (1500..6000).contains(ms)), None);
+    assert!(record.attempts.values().any(|attempt| attempt.crew.members.len() == 3), "no triple has tried");
+}
+
+#[test]
 fn a_dead_validator_and_members_that_withhold_the_state_cost_a_triple_no_slot() {
     for (costs, hoarders) in [(None, 4..6), (Some(Costs::MAIN_JOB), 5..6)] {
         let plan = Plan { stock_slots: 24, costs, ..Plan::calm(2, 10) }
