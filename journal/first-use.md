@@ -126,3 +126,8 @@ For seven minutes they shared the cores with a build, so the longer times below 
 - An audit of slots that had not happened yet waited without saying so. With `--archive`, it took a third of a second for each slot whose proofs had expired. Both have since been changed, and were not tried again.
 - Not mended: after `cancel_parent`, a stream gave `stopped`, `working` and `stopped`. `--daemon http://HOST:PORT` is taken for a folder. A deposit in `USD` is refused with a list that leaves out `cash`.
 - The runbook's venue of three accounts took 2 GB for each node in 45 minutes.
+
+**Not run.**
+- For lack of time: `demo`, a repeated `up`, a second `console`, all of `replay.md` and `capture.md`, `vouched`, `recover`, `--departed`, `--no-other-copy`, a succession from this format or after a failure (`release`, `--lost-validators`, `--never-started`, `--latest-records`), a halted venue, and S3.
+- `sudo`, `useradd` and `systemctl`, as the machine is shared and has no systemd running.
+- Builds, test suites, cargo's examples, the Rust sample, `testing.md`'s scripts, and anything at full size or on several machines.

@@ -20,7 +20,7 @@ use tracing::{info, warn};
 
 use crate::folder::{Config, Folder};
 use crate::gauges::Gauges;
-use crate::server::allow_many_sockets;
+use crate::server::{allow_many_sockets, check_key_is_unused};
 
 /// Every client of a relay may call at once.
 const GUESTS: usize = 16_384;
@@ -43,6 +43,7 @@ pub fn store_of(folder: &Folder, config: &Config) -> String {
 /// Runs an archive until it cannot keep its record.
 pub async fn run_archive(folder: Folder) -> Result<()> {
     let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
+    check_key_is_unused(&venue, &secrets)?;
     let location = store_of(&folder, &config);
     let address = config.listen.clone().context("config.toml needs `listen`: `quillmark keygen archive` writes it")?;
     let mut choices = qm_archive::Config { peers: folder.archives()?, ..qm_archive::Config::new(&venue) };

@@ -307,9 +307,14 @@ pub fn read_venue_for(path: &Path, extent: Extent) -> Result<Arc<Venue>> {
     qm_selftest::admit(&read_text(path)?, extent).with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// Reads a file, with an error that names it.
+/// Reads a file, less any byte order mark, with an error that names it.
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    let mut text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // In place, so that no copy of a key is left behind.
+    if text.starts_with('\u{feff}') {
+        text.remove(0);
+    }
+    Ok(text)
 }
 
 #[cfg(test)]
@@ -317,6 +322,15 @@ mod tests {
     use qm_ledger::testing::Stage;
 
     use super::*;
+
+    #[test]
+    fn a_public_key_file_is_read_as_a_windows_editor_saves_it() {
+        let (place, operator) = (tempfile::tempdir().unwrap(), Secrets::from_seed(&[1; 32]).operator("a.example:1"));
+        let (file, card) = (place.path().join("public.json"), crate::operate::Card::Node(operator.clone()));
+        let text = serde_json::to_string_pretty(&card).unwrap().replace('\n', "\r\n");
+        fs::write(&file, format!("\u{feff}{text}")).unwrap();
+        assert_eq!(crate::operate::Card::read(&file).unwrap().operator(), Some(operator));
+    }
 
     #[test]
     fn data_that_is_another_venues_is_refused_and_left_as_it_is() {

@@ -89,6 +89,17 @@ async fn take_over(folder: &Folder, address: &str) -> Result<Option<File>> {
     attempt()
 }
 
+/// Keeps a process that the genesis file need not list out of the folder of a server that it does list.
+pub fn check_key_is_unused(venue: &Venue, secrets: &Secrets) -> Result<()> {
+    let (genesis, key) = (&venue.genesis, secrets.identity.public());
+    let mut servers = genesis.nodes.iter().map(|node| &node.endpoint).chain(&genesis.validators).chain(&genesis.relays);
+    ensure!(
+        servers.all(|server| server.key != key),
+        "this folder's key is a node's, a validator's or a relay's: each role needs a folder of its own"
+    );
+    Ok(())
+}
+
 impl Server {
     pub fn open(folder: Folder, extent: Extent) -> Result<Self> {
         let config = folder.config()?;
@@ -112,12 +123,11 @@ impl Server {
     /// Runs the core that `wrap` makes of the node.
     pub async fn run_node<C: Core<Note = qm_node::Note>>(mut self, wrap: impl FnOnce(Node) -> C) -> Result<()> {
         let venue = self.venue.clone();
-        let key = self.secrets.identity.public();
-        let is_taken = venue.genesis.validators.iter().chain(&venue.genesis.relays).any(|other| other.key == key);
-        ensure!(!is_taken, "this folder's key is a validator's or a relay's: a node needs a folder of its own");
-        let gauges = self.take_place(Recipient::Node, venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
+        self.take_place(Recipient::Node, venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         // Opening the disk removes its drafts, which would halt a node that is running on it.
         let _lock = take_over(&self.folder, self.settings.listen.as_deref().unwrap_or_default()).await?;
+        // Only then, as a node that is still exiting holds the monitor's port too.
+        let gauges = self.start_monitor()?;
         crate::slack::take_memory(&venue);
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let config = qm_node::Config { keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs, None)? };
@@ -167,7 +177,8 @@ impl Server {
     /// Runs the core that `wrap` makes of the relay.
     pub async fn run_relay<C: Core<Note = qm_relay::Note>>(mut self, wrap: impl FnOnce(Relay) -> C) -> Result<()> {
         let venue = self.venue.clone();
-        let gauges = self.take_place(Recipient::Relay, venue.genesis.relays.iter())?;
+        self.take_place(Recipient::Relay, venue.genesis.relays.iter())?;
+        let gauges = self.start_monitor()?;
         self.settings.bounds.guests = self.config.guests.unwrap_or(RELAY_GUESTS);
         let mut shell = Shell::start(wrap(Relay::new(venue, qm_relay::Config::default())), self.settings)?;
         loop {
@@ -191,7 +202,8 @@ impl Server {
         if vouched {
             self.folder.end_vouching()?;
         }
-        let gauges = self.take_place(Recipient::Validator, venue.genesis.validators.iter())?;
+        self.take_place(Recipient::Validator, venue.genesis.validators.iter())?;
+        let gauges = self.start_monitor()?;
         // Consensus would find this out too, but could not say why.
         let (host, port) =
             qm_validator_process::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
@@ -242,12 +254,8 @@ impl Server {
         Ok((keep.as_millis() as u64).div_ceil(self.venue.genesis.terms.slot_ms.into()))
     }
 
-    /// Chooses what to take and where to listen, and starts the monitor.
-    fn take_place<'a>(
-        &mut self,
-        recipient: Recipient,
-        mut listed: impl Iterator<Item = &'a Endpoint>,
-    ) -> Result<Gauges> {
+    /// Chooses what to take and where to listen.
+    fn take_place<'a>(&mut self, recipient: Recipient, mut listed: impl Iterator<Item = &'a Endpoint>) -> Result<()> {
         self.settings.admission = Admission::new(&self.venue, recipient);
         let role = &*format!("{recipient:?}").to_lowercase();
         let key = self.secrets.identity.public();
@@ -257,13 +265,19 @@ impl Server {
             in_genesis.is_some() || role == "node" || (role == "relay" && self.venue.genesis.trustee.is_some()),
             "the genesis file lists no {role} with this folder's key: check both"
         );
+        if in_genesis.is_none() {
+            check_key_is_unused(&self.venue, &self.secrets)?;
+        }
         let address = self.config.listen.clone().or(in_genesis).with_context(|| {
             format!("the genesis file lists no {role} with this folder's key: check the key, or set `listen` if it is to join later")
         })?;
         self.folder.claim_data(&self.venue)?;
         info!(role, address, venue = %self.venue.id, "starting");
         self.settings.listen = Some(address);
+        Ok(())
+    }
 
+    fn start_monitor(&self) -> Result<Gauges> {
         let gauges = Gauges::serve(&self.venue, &self.settings.meter, self.config.monitor.as_deref())?;
         gauges.watch_disk(self.folder.data());
         Ok(gauges)
@@ -283,6 +297,41 @@ mod tests {
     use qm_ledger::testing::Stage;
 
     use super::*;
+
+    /// With a trustee, a relay need not be in the genesis file.
+    #[tokio::test(start_paused = true)]
+    async fn a_relay_does_not_start_in_a_nodes_folder() {
+        let (stage, place) = (Stage::new(|_| {}), tempfile::tempdir().unwrap());
+        assert!(stage.venue.genesis.trustee.is_some());
+        let (folder, secrets) = (Folder(place.path().into()), stage.keyring.node(0));
+        // Should it start, this ends it.
+        let config = Config { listen: Some("nowhere".into()), ..Config::default() };
+        let settings = Settings::new(secrets.identity.clone(), &stage.venue, Recipient::Relay);
+        let server = Server { settings, folder, config, venue: stage.venue, secrets };
+        let error = server.run_relay(|relay| relay).await.unwrap_err().to_string();
+        assert!(error.contains("this folder's key is a node's"), "{error}");
+    }
+
+    /// The lock and the listener stand for the node that is exiting.
+    #[tokio::test(start_paused = true)]
+    async fn a_restarted_node_waits_for_the_old_one_to_leave_the_monitors_port() {
+        let (stage, place) = (Stage::new(|_| {}), tempfile::tempdir().unwrap());
+        let (folder, secrets) = (Folder(place.path().into()), stage.keyring.node(0));
+        folder.configure(&Config::default()).and_then(|()| folder.claim_data(&stage.venue)).unwrap();
+        let ports = qm_net::Ports::claim().unwrap();
+        let old = (TcpListener::bind(ports.address(1)).unwrap(), lock(&folder).unwrap());
+        let (listen, monitor) = (Some(ports.address(0)), Some(ports.address(1)));
+        // Once it has its monitor, this ends it.
+        let config = Config { listen, monitor, keep_minutes: Some(0), ..Config::default() };
+        let settings = Settings::new(secrets.identity.clone(), &stage.venue, Recipient::Node);
+        let new = Server { settings, folder, config, venue: stage.venue, secrets };
+        let (ended, ()) = tokio::join!(new.run_node(|node| node), async {
+            tokio::time::sleep(PORT_EVERY).await;
+            drop(old);
+        });
+        let error = ended.unwrap_err().to_string();
+        assert!(error.contains("keep_minutes"), "{error}");
+    }
 
     /// The listener and the draft stand for the node that is running.
     #[tokio::test]

@@ -55,7 +55,11 @@ impl AuditFolder {
 
     /// The venue that it has been auditing.
     pub fn venue(&self) -> Result<Arc<Venue>> {
-        read_venue(&self.0.join("genesis.json")).with_context(|| format!("no auditor has run in {}", self.0.display()))
+        let unused = || format!("no auditor has run in {}", self.0.display());
+        // Every party's folder has a genesis file, and would pass for that of an auditor which has found nothing.
+        let has_run = ["lock", "report.json"].iter().any(|name| self.0.join(name).exists());
+        ensure!(has_run, "{}. The custodian's runs in `audit`, inside its folder", unused());
+        read_venue(&self.0.join("genesis.json")).with_context(unused)
     }
 
     /// The last report, with all that has been accepted. It is empty if no auditor has run.
@@ -259,5 +263,18 @@ impl Tenancy {
         })?;
         self.save(&mut auditor)?;
         Ok(auditor.report().clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_custodians_own_folder_is_not_taken_for_its_auditors() {
+        let (stage, place) = (qm_ledger::testing::Stage::new(|_| {}), tempfile::tempdir().unwrap());
+        fs::write(place.path().join("genesis.json"), stage.venue.genesis.to_json()).unwrap();
+        let error = AuditFolder(place.path().into()).venue().unwrap_err().to_string();
+        assert!(error.contains("runs in `audit`"), "{error}");
     }
 }

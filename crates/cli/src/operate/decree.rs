@@ -82,7 +82,7 @@ fn sign(folder: &Folder, decree: Decree) -> Result<()> {
 async fn post(file: &Path, genesis: &Path) -> Result<()> {
     let signed = hex::decode(read_text(file)?.trim()).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
     let signed: Signed<Decree> = signed.with_context(|| {
-        format!("{} must hold only the hex digits that `quillmark decree sign` printed, with no BOM", file.display())
+        format!("{} must hold only the hex digits that `quillmark decree sign` printed", file.display())
     })?;
     let (decree, venue) = (signed.body.clone(), read_venue(genesis)?);
     let mut reader = Reader::connect(&venue, Via::new()).await?;

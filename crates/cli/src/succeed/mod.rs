@@ -106,7 +106,6 @@ impl Succeed {
 
 /// Reads what a command printed as one line of hex.
 fn read_hex<T: BorshDeserialize>(file: &Path) -> Result<T> {
-    let bytes =
-        hex::decode(read_text(file)?.trim_start_matches('\u{feff}').trim()).context("it is not one line of hex")?;
+    let bytes = hex::decode(read_text(file)?.trim()).context("it is not one line of hex")?;
     borsh::from_slice(&bytes).context("it is cut short, or is what another command printed")
 }
