@@ -19,3 +19,14 @@ They also try each gate alone now, and each that is enough for the cheat must be
 A pause stands in for the saturation. What the process does before its client starts is not in it.
 
 **The longer allowance of distant nodes** had no test, as a toy making takes only 1.9 s at 74 ms. One member on a slow link draws it out without slowing the runs. `a_making_of_over_three_slots_is_called_stalled_...` fails without the rule.
+
+**The largest venues of format 1** may have no successor, which must keep their room for traders. This is the most room at which files fit in a message and each round of a making in a header. It was found by bisection on each circuit's counts, which are not monotonic, and no such venue was run.
+
+| assets, makers, peak | 5c40f285 | today |
+| --- | ---: | ---: |
+| 32, 120, 500 | 254,000 | 330,000 |
+| 1, 120, 500 | 834,000 | 914,000 |
+| 32, 120, 1 | 398,000 | 290,000 |
+| 1, 2, 1 | 714,000 | 638,000 |
+
+So the gap is at tiny peaks. A higher peak closes part of it, and beyond that only the last resort gives the balances. It has no test.
