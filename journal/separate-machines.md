@@ -122,3 +122,6 @@ The stock was 24 at 100,000 traders, and 12 for the crash. **It ran out in every
 | u | the crash: five tapes, two proofs | 30 | 1,186 | for ever | 2 | 22.8 s | 24.0 | 144 |
 
 Row t passes all three checkers. The others fail `check.py` and `check_faults.py`, as any run with a refusal does, and pass `audit`. [What they showed](a-ceiling-on-jobs.md) is with the design.
+
+## The final code
+**The question.** With the ceiling on jobs, the shorter transit and warmed links, what are the full-size waits at 2, 20 and 40 ms, and do the promises hold while nodes fail or lie? One machine cannot show distance or a node with eight cores of its own.
