@@ -121,3 +121,17 @@ In turn with cdf23398, on new seeds, on one machine of family 25 with AVX2, for 
 3edf5c63 and 307b216e ran in turn, three times each, on a quiet machine. [The manual](../docs/performance.md) has the newer one's waits, over 300 slots with a stock of 24, which we never saw under 19.
 The older had 30 slots and a stock of 12. Its medians were 1,694, 676 and 728 ms. It refused three slots in the first run, and its slowest 1% waited 1,720 and 3,576 in the others.
 We gave `check.py` a minute, which is too little for 300 slots, so those records have only `audit`'s verdict.
+
+## Two of three long runs died (a8ba513d)
+Family 25, 32 cores, 128 GB with the folders in memory, a stock of 24, alternating. a8ba513d has the shorter transit and warmed links, and lacks [the ceiling](a-ceiling-on-jobs.md).
+
+| commit, slots | seed | median, slowest 1% | lead | the host withheld | verdict |
+| --- | --- | --- | --- | --- | --- |
+| a8ba513d, 300 | 20240 | 450, 517 | 150 | 16 s | `audit` and `check.py` pass |
+| a8ba513d, 300 | 5318 | | | 220 s | the replay exited with 1, and left no record |
+| a8ba513d, 300 | 12264 | | | 36 s | the same, after slot 172 |
+| 0f7c497d, 60 | 18514 | 455, 524 | 180 | 4 s | both pass |
+| 0f7c497d, 60 | 25193 | 1,720, for ever | 285 | 369 s | 20 slots refused |
+| 0f7c497d, 60 | 20216 | 381, 416 | 145 | 0 s | both pass |
+
+Both deaths followed stalled jobs. Our guess is that overload fed itself until seven nodes had used the machine's memory up. Only four lines of each log were kept, so the cause is unknown, and a regression is not ruled out.
