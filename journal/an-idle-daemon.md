@@ -48,3 +48,13 @@ That left three writes in a slot: the journal's, the verdict's and the proof's.
 
 An order's ticket still gets its proof at once. If no verdict comes for a slot more, or the venue halts, the proofs get a write of their own. A restart goes back about one slot further.
 `a_proof_costs_an_idle_desk_no_write_and_an_orders_write_for_it_does_not_move_where_the_client_resumes` failed without it.
+
+We ran the spare trader's daemon of `up --traders 20 --makers 2 --rate 2` for three spans of 15 s, once for each build. The whole venue was on the same disk.
+
+| by `/proc/PID/io` and `ss` | KB written a slot | GB a day | MB received a day |
+| --- | ---: | ---: | ---: |
+| before | 40.8, 39.6, 40.5 | 3.5 | 283 |
+| after | 29.6, 28.6, 28.3 | 2.5 | 286 |
+
+**So the aim of 2 GB is missed,** though the writes fell by 29%. We had expected 16 KB. This setting counts 40 KB for the three writes that counted 25 above, and we did not find out why. A lone writer still counts 4 KB a write.
+Our guess is the inodes' pages again, which the venue's own syncs clean in between, and the file `slots`, which is written twice in a slot and never synced. The daemon was not measured alone on a disk.
