@@ -2,6 +2,39 @@
 
 [The promises](../docs/promises.md) say where each stands. This file has the checks behind them: every run, what it found, and the second readings of tests that were changed. The latest check comes first.
 
+## The last check, at 2609225d
+This is the final code, in a test build with 256-bit vectors. Five venues ran at once on a 32-core machine, just after a whole CI run, each with `--heavy` and the seed 12000 and its number.
+**None had a wrong fill or balance, a loss or a wrong fine. Four of the five failed on promises of time.** None was run again.
+
+| run | scenario | cores | orders | refused with no excuse | idle | result |
+| --- | --- | ---: | ---: | ---: | ---: | --- |
+| r211 | `three-half-heard --seconds 5` | 7 | 408 | 2 | 0% | **FAIL.** The three traded, and lost one slot in all. But the stock ran out, and a slot was refused 37 s after the healing (P56, P67) |
+| r212 | `full-disks --stock 30 --seconds 50 --fix` | 6 | 378 | 18 | 1% | **FAIL.** The stock ran out (P54, P67). Restarted traders took up to 14 s, and a maker over 8 (P35, P43). No maker needed a reset |
+| r213 | `daemon-disks --stock 24 --seconds 50` | 6 | 677 | 0 | 1% | **FAIL.** Two restored makers took about 10 s to quote (P43), and the stock was low at the end (P67) |
+| r214 | `tolerated --stock 60 --seconds 50 --python` | 6 | 624 | 4 | 2% | **FAIL.** Two slots missed their deadline, and two were refused for late proofs (P54). Seven proofs were late (P81), and the stock was low (P67) |
+| r215 | `storm --seconds 50` | 7 | 431 | 0 | 12% | pass |
+
+The cores were saturated: five venues were too many. At bfdbdee0 six cores were a third idle, but that was the operators' build for AVX-512. **No older program ran beside these, so they do not rule out that the final code is slower.**
+CI's own `tolerated`, of the operators' build of this commit, passed. These runs do not show that the promises of time hold on cores with room to spare.
+
+### At full size
+r216 then had the machine to itself, **and passed `check.py`, `check_faults.py` and `audit`.** Its plan of faults was r181's.
+
+    scripts/workload.py --out W --seed 12216 --traders 40000 --rate 500 --reprice 1 --slots 70     # and then write W/faults.csv
+    quillmark replay W --record R --stock 24
+
+| slot | faults, and their length in slots |
+| ---: | --- |
+| 6 | `kill` node0 for 4, `pause` node4 for 3 |
+| 14 | `wipe` validator0 for 3, `kill` relay0 for 4 |
+| 22 | `wipe` node2 for 3, `partition` node6 for 4 |
+| 40, 52 | node1 has `lie` for 3, and then node5 `equivocate` for 3 |
+| 58 | `pause` validator2 for 3 |
+
+All 35,000 orders were placed and rightly answered, and every balance adds up. None of the 70 slots was refused, and no packet missed. The median wait was 332 ms, and the slowest 1% waited 1,184.
+Both liars lost their bonds, on evidence that verifies, and nobody else was fined. But the slowest proof took 21 s, and one node 13.5 GB.
+The recorder keeps only the last proofs, so `audit` verified those of ten results, all from after the workload. Six of the 24 slots after it were refused, which no checker judges.
+
 ## The check at 0f7c497d
 This mended the checker, and went for the promises that the check before had not reached. **No run had a wrong fill or balance, a loss or a wrong fine.** Of 21, twelve passed, six failed, and three were stopped.
 The seed is 12000 and the run's number, unless it says otherwise. Both programs were test builds. Other work shared the machine throughout, and four of its cores were then too few for a venue.
