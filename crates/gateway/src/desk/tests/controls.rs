@@ -25,18 +25,18 @@ fn terms(id: &str, side: Side, size: u32, limit: &str) -> OrderRequest {
 }
 
 impl Rig<Blotter> {
-    fn set_limits(&mut self, text: &str) -> Result<(), String> {
+    pub(super) fn set_limits(&mut self, text: &str) -> Result<(), String> {
         std::fs::write(self.folder.path().join("limits.toml"), text).unwrap();
         self.keeper.read_limits(&self.line).map_err(|problem| problem.message)
     }
 
-    fn take(&mut self, request: OrderRequest, origin: Origin) -> Result<bool, Problem> {
+    pub(super) fn take(&mut self, request: OrderRequest, origin: Origin) -> Result<bool, Problem> {
         let taken = self.keeper.take(&mut self.line, self.now, request, origin);
         self.commit();
         taken.map(|(_, is_new)| is_new)
     }
 
-    fn replace(&mut self, id: &str, request: OrderRequest) -> Result<bool, Code> {
+    pub(super) fn replace(&mut self, id: &str, request: OrderRequest) -> Result<bool, Code> {
         self.take(request, Origin { replaces: Some(id.into()), ..Origin::default() }).map_err(|problem| problem.code)
     }
 

@@ -3,7 +3,7 @@
 use super::controls::limited;
 use super::*;
 
-fn leg(side: Side, size: u32, symbol: &str) -> LegRequest {
+pub fn leg(side: Side, size: u32, symbol: &str) -> LegRequest {
     LegRequest { side, size, symbol: symbol.into(), limit: None, limit_bps: Some(20), slice: None }
 }
 
@@ -17,7 +17,7 @@ fn block() -> ParentRequest {
 }
 
 impl Rig<Blotter> {
-    fn work(&mut self, request: ParentRequest) -> Result<bool, Problem> {
+    pub(super) fn work(&mut self, request: ParentRequest) -> Result<bool, Problem> {
         let taken = self.keeper.take_parent(&mut self.line, self.now, request, "ann");
         self.commit();
         taken.map(|(_, is_new)| is_new)
@@ -29,7 +29,7 @@ impl Rig<Blotter> {
     }
 
     /// Plays a venue that fills orders of up to `most` lots, and gives what each slot held.
-    fn serve(&mut self, slots: std::ops::Range<u64>, most: u32) -> Vec<TraderOutcome> {
+    pub(super) fn serve(&mut self, slots: std::ops::Range<u64>, most: u32) -> Vec<TraderOutcome> {
         let serve = |slot| {
             let held = self.commands.iter().find_map(|command| match *command {
                 Command::Order { order, label, slot: Some(Slot(of)), .. } if of == slot => Some((order, label)),
@@ -154,4 +154,24 @@ fn a_block_that_the_desks_halt_stops_says_so() {
     rig.keeper.halt(&mut rig.line, rig.now, "risk").unwrap();
     rig.commit();
     assert!(Blotter::find_parent(&rig.line, "block").unwrap().why.unwrap().contains("halted by risk"));
+}
+
+#[test]
+fn whatever_stops_a_list_calls_back_the_slices_that_it_has_out() {
+    for is_unfunded in [false, true] {
+        let mut rig = limited("order_lots = 999");
+        let legs = vec![leg(Side::Buy, 5, "ACME"), leg(Side::Buy, 9, "BOLT")];
+        rig.work(ParentRequest { legs, ..block() }).unwrap();
+        if is_unfunded {
+            let order = rig.keeper.open[0].claim.order;
+            rig.ends(10, Some(order), Outcome::unfilled(Status::Unfunded));
+        } else {
+            let slice = rig.keeper.id_out_in(Slot(10));
+            rig.keeper.cancel(&mut rig.line, &slice, "ann").unwrap();
+            rig.commit();
+        }
+        assert!(matches!(rig.commands.last(), Some(Command::Cancel(ME, Slot(11)))));
+        [10, 11].into_iter().for_each(|slot| rig.hear(Report::Cancelled(ME, Slot(slot))));
+        assert_eq!((rig.progress(), rig.slots_ordered()), ((ParentState::Stopped, vec![0, 0]), vec![10, 11]));
+    }
 }

@@ -57,7 +57,7 @@ pub struct Caller {
     pub engine: Engine,
     conversation: Option<Conversation>,
     /// How far its clock is ahead of the desk's, in seconds.
-    skew: i64,
+    pub skew: i64,
     /// What the daemon writes is lost.
     is_deaf: bool,
     pub visitor: fn() -> dealer::Visitor,

@@ -13,13 +13,13 @@ const PROFILE: &str =
     "accounts = ['FUND-1']\ncurrency = 'USD'\nexchanges = ['XQMK']\n[asset.ACME]\nisin = 'US0000000001'";
 const STATES: &[u32] = &[11, 41, 150, 39, 434, 102];
 
-fn visitor(role: Role) -> Visitor {
+pub fn visitor(role: Role) -> Visitor {
     let users = Users::default();
     let user = users.identify(&users.issue(Grant { name: "oms".into(), role }).unwrap().token, &[]).unwrap();
     Visitor { user, profile: Profile::from_toml(PROFILE, &Listing::example()).unwrap().into() }
 }
 
-fn call(desk: &mut Desk, name: &str, visitor: fn() -> Visitor) -> Caller {
+pub fn call(desk: &mut Desk, name: &str, visitor: fn() -> Visitor) -> Caller {
     let mut caller = Caller::new(name, Habit::Asks);
     caller.visitor = visitor;
     caller.log_on(desk);
@@ -33,7 +33,7 @@ fn start() -> (Desk, Caller) {
 }
 
 /// The day order "a", for one lot, has gone in slot 10.
-fn resting() -> (Desk, Caller) {
+pub fn resting() -> (Desk, Caller) {
     let (mut desk, mut caller) = start();
     caller.ask(&mut desk, &[&order("a", 1).replace("59=4", "59=0")]);
     desk.hear(Report::Queued(ME, Slot(10)));
@@ -43,15 +43,16 @@ fn resting() -> (Desk, Caller) {
     (desk, caller)
 }
 
-fn no_quote(desk: &mut Desk, slot: u64) {
+pub fn no_quote(desk: &mut Desk, slot: u64) {
     let (order, outcome) = (request("a", 1).order(&desk.line.listing).ok(), Outcome::unfilled(Status::NoQuote));
+    let label = Some(qm_client::Label::of("a"));
     desk.sent(slot);
     desk.settle(slot, |it| {
-        it.traders.push(TraderOutcome { trader: ME, order, label: None, outcome, receipts: 7, statement: None })
+        it.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None })
     });
 }
 
-fn replace(id: &str, old: &str, size: u32) -> String {
+pub fn replace(id: &str, old: &str, size: u32) -> String {
     format!("G|41={old}{}", &order(id, size)[1..])
 }
 
@@ -295,4 +296,34 @@ fn a_cancel_that_names_a_replaced_order_cancels_the_one_in_its_place() {
     assert_eq!(brief(&caller.ask(&mut desk, &["F|11=x|41=a"]), STATES), ["8|11=x|41=b|150=6|39=6"]);
     desk.hear(Report::Cancelled(ME, Slot(11)));
     assert_eq!(brief(&caller.hear(&mut desk), STATES), ["8|11=x|41=b|150=4|39=4"]);
+}
+
+#[test]
+fn an_order_that_is_replaced_at_another_door_keeps_its_account_and_its_route() {
+    let (mut desk, mut caller) = start();
+    caller.ask(&mut desk, &[&order("a", 1).replace("59=4", "59=0|1=FUND-1|15=USD|115=CLIENT")]);
+    let origin = crate::desk::Origin { replaces: Some("a".into()), ..Default::default() };
+    desk.keeper.take(&mut desk.line, desk.now, request("b", 2), origin).unwrap();
+    no_quote(&mut desk, 10);
+    settle(&mut desk, 11, Some(("b", 2)));
+    let fill = caller.hear(&mut desk).pop().unwrap();
+    assert_eq!(brief(&[fill], &[11, 150, 1, 15, 128]), ["8|11=b|150=F|1=FUND-1|15=USD|128=CLIENT"]);
+}
+
+#[test]
+fn a_day_order_has_the_daemons_day_whatever_the_clients_clock_shows() {
+    const DAY_MS: u64 = 86_400_000;
+    // Slot 85,400 closes at about midnight.
+    for (slot, skew, days) in [(85_390, 20, 1), (85_410, -20, 2)] {
+        let mut desk = desk().crash(slot);
+        desk.line.uptime = Duration::from_secs(10);
+        settle(&mut desk, slot, None);
+        let mut caller = Caller::new("FUND", Habit::Asks);
+        caller.skew = skew;
+        caller.log_on(&mut desk);
+        let day_order = order("a", 1).replace("59=4", "59=0|60=19700101-12:00:00");
+        assert_eq!(brief(&caller.ask(&mut desk, &[&day_order]), &[150]), ["8|150=A"]);
+        assert_eq!(crate::Blotter::find(&desk.line, "a").unwrap().expires_ms, Some(days * DAY_MS - 1));
+        assert_eq!(brief(&caller.ask(&mut desk, &[&(day_order + "|97=Y")]), &[150]), ["8|150=I"]);
+    }
 }

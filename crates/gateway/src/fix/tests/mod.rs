@@ -2,6 +2,7 @@
 
 mod conversations;
 mod management;
+mod restores;
 mod upgrade;
 
 use std::time::Duration;

@@ -1,0 +1,141 @@
+//! What a client has in its books after a restore or a reset, if it keeps them by the manual's rule.
+
+use std::collections::BTreeSet;
+
+use super::conversations::{Caller, Desk, brief, desk, of_type, order, request, settle};
+use super::management::{call, no_quote, resting, visitor};
+use super::*;
+use crate::Role;
+use crate::fix::engine::Habit;
+
+/// A report is dropped only if it has PossResend, and its ExecID has been seen.
+fn booked(caller: &Caller) -> Vec<Message> {
+    let mut seen = BTreeSet::new();
+    caller.engine.told.iter().filter(|report| seen.insert(report.get(17)) || !report.flag(97)).cloned().collect()
+}
+
+fn last_status(caller: &Caller, id: &str) -> String {
+    let last = booked(caller).into_iter().rfind(|it| [it.get(11), it.get(41)].contains(&Some(id))).unwrap();
+    last.get(39).unwrap().to_owned()
+}
+
+/// As a stock engine does, whose number rises with each Logon that is refused.
+fn call_until_taken(caller: &mut Caller, desk: &mut Desk) {
+    for _ in 0..100 {
+        caller.log_on(desk);
+        if caller.engine.is_on {
+            return;
+        }
+    }
+    panic!("no Logon was taken");
+}
+
+#[test]
+fn an_engine_whose_numbers_began_again_without_the_records_knowing_books_no_fill_twice() {
+    for (habit, is_restored) in [Habit::Asks, Habit::Expects].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut desk = desk();
+        let mut callers =
+            [call(&mut desk, "FUND", || visitor(Role::Trade)), call(&mut desk, "RISK", || visitor(Role::Read))];
+        for size in 1..=12 {
+            let id = format!("monday-{size}");
+            callers[0].ask(&mut desk, &[&order(&id, size)]);
+            settle(&mut desk, 9 + u64::from(size), Some((&id, size)));
+            callers.iter_mut().for_each(|caller| _ = caller.hear(&mut desk));
+        }
+        let backup = desk.backup();
+        for caller in &mut callers {
+            caller.engine.habit = Habit::Resets;
+            if is_restored {
+                caller.log_on(&mut desk);
+            } else {
+                // The Logon that resets never arrives.
+                caller.engine.log_on("108=30", desk.now);
+            }
+            caller.engine.habit = habit;
+        }
+        let mut desk = if is_restored { desk.restore(&backup, 22) } else { desk };
+        for caller in &mut callers {
+            call_until_taken(caller, &mut desk);
+            assert!(of_type(&caller.engine.told, "F").len() > 12, "nothing was replayed");
+            assert_eq!(of_type(&booked(caller), "F").len(), 12, "{}, {habit:?}, {is_restored}", caller.engine.name);
+        }
+    }
+}
+
+#[test]
+fn a_drop_copy_that_a_backup_lacks_gets_the_fill_of_an_order_that_the_backup_has() {
+    let mut desk = desk();
+    desk.keeper.submit(&mut desk.line, desk.now, request("a", 1)).unwrap();
+    desk.commit();
+    let backup = desk.backup();
+    let mut copy = call(&mut desk, "RISK", || visitor(Role::Read));
+    let mut desk = desk.restore(&backup, 13);
+    settle(&mut desk, 10, Some(("a", 1)));
+    let mut desk = desk.crash(14);
+    call_until_taken(&mut copy, &mut desk);
+    assert_eq!(brief(&of_type(&booked(&copy), "F"), &[11]), ["8|11=a"]);
+    assert!(call(&mut desk, "OTHER", || visitor(Role::Trade)).engine.told.is_empty());
+}
+
+#[test]
+fn a_session_whose_replace_of_anothers_order_is_too_late_gets_the_fill() {
+    let mut desk = desk();
+    desk.keeper.submit(&mut desk.line, desk.now, request("a", 1)).unwrap();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    caller.ask(&mut desk, &[&management::replace("b", "a", 2)]);
+    settle(&mut desk, 10, Some(("a", 1)));
+    assert_eq!(brief(&caller.hear(&mut desk), &[11, 150, 102]), ["8|11=a|150=0", "8|11=a|150=F", "9|11=b|102=0"]);
+}
+
+#[test]
+fn an_order_that_was_planned_for_a_slot_after_the_restart_is_not_ended_twice() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+    (1..=5).for_each(|size| _ = caller.ask(&mut desk, &[&order(&format!("o{size}"), size)]));
+    let backup = desk.backup();
+    caller.ask(&mut desk, &["F|11=x|41=o5"]);
+    desk.hear(qm_client::Report::Cancelled(conversations::ME, qm_market::Slot(14)));
+    let name = caller.hear(&mut desk)[0].get(17).unwrap().to_owned();
+    let mut desk = desk.restore(&backup, 11);
+    (10..17).for_each(|slot| settle(&mut desk, slot, None));
+    assert!(caller.log_on(&mut desk).iter().any(|report| report.get(17) == Some(&name)));
+    assert_eq!(booked(&caller).iter().filter(|report| report.get(17) == Some(&name)).count(), 1);
+}
+
+#[test]
+fn an_order_that_ended_after_the_backup_is_not_left_open_in_the_books() {
+    for (fills, status) in [(false, "4"), (true, "2")] {
+        let (mut desk, mut caller) = resting();
+        let end = |desk: &mut Desk| if fills { settle(desk, 10, Some(("a", 1))) } else { no_quote(desk, 10) };
+        let backup = desk.backup();
+        if !fills {
+            caller.ask(&mut desk, &["F|11=x|41=a"]);
+        }
+        end(&mut desk);
+        caller.hear(&mut desk);
+        let mut desk = desk.restore(&backup, 13);
+        caller.log_on(&mut desk);
+        end(&mut desk);
+        (11..70).for_each(|slot| settle(&mut desk, slot, None));
+        caller.hear(&mut desk);
+        assert_eq!(last_status(&caller, "a"), status);
+        assert!(of_type(&booked(&caller), "6").len() <= 1);
+    }
+}
+
+#[test]
+fn the_cancel_of_an_order_that_a_backup_lacks_and_that_did_not_trade_leaves_it_canceled() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    let mut copy = call(&mut desk, "RISK", || visitor(Role::Read));
+    let backup = desk.backup();
+    caller.ask(&mut desk, &[&order("a", 1), "F|11=x|41=a"]);
+    copy.hear(&mut desk);
+    let mut desk = desk.restore(&backup, 13);
+    no_quote(&mut desk, 10);
+    (11..14).for_each(|slot| settle(&mut desk, slot, None));
+    caller.log_on(&mut desk);
+    assert_eq!(last_status(&caller, "a"), "4");
+    assert_eq!(brief(&copy.log_on(&mut desk), &[]), ["B"], "the drop copy has it open, and is not told to ask");
+    assert_eq!(brief(&copy.ask(&mut desk, &["H|11=a|55=ACME|54=1"]), &[39]), ["8|39=4"]);
+}
