@@ -122,7 +122,9 @@ impl Open {
             }
             why => why,
         };
-        self.sending = None;
+        if self.sending.take().is_none() && ending.price.is_some() {
+            line.changes.push(super::unlisted::LATE_FILLS.put("", ticket.number, &ending.slot));
+        }
         self.claim.close();
         (ticket.state, ticket.try_slot, ticket.tries) = (ending.state(), ending.slot.0, self.claim.tries.max(1));
         (ticket.slot, ticket.reason, ticket.receipts) = (slot.0, ending.reason, ending.receipts);

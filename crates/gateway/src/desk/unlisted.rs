@@ -2,7 +2,7 @@
 //! may belong to an order which the records had lost and have found again.
 
 use qm_client::Label;
-use qm_market::Order;
+use qm_market::{Order, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::line::Line;
@@ -14,6 +14,9 @@ pub const FOUND: &str = "found:";
 
 /// With no name, and by its number, when each order was found, in milliseconds since 1970.
 pub const FINDS: Shelf<u64> = Shelf::new("finds");
+
+/// With no name, and by its order's number, the slot of each fill that a later life than the order's own took in.
+pub const LATE_FILLS: Shelf<Slot> = Shelf::new("late fills");
 
 /// By id, under the number 0.
 pub const REJECTIONS: Shelf<Rejection> = Shelf::new("rejections");
@@ -27,6 +30,11 @@ pub struct Rejection {
     /// A found order with its label and terms was killed in the market, or undone.
     #[serde(default)]
     pub was_canceled: bool,
+}
+
+/// Whether the records had lost this order.
+pub fn is_found(ticket: &Ticket) -> bool {
+    ticket.user.is_none() && ticket.id.starts_with(FOUND)
 }
 
 /// How the names begin under which the records keep the found orders with this label and terms. No id has a space in it.
@@ -62,6 +70,11 @@ pub fn suspects(line: &Line, id: &str, terms: Option<Order>) -> Result<Suspects,
 impl Suspects {
     pub fn may_have_filled(&self) -> bool {
         self.may_be_more || self.tickets.iter().any(|it| !matches!(it.state, OrderState::Unfilled | OrderState::Void))
+    }
+
+    /// Whether there are some, and none has a fill that stands.
+    pub fn did_not_trade(&self) -> bool {
+        !self.tickets.is_empty() && !self.may_have_filled()
     }
 
     /// Fails if there are any.

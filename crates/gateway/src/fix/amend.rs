@@ -6,6 +6,7 @@ use super::reports::{self, CANCELED, REJECTED, Refusal, echo, order_id, standing
 use super::tag::{self, kind};
 use super::turn::Turn;
 use super::wire::Message;
+use crate::desk::unlisted::{self, REJECTIONS};
 use crate::{Code, OrderState, Problem, StoreError, Ticket};
 
 /// The values of CxlRejResponseTo (434).
@@ -56,6 +57,11 @@ fn with_standing(turn: &Turn, reject: Message, order: &str) -> Result<Message, P
         Ok(ticket) => Ok(about(reject, &ticket)),
         Err(problem) if problem.code == Code::Stopped => Err(problem),
         Err(problem) if matches!(problem.code, Code::NotFound | Code::Malformed) => Ok(reject),
+        Err(problem) if problem.code == Code::IdInUse && unlisted::suspects(turn.line, order, None)?.did_not_trade() => {
+            let was_canceled = REJECTIONS.get(&turn.line.store, order, 0)?.is_some_and(|ending| ending.was_canceled);
+            let canceled = reject.clone().set(tag::ORD_STATUS, CANCELED).set(tag::CXL_REJ_REASON, Obstacle::TooLate as u8);
+            Ok(if was_canceled { canceled } else { reject })
+        }
         Err(problem) => Ok(reject
             .set(tag::ORD_STATUS, reports::standing_in_doubt(&problem))
             .set(tag::CXL_REJ_REASON, Obstacle::Other as u8)),

@@ -7,6 +7,9 @@
 //! an engine that is sent a Logout while it lacks messages counts that in place of the first of them. So a TestRequest
 //! follows each ending, and its answer shows that the ending was read. In those two cases the others are sent again,
 //! under new numbers and with PossResend.
+//!
+//! Nor do numbers keep a report from coming twice. The client's may have begun again at a reset that the records know
+//! nothing of, and it then takes any replay for news. So a replayed report has PossResend too.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -303,7 +306,12 @@ impl Conversation {
                 if end < last {
                     self.outbox.push_front(Output::Again(end + 1..=last));
                 }
-                Some(self.session.replay(first..=end, &Vec::from_iter(kept.into_iter().map(|(_, sent)| sent)), now))
+                let mut kept = Vec::from_iter(kept.into_iter().map(|(_, sent)| sent));
+                // All statuses share one ExecID, so the flag would have the client drop one that it has yet to read.
+                for sent in kept.iter_mut().filter(|it| reports::is_event(&it.body) || it.number < self.unread_from) {
+                    sent.body = reports::perhaps_again(sent.body.clone());
+                }
+                Some(self.session.replay(first..=end, &kept, now))
             }
         })
     }

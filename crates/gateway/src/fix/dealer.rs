@@ -4,6 +4,7 @@
 //! [`Dealer::catch_up`] finds between the records and what the session has been told. Neither needs to think of crashes,
 //! resends or other sessions: a [`Turn`] has the desk to itself, and all that it does and says is one transaction.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use super::tag;
 use super::turn::Turn;
 use super::wire::Message;
 use crate::desk::Origin;
-use crate::desk::unlisted::{FINDS, FOUND};
+use crate::desk::unlisted::{self, FINDS, LATE_FILLS};
 use crate::line::Line;
 use crate::{Blotter, Code, OrderRequest, OrderState, Problem, Role, Selection, StoreError, Ticket, User};
 
@@ -36,7 +37,7 @@ const UNREAD_CANCELS: usize = 64;
 const COPIES_AT_ONCE: u64 = 256;
 /// A daemon with an empty folder finds its whole history.
 const FINDS_AT_ONCE: usize = 256;
-/// A session that the records lack may be one that a backup has lost. It hears of what was found this recently.
+/// A session that the records lack may be one that a backup has lost. It hears of the fills that were found this recently.
 const RECENT_FINDS: Duration = Duration::from_secs(7 * 86_400);
 /// An engine sends again what it could not send while the daemon was down. By this age the trader has moved on.
 const OLDEST_ORDER: Duration = Duration::from_secs(120);
@@ -84,13 +85,14 @@ pub struct Dealer {
     lived: Duration,
     /// So was one that was first sent from this time on, by the client's clock.
     logged_on: Time,
-    /// The client has reset its numbers, and has yet to be told if that has lost it anything.
+    /// The client resends no orders, and has yet to be told if the records had lost any.
     must_ask: bool,
 }
 
 impl Dealer {
     pub fn new(logon: &Logon, visitor: Visitor, uptime: Duration, owed: Owed) -> Self {
         Self {
+            must_ask: logon.resets || visitor.is_copy(),
             visitor,
             desk_halt: None,
             owed,
@@ -98,7 +100,6 @@ impl Dealer {
             halt: None,
             lived: uptime.saturating_sub(COARSEST_TIME),
             logged_on: logon.sent,
-            must_ask: logon.resets,
         }
     }
 
@@ -106,7 +107,16 @@ impl Dealer {
     pub fn owed_at_first(line: &Line, visitor: &Visitor, now: Time) -> Result<Owed, StoreError> {
         let finds = FINDS.range(&line.store, "", 0..=u64::MAX, usize::MAX)?;
         let old = finds.iter().take_while(|&&(_, found_ms)| now.since(Time(1000 * found_ms)) > RECENT_FINDS);
+        let mut watched = BTreeMap::new();
+        if visitor.is_copy() {
+            for (number, slot) in LATE_FILLS.range(&line.store, "", 0..=u64::MAX, usize::MAX)? {
+                if line.close(slot).is_none_or(|traded| now.since(traded) <= RECENT_FINDS) {
+                    watched.insert(line.store.entry::<Ticket>(number)?.id, Told::Placed);
+                }
+            }
+        }
         Ok(Owed {
+            watched,
             finds_from: old.last().map_or(0, |(number, _)| number + 1),
             copy_from: visitor.is_copy().then_some(0),
             ..Owed::default()
@@ -172,7 +182,7 @@ impl Dealer {
             let end = next.min(from + COPIES_AT_ONCE);
             ((from..end).map(|number| turn.line.store.entry(number)).collect::<Result<_, _>>()?, end)
         };
-        for ticket in tickets.into_iter().filter(|ticket| ticket.user.is_some() || !ticket.id.starts_with(FOUND)) {
+        for ticket in tickets.into_iter().filter(|ticket| !unlisted::is_found(ticket)) {
             self.owed.watched.entry(ticket.id).or_insert(Told::Nothing);
         }
         self.owed.copy_from = Some(end);
@@ -273,13 +283,16 @@ impl Dealer {
             expires,
             parent: None,
         };
+        let replaced = origin.replaces.as_ref().map_or(Ok(None), |old| turn.line.store.named::<Ticket>(old))?;
         match (turn.blotter.take(turn.line, now, request, origin), known) {
             // The order is on the line, so nothing after this may fail.
             (Ok((ticket, true)), _) => {
-                let subject = Subject { ticket: &ticket, account: None, traded: now, notes: Notes::of(message) };
+                let notes = Notes::of(message);
+                let subject = Subject { ticket: &ticket, account: None, traded: now, notes, is_old: false };
                 turn.changes.push(NOTES.put(&id, 0, &subject.notes));
                 turn.send(reports::taken(&subject, now));
                 self.owed.watched.insert(id, Told::Taken);
+                replaced.iter().for_each(|old| self.watch(old));
             }
             (Ok((ticket, false)), _) => self.show(turn, &ticket, message)?,
             (Err(problem), _) if problem.code == Code::Stopped => return Err(problem),
@@ -307,7 +320,7 @@ impl Dealer {
                 let pending = reports::pending_cancel(&turn.subject(&ticket)?, turn.now);
                 let answer = amend::answering(pending, &id, &ticket);
                 turn.blotter.cancel(turn.line, order, &self.visitor.user.name)?;
-                self.owed.watched.entry(ticket.id.clone()).or_insert(Told::all_of(&ticket));
+                self.watch(&ticket);
                 match self.owed.cancels.insert(ticket.id, id) {
                     Some(_) => reports::restate(answer),
                     None => answer,
@@ -354,12 +367,17 @@ impl Dealer {
         time < self.logged_on && waited(message, time) > self.lived
     }
 
+    /// Has the session hear of an order from how it stands now, unless it does already.
+    fn watch(&mut self, ticket: &Ticket) {
+        self.owed.watched.entry(ticket.id.clone()).or_insert(Told::all_of(ticket));
+    }
+
     /// Gives an order's status. From then on the session hears what becomes of it, whoever sent it.
     fn show(&mut self, turn: &mut Turn, ticket: &Ticket, asked: &Message) -> Result<(), StoreError> {
         let subject = turn.subject(ticket)?;
         // A request for the status names an order without making it the session's own.
         if !ticket.done && !reports::is_about_status(asked) {
-            self.owed.watched.entry(ticket.id.clone()).or_insert(Told::all_of(ticket));
+            self.watch(ticket);
         }
         turn.follow_fill(&subject)?;
         turn.send(reports::echo(reports::status(&subject, turn.now), asked, &[tag::ORD_STATUS_REQ_ID]));
@@ -389,10 +407,7 @@ impl Dealer {
         {
             amend::conclude(turn, &mut due, &id, ticket)?;
         }
-        let is_old = turn.line.precedes_this_life(Slot(ticket.try_slot));
-        for report in due {
-            turn.send(if is_old { reports::perhaps_again(report) } else { report });
-        }
+        due.into_iter().for_each(|report| turn.send(report));
         Ok(())
     }
 
@@ -428,7 +443,7 @@ impl Dealer {
         };
         // Its ending is the first report of its replacement, which a drop copy comes to by itself.
         if let Some(id) =
-            ticket.replaced_by.clone().filter(|_| ticket.state == OrderState::Unfilled && told < Told::Outcome)
+            ticket.replaced_by.clone().filter(|_| reports::is_replaced(ticket) && told < Told::Outcome)
         {
             due.retain(|report| !reports::is_ending(report));
             if !self.is_copy() {

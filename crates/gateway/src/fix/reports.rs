@@ -10,7 +10,7 @@ use super::tag::{self, kind};
 use super::wire::{Message, timestamp};
 use crate::desk::unlisted::{FOUND, Rejection};
 use crate::line::Line;
-use crate::{Cancel, Code, OrderState, Problem, Proof, Reason, StoreError, Ticket};
+use crate::{Blotter, Cancel, Code, OrderState, Problem, Proof, Reason, StoreError, Ticket};
 
 // OrdStatus (39) and ExecType (150) share most of their values.
 const NEW: char = '0';
@@ -90,11 +90,13 @@ pub struct Subject<'a> {
     /// When its slot closed.
     pub traded: Time,
     pub notes: Notes,
+    /// An earlier life took the order, and may have reported anything of it, whatever the records say.
+    pub is_old: bool,
 }
 
 impl<'a> Subject<'a> {
     /// As the session with this name is to see it.
-    pub fn of(line: &Line, ticket: &'a Ticket, session: &str) -> Result<Self, StoreError> {
+    pub fn of(blotter: &Blotter, line: &Line, ticket: &'a Ticket, session: &str) -> Result<Self, StoreError> {
         let is_format_1 = Some(ticket.number) <= FORMAT_1_ORDERS.get(&line.store, "", 0)?;
         let account = (!is_format_1 || ticket.id.starts_with(FOUND)).then(|| line.alias(Slot(ticket.try_slot)));
         let mut notes = NOTES.get(&line.store, &ticket.id, 0)?.unwrap_or_default();
@@ -105,6 +107,7 @@ impl<'a> Subject<'a> {
             ticket,
             account,
             notes,
+            is_old: blotter.is_an_earlier_lifes(ticket),
             traded: line.close(Slot(ticket.slot)).unwrap_or(Time(1000 * ticket.taken_ms)),
         })
     }
@@ -158,7 +161,9 @@ pub fn due(told: Told, subject: &Subject, now: Time) -> Vec<Message> {
         let end = event("end", standing(ticket));
         reports.push(end.with_any(tag::ORD_REJ_REASON, (standing(ticket) == REJECTED).then_some(why as u8)));
     }
-    if (told < stage && stage == Told::Late) || ticket.proof == Some(Proof::Mismatch) {
+    // The client drops an ending that it has had before, and would be left with the word that the order is open.
+    let was_reopened = subject.is_old && told == Told::Late && stage > told && !is_replaced(ticket);
+    if (told < stage && stage == Told::Late) || was_reopened || ticket.proof == Some(Proof::Mismatch) {
         reports.push(status(subject, now));
     }
     reports
@@ -205,6 +210,11 @@ pub fn is_ending(message: &Message) -> bool {
         || message.kind == kind::ORDER_CANCEL_REJECT
 }
 
+/// Whether a message has an ExecID of its own, by which a client can tell that it has had it.
+pub fn is_event(message: &Message) -> bool {
+    message.kind == kind::EXECUTION_REPORT && !is_about_status(message)
+}
+
 /// Has the client look whether it has had this ExecID.
 pub fn perhaps_again(report: Message) -> Message {
     report.set(tag::POSS_RESEND, "Y")
@@ -248,7 +258,7 @@ pub fn standing(ticket: &Ticket) -> char {
     }
 }
 
-fn report(Subject { ticket, notes, .. }: &Subject, id: String, what: char, status: char, now: Time) -> Message {
+fn report(Subject { ticket, notes, is_old, .. }: &Subject, id: String, what: char, status: char, now: Time) -> Message {
     let is_working = matches!(status, PENDING_NEW | NEW | SUSPENDED | PENDING_CANCEL | PENDING_REPLACE);
     let report = Message::new(kind::EXECUTION_REPORT)
         .with(tag::ORDER_ID, order_id(ticket))
@@ -267,7 +277,7 @@ fn report(Subject { ticket, notes, .. }: &Subject, id: String, what: char, statu
         .with(tag::AVG_PX, ticket.price.as_deref().filter(|_| status == FILLED).unwrap_or("0"))
         .with(tag::TRANSACT_TIME, timestamp(now))
         .with(tag::TEXT, format!("slot {}: {}", ticket.slot, explain(ticket, status)));
-    notes.add_to(report)
+    notes.add_to(if *is_old && is_event(&report) { perhaps_again(report) } else { report })
 }
 
 fn explain(ticket: &Ticket, status: char) -> String {
@@ -324,7 +334,12 @@ pub fn final_rejection(rejection: Message, Rejection { reason, advice, was_cance
 
 /// The same as a status, which is no event, for an order that may have had its ending.
 pub fn restate(rejection: Message) -> Message {
-    rejection.set(tag::EXEC_ID, 0).set(tag::EXEC_TYPE, ORDER_STATUS)
+    rejection.set(tag::EXEC_ID, 0).set(tag::EXEC_TYPE, ORDER_STATUS).without(tag::POSS_RESEND)
+}
+
+/// Whether an order's ending is told as the first report of its replacement.
+pub fn is_replaced(ticket: &Ticket) -> bool {
+    ticket.state == OrderState::Unfilled && ticket.replaced_by.is_some()
 }
 
 pub fn is_canceled(ticket: &Ticket) -> bool {

@@ -47,7 +47,7 @@ impl<'a> Turn<'a> {
     }
 
     pub fn subject<'t>(&self, ticket: &'t Ticket) -> Result<Subject<'t>, StoreError> {
-        Subject::of(self.line, ticket, self.session.name())
+        Subject::of(self.blotter, self.line, ticket, self.session.name())
     }
 
     pub fn send(&mut self, mut message: Message) {
@@ -106,7 +106,7 @@ impl<'a> Turn<'a> {
     pub fn tell_find(&mut self, ticket: &Ticket) -> Result<(), StoreError> {
         if ticket.state == OrderState::Filled && self.fill(ticket.slot)?.is_none() {
             let report = reports::fill(&self.subject(ticket)?, ticket.slot);
-            self.send(reports::perhaps_again(report.clone()));
+            self.send(report.clone());
             self.note(ticket.slot, Fill::Stands(report));
         }
         Ok(())
