@@ -48,6 +48,12 @@ pub enum Trading {
     ///
     /// It cannot know the ids that traded in them. Until they have come, send no id that you have used before.
     Resume(Target),
+    // An override: it ends the refusals of fresh ids that follow a restore. It is never automatic, as an id that has filled
+    // could trade again with other terms. Use it when no program reuses an id. See journal/ids-after-a-restore.md.
+    /// Have a trader's daemon take new ids that it cannot tell from those of the fills which a backup lacked
+    ///
+    /// From then on, send no id from before the daemon's start with other terms: it would trade again.
+    TrustIds(Target),
     /// Show what a trader or maker holds
     Balances(Target),
     /// Show a trader's orders, or a maker's fills
@@ -100,6 +106,11 @@ impl Trading {
             Self::Resume(target) => {
                 let status: Status = target.trader()?.post("/v1/resume", &())?;
                 target.print_done(&status, |_| "It cannot know the ids that traded in slots that it lacks, so send no id that you have used before.\n".into())
+            }
+            Self::TrustIds(target) => {
+                let status: Status = target.trader()?.post("/v1/trust-ids", &())?;
+                let warning = "An id from before the daemon's start may now trade again if it is sent with other terms.\n";
+                target.print_done(&status, |_| warning.into())
             }
             Self::Rule(rule) => rule.run(),
             Self::Balances(target) => target.print(&target.connect()?.get("/v1/balances")?, show::holdings),

@@ -58,7 +58,7 @@ impl Blotter {
         if suspects.may_have_filled() {
             suspects.check()?;
         }
-        check_no_fact(line, Label::of(id), terms)?;
+        check_no_fact(line, id, terms)?;
         // A person who waives the doubts sends no old id again, and may well ask after one.
         let gaps = if is_sent { &line.mark.doubts } else { &line.mark.gaps };
         if line.may_lack_an_order(OrderRequest::earliest_slot(id), gaps) {
@@ -100,7 +100,7 @@ impl Blotter {
         check_no_parent(line, &request.id)?;
         unlisted::check_not_rejected(line, &request.id)?;
         unlisted::suspects(line, &request.id, Some(order))?.check()?;
-        check_no_fact(line, label, Some(order))?;
+        check_no_fact(line, &request.id, Some(order))?;
         super::halt::check(line)?;
         let replaced = replaces.as_deref().map(|id| self.replaceable(line, id, order)).transpose()?;
         let working = self.slots_in_use().filter(|&slot| !line.mark.gaps.contains(slot)).count();
@@ -189,9 +189,13 @@ fn last_slot_by(line: &Line, first: Slot, time: Time) -> Result<Slot, Problem> {
     Ok(Slot(first.0 + slots as u64))
 }
 
-/// Fails if a slot that no order has taken in yet held one with this label, and with these terms if any are given.
-pub fn check_no_fact(line: &Line, label: Label, terms: Option<Order>) -> Result<(), Problem> {
-    let fits = |fact: &Fact| fact.label == Some(label) && terms.is_none_or(|terms| fact.order == Some(terms));
+/// Fails if a slot that no order has taken in yet held one that may become a [suspect](unlisted::suspects) for this id.
+pub fn check_no_fact(line: &Line, id: &str, terms: Option<Order>) -> Result<(), Problem> {
+    let (label, earliest) = (Label::of(id), OrderRequest::earliest_slot(id));
+    let fits = |fact: &Fact| {
+        let is_alike = terms.is_none_or(|terms| fact.order == Some(terms));
+        fact.label == Some(label) && fact.slot >= earliest && (is_alike || fact.price.is_some())
+    };
     if line.mark.orders.facts.iter().any(fits) { Err(Code::NotReady.because(UNREAD)) } else { Ok(()) }
 }
 

@@ -190,6 +190,12 @@ impl Desk {
         .await
     }
 
+    /// Has no fill from before the start bar an id that comes with other terms, across restarts too. The caller gives its
+    /// word that no id which it used before then will be sent so.
+    pub async fn trust_ids(&self) -> Result<Status, Problem> {
+        self.call(|_, line| unlisted::trust_ids(line).map(|()| line.status())).await
+    }
+
     /// The last `most` orders whose numbers are below `before`, newest first.
     pub async fn history(&self, before: Option<u64>, most: usize) -> Result<Vec<Ticket>, Problem> {
         self.call(move |_, line| Ok(line.store.latest(before.unwrap_or(u64::MAX), most)?)).await

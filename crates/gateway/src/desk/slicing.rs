@@ -175,7 +175,7 @@ impl Plan {
         let is_unread = line.may_lack_an_order(*self.slots.start(), &line.mark.gaps);
         if is_unread
             || !line.is_stored(line.mark.entries)
-            || check_no_fact(line, Label::of(&self.request.id), None).is_err()
+            || check_no_fact(line, &self.request.id, None).is_err()
         {
             return Ok(false);
         }
@@ -269,11 +269,8 @@ impl Blotter {
             return Err(in_use());
         }
         unlisted::check_not_rejected(line, id)?;
-        let mut suspects = unlisted::suspects(line, id, None)?;
-        suspects
-            .tickets
-            .retain(|found| found.slot >= OrderRequest::earliest_slot(id).0 && Plan::leg_of(&request, found).is_some());
-        suspects.check().and(check_no_fact(line, Label::of(id), None)).and(super::halt::check(line))?;
+        let suspects = unlisted::parents_suspects(line, id, |found| Plan::leg_of(&request, found).is_some())?;
+        suspects.check().and(check_no_fact(line, id, None)).and(super::halt::check(line))?;
         if self.plans.iter().filter(|plan| plan.stop.is_none()).count() >= MAX_PARENTS {
             return Err(
                 Code::TooMany.because(format!("{MAX_PARENTS} blocks and lists are working: wait for one to end"))

@@ -1,5 +1,9 @@
 //! Ids that name no order in the records, and can never be given to one: those that a door has rejected, and those that
 //! may belong to an order which the records had lost and have found again.
+//!
+//! A found order has its terms, and a [`Label`] of its id, which one id in 4,096 shares. One that did not fill bars the ids
+//! with its label that come with its terms. A fill bars them whatever their terms, until the owner [vouches](trust_ids) for
+//! them. Neither bars an id that is dated after its slot. See journal/ids-after-a-restore.md.
 
 use qm_client::Label;
 use qm_market::{Order, Slot};
@@ -17,6 +21,12 @@ pub const FINDS: Shelf<u64> = Shelf::new("finds");
 
 /// With no name, and by its order's number, the slot of each fill that a later life than the order's own took in.
 pub const LATE_FILLS: Shelf<Slot> = Shelf::new("late fills");
+
+/// With no name, and under the number 0: the owner has vouched for the ids of the slots before this one.
+const TRUSTED: Shelf<Slot> = Shelf::new("trusted ids");
+
+const WAY_ON: &str = ". An id that begins `after:N:`, with the status's `settled` for N, is never refused so. If no \
+    earlier id will be sent again with other terms, `quillmark trust-ids` ends these refusals";
 
 /// By id, under the number 0.
 pub const REJECTIONS: Shelf<Rejection> = Shelf::new("rejections");
@@ -57,19 +67,64 @@ pub struct Suspects {
     pub tickets: Vec<Ticket>,
     /// Format 1 kept only the last with each label and terms, under the bare trace.
     may_be_more: bool,
+    /// None of them has the terms that the id has now come with.
+    have_other_terms: bool,
 }
 
-/// Those with the id's label, and with these terms if any are given.
+/// Those under a trace, from the slots in which the id can have been sent.
+fn traced(line: &Line, id: &str, terms: Option<Order>) -> Result<Suspects, StoreError> {
+    let (trace, earliest) = (trace(terms, Label::of(id)), OrderRequest::earliest_slot(id));
+    let mut suspects = Suspects { tickets: Vec::new(), may_be_more: false, have_other_terms: false };
+    for named in line.store.prefixed::<Ticket>(&trace)? {
+        let (name, ticket) = named?;
+        // Those that format 1 did not keep were in a predecessor's slots.
+        if Slot(ticket.slot) >= earliest || (name == trace && earliest < line.first_slot) {
+            suspects.may_be_more |= name == trace;
+            suspects.tickets.push(ticket);
+        }
+    }
+    Ok(suspects)
+}
+
+/// With no terms, all that have the id's label. Otherwise those of them that have these terms, or else those that filled.
 pub fn suspects(line: &Line, id: &str, terms: Option<Order>) -> Result<Suspects, StoreError> {
-    let trace = trace(terms, Label::of(id));
-    let named: Vec<(String, Ticket)> = line.store.prefixed(&trace)?.collect::<Result<_, _>>()?;
-    let may_be_more = named.iter().any(|(name, _)| *name == trace);
-    Ok(Suspects { tickets: named.into_iter().map(|(_, ticket)| ticket).collect(), may_be_more })
+    let alike = traced(line, id, terms)?;
+    if terms.is_some() { alike.or_fills(line, id) } else { Ok(alike) }
+}
+
+/// The same for a block or a list, of which `is_slice` says whether an order has a slice's terms.
+pub fn parents_suspects(line: &Line, id: &str, is_slice: impl Fn(&Ticket) -> bool) -> Result<Suspects, StoreError> {
+    let mut alike = traced(line, id, None)?;
+    alike.tickets.retain(is_slice);
+    alike.or_fills(line, id)
+}
+
+/// Takes the owner's word that no id from before this life will come again with other terms.
+pub fn trust_ids(line: &mut Line) -> Result<(), Problem> {
+    let too_soon = || Code::NotReady.because("the daemon has only just started: try again in a moment");
+    let end = line.alone_from().ok_or_else(too_soon)?;
+    line.changes.push(TRUSTED.put("", 0, &end));
+    Ok(())
+}
+
+fn may_have_filled(found: &Ticket) -> bool {
+    !matches!(found.state, OrderState::Unfilled | OrderState::Void)
 }
 
 impl Suspects {
+    /// Unless one of these may have filled, the fills with the id's label that the owner has not vouched for, if any.
+    fn or_fills(self, line: &Line, id: &str) -> Result<Self, StoreError> {
+        if !self.tickets.is_empty() && self.may_have_filled() {
+            return Ok(self);
+        }
+        let trusted = TRUSTED.get(&line.store, "", 0)?.unwrap_or_default();
+        let Self { mut tickets, may_be_more, .. } = traced(line, id, None)?;
+        tickets.retain(|found| Slot(found.slot) >= trusted && (may_be_more || may_have_filled(found)));
+        Ok(if tickets.is_empty() { self } else { Self { tickets, may_be_more, have_other_terms: self.tickets.is_empty() } })
+    }
+
     pub fn may_have_filled(&self) -> bool {
-        self.may_be_more || self.tickets.iter().any(|it| !matches!(it.state, OrderState::Unfilled | OrderState::Void))
+        self.may_be_more || self.tickets.iter().any(may_have_filled)
     }
 
     /// Whether there are some, and none has a fill that stands.
@@ -82,9 +137,10 @@ impl Suspects {
         let filled = self.tickets.iter().rfind(|ticket| ticket.state == OrderState::Filled);
         let Some(Ticket { id, .. }) = filled.or(self.tickets.last()) else { return Ok(()) };
         let outcome = if self.may_have_filled() { "may have filled" } else { "did not trade" };
+        let way_on = if self.have_other_terms { WAY_ON } else { "" };
         Err(Code::IdInUse.because(format!(
             "an order that may have had this id went before the records were lost or put back, and {outcome}: see {id} and \
-             the orders near it. It was not sent again. If this is another order, give it a new id"
+             the orders near it. It was not sent again. If this is another order, give it a new id{way_on}"
         )))
     }
 }

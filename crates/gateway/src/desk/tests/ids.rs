@@ -48,3 +48,47 @@ fn a_label_bars_no_other_terms_if_its_order_did_not_fill_and_no_id_that_is_dated
     assert_eq!(rig.submit(other(&namesake("after:9:"), 0)), Err(Code::IdInUse));
     assert_eq!(rig.submit(request(&namesake("after:10:"), 0)), Ok(true));
 }
+
+#[test]
+fn the_owners_word_frees_the_ids_that_only_share_a_label_with_a_fill_from_before_it() {
+    let (mut rig, fresh) = (having_found(FILLED), other(&namesake("b"), 0));
+    let refusal = rig.keeper.submit(&mut rig.line, rig.now, fresh.clone()).err().unwrap();
+    assert!(refusal.message.contains("after:N:") && refusal.message.contains("quillmark trust-ids"), "{refusal}");
+    unlisted::trust_ids(&mut rig.line).unwrap();
+    rig.commit();
+    let mut rig = rig.crash(13);
+    rig.finds(12, "later", FILLED);
+    let answers = [fresh, request("a", 0), other("later", 0)].map(|it| rig.submit(it));
+    assert_eq!(answers, [Ok(true), Err(Code::IdInUse), Err(Code::IdInUse)]);
+    assert_eq!(Blotter::find(&rig.line, "a").err().unwrap().code, Code::IdInUse);
+}
+
+/// The manual gives these shares.
+#[test]
+fn found_fills_bar_their_labels_share_of_fresh_plain_ids_and_no_dated_id() {
+    let mut rig = rig().crash(10_010);
+    let refused = |rig: &Rig<Blotter>, beginning: &str| {
+        let terms = other("any", 0).order(&rig.line.listing).ok();
+        let suspects = |nth| unlisted::suspects(&rig.line, &format!("{beginning}{nth}"), terms).unwrap();
+        (0..10_000).filter(|&nth| suspects(nth).check().is_err()).count()
+    };
+    for (slots, percent) in [(10..110, 2.4), (110..1010, 22.0), (1010..10_010, 91.0)] {
+        for slot in slots.clone() {
+            let (mut settled, label) = (crate::testing::result(slot, rig.now), Some(Label::of(&format!("old-{slot}"))));
+            let (order, outcome) = (the_order(), FILLED);
+            settled.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None });
+            for report in [Report::Settled(settled.into()), Report::Proved(Slot(slot))] {
+                rig.line.take_in(&mut rig.keeper, rig.now, &report);
+            }
+            if slot % 100 == 9 {
+                rig.commit();
+            }
+        }
+        let (plain, dated) = (refused(&rig, "new-"), refused(&rig, "after:10009:"));
+        println!("after {} found fills, of 10,000 fresh ids: {plain} plain and {dated} dated", slots.end - 10);
+        assert!((plain as f64 / 100.0 - percent).abs() < 1.5 && dated == 0);
+    }
+    unlisted::trust_ids(&mut rig.line).unwrap();
+    rig.commit();
+    assert_eq!(refused(&rig, "new-"), 0);
+}
