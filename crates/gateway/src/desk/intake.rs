@@ -87,11 +87,13 @@ impl Blotter {
         Origin { user, session, replaces, expires, parent }: Origin,
     ) -> Result<(Ticket, bool), Problem> {
         let order = request.order(&line.listing)?;
-        let expires_ms = expires.map(|time| time.0 / 1000);
+        // Only FIX can state an expiry or a session, so a replacement from any other door keeps the old order's.
+        let inherits = replaces.is_some() && session.is_none();
         if let Some(known) = line.store.named::<Ticket>(&request.id)? {
             let same = (known.side, known.size, &known.symbol) == (request.side, request.size, &request.symbol)
                 && known.limit == line.listing.cash(order.limit.0)
-                && (known.expires_ms, &known.replaces) == (expires_ms, &replaces)
+                && known.replaces == replaces
+                && (inherits || known.expires_ms == expires.map(|time| time.0 / 1000))
                 && (expires.is_some() || known.retry_slots == request.retry_slots);
             let in_use = || Code::IdInUse.because("that id names an order with other terms: give this one a new id");
             return same.then_some((known, false)).ok_or_else(in_use);
@@ -113,10 +115,15 @@ impl Blotter {
         // At most one of an order and its replacement fills.
         let (parent, arrival) = parent.unzip();
         self.limits.check(line, first, order, &self.committed(line, replaced, parent.as_deref()))?;
+        let forebear = replaced.filter(|_| inherits).map(|at| &self.open[at].ticket);
+        let notes = forebear.map(|old| crate::fix::pass_on_notes(line, &old.id, &request.id)).transpose()?.flatten();
+        let session = session.or(forebear.and_then(|old| old.session.clone()));
+        let rests_until_it_expires = expires.is_some() && parent.is_none();
+        let expires = expires.or(forebear.and_then(|old| Some(Time(1000 * old.expires_ms?))));
         let last = expires.map(|time| last_slot_by(line, first, time)).transpose()?;
-        if let (Some(last), None) = (last, &parent) {
-            request.retry_slots = (last.0 + 1 - first.0) as u32;
-        }
+        let slots_left = last.map_or(MAX_RETRY_SLOTS, |last| (last.0 + 1 - first.0) as u32);
+        let asked_slots = if rests_until_it_expires { slots_left } else { request.retry_slots };
+        request.retry_slots = asked_slots.min(slots_left);
         let slot = self.free_slot(index, first.max(self.windows_end(index, order)));
         let usual_last = self.free_slot(index, first).0 + u64::from(request.retry_slots);
         if slot.0 > usual_last + MAX_WAIT_SLOTS {
@@ -148,11 +155,13 @@ impl Blotter {
         let follows = replaced.map(|at| self.open[at].claim.number);
         let sending =
             Sending { is_out: false, is_accepted: false, is_stopped: false, end, deadline, refusal: None, follows };
-        let ticket = new_ticket(line, now, request.id, &claim, request.retry_slots);
+        let ticket = new_ticket(line, now, request.id, &claim, asked_slots);
+        let expires_ms = expires.map(|time| time.0 / 1000);
         let last_slot = last.map_or(ticket.last_slot, |last| last.0.min(ticket.last_slot));
         let arrival = arrival.unwrap_or(line.reference(order.asset)).map(|price| line.listing.cash(price.0));
         let why = self.why_waiting(index, order, first);
         let ticket = Ticket { why, last_slot, user, session, replaces, expires_ms, parent, arrival, ..ticket };
+        line.changes.extend(notes);
         if let Some(at) = replaced {
             self.open[at].ticket.replaced_by = Some(ticket.id.clone());
             self.open[at].cancel(line, self.trader, ticket.user.as_deref());

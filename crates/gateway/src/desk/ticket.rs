@@ -117,7 +117,7 @@ pub struct Ticket {
     pub stopped: bool,
     /// The name of the token that it was sent with, or `owner`. Null for an order that was found.
     pub user: Option<String>,
-    /// The SenderCompID, if it came over FIX.
+    /// The SenderCompID, if it came over FIX, or replaces an order that did.
     pub session: Option<String>,
     /// What a cancel, a stop, a replace or a halt achieved, if one came while it was working.
     pub cancel: Option<Cancel>,
@@ -127,7 +127,8 @@ pub struct Ticket {
     pub replaces: Option<String>,
     /// The id of the order that takes its place, if it ends unfilled.
     pub replaced_by: Option<String>,
-    /// For a slice, and FIX's Day and GTD: it is sent in no slot that closes after this time, in milliseconds since 1970.
+    /// For a slice, FIX's Day and GTD, and what replaces those: it is sent in no slot that closes after this time, in
+    /// milliseconds since 1970.
     pub expires_ms: Option<u64>,
     /// Whether it ended because that time had come.
     #[serde(default)]

@@ -18,7 +18,7 @@ use super::market;
 use super::notes::{Notes, way_back};
 use super::profile::Profile;
 use super::reports::{self, Refusal, Subject, Told};
-use super::request::Request;
+use super::request::{Expiry, Request, end_of_day};
 use super::session::{CLOCK_TOLERANCE, Logon, Session};
 use super::tables::{FILLS, Fill, NOTES, Owed, PUT_OFF, PutOff};
 use super::tag;
@@ -85,6 +85,8 @@ pub struct Dealer {
     lived: Duration,
     /// So was one that was first sent from this time on, by the client's clock.
     logged_on: Time,
+    /// When the Logon was read, by the daemon's clock.
+    admitted: Time,
     /// The client resends no orders, and has yet to be told if the records had lost any.
     must_ask: bool,
 }
@@ -100,6 +102,7 @@ impl Dealer {
             halt: None,
             lived: uptime.saturating_sub(COARSEST_TIME),
             logged_on: logon.sent,
+            admitted: logon.heard,
         }
     }
 
@@ -260,7 +263,7 @@ impl Dealer {
         message: &Message,
         request: OrderRequest,
         first_sent: Time,
-        expires: Option<Time>,
+        expiry: Expiry,
     ) -> Result<(), Problem> {
         let (id, terms, now) = (request.id.clone(), request.order(&turn.line.listing).ok(), turn.now);
         let known = turn.line.store.named::<Ticket>(&id)?;
@@ -276,6 +279,13 @@ impl Dealer {
                 && opened.since(first_sent) <= CLOCK_TOLERANCE;
             return refuse(turn, PutOff { may_have_ended, ..row });
         }
+        let expires = match (expiry, known.as_ref().and_then(|ticket| ticket.expires_ms)) {
+            (Expiry::Once, _) => None,
+            (Expiry::At(time), _) => Some(time),
+            // A repeat means the day that the order has.
+            (Expiry::Day, Some(expires_ms)) => Some(end_of_day(Time(1000 * expires_ms))),
+            (Expiry::Day, None) => Some(end_of_day(self.by_own_clock(first_sent, message, now))),
+        };
         let origin = Origin {
             user: Some(self.visitor.user.name.clone()),
             session: Some(turn.session.name().into()),
@@ -361,6 +371,13 @@ impl Dealer {
         (made < forgotten_until && self.may_precede_this_life(message, made) && is_unrecorded).then(|| {
             "its TransactTime (60) is from just before the daemon started, so it may have been rejected then".into()
         })
+    }
+
+    /// What the daemon's clock showed, at the latest, when the client's showed this time. The message or the Logon may have
+    /// waited in the socket, so the one that waited less counts.
+    fn by_own_clock(&self, time: Time, message: &Message, now: Time) -> Time {
+        let by_the_message = now.0.saturating_sub(waited(message, time).as_micros() as u64);
+        Time(by_the_message.min((self.admitted.0 + time.0).saturating_sub(self.logged_on.0)))
     }
 
     fn may_precede_this_life(&self, message: &Message, time: Time) -> bool {

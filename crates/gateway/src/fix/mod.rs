@@ -46,8 +46,9 @@ pub use conversation::FixSettings;
 #[cfg(test)]
 pub(crate) use conversation::{Conversation, Next};
 pub(crate) use format1::take_over_journal;
+pub(crate) use notes::pass_on_notes;
 pub use profile::Profile;
 pub use reports::Refusal;
-pub use request::Request;
+pub use request::{Expiry, Request};
 pub use session::{Logon, Numbers, Output, Sent, Session};
 pub use wire::{Decoder, Flaw, Garbled, Message, timestamp};

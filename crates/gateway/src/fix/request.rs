@@ -11,9 +11,9 @@ use super::profile::Profile;
 use super::reports::{self, Refusal};
 use super::tag::{self, kind};
 use super::wire::{Flaw, Message, Why, digits, read_time};
+use crate::line::DAY_US;
 use crate::{Code, Listing, OrderRequest, Problem, Selection};
 
-const DAY_US: u64 = 86_400_000_000;
 /// A refusal names up to this many.
 const NAMED_FIELDS: usize = 8;
 
@@ -25,8 +25,8 @@ pub enum Request {
         request: OrderRequest,
         /// When the client's engine first sent it, or tried to.
         first_sent: Time,
-        /// Until when it tries, if not just once.
-        expires: Option<Time>,
+        /// Until when it tries.
+        expires: Expiry,
     },
     /// One that it could not.
     BadOrder {
@@ -61,6 +61,22 @@ pub enum Request {
     },
     /// It can be refused without asking the desk. This is the answer.
     Refused(Message),
+}
+
+/// How long an order tries.
+#[derive(Clone, Copy)]
+pub enum Expiry {
+    /// In one slot.
+    Once,
+    /// Until the end of the day on which it was first sent. The client's clock has no say in which that is.
+    Day,
+    /// In the slots that close by this time.
+    At(Time),
+}
+
+/// A day is one of UTC.
+pub fn end_of_day(time: Time) -> Time {
+    Time(time.0 - time.0 % DAY_US + DAY_US - 1)
 }
 
 impl Request {
@@ -99,7 +115,7 @@ fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
         if kind != "2" {
             return Err(Code::Malformed.because("only limit orders are taken: send OrdType (40=2)"));
         }
-        let (expires, symbol) = (expiry(message, first_sent), profile.symbol(message));
+        let (expires, symbol) = (expiry(message), profile.symbol(message));
         let faults =
             [check_honoured(message).err(), profile.check(message).err(), expires.clone().err(), symbol.clone().err()];
         together(faults.into_iter().flatten())?;
@@ -117,16 +133,15 @@ fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
     }))
 }
 
-/// An order fills whole or not at all, so immediate-or-cancel is fill-or-kill. A day is one of UTC.
-fn expiry(message: &Message, first_sent: Time) -> Result<Option<Time>, Problem> {
-    let end_of_day = |time: Time| Time(time.0 - time.0 % DAY_US + DAY_US - 1);
+/// An order fills whole or not at all, so immediate-or-cancel is fill-or-kill.
+fn expiry(message: &Message) -> Result<Expiry, Problem> {
     let refuse = |advice| Err(Code::Malformed.because(advice));
     let date = message.get(tag::EXPIRE_DATE).map(|date| read_time(&format!("{date}-00:00:00")));
     match (message.get(tag::TIME_IN_FORCE).unwrap_or("0"), message.get(tag::EXPIRE_TIME).map(read_time), date) {
-        ("3" | "4", None, None) => Ok(None),
-        ("0", None, None) => Ok(Some(end_of_day(first_sent))),
-        ("6", Some(Some(time)), None) => Ok(Some(time)),
-        ("6", None, Some(Some(date))) => Ok(Some(end_of_day(date))),
+        ("3" | "4", None, None) => Ok(Expiry::Once),
+        ("0", None, None) => Ok(Expiry::Day),
+        ("6", Some(Some(time)), None) => Ok(Expiry::At(time)),
+        ("6", None, Some(Some(date))) => Ok(Expiry::At(end_of_day(date))),
         ("6", ..) => {
             refuse("good till date (59=6) needs either ExpireTime (126), or ExpireDate (432) such as 20270104")
         }

@@ -83,6 +83,8 @@ pub struct Logon {
     pub resets: bool,
     /// By the client's clock.
     pub(super) sent: Time,
+    /// By the daemon's.
+    pub(super) heard: Time,
     own_name: String,
     number: u64,
     /// The next of our numbers that it awaits, if it says. It then asks for no resend.
@@ -124,6 +126,7 @@ impl Logon {
                 name: client.into(),
                 resets,
                 sent,
+                heard: now,
                 own_name: own_name.into(),
                 number,
                 expects,
