@@ -25,6 +25,8 @@ use crate::{
 /// With their slices they take at most half of the working orders.
 const MAX_PARENTS: usize = 8;
 const SLICES_AT_ONCE: usize = 2;
+/// The only stop that calls back no slice, as each has expired by then.
+const OVER: &str = "its slots are over";
 
 /// By id, under the number 0.
 pub const PLANS: Shelf<Plan> = Shelf::new("parents");
@@ -152,9 +154,6 @@ impl Plan {
     /// Takes in the ending of a leg's slice.
     fn take_in(&mut self, line: &mut Line, at: usize, slice: &Ticket) {
         (self.legs[at].out, self.waits_for) = (None, slice.why.clone());
-        if slice.cancel.is_some() {
-            self.stop("a slice of it was cancelled");
-        }
         match (slice.state, slice.reason) {
             (OrderState::Filled, _) => self.count_fill(line, at, slice),
             (OrderState::Lost, _) => {
@@ -355,11 +354,21 @@ impl Blotter {
             let mut plan = self.plans[index].clone();
             for at in 0..plan.legs.len() {
                 let out = plan.legs[at].out.map(|(number, _)| number);
-                let ended =
-                    self.open.iter().find(|open| Some(open.claim.number) == out && !open.ticket.state.is_working());
-                ended.into_iter().for_each(|open| plan.take_in(line, at, &open.ticket));
+                let Some(slice) = self.open.iter().find(|open| Some(open.claim.number) == out) else { continue };
+                if slice.ticket.cancel.is_some() {
+                    plan.stop("a slice of it was cancelled");
+                }
+                if !slice.ticket.state.is_working() {
+                    plan.take_in(line, at, &slice.ticket);
+                }
             }
             self.make_slices(line, now, &mut plan);
+            if plan.stop.as_ref().is_some_and(|why| why != OVER) {
+                let slices = self.open.iter_mut().filter(|open| open.ticket.parent.as_ref() == Some(&plan.request.id));
+                for slice in slices.filter(|slice| slice.sending.as_ref().is_some_and(|it| !it.is_stopped)) {
+                    slice.cancel(line, self.trader, None);
+                }
+            }
             if plan.legs.iter().all(|leg| leg.out.is_none())
                 && (plan.state == ParentState::Working || plan.count_found(line)?)
             {
@@ -384,7 +393,7 @@ impl Blotter {
         if line.mark.void_from.is_some() {
             plan.stop("the venue is halted");
         } else if line.first_open(now) > *plan.slots.end() {
-            plan.stop("its slots are over");
+            plan.stop(OVER);
         }
         while let Some(at) = plan.next_leg() {
             let slice = line.next_for_an_order(now).and_then(|_| plan.slice(line, at));
