@@ -1,6 +1,21 @@
 //! Reads the TOML files that people type.
 
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
 use serde::de::DeserializeOwned;
+
+/// Reads a file that may be left out. It gives nothing only if the file's folder is there, and has no such name in it. A link
+/// to nothing, as to a share that is not mounted, is an error.
+pub fn read_if_present(file: &Path) -> io::Result<Option<String>> {
+    match std::fs::read_to_string(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => match std::fs::read_link(file) {
+            Ok(target) => Err(io::Error::other(format!("it is a link to {}, which is missing", target.display()))),
+            Err(_) => std::fs::metadata(file.with_file_name(".")).map(|_| None),
+        },
+        read => read.map(Some),
+    }
+}
 
 /// The error shows the line. It also names a character there that only looks like a space, a quote or a minus, as a word
 /// processor or a web page leaves them.

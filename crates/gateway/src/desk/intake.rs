@@ -154,7 +154,7 @@ impl Blotter {
         let deadline = line.uptime + line.span(end.0 - first.0 + line.reach_slots);
         let follows = replaced.map(|at| self.open[at].claim.number);
         let sending =
-            Sending { is_out: false, is_accepted: false, is_stopped: false, end, deadline, refusal: None, follows };
+            Sending { end, deadline, follows, ..Sending::default() };
         let ticket = new_ticket(line, now, request.id, &claim, asked_slots);
         let expires_ms = expires.map(|time| time.0 / 1000);
         let last_slot = last.map_or(ticket.last_slot, |last| last.0.min(ticket.last_slot));

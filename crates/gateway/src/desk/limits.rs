@@ -1,10 +1,11 @@
-//! The limits that every new order is held to, from the file `limits.toml`.
+//! The limits that every order is held to, from the file `limits.toml`.
 //!
 //! An order whose outcome is not known counts as filled, and never offsets one on the other side. A limit that cannot be
 //! checked refuses the order.
+//!
+//! References, balances and the file change while an order rests, so each try is checked too, and is skipped if it fails.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::ops::Range;
 
 use qm_market::{Asset, Holding, Order, Price, Side, Slot};
@@ -175,8 +176,28 @@ impl RiskLimits {
 
     /// Fails if the order, whose first slot is `slot`, breaks a limit beside those that are `working`.
     pub fn check(&self, line: &Line, slot: Slot, order: Order, working: &[Order]) -> Result<(), Problem> {
-        let exposure = Exposure { line, slot, orders: [working, &[order]].concat() };
-        for kind in Kind::ALL {
+        self.check_kinds(Kind::ALL, line, slot, order, working).map_err(|breach| {
+            let advice = if breach.code == Code::NotReady { ": try again later" } else { "" };
+            breach.code.because(format!("{breach}. Nothing was sent{advice}"))
+        })
+    }
+
+    /// The same for one try. A collar bars none whose limit the market has moved away from, as that makes no price worse.
+    fn check_try(&self, line: &Line, slot: Slot, order: Order, out: &[Order]) -> Result<(), Problem> {
+        let is_away = line.reference(order.asset).is_some_and(|it| order.side.cost(order.limit) <= order.side.cost(it));
+        self.check_kinds(Kind::ALL.into_iter().filter(|&kind| kind != Kind::CollarBps || !is_away), line, slot, order, out)
+    }
+
+    fn check_kinds(
+        &self,
+        kinds: impl IntoIterator<Item = Kind>,
+        line: &Line,
+        slot: Slot,
+        order: Order,
+        others: &[Order],
+    ) -> Result<(), Problem> {
+        let exposure = Exposure { line, slot, orders: [others, &[order]].concat() };
+        for kind in kinds {
             let Some((asset, bound)) = self.bound(order.asset, kind) else { continue };
             let (amount, what) = match (kind, order.side) {
                 (Kind::OrderLots, _) => (Ok(order.size.0.into()), "its size is"),
@@ -194,15 +215,11 @@ impl RiskLimits {
                 (Kind::MaxPosition | Kind::MinPosition, _) => continue,
             };
             let limit = format!("{} = {}", kind.name_for(asset, &line.listing), kind.show(bound, &line.listing));
-            let amount = amount.map_err(|why| {
-                Code::NotReady.because(format!(
-                    "the limit {limit} cannot be checked, as {why}. Nothing was sent: try again later"
-                ))
-            })?;
+            let amount = amount.map_err(|why| Code::NotReady.because(format!("the limit {limit} cannot be checked, as {why}")))?;
             if if kind == Kind::MinPosition { amount < bound } else { amount > bound } {
                 let amount = kind.show(amount, &line.listing);
                 return Err(
-                    Code::OverLimit.because(format!("it breaks the limit {limit}: {what} {amount}. Nothing was sent"))
+                    Code::OverLimit.because(format!("it breaks the limit {limit}: {what} {amount}"))
                 );
             }
         }
@@ -270,29 +287,68 @@ impl Exposure<'_> {
     }
 }
 
+/// A sale's limit is raised to the reference that it was taken at.
+fn valued(order: Order, arrival: Option<Price>) -> Order {
+    match (order.side, arrival) {
+        (Side::Sell, Some(arrival)) => Order { limit: Price(order.limit.0.max(arrival.0)), ..order },
+        _ => order,
+    }
+}
+
+impl Open {
+    fn valued(&self, line: &Line) -> Order {
+        valued(self.claim.order, self.ticket.arrival.as_deref().and_then(|price| line.listing.price(price).ok()))
+    }
+}
+
 impl Blotter {
     /// If the file is wrong, the limits stay as they were.
     pub(crate) fn read_limits(&mut self, line: &Line) -> Result<(), Problem> {
-        let limits = match std::fs::read_to_string(self.home.join(FILE)) {
-            Ok(text) => RiskLimits::from_toml(&text, &line.listing),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(RiskLimits::default()),
+        let limits = match crate::read_if_present(&self.home.join(FILE)) {
+            Ok(Some(text)) => RiskLimits::from_toml(&text, &line.listing),
+            Ok(None) => Ok(RiskLimits::default()),
             Err(error) => Err(error.to_string()),
         };
         self.limits = limits.map_err(|why| Code::Malformed.because(format!("{FILE} cannot be used: {why}")))?;
         Ok(())
     }
 
-    /// All that may yet fill, but for the order at `replaced`, and the unsent part of this `parent`. A sale's limit is
-    /// raised to the reference that it was taken at.
+    /// All that may yet fill, but for the order at `replaced`, and the unsent part of this `parent`.
     pub(super) fn committed(&self, line: &Line, replaced: Option<usize>, parent: Option<&str>) -> Vec<Order> {
         let working =
             self.open.iter().enumerate().filter(|&(at, open)| open.ticket.state.is_working() && Some(at) != replaced);
-        let arrival = |open: &Open| line.listing.price(open.ticket.arrival.as_deref()?).ok();
-        let valued = |(order, arrival): (Order, Option<Price>)| match (order.side, arrival) {
-            (Side::Sell, Some(arrival)) => Order { limit: Price(order.limit.0.max(arrival.0)), ..order },
-            _ => order,
+        let unsent = self.unsent(parent).map(|(order, arrival)| valued(order, arrival));
+        working.map(|(_, open)| open.valued(line)).chain(unsent).collect()
+    }
+
+    /// Why the limits bar a try of the order at `index` in this slot, beside the others that may have filled before `end`.
+    /// Those that have no try out do not count, as their own tries will be checked.
+    pub(super) fn why_barred(&self, line: &Line, index: usize, slot: Slot, end: Slot) -> Option<String> {
+        if self.limits.bounds.is_empty() {
+            return None;
+        }
+        let counts = |open: &Open| match &open.sending {
+            Some(sending) => sending.is_out && Slot(open.ticket.try_slot) < end,
+            None => open.ticket.state.is_working(),
         };
-        working.map(|(_, open)| (open.claim.order, arrival(open))).chain(self.unsent(parent)).map(valued).collect()
+        let out = Vec::from_iter(self.open.iter().filter(|open| counts(open)).map(|open| open.valued(line)));
+        self.limits.check_try(line, slot, self.open[index].claim.order, &out).err().map(|breach| breach.message)
+    }
+
+    /// The client is given a try many slots ahead. This calls back those that the limits have come to bar since.
+    pub(super) fn call_back_barred(&mut self, line: &mut Line, now: Time) {
+        for index in 0..self.open.len() {
+            let Open { ticket, sending, .. } = &self.open[index];
+            let slot = Slot(ticket.try_slot);
+            if sending.as_ref().is_some_and(|sending| sending.is_out && !sending.is_called_back)
+                && slot >= line.first_open(now)
+                && let Some(why) = self.why_barred(line, index, slot, slot)
+            {
+                let open = &mut self.open[index];
+                open.call_back(line, self.trader);
+                open.sending.iter_mut().for_each(|sending| sending.barred = Some(why.clone()));
+            }
+        }
     }
 
     pub(crate) fn limits(&self, line: &Line) -> Vec<Limit> {

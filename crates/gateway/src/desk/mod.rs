@@ -170,7 +170,7 @@ impl Desk {
         self.call(|blotter, line| Ok(blotter.limits(line))).await
     }
 
-    /// Reads their file again. Orders that are working go on.
+    /// Reads their file again. They hold for each further try of the orders that are working.
     pub async fn reload_limits(&self) -> Result<Vec<Limit>, Problem> {
         self.call(|blotter, line| blotter.read_limits(line).map(|()| blotter.limits(line))).await
     }

@@ -22,12 +22,18 @@ pub struct Open {
     pub sending: Option<Sending>,
 }
 
+#[derive(Default)]
 pub struct Sending {
     /// The client has been given the order for the ticket's slot, and may have sent it.
     pub is_out: bool,
     /// The client has put it in that slot's packet. Otherwise receipts may be for cover.
     pub is_accepted: bool,
+    /// The client has been asked to give that try back.
+    pub is_called_back: bool,
+    /// It is to have no further try.
     pub is_stopped: bool,
+    /// Why the limits barred its latest try, if they did.
+    pub barred: Option<String>,
     /// It is given for no slot from this one on.
     pub end: Slot,
     /// By this [uptime](Line::uptime) the last of its slots has closed, whatever the wall clock says.
@@ -71,6 +77,9 @@ impl Open {
 
     /// Why the try that it would end by did not fill.
     pub fn why_unfilled(&self) -> Option<String> {
+        if let Some(Sending { barred: Some(why), .. }) = &self.sending {
+            return Some(why.clone());
+        }
         let Fact { reason, reference, .. } = self.claim.ending;
         Some(match (reason?, self.sending.as_ref().and_then(|sending| sending.refusal)) {
             (Reason::NoQuote, _) if reference.is_none() => "the venue had no fresh reference price for it".into(),
@@ -83,13 +92,21 @@ impl Open {
         let Some(sending) = self.sending.as_mut().filter(|sending| !sending.is_stopped) else { return };
         sending.is_stopped = true;
         self.ticket.last_slot = self.ticket.try_slot;
-        line.prompt_commands.extend(sending.is_out.then_some(Command::Cancel(trader, Slot(self.ticket.try_slot))));
+        self.call_back(line, trader);
+    }
+
+    /// Asks the client for the try that is out, if one is.
+    pub fn call_back(&mut self, line: &mut Line, trader: TraderId) {
+        if let Some(sending) = self.sending.as_mut().filter(|sending| sending.is_out && !sending.is_called_back) {
+            sending.is_called_back = true;
+            line.prompt_commands.push(Command::Cancel(trader, Slot(self.ticket.try_slot)));
+        }
     }
 
     /// The try that was out is over.
     pub fn take_back(&mut self) {
         let Some(sending) = &mut self.sending else { return };
-        (sending.is_out, sending.is_accepted) = (false, false);
+        (sending.is_out, sending.is_accepted, sending.is_called_back) = (false, false, false);
         self.claim.skip_to(Slot(self.ticket.try_slot).next());
     }
 

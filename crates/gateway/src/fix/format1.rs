@@ -97,7 +97,7 @@ fn move_session(line: &Line, journal: &Database, client: &str, mark: OldMark) ->
     for id in standing {
         match line.store.named::<Ticket>(&id)? {
             Some(ticket) if matches!(ticket.state, OrderState::Filled | OrderState::Void) => {
-                let report = reports::fill(&Subject::of(line, &ticket, client)?, ticket.slot);
+                let report = reports::fill(&Subject::of(line, &ticket, client, true)?, ticket.slot);
                 changes.push(FILLS.put(client, ticket.slot, &Fill::Stands(report)));
             }
             Some(_) => _ = watched.insert(id, Told::Placed),

@@ -10,7 +10,7 @@ use super::tag::{self, kind};
 use super::wire::{Message, timestamp};
 use crate::desk::unlisted::{FOUND, Rejection};
 use crate::line::Line;
-use crate::{Blotter, Cancel, Code, OrderState, Problem, Proof, Reason, StoreError, Ticket};
+use crate::{Cancel, Code, OrderState, Problem, Proof, Reason, StoreError, Ticket};
 
 // OrdStatus (39) and ExecType (150) share most of their values.
 const NEW: char = '0';
@@ -96,7 +96,7 @@ pub struct Subject<'a> {
 
 impl<'a> Subject<'a> {
     /// As the session with this name is to see it.
-    pub fn of(blotter: &Blotter, line: &Line, ticket: &'a Ticket, session: &str) -> Result<Self, StoreError> {
+    pub fn of(line: &Line, ticket: &'a Ticket, session: &str, is_old: bool) -> Result<Self, StoreError> {
         let is_format_1 = Some(ticket.number) <= FORMAT_1_ORDERS.get(&line.store, "", 0)?;
         let account = (!is_format_1 || ticket.id.starts_with(FOUND)).then(|| line.alias(Slot(ticket.try_slot)));
         let mut notes = NOTES.get(&line.store, &ticket.id, 0)?.unwrap_or_default();
@@ -107,7 +107,7 @@ impl<'a> Subject<'a> {
             ticket,
             account,
             notes,
-            is_old: blotter.is_an_earlier_lifes(ticket),
+            is_old,
             traded: line.close(Slot(ticket.slot)).unwrap_or(Time(1000 * ticket.taken_ms)),
         })
     }

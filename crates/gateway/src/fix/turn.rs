@@ -47,7 +47,7 @@ impl<'a> Turn<'a> {
     }
 
     pub fn subject<'t>(&self, ticket: &'t Ticket) -> Result<Subject<'t>, StoreError> {
-        Subject::of(self.blotter, self.line, ticket, self.session.name())
+        Subject::of(self.line, ticket, self.session.name(), self.blotter.is_an_earlier_lifes(ticket))
     }
 
     pub fn send(&mut self, mut message: Message) {
