@@ -325,8 +325,8 @@ pub fn read_rules(file: &Path, listing: &Listing) -> Result<RuleSet> {
 }
 
 fn read_profile(file: &Path, listing: &Listing) -> Result<Profile> {
-    let text = if file.exists() { read_text(file)? } else { String::new() };
-    Profile::from_toml(&text, listing).with_context(|| format!("{} is wrong", file.display()))
+    let text = qm_gateway::read_if_present(file).with_context(|| format!("cannot read {}", file.display()))?;
+    Profile::from_toml(&text.unwrap_or_default(), listing).with_context(|| format!("{} is wrong", file.display()))
 }
 
 /// Spreads accounts over the relays.

@@ -101,12 +101,27 @@ fn cents(amount: &Value) -> u64 {
     amount.as_str().unwrap().replace('.', "").parse().unwrap()
 }
 
+fn open_venue(folder: &Path) -> Running {
+    let size = "up --traders 4 --makers 1 --assets 1 --rate 0 --dir .";
+    let venue = Running::start(&mut Home(folder.into()).command(size));
+    venue.wait_for("order buy 250 ACME --limit 101.25");
+    venue
+}
+
+/// Its Python also needs `playwright`, and `chromium` on the path.
+#[test]
+fn the_pages_act_on_what_was_aimed_at_in_a_real_browser() {
+    if python().is_some() {
+        let folder = tempfile::tempdir().unwrap();
+        let _venue = open_venue(folder.path());
+        pytest(&folder.path().join("local"), &["crates/cli/tests/test_pages.py"]);
+    }
+}
+
 #[test]
 fn traders_and_makers_can_use_a_local_venue() {
     let folder = tempfile::tempdir().unwrap();
-    let size = "up --traders 4 --makers 1 --assets 1 --rate 0 --dir .";
-    let venue = Running::start(&mut Home(folder.path().into()).command(size));
-    venue.wait_for("order buy 250 ACME --limit 101.25");
+    let _venue = open_venue(folder.path());
     let home = |name| Home(folder.path().join("local").join(name));
 
     an_order_is_shown_placed_then_filled_then_proved(&home("trader"));
@@ -238,8 +253,12 @@ fn python() -> Option<Command> {
 }
 
 fn the_python_clients_tests_pass(local: &Path, which: &str) {
+    pytest(local, &["python/tests", "-k", which]);
+}
+
+fn pytest(local: &Path, which: &[&str]) {
     let Some(mut python) = python() else { return };
-    python.args(["-m", "pytest", "-v", "-p", "no:cacheprovider", "python/tests", "-k", which]);
+    python.args(["-m", "pytest", "-v", "-p", "no:cacheprovider"]).args(which);
     let (code, lines) = Running::start(python.env("QUILLMARK_LOCAL", local).env("QUILLMARK_PROGRAM", PROGRAM)).finish();
     assert_eq!(code, Some(0), "{}", lines.join("\n"));
 }

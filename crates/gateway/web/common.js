@@ -39,6 +39,46 @@ export function rows(id, cells, ifEmpty) {
   fill($(id).tBodies[0], cells.length ? cells.map(row) : [empty]);
 }
 
+/** How long a person may take between seeing a button and pressing it. */
+const AIM_MS = 1000;
+
+/** Drops a press of a button that has only just taken another's place under the pointer, unless it is one of `always`. */
+export function guardAim(always) {
+  const notice = Object.assign(el("p", "card"), { id: "missed", role: "alert", hidden: true });
+  let [looks, pressed, hiding] = [[], null, null];
+  document.body.append(notice);
+  setInterval(() => {
+    const place = (button) => ({ button, label: button.textContent, box: button.getBoundingClientRect() });
+    const look = { time: performance.now(), scrollX, scrollY, places: Array.from(document.querySelectorAll("button"), place) };
+    // The last look from before that span shows how the page was at its beginning.
+    looks = [...looks.filter((_, at) => !(looks[at + 1]?.time < look.time - AIM_MS)), look];
+  }, 50);
+
+  // Scrolling moves a button in the window or in the document, and never in both.
+  function wasAnother(look, button, { clientX, clientY, pageX, pageY }) {
+    const at = (x, y) => look.places.find(({ box }) => box.left <= x && x < box.right && box.top <= y && y < box.bottom);
+    const there = [at(clientX, clientY), at(pageX - look.scrollX, pageY - look.scrollY)].filter(Boolean);
+    return there.length > 0 && !there.some((place) => place.button === button && place.label === button.textContent);
+  }
+
+  addEventListener("pointerdown", (event) => {
+    const button = event.target.closest("button");
+    pressed = button && { button, label: button.textContent, isMeant: !looks.some((look) => wasAnother(look, button, event)) };
+  }, true);
+  addEventListener("click", (event) => {
+    const button = event.target.closest("button");
+    const isByKey = event.detail === 0;
+    if (!button || isByKey || button.matches(always)) return;
+    notice.hidden = pressed?.button === button && pressed.label === button.textContent && pressed.isMeant;
+    if (notice.hidden) return;
+    event.preventDefault();
+    event.stopPropagation();
+    notice.textContent = `“${button.textContent}” had only just come under the pointer, so that press did nothing. Press again if you meant it.`;
+    clearTimeout(hiding);
+    hiding = setTimeout(() => (notice.hidden = true), 8 * AIM_MS);
+  }, true);
+}
+
 let lastAnswer = null;
 
 /** With a `failure`, the page says in a banner that it cannot follow its server, and greys out what it had. */

@@ -1,6 +1,6 @@
 // The maker's page. It asks how things stand twice a second.
 
-import { $, el, figure, fill, grouped, pill, rows, showLink } from "./common.js";
+import { $, el, figure, fill, grouped, guardAim, pill, rows, showLink } from "./common.js";
 import { NO_ANSWER, call, pause, say, showFailure, showNotices } from "./daemon.js";
 
 const SHOWN_FILLS = 20;
@@ -15,19 +15,25 @@ let me = {};
 const pulling = new Set();
 // Counts the answers to commands. A look that began before one may be older than it.
 let answers = 0;
+// What was pulled and halted by the last command's answer, while the page says what that command did.
+let doneAt = null;
 // Draws the rules anew, beside what the last look found.
 let showRules = () => {};
 
 const known = (amount) => (amount == null ? "not stated yet" : grouped(amount));
+const brakes = ({ halted, halted_only, pulled }) => JSON.stringify([!!halted, halted_only, pulled]);
 const share = (part, whole) => (whole ? `${Math.floor((100 * part) / whole)}%` : "–");
 
 // Says what became of a command, and returns whether the daemon answered.
 async function command(path, done) {
+  doneAt = null;
   try {
     const quoting = await call(path, {});
     answers++;
     showRules(quoting);
-    say("done", `${done}${quoting.slot == null ? "" : ` from slot ${grouped(quoting.slot)}`}.`);
+    doneAt = brakes(quoting);
+    const since = me.role === "halt" ? ` That was at ${new Date().toLocaleTimeString("en-GB")}. This token cannot see whether quoting has resumed since.` : "";
+    say("done", `${done}${quoting.slot == null ? "" : ` from slot ${grouped(quoting.slot)}`}.${since}`);
     return true;
   } catch (problem) {
     say("done", problem.error ? `That was not done: ${problem.message}` : NO_ANSWER);
@@ -47,6 +53,7 @@ async function pull(path, what) {
   pulling.delete(path);
 }
 
+guardAim("#pull");
 $("pull").onclick = () => pull("pull", "everything");
 $("reset").onclick = () => confirm("End the halt, and start every cap's window afresh?") && command("reset", "Reset");
 
@@ -173,6 +180,7 @@ async function look() {
   else showLink("warn", "not in touch with the venue");
   showNotices(status);
   if (!quoting || began !== answers) return;
+  if (doneAt && doneAt !== brakes(quoting)) say("done");
   $("book").hidden = $("figures").hidden = false;
   showRules = (latest) => {
     showFigures(latest, balances, activity);

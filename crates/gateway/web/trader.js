@@ -1,6 +1,6 @@
 // The trader's page. It loads how things stand each time that its stream opens, and then follows the events.
 
-import { $, el, grouped, lines, pill, rows, showLink } from "./common.js";
+import { $, el, grouped, guardAim, lines, pill, rows, showLink } from "./common.js";
 import { NO_ANSWER, call, exchange, pause, say, showFailure, showNotices } from "./daemon.js";
 
 const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", void: "bad", mismatch: "bad" };
@@ -8,6 +8,8 @@ const SHOWN_ORDERS = 50;
 const CURRENT_SLOTS = 10;
 // The page asks before it sends a limit that is further than this from the reference.
 const FAR_PERCENT = 3;
+// An order's line stays this long after its end, so that the buttons under it do not move at once.
+const LINGER_MS = 3000;
 const LARGEST_NUMBER = 2 ** 32 - 1;
 
 // By number: the latest orders, and all that are working.
@@ -30,10 +32,13 @@ let slotMs = 1000;
 let lastSent = null;
 // The last indications, and the moment at which they are too old to show.
 let quotes = null;
+// By symbol: the last reference that came, however old.
+const lastReferences = new Map();
 // The token's name and role, once they are known.
 let me = {};
 // The order that the ticket is to replace.
 let replacing = null;
+let takesOrders = false;
 
 const isWorking = (order) => ["queued", "placed", "unknown"].includes(order.state);
 const withId = (id) => [...orders.values()].find((order) => order.id === id);
@@ -82,11 +87,13 @@ function showStatus(status) {
   $("subtitle").textContent = [status.account, status.venue, me.role !== "owner" && me.name].filter(Boolean).join(" · ");
   $("halt").hidden = me.role === "read" || !!status.desk_halt;
   $("unhalt").hidden = me.role !== "owner" || !status.desk_halt;
+  if (!status.desk_halt && $("brake").textContent?.startsWith("The halt was taken")) say("brake");
   if (status.desk_halt) showLink("bad", "halted");
   else if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
   showNotices(status);
-  $("send").disabled = !status.ready || !!status.desk_halt;
+  takesOrders = status.ready && !status.desk_halt;
+  showSend();
   if (!form.symbol.length) form.symbol.append(...status.symbols.map((symbol) => el("option", "", symbol)));
   if (me.role === "halt") return;
   call("traffic").then(showTraffic, () => {});
@@ -106,11 +113,12 @@ function showBalances({ cash, lots }) {
 
 function takeQuotes(latest) {
   quotes = { ...latest, lapses: performance.now() + CURRENT_SLOTS * slotMs };
+  for (const { symbol, reference } of latest.assets) if (reference) lastReferences.set(symbol, reference);
   showQuotes();
   showWorth();
 }
 
-const referenceOf = (symbol) => quotes?.assets.find((it) => it.symbol === symbol)?.reference;
+const freshReference = (symbol) => performance.now() < quotes?.lapses && quotes.assets.find((it) => it.symbol === symbol)?.reference;
 
 // Some phones' number pads have a comma and no point. Before three digits it may mean thousands, and the daemon refuses it.
 function readTicket() {
@@ -120,24 +128,37 @@ function readTicket() {
 
 function showWorth() {
   const { symbol, size, limit } = readTicket();
-  const reference = performance.now() < quotes?.lapses && referenceOf(symbol);
+  const reference = freshReference(symbol);
   const worth = size * limit > 0 && size * limit < 1e21 ? ` At its limit it comes to about ${grouped(Math.round(size * limit))}.` : "";
   $("worth").textContent = (reference ? `The reference is ${reference}.` : "There is no fresh reference.") + worth;
 }
 
-// Asks the person, if the limit is far from the last reference.
+// Asks the person, if the limit is far from the reference, or there is no fresh one to tell by.
 function isMeant(order) {
-  const reference = referenceOf(order.symbol);
+  const [isFresh, reference] = [freshReference(order.symbol), lastReferences.get(order.symbol)];
+  const question = `Do you mean to ${named(order)} with it?`;
+  if (!reference) return confirm(`There is no reference to check the limit ${order.limit} against. ${question}`);
   const percent = (100 * (order.limit - reference)) / reference;
-  if (!reference || !(Math.abs(percent) > FAR_PERCENT)) return true;
+  // The daemon refuses a limit that is no number.
+  if (Number.isNaN(percent) || (isFresh && Math.abs(percent) <= FAR_PERCENT)) return true;
   const distance = `${Math.abs(percent).toFixed(1)}% ${percent > 0 ? "above" : "below"}`;
-  return confirm(`The limit ${order.limit} is ${distance} the reference, ${reference}. Do you mean to ${named(order)} with it?`);
+  return confirm(`The limit ${order.limit} is ${distance} the ${isFresh ? "reference" : "last reference, which is stale"}, ${reference}. ${question}`);
+}
+
+// The ticket never turns into a new order's by itself, as the person may be about to send it.
+function showSend() {
+  const old = replacing && (withId(replacing.id) ?? replacing);
+  const hasEnded = !!old && !isWorking(old);
+  const ending = old?.state === "filled" ? "has filled" : "has ended";
+  const textContent = !old ? "Send" : hasEnded ? `${named(old)} ${ending}, and cannot be replaced` : `Replace ${named(old)}, limit ${old.limit}`;
+  if ($("send").textContent !== textContent) $("send").textContent = textContent;
+  $("send").disabled = !takesOrders || hasEnded;
+  $("keep").hidden = !old;
 }
 
 function edit(order) {
   replacing = order;
-  $("send").textContent = order ? `Replace ${named(order)}, limit ${order.limit}` : "Send";
-  $("keep").hidden = !order;
+  showSend();
   if (!order) return;
   for (const field of ["side", "size", "symbol", "limit", "retry_slots"]) form[field].value = order[field];
   form.slice.value = "";
@@ -193,6 +214,12 @@ function outcome(order) {
   return order.why ?? (order.receipts ? `${order.receipts} receipts` : "");
 }
 
+function story(order) {
+  const old = order.replaces && order.state === "unfilled" && withId(order.replaces);
+  if (old && old.state !== "unfilled") return `${story(old)}. Its replacement, ${named(order)}, was not sent`;
+  return [`${named(order)} is ${order.state}`, isWorking(order) ? "" : outcome(order)].filter(Boolean).join(order.state === "filled" ? " " : ": ");
+}
+
 // It goes on until the daemon has answered, or the order has ended.
 async function stop(id, line) {
   const tell = (text) => Object.assign(line.trouble, { textContent: text ?? "", hidden: !text });
@@ -215,7 +242,7 @@ function addWorking(order) {
   const [button, news, trouble] = [el("button", "", "cancel"), el("p", "note"), Object.assign(el("p", "bad"), { hidden: true })];
   const change = Object.assign(el("button", "", "replace"), { onclick: () => edit(order) });
   button.hidden = change.hidden = me.role === "read" || !!order.parent;
-  const line = { news, trouble, row: el("li", "", el("b", "", `${named(order)}, limit ${order.limit}`), button, change, news, trouble) };
+  const line = { news, trouble, buttons: [button, change], row: el("li", "", el("b", "", `${named(order)}, limit ${order.limit}`), button, change, news, trouble) };
   button.onclick = () => stop(order.id, line);
   // The line may move while it is pressed.
   button.onpointerdown = ({ pointerId }) => button.setPointerCapture(pointerId);
@@ -226,7 +253,10 @@ function addWorking(order) {
 function showWorking(all) {
   for (const [id, line] of working) {
     if (all.some((order) => order.id === id)) continue;
-    line.row.remove();
+    const order = withId(id);
+    line.news.textContent = order ? story(order) : "It is working no more.";
+    for (const button of line.buttons) button.disabled = true;
+    setTimeout(() => line.row.remove(), LINGER_MS);
     working.delete(id);
   }
   for (const order of all) {
@@ -271,7 +301,8 @@ function showOrders(...changed) {
   rows("blotter", shown.map(cells), "No orders yet. Cover goes out in every slot all the same.");
   showWorking(shown.filter(isWorking).reverse());
   const last = withId(lastSent);
-  if (last) say("answer", [`${named(last)} is ${last.state}`, isWorking(last) ? "" : outcome(last)].filter(Boolean).join(last.state === "filled" ? " " : ": "));
+  if (last) say("answer", story(last));
+  showSend();
   if (changed.some((order) => [...unanswered.values()].some((own) => own.id === order.id && own.isOverdue))) {
     if ($("refusal").textContent.startsWith(NO_ANSWER)) say("refusal");
     showUnanswered();
@@ -324,17 +355,19 @@ form.addEventListener("submit", async (event) => {
       showParent(value);
       say("answer", `The block was taken. Mind that ${value.warning}.`);
     } else {
-      showOrders(value.replacement ?? value);
+      showOrders(...(value.replacement ? [value.order, value.replacement] : [value]));
     }
     edit(null);
     forget(terms, own);
     // The form cannot be sent without a size, so a double click places no second order.
-    form.size.value = "";
-    if (status === 201 || value.replacement) {
+    form.size.value = form.slice.value = "";
+    // Both presses of a double click may be sent before either is answered.
+    own.isNew ||= status === 201;
+    if (own.isNew || value.replacement) {
       say("refusal");
     } else {
-      const taken = new Date(value.taken_ms).toLocaleString("en-GB");
-      say("refusal", `That order did get through, on ${taken}, and is ${value.state}. Nothing new was sent. For a second order, enter it again.`);
+      const taken = value.taken_ms ? `, on ${new Date(value.taken_ms).toLocaleString("en-GB")}` : "";
+      say("refusal", `That order did get through${taken}, and is ${value.state}. Nothing new was sent. For a second order, enter it again.`);
     }
   } catch (problem) {
     if (!withId(lastSent)) say("answer");
@@ -390,9 +423,11 @@ async function follow() {
 }
 
 setInterval(showQuotes, 500);
+guardAim("#halt, #send");
 for (;;) {
   const problem = await follow().catch((problem) => problem);
-  $("send").disabled = true;
+  takesOrders = false;
+  showSend();
   showFailure(problem);
   if (problem?.error === "unauthorized") break;
   $("halt").hidden = me.role === "read";

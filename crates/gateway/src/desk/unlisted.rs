@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::line::Line;
 use crate::store::{Entry, Shelf};
-use crate::{Code, OrderState, Problem, StoreError, Ticket};
+use crate::{Code, OrderRequest, OrderState, Problem, StoreError, Ticket};
 
 /// How the id of an order that was found begins.
 pub const FOUND: &str = "found:";
@@ -120,7 +120,11 @@ impl Suspects {
         let trusted = TRUSTED.get(&line.store, "", 0)?.unwrap_or_default();
         let Self { mut tickets, may_be_more, .. } = traced(line, id, None)?;
         tickets.retain(|found| Slot(found.slot) >= trusted && (may_be_more || may_have_filled(found)));
-        Ok(if tickets.is_empty() { self } else { Self { tickets, may_be_more, have_other_terms: self.tickets.is_empty() } })
+        Ok(if tickets.is_empty() {
+            self
+        } else {
+            Self { tickets, may_be_more, have_other_terms: self.tickets.is_empty() }
+        })
     }
 
     pub fn may_have_filled(&self) -> bool {

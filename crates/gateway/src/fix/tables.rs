@@ -53,6 +53,9 @@ pub struct Owed {
     /// It has heard of the found orders with lower numbers.
     #[serde(default)]
     pub finds_from: u64,
+    /// Orders were found that it does not resend, and it has yet to be told to ask after its open ones.
+    #[serde(default)]
+    pub must_ask: bool,
     /// Until this time by its own clock, in microseconds, it may have been told what the records lack.
     #[serde(default)]
     pub forgotten_until_us: u64,

@@ -14,7 +14,7 @@ async function press(...answers) {
     if (answer === "silence") throw new TypeError();
     return { ok: !answer?.error, json: async () => answer ?? {} };
   };
-  const globals = { $: (id) => (elements[id] ??= {}), fetch, grouped: String, location: {}, sessionStorage: {}, history: { replaceState: nothing }, addEventListener: nothing };
+  const globals = { $: (id) => (elements[id] ??= {}), fetch, grouped: String, guardAim: nothing, location: {}, sessionStorage: {}, history: { replaceState: nothing }, addEventListener: nothing };
   new Function(...Object.keys(globals), source)(...Object.values(globals));
   await Promise.all([elements.pull.onclick(), elements.pull.onclick()]);
   return [calls, elements.done.textContent];

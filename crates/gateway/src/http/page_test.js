@@ -10,12 +10,12 @@ function open(localStorage = {}, account = "trader0") {
   const [elements, calls, nothing] = [{}, [], () => {}];
   const $ = (id) => (elements[id] ??= {
     addEventListener: (_, handle) => (elements[id].handle = handle), replaceChildren: (...children) => (elements[id].children = children),
-    size: {}, symbol: [0], rows: [], append: (row) => (row.remove = () => (row.isGone = true), elements[id].rows.push(row)),
+    size: {}, slice: {}, symbol: [0], rows: [], append: (row) => (row.remove = () => (row.isGone = true), elements[id].rows.push(row)),
   });
   let typed;
   const globals = {
     $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: (id, cells) => ($(id).cells = cells), showLink: (...shown) => ($("link").shown = shown), addEventListener: nothing,
-    location: {}, localStorage, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
+    confirm: () => true, location: {}, localStorage, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
     FormData: function () { return Object.entries({ side: "buy", size: "1", symbol: "ACME", limit: "1", retry_slots: "0", ...typed }); },
     fetch: (path, { body }) => new Promise((resolve, reject) => body && calls.push({ ...JSON.parse(body), path, resolve, reject })),
   };
@@ -146,7 +146,9 @@ async function checkStops() {
   assert.equal(tab.calls[0].path, "v1/orders/o1/stop");
   tab.calls.pop().resolve({ ok: true, json: async () => order(1, "unfilled", 4) });
   await stopped;
-  assert.deepEqual([lines[0].isGone, tab.$("blotter").cells.length], [true, 52]);
+  assert.deepEqual([lines[0].children[1].disabled, tab.$("blotter").cells.length], [true, 52]);
+  await new Promise((resume) => setTimeout(resume, 3000));
+  assert.deepEqual(lines.map((line) => line.isGone), [true, undefined]);
 }
 
 function checkReferences() {

@@ -1,0 +1,268 @@
+"""The trader's and the maker's pages, in Chromium, at a real venue that trading.rs starts.
+
+To use one of `quillmark up --dir D`, set QUILLMARK_LOCAL to D/local, and QUILLMARK_PROGRAM to the program.
+Where a press must follow a change closely, the page's clock is held, so a busy machine only makes these slower.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+from quillmark import Trader
+
+LOCAL, PROGRAM = Path(os.environ["QUILLMARK_LOCAL"]), os.environ["QUILLMARK_PROGRAM"]
+TRADER, MAKER = LOCAL / "spare-trader", LOCAL / "maker"
+LONG = 120
+expect.set_options(timeout=1000 * LONG)
+
+
+def run(folder, *words):
+    return subprocess.run([PROGRAM, *words, "--daemon", folder], check=True, capture_output=True, text=True).stdout
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture(scope="module")
+def daemon():
+    with subprocess.Popen([PROGRAM, "trader", TRADER, "--listen", "127.0.0.1:0"], stdout=subprocess.DEVNULL) as process:
+        yield process
+        process.kill()
+
+
+@pytest.fixture
+def trader(daemon):
+    trader = Trader(TRADER, patience=LONG)
+    trader.quotes()
+    yield trader
+    trader.cancel_all()
+    for order in trader.working():
+        trader.wait(order)
+
+
+@pytest.fixture
+def blank(browser):
+    with browser.new_context(viewport={"width": 1280, "height": 1600}) as context:
+        context.set_default_timeout(1000 * LONG)
+        page, errors = context.new_page(), []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.clock.install()
+        yield page
+        assert not errors
+
+
+def load(page):
+    page.goto(run(TRADER, "page").strip())
+    expect(page.locator("#worth")).to_contain_text("The reference is")
+    return page
+
+
+@pytest.fixture
+def page(blank, trader):
+    return load(blank)
+
+
+def questions(page, answer):
+    asked = []
+    page.on("dialog", lambda dialog: (asked.append(dialog.message), dialog.accept() if answer else dialog.dismiss()))
+    return asked
+
+
+def rest(trader, *sizes):
+    return [trader.send("buy", size, "ACME", limit="50", retry_slots=3000) for size in sizes]
+
+
+def line(page, size):
+    return page.locator("#working li", has_text=f"buy {size} ACME, limit")
+
+
+def middle(button):
+    box = button.bounding_box()
+    return box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+
+
+@contextlib.contextmanager
+def clock_held(page):
+    page.clock.pause_at(page.evaluate("Date.now()") / 1000 + 5)
+    page.clock.run_for(1100)
+    yield
+    page.clock.resume()
+
+
+def click(page, place):
+    """Returns once the daemon has answered whatever the click has asked of it."""
+    calls = []
+    page.on("request", lambda request: calls.append(request))
+    page.mouse.click(*place)
+    page.evaluate("fetch('mark.svg').then(() => {})")
+    for call in list(calls):
+        call.response()
+
+
+def cancelled(trader, orders):
+    return [order.size for order in orders if trader.order(order).cancel]
+
+
+def type_order(page, **fields):
+    for name, value in fields.items():
+        page.fill(f"[name={name}]", str(value))
+
+
+def with_size(trader, size):
+    return [order for order in trader.history() if order.size == size]
+
+
+def test_a_double_click_on_cancel_cancels_one_order(page, trader):
+    orders = rest(trader, 21, 22, 23, 24)
+    expect(line(page, 24)).to_be_visible()
+    with clock_held(page):
+        place = middle(line(page, 22).get_by_role("button", name="cancel"))
+        click(page, place)
+        expect(page.locator("#blotter tr", has_text="buy 22 ")).to_contain_text("unfilled")
+        page.clock.run_for(200)
+        click(page, place)
+    assert cancelled(trader, orders) == [22]
+
+
+def test_a_cancel_just_after_another_order_has_ended_hits_its_own(page, trader):
+    orders = rest(trader, 5, 6, 7)
+    expect(line(page, 7)).to_be_visible()
+    with clock_held(page):
+        place = middle(line(page, 6).get_by_role("button", name="cancel"))
+        trader.cancel(orders[0])
+        expect(page.locator("#blotter tr", has_text="buy 5 ")).to_contain_text("unfilled")
+        page.clock.run_for(100)
+        click(page, place)
+    assert cancelled(trader, orders) == [5, 6]
+
+
+def test_a_press_just_after_the_lines_have_moved_does_nothing_and_says_so(page, trader):
+    orders = rest(trader, 15, 16, 17)
+    expect(line(page, 17)).to_be_visible()
+    with clock_held(page):
+        place = middle(line(page, 16).get_by_role("button", name="cancel"))
+        trader.cancel(orders[0])
+        expect(page.locator("#blotter tr", has_text="buy 15 ")).to_contain_text("unfilled")
+        page.clock.run_for(3100)
+        assert line(page, 15).count() == 0
+        click(page, place)
+        assert cancelled(trader, orders) == [15]
+        expect(page.locator("#missed")).to_be_visible()
+        page.clock.run_for(1100)
+        click(page, place)
+    assert cancelled(trader, orders) == [15, 17]
+
+
+def test_a_limit_is_asked_about_once_the_reference_has_gone_stale(blank, trader):
+    is_stale = False
+
+    def pass_on(socket, text):
+        event = json.loads(text)
+        if is_stale and event["type"] == "quotes":
+            event["assets"] = [asset | {"reference": None} for asset in event["assets"]]
+        socket.send(json.dumps(event))
+
+    blank.route_web_socket("**/stream", lambda it: it.connect_to_server().on_message(lambda text: pass_on(it, text)))
+    page, asked = load(blank), questions(blank, False)
+    is_stale = True
+    expect(page.locator("#worth")).to_contain_text("no fresh reference")
+    page.check("[value=sell]")
+    type_order(page, size=250, limit="10.05", retry_slots=30)
+    page.click("#send")
+    assert len(asked) == 1 and "below the last reference" in asked[0]
+    expect(page.locator("#refusal")).to_have_text("Nothing was sent.")
+    assert not with_size(trader, 250)
+
+
+def test_a_double_click_on_replace_makes_one_order(page, trader):
+    [old] = rest(trader, 31)
+    questions(page, True)
+    line(page, 31).get_by_role("button", name="replace").click()
+    type_order(page, size=32)
+    page.dblclick("#send")
+    expect(page.locator("#send")).to_have_text("Send")
+    assert [order.replaces for order in with_size(trader, 32)] == [old.id]
+    expect(page.locator("#refusal")).to_be_hidden()
+
+
+def test_a_replace_that_is_too_late_tells_of_the_fill(page, trader):
+    questions(page, True)
+    # The replace must come after the packet has gone, and before its verdict.
+    for size in range(100, 130):
+        order = trader.send("buy", size, "ACME", limit="150", retry_slots=300)
+        with page.expect_response("**/replace") as answer:
+            page.wait_for_function(
+                """(size) => {
+                  const line = [...document.querySelectorAll("#working li")].find((it) => it.textContent.includes(`buy ${size} `));
+                  if (line && keep.hidden) line.querySelectorAll("button")[1].onclick();
+                  if (!line || line.textContent.includes("queued")) return false;
+                  ticket.limit.value = "151";
+                  ticket.requestSubmit();
+                  return true;
+                }""",
+                arg=size,
+            )
+        if answer.value.json().get("replacement") and trader.wait(order).state == "filled":
+            expect(page.locator("#answer")).to_contain_text(f"buy {size} ACME is filled at")
+            return
+        page.evaluate("keep.onclick()")
+    pytest.fail("no replace was pending and then too late")
+
+
+def test_the_ticket_replaces_no_order_that_has_ended(page, trader):
+    [order] = rest(trader, 70)
+    line(page, 70).get_by_role("button", name="replace").click()
+    trader.cancel(order)
+    expect(page.locator("#send")).to_contain_text("has ended")
+    expect(page.locator("#send")).to_be_disabled()
+
+
+def test_an_order_that_is_sent_again_after_a_hung_daemon_is_one_order(page, trader, daemon):
+    questions(page, True)
+    type_order(page, size=41, limit=50)
+    expect(page.locator("#send")).to_be_enabled()
+    daemon.send_signal(signal.SIGSTOP)
+    try:
+        page.evaluate("ticket.requestSubmit()")
+        expect(page.locator("#refusal")).to_contain_text("did not answer")
+    finally:
+        daemon.send_signal(signal.SIGCONT)
+    while page.input_value("[name=size]"):
+        page.click("#send")
+        expect(page.locator("#answer")).not_to_have_text("Sending…")
+    assert len(with_size(trader, 41)) == 1
+
+
+def test_a_double_click_on_halt_only_halts_and_its_notice_goes_with_the_halt(page, trader):
+    asked = questions(page, False)
+    try:
+        with clock_held(page):
+            place = middle(page.locator("#halt"))
+            click(page, place)
+            expect(page.locator("#unhalt")).to_be_visible()
+            page.clock.run_for(150)
+            click(page, place)
+    finally:
+        run(TRADER, "unhalt")
+    expect(page.locator("#halt")).to_be_visible()
+    assert (asked, page.locator("#brake").is_visible()) == ([], False)
+
+
+def test_the_makers_page_says_pulled_only_until_quoting_resumes(blank):
+    blank.goto(run(MAKER, "page").strip())
+    try:
+        blank.click("#pull")
+        expect(blank.locator("#done")).to_contain_text("Pulled everything")
+    finally:
+        run(MAKER, "rule", "reset")
+    expect(blank.locator("#done")).to_be_hidden()
