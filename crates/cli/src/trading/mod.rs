@@ -109,7 +109,8 @@ impl Trading {
             }
             Self::TrustIds(target) => {
                 let status: Status = target.trader()?.post("/v1/trust-ids", &())?;
-                let warning = "An id from before the daemon's start may now trade again if it is sent with other terms.\n";
+                let warning =
+                    "An id from before the daemon's start may now trade again if it is sent with other terms.\n";
                 target.print_done(&status, |_| warning.into())
             }
             Self::Rule(rule) => rule.run(),

@@ -153,8 +153,7 @@ impl Blotter {
         let end = Slot(slot.0 + u64::from(request.retry_slots) + spare + 1).min(claim.slots().end);
         let deadline = line.uptime + line.span(end.0 - first.0 + line.reach_slots);
         let follows = replaced.map(|at| self.open[at].claim.number);
-        let sending =
-            Sending { end, deadline, follows, ..Sending::default() };
+        let sending = Sending { end, deadline, follows, ..Sending::default() };
         let ticket = new_ticket(line, now, request.id, &claim, asked_slots);
         let expires_ms = expires.map(|time| time.0 / 1000);
         let last_slot = last.map_or(ticket.last_slot, |last| last.0.min(ticket.last_slot));

@@ -185,7 +185,13 @@ impl RiskLimits {
     /// The same for one try. A collar bars none whose limit the market has moved away from, as that makes no price worse.
     fn check_try(&self, line: &Line, slot: Slot, order: Order, out: &[Order]) -> Result<(), Problem> {
         let is_away = line.reference(order.asset).is_some_and(|it| order.side.cost(order.limit) <= order.side.cost(it));
-        self.check_kinds(Kind::ALL.into_iter().filter(|&kind| kind != Kind::CollarBps || !is_away), line, slot, order, out)
+        self.check_kinds(
+            Kind::ALL.into_iter().filter(|&kind| kind != Kind::CollarBps || !is_away),
+            line,
+            slot,
+            order,
+            out,
+        )
     }
 
     fn check_kinds(
@@ -215,12 +221,11 @@ impl RiskLimits {
                 (Kind::MaxPosition | Kind::MinPosition, _) => continue,
             };
             let limit = format!("{} = {}", kind.name_for(asset, &line.listing), kind.show(bound, &line.listing));
-            let amount = amount.map_err(|why| Code::NotReady.because(format!("the limit {limit} cannot be checked, as {why}")))?;
+            let amount = amount
+                .map_err(|why| Code::NotReady.because(format!("the limit {limit} cannot be checked, as {why}")))?;
             if if kind == Kind::MinPosition { amount < bound } else { amount > bound } {
                 let amount = kind.show(amount, &line.listing);
-                return Err(
-                    Code::OverLimit.because(format!("it breaks the limit {limit}: {what} {amount}"))
-                );
+                return Err(Code::OverLimit.because(format!("it breaks the limit {limit}: {what} {amount}")));
             }
         }
         Ok(())

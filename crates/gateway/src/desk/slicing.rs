@@ -172,10 +172,7 @@ impl Plan {
     /// Counts the fills of an earlier life's slices that the records lacked. It says so if it cannot know them all yet.
     fn count_found(&mut self, line: &mut Line) -> Result<bool, StoreError> {
         let is_unread = line.may_lack_an_order(*self.slots.start(), &line.mark.gaps);
-        if is_unread
-            || !line.is_stored(line.mark.entries)
-            || check_no_fact(line, &self.request.id, None).is_err()
-        {
+        if is_unread || !line.is_stored(line.mark.entries) || check_no_fact(line, &self.request.id, None).is_err() {
             return Ok(false);
         }
         for found in unlisted::suspects(line, &self.request.id, None)?.tickets {

@@ -57,9 +57,12 @@ fn with_standing(turn: &Turn, reject: Message, order: &str) -> Result<Message, P
         Ok(ticket) => Ok(about(reject, &ticket)),
         Err(problem) if problem.code == Code::Stopped => Err(problem),
         Err(problem) if matches!(problem.code, Code::NotFound | Code::Malformed) => Ok(reject),
-        Err(problem) if problem.code == Code::IdInUse && unlisted::suspects(turn.line, order, None)?.did_not_trade() => {
+        Err(problem)
+            if problem.code == Code::IdInUse && unlisted::suspects(turn.line, order, None)?.did_not_trade() =>
+        {
             let was_canceled = REJECTIONS.get(&turn.line.store, order, 0)?.is_some_and(|ending| ending.was_canceled);
-            let canceled = reject.clone().set(tag::ORD_STATUS, CANCELED).set(tag::CXL_REJ_REASON, Obstacle::TooLate as u8);
+            let canceled =
+                reject.clone().set(tag::ORD_STATUS, CANCELED).set(tag::CXL_REJ_REASON, Obstacle::TooLate as u8);
             Ok(if was_canceled { canceled } else { reject })
         }
         Err(problem) => Ok(reject

@@ -87,14 +87,14 @@ pub struct Dealer {
     logged_on: Time,
     /// When the Logon was read, by the daemon's clock.
     admitted: Time,
-    /// The client resends no orders, and has yet to be told if the records had lost any.
-    must_ask: bool,
+    /// The client resends no orders, and this connection has not been told that the records had lost some.
+    needs_news: bool,
 }
 
 impl Dealer {
     pub fn new(logon: &Logon, visitor: Visitor, uptime: Duration, owed: Owed) -> Self {
         Self {
-            must_ask: logon.resets || visitor.is_copy(),
+            needs_news: logon.resets || visitor.is_copy(),
             visitor,
             desk_halt: None,
             owed,
@@ -159,7 +159,9 @@ impl Dealer {
             }
         }
         // An engine that keeps its numbers is asked for its orders again.
-        if !finds.is_empty() && std::mem::take(&mut self.must_ask) {
+        self.owed.must_ask |= !finds.is_empty() && std::mem::take(&mut self.needs_news);
+        // A gap fill would take the place of a News that went before the client had caught up.
+        if turn.session.read_before() > 0 && std::mem::take(&mut self.owed.must_ask) {
             let news = "the daemon's records had lost orders: ask for the status of each that you have open";
             turn.session.notify(news, turn.now);
         }
@@ -459,9 +461,7 @@ impl Dealer {
             reports::due(told, subject, turn.now)
         };
         // Its ending is the first report of its replacement, which a drop copy comes to by itself.
-        if let Some(id) =
-            ticket.replaced_by.clone().filter(|_| reports::is_replaced(ticket) && told < Told::Outcome)
-        {
+        if let Some(id) = ticket.replaced_by.clone().filter(|_| reports::is_replaced(ticket) && told < Told::Outcome) {
             due.retain(|report| !reports::is_ending(report));
             if !self.is_copy() {
                 self.owed.watched.entry(id).or_insert(Told::Nothing);

@@ -45,6 +45,8 @@ pub use acceptor::Acceptor;
 pub use conversation::FixSettings;
 #[cfg(test)]
 pub(crate) use conversation::{Conversation, Next};
+#[cfg(test)]
+pub(crate) use dealer::Visitor;
 pub(crate) use format1::take_over_journal;
 pub(crate) use notes::pass_on_notes;
 pub use profile::Profile;

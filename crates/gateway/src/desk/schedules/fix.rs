@@ -12,11 +12,13 @@ use qm_protocol::{Halt, Schedule};
 use super::*;
 use crate::Blotter;
 use crate::fix::engine::{Engine, Habit, show};
-use crate::fix::{Conversation, Decoder, Logon, Message as Fix, Next, timestamp};
+use crate::fix::{Conversation, Decoder, Logon, Message as Fix, Next, Visitor, timestamp};
 use crate::line::Line;
 
 /// How often a conversation that has nothing to read gets a turn.
 const TICK_STEPS: u64 = 5;
+const COPY: &str = "COPY";
+const HABITS: [Habit; 3] = [Habit::Asks, Habit::Expects, Habit::Resets];
 const HEARTBEAT: &str = "108=3";
 
 /// The daemon's end of a line.
@@ -34,8 +36,11 @@ pub struct Connection {
 impl Connection {
     pub fn turn(&mut self, blotter: &mut Blotter, line: &mut Line, clock: Time) {
         if let Some(logon) = self.logon.take() {
-            self.conversation =
-                Some(Conversation::open(line, logon, Default::default(), Decoder::default(), clock).unwrap());
+            let mut visitor = Visitor::default();
+            if logon.client == COPY {
+                visitor.user.role = crate::Role::Read;
+            }
+            self.conversation = Some(Conversation::open(line, logon, visitor, Decoder::default(), clock).unwrap());
         }
         let conversation = self.conversation.as_mut().unwrap();
         conversation.feed(&std::mem::take(&mut self.inbox));
@@ -60,12 +65,21 @@ struct Caller {
     calls_at: u64,
     /// It has yet to ask after its open orders on this connection.
     is_new: bool,
+    /// That of its next Logon, if it changes.
+    next_habit: Option<Habit>,
+}
+
+impl Caller {
+    fn new(name: &str, dice: &mut ChaCha8Rng) -> Self {
+        let engine = Engine::new(name, *HABITS.choose(dice).unwrap());
+        Self { engine, is_connected: false, deaf_until: None, calls_at: 0, is_new: false, next_habit: None }
+    }
 }
 
 struct Firm {
     trader: Trader,
     dice: ChaCha8Rng,
-    callers: [Caller; 2],
+    callers: Vec<Caller>,
     /// The ClOrdIDs.
     sent: Vec<String>,
     /// Each message that is held up, with its step and its sender.
@@ -79,10 +93,7 @@ impl Firm {
     fn new(venue: &mut Venue, id: u32) -> Self {
         let trader = Trader::new(venue, id, Duration::from_millis(if id.is_multiple_of(4) { 40 } else { 0 }));
         let mut dice = ChaCha8Rng::seed_from_u64(venue.dice.random());
-        let callers = ["MAIN", "STANDBY"].map(|name| {
-            let engine = Engine::new(name, *[Habit::Asks, Habit::Expects, Habit::Resets].choose(&mut dice).unwrap());
-            Caller { engine, is_connected: false, deaf_until: None, calls_at: 0, is_new: false }
-        });
+        let callers = ["MAIN", "STANDBY"].map(|name| Caller::new(name, &mut dice)).into();
         let halts_at = dice.random_range(TROUBLED_SLOTS / 2..TROUBLED_SLOTS) * STEPS_IN_A_SLOT;
         let halts_at = if dice.random_ratio(1, 3) { halts_at } else { u64::MAX };
         Self { trader, dice, callers, sent: Vec::new(), later: Vec::new(), halts_at, halt: None }
@@ -109,6 +120,19 @@ impl Firm {
             ));
         }
         self.sent.push(id);
+    }
+
+    /// Sends an order, with a drop copy listening. Each engine then resets its numbers at its Logons, or keeps them.
+    fn order_among_resets(&mut self, step: u64, now: Time, listing: &Listing) {
+        match self.callers.iter().find(|caller| caller.engine.name == COPY) {
+            None => self.callers.push(Caller::new(COPY, &mut self.dice)),
+            // The copies begin once the session has been taken.
+            Some(copy) if self.sent.is_empty() && copy.engine.next_in < 4 => {}
+            Some(_) => self.order(step, now, listing),
+        }
+        for caller in &mut self.callers {
+            caller.next_habit = HABITS.choose(&mut self.dice).copied();
+        }
     }
 
     /// Sends an order that rests, and soon after cancels it, replaces it, or cancels all.
@@ -176,6 +200,7 @@ impl Firm {
                 (caller.is_connected, engine.is_on) = (false, false);
                 if step >= caller.calls_at {
                     caller.calls_at = step + self.dice.random_range(5..2 * STEPS_IN_A_SLOT);
+                    engine.habit = caller.next_habit.unwrap_or(engine.habit);
                     let clock = Time(now.0.saturating_add_signed(daemon.skew_us));
                     let Ok(logon) = Logon::read(&engine.log_on(HEARTBEAT, now), "QUILLMARK", clock) else { continue };
                     let (conversation, inbox, unwritten, written, awaits_a_turn) = Default::default();
@@ -293,6 +318,10 @@ impl Firm {
         require!(BTreeSet::from_iter(names.values()).len() == names.len(), "two fills share an ExecID: {names:?}");
         for (slot, (id, _)) in &fills {
             require!(is_void(*slot) || names.contains_key(slot), "no engine was told that {id} filled in slot {slot}");
+            for Caller { engine, .. } in self.callers.iter().filter(|it| it.engine.name == COPY && !is_void(*slot)) {
+                let is_told = engine.told.iter().any(|report| report.get(17) == Some(names[slot]));
+                require!(is_told, "the drop copy was not told that {id} filled in slot {slot}");
+            }
         }
         drop(backstage);
         if self.halt.is_none() { checks::check(rig, schedule, daemon) } else { Ok(()) }
@@ -365,6 +394,11 @@ fn every_word_that_a_fix_engine_is_given_is_what_the_ledger_settled() {
 #[test]
 fn every_answer_to_a_fix_cancel_or_replace_is_what_the_ledger_settled() {
     play_all("0..2", Firm::manage, &["fills", "replaced", "too late"]);
+}
+
+#[test]
+fn engines_and_a_drop_copy_that_reset_now_and_then_book_each_fill_once() {
+    play_all("0..4", Firm::order_among_resets, &["fills", "void", "found", "again"]);
 }
 
 fn play_all(usually: &str, order: fn(&mut Firm, u64, Time, &Listing), wanted: &[&str]) {

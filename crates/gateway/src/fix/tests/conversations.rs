@@ -152,7 +152,7 @@ fn lose_a_fill(habit: Habit) -> (Desk, Caller) {
 
 #[test]
 fn a_fill_that_is_lost_in_flight_reaches_an_engine_of_any_habit_once() {
-    for (habit, flag) in [(Habit::Asks, "43=Y"), (Habit::Expects, "43=Y"), (Habit::Resets, "97=Y")] {
+    for (habit, flag) in [(Habit::Asks, "43=Y|97=Y"), (Habit::Expects, "43=Y|97=Y"), (Habit::Resets, "97=Y")] {
         let (mut desk, mut caller) = lose_a_fill(habit);
         assert_eq!(brief(&caller.log_on(&mut desk), &[11, 150, 43, 97]), [format!("8|11=a|150=F|{flag}")]);
         assert!(caller.log_on(&mut desk).is_empty(), "{habit:?}");

@@ -305,6 +305,7 @@ fn an_order_that_is_replaced_at_another_door_keeps_its_account_and_its_route() {
     let origin = crate::desk::Origin { replaces: Some("a".into()), ..Default::default() };
     desk.keeper.take(&mut desk.line, desk.now, request("b", 2), origin).unwrap();
     no_quote(&mut desk, 10);
+    caller.hear(&mut desk);
     settle(&mut desk, 11, Some(("b", 2)));
     let fill = caller.hear(&mut desk).pop().unwrap();
     assert_eq!(brief(&[fill], &[11, 150, 1, 15, 128]), ["8|11=b|150=F|1=FUND-1|15=USD|128=CLIENT"]);

@@ -136,6 +136,7 @@ fn the_cancel_of_an_order_that_a_backup_lacks_and_that_did_not_trade_leaves_it_c
     (11..14).for_each(|slot| settle(&mut desk, slot, None));
     caller.log_on(&mut desk);
     assert_eq!(last_status(&caller, "a"), "4");
-    assert_eq!(brief(&copy.log_on(&mut desk), &[]), ["B"], "the drop copy has it open, and is not told to ask");
+    copy.log_on(&mut desk);
+    assert_eq!(brief(&copy.hear(&mut desk), &[]), ["B"], "the drop copy has it open, and is not told to ask");
     assert_eq!(brief(&copy.ask(&mut desk, &["H|11=a|55=ACME|54=1"]), &[39]), ["8|39=4"]);
 }
