@@ -10,7 +10,6 @@ import os
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -105,7 +104,7 @@ def click(page, place):
     page.on("request", lambda request: calls.append(request))
     page.mouse.click(*place)
     page.evaluate("fetch('mark.svg').then(() => {})")
-    for call in list(calls):
+    for call in calls.copy():
         call.response()
 
 
