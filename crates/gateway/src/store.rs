@@ -1,31 +1,53 @@
 //! A daemon's records: numbered entries, which may have names, a mark that says how far they go, and the doors' shelves.
 //!
 //! All of them change in one transaction. So after a crash each slot is either wholly in the records or is reported
-//! again, and no copy has a door's word without the order that it is about. The file is locked, which keeps a second daemon off the same folder, and so off the same pads.
+//! again, and no copy has a door's word without the order that it is about.
 //!
-//! In most slots only the mark changes, and it is then written as a [`Postscript`] to the last transaction.
+//! | file | holds |
+//! | --- | --- |
+//! | `records` | the transactions, as a [log]. It is locked, which keeps a second daemon off the same folder, and so off the same pads |
+//! | `records.even`, `records.odd` | a [`Postscript`] to the last transaction. In most slots the mark only moves on, and is written there |
+//! | `records.index` | an [index] of the log, which can be made again |
+//! | `records.draft` | a [shorter log](compaction) that is being written |
+//!
+//! So the log alone has all that anybody has been told, and a plain copy of the folder is a backup, whenever it is made.
+
+mod compaction;
+mod format2;
+mod index;
+mod log;
+#[cfg(test)]
+mod tests;
+mod writer;
 
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::ops::{Range, RangeInclusive};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Balances, Slot};
 use qm_net::Postscript;
-use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::format2::OldRecords;
+pub use self::format2::{open_database, read_table};
+use self::index::Index;
+use self::log::Log;
+use self::writer::Writer;
 use crate::desk::Pending;
 use crate::maker::Stops;
 use crate::{Code, Problem};
 
-const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-const NAMES: TableDefinition<&str, u64> = TableDefinition::new("names");
-const MARK: TableDefinition<(), &[u8]> = TableDefinition::new("mark");
+/// The shelves of the entries, by number alone; of their numbers, by name; and of the index's own mark.
+const ENTRIES: &str = "entries";
+const NAMES: Shelf<u64> = Shelf::new("names");
+const MARK: &str = "mark";
 
-const CACHE_BYTES: usize = 16 << 20;
+/// A mark that only moves on is still logged once in so many slots. A copy whose postscripts are of no use hears those again.
+const LOGGED_EVERY_SLOTS: u64 = 32;
 
 /// The records cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +60,8 @@ pub enum StoreError {
     // The decoder's own error might quote an order.
     #[error("a record is damaged: restore the folder from a backup, or move it aside")]
     Damaged,
+    #[error("the index of the records is damaged: restart the daemon, which makes it again")]
+    Index,
     #[error("the FIX journal `data/fix` cannot be moved into the records: {0}")]
     Journal(Box<StoreError>),
     #[error("the disk failed: {0}")]
@@ -53,16 +77,9 @@ impl From<StoreError> for Problem {
 pub fn disk(error: impl Into<redb::Error>) -> StoreError {
     match error.into() {
         redb::Error::DatabaseAlreadyOpen => StoreError::InUse,
+        redb::Error::Corrupted(_) => StoreError::Damaged,
         other => StoreError::Disk(other.to_string()),
     }
-}
-
-/// Opens a database that only its owner can read. One whose making was cut short could never be opened, so a new one is
-/// made beside its place.
-pub fn open_database(file: &Path, cache_bytes: usize) -> Result<Database, StoreError> {
-    let make = |draft: &Path| Database::create(draft).map(drop).map_err(std::io::Error::other);
-    qm_net::make_private_file(file, make).map_err(disk)?;
-    Database::builder().set_cache_size(cache_bytes).create(file).map_err(disk)
 }
 
 /// How far the records go.
@@ -109,6 +126,30 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// As a transaction has it. No two are alike, so neither a postscript nor an index is taken for another transaction's.
+    fn as_base(&self) -> Result<Vec<u8>, StoreError> {
+        #[derive(Serialize)]
+        struct Base<'a> {
+            #[serde(flatten)]
+            mark: &'a Mark,
+            nonce: u64,
+        }
+        serde_json::to_vec(&Base { mark: self, nonce: rand::random() }).map_err(|_| StoreError::Damaged)
+    }
+
+    /// The latest that follows this base, if it is this owner's.
+    fn after(base: Vec<u8>, file: &Path, owner: &str) -> Result<Self, StoreError> {
+        let mark: Self = decode(&Postscript::read(file, base).map_err(disk)?)?;
+        if mark.owner == owner { Ok(mark) } else { Err(StoreError::Foreign) }
+    }
+
+    /// Whether it differs from an earlier one only by a few slots in which nothing happened to the account.
+    fn is_just_past(&self, earlier: &Self) -> bool {
+        let period = |mark: &Self| mark.next.map(|next| next.0 / LOGGED_EVERY_SLOTS);
+        period(self) == period(earlier)
+            && *self == Self { next: self.next, unproved: self.unproved.clone(), ..earlier.clone() }
+    }
+
     /// When a slot closed, where the owner's own venue has slots of this length.
     pub fn close(&self, slot: Slot, slot_ms: u32) -> Option<qm_primitives::Time> {
         match self.earlier.iter().find(|venue| slot < venue.end) {
@@ -134,20 +175,23 @@ impl Entry {
 /// A table of rows of one type, each under a name and a number.
 pub struct Shelf<T>(&'static str, PhantomData<T>);
 
-/// A change to a [`Shelf`], which waits for the next commit.
+/// A change to a [`Shelf`], which waits for the next commit. The log holds it as borsh encodes it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Change {
-    shelf: &'static str,
+    shelf: String,
     name: String,
     edit: Edit,
 }
 
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 enum Edit {
     Put(u64, Vec<u8>),
     Clear(Range<u64>),
 }
 
-fn rows(shelf: &'static str) -> TableDefinition<'static, (&'static str, u64), &'static [u8]> {
-    TableDefinition::new(shelf)
+/// The body of one of the log's frames. Those that a log begins with have no mark, but for the last of them.
+fn frame(mark: Option<&[u8]>, changes: &[Change]) -> Vec<u8> {
+    qm_primitives::encode(&(mark, changes))
 }
 
 impl<T: Serialize + DeserializeOwned> Shelf<T> {
@@ -157,14 +201,14 @@ impl<T: Serialize + DeserializeOwned> Shelf<T> {
 
     pub fn put(&self, name: &str, number: u64, row: &T) -> Change {
         Change {
-            shelf: self.0,
+            shelf: self.0.into(),
             name: name.into(),
             edit: Edit::Put(number, serde_json::to_vec(row).unwrap_or_default()),
         }
     }
 
     pub fn clear(&self, name: &str, numbers: Range<u64>) -> Change {
-        Change { shelf: self.0, name: name.into(), edit: Edit::Clear(numbers) }
+        Change { shelf: self.0.into(), name: name.into(), edit: Edit::Clear(numbers) }
     }
 
     pub fn get(&self, store: &Store, name: &str, number: u64) -> Result<Option<T>, StoreError> {
@@ -179,47 +223,35 @@ impl<T: Serialize + DeserializeOwned> Shelf<T> {
         numbers: RangeInclusive<u64>,
         most: usize,
     ) -> Result<Vec<(u64, T)>, StoreError> {
-        let Some(table) = read_table(&store.0, rows(self.0))? else { return Ok(Vec::new()) };
-        let range = table.range((name, *numbers.start())..=(name, *numbers.end())).map_err(disk)?;
-        let read = range.take(most).map(|row| {
-            let (key, json) = row.map_err(disk)?;
-            Ok((key.value().1, decode(json.value())?))
-        });
-        read.collect()
+        let rows = store.index.rows(self.0, (name, *numbers.start())..=(name, *numbers.end()))?;
+        rows.take(most).map(|row| row.and_then(|row| Ok((row.number, decode(&row.json)?)))).collect()
     }
 
     /// Whether so many rows have this name.
     pub fn has_at_least(&self, store: &Store, name: &str, count: usize) -> Result<bool, StoreError> {
-        let Some(table) = read_table(&store.0, rows(self.0))? else { return Ok(count == 0) };
-        Ok(table.range((name, 0)..=(name, u64::MAX)).map_err(disk)?.take(count).count() == count)
+        Ok(store.index.rows(self.0, (name, 0)..=(name, u64::MAX))?.take(count).count() == count)
     }
 
     pub fn count(&self, store: &Store) -> Result<u64, StoreError> {
-        read_table(&store.0, rows(self.0))?.map_or(Ok(0), |table| table.len().map_err(disk))
+        store.index.count(self.0)
     }
 }
 
-/// Nothing, if the table has never been written.
-pub fn read_table<K: redb::Key, V: redb::Value>(
-    database: &Database,
-    table: TableDefinition<K, V>,
-) -> Result<Option<redb::ReadOnlyTable<K, V>>, StoreError> {
-    match database.begin_read().map_err(disk)?.open_table(table) {
-        Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
-        table => table.map(Some).map_err(disk),
+/// See the module.
+pub struct Store {
+    index: Index,
+    writer: Mutex<Writer>,
+}
+
+/// A folder with the records that format 2 left.
+#[cfg(test)]
+pub fn specimen() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/specimen")).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
     }
+    folder
 }
-
-/// A mark as a transaction has it. No two are alike, so a postscript is never read beside an earlier transaction's rows.
-#[derive(Serialize)]
-struct Base<'a> {
-    #[serde(flatten)]
-    mark: &'a Mark,
-    nonce: u64,
-}
-
-/// The database, its file, and the postscript to its last transaction unless a write has failed.
-pub struct Store(Database, PathBuf, Mutex<Option<Postscript>>);
 
 /// All the files of the records in `folder`.
 #[cfg(test)]
@@ -238,82 +270,56 @@ pub fn restore(folder: &Path, backup: &[u8]) {
 }
 
 impl Store {
+    /// Makes the records if there are none, and turns those of an earlier format into a log.
     pub fn open(file: &Path, owner: String) -> Result<(Self, Mark), StoreError> {
-        let store = Self(open_database(file, CACHE_BYTES)?, file.into(), Mutex::default());
-        let found = match read_table(&store.0, MARK)? {
-            Some(table) => table
-                .get(())
-                .map_err(disk)?
-                .map(|json| decode(&Postscript::read(file, json.value().into()).map_err(disk)?))
-                .transpose()?,
-            None => None,
-        };
-        let mark = found.unwrap_or_else(|| Mark { owner: owner.clone(), ..Mark::default() });
-        if mark.owner != owner {
-            return Err(StoreError::Foreign);
+        let blank = Mark { owner, ..Mark::default() };
+        let first_frame = frame(Some(&blank.as_base()?), &[]);
+        let make = |draft: &Path| Log::create(draft).map_err(std::io::Error::other)?.append(&first_frame);
+        qm_net::make_private_file(file, make).map_err(disk)?;
+        if let Some(old) = OldRecords::open(file, &blank)? {
+            Mark::after(old.mark.clone(), file, &blank.owner)?;
+            old.turn_into_a_log(file)?;
         }
+        let (writer, index, base) = Writer::open(file)?;
+        let mark = Mark::after(base, file, &blank.owner)?;
+        let store = Self { index, writer: writer.into() };
         store.commit(&mark, &[], &[]).map(|()| (store, mark))
+    }
+
+    /// The mark of records that are left in the format which they have.
+    pub fn read_mark(file: &Path, owner: String) -> Result<Mark, StoreError> {
+        let blank = Mark { owner, ..Mark::default() };
+        let base = match OldRecords::open(file, &blank)? {
+            Some(old) => old.mark,
+            None => writer::read(&mut Log::open(file)?, |_, _| Ok(()))?.last_mark,
+        };
+        Mark::after(base, file, &blank.owner)
     }
 
     /// Once this returns, the change survives a power cut.
     pub fn commit(&self, mark: &Mark, changed: &[Entry], shelved: &[Change]) -> Result<(), StoreError> {
-        let mut kept = self.2.lock().unwrap_or_else(PoisonError::into_inner);
-        *kept = Some(match kept.take().filter(|_| changed.is_empty() && shelved.is_empty()) {
-            Some(mut postscript) => {
-                postscript.write(&serde_json::to_vec(mark).map_err(|_| StoreError::Damaged)?).map_err(disk)?;
-                postscript
-            }
-            None => {
-                let base =
-                    serde_json::to_vec(&Base { mark, nonce: rand::random() }).map_err(|_| StoreError::Damaged)?;
-                self.transact(&base, changed, shelved)?;
-                Postscript::after(&self.1, &base).map_err(disk)?
-            }
+        let bodies = changed.iter().map(|Entry { number, json, .. }| Change {
+            shelf: ENTRIES.into(),
+            name: String::new(),
+            edit: Edit::Put(*number, json.clone()),
         });
-        Ok(())
-    }
-
-    fn transact(&self, mark: &[u8], changed: &[Entry], shelved: &[Change]) -> Result<(), StoreError> {
-        let transaction = self.0.begin_write().map_err(disk)?;
-        {
-            let mut entries = transaction.open_table(ENTRIES).map_err(disk)?;
-            let mut names = transaction.open_table(NAMES).map_err(disk)?;
-            for entry in changed {
-                entries.insert(entry.number, entry.json.as_slice()).map_err(disk)?;
-                if let Some(name) = &entry.name {
-                    names.insert(name.as_str(), entry.number).map_err(disk)?;
-                }
-            }
-            for Change { shelf, name, edit } in shelved {
-                let (mut table, name) = (transaction.open_table(rows(shelf)).map_err(disk)?, name.as_str());
-                match edit {
-                    Edit::Put(number, json) => table.insert((name, *number), json.as_slice()).map(drop),
-                    Edit::Clear(numbers) => table.retain_in((name, numbers.start)..(name, numbers.end), |_, _| false),
-                }
-                .map_err(disk)?;
-            }
-            transaction.open_table(MARK).map_err(disk)?.insert((), mark).map_err(disk)?;
-        }
-        transaction.commit().map_err(disk)
+        let names = changed.iter().filter_map(|entry| Some(NAMES.put(entry.name.as_ref()?, 0, &entry.number)));
+        let changes = Vec::from_iter(bodies.chain(names).chain(shelved.iter().cloned()));
+        self.writer.lock().unwrap_or_else(PoisonError::into_inner).commit(&self.index, mark, &changes)
     }
 
     /// Makes every later commit that changes this shelf fail.
     #[cfg(test)]
     pub fn spoil<T>(&self, shelf: &Shelf<T>) -> Result<(), StoreError> {
-        let transaction = self.0.begin_write().unwrap();
-        transaction.delete_table(rows(shelf.0)).unwrap();
-        transaction.open_table(TableDefinition::<(), ()>::new(shelf.0)).unwrap();
-        transaction.commit().map_err(disk)
+        self.index.spoil(shelf.0)
     }
 
     pub fn entry<T: DeserializeOwned>(&self, number: u64) -> Result<T, StoreError> {
-        let entries = self.0.begin_read().map_err(disk)?.open_table(ENTRIES).map_err(disk)?;
-        decode(entries.get(number).map_err(disk)?.ok_or(StoreError::Damaged)?.value())
+        decode(&self.index.get(ENTRIES, ("", number))?.ok_or(StoreError::Damaged)?)
     }
 
     pub fn named<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
-        let names = self.0.begin_read().map_err(disk)?.open_table(NAMES).map_err(disk)?;
-        names.get(name).map_err(disk)?.map(|number| self.entry(number.value())).transpose()
+        NAMES.get(self, name, 0)?.map(|number| self.entry(number)).transpose()
     }
 
     /// The entries whose names begin so, each with its name. They are read as they are asked for.
@@ -321,28 +327,20 @@ impl Store {
         &self,
         prefix: &str,
     ) -> Result<impl Iterator<Item = Result<(String, T), StoreError>>, StoreError> {
-        let names = self.0.begin_read().map_err(disk)?.open_table(NAMES).map_err(disk)?;
-        let range = names.range(prefix..format!("{prefix}{}", char::MAX).as_str()).map_err(disk)?;
-        let numbers = range.map(|row| row.map(|(name, number)| (name.value().to_owned(), number.value())));
-        let numbers: Vec<_> = numbers.collect::<Result<_, _>>().map_err(disk)?;
-        Ok(numbers.into_iter().map(|(name, number)| Ok((name, self.entry(number)?))))
+        let names = self.index.rows(NAMES.0, (prefix, 0)..(&format!("{prefix}{}", char::MAX), 0))?;
+        Ok(names.map(|row| row.and_then(|row| Ok((row.name, self.entry(decode(&row.json)?)?)))))
     }
 
     /// Every entry as it is now, oldest first. It can be read on another thread while the records change.
     pub fn snapshot<T: DeserializeOwned>(
         &self,
     ) -> Result<impl Iterator<Item = Result<T, StoreError>> + Send + use<T>, StoreError> {
-        let entries = self.0.begin_read().map_err(disk)?.open_table(ENTRIES).map_err(disk)?;
-        let count = entries.len().map_err(disk)?;
-        Ok((1..=count)
-            .map(move |number| decode(entries.get(number).map_err(disk)?.ok_or(StoreError::Damaged)?.value())))
+        Ok(self.index.rows(ENTRIES, ..)?.map(|row| decode(&row?.json)))
     }
 
     /// The last `most` entries with numbers below `before`, newest first.
     pub fn latest<T: DeserializeOwned>(&self, before: u64, most: usize) -> Result<Vec<T>, StoreError> {
-        let entries = self.0.begin_read().map_err(disk)?.open_table(ENTRIES).map_err(disk)?;
-        let range = entries.range(..before).map_err(disk)?;
-        range.rev().take(most).map(|entry| decode(entry.map_err(disk)?.1.value())).collect()
+        self.index.rows(ENTRIES, ..("", before))?.rev().take(most).map(|row| decode(&row?.json)).collect()
     }
 }
 

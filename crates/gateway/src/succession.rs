@@ -85,7 +85,7 @@ pub(crate) fn owner(account: Account, venue: Digest) -> String {
 /// Fails if the records in this folder show more of a venue than its estate does.
 pub fn check_records(folder: &Path, estate: &Estate, account: Account) -> Result<(), SuccessionError> {
     let file = folder.join("records");
-    if file.exists() { check(&Store::open(&file, owner(account, estate.venue.id))?.1, estate) } else { Ok(()) }
+    if file.exists() { check(&Store::read_mark(&file, owner(account, estate.venue.id))?, estate) } else { Ok(()) }
 }
 
 /// Makes them the successor's, unless they are already, and gives the earlier slots that they lack. `are_latest` is a

@@ -1,0 +1,133 @@
+//! The rows that the log has left, in a database where they can be looked up.
+//!
+//! Nothing rests on it. It is seldom synced, a copy of it may be spoilt, and it is made again from the log unless it is
+//! sound and names one of the log's marks. redb checks its pages only as it opens, so each row has a checksum too.
+
+use std::ops::{Bound, RangeBounds};
+use std::path::{Path, PathBuf};
+
+use redb::{Database, Durability, ReadableDatabase, ReadableTableMetadata, TableDefinition, TableHandle};
+
+use super::{Change, Edit, StoreError, disk, read_table};
+
+const CACHE_BYTES: usize = 16 << 20;
+const SUM_BYTES: usize = 8;
+
+/// A row's name and number.
+pub type Key<'a> = (&'a str, u64);
+
+pub struct Row {
+    pub name: String,
+    pub number: u64,
+    pub json: Vec<u8>,
+}
+
+pub struct Index {
+    database: Database,
+    path: PathBuf,
+}
+
+/// Changes that readers do not see yet.
+pub struct Staged(redb::WriteTransaction);
+
+pub fn table(shelf: &str) -> TableDefinition<'_, Key<'static>, &'static [u8]> {
+    TableDefinition::new(shelf)
+}
+
+fn checksum((name, number): Key, json: &[u8]) -> [u8; SUM_BYTES] {
+    let sum = blake3::Hasher::new().update(name.as_bytes()).update(&number.to_le_bytes()).update(json).finalize();
+    sum.as_bytes().as_chunks().0[0]
+}
+
+/// Removes an index that has been found damaged, so that the next start makes another.
+fn condemn(path: &Path) -> StoreError {
+    std::fs::remove_file(path).ok();
+    StoreError::Index
+}
+
+impl Index {
+    /// Checks every page.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        qm_net::make_private_file(path, |_| Ok(())).map_err(disk)?;
+        let database = Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
+        Ok(Self { database: database.map_err(disk)?, path: path.into() })
+    }
+
+    /// An empty one, in place of whatever the file held.
+    pub fn create(path: &Path) -> Result<Self, StoreError> {
+        qm_net::write_privately(path, &[]).map_err(disk)?;
+        Self::open(path)
+    }
+
+    pub fn stage(&self) -> Result<Staged, StoreError> {
+        self.database.begin_write().map(Staged).map_err(disk)
+    }
+
+    /// A shelf's rows as they are now, in the order of their keys.
+    pub fn rows<'a, R: RangeBounds<Key<'a>>>(
+        &self,
+        shelf: &str,
+        keys: R,
+    ) -> Result<Box<dyn DoubleEndedIterator<Item = Result<Row, StoreError>> + Send>, StoreError> {
+        let keys: (Bound<Key>, Bound<Key>) = (keys.start_bound().cloned(), keys.end_bound().cloned());
+        let range = read_table(&self.database, table(shelf))?.map(|table| table.range_owned(keys)).transpose();
+        let path = self.path.clone();
+        Ok(Box::new(range.map_err(disk)?.into_iter().flatten().map(move |row| {
+            let (key, value) = row.map_err(disk)?;
+            let (name, number) = key.value();
+            match value.value().split_last_chunk() {
+                Some((json, sum)) if checksum((name, number), json) == *sum => {
+                    Ok(Row { name: name.into(), number, json: json.into() })
+                }
+                _ => Err(condemn(&path)),
+            }
+        })))
+    }
+
+    pub fn get(&self, shelf: &str, key: Key) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.rows(shelf, key..=key)?.next().transpose()?.map(|row| row.json))
+    }
+
+    pub fn count(&self, shelf: &str) -> Result<u64, StoreError> {
+        read_table(&self.database, table(shelf))?.map_or(Ok(0), |table| table.len().map_err(disk))
+    }
+
+    pub fn shelves(&self) -> Result<Vec<String>, StoreError> {
+        let transaction = self.database.begin_read().map_err(disk)?;
+        Ok(transaction.list_tables().map_err(disk)?.map(|table| table.name().into()).collect())
+    }
+
+    /// Makes every later change to this shelf fail.
+    #[cfg(test)]
+    pub fn spoil(&self, shelf: &str) -> Result<(), StoreError> {
+        let transaction = self.database.begin_write().unwrap();
+        transaction.delete_table(table(shelf)).unwrap();
+        transaction.open_table(TableDefinition::<(), ()>::new(shelf)).unwrap();
+        transaction.commit().map_err(disk)
+    }
+}
+
+impl Staged {
+    pub fn apply(&self, changes: &[Change]) -> Result<(), StoreError> {
+        for run in changes.chunk_by(|one, next| one.shelf == next.shelf) {
+            let mut table = self.0.open_table(table(&run[0].shelf)).map_err(disk)?;
+            for Change { name, edit, .. } in run {
+                let name = name.as_str();
+                match edit {
+                    Edit::Put(number, json) => {
+                        let value = [json, &checksum((name, *number), json)[..]].concat();
+                        table.insert((name, *number), value.as_slice()).map(drop)
+                    }
+                    Edit::Clear(numbers) => table.retain_in((name, numbers.start)..(name, numbers.end), |_, _| false),
+                }
+                .map_err(disk)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn commit(mut self, durability: Durability) -> Result<(), StoreError> {
+        self.0.set_durability(durability).map_err(disk)?;
+        self.0.commit().map_err(disk)
+    }
+}
