@@ -7,7 +7,7 @@ from venue import NODES, RELAYS, VALIDATORS, Venue, say
 
 with Venue(*sys.argv[1:3], terms="stock_slots = 5\nslot_ms = 2000") as venue:
     three, snapshots = VALIDATORS[:3], lambda: {path.name for path in venue.data("validator3").glob("ledger/snapshot-*")}
-    venue.configure("validator3", "keep_gb = 0")
+    venue.configure("validator3", "keep_gb = 0\nno_archive = true")
     venue.start(*NODES, *RELAYS, *VALIDATORS)
     assert venue.until(lambda: venue.gauge("node0", "next_seal") > 1, 300)
     venue.kill(*VALIDATORS, *NODES, *RELAYS)

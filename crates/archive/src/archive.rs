@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use qm_primitives::{Digest, NODES, NodeId, Time, VerifyingKey};
 use qm_protocol::{
-    Action, Core, Event, FromArchive, Message, Peer, Progress, RelayId, ToArchive, Urgency, Venue, WorkerId,
+    Action, Core, Event, FromArchive, Holdings, Hole, Message, Peer, Progress, RelayId, ToArchive, Urgency, Venue,
+    Watermark, WorkerId,
 };
 use qm_record::Record;
 
 use crate::copier::Copier;
 use crate::expiry::Expiry;
-use crate::proofs::{Proofs, WRITERS};
+use crate::fetching::{Need, WRITERS};
+use crate::proofs::Proofs;
 use crate::recall::Cache;
 use crate::serving::{Reader, SERVERS, Serving};
 use crate::stocktaking::Stocktaking;
@@ -50,6 +52,8 @@ pub struct Archive {
     /// The edition of the relays that it knows.
     relays_known: u64,
     status_at: Time,
+    /// As of the last status.
+    holdings: Holdings,
     /// The checkpoint that its last life jumped to, until a later block is stored.
     hole_shows_after: Option<u64>,
 }
@@ -66,6 +70,7 @@ impl Archive {
             relays_known: 0,
             seats: [None; NODES],
             status_at: Time(0),
+            holdings: Holdings::default(),
             hole_shows_after: None,
             venue,
             record,
@@ -104,6 +109,19 @@ impl Archive {
         Progress { blocks, proofs: self.proofs.awaited_since(blocks) }
     }
 
+    fn review_holdings(&mut self) -> io::Result<()> {
+        let blocks = Watermark { height: self.copier.stored.0, time: self.copier.stored.1 };
+        let whole = self.holdings.holes.first().map_or(self.holdings.blocks.height, |hole| hole.heights.start - 1);
+        let mut holes = Vec::new();
+        for heights in self.record.holes_after(whole)? {
+            let after = self.record.segments_from(heights.end)?.next().transpose()?;
+            let end = after.map_or(self.copier.ledger().next_seal(), |entry| entry.slot).next();
+            holes.push(Hole { heights, slots: self.venue.first_slot()..end });
+        }
+        self.holdings = Holdings::new(blocks, holes, self.proofs.watermarks(blocks));
+        Ok(())
+    }
+
     fn step(&mut self, now: Time, event: Event<Note>, out: &mut Out) -> io::Result<()> {
         match &event {
             Event::Start => {
@@ -116,9 +134,9 @@ impl Archive {
                 self.proofs.clock_set(*step);
                 step.shift([&mut self.status_at]);
             }
-            Event::Connected { peer, .. } => self.proofs.connected(*peer),
+            Event::Connected { peer, .. } => self.proofs.fetching.connected(*peer),
             Event::Disconnected(peer) => {
-                self.proofs.disconnected(*peer);
+                self.proofs.fetching.disconnected(*peer);
                 self.serving.forget(*peer);
             }
             _ => {}
@@ -127,8 +145,16 @@ impl Archive {
             Event::Message(peer, Message::ToArchive(ToArchive::Progress)) => {
                 out.push(Action::Send(vec![peer], Message::FromArchive(FromArchive::Progress(self.progress()))));
             }
+            Event::Message(peer, Message::ToArchive(ToArchive::Holdings)) => {
+                out.push(Action::Send(
+                    vec![peer],
+                    Message::FromArchive(FromArchive::Holdings(self.holdings.clone().into())),
+                ));
+            }
             Event::Message(peer, message) if Serving::is_request(&message) => self.serving.ask(peer, message, out),
-            Event::Message(peer, Message::Fetched(digest, bytes)) => self.proofs.fetched(peer, digest, bytes, out),
+            Event::Message(peer, Message::Fetched(digest, bytes)) => {
+                self.proofs.fetching.fetched(peer, digest, bytes, out)
+            }
             Event::Note(Note::Internal(Errand::Stored(digest))) => self.proofs.stored(digest)?,
             Event::Note(Note::Internal(Errand::Served(worker))) => self.serving.served(worker, out),
             event => self.copier.handle(now, event, out)?,
@@ -138,6 +164,7 @@ impl Archive {
         }
         self.proofs.follow(self.copier.ledger());
         self.copier.lists.drain(..).for_each(|list| self.proofs.want(now, list));
+        self.copier.stock_changes.drain(..).for_each(|change| self.proofs.stock_has_changed(now, &change));
         self.know_nodes(out);
         self.copier.ledger().posts().relays.introduce(&mut self.relays_known, true, out);
         self.proofs.advance(now, out)?;
@@ -146,7 +173,9 @@ impl Archive {
             let (height, ledger) = (self.copier.stored.0, self.copier.ledger());
             let expire = Errand::Expire(self.proofs.through(height), ledger.steady_time(), ledger.seals());
             out.push(Action::Tell(EXPIRY, Note::Internal(expire)));
-            let (proofs_wanted, proofs_missing) = self.proofs.counts();
+            let (proofs_wanted, proofs_missing) =
+                (self.proofs.fetching.count(Need::Awaited), self.proofs.fetching.count(Need::Missing) as u64);
+            self.review_holdings()?;
             let status = Status { height, progress: self.progress(), proofs_wanted, proofs_missing };
             out.push(Action::Report(Note::Status(status)));
         }

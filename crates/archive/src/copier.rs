@@ -13,8 +13,9 @@ use qm_ledger::{Followed, Follower, Ledger, WINDOW_TOLERANCES};
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Action, ArchiveId, Bulletin, Event, FinalBlock, Message, Peer, Snapshot, ValidatorId, Venue};
-use qm_record::{Expired, Record, Wanted, Writer, proofs_of};
+use qm_record::{Expired, Record, Wanted, Writer, proofs_of, proved_in};
 
+use crate::stock::{Change, Fate, Stock};
 use crate::{Config, Note, Out};
 
 /// Blocks wait this long for more to join their segment.
@@ -50,6 +51,11 @@ pub(crate) struct Copier {
     pub stored: (u64, Time),
     /// The lists of proofs that it has stored, for its owner to take.
     pub lists: Vec<Wanted>,
+    pub stock: Stock,
+    /// For its owner to take.
+    pub stock_changes: Vec<Change>,
+    /// The proofs of the stock that the blocks in the writer have left unused.
+    lapsed: Vec<Digest>,
 }
 
 impl Copier {
@@ -84,7 +90,11 @@ impl Copier {
         let expired = Expired::at(seals, config.keep_proofs, &venue);
         let sources = Vec::from_iter(sources(&venue, &config).map(|(peer, _)| peer));
         let (writer, reached) = (Writer::new(record.clone(), &ledger), (ledger.height(), ledger.time()));
+        let mut stock = Stock::default();
         Ok(Self {
+            stock_changes: stock.jump(&ledger),
+            stock,
+            lapsed: Vec::new(),
             follower: Follower::new(ledger, sources).keeping_history(dissent),
             record,
             config,
@@ -176,21 +186,23 @@ impl Copier {
         }
         let (time, seals, mut proofs) = (header.time, header.seals, Vec::new());
         self.recent_proofs.retain(|_, asked| *asked + RECENT_SEALS >= seals);
-        for bulletin in header.bulletins.iter().filter(|_| !self.expired.has(seals)) {
-            let Bulletin::Proved { slot, .. } = *bulletin else { continue };
-            for proof in proofs_of(ledger, slot) {
+        let used = Vec::from_iter(proved_in(header).flat_map(|slot| proofs_of(ledger, slot)));
+        if !self.expired.has(seals) {
+            for &proof in &used {
                 if let Entry::Vacant(unasked) = self.recent_proofs.entry(proof) {
                     unasked.insert(seals);
                     proofs.push(proof);
                 }
             }
         }
+        let stock_changes = self.stock.advance(ledger, &used);
         self.wanted.extend((!proofs.is_empty()).then_some(Wanted { height, time, seals, proofs }));
         let is_snapshot_due =
             header.checkpoint.is_some() && ledger.next_seal().0 >= self.snapshot_slot.0 + SNAPSHOT_SLOTS;
         self.taken = (header.height, header.time);
         self.flush_at.get_or_insert(now + FLUSH_AFTER);
         self.writer.add(block, ledger)?;
+        self.take_stock_changes(stock_changes);
         if is_snapshot_due || self.writer.is_full() {
             self.flush()?;
         }
@@ -245,8 +257,21 @@ impl Copier {
         }
         self.put_snapshot(snapshot)?;
         self.writer = Writer::new(self.record.clone(), self.follower.ledger());
+        let stock_changes = self.stock.jump(self.follower.ledger());
+        self.take_stock_changes(stock_changes);
         out.push(Action::Report(Note::Jumped));
         Ok(())
+    }
+
+    fn take_stock_changes(&mut self, changes: Vec<Change>) {
+        for change in &changes {
+            match *change {
+                Change::Gone(proof, Fate::Unused) => self.lapsed.push(proof),
+                Change::Gone(proof, Fate::Unknown) => self.writer.let_expire(proof),
+                Change::Gone(_, Fate::Used) | Change::Made(_) => {}
+            }
+        }
+        self.stock_changes.extend(changes);
     }
 
     fn put_snapshot(&mut self, snapshot: &Snapshot) -> io::Result<()> {
@@ -259,6 +284,7 @@ impl Copier {
             self.record.put_wanted(&wanted)?;
             self.lists.push(wanted);
         }
+        self.lapsed.drain(..).try_for_each(|proof| self.record.remove_proof(&proof))?;
         self.writer.flush()?;
         (self.stored, self.flush_at) = (self.taken, None);
         Ok(())

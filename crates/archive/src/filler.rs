@@ -42,6 +42,7 @@ impl Filler {
         let height = self.copier.height();
         self.copier.handle(now, event, out)?;
         self.copier.lists.clear();
+        self.copier.stock_changes.clear();
         if self.copier.height() > height {
             self.give_up_at = None;
         }

@@ -21,10 +21,12 @@
 mod archive;
 mod copier;
 mod expiry;
+mod fetching;
 mod filler;
 mod proofs;
 mod recall;
 mod serving;
+mod stock;
 mod stocktaking;
 
 use std::time::Duration;

@@ -508,3 +508,71 @@ fn results_that_are_proved_out_of_order_keep_their_proofs_for_as_long_as_they_ar
         assert!(proofs.iter().all(|proof| record.has_proof(proof).unwrap()), "slot {slot} lacks a proof");
     }
 }
+
+/// Asks an archive what it holds, as a server's watch does.
+struct Asker(Endpoint, Arc<Mutex<Option<Holdings>>>);
+
+impl Core for Asker {
+    type Note = ();
+
+    fn handle(&mut self, _: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
+        let peer = Peer::Archive(ArchiveId(0));
+        match event {
+            Event::Start => out.push(Action::Know { peer, endpoint: self.0.clone(), dial: true }),
+            Event::Connected { .. } => out.push(Action::Send(vec![peer], Message::ToArchive(ToArchive::Holdings))),
+            Event::Message(_, Message::FromArchive(FromArchive::Holdings(held))) => {
+                *self.1.lock().unwrap() = Some(*held)
+            }
+            _ => {}
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+}
+
+impl Scene {
+    fn holdings(&mut self, archive: &Endpoint) -> Holdings {
+        let ((machine, _), answer) = (self.machine(), Arc::default());
+        self.world.start(machine, Asker(archive.clone(), Arc::clone(&answer)));
+        self.run_for(3000);
+        answer.lock().unwrap().take().unwrap()
+    }
+}
+
+/// Node 1 never answers, so it may have the proof.
+#[test]
+fn a_missing_proof_is_kept_by_the_node_that_may_have_it_and_is_fetched_whenever_it_turns_up() {
+    let mut scene = Scene::new();
+    let (proved, digest) = (scene.results[&Slot(50)].0, scene.results[&Slot(50)].1[0]);
+    let proof = scene.held.lock().unwrap().proofs.remove(&digest).unwrap();
+    let ((machine, endpoint), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &scene.config());
+    scene.run_for(3 * 3_600_000);
+    let Holdings { blocks, holes, proofs } = scene.holdings(&endpoint);
+    assert_eq!((blocks.height, holes), (scene.stage.ledger.height(), vec![]));
+    assert_eq!((proofs[0], proofs[1].time, proofs[6]), (blocks, proved, blocks));
+
+    scene.held.lock().unwrap().proofs.insert(digest, proof);
+    scene.run_for(400_000);
+    scene.assert_whole(&record);
+    assert_eq!((scene.holdings(&endpoint).proofs, record.missing().unwrap()), ([blocks; 7], vec![]));
+}
+
+#[test]
+fn a_makings_proof_is_fetched_when_it_is_made_and_deleted_if_its_stock_lapses_unused() {
+    let mut stage = Stage::opened();
+    stage.senders = 0;
+    stage.slots(40);
+    let mut scene = Scene::of(stage);
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &scene.config());
+    scene.run_past_the_end();
+    let stock = scene.stage.ledger.stock().chain(scene.stage.ledger.reserve().items());
+    let in_stock = BTreeSet::from_iter(stock.flat_map(|item| &item.makings).map(|making| making.proof));
+    let held = scene.held.lock().unwrap();
+    let kept = BTreeSet::from_iter(held.proofs.keys().copied().filter(|proof| record.has_proof(proof).unwrap()));
+    assert!(scene.results.is_empty() && in_stock.len() > 16);
+    assert_eq!(kept, in_stock);
+}

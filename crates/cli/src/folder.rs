@@ -64,9 +64,15 @@ pub struct Config {
     /// The `public.json` of each archive that it may call, from the folder.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<PathBuf>,
-    /// For how long a node keeps proofs, and a validator blocks, for an archive that is away. By default, an hour.
+    // Lets a node or validator prune history that no archive has, so that its disk does not fill. Off by default, as that
+    // history is then lost. Set it in a venue that wants none, such as a replay or a test. See
+    // journal/history-waits-for-its-archives.md.
+    /// For a node or a validator that names no archive: the venue wants none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_archive: bool,
+    /// For how long a node keeps proofs, and a validator blocks, that its archives have. By default, an hour.
     pub keep_minutes: Option<u32>,
-    /// The most that a validator's blocks may take on disk, however recent they are. By default, 20.
+    /// The most that a validator's blocks may take on disk, unless no archive has them. By default, 20.
     pub keep_gb: Option<u32>,
     /// Where an archive keeps its record: `s3://BUCKET/PREFIX`, or a folder. By default, `data`.
     pub store: Option<String>,

@@ -25,6 +25,7 @@ mod status_line;
 mod succeed;
 mod trace;
 mod trading;
+mod watch;
 
 use std::io::IsTerminal;
 use std::path::PathBuf;

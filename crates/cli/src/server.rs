@@ -10,17 +10,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use qm_net::{FolderDisk, Settings, Shell};
 use qm_node::{Herald, Node};
-use qm_primitives::{SMALL_CREW, Time};
-use qm_protocol::{Admission, Core, Endpoint, Progress, Recipient, Secrets, Venue};
+use qm_primitives::SMALL_CREW;
+use qm_protocol::{Admission, Core, Endpoint, Recipient, Secrets, Venue};
 use qm_relay::Relay;
 use qm_selftest::Extent;
 use rand::TryRng;
 use rand::rngs::SysRng;
 use tracing::info;
 
-use crate::archive::Watch;
 use crate::folder::{Config, Folder};
 use crate::gauges::Gauges;
+use crate::watch::{Watch, Watching};
 
 /// A relay is open to every trader, and the other servers only to a few auditors.
 const RELAY_GUESTS: usize = 16_384;
@@ -130,14 +130,20 @@ impl Server {
         let gauges = self.start_monitor()?;
         crate::slack::take_memory(&venue);
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
-        let config = qm_node::Config { keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs, None)? };
+        let (keep_proofs_slots, watching) = self.keep(&gauges, None)?;
+        let config = qm_node::Config { keep_proofs_slots, no_archive: self.config.no_archive };
         // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
         let entropy = |seed: &mut [u8; 32]| SysRng.try_fill_bytes(seed).expect("the system gives random bytes");
         let node = Node::new(venue.clone(), self.secrets, disk, config, Box::new(entropy))?;
         let mut shell = Shell::start(wrap(node), self.settings)?;
+        watching.tell(shell.notes(), qm_node::Note::Archived);
         let terms = &venue.genesis.terms;
         loop {
             if let qm_node::Note::Status(status) = shell.report().await? {
+                if status.ready {
+                    let has_opened = status.next_seal > venue.first_slot();
+                    watching.node_is_ready(status.seat, if has_opened { status.height } else { 0 });
+                }
                 let readings = [
                     ("next_seal", "The next slot to be sealed", status.next_seal.0),
                     ("tapes", "Tapes, each with a sheet, that any three answering nodes can use", status.stock as u64),
@@ -212,9 +218,11 @@ impl Server {
         let keep_bytes =
             self.config.keep_gb.map_or(qm_validator::Config::default().keep_bytes, |gb| u64::from(gb) << 30);
         let budget = (self.folder.data().join("ledger"), keep_bytes);
+        let (keep_slots, watching) = self.keep(&gauges, Some(budget))?;
         let config = qm_validator::Config {
-            keep_slots: self.keep(&gauges, |progress| progress.blocks, Some(budget))?,
+            keep_slots,
             keep_bytes,
+            no_archive: self.config.no_archive,
             recover: self.config.recover,
             founding: self.folder.is_founding(),
             vouched,
@@ -222,8 +230,10 @@ impl Server {
         let mut is_founding = config.founding;
         let mut process =
             qm_validator_process::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
+        watching.tell(process.notes(), qm_validator::Note::Archived);
         loop {
             let (height, standing) = process.stored().await?;
+            watching.validator_has_jumped(process.jumped());
             if height > 0 && std::mem::take(&mut is_founding) {
                 self.folder.end_founding()?;
             }
@@ -244,14 +254,18 @@ impl Server {
     }
 
     /// Says for how many slots the server keeps its part of the history, and starts to watch that an archive has it.
-    fn keep(&self, gauges: &Gauges, kept: fn(Progress) -> Time, budget: Option<(PathBuf, u64)>) -> Result<u64> {
+    fn keep(&self, gauges: &Gauges, budget: Option<(PathBuf, u64)>) -> Result<(u64, Watching)> {
         let minutes = self.config.keep_minutes.unwrap_or(KEEP_MINUTES);
         ensure!(minutes > 0, "keep_minutes: at least 1");
         let keep = Duration::from_secs(60 * u64::from(minutes));
-        let watch =
-            Watch { kept, keep, budget, archives: self.folder.archives()?, file: self.folder.data().join("archived") };
-        watch.start(&self.venue, &self.settings, gauges.clone())?;
-        Ok((keep.as_millis() as u64).div_ceil(self.venue.genesis.terms.slot_ms.into()))
+        // Between two moments that are so many seals apart, there may be one slot less.
+        let slots = (keep.as_millis() as u64).div_ceil(self.venue.genesis.terms.slot_ms.into()) + 1;
+        if self.config.no_archive {
+            ensure!(self.config.archives.is_empty(), "config.toml has both `no_archive` and `archives`: take one out");
+            return Ok((slots, Watching::default()));
+        }
+        let watch = Watch { keep, budget, archives: self.folder.archives()?, data: self.folder.data() };
+        Ok((slots, watch.start(&self.venue, &self.settings, gauges.clone())?))
     }
 
     /// Chooses what to take and where to listen.

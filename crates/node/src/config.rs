@@ -9,13 +9,15 @@ pub const STATE_PREFIX: &str = "state-";
 /// The choices that are each operator's own.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// For how many slots of trading a proof is kept, for archives that are away.
+    /// For how many slots of trading a proof is kept at least.
     pub keep_proofs_slots: u64,
+    /// The venue wants no history, so a proof is then deleted though no archive has it.
+    pub no_archive: bool,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { keep_proofs_slots: 3600 }
+        Self { keep_proofs_slots: 3600, no_archive: false }
     }
 }
 

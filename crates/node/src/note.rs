@@ -5,7 +5,7 @@ use std::fmt;
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::NodeId;
-use qm_protocol::{Epoch, WorkerId};
+use qm_protocol::{Archived, Epoch, WorkerId};
 
 use crate::chore::Delivery;
 use crate::jobs::{Order, Progress};
@@ -15,6 +15,8 @@ use crate::jobs::{Order, Progress};
 pub enum Note {
     /// Reported a few times a second at most, for metrics and health checks.
     Status(Status),
+    /// From the process's watch on its archives.
+    Archived(Archived),
     /// Between the main core and its workers.
     Private(Private),
 }

@@ -93,6 +93,7 @@ pub enum Kind {
     Progress,
     Kept,
     Transit,
+    NoRoom,
 }
 
 impl Kind {
@@ -135,12 +136,13 @@ impl Kind {
             [15, ..] => Self::Wanted,
             [19, ..] => Self::Missed,
             [20, 0, ..] => Self::Recall,
-            [20, 1 | 2, ..] => Self::ShortToArchive,
+            [20, 1..=3, ..] => Self::ShortToArchive,
             [21, 0, ..] => Self::Recalled,
             [21, 1, ..] => Self::Evidence,
-            [21, 2, ..] => Self::Progress,
+            [21, 2 | 3, ..] => Self::Progress,
             [22, ..] => Self::Kept,
             [23, ..] => Self::Transit,
+            [24, ..] => Self::NoRoom,
             _ => return None,
         })
     }
@@ -215,12 +217,13 @@ impl Message {
             Self::Wanted(_) => Kind::Wanted,
             Self::Missed(_) => Kind::Missed,
             Self::ToArchive(ToArchive::Recall(_)) => Kind::Recall,
-            Self::ToArchive(ToArchive::Evidence(_) | ToArchive::Progress) => Kind::ShortToArchive,
+            Self::ToArchive(ToArchive::Evidence(_) | ToArchive::Progress | ToArchive::Holdings) => Kind::ShortToArchive,
             Self::FromArchive(FromArchive::Recalled(_)) => Kind::Recalled,
             Self::FromArchive(FromArchive::Evidence(_)) => Kind::Evidence,
-            Self::FromArchive(FromArchive::Progress(_)) => Kind::Progress,
+            Self::FromArchive(FromArchive::Progress(_) | FromArchive::Holdings(_)) => Kind::Progress,
             Self::Kept(..) => Kind::Kept,
             Self::Transit(_) => Kind::Transit,
+            Self::NoRoom => Kind::NoRoom,
         }
     }
 }
@@ -233,6 +236,7 @@ impl Recipient {
         let is_for_validators = matches!(kind, Submit | Follow | Rewind | Accuse | Clock | Seen | HowFar);
         let is_for_archives = matches!(kind, Recall | ShortToArchive | Fetch | Follow);
         match (self, from) {
+            (Self::Node, Peer::Node(_) | Peer::Validator(_)) if kind == NoRoom => true,
             (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
             (Self::Node, Peer::Validator(_)) => {
                 is_for_followers
@@ -359,7 +363,7 @@ impl Admission {
             return 0;
         }
         let growing_part = match kind {
-            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Transit => 0,
+            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Transit | NoRoom => 0,
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
             Kept => usize::from(u8::MAX) * (1 + size_of::<Signature>()),

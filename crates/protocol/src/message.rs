@@ -64,6 +64,8 @@ pub enum Message {
     Kept(Digest, BTreeMap<ValidatorId, Signature>),
     /// From a node to a relay, after a slot's last batch: the most microseconds that one of them came after its point.
     Transit(u32),
+    /// From a node or a validator to the nodes, every few seconds while it is [short of room](crate::Room::Short).
+    NoRoom,
 }
 
 /// A node's request for the keys that it was dealt.
@@ -174,6 +176,7 @@ impl Message {
             | Self::Fetched(..)
             | Self::Kept(..)
             | Self::Transit(_)
+            | Self::NoRoom
             | Self::Wanted(_) => None,
             Self::KeysWanted(_) | Self::Handover(..) => None,
             Self::ToArchive(_) | Self::FromArchive(_) => None,

@@ -148,6 +148,13 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Client, ARCHIVE, Message::FromArchive(FromArchive::Recalled(recalled))),
         (Reader, ARCHIVE, Message::FromArchive(FromArchive::Evidence(vec![vec![0; 1 << 20]; 40]))),
         (Watch, ARCHIVE, Message::FromArchive(FromArchive::Progress(Progress::default()))),
+        (Archive, GUEST, Message::ToArchive(ToArchive::Holdings)),
+        (Watch, ARCHIVE, {
+            let holes = vec![Hole { heights: 0..0, slots: slot..slot }; Holdings::MOST_HOLES];
+            Message::FromArchive(FromArchive::Holdings(Holdings { holes, ..Holdings::default() }.into()))
+        }),
+        (Node, Peer::Node(node), Message::NoRoom),
+        (Node, Peer::Validator(ValidatorId(0)), Message::NoRoom),
     ];
     messages.extend(openings.map(|openings| (Client, RELAY, Message::ToClient(openings))));
     messages
@@ -161,7 +168,7 @@ fn the_longest_honest_messages_are_taken_at_every_size_of_venue() {
         let venue = Venue::new(genesis).unwrap();
         for (recipient, from, message) in longest_messages(&venue) {
             let (kind, bytes) = (message.kind(), encode(&message));
-            assert_eq!(Kind::of(&bytes[..2]), Some(kind));
+            assert_eq!(Kind::of(&bytes[..bytes.len().min(2)]), Some(kind));
             assert!(Admission::new(&venue, recipient).admits(from, &message), "{kind:?} at {traders} traders");
             assert!(borsh::from_slice::<Message>(&bytes).is_ok(), "{kind:?}");
         }

@@ -29,4 +29,4 @@ mod writer;
 pub use expired::Expired;
 pub use index::Entry;
 pub use record::{Manifest, Record, Segment, Wanted};
-pub use writer::{Writer, proofs_of};
+pub use writer::{Writer, proofs_of, proved_in};

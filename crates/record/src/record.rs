@@ -318,19 +318,17 @@ impl Record {
 
     /// Deletes a list. The proofs that are `left` in it are set aside as missing.
     pub fn close_wanted(&self, left: &Wanted) -> io::Result<()> {
-        if !left.proofs.is_empty() {
+        if left.proofs.is_empty() {
+            self.store.remove(&list_name(MISSING, left.height))?;
+        } else {
             self.store.put(&list_name(MISSING, left.height), encode(left))?;
         }
         self.store.remove(&list_name(WANTED, left.height))
     }
 
-    /// Makes the proofs that were set aside wanted again.
-    pub fn retry_missing(&self) -> io::Result<()> {
-        for height in self.store.numbers(MISSING)? {
-            self.put_wanted(&self.read_listed(&list_name(MISSING, height))?)?;
-            self.store.remove(&list_name(MISSING, height))?;
-        }
-        Ok(())
+    /// The lists of the proofs that were set aside.
+    pub fn missing(&self) -> io::Result<Vec<Wanted>> {
+        self.store.numbers(MISSING)?.into_iter().map(|height| self.read_listed(&list_name(MISSING, height))).collect()
     }
 
     /// Where within a record the evidence file is, for a slashing in this header.

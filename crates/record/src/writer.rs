@@ -5,7 +5,7 @@ use std::io;
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_primitives::Digest;
-use qm_protocol::{Bulletin, Epoch, FinalBlock};
+use qm_protocol::{Bulletin, Epoch, FinalBlock, Header};
 
 use crate::{Record, Segment};
 
@@ -61,6 +61,11 @@ impl Writer {
         Ok(())
     }
 
+    /// Has a proof expire with the next block, though no result in that stands on it.
+    pub fn let_expire(&mut self, proof: Digest) {
+        self.segment.expiring.push(proof);
+    }
+
     /// Whether the blocks that it holds are enough for a segment.
     pub fn is_full(&self) -> bool {
         self.bytes >= SEGMENT_BYTES || self.segment.blocks.len() >= SEGMENT_BLOCKS
@@ -81,4 +86,9 @@ pub fn proofs_of(ledger: &Ledger, slot: Slot) -> Vec<Digest> {
     let stock = record.attempt.iter().flat_map(|attempt| attempt.stock()).filter_map(|item| ledger.stock_item(item));
     let makings = stock.flat_map(|item| &item.makings).map(|making| making.proof);
     record.proof.iter().map(|proof| proof.digest).chain(makings).collect()
+}
+
+/// The slots whose results a header announces as proved.
+pub fn proved_in(header: &Header) -> impl Iterator<Item = Slot> {
+    header.bulletins.iter().filter_map(|it| if let Bulletin::Proved { slot, .. } = *it { Some(slot) } else { None })
 }

@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, select};
 use qm_consensus::{Desk, Service, Standing, Stopped};
 use qm_ledger::{HiddenState, Ledger};
-use qm_net::{FolderDisk, Halted, Settings, Shell, write_atomically};
+use qm_net::{FolderDisk, Halted, Notes, Settings, Shell, write_atomically};
 use qm_primitives::Words;
 use qm_protocol::{Block, Secrets, ValidatorId, Venue};
 use qm_validator::{Config, Note, Reply, StartError, Validator, certified_height, certified_ledger, kept_state};
@@ -58,6 +58,7 @@ pub struct Process {
     stopped: oneshot::Receiver<Stopped>,
     desk: Desk<Block>,
     shell: Shell<Note>,
+    jumped: u64,
 }
 
 impl Process {
@@ -106,7 +107,17 @@ impl Process {
         let (stop, stopped) = oneshot::channel();
         let stop = Box::new(|why| _ = stop.send(why));
         let service = Service::start(consensus, folder.join(CONSENSUS), desk.clone(), stop)?;
-        Ok(Self { _consensus: service, stopped, desk, shell })
+        Ok(Self { _consensus: service, stopped, desk, shell, jumped: 0 })
+    }
+
+    /// The way to tell its core what the archives hold.
+    pub fn notes(&self) -> Notes<Note> {
+        self.shell.notes()
+    }
+
+    /// The height of the last checkpoint that it has taken in place of blocks since it started, or 0.
+    pub fn jumped(&self) -> u64 {
+        self.jumped
     }
 
     /// Passes the core's replies to consensus, until one of them cannot go on. It needs no particular runtime.
@@ -127,6 +138,7 @@ impl Process {
                     return Ok((height, self.desk.standing()));
                 }
                 Either::Left((Ok(Note::Reply(reply)), _)) => self.desk.reply(reply),
+                Either::Left((Ok(Note::Jumped(height)), _)) => self.jumped = height,
                 Either::Left((Ok(_), _)) => {}
                 Either::Left((Err(halted), _)) => return Err(halted.into()),
                 Either::Right((Ok(stopped), _)) => return Err(stopped.into()),

@@ -3,17 +3,20 @@
 //! A file holds one snapshot, or a run of consecutive blocks, and is named by its first height. Consensus has each
 //! block on disk before it is final and keeps it until it is here, so nobody has to wait for these writes.
 //!
-//! History is dropped a checkpoint at a time, oldest first. Its age is counted in checkpoints and not by the clock, so
-//! an outage of any length costs none of it.
+//! History is dropped a **stretch** at a time: a snapshot, and the blocks from there to the next. A stretch goes once it is
+//! old and the venue's archives have it. Its age is counted in seals and not by the clock, so an outage costs none of it.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use qm_ledger::CHECKPOINT_SLOTS;
 use qm_primitives::{Time, encode};
-use qm_protocol::{Action, Bulletin, Core, Disk, Event, FinalBlock, Peer, Snapshot, Verdict, disk_trouble};
+use qm_protocol::{
+    Action, Archived, Bulletin, Core, Disk, Event, FinalBlock, Peer, Room, Snapshot, Verdict, disk_trouble,
+};
 
 use crate::history::SNAPSHOT_SAVES_BLOCKS;
 use crate::ordering::UNSTORED_BLOCKS;
@@ -24,6 +27,8 @@ const BLOCKS: &str = "blocks-";
 const SNAPSHOT: &str = "snapshot-";
 /// The older one serves if the newer turns out to be damaged.
 const LEAST_SNAPSHOTS: usize = 2;
+/// Writes wait while stretches are deleted, and after an archive's long absence there are many.
+const STRETCHES_AT_ONCE: usize = 16;
 
 /// Passes between the core and its archive.
 #[derive(Debug)]
@@ -32,7 +37,9 @@ pub struct ArchiveNote(pub(crate) Errand);
 #[derive(Debug)]
 pub(crate) enum Errand {
     WriteBlocks(Vec<FinalBlock>),
-    WriteSnapshot(Arc<Snapshot>, Pages),
+    /// With the slots since the last one.
+    WriteSnapshot(Arc<Snapshot>, u64, Pages),
+    Prune(Archived),
     /// All that it takes to get back to this height is on disk.
     Written(u64),
     Read(Peer, u64),
@@ -58,6 +65,7 @@ impl From<Errand> for Note {
 pub(crate) struct Archive {
     disk: Arc<dyn Disk>,
     config: Config,
+    archived: Archived,
     /// By first height.
     blocks: BTreeMap<u64, File>,
     snapshots: BTreeMap<u64, File>,
@@ -67,28 +75,44 @@ pub(crate) struct Archive {
 #[derive(Clone, Copy, PartialEq)]
 struct File {
     bytes: u64,
-    results: u64,
+    /// Of blocks, how many results they have. Of a snapshot, the [slots since](slots_between) the one before, or 0 if those
+    /// are not known.
+    count: u64,
+}
+
+/// For how many slots the venue ran between two checkpoints. One that seals nothing still makes blocks, and those age by
+/// the clock, but by no more than the usual slots of a checkpoint.
+pub(crate) fn slots_between(earlier: &Snapshot, later: &Snapshot, slot_length: Duration) -> u64 {
+    let (earlier, later) = (&earlier.certificate.header, &later.certificate.header);
+    let by_the_clock = later.steady_time().since(earlier.steady_time()).div_duration_f64(slot_length) as u64;
+    if later.seals > earlier.seals { later.seals - earlier.seals } else { by_the_clock.min(CHECKPOINT_SLOTS) }
 }
 
 pub(crate) fn is_result(bulletin: &Bulletin) -> bool {
     matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { .. }))
 }
 
-fn name(kind: &str, height: u64, File { bytes, results }: File) -> String {
-    format!("{kind}{height:020}-{bytes}-{results}")
+fn name(kind: &str, height: u64, File { bytes, count }: File) -> String {
+    format!("{kind}{height:020}-{bytes}-{count}")
 }
 
 fn list(disk: &dyn Disk, kind: &str) -> io::Result<BTreeMap<u64, File>> {
     let parse = |name: &String| {
         let mut numbers = name.strip_prefix(kind)?.split('-').map(|number| number.parse().ok());
-        Some((numbers.next()??, File { bytes: numbers.next()??, results: numbers.next()?? }))
+        Some((numbers.next()??, File { bytes: numbers.next()??, count: numbers.next()?? }))
     };
     Ok(disk.list(kind)?.iter().filter_map(parse).collect())
 }
 
 impl Archive {
     pub fn open(disk: Arc<dyn Disk>, config: Config) -> io::Result<Self> {
-        Ok(Self { blocks: list(&*disk, BLOCKS)?, snapshots: list(&*disk, SNAPSHOT)?, disk, config })
+        Ok(Self {
+            blocks: list(&*disk, BLOCKS)?,
+            snapshots: list(&*disk, SNAPSHOT)?,
+            disk,
+            config,
+            archived: Archived::default(),
+        })
     }
 
     /// The latest height that a file is named by.
@@ -119,34 +143,48 @@ impl Archive {
         T::try_from_slice(&self.disk.read(name).ok()??).ok()
     }
 
-    fn write(&self, kind: &str, height: u64, bytes: &[u8], results: u64) -> io::Result<File> {
-        let file = File { bytes: bytes.len() as u64, results };
+    fn write(&self, kind: &str, height: u64, bytes: &[u8], count: u64) -> io::Result<File> {
+        let file = File { bytes: bytes.len() as u64, count };
         self.disk.write(&name(kind, height, file), bytes).map(|()| file)
     }
 
-    /// Drops all that comes before the oldest snapshot that is still wanted. That one is so far from the newest that a
-    /// colleague can take it on this validator's word alone.
-    fn prune(&mut self) -> io::Result<()> {
-        let most = usize::try_from(self.config.keep_slots.div_ceil(CHECKPOINT_SLOTS)).unwrap_or(usize::MAX);
-        let (mut bytes, mut end, mut oldest) = (0, u64::MAX, None);
-        let newest = self.snapshots.last_key_value().map_or(0, |(&height, _)| height);
+    /// The height of the oldest snapshot that would be kept if the archives had everything. It is so far from the newest that
+    /// a colleague can take it on this validator's word alone.
+    fn oldest_wanted(&self) -> Option<u64> {
+        let (&newest, _) = self.snapshots.last_key_value()?;
+        let (mut bytes, mut slots, mut end) = (0, 0, u64::MAX);
         for (nth, (&height, snapshot)) in self.snapshots.iter().rev().enumerate() {
             bytes += snapshot.bytes + self.blocks.range(height + 1..=end).map(|(_, file)| file.bytes).sum::<u64>();
             if nth >= LEAST_SNAPSHOTS
                 && newest - end >= UNSTORED_BLOCKS
-                && (nth > most || bytes > self.config.keep_bytes)
+                && (slots >= self.config.keep_slots || bytes > self.config.keep_bytes)
             {
-                oldest = Some(end);
-                break;
+                return Some(end);
             }
+            slots += self.snapshots.get(&end).map_or(0, |later| later.count);
             end = height;
         }
-        let Some(oldest) = oldest else { return Ok(()) };
-        // A snapshot ends a file of blocks.
-        let blocks = Vec::from_iter(self.blocks.extract_if(..=oldest, |_, _| true));
-        let snapshots = Vec::from_iter(self.snapshots.extract_if(..oldest, |_, _| true));
-        self.remove(SNAPSHOT, snapshots)?;
-        self.remove(BLOCKS, blocks)
+        None
+    }
+
+    /// Drops the stretches before that which the archives have.
+    fn prune(&mut self) -> io::Result<()> {
+        let Some(oldest) = self.oldest_wanted() else { return Ok(()) };
+        let bytes: u64 = self.blocks.values().chain(self.snapshots.values()).map(|file| file.bytes).sum();
+        let room = if bytes > self.config.keep_bytes { Room::Tight } else { self.archived.room };
+        let bounds = Vec::from_iter([0].into_iter().chain(self.snapshots.range(..=oldest).map(|(&height, _)| height)));
+        let is_spare = |stretch: &&[u64]| match self.blocks.range(stretch[0] + 1..=stretch[1]).next() {
+            // A snapshot ends a file of blocks.
+            Some((&first, _)) => self.config.no_archive || self.archived.has_blocks(&(first..=stretch[1]), room),
+            None => self.snapshots.contains_key(&stretch[0]),
+        };
+        for stretch in Vec::from_iter(bounds.windows(2).filter(is_spare).take(STRETCHES_AT_ONCE)) {
+            let blocks = Vec::from_iter(self.blocks.extract_if(stretch[0] + 1..=stretch[1], |_, _| true));
+            let snapshot = self.snapshots.remove_entry(&stretch[0]);
+            self.remove(SNAPSHOT, snapshot)?;
+            self.remove(BLOCKS, blocks)?;
+        }
+        Ok(())
     }
 
     /// The height of the latest snapshot that has this many results after it.
@@ -154,7 +192,7 @@ impl Archive {
         let (mut files, mut after) = (self.blocks.iter().rev().peekable(), 0);
         self.snapshots.keys().rev().copied().find(|&height| {
             after +=
-                std::iter::from_fn(|| files.next_if(|(first, _)| **first > height)).map(|it| it.1.results).sum::<u64>();
+                std::iter::from_fn(|| files.next_if(|(first, _)| **first > height)).map(|it| it.1.count).sum::<u64>();
             after >= u64::from(results)
         })
     }
@@ -199,13 +237,19 @@ impl Archive {
                 self.blocks.insert(height, file);
                 Some(Errand::Written(last))
             }
-            Errand::WriteSnapshot(snapshot, pages) => {
+            Errand::WriteSnapshot(snapshot, slots, pages) => {
                 trail::write(&*self.disk, &pages, self.config.keep_bytes)?;
                 let height = snapshot.certificate.header.height;
-                let file = self.write(SNAPSHOT, height, &encode(&*snapshot), 0)?;
-                self.snapshots.insert(height, file);
+                let file = self.write(SNAPSHOT, height, &encode(&*snapshot), slots)?;
+                let replaced = self.snapshots.insert(height, file).filter(|&old| old != file);
+                self.remove(SNAPSHOT, replaced.map(|old| (height, old)))?;
                 self.prune()?;
                 Some(Errand::Written(height))
+            }
+            Errand::Prune(archived) => {
+                self.archived = archived;
+                self.prune()?;
+                None
             }
             Errand::Read(peer, height) => Some(self.read_for(peer, height)),
             Errand::Skip(peer, height, tip) => Some(self.skip_for(peer, height, tip)),

@@ -19,7 +19,7 @@ use std::time::Duration;
 use qm_primitives::{ClockStep, NodeSet, Time};
 use qm_protocol::{Abridged, Action, Bulletin, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
 
-use crate::archive::{Errand, is_result};
+use crate::archive::{Errand, is_result, slots_between};
 use crate::pool::account;
 use crate::trail::Trail;
 use crate::{Note, Out, Reply};
@@ -52,6 +52,7 @@ pub(crate) struct History {
     recent: VecDeque<(FinalBlock, usize)>,
     recent_bytes: usize,
     snapshot: Option<Arc<Snapshot>>,
+    slot_length: Duration,
     pub trail: Trail,
     unwritten: Vec<FinalBlock>,
     unwritten_bytes: usize,
@@ -100,12 +101,13 @@ fn weight(block: &FinalBlock) -> usize {
 
 impl History {
     /// All up to `height` is on disk.
-    pub fn new(height: u64, snapshot: Option<Arc<Snapshot>>, trail: Trail) -> Self {
+    pub fn new(height: u64, snapshot: Option<Arc<Snapshot>>, trail: Trail, slot_length: Duration) -> Self {
         Self {
             height,
             recent: VecDeque::new(),
             recent_bytes: 0,
             snapshot,
+            slot_length,
             trail,
             unwritten: Vec::new(),
             unwritten_bytes: 0,
@@ -198,7 +200,8 @@ impl History {
             self.last_seal.0 = height + 1;
         }
         let pages = self.trail.take_unwritten();
-        self.write(Errand::WriteSnapshot(snapshot.clone(), pages), out);
+        let slots = self.snapshot.as_ref().map_or(0, |last| slots_between(last, &snapshot, self.slot_length));
+        self.write(Errand::WriteSnapshot(snapshot.clone(), slots, pages), out);
         self.snapshot = Some(snapshot);
     }
 

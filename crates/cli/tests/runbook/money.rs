@@ -157,7 +157,7 @@ fn of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(site: &mu
 fn a_validator_with_no_room_for_history_says_so(site: &mut Site) {
     site.write("validator0/config.toml", &format!("keep_gb = 0\n{}", site.read("validator0/config.toml")));
     site.start_unit("validator", "validator0");
-    site.until("the alarm", || site.read("validator0.log").contains("will soon be pruned"));
+    site.until("the alarm", || site.read("validator0.log").contains("history that no archive has"));
 }
 
 /// The custodian's books know better. So does a node, if the custodian has none.

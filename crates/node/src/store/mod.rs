@@ -35,7 +35,7 @@ pub(crate) struct Store {
     /// The height at which tapes and proofs were last looked through.
     sifted: u64,
     /// They are on disk too.
-    proofs: KeptProofs,
+    pub proofs: KeptProofs,
     /// A proof's new label, and whether there was a good file to copy to it.
     renewing: Option<(Label, Later<bool>)>,
     writing: BTreeMap<Digest, (Label, Later<()>)>,
@@ -236,7 +236,7 @@ impl Store {
         let mut dead = Vec::from_iter(self.on_disk.extract_if(.., is_dead).map(|(_, label)| label));
         if sifts {
             self.sifted = cx.ledger.height();
-            dead.extend(self.proofs.expire(proof_slots, &live));
+            dead.extend(self.proofs.prune(cx, proof_slots, &live));
         }
         if !spare.is_empty() || !dead.is_empty() {
             let disk = cx.own.disk.clone();

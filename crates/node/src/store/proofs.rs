@@ -1,15 +1,30 @@
 //! The proofs on the disk. There are thousands, kept for archives that are away, so they are not swept in every pass.
+//!
+//! A proof is deleted once it is of no use to the ledger, has been kept for its time, and is in the archives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use qm_ledger::Ledger;
+use qm_market::Slot;
 use qm_primitives::Digest;
+use qm_protocol::{Archived, Bulletin, Header, Verdict};
 
 use super::Label;
+use crate::context::Context;
+
+/// After an archive's long absence there may be a great many overdue proofs. A pass looks at no more than this.
+const OVERDUE_AT_ONCE: usize = 512;
 
 #[derive(Default)]
-pub(super) struct KeptProofs {
+pub(crate) struct KeptProofs {
+    pub archived: Archived,
     labels: BTreeMap<Digest, Label>,
+    /// Those whose time is not up, or that are still of use.
     by_slot: BTreeMap<u64, Vec<Label>>,
+    /// The rest, which wait for the archives. Each is with a height after which no block names it.
+    overdue: VecDeque<(Label, u64)>,
+    /// Those that no archive needs, and that are deleted as soon as the ledger has done with them.
+    lapsed: Vec<Label>,
     /// The files of those that have been filed again.
     superseded: Vec<Label>,
 }
@@ -26,8 +41,7 @@ impl KeptProofs {
         }
         self.by_slot.entry(label.number).or_default().push(label);
         if let Some(earlier) = self.labels.insert(label.digest, label) {
-            self.by_slot.entry(earlier.number).or_default().retain(|other| *other != earlier);
-            self.by_slot.retain(|_, labels| !labels.is_empty());
+            self.unlist(earlier);
             self.superseded.push(earlier);
         }
     }
@@ -47,23 +61,55 @@ impl KeptProofs {
             .copied()
     }
 
-    /// Takes out all but those that are `live`, and those of the last `keep_slots` slots that have any. So an outage, in
-    /// which slots go by and no proof is made, ages none of them.
-    pub fn expire(&mut self, keep_slots: u64, live: impl Fn(&Label) -> bool) -> Vec<Label> {
-        let (old, mut expired) = ((self.by_slot.len() as u64).saturating_sub(keep_slots) as usize, Vec::new());
-        for labels in self.by_slot.values_mut().take(old) {
-            expired.extend(labels.extract_if(.., |label| !live(label)));
+    /// Takes note of the sheets of the slots that a header refuses, on which no result can stand. Sheets are made whether or
+    /// not anybody trades, so their proofs would fill the disk that the refusals are to spare.
+    pub fn note_lapsed(&mut self, ledger: &Ledger, header: &Header) {
+        for (slots, verdict) in header.bulletins.iter().filter_map(Bulletin::verdicts) {
+            if matches!(verdict, Verdict::Refused(_)) {
+                let sheets = ledger.stock().filter(|item| item.sheet_of.is_some_and(|slot| slots.contains(&slot)));
+                let makings = sheets.flat_map(|sheet| &sheet.makings);
+                self.lapsed.extend(makings.filter_map(|making| self.labels.get(&making.proof)));
+            }
         }
-        for label in &expired {
-            if self.get(&label.digest) == Some(label) {
+    }
+
+    /// Takes out the proofs whose files are to be deleted.
+    pub fn prune(&mut self, cx: &Context, keep_slots: u64, live: impl Fn(&Label) -> bool) -> Vec<Label> {
+        let expired = self.expire(keep_slots, &live);
+        self.overdue.extend(expired.into_iter().map(|label| (label, cx.ledger.height())));
+        let mut dead = Vec::from_iter(self.lapsed.extract_if(.., |label| !live(label)));
+        for (label, named_by) in Vec::from_iter(self.overdue.drain(..self.overdue.len().min(OVERDUE_AT_ONCE))) {
+            if cx.own.config.no_archive || self.archived.has_proof(cx.seat, Slot(label.number), named_by) {
+                dead.push(label);
+            } else {
+                self.overdue.push_back((label, named_by));
+            }
+        }
+        for &label in &dead {
+            self.unlist(label);
+            if self.get(&label.digest) == Some(&label) {
                 self.labels.remove(&label.digest);
             }
-            if self.by_slot.get(&label.number).is_some_and(Vec::is_empty) {
-                self.by_slot.remove(&label.number);
-            }
         }
-        expired.append(&mut self.superseded);
+        dead.append(&mut self.superseded);
+        dead
+    }
+
+    /// Ends the time of all but those that are `live`, and those of the last `keep_slots` slots that have any. So an outage,
+    /// in which slots go by and no proof is made, ages none of them.
+    fn expire(&mut self, keep_slots: u64, live: impl Fn(&Label) -> bool) -> Vec<Label> {
+        let old = (self.by_slot.len() as u64).saturating_sub(keep_slots) as usize;
+        let expired = Vec::from_iter(self.by_slot.values().take(old).flatten().filter(|label| !live(label)).copied());
+        expired.iter().for_each(|&label| self.unlist(label));
         expired
+    }
+
+    fn unlist(&mut self, label: Label) {
+        let labels = self.by_slot.entry(label.number).or_default();
+        labels.retain(|other| *other != label);
+        if labels.is_empty() {
+            self.by_slot.remove(&label.number);
+        }
     }
 }
 
@@ -79,7 +125,7 @@ mod tests {
         [1, 2, 3, 4, 90_000].into_iter().for_each(|slot| kept.insert(label(slot)));
         assert_eq!(kept.expire(3, |it| it.number == 1), [label(2)]);
         assert_eq!(kept.expire(3, |_| false), [label(1)]);
-        assert!(kept.get(&label(3).digest).is_some() && kept.get(&label(2).digest).is_none());
+        assert_eq!(kept.expire(3, |_| false), []);
     }
 
     #[test]
@@ -88,7 +134,7 @@ mod tests {
         for found in [[early, late], [late, early]] {
             let mut kept = KeptProofs::default();
             found.into_iter().for_each(|label| kept.insert(label));
-            assert_eq!((kept.expire(3, |_| true), kept.get(&late.digest)), (vec![early], Some(&late)));
+            assert_eq!((&kept.superseded, kept.get(&late.digest)), (&vec![early], Some(&late)));
         }
     }
 }

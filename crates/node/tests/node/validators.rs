@@ -18,8 +18,10 @@ struct Running {
 
 impl Running {
     fn start(stage: &Stage, id: u8, disk: MemoryDisk) -> Self {
-        let (key, config) =
-            (stage.keyring.validator(id.into()).identity, Config { keep_slots: 0, ..Config::default() });
+        let (key, config) = (
+            stage.keyring.validator(id.into()).identity,
+            Config { keep_slots: 0, no_archive: true, ..Config::default() },
+        );
         let core = Validator::new(stage.venue.clone(), key, Arc::new(disk), config).unwrap();
         let mut running = Self { core, archive: None };
         running.give(stage.now, Event::Start);

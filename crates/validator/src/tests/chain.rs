@@ -17,7 +17,10 @@ const GUEST: Peer = Peer::Guest(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn bench(keep_slots: Option<u64>) -> Bench {
-    Bench::new(&Stage::new(|_| {}), Config { keep_slots: keep_slots.unwrap_or(u64::MAX), ..Config::default() })
+    Bench::new(
+        &Stage::new(|_| {}),
+        Config { keep_slots: keep_slots.unwrap_or(u64::MAX), no_archive: true, ..Config::default() },
+    )
 }
 
 fn references(bench: &Bench, key: &SigningKey, price: u32) -> Transaction {
@@ -617,7 +620,8 @@ fn a_full_disk_stops_one_validator_with_a_clear_reason() {
 #[test]
 fn history_is_kept_by_checkpoints_within_a_bound_and_a_guest_is_offered_the_oldest() {
     let oldest = |keep_slots, keep_bytes| {
-        let mut bench = Bench::new(&Stage::new(|_| {}), Config { keep_slots, keep_bytes, ..Config::default() });
+        let mut bench =
+            Bench::new(&Stage::new(|_| {}), Config { keep_slots, keep_bytes, no_archive: true, ..Config::default() });
         bench.run_until(|bench| bench.chain.len() > 4 * 2048 + 20);
         follow(&mut bench, GUEST, 0, 1);
         bench.run(SECOND);

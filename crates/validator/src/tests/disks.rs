@@ -9,7 +9,7 @@ use crate::Config;
 
 /// The bytes on the disk of a validator that has had the stage's blocks, and keeps those of 30 slots.
 fn weigh(stage: &Stage) -> usize {
-    let bench = Bench::new(stage, Config { keep_slots: 30, ..Config::default() });
+    let bench = Bench::new(stage, Config { keep_slots: 30, no_archive: true, ..Config::default() });
     let disk = &bench.seats[0].disk;
     disk.list("").unwrap().iter().map(|name| disk.read(name).unwrap().unwrap().len()).sum()
 }

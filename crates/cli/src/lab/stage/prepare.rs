@@ -166,6 +166,7 @@ pub fn prepare(
                 monitor: machine.port(member).map(|port| format!("127.0.0.1:{}", port + 2)),
                 threads: staging.threads,
                 archives: staging.archive.iter().cloned().collect(),
+                no_archive: staging.archive.is_none() && matches!(member.role, Role::Node | Role::Validator),
                 keep_minutes: Some(if member.role == Role::Node { PROOF_MINUTES } else { BLOCK_MINUTES }),
                 guests: (member.role == Role::Relay).then_some(workload.traders.len() + workload.makers.len() + 2_000),
                 ..Config::default()

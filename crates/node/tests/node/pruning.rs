@@ -1,0 +1,93 @@
+//! Which proofs a node deletes, and what it does when servers have no room for the rest.
+
+use std::time::Duration;
+
+use qm_ledger::testing::Stage;
+use qm_market::Slot;
+use qm_node::Note;
+use qm_primitives::{NODES, NodeSet, Time, encode};
+use qm_protocol::*;
+
+use crate::bench::{Bench, seat};
+use crate::packets::{forward, tagged};
+
+fn file_proof(disk: &MemoryDisk, slot: u64, proof: &[u8]) {
+    disk.write(&format!("proof-{slot:012}-{}", proof_digest(proof)), proof).unwrap();
+}
+
+fn proofs(bench: &Bench) -> usize {
+    bench.disk.list("proof-").unwrap().len()
+}
+
+fn tell(bench: &mut Bench, holdings: &[&Holdings], room: Room) {
+    let holdings = holdings.iter().copied().cloned().collect();
+    bench.give(Event::Note(Note::Archived(Archived { holdings, room })));
+}
+
+fn validators(count: u8) -> Vec<Peer> {
+    (0..count).map(|id| Peer::Validator(ValidatorId(id))).collect()
+}
+
+#[test]
+fn old_proofs_are_deleted_only_once_every_archive_has_them_or_one_does_and_room_is_tight() {
+    let (stage, disk) = (Stage::opened(), MemoryDisk::default());
+    let kept = 3600 + 2 * stage.venue.genesis.terms.working_slots() as usize;
+    (0..kept as u64 + 100).for_each(|slot| file_proof(&disk, slot, slot.to_string().as_bytes()));
+    let mut bench = Bench::on(stage, disk);
+    bench.stage.senders = 0;
+    let through = |height| Holdings { proofs: [Watermark { height, time: Time(0) }; NODES], ..Holdings::default() };
+    let (behind, whole) = (through(1), through(1 << 20));
+    let holed = Holdings { holes: vec![Hole { heights: 1..2, slots: Slot(0)..Slot(30) }], ..whole.clone() };
+    for (holdings, room, overdue) in [
+        (&[][..], Room::Ample, 100),
+        (&[&behind], Room::Tight, 100),
+        (&[&behind, &whole], Room::Ample, 100),
+        (&[&holed, &whole], Room::Ample, 30),
+        (&[&behind, &whole], Room::Tight, 0),
+    ] {
+        tell(&mut bench, holdings, room);
+        bench.run(2000);
+        assert_eq!(proofs(&bench), kept + overdue, "with {room:?} room, and {holdings:?}");
+    }
+}
+
+#[test]
+fn no_packet_is_taken_while_more_nodes_or_validators_than_can_be_corrupt_have_no_room() {
+    let others = |count| Vec::from_iter((NodeSet::ALL - seat().into()).iter().take(count).map(Peer::Node));
+    for (own, short, is_refusing) in [
+        (Room::Ample, [others(2), validators(1)].concat(), false),
+        (Room::Short, others(1), false),
+        (Room::Short, others(2), true),
+        (Room::Ample, others(3), true),
+        (Room::Ample, validators(2), true),
+    ] {
+        let mut bench = Bench::idle();
+        bench.run(1000);
+        tell(&mut bench, &[], own);
+        short.iter().for_each(|&peer| bench.give(Event::Message(peer, Message::NoRoom)));
+        let mut takes_a_packet = |slot| {
+            bench.run_to(bench.close(slot) - Duration::from_millis(300));
+            let packet = tagged(&bench, slot, 0, [1, 2, 3]);
+            forward(&mut bench, slot, vec![packet]);
+            bench.run(1000);
+            bench.receipt(Slot(slot)).unwrap().table.packets().count() == 1
+        };
+        assert_eq!([takes_a_packet(3), takes_a_packet(20)], [!is_refusing, true], "{own:?}, {short:?}");
+        bench.assert_clean_record();
+    }
+}
+
+#[test]
+fn the_proofs_of_refused_slots_sheets_do_not_pile_up_while_there_is_no_room() {
+    let (mut stage, disk) = (Stage::opened(), MemoryDisk::default());
+    stage.senders = 0;
+    let sheets = stage.ledger.stock().filter(|item| item.sheet_of.is_some_and(|slot| (2..5).contains(&slot.0)));
+    sheets.for_each(|sheet| file_proof(&disk, 0, &encode(&sheet.id)));
+    file_proof(&disk, 0, b"of a result");
+    let mut bench = Bench::on(stage, disk);
+    bench.run(500);
+    assert_eq!(proofs(&bench), 4);
+    validators(2).into_iter().for_each(|peer| bench.give(Event::Message(peer, Message::NoRoom)));
+    bench.run_to(bench.close(7));
+    assert_eq!(proofs(&bench), 1);
+}
