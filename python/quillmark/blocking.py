@@ -61,11 +61,10 @@ class Events:
         return self
 
     def __exit__(self, *_: object) -> None:
-        if self._next is None or not self._next.cancel():
-            run(self._inner.__aexit__())
-        else:
-            # A read that is cancelled closes its own connection.
+        if self._next:
+            self._next.cancel()
             self._next = None
+        run(self._inner.__aexit__())
 
     def __iter__(self) -> Self:
         return self

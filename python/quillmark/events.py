@@ -22,7 +22,7 @@ class AsyncEvents:
 
     def __init__(self, memory: Memory) -> None:
         self._memory = memory
-        self._earlier_halts = 0
+        self._read: asyncio.Task[Event] | None = None
         self._connection: AsyncGenerator[Event | None, None] | None = None
 
     async def __aenter__(self) -> Self:
@@ -30,6 +30,10 @@ class AsyncEvents:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        if read := self._read:
+            self._read = None
+            read.cancel()
+            await asyncio.gather(read, return_exceptions=True)
         if self._connection:
             await self._connection.aclose()
 
@@ -37,6 +41,15 @@ class AsyncEvents:
         return self
 
     async def __anext__(self) -> Event:
+        # A read that its caller gives up goes on, and the next call gets its event.
+        read = self._read = self._read or asyncio.create_task(self._next())
+        await asyncio.wait([read])
+        if self._read is not read:
+            raise RuntimeError("the events were closed, or read by another task, during this read")
+        self._read = None
+        return read.result()
+
+    async def _next(self) -> Event:
         has_warned = False
         while True:
             try:
@@ -51,7 +64,7 @@ class AsyncEvents:
                 await asyncio.sleep(PAUSE_SECONDS)
 
     async def _step(self) -> Event | None:
-        """A connection that has ended for any reason, a cancelled read too, is followed by another."""
+        """A connection that has ended for any reason is followed by another."""
         if self._connection and (event := await anext(self._connection, None)):
             return event
         self._connection = self._connect()
@@ -62,9 +75,7 @@ class AsyncEvents:
         memory, link = self._memory, self._memory.link
         async with link.stream() as messages:
             balances, status = await link.get("balances"), await link.get("status")
-            halts = status["earlier_halts"]
-            missed = await memory.catch_up(status["halted"] is not None or halts != self._earlier_halts)
-            self._earlier_halts = halts
+            missed = await memory.catch_up(status)
             yield None
             for event in [*memory.hear("status", status), *missed, *memory.hear("balances", balances)]:
                 yield event

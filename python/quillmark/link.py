@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import aiohttp
+from yarl import URL
 
 from .errors import InDoubt, QuillmarkError, Refused, Unreachable
 
@@ -59,10 +60,12 @@ class Link:
         url, headers = found = self._find()
         params = {name: value for name, value in query.items() if value is not None}
         try:
+            # As it stands: an id such as ".." must not be taken for a step in the path.
+            target = URL(f"{URL(url)}/v1/{path}", encoded=True)
             # A session heeds no proxy in the environment, which must not see orders.
             async with (
                 aiohttp.ClientSession(headers=headers, timeout=TIMEOUT) as session,
-                session.request(method, f"{url}/v1/{path}", json=body, params=params, allow_redirects=False) as reply,
+                session.request(method, target, json=body, params=params, allow_redirects=False) as reply,
             ):
                 answer = await reply.json()
             if self._find() != found:

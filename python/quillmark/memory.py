@@ -1,7 +1,8 @@
 """What a subscriber has been told, so that a new connection can tell it the rest and nothing twice.
 
-A restored backup gives out numbers and revisions again, and finds lost orders under other ids. So a fill is known by its
-slot, which no restore changes.
+A restored backup gives out ids, numbers and revisions again, and finds lost orders under other ids. So a fill is known by
+its slot alone, which no restore changes. It is news if it is untold, and is either later than the slot that was settled
+when the subscription began, or of an order that was working then. Numbers serve only for paging.
 """
 
 from abc import ABC, abstractmethod
@@ -28,13 +29,24 @@ class Memory(ABC):
 
     def __init__(self, link: Link) -> None:
         self.link = link
-        self.is_new = True
+        self._is_new = True
+        self._began = 0
+        self._earlier_halts = 0
         self._states: dict[str, Event] = {}
-        self._oldest: Row = {"number": 0, "slot": 0}
+
+    async def catch_up(self, status: Row) -> list[Event]:
+        """What is new in the records. Call it once a stream is open. If it fails, nothing counts as told."""
+        if self._is_new:
+            if status["settled"] is None:
+                raise Refused("not_ready", "the daemon has heard of no slot yet, so it cannot tell old fills from new")
+            self._began = status["settled"]
+        events = await self._read(status["halted"] is not None or status["earlier_halts"] != self._earlier_halts, status)
+        self._is_new, self._earlier_halts = False, status["earlier_halts"]
+        return events
 
     @abstractmethod
-    async def catch_up(self, is_halted: bool) -> list[Event]:
-        """What is new in the records. Call it once a stream is open. If it fails, nothing counts as told."""
+    async def _read(self, may_be_void: bool, status: Row) -> list[Event]:
+        """With `may_be_void`, a halt of the venue may have undone a fill of any age."""
 
     def hear(self, kind: str, row: Row) -> Iterator[Event]:
         """What is new in a message."""
@@ -42,19 +54,19 @@ class Memory(ABC):
             self._states[kind] = state
             yield state
 
-    def is_forgotten(self, row: Row) -> bool:
-        """Whether it is from before the page of history that the subscription began with."""
-        return bool(row["number"] < self._oldest["number"] and row["slot"] <= self._oldest["slot"])
-
-    async def read_back(self, path: str, is_enough: Callable[[Row], bool]) -> list[Row]:
-        """The history from a page with such a row on, oldest first."""
-        rows = page = await self.link.get(path, count=PAGE)
-        if self.is_new and len(page) == PAGE:
-            self._oldest = page[-1]
-        while len(page) == PAGE and not self.is_new and not any(map(is_enough, page)):
+    async def _read_back(self, path: str, is_enough: Callable[[list[Row]], bool]) -> list[Row]:
+        """The history from such a page on, oldest first."""
+        page: list[Row] = await self.link.get(path, count=PAGE)
+        rows = list(page)
+        while len(page) == PAGE and not self._is_new and not is_enough(page):
             page = await self.link.get(path, count=PAGE, before=page[-1]["number"])
-            rows = rows + page
-        return list(reversed(rows))
+            rows += page
+        return rows[::-1]
+
+
+def identity(order: Row) -> tuple[str, int]:
+    """An id that a backup lacks can be taken again, for another order."""
+    return order["id"], order["taken_ms"]
 
 
 def progress(order: Row) -> tuple[int, int]:
@@ -66,22 +78,25 @@ def progress(order: Row) -> tuple[int, int]:
 class TradersMemory(Memory):
     def __init__(self, link: Link) -> None:
         super().__init__(link)
-        self._progress: dict[str, tuple[int, int]] = {}
-        self._ids: dict[int, str] = {}
+        self._progress: dict[tuple[str, int], tuple[int, int]] = {}
+        self._awaited: set[tuple[str, int]] = set()
+        self._numbered: dict[int, tuple[str, int]] = {}
         self._undone: set[int] = set()
         self._fills: dict[int, Execution] = {}
         self._parents: dict[str, Parent] = {}
+        # Of parents, and only on this connection.
+        self._revisions: dict[str, int] = {}
 
-    async def catch_up(self, is_halted: bool) -> list[Event]:
-        def is_enough(row: Row) -> bool:
-            number = row["number"]
-            return not is_halted and self._ids.get(number) == row["id"] and number <= min(self._undone, default=number)
+    async def _read(self, may_be_void: bool, status: Row) -> list[Event]:
+        def is_enough(page: list[Row]) -> bool:
+            known = [row["number"] for row in page if self._numbered.get(row["number"]) == identity(row)]
+            return not may_be_void and bool(known) and all(known[-1] <= number for number in self._undone)
 
         working = await self.link.get("working")
-        orders = {row["id"]: row for row in working[::-1] + await self.read_back("orders", is_enough)}
+        orders = {row["id"]: row for row in working[::-1] + await self._read_back("orders", is_enough)}
         parents = {row["id"]: row for row in await self.link.get("parents")}
         changed = {id for id, parent in self._parents.items() if parent.working}
-        if not self.is_new:
+        if not self._is_new:
             changed |= {row["parent"] for row in orders.values() if row["parent"] and self._is_news(row)}
         for id in sorted(changed - parents.keys()):
             try:
@@ -93,12 +108,15 @@ class TradersMemory(Memory):
 
         events: list[Event] = []
         self._undone.clear()
-        self._progress.update({row["id"]: (0, 0) for row in working if row["id"] not in self._progress and self.is_new})
+        self._revisions.clear()
+        if self._is_new:
+            self._awaited = set(map(identity, working))
         for row in sorted(orders.values(), key=lambda row: (row["slot"], row["number"])):
-            is_past = self.is_new and row["id"] not in self._progress
             news = list(self.hear("order", row))
-            events += [] if is_past else news
-        self.is_new = False
+            if self._is_new and self._is_past(row):
+                self._progress[identity(row)] = progress(row)
+            else:
+                events += news
         return events + [event for row in parents.values() for event in self.hear("parent", row)]
 
     def hear(self, kind: str, row: Row) -> Iterator[Event]:
@@ -109,27 +127,34 @@ class TradersMemory(Memory):
         else:
             yield from super().hear(kind, row)
 
+    def _is_past(self, row: Row) -> bool:
+        return row["slot"] <= self._began and identity(row) not in self._awaited
+
     def _is_news(self, row: Row) -> bool:
-        told = self._progress.get(row["id"])
-        return progress(row) > told if told else row["state"] == "void" or not self.is_forgotten(row)
+        told = self._progress.get(identity(row))
+        return progress(row) > told if told else row["state"] == "void" or not self._is_past(row)
 
     def _hear_order(self, row: Row) -> Iterator[Event]:
-        self._ids[row["number"]] = row["id"]
+        self._numbered[row["number"]] = identity(row)
         (self._undone.discard if row["done"] else self._undone.add)(row["number"])
-        if not self._is_news(row):
-            return
-        self._progress[row["id"]] = progress(row)
-        order = Order.model_validate(row)
-        yield order
-        told, void = self._fills.get(order.slot), order.state == "void"
-        if order.price is not None and (told is None or void > told.void):
-            terms = {"id": (told or order).id, "lots": order.size, "void": void}
-            self._fills[order.slot] = Execution.model_validate(row | terms)
-            yield self._fills[order.slot]
+        if self._is_news(row):
+            self._progress[identity(row)] = progress(row)
+            yield Order.model_validate(row)
+        if row["price"] is not None:
+            yield from self._hear_fill(row)
+
+    def _hear_fill(self, row: Row) -> Iterator[Event]:
+        told, void = self._fills.get(row["slot"]), row["state"] == "void"
+        if void > told.void if told else void or not self._is_past(row):
+            terms = {"id": told.id if told else row["id"], "lots": row["size"], "void": void}
+            self._fills[row["slot"]] = Execution.model_validate(row | terms)
+            yield self._fills[row["slot"]]
 
     def _hear_parent(self, parent: Parent) -> Iterator[Event]:
-        told = self._parents.get(parent.id)
-        if told is None or told.working and (not parent.working or parent.revision > told.revision):
+        if parent.revision < self._revisions.get(parent.id, 0):
+            return
+        self._revisions[parent.id] = parent.revision
+        if parent != self._parents.get(parent.id):
             self._parents[parent.id] = parent
             yield parent
 
@@ -147,27 +172,33 @@ class MakersMemory(Memory):
         self._recorded: Counter[Hashable] = Counter()
         self._told: Counter[Hashable] = Counter()
 
-    async def catch_up(self, is_halted: bool) -> list[Event]:
+    async def _read(self, may_be_void: bool, status: Row) -> list[Event]:
+        # An untold fill can lie below a known one only in the place of an old fill, which is then missing or has moved.
+        is_reordered = status["missing_slots"] > 0
+
+        def is_enough(page: list[Row]) -> bool:
+            nonlocal is_reordered
+            others = [row for row in page if self._records.get(row["number"]) != terms(row)]
+            is_reordered |= any(
+                row["number"] >= lowest and (row["slot"] <= self._began or terms(row) in self._told) for row in others
+            )
+            return not may_be_void and not is_reordered and len(others) < len(page)
+
+        lowest = min(self._records, default=0)
         rules = await self.link.get("rules")
-        rows = await self.read_back("fills", lambda it: not is_halted and self._records.get(it["number"]) == terms(it))
+        rows = await self._read_back("fills", is_enough)
         first = rows[0]["number"] if rows else 0
         self._records = {number: kind for number, kind in self._records.items() if number < first}
         self._recorded = Counter(self._records.values())
-        fills = [event for row in rows for event in self.hear("fill", row) if not self.is_new]
-        self.is_new = False
+        fills = [event for row in rows for event in self.hear("fill", row) if not self._is_new]
         return [*fills, *self.hear("rules", rules)]
 
     def hear(self, kind: str, row: Row) -> Iterator[Event]:
         if kind != "fill":
             yield from super().hear(kind, row)
-        elif self._is_unrecorded(row):
+        elif self._records.get(row["number"]) != terms(row) and (row["void"] or row["number"] not in self._records):
             own = self._records[row["number"]] = terms(row)
             self._recorded[own] += 1
-            if self._recorded[own] > self._told[own]:
+            if self._recorded[own] > self._told[own] and (row["void"] or row["slot"] > self._began):
                 self._told[own] += 1
                 yield Fill.model_validate(row)
-
-    def _is_unrecorded(self, row: Row) -> bool:
-        if row["void"]:
-            return self._records.get(row["number"]) != terms(row)
-        return row["number"] not in self._records and not self.is_forgotten(row)

@@ -43,16 +43,18 @@ class Daemon:
         self.status = dict.fromkeys(Status.model_fields) | {"venue": "", "account": "", "ready": True, "settled": 7}
         self.status |= {"relays": 1, "slot_ms": 1, "missing_slots": 0, "restrictions": [], "symbols": [], "decimals": 2}
         self.status["earlier_halts"] = 0
+        self.paths = []
 
     async def handle(self, request):
         path = request.match_info["path"]
+        self.paths.append(path)
         if path == "stream":
             self.sockets.append(socket := web.WebSocketResponse())
             await socket.prepare(request)
             await socket.receive()
             return socket
         if request.method == "POST":
-            self.posted.append(await request.json())
+            self.posted.append(await request.json() if request.can_read_body else None)
             answer = self.answers.pop(0)
             if answer is None:
                 request.transport.close()
@@ -152,6 +154,7 @@ def test_a_price_that_is_no_number_is_not_sent_as_none():
 @scripted
 async def test_a_cut_loses_no_fill_however_many_pages_it_lasts(daemon, folder):
     daemon.records = [order(1, "queued"), *map(order, range(2, 1500))]
+    daemon.status["settled"] = 1499
     async with AsyncTrader(folder).events() as events:
         assert booked(await daemon.tell(events, order(1500))) == [(1500, False)]
         told = await daemon.tell(events, records=[order(1, slot=4000), *map(order, range(2, 4000))])
@@ -161,6 +164,7 @@ async def test_a_cut_loses_no_fill_however_many_pages_it_lasts(daemon, folder):
 
 @scripted
 async def test_a_fill_that_a_backup_finds_again_is_booked_once_and_undone_once(daemon, folder):
+    daemon.status["settled"] = 0
     async with AsyncTrader(folder).events() as events:
         assert len(booked(await daemon.tell(events, order(1, done=False), order(1), order(2, slot=5)))) == 2
         assert await daemon.tell(events, records=[order(1, "unknown", revision=9)]) == []
@@ -173,7 +177,7 @@ async def test_a_fill_that_a_backup_finds_again_is_booked_once_and_undone_once(d
 
 @scripted
 async def test_a_makers_fills_are_told_once_though_a_backup_numbers_them_anew(daemon, folder):
-    daemon.records = [fill(1, 1)]
+    daemon.records, daemon.status["settled"] = [fill(1, 1)], 1
     async with AsyncMaker(folder).events() as events:
         assert booked(await daemon.tell(events, fill(2, 5), fill(3, 5), fill(4, 6))) == [(5, False)] * 2 + [(6, False)]
         assert booked(await daemon.tell(events, records=[fill(1, 1), fill(2, 6), fill(3, 7)])) == [(7, False)]
@@ -186,7 +190,7 @@ async def test_an_old_fill_is_undone_at_a_successor_though_the_halt_was_never_se
         (AsyncTrader, order, order(1, "void")),
         (AsyncMaker, lambda n: fill(n, n), fill(1, 1, True)),
     ]:
-        daemon.records = []
+        daemon.records, daemon.status["settled"] = [], 0
         async with client(folder).events() as events:
             assert len(booked(await daemon.tell(events, records=list(map(kept, range(1, 1100)))))) == 1099
             daemon.status["earlier_halts"] += 1
@@ -195,11 +199,49 @@ async def test_an_old_fill_is_undone_at_a_successor_though_the_halt_was_never_se
 
 @scripted
 async def test_a_read_that_times_out_does_not_end_the_events(daemon, folder):
+    daemon.status["settled"] = 0
     async with AsyncTrader(folder).events() as events:
         await daemon.tell(events)
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(anext(events), 0.01)
         assert booked(await daemon.tell(events, records=[order(1)])) == [(1, False)]
+
+
+@scripted
+async def test_reads_that_keep_timing_out_get_every_fill_on_one_connection(daemon, folder):
+    async with AsyncTrader(folder).events() as events:
+        await daemon.tell(events)
+        for _ in range(50):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(events), 0.002)
+        assert len(daemon.sockets) == 1 and not daemon.sockets[0].closed
+        assert booked(await daemon.tell(events, order(8))) == [(8, False)]
+
+
+@scripted
+async def test_a_fill_from_before_the_subscription_is_not_given_after_a_cut(daemon, folder):
+    cancelled = [order(number, "unfilled", slot=3, done=True) for number in range(3, 1100)]
+    daemon.records = [order(1, "queued"), order(2, slot=5), *cancelled]
+    async with AsyncTrader(folder).events() as events:
+        await daemon.tell(events)
+        assert booked(await daemon.tell(events, records=[*daemon.records, order(1100)])) == [(1100, False)]
+
+
+@scripted
+async def test_an_id_that_had_ended_unfilled_fills_after_a_restore(daemon, folder):
+    async with AsyncTrader(folder).events() as events:
+        await daemon.tell(events, order(8, "unfilled", done=True))
+        await daemon.tell(events, records=[])
+        told = await daemon.tell(events, order(8, "queued", slot=20, taken_ms=2), order(8, slot=20, taken_ms=2))
+        assert booked(told) == [(20, False)] and [it.state for it in told[:2]] == ["queued", "filled"]
+
+
+@scripted
+async def test_an_id_of_dots_cancels_no_other_order(daemon, folder):
+    daemon.answers = ["not_found"]
+    with pytest.raises(Refused):
+        await AsyncTrader(folder).cancel("..")
+    assert daemon.paths == ["orders/../cancel"]
 
 
 @scripted
