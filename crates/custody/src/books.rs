@@ -10,6 +10,7 @@
 //! | `accepted` | anything is paid beside a deposit that has no `signed` | a person answers for that deposit |
 //! | `pay` | a command says to pay | a repeat knows that it was said here |
 //! | `gave_up` | a command that has sent a payment ends without saying to pay | that one counts for nothing, whenever the ledger takes it |
+//! | `paid_elsewhere`, `retracted_elsewhere` | a payment or a retraction is sent after other books' | the doubt outlasts the ledger's record of theirs |
 //! | `succeeded` | the folder gets its successor's genesis file | no command of the old venue writes in them again |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +39,8 @@ pub struct Books {
     paid: BTreeSet<u64>,
     /// Payments, each by its withdrawal's number and its own reference.
     given_up: BTreeSet<(u64, u64)>,
+    paid_elsewhere: BTreeSet<u64>,
+    retracted_elsewhere: BTreeSet<u64>,
     unwritten: Vec<Entry>,
 }
 
@@ -54,6 +57,8 @@ enum Entry {
         number: u64,
         reference: u64,
     },
+    PaidElsewhere(u64),
+    RetractedElsewhere(u64),
     /// From here on they are this venue's. Its predecessor may have been halted.
     Succeeded {
         venue: String,
@@ -128,11 +133,20 @@ impl Books {
 
     /// Makes a stopped venue's books its successor's, unless they know of more than its estate has.
     pub fn succeed(&mut self, estate: &Estate, successor: Digest) -> Result<(), BooksError> {
-        // Format 1 could say to pay while its ledger was stalled, so that no ledger has the payment.
-        let (end, is_paid) = (&estate.end, |number| estate.format > 1 && self.has_paid(number));
+        // Format 1 could say to pay while its ledger was stalled, so that no ledger has the payment. And a retracted
+        // payment is one that the estate has seen.
+        let was_posted = |number| {
+            estate
+                .since_format_1
+                .payments
+                .iter()
+                .any(|payment| payment.sequence == number && !self.has_given_up(payment))
+        };
+        let is_lacking = |number| estate.format > 1 && self.has_paid(number) && !was_posted(number);
+        let end = &estate.end;
         if self.last_slot() >= Some(end.next_verdict)
             || self.next_instruction() > end.next_instruction
-            || estate.money.unpaid.iter().copied().any(is_paid)
+            || estate.money.unpaid.iter().copied().any(is_lacking)
         {
             return Err(BooksError::OldEstate);
         }
@@ -165,6 +179,8 @@ impl Books {
             Entry::Accepted(acceptance) => self.accepted.push(acceptance),
             Entry::Pay(number) => _ = self.paid.insert(number),
             Entry::GaveUp { number, reference } => _ = self.given_up.insert((number, reference)),
+            Entry::PaidElsewhere(number) => _ = self.paid_elsewhere.insert(number),
+            Entry::RetractedElsewhere(number) => _ = self.retracted_elsewhere.insert(number),
         }
     }
 
@@ -191,6 +207,16 @@ impl Books {
     /// Once it is sure that the command which sent this payment will not say to pay. That stays true in any backup.
     pub fn note_given_up(&mut self, payment: Payment) {
         self.add(Entry::GaveUp { number: payment.sequence, reference: payment.reference });
+    }
+
+    /// Keeps what the ledger shows of other books' payments of a withdrawal.
+    pub(crate) fn note_others_payments(&mut self, ledger: &Ledger, number: u64) {
+        if self.is_paid_elsewhere(ledger, number) && !self.paid_elsewhere.contains(&number) {
+            self.add(Entry::PaidElsewhere(number));
+        }
+        if self.is_retracted_elsewhere(ledger, number) && !self.retracted_elsewhere.contains(&number) {
+            self.add(Entry::RetractedElsewhere(number));
+        }
     }
 
     /// Records a person's decision, and gives the instructions that it frees. It refuses one that frees none, or that
@@ -263,9 +289,21 @@ impl Books {
         self.given_up.iter().filter_map(standing)
     }
 
+    /// Whether a payment of this withdrawal stands, or was seen to, that they have neither as made nor as given up.
+    pub fn is_paid_elsewhere(&self, ledger: &Ledger, number: u64) -> bool {
+        let is_posted = number < ledger.next_instruction() && !ledger.is_unpaid(number);
+        let is_given_up = || ledger.payment(number).is_some_and(|payment| self.has_given_up(&payment));
+        !self.has_paid(number) && (self.paid_elsewhere.contains(&number) || is_posted && !is_given_up())
+    }
+
     /// Whether a payment of this withdrawal was retracted that they do not have as given up. It may have been made.
     pub fn is_retracted_elsewhere(&self, ledger: &Ledger, number: u64) -> bool {
-        ledger.retractions().any(|it| it.sequence == number && !self.given_up.contains(&(number, it.reference)))
+        self.retracted_elsewhere.contains(&number)
+            || ledger.retractions().any(|payment| payment.sequence == number && !self.has_given_up(&payment))
+    }
+
+    fn has_given_up(&self, payment: &Payment) -> bool {
+        self.given_up.contains(&(payment.sequence, payment.reference))
     }
 
     /// The acceptance that covers an instruction.

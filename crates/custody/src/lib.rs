@@ -6,10 +6,12 @@
 
 mod books;
 mod fate;
+mod paying;
 mod review;
 mod winding_up;
 
 pub use books::{Acceptance, Books, BooksError, Numbers};
 pub use fate::{Fate, is_void};
+pub use paying::Step;
 pub use review::{Course, Hold, Item, Review, Told};
 pub use winding_up::{Settlement, Sums, WindingUp};

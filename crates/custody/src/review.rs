@@ -18,7 +18,6 @@ pub struct Review<'a> {
     course: Course,
     unaccepted: Numbers,
     last_given_elsewhere: Option<u64>,
-    given_up: Vec<u64>,
 }
 
 /// Whether a ledger is going on.
@@ -72,8 +71,7 @@ impl<'a> Review<'a> {
     /// Goes through every instruction once.
     pub fn new(ledger: &'a Ledger, books: &'a Books, report: &'a Report, course: Course) -> Self {
         let (unaccepted, last_given_elsewhere) = (books.unaccepted(ledger), books.last_given_elsewhere(ledger));
-        let given_up = books.given_up(ledger).map(|payment| payment.sequence).collect();
-        Self { ledger, books, report, course, unaccepted, last_given_elsewhere, given_up }
+        Self { ledger, books, report, course, unaccepted, last_given_elsewhere }
     }
 
     /// Whether money may go out on the balances after this slot's result, or with `None` on what no result has touched.
@@ -102,12 +100,9 @@ impl<'a> Review<'a> {
 
     fn judge(&self, instructed: Instructed, fate: Fate) -> Item {
         let number = instructed.sequence;
-        let is_posted = number < self.ledger.next_instruction()
-            && !self.ledger.is_unpaid(number)
-            && !self.given_up.contains(&number);
         let told = match instructed.transfer.direction {
             Direction::Withdrawal if self.books.has_paid(number) => Told::Here,
-            Direction::Withdrawal if is_posted => Told::Elsewhere,
+            Direction::Withdrawal if self.books.is_paid_elsewhere(self.ledger, number) => Told::Elsewhere,
             _ => Told::Nobody,
         };
         let books_may_be_behind =

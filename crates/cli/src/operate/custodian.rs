@@ -5,8 +5,8 @@
 //! in one folder take turns, and each signs a random reference, so equal deposits are never taken for one.
 //!
 //! It says to pay a withdrawal only if [`Review::may_pay`] allows that, by its own auditor, which keeps its place in
-//! `audit/`. The ledger is told first, and takes that once, so only one command is the first to say it, whichever copy
-//! of the books each has.
+//! `audit/`. The ledger is told first, by [`Books::step_to_pay`], so only one command says it without a doubt,
+//! whichever copy of the books each has.
 
 mod measures;
 
@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_audit::{Report, list_slots};
-use qm_custody::{Acceptance, Books, Course, Fate, Hold, Item, Review, Told};
+use qm_custody::{Acceptance, Books, Course, Fate, Hold, Item, Review, Step, Told};
 use qm_ledger::{Instructed, Ledger, Rejection};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, Time};
@@ -354,36 +354,51 @@ impl Session {
         Ok(self.item(number).filter(|item| item.books_may_be_behind).map(|_| format!("{MAY_BE_BEHIND}.")))
     }
 
-    /// Returns once this withdrawal may be paid and the ledger has a payment of it, and says whether that is this
-    /// command's.
+    /// Returns once this withdrawal may be paid and the ledger has a payment of it that no books discount. It says whether
+    /// that is the first that may have been made.
     async fn post_payment(&mut self, sequence: u64, slot: Slot, report: &Report) -> Result<bool> {
         let may_pay = |it: &Self| it.review(report).may_pay(Some(slot)).map_err(|hold| wording::refusal(&hold));
         let (folder, venue) = (self.folder.0.clone(), self.venue.clone());
-        may_pay(self)?;
-        while self.reader.ledger.is_unpaid(sequence) {
-            let payment = Payment { sequence, reference: rand::random(), is_retraction: false };
-            let posting = Posting { folder: &folder, venue: &venue, payment };
-            self.post(payment, |ledger| !ledger.is_unpaid(sequence)).await?;
-            // One that was given up in a stall may have got there first.
-            self.retract_given_up().await?;
-            // The blocks up to here may have brought a deposit.
+        loop {
             may_pay(self)?;
-            if self.reader.ledger.payment(sequence) == Some(payment) {
-                posting.keep();
-                return Ok(true);
+            let ledger = &self.reader.ledger;
+            let step = self.books.step_to_pay(ledger, sequence);
+            let is_first = !self.books.is_paid_elsewhere(ledger, sequence);
+            if step != Step::Repeat && (!is_first || self.books.is_retracted_elsewhere(ledger, sequence)) {
+                books::write(&folder, &mut self.books).context("pay nothing yet")?;
+            }
+            match step {
+                Step::Repeat => return Ok(false),
+                Step::Retract(payment) => self.retract(payment).await?,
+                Step::Post => {
+                    let payment = Payment { sequence, reference: rand::random(), is_retraction: false };
+                    let posting = Posting { folder: &folder, venue: &venue, payment };
+                    self.post(payment, |ledger| !ledger.is_unpaid(sequence) || is_retracted(ledger, payment)).await?;
+                    // One that was given up in a stall may have got there first.
+                    self.retract_given_up().await?;
+                    // The blocks up to here may have brought a deposit.
+                    may_pay(self)?;
+                    if self.reader.ledger.payment(sequence) == Some(payment) {
+                        posting.keep();
+                        return Ok(is_first);
+                    }
+                }
             }
         }
-        Ok(false)
     }
 
     /// Reads the books again, and takes the payments that they have as given up off a ledger that moves.
     async fn retract_given_up(&mut self) -> Result<()> {
         self.books = books::open(&self.folder.0, &self.venue)?;
         for payment in Vec::from_iter(self.books.given_up(&self.reader.ledger).filter(|_| !self.reader.is_stalled)) {
-            let is_retracted = |ledger: &Ledger| ledger.payment(payment.sequence) != Some(payment);
-            self.post(Payment { is_retraction: true, ..payment }, is_retracted).await?;
+            self.retract(payment).await?;
         }
         Ok(())
+    }
+
+    async fn retract(&mut self, Payment { sequence, reference, .. }: Payment) -> Result<()> {
+        let is_gone = |ledger: &Ledger| ledger.payment(sequence).is_none_or(|standing| standing.reference != reference);
+        self.post(Payment { sequence, reference, is_retraction: true }, is_gone).await
     }
 
     /// Sends a payment, and reads on until it or a rival has had its effect.
@@ -516,6 +531,10 @@ impl Session {
         };
         self.reader.account_of(&keys.identity).with_context(|| format!("{name} has no account: admit it first"))
     }
+}
+
+fn is_retracted(ledger: &Ledger, payment: Payment) -> bool {
+    ledger.retractions().any(|retraction| retraction == Payment { is_retraction: true, ..payment })
 }
 
 /// Whether the latest epoch holds the balances, and if not, how far it has got.

@@ -128,6 +128,29 @@ async fn a_payment_that_the_ledger_takes_after_its_command_gave_up_is_owed_and_t
     assert_eq!(scene.session.item(0).unwrap().told, Told::Elsewhere, "a backup would have it paid twice");
 }
 
+/// A stall, a failover to a copy of the folder, and a return to the first.
+#[tokio::test]
+async fn books_that_gave_a_payment_up_learn_that_a_standby_has_since_said_to_pay() {
+    let mut scene = Scene::new(|_| None);
+    scene.session.books.note_taken(0);
+    books::write(&scene.session.folder.0, &mut scene.session.books).unwrap();
+    let (gate, file) = (scene.gate.clone(), scene.session.folder.0.join("books.jsonl"));
+    let standby = std::fs::read(&file).unwrap();
+    {
+        let _stall = gate.lock().unwrap();
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(std::pin::pin!(scene.book_payment()).poll(&mut context).is_pending());
+    }
+    scene.session.reader.until(|it| (!it.is_unpaid(0)).then_some(()).ok_or(String::new())).await.unwrap();
+    let first = std::fs::read(&file).unwrap();
+
+    for books in [standby, first] {
+        std::fs::write(&file, books).unwrap();
+        let doubt = scene.book_payment().await.unwrap().expect("it says to pay, with no doubt");
+        assert!(doubt.starts_with("You may have been told this before"), "{doubt}");
+    }
+}
+
 #[tokio::test]
 async fn an_unknown_deposit_is_seen_while_a_withdrawal_waits_for_its_auditor() {
     let Scene { session, slot, .. } = &mut Scene::new(|stage| {
