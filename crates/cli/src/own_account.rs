@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
-use qm_gateway::standing::{RELAYS_FILE, write_relays};
+use qm_gateway::standing::{EARLIER_KEY_FILE, RELAYS_FILE, write_earlier_key, write_relays};
 use qm_ledger::Ledger;
 use qm_market::{Account, Slot};
 use qm_net::{make_private_folder, write_privately};
@@ -37,11 +37,14 @@ pub async fn find(folder: &Folder, venue: &Arc<Venue>, key: VerifyingKey) -> Res
         .tenure(&key)
         .filter(|_| reader.account_of(&key).is_some())
         .context("the venue has no account with this folder's key: have the custodian admit its public.json")?;
-    // If that epoch was overtaken, or is forgotten, a later one's first slot serves.
+    // If that epoch was overtaken, or is forgotten, a later one's first slot serves. The daemon asks its archives for the rest.
     let first = ledger.epochs().iter().filter(|it| it.epoch >= epochs.start).find_map(|it| it.first_slot());
     let tenure = first.filter(|_| epochs.start > venue.first_epoch()).map(|first| (epochs.start, first));
     make_private_folder(&folder.data())?;
     write_relays(&folder.data().join(RELAYS_FILE), venue.id, &ledger.posts().relays)?;
+    if let Some((_, first)) = tenure.filter(|&(epoch, _)| ledger.epoch(epoch).is_some()) {
+        write_earlier_key(&folder.data().join(EARLIER_KEY_FILE), venue.id, first)?;
+    }
     tenure.iter().try_for_each(|it| write_privately(&folder.data().join(TENURE), &[&encode(&(owner, it))]))?;
     write_privately(&folder.data().join(ACCOUNT), &[&encode(&(owner, account))])?;
     Ok((account, tenure))

@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use qm_market::{Account, MakerId, Order, OrderError, Outcome, Price, Quote, QuoteError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Announced, ArchiveId, Committee, Floor, Grievance, Halt, RelayId, Slashing, Transaction, Verdict};
+use qm_protocol::{
+    Announced, ArchiveId, Committee, Floor, Grievance, Halt, RelayId, SetBack, Slashing, Transaction, Verdict,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{JournalWork, KeyWork, RecallWork};
@@ -60,6 +62,9 @@ pub enum Command {
     /// Puts a number below 2^30 in a maker's packets from the next on, in place of zero. Only the maker can
     /// [read it back](MakerOutcome::edition), in any life. It is answered only if it is [declined](Report::Declined).
     Edition(MakerId, u32),
+    /// Puts a number below [`COVER_EDITIONS`](crate::COVER_EDITIONS) in the traders' cover from the next packet on, but for
+    /// that which tells of a [`Life`]. Only they can [read it back](Settled::cover_editions). It is not answered.
+    CoverEdition(u16),
     /// Does nothing, and is answered by [`Report::Echo`].
     Echo,
     /// Submits any transaction, such as reference prices or an instruction of the custodian's. It goes at once, so a
@@ -123,6 +128,8 @@ pub enum Report {
     /// may have filled. It keeps asking its archives, and an embedder that stores them as [`Config::gaps`](crate::Config)
     /// has it do so after a restart too.
     Missing(Range<Slot>),
+    /// An archive has shown that the slots before this one were an earlier key's, so the client asks for them no more.
+    EarlierKey(Slot),
     /// Slots from an archive, in place of all other reports on them. They are the next in order, missing or unchecked.
     Recovered(Arc<Recovered>),
     /// The ledger has recorded this slot's proof, and every account's fingerprint in it is its own.
@@ -207,12 +214,17 @@ pub struct Settled {
     pub verdict: Verdict,
     /// The same for every client, and for the ledger.
     pub digest: Digest,
+    /// How far the ledger's time had been set back at the verdict, which dates the slot. An outage's slots have none.
+    pub set_back: Option<SetBack>,
     /// The client's clock when the last thing that it needed came in.
     pub heard: Time,
     /// One for each of its traders, in their order, but for any that [`Trouble::Garbled`] names.
     pub traders: Vec<TraderOutcome>,
     /// One for each of its makers that took part, in their order. None did in a refused slot.
     pub makers: Vec<MakerOutcome>,
+    /// For each packet of its traders that the result holds, and that this life does not remember making, the
+    /// [number](Command::CoverEdition) in it, or zero.
+    pub cover_editions: Vec<u16>,
 }
 
 /// What one answer from an archive came to.

@@ -29,7 +29,7 @@ impl Client {
             self.epochs.install(Arc::new(keys), &mut Vec::new());
         }
         let (keys, mut inbox) = (self.epochs.keys(epoch)?, Inbox::default());
-        inbox.verdict = record.verdict.clone();
+        (inbox.verdict, inbox.set_back) = (record.verdict.clone(), Some(ledger.set_back()));
         inbox.nonces = ledger.nonces(slot).or_else(|| late?.verify(&committee.keys, Purpose::Nonce(tape)).ok());
         inbox.commitments = record.proof.as_ref().map(|proof| proof.commitments);
         let fingerprints = proof.zip(inbox.commitments).and_then(|(proof, it)| qm_proof::fingerprints(proof, &it).ok());

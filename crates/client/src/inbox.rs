@@ -10,7 +10,7 @@ use qm_market::{Account, Slot};
 use qm_mpc::{Purpose, Revealed, Reveals};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Paging, SMALL_CREW, Signed};
 use qm_proof::SlotCommitments;
-use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, Subject, Venue, Verdict};
+use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, SetBack, Subject, Venue, Verdict};
 
 use crate::RelayFault;
 use crate::keys::{Epochs, Wallet};
@@ -83,6 +83,8 @@ pub(crate) fn count_receipts(tables: &[(View, u8)], trader: usize, words: Option
 #[derive(Default)]
 pub(crate) struct Inbox {
     pub verdict: Option<Verdict>,
+    /// That of the verdict's certificate.
+    pub set_back: Option<SetBack>,
     /// The first slot that cannot have been announced before this one was sealed, by the date of its verdict.
     pub first_unannounced: Slot,
     /// The root of its packets, if it was sealed in the block that has its verdict.

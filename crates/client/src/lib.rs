@@ -54,5 +54,6 @@ pub use keys::KeyWork;
 pub use recall::RecallWork;
 pub use tally::Tally;
 pub use timetable::Timetable;
+pub use words::COVER_EDITIONS;
 
 type Out = Vec<qm_protocol::Action<Note>>;

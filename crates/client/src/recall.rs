@@ -235,6 +235,10 @@ impl Client {
                 out.push(report(Report::Recovered(Arc::new(std::mem::take(batch)))));
             }
         };
+        if let Some(last) = answer.iter().rev().find_map(|past| self.of_an_earlier_key(past)) {
+            self.recalling.gaps.remove(&(Slot(0)..last.next()));
+            out.push(report(Report::EarlierKey(last.next())));
+        }
         for past in answer {
             match past {
                 Past::Outage(slots) => {
@@ -283,6 +287,12 @@ impl Client {
         }
     }
 
+    /// Its slot, if it is a result from before the epoch of this client's keys.
+    fn of_an_earlier_key(&self, past: &Past) -> Option<Slot> {
+        let (Past::Slot(slot, inbox, _), Some((first_epoch, _))) = (past, self.config.tenure) else { return None };
+        matches!(inbox.verdict, Some(Verdict::Result { epoch, .. }) if epoch < first_epoch).then_some(*slot)
+    }
+
     /// The slots in which this result shows that none of the accounts took part. A roster is fixed when its slot's stock is
     /// made, which is not always in order of slot. A spare sheet can be of any age.
     fn before_admission(&self, slot: Slot, verdict: &Verdict) -> Range<Slot> {
@@ -315,7 +325,8 @@ impl Checker {
                     Bulletin::Committee(ref committee) => epochs.learn(committee),
                     Bulletin::Skipped(ref slots) => _ = past.insert(slots.start, Past::Outage(slots.clone())),
                     Bulletin::Verdict(slot, ref verdict) if asked.contains(&slot) => {
-                        inboxes.entry(slot).or_default().verdict = Some(verdict.clone());
+                        let inbox = inboxes.entry(slot).or_default();
+                        (inbox.verdict, inbox.set_back) = (Some(verdict.clone()), Some(certificate.header.set_back));
                     }
                     Bulletin::Proved { slot, ref commitments, .. } if asked.contains(&slot) => {
                         inboxes.entry(slot).or_default().commitments = Some(**commitments);

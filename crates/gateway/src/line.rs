@@ -3,6 +3,7 @@
 //! Whoever keeps the account only leaves entries, commands and events here. [`Line::commit`] puts the entries on disk
 //! before it lets the events go, so nothing is ever told that a crash could make the daemon forget.
 
+mod calendar;
 mod days;
 mod hearing;
 mod readiness;
@@ -10,7 +11,6 @@ mod readiness;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use qm_client::{Command, Config, Declined, Gaps, Silence, Tally, Timetable};
@@ -20,12 +20,13 @@ use qm_protocol::{Announced, Halt, Refusal, RelayId, Venue};
 
 use crate::indication::Spreads;
 use crate::maker::Anchor;
-use crate::slot_log::SlotLog;
-use crate::standing::{self, Bar, RELAYS_FILE};
+use crate::slot_log::{self, SlotLog};
+use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
 use crate::store::{Change, Entry, Mark, Store, disk};
 use crate::succession::Earlier;
 use crate::{Event, Holdings, Listing, Status, StoreError};
 
+pub(crate) use calendar::Calendar;
 pub(crate) use days::DAY_US;
 
 pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start, in which an id may have traded. Until one of those \
@@ -35,10 +36,12 @@ pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start,
 pub struct Line {
     pub(crate) listing: Listing,
     pub(crate) store: Store,
-    pub(crate) slot_log: Arc<SlotLog>,
+    slot_log: SlotLog,
     venue: String,
-    /// The slots before this one were its predecessors'.
+    /// The slots before this one may have been its predecessors', or an earlier key's.
     pub(crate) first_slot: Slot,
+    /// Those before this one are known to have been, so no archive is asked for them.
+    pub(crate) readable_from: Slot,
     /// Where the records are.
     pub(crate) folder: PathBuf,
     /// Only a maker has one.
@@ -111,6 +114,8 @@ pub struct Line {
 impl Line {
     pub(crate) fn open(venue: &Venue, account: Account, file: &Path) -> Result<Self, StoreError> {
         let (store, mark) = Store::open(file, crate::succession::owner(account, venue.id))?;
+        slot_log::take_over_file(&file.with_file_name("slots"), &store, &mark)?;
+        let earlier_key = standing::read_earlier_key(&file.with_file_name(EARLIER_KEY_FILE), venue.id);
         let listing = Listing::of(&venue.genesis);
         let status = Status {
             venue: venue.genesis.name.clone(),
@@ -138,8 +143,9 @@ impl Line {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
             venue: venue.id.to_string(),
             first_slot: venue.first_slot(),
+            readable_from: earlier_key.unwrap_or(venue.first_slot()),
             folder: file.with_file_name("."),
-            slot_log: SlotLog::open(&file.with_file_name("slots")).map_err(disk)?.into(),
+            slot_log: SlotLog::default(),
             anchor: None,
             just_proved: BTreeSet::new(),
             bar: Bar::default(),
@@ -193,7 +199,7 @@ impl Line {
     pub(crate) fn lacked(&self) -> Gaps {
         let mut lacked = self.mark.gaps.clone();
         self.mark.unchecked.ranges().iter().for_each(|slots| lacked.insert(slots.clone()));
-        lacked.remove(&(Slot(0)..self.first_slot));
+        lacked.remove(&(Slot(0)..self.readable_from));
         lacked
     }
 
@@ -201,7 +207,15 @@ impl Line {
     pub(crate) fn client_config(&self) -> Config {
         let (resume, gaps) = (self.resume(), self.lacked());
         let new_relays = self.new_relays.1.clone();
-        Config { new_relays, resume, whole_history: true, gaps, send_lead: self.send_lead, ..Config::default() }
+        Config {
+            new_relays,
+            resume,
+            whole_history: true,
+            gaps,
+            tenure_not_before: Some(self.readable_from),
+            send_lead: self.send_lead,
+            ..Config::default()
+        }
     }
 
     pub(crate) fn desk_halt(&self) -> Option<&str> {
@@ -334,7 +348,8 @@ impl Line {
 
     /// Writes what has changed, and then gives what may go to subscribers.
     pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
-        self.mark.first_close_us = self.timetable.map(|it| it.schedule.close(Slot(0)).0).or(self.mark.first_close_us);
+        let slots = std::mem::take(&mut self.slot_log).into_changes(&self.store, |slot| self.awaits(slot))?;
+        self.changes.extend(slots);
         self.mark.balances = self.tally.balances();
         let (new, old) = (&self.mark, &self.stored);
         let can_wait = self.is_in_outage

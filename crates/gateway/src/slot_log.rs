@@ -1,44 +1,56 @@
-//! Every slot's time, references and proof, for the export of trades. It is written alike with orders and without.
+//! What the export of trades needs to know of a slot: its references, and its proof.
 //!
-//! Each slot has a fixed place in a sparse file. Nothing rests on it, so it is never synced, and a write that fails only
-//! leaves empty cells.
+//! It goes into the records with the mark that counts the slot as read, so no crash and no copy has one without the other.
+//! A slot is kept only if it has a fill, or may be needed for a fill's mark-out.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+mod format2;
+
+use std::collections::BTreeMap;
 
 use qm_client::{Checked, Report, Settled};
 use qm_market::{Asset, MAX_ASSETS, Price, Slot};
-use qm_primitives::Time;
+use serde::{Deserialize, Serialize};
 
-use crate::Proof;
+pub use self::format2::take_over_file;
+use crate::store::{Change, Shelf, Store};
+use crate::{Proof, StoreError};
 
-// Where each part of a slot's record begins. Numbers are little-endian, and zero stands for none.
-const PROOF: u64 = 0;
-const CLOSE: u64 = 1;
-const REFERENCES: u64 = CLOSE + 8;
-const RECORD_BYTES: u64 = REFERENCES + 4 * 32;
-const _: () = assert!(MAX_ASSETS <= 32, "files that users keep have room for no more");
-/// By their codes, from 1.
-const PROOFS: [Proof; 3] = [Proof::Proved, Proof::Mismatch, Proof::Unchecked];
+/// A fill's price is compared with the references of so many slots later.
+pub const MARKOUT_SLOTS: [u64; 3] = [1, 10, 60];
+/// By slot.
+pub const SLOTS: Shelf<KeptSlot> = Shelf::new("slots");
 
-pub struct SlotLog(File);
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptSlot {
+    has_fill: bool,
+    /// By asset.
+    references: BTreeMap<u8, Price>,
+    /// Only if it has a fill.
+    pub proof: Option<Proof>,
+    /// When it closed, if format 2 read it. The records' calendar may not go back so far.
+    pub close_us: Option<u64>,
+}
+
+impl KeptSlot {
+    pub fn reference(&self, asset: Asset) -> Option<Price> {
+        self.references.get(&asset.0).copied()
+    }
+}
+
+/// What has been heard since the last commit.
+#[derive(Default)]
+pub struct SlotLog(BTreeMap<Slot, KeptSlot>);
 
 impl SlotLog {
-    pub fn open(file: &Path) -> io::Result<Self> {
-        File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(file).map(Self)
-    }
-
-    pub fn note(&self, report: &Report, close: impl Fn(Slot) -> Option<Time>) {
+    pub fn note(&mut self, report: &Report) {
         match report {
-            Report::Settled(settled) => self.note_result(settled, close(settled.slot)),
+            Report::Settled(settled) => self.note_result(settled),
             Report::Proved(slot) => self.note_proof(*slot, Proof::Proved),
             Report::Mismatch(slot, _) => self.note_proof(*slot, Proof::Mismatch),
             Report::Recovered(recovered) => {
                 for recalled in &recovered.slots {
                     let slot = recalled.settled.slot;
-                    self.note_result(&recalled.settled, close(slot));
+                    self.note_result(&recalled.settled);
                     match recalled.proof {
                         Some(Checked::Proved) => self.note_proof(slot, Proof::Proved),
                         Some(Checked::Mismatch(_)) => self.note_proof(slot, Proof::Mismatch),
@@ -51,34 +63,41 @@ impl SlotLog {
         }
     }
 
-    fn note_result(&self, settled: &Settled, close: Option<Time>) {
+    fn note_result(&mut self, settled: &Settled) {
         let Some(references) = settled.verdict.references() else { return };
-        let prices =
-            (0..).take(MAX_ASSETS).flat_map(|asset| references.get(Asset(asset)).unwrap_or_default().0.to_le_bytes());
-        let bytes = Vec::from_iter(close.map_or(0, |time| time.0).to_le_bytes().into_iter().chain(prices));
-        _ = self.0.write_all_at(&bytes, settled.slot.0 * RECORD_BYTES + CLOSE);
+        let heard = self.0.entry(settled.slot).or_default();
+        heard.references =
+            (0..).take(MAX_ASSETS).filter_map(|asset| Some((asset, references.get(Asset(asset))?))).collect();
+        heard.has_fill = settled.traders.iter().any(|own| own.outcome.fill.is_some())
+            || settled.makers.iter().any(|own| !own.report.lines.is_empty());
     }
 
-    fn note_proof(&self, slot: Slot, proof: Proof) {
-        let code = PROOFS.iter().position(|&it| it == proof).map_or(0, |at| at as u8 + 1);
-        _ = self.0.write_all_at(&[code], slot.0 * RECORD_BYTES + PROOF);
+    fn note_proof(&mut self, slot: Slot, proof: Proof) {
+        self.0.entry(slot).or_default().proof = Some(proof);
     }
 
-    fn read<const N: usize>(&self, slot: Slot, part: u64) -> Option<[u8; N]> {
-        let mut bytes = [0; N];
-        self.0.read_exact_at(&mut bytes, slot.0 * RECORD_BYTES + part).ok()?;
-        (bytes != [0; N]).then_some(bytes)
-    }
-
-    pub fn close(&self, slot: Slot) -> Option<Time> {
-        self.read(slot, CLOSE).map(u64::from_le_bytes).map(Time)
-    }
-
-    pub fn reference(&self, slot: Slot, asset: Asset) -> Option<Price> {
-        self.read(slot, REFERENCES + 4 * u64::from(asset.0)).map(u32::from_le_bytes).map(Price)
-    }
-
-    pub fn proof(&self, slot: Slot) -> Option<Proof> {
-        self.read(slot, PROOF).and_then(|[code]| PROOFS.get(usize::from(code) - 1).copied())
+    /// What the records are to keep of it, if they still lack these slots.
+    pub fn into_changes(self, store: &Store, is_lacked: impl Fn(Slot) -> bool) -> Result<Vec<Change>, StoreError> {
+        let kept = |slot: Slot| SLOTS.get(store, "", slot.0).map(Option::unwrap_or_default);
+        let has_fill = |slot| kept(slot).map(|kept| kept.has_fill || self.0.get(&slot).is_some_and(|it| it.has_fill));
+        let mut changes = Vec::new();
+        for (&slot, heard) in &self.0 {
+            let old = kept(slot)?;
+            let mut new = KeptSlot { has_fill: old.has_fill || heard.has_fill, ..old.clone() };
+            let mut is_needed = new.has_fill;
+            for earlier in MARKOUT_SLOTS.into_iter().filter_map(|slots| slot.0.checked_sub(slots)).map(Slot) {
+                is_needed |= is_lacked(earlier) || has_fill(earlier)?;
+            }
+            if is_needed {
+                new.references.extend(&heard.references);
+            }
+            if new.has_fill {
+                new.proof = heard.proof.or(old.proof);
+            }
+            if new != old {
+                changes.push(SLOTS.put("", slot.0, &new));
+            }
+        }
+        Ok(changes)
     }
 }

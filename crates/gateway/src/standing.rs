@@ -11,6 +11,8 @@ use crate::Listing;
 
 /// The relays that have replaced those of a genesis file. A daemon keeps it beside its records.
 pub const RELAYS_FILE: &str = "relays";
+/// A slot before which all are known to be an earlier key's. It lies there too.
+pub const EARLIER_KEY_FILE: &str = "earlier-key";
 
 const FROZEN: &str = "this account is frozen, and misses every slot";
 const REKEYED: &str = "this account has gone to a new key, and misses every slot until that can trade";
@@ -54,6 +56,22 @@ pub fn read_relays(file: &Path, venue: Digest) -> NewRelays {
 /// Writes such a file.
 pub fn write_relays(file: &Path, venue: Digest, relays: &NewRelays) -> io::Result<()> {
     qm_net::write_atomically(file, &[&encode(&(venue, relays))])
+}
+
+/// A file that is missing, damaged or another venue's names none, and the archives are asked.
+pub(crate) fn read_earlier_key(file: &Path, venue: Digest) -> Option<Slot> {
+    let bytes = std::fs::read(file).ok()?;
+    let slot = Slot(u64::from_le_bytes(*bytes.first_chunk()?));
+    (bytes == earlier_key_bytes(venue, slot)).then_some(slot)
+}
+
+/// Writes such a file.
+pub fn write_earlier_key(file: &Path, venue: Digest, until: Slot) -> io::Result<()> {
+    qm_net::write_privately(file, &[&earlier_key_bytes(venue, until)])
+}
+
+fn earlier_key_bytes(venue: Digest, Slot(until): Slot) -> Vec<u8> {
+    encode(&(until, blake3::keyed_hash(&venue.0, &until.to_le_bytes()).as_bytes()))
 }
 
 /// Why this account's orders or quotes may not trade.

@@ -118,8 +118,9 @@ pub struct Mark {
     pub alarm: Option<String>,
     /// What keeps a maker from quoting.
     pub stops: Stops,
-    /// When slot 0 closed by the venue's schedule, in microseconds since 1970.
-    pub first_close_us: Option<u64>,
+    /// When the slots of the owner's own venue closed.
+    #[serde(flatten)]
+    pub calendar: crate::line::Calendar,
     /// The venues that came before the owner's, oldest first.
     #[serde(default)]
     pub earlier: Vec<crate::succession::Earlier>,
@@ -153,8 +154,9 @@ impl Mark {
     /// When a slot closed, where the owner's own venue has slots of this length.
     pub fn close(&self, slot: Slot, slot_ms: u32) -> Option<qm_primitives::Time> {
         match self.earlier.iter().find(|venue| slot < venue.end) {
-            Some(earlier) => earlier.close(slot),
-            None => Some(qm_primitives::Time(self.first_close_us? + slot.0 * u64::from(slot_ms) * 1000)),
+            Some(earlier) => earlier.calendar.close(slot, earlier.slot_ms),
+            None if Some(slot) < self.next => self.calendar.close(slot, slot_ms),
+            None => self.calendar.coming_close(slot, slot_ms),
         }
     }
 }
@@ -225,6 +227,15 @@ impl<T: Serialize + DeserializeOwned> Shelf<T> {
     ) -> Result<Vec<(u64, T)>, StoreError> {
         let rows = store.index.rows(self.0, (name, *numbers.start())..=(name, *numbers.end()))?;
         rows.take(most).map(|row| row.and_then(|row| Ok((row.number, decode(&row.json)?)))).collect()
+    }
+
+    /// Looks up the rows that have no name, as they are now. It can be used on another thread while the records change.
+    pub fn snapshot(
+        &self,
+        store: &Store,
+    ) -> Result<impl Fn(u64) -> Result<Option<T>, StoreError> + Send + use<T>, StoreError> {
+        let view = store.index.view(self.0)?;
+        Ok(move |number| view.get(("", number))?.map(|json| decode(&json)).transpose())
     }
 
     /// Whether so many rows have this name.

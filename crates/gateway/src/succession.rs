@@ -12,12 +12,13 @@ use std::path::Path;
 use qm_client::Gaps;
 use qm_market::{Account, Slot};
 use qm_primitives::{Digest, Time};
-use qm_protocol::Venue;
 use qm_protocol::estate::Estate;
+use qm_protocol::{SetBack, Venue};
 use serde::{Deserialize, Serialize};
 
 pub use self::missed::{Missed, MissedResult, take_in_missed};
 use crate::StoreError;
+use crate::line::Calendar;
 use crate::store::{Mark, Store};
 
 /// Why records cannot go to a successor.
@@ -45,19 +46,26 @@ pub struct Earlier {
     pub end: Slot,
     /// If it was halted, the first slot whose result is void.
     void_from: Option<Slot>,
-    /// When its slot 0 closed, in microseconds since 1970.
-    first_close_us: Option<u64>,
-    slot_ms: u32,
+    #[serde(flatten)]
+    pub(crate) calendar: Calendar,
+    pub(crate) slot_ms: u32,
 }
 
 impl Earlier {
     /// As its estate has it.
-    pub fn of(Estate { venue, end, .. }: &Estate) -> Self {
+    pub fn of(estate: &Estate) -> Self {
+        Self::with(Calendar::default(), estate)
+    }
+
+    fn with(mut calendar: Calendar, Estate { venue, end, .. }: &Estate) -> Self {
+        if let Some(first_close) = end.first_close_us {
+            calendar.follow(Time(first_close), SetBack(end.set_back_us), None);
+        }
         Self {
             venue: venue.id.to_string(),
             end: end.next_seal,
             void_from: end.void_from,
-            first_close_us: end.first_close_us.map(|it| it.saturating_sub(end.set_back_us)),
+            calendar,
             slot_ms: venue.slot_ms,
         }
     }
@@ -67,10 +75,6 @@ impl Earlier {
         if venues.iter().all(|known| known.venue != self.venue) {
             venues.insert(venues.partition_point(|known| known.end < self.end), self);
         }
-    }
-
-    pub(crate) fn close(&self, slot: Slot) -> Option<Time> {
-        Some(Time(self.first_close_us? + slot.0 * u64::from(self.slot_ms) * 1000))
     }
 
     pub(crate) fn void(&self) -> Range<Slot> {
@@ -139,8 +143,7 @@ fn carried(mut mark: Mark, estate: &Estate) -> Mark {
     mark.gaps.insert(unread.clone());
     mark.doubts.insert(unread);
     mark.orders.outlive(end.void_from);
-    let earlier = Earlier::of(estate);
-    mark.earlier.push(Earlier { first_close_us: mark.first_close_us.take().or(earlier.first_close_us), ..earlier });
+    mark.earlier.push(Earlier::with(std::mem::take(&mut mark.calendar), estate));
     let (unchecked, unproved) = Default::default();
     Mark { next: Some(end.next_seal), unchecked, unproved, outage_from: None, void_from: None, ..mark }
 }

@@ -158,7 +158,16 @@ pub fn result(slot: u64, heard: Time) -> Settled {
         references: [Some(qm_market::Price(10_000)); 2].into_iter().collect(),
         transferred: Box::default(),
     };
-    Settled { slot: Slot(slot), verdict, digest, heard, traders: vec![], makers: vec![] }
+    Settled {
+        slot: Slot(slot),
+        verdict,
+        digest,
+        set_back: None,
+        heard,
+        traders: vec![],
+        makers: vec![],
+        cover_editions: vec![],
+    }
 }
 
 pub fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {

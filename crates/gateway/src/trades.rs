@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
-use chrono::{DateTime, NaiveDate, NaiveTime};
+use chrono::{DateTime, NaiveDate, NaiveTime, Utc};
 use qm_market::{Account, Price, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Venue;
@@ -15,7 +14,7 @@ use utoipa::ToSchema;
 
 use crate::desk::{ADOPTED, Adoption};
 use crate::line::{DAY_US, Line};
-use crate::slot_log::SlotLog;
+use crate::slot_log::{KeptSlot, MARKOUT_SLOTS, SLOTS};
 use crate::store::Mark;
 use crate::{Code, Keeper, Listing, Office, Problem, Proof, StoreError};
 
@@ -87,7 +86,6 @@ struct Entry {
 struct Export {
     date: NaiveDate,
     listing: Listing,
-    log: Arc<SlotLog>,
     mark: Mark,
     slot_ms: u32,
     voids: Vec<Range<Slot>>,
@@ -109,7 +107,6 @@ pub(crate) fn prepare(
     let export = Export {
         date: parsed.ok_or_else(|| Code::Malformed.because(format!("{date:?} is no date: write one as 2027-01-04")))?,
         listing: line.listing.clone(),
-        log: line.slot_log.clone(),
         mark: Mark { unproved: &line.mark.unproved - &line.just_proved, ..line.mark.clone() },
         slot_ms: line.span(1).as_millis() as u32,
         voids: line.voids().collect(),
@@ -118,10 +115,18 @@ pub(crate) fn prepare(
     if !is_partial {
         check_whole(line, export.date, now).map_err(|why| Code::NotReady.because(why))?;
     }
-    let entries = line.store.snapshot()?;
+    let (entries, slots) = (line.store.snapshot::<Entry>()?, SLOTS.snapshot(&line.store)?);
     Ok(move || {
-        let trades = entries.filter_map(|entry| entry.map(|entry| export.trade(entry)).transpose());
-        let mut trades: Vec<Trade> = trades.collect::<Result<_, _>>()?;
+        let kept = |slot| slots(slot).map(Option::unwrap_or_default);
+        let mut trades = Vec::new();
+        for entry in entries.filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.price.is_none())) {
+            let entry = entry?;
+            let own = kept(entry.slot)?;
+            if let Some(time) = export.time_in_day(Slot(entry.slot), &own) {
+                let [first, second, third] = MARKOUT_SLOTS.map(|later| kept(entry.slot + later));
+                trades.extend(export.trade(entry, time, &own, [first?, second?, third?]));
+            }
+        }
         trades.sort_by_key(|trade| trade.slot);
         Ok(trades)
     })
@@ -129,15 +134,14 @@ pub(crate) fn prepare(
 
 fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
     let midnight = date.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
-    let first_from = |us: i64| {
-        line.first_closing_from(Time((us.max(0) as u64).min(now.0 + 1))).ok_or("this daemon has heard of no slot yet")
-    };
-    let slots = first_from(midnight)?..first_from(midnight + DAY_US as i64)?;
+    let [from, until] = [midnight, midnight + DAY_US as i64].map(|us| Time((us.max(0) as u64).min(now.0 + 1)));
+    let unreached = "this daemon has heard of no slot yet";
+    let slots = line.first_closing_from(from).ok_or(unreached)?..line.end_of_those_before(until).ok_or(unreached)?;
     let loose = line.mark.orders.loose_fills().map(|(slot, _)| slot..slot.next()).find(|it| slots.contains(&it.start));
     let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose) else { return Ok(()) };
-    let (end, advice) = match start < line.first_slot {
+    let (end, advice) = match start < line.readable_from {
         true => (
-            end.min(line.first_slot),
+            end.min(line.readable_from),
             "Export an earlier key's from its folder, or read a predecessor's with `succeed --ledger`",
         ),
         false => (end, "A running daemon gets them from its relays or an archive"),
@@ -146,8 +150,14 @@ fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
 }
 
 impl Export {
-    /// Nothing, unless it is a fill of this day.
-    fn trade(&self, mut entry: Entry) -> Option<Trade> {
+    /// When a slot closed, if that was on this day.
+    fn time_in_day(&self, slot: Slot, kept: &KeptSlot) -> Option<DateTime<Utc>> {
+        let Time(close) = kept.close_us.map(Time).or_else(|| self.mark.close(slot, self.slot_ms))?;
+        DateTime::from_timestamp_micros(close as i64).filter(|time| time.date_naive() == self.date)
+    }
+
+    /// A fill, by what is kept of its own slot, and of those of its mark-outs.
+    fn trade(&self, mut entry: Entry, time: DateTime<Utc>, own: &KeptSlot, later: [KeptSlot; 3]) -> Option<Trade> {
         if let Some(Adoption { parent, user, arrival }) = self.adopted.get(&entry.number) {
             (entry.parent, entry.user) = (Some(parent.clone()), Some(user.clone()));
             entry.arrival = arrival.map(|price| self.listing.cash(price.0));
@@ -156,15 +166,14 @@ impl Export {
         let (slot, listing) = (Slot(entry.slot), &self.listing);
         let read = |text: &Option<String>| listing.price(text.as_deref()?).ok();
         let price = read(&entry.price)?;
-        let Time(close) = self.log.close(slot).or_else(|| self.mark.close(slot, self.slot_ms))?;
-        let time = DateTime::from_timestamp_micros(close as i64).filter(|time| time.date_naive() == self.date)?;
         let asset = listing.asset(&symbol).ok();
-        let reference_after = |slots| self.log.reference(Slot(slot.0 + slots), asset?);
-        let reference = read(&entry.reference).or_else(|| reference_after(0));
+        let reference = read(&entry.reference).or_else(|| own.reference(asset?));
         let gain = |against: Option<Price>, sign: i64| {
             against
                 .map(|it| (1e6 * (sign * (side.cost(it) - side.cost(price))) as f64 / f64::from(it.0)).round() / 100.0)
         };
+        let [markout_1_bps, markout_10_bps, markout_60_bps] =
+            later.map(|kept| gain(asset.and_then(|asset| kept.reference(asset)), 1));
         let is_pending = self.mark.unproved.contains(&slot) || self.mark.unchecked.contains(slot);
         Some(Trade {
             time: time.format("%FT%T%.3fZ").to_string(),
@@ -182,10 +191,10 @@ impl Export {
             arrival_cost_bps: gain(read(&entry.arrival), -1),
             arrival: entry.arrival,
             cost_bps: gain(reference, -1),
-            markout_1_bps: gain(reference_after(1), 1),
-            markout_10_bps: gain(reference_after(10), 1),
-            markout_60_bps: gain(reference_after(60), 1),
-            proof: entry.proof.or_else(|| self.log.proof(slot)).or(is_pending.then_some(Proof::Pending)),
+            markout_1_bps,
+            markout_10_bps,
+            markout_60_bps,
+            proof: entry.proof.or(own.proof).or(is_pending.then_some(Proof::Pending)),
             void: self.voids.iter().any(|slots| slots.contains(&slot)),
         })
     }
@@ -199,7 +208,7 @@ impl<K: Keeper> Office<K> {
         let export = loop {
             let (mut events, date) = (self.subscribe(), date.clone());
             let attempt = self.call(move |_, line| {
-                let is_hearing = line.status().relays > 0 && line.mark.next < line.first_closing_from(Time(now.0 + 1));
+                let is_hearing = line.status().relays > 0 && line.mark.next < line.end_of_those_before(Time(now.0 + 1));
                 Ok((prepare(line, &date, is_partial, now), is_hearing))
             });
             match attempt.await? {

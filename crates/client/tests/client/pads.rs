@@ -241,6 +241,11 @@ fn a_client_trades_again_soon_after_the_time_is_set_back_whether_or_not_its_cloc
         rig.run_to(open + 6, 400);
         assert!(served(&rig, machine).contains(&(open + 6)), "{:?}", served(&rig, machine));
         assert!(rig.troubles(machine).iter().all(|trouble| trouble.alarm().is_none()));
+        let (settled, latest) = (rig.settled(machine), rig.backstage().ledger.set_back());
+        assert_eq!(
+            [settled[0].set_back, settled[settled.len() - 1].set_back],
+            [Some(Default::default()), Some(latest)]
+        );
     }
 }
 

@@ -9,19 +9,31 @@ use qm_primitives::Time;
 use super::Line;
 
 pub(crate) const DAY_US: u64 = 86_400_000_000;
-/// No venue gets this far, and its time still fits in a word.
-const END_SLOT: u64 = 1 << 36;
 
 impl Line {
-    /// The first slot that closes at this time or later, here or at a predecessor. Nothing, until the venue has been reached.
+    /// The first slot that may close at this time or later, here or at a predecessor. Nothing, until the venue has been reached.
     pub(crate) fn first_closing_from(&self, time: Time) -> Option<Slot> {
-        let opened = self.close(self.first_slot)?;
-        let (mut low, mut high) = (0, END_SLOT);
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.close(Slot(middle)).unwrap_or(opened) < time { low = middle + 1 } else { high = middle }
+        let own = self.mark.calendar.first_that_may_close_from(time, self.status.slot_ms)?;
+        let mut start = Slot(0);
+        for venue in &self.mark.earlier {
+            match venue.calendar.first_that_may_close_from(time, venue.slot_ms) {
+                Some(slot) if slot < venue.end => return Some(slot.max(start)),
+                _ => start = venue.end,
+            }
         }
-        Some(Slot(low))
+        Some(own.max(start))
+    }
+
+    /// The slot after the last that may close before this time. It is a later one only around a set-back of the ledger's time.
+    pub(crate) fn end_of_those_before(&self, time: Time) -> Option<Slot> {
+        let mut end = self.mark.calendar.first_sure_to_close_from(time, self.status.slot_ms)?;
+        for venue in self.mark.earlier.iter().rev() {
+            if end > venue.end {
+                break;
+            }
+            end = venue.calendar.first_sure_to_close_from(time, venue.slot_ms).unwrap_or_default().min(venue.end);
+        }
+        Some(end)
     }
 
     /// Those of these slots that may hold a fill which the records lack. An earlier key's are among them, and so are a

@@ -9,10 +9,19 @@ use qm_protocol::{Refusal, Verdict};
 use tracing::{error, info, warn};
 
 use super::Line;
-use crate::standing::{self, Bar, RELAYS_FILE};
+use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
 use crate::{Event, Keeper};
 
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
+
+/// The slots that a report tells the end of.
+fn verdicts(report: &Report) -> Vec<&Settled> {
+    match report {
+        Report::Settled(settled) => vec![settled],
+        Report::Recovered(recovered) => recovered.slots.iter().map(|recalled| &recalled.settled).collect(),
+        _ => Vec::new(),
+    }
+}
 
 impl Line {
     /// Takes in one of the client's reports.
@@ -20,7 +29,8 @@ impl Line {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
         self.note_proofs(report);
-        self.slot_log.note(report, |slot| self.close(slot));
+        self.note_times(now, report);
+        self.slot_log.note(report);
         keeper.hear(self, now, report);
         match report {
             Report::Settled(settled) if settled.verdict.references().is_some() => {
@@ -46,11 +56,33 @@ impl Line {
                     self.mark.doubts.remove(slots);
                     self.mark.unchecked.remove(slots);
                 }
-                if self.is_trouble_a_gap && self.lacked().count() == 0 {
-                    self.status.trouble = None;
-                }
+                self.end_trouble_if_whole();
+            }
+            Report::EarlierKey(until) if self.readable_from < *until => {
+                self.readable_from = *until;
+                // If this fails, the next start asks the archives again.
+                _ = standing::write_earlier_key(&self.folder.join(EARLIER_KEY_FILE), self.new_relays.0, *until);
+                self.end_trouble_if_whole();
             }
             _ => {}
+        }
+    }
+
+    fn end_trouble_if_whole(&mut self) {
+        if self.is_trouble_a_gap && self.lacked().count() == 0 {
+            self.status.trouble = None;
+        }
+    }
+
+    /// Dates the slots of a report, before the keeper hears of them.
+    fn note_times(&mut self, now: Time, report: &Report) {
+        if let Some(Timetable { schedule, .. }) = self.timetable {
+            self.mark.calendar.follow(schedule.first_close, schedule.set_back, Some(now));
+        }
+        for settled in verdicts(report) {
+            let earlier = self.mark.earlier.iter_mut().find(|venue| settled.slot < venue.end);
+            let calendar = earlier.map_or(&mut self.mark.calendar, |venue| &mut venue.calendar);
+            settled.set_back.into_iter().for_each(|set_back| calendar.note(settled.slot, set_back));
         }
     }
 

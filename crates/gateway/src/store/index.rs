@@ -27,6 +27,14 @@ pub struct Index {
     path: PathBuf,
 }
 
+pub type Rows = Box<dyn DoubleEndedIterator<Item = Result<Row, StoreError>> + Send>;
+
+/// A shelf as it was at one moment.
+pub struct View {
+    table: Option<redb::ReadOnlyTable<Key<'static>, &'static [u8]>>,
+    path: PathBuf,
+}
+
 /// Changes that readers do not see yet.
 pub struct Staged(redb::WriteTransaction);
 
@@ -63,29 +71,16 @@ impl Index {
         self.database.begin_write().map(Staged).map_err(disk)
     }
 
-    /// A shelf's rows as they are now, in the order of their keys.
-    pub fn rows<'a, R: RangeBounds<Key<'a>>>(
-        &self,
-        shelf: &str,
-        keys: R,
-    ) -> Result<Box<dyn DoubleEndedIterator<Item = Result<Row, StoreError>> + Send>, StoreError> {
-        let keys: (Bound<Key>, Bound<Key>) = (keys.start_bound().cloned(), keys.end_bound().cloned());
-        let range = read_table(&self.database, table(shelf))?.map(|table| table.range_owned(keys)).transpose();
-        let path = self.path.clone();
-        Ok(Box::new(range.map_err(disk)?.into_iter().flatten().map(move |row| {
-            let (key, value) = row.map_err(disk)?;
-            let (name, number) = key.value();
-            match value.value().split_last_chunk() {
-                Some((json, sum)) if checksum((name, number), json) == *sum => {
-                    Ok(Row { name: name.into(), number, json: json.into() })
-                }
-                _ => Err(condemn(&path)),
-            }
-        })))
+    pub fn view(&self, shelf: &str) -> Result<View, StoreError> {
+        Ok(View { table: read_table(&self.database, table(shelf))?, path: self.path.clone() })
+    }
+
+    pub fn rows<'a>(&self, shelf: &str, keys: impl RangeBounds<Key<'a>>) -> Result<Rows, StoreError> {
+        self.view(shelf)?.rows(keys)
     }
 
     pub fn get(&self, shelf: &str, key: Key) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(self.rows(shelf, key..=key)?.next().transpose()?.map(|row| row.json))
+        self.view(shelf)?.get(key)
     }
 
     pub fn count(&self, shelf: &str) -> Result<u64, StoreError> {
@@ -104,6 +99,29 @@ impl Index {
         transaction.delete_table(table(shelf)).unwrap();
         transaction.open_table(TableDefinition::<(), ()>::new(shelf)).unwrap();
         transaction.commit().map_err(disk)
+    }
+}
+
+impl View {
+    /// In the order of their keys.
+    fn rows<'a>(&self, keys: impl RangeBounds<Key<'a>>) -> Result<Rows, StoreError> {
+        let keys: (Bound<Key>, Bound<Key>) = (keys.start_bound().cloned(), keys.end_bound().cloned());
+        let range = self.table.as_ref().map(|table| table.range_owned(keys)).transpose();
+        let path = self.path.clone();
+        Ok(Box::new(range.map_err(disk)?.into_iter().flatten().map(move |row| {
+            let (key, value) = row.map_err(disk)?;
+            let (name, number) = key.value();
+            match value.value().split_last_chunk() {
+                Some((json, sum)) if checksum((name, number), json) == *sum => {
+                    Ok(Row { name: name.into(), number, json: json.into() })
+                }
+                _ => Err(condemn(&path)),
+            }
+        })))
+    }
+
+    pub fn get(&self, key: Key) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.rows(key..=key)?.next().transpose()?.map(|row| row.json))
     }
 }
 

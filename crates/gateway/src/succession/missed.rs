@@ -10,7 +10,7 @@ use std::path::Path;
 use qm_client::{Checked, Label, Life, MakerOutcome, Recalled, Recovered, Report, Settled, TraderOutcome};
 use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReportLine, Slot};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Epoch, Roster, Venue, Verdict};
+use qm_protocol::{Epoch, Roster, SetBack, Venue, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::Earlier;
@@ -41,6 +41,8 @@ pub struct MissedResult {
     slot: Slot,
     /// The verdict's.
     digest: [u8; 32],
+    /// How far the ledger's time had been set back by then, in microseconds.
+    set_back_us: Option<u64>,
     /// By asset.
     references: Vec<Option<Price>>,
     proof: Proof,
@@ -68,6 +70,7 @@ impl Missed {
         Self::Result(MissedResult {
             slot,
             digest: settled.digest.0,
+            set_back_us: settled.set_back.map(|set_back| set_back.0),
             references: (0..limits.assets).map(|asset| references.get(Asset(asset))).collect(),
             proof: match proof {
                 Some(Checked::Proved) => Proof::Proved,
@@ -135,8 +138,16 @@ impl MissedResult {
             Proof::Mismatch => Checked::Mismatch(vec![account]),
             Proof::Pending | Proof::Unchecked => Checked::Unchecked,
         });
-        let settled =
-            Settled { slot: self.slot, verdict, digest: Digest(self.digest), heard: Time(0), traders, makers };
+        let settled = Settled {
+            slot: self.slot,
+            verdict,
+            digest: Digest(self.digest),
+            set_back: self.set_back_us.map(SetBack),
+            heard: Time(0),
+            traders,
+            makers,
+            cover_editions: Vec::new(),
+        };
         Recalled { settled, lives, alarms: Vec::new(), proof }
     }
 }

@@ -1,7 +1,12 @@
 //! The export of a day's fills.
 
+use qm_market::MakerId;
+use qm_protocol::SetBack;
+
 use super::*;
-use crate::read_trades;
+use crate::{Quoter, read_trades};
+
+const SPECIMENS_OWNER: &str = "trader 9 of 8f1bdfa6528da3e94ca36006ce7202f48a40560f44e32269ded3c870391f1184";
 
 #[test]
 fn a_stopped_daemons_folder_gives_each_fill_with_its_time_costs_and_mark_outs() {
@@ -111,4 +116,102 @@ fn a_day_with_a_fill_that_no_order_has_taken_in_yet_is_exported_only_as_partial(
     let void = vec![Slot(midnight - 2)..Slot(midnight)];
     rig.hear(Report::Recovered(qm_client::Recovered { slots: Vec::new(), void }.into()));
     assert_eq!(export(&rig), Ok(1));
+}
+
+fn export(rig: &Rig<impl crate::Keeper>, date: &str, is_partial: bool) -> Result<Vec<crate::Trade>, Code> {
+    let export = crate::trades::prepare(&rig.line, date, is_partial, rig.now);
+    export.map(|export| export().unwrap()).map_err(|problem| problem.code)
+}
+
+/// A power cut may take every file that is not synced, and a copy may have read them long before the log.
+#[test]
+fn the_log_alone_gives_a_makers_proofs_and_mark_outs_in_whatever_order_the_slots_came() {
+    let mut rig = Rig::new(Account::Maker(MakerId(0)), |line| Quoter::load(MakerId(0), [].into(), line).unwrap());
+    let fill = |settled: &mut qm_client::Settled| {
+        let book = qm_market::Book { asset: qm_market::Asset(0), side: Side::Buy, band: 0 };
+        let lines = vec![qm_market::ReportLine { book, fills: 1, lots: qm_market::Lots(5) }];
+        settled.makers.push(qm_client::MakerOutcome {
+            maker: MakerId(0),
+            quotes: None,
+            edition: None,
+            prices: vec![Price(10_010); book.index() + 1],
+            report: qm_market::Report { lines, short: Vec::new() },
+            statement: qm_primitives::Word::new(0),
+        });
+    };
+    rig.hear(Report::Missing(Slot(9)..Slot(10)));
+    rig.settle(10, fill);
+    rig.hear(Report::Proved(Slot(10)));
+    (11..200).for_each(|slot| rig.settle(slot, |_| {}));
+    rig.recover(9, fill);
+    for file in std::fs::read_dir(rig.folder.path()).unwrap().map(Result::unwrap) {
+        if file.file_name() != "records" && file.path().is_file() {
+            std::fs::remove_file(file.path()).unwrap();
+        }
+    }
+    let rig = rig.crash(200);
+    let figures = |it: &crate::Trade| (it.slot, it.proof, [it.markout_1_bps, it.markout_10_bps, it.markout_60_bps]);
+    let expected = [9, 10].map(|slot| (slot, Some(Proof::Proved), [Some(10.0); 3]));
+    assert_eq!(Vec::from_iter(export(&rig, "1970-01-01", true).unwrap().iter().map(figures)), expected);
+    assert_eq!(crate::slot_log::SLOTS.count(&rig.line.store).unwrap(), 7, "slots 9, 10, 11, 19, 20, 69 and 70");
+}
+
+#[test]
+fn the_records_of_format_2_export_what_they_did_even_if_a_full_disk_has_cut_a_time_short() {
+    for torn in [0, 4] {
+        let folder = crate::store::specimen();
+        let [records, slots, fills] = ["records", "slots", "fills.json"].map(|name| folder.path().join(name));
+        let mut bytes = std::fs::read(&slots).unwrap();
+        bytes[6 * 137 + 5..][..torn].fill(0);
+        std::fs::write(slots, bytes).unwrap();
+        let (venue, account) = (rig().venue, Account::Trader(ME));
+        let (store, mark) = crate::store::Store::open(&records, SPECIMENS_OWNER.into()).unwrap();
+        store
+            .commit(&crate::store::Mark { owner: crate::succession::owner(account, venue.id), ..mark }, &[], &[])
+            .unwrap();
+        drop(store);
+        for _ in 0..2 {
+            let (trades, _) = read_trades(&venue, account, folder.path(), "2027-01-09").unwrap();
+            assert_eq!(serde_json::to_string(&trades).unwrap(), std::fs::read_to_string(&fills).unwrap().trim());
+        }
+    }
+}
+
+/// The ledger's time goes back by an hour after slot 10, and so slot 0 to before 1970. Slots go on from 3,620.
+#[test]
+fn a_set_back_moves_no_earlier_fill_out_of_its_day_and_no_later_one() {
+    let set_back = SetBack(3_600_000_000);
+    let fill = |id: &'static str, set_back| {
+        move |settled: &mut qm_client::Settled| {
+            let (order, label, outcome) = (the_order(), Some(Label::of(id)), FILLED);
+            settled.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None });
+            settled.set_back = Some(set_back);
+        }
+    };
+    let mut rig = super::controls::limited("day_value = 60000").crash(3621);
+    let schedule = qm_protocol::Schedule { set_back, ..rig.line.timetable.unwrap().schedule };
+    rig.now = schedule.close(Slot(3620));
+    rig.hear(Report::Rescheduled(schedule));
+    rig.hear(Report::Missing(Slot(10)..Slot(3620)));
+    rig.settle(3620, fill("b", set_back));
+    let void = vec![Slot(11)..Slot(3620)];
+    rig.hear(Report::Recovered(qm_client::Recovered { slots: Vec::new(), void }.into()));
+    assert_eq!(export(&rig, "1970-01-01", false).err(), Some(Code::NotReady));
+    assert_eq!(rig.keeper.limits(&rig.line)[0].used, None);
+
+    rig.recover(10, fill("a", SetBack(0)));
+    let times = export(&rig, "1970-01-01", false).unwrap().into_iter().map(|trade| trade.time);
+    assert_eq!(Vec::from_iter(times), ["1970-01-01T00:16:50.000Z", "1970-01-01T00:17:00.000Z"]);
+    assert_eq!(rig.keeper.limits(&rig.line)[0].used.as_deref(), Some("50050.00"));
+}
+
+#[test]
+fn slots_are_missing_until_an_archive_has_shown_them_to_be_an_earlier_keys() {
+    let mut rig = rig();
+    rig.line.first_slot = Slot(100);
+    rig.hear(Report::Missing(Slot(9)..Slot(100)));
+    assert_eq!(rig.line.status().missing_slots, 91);
+    rig.hear(Report::EarlierKey(Slot(60)));
+    let rig = rig.crash(101);
+    assert_eq!((rig.line.status().missing_slots, rig.line.client_config().gaps.count()), (40, 40));
 }
