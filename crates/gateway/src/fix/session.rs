@@ -303,17 +303,40 @@ impl Session {
         if self.is_over {
             return None;
         }
-        let message = found.map_err(|garbled| self.ignore(garbled, now)).ok()?;
+        let pass_over = |garbled| match garbled {
+            Garbled::TooLong(Some(number)) | Garbled::FieldAgain(Some(number)) => {
+                self.reject_unread(number, garbled, now)
+            }
+            _ => self.ignore(garbled, now),
+        };
+        let message = found.map_err(pass_over).ok()?;
         let number = message.number(tag::MSG_SEQ_NUM).map_err(|flaw| self.log_out(&flaw.advice, now)).ok()?;
         (self.heard, self.is_testing, self.garbled) = (now, false, 0);
         self.confirm(&message);
         let is_ours = self.sequence(&message, number, now).map_err(|flaw| self.reject(&message, &flaw, now));
+        self.narrow_gap();
+        is_ours.unwrap_or(false).then_some(message)
+    }
+
+    fn narrow_gap(&mut self) {
         self.early = self.early.split_off(&self.numbers.next_in);
         while let Some(None) = self.early.get(&self.numbers.next_in) {
             self.numbers.next_in += 1;
         }
         self.gap = self.gap.filter(|&(end, _)| self.numbers.next_in <= end);
-        is_ours.unwrap_or(false).then_some(message)
+    }
+
+    /// Counts a message that will never be readable, as all later ones would wait for it.
+    fn reject_unread(&mut self, number: u64, why: Garbled, now: Time) {
+        (self.heard, self.is_testing) = (now, false);
+        if number == self.numbers.next_in {
+            self.numbers.next_in += 1;
+            let reject = Message::new(kind::REJECT).with(tag::REF_SEQ_NUM, number);
+            self.send(reject.with(tag::SESSION_REJECT_REASON, Why::Other as u8).with(tag::TEXT, why), now);
+            self.narrow_gap();
+        } else if number > self.numbers.next_in && self.gap.is_none() {
+            self.ask_again(number, now);
+        }
     }
 
     /// A message that came early, and whose turn has come. It is to be heard before any other.

@@ -1,6 +1,7 @@
 //! Messages as bytes: `8=FIX.4.4|9=length|35=type|tag=value|...|10=checksum|`, where `|` is byte 1.
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::str::FromStr;
 
 use chrono::{DateTime, NaiveDateTime};
@@ -48,6 +49,7 @@ pub(super) enum Why {
     Repeated = 13,
     OutOfOrder = 14,
     GroupCount = 16,
+    Other = 99,
 }
 
 impl Why {
@@ -158,12 +160,18 @@ pub enum Garbled {
     Beginning,
     #[error("BeginString (8) must be FIX.4.4")]
     Version,
-    #[error("BodyLength (9) must count the bytes from tag 35 up to tag 10, and be at most {LONGEST_BODY}")]
+    #[error("BodyLength (9) must count the bytes from tag 35 up to tag 10")]
     Length,
     #[error("CheckSum (10) must be the sum of all the bytes before it, modulo 256, in three digits")]
     Checksum,
     #[error("each field must be a number, `=`, a value and byte 1, and the third must be MsgType (35)")]
     Field,
+    /// It came whole, with this MsgSeqNum if it has one, so sending it again would not help.
+    #[error("a message's body may have at most {LONGEST_BODY} bytes")]
+    TooLong(Option<u64>),
+    /// The same, for one that was sent again and still has such a field.
+    #[error("{}", Garbled::Field)]
+    FieldAgain(Option<u64>),
 }
 
 /// Finds the messages in a stream. Once drained, it holds less than one.
@@ -172,12 +180,35 @@ pub struct Decoder {
     bytes: Vec<u8>,
     /// It has reported garbage, and is looking for the next beginning.
     is_skipping: bool,
+    long: Option<Long>,
+}
+
+/// A message that is too long to keep, while it goes by.
+struct Long {
+    number: Option<u64>,
+    /// How many bytes are still to come before its trailer.
+    left: usize,
+    /// That of those which have gone.
+    sum: u8,
 }
 
 impl Decoder {
     /// Takes what has arrived.
     pub fn feed(&mut self, bytes: &[u8]) {
         self.bytes.extend(bytes);
+    }
+
+    /// Drops what has come of a long message. Once that is all of it, it says what was wrong.
+    fn pass_over(&mut self, mut long: Long) -> Option<Garbled> {
+        let count = long.left.min(self.bytes.len());
+        (long.left, long.sum) = (long.left - count, self.bytes.drain(..count).fold(long.sum, u8::wrapping_add));
+        if self.bytes.len() < TRAILER_BYTES {
+            self.long = Some(long);
+            return None;
+        }
+        let flaw = check_trailer(&self.bytes[..TRAILER_BYTES], &[long.sum]).err();
+        self.is_skipping = true;
+        flaw.or(Some(Garbled::TooLong(long.number)))
     }
 }
 
@@ -186,13 +217,26 @@ impl Iterator for Decoder {
 
     /// Gives nothing until more has been fed.
     fn next(&mut self) -> Option<Self::Item> {
+        if let Some(long) = self.long.take() {
+            return self.pass_over(long).map(Err);
+        }
         if self.is_skipping {
             let start = (0..self.bytes.len()).find(|&at| may_begin(&self.bytes[at..]));
             self.bytes.drain(..start.unwrap_or(self.bytes.len()));
             self.is_skipping = self.bytes.len() < BEGINNING.len();
         }
-        let framed = frame(&self.bytes).transpose()?;
-        let read = framed.and_then(|(body, length)| Ok((parse(body).ok_or(Garbled::Field)?, length)));
+        let read = match frame(&self.bytes).transpose()? {
+            Ok(body) if body.len() > LONGEST_BODY => {
+                let number = number_in(self.bytes[body.start..].get(..LONGEST_BODY)?);
+                return self.pass_over(Long { number, left: body.end, sum: 0 }).map(Err);
+            }
+            Ok(body) => {
+                let whole = self.bytes.get(..body.end + TRAILER_BYTES)?;
+                let (message, trailer) = whole.split_at(body.end);
+                check_trailer(trailer, message).and_then(|()| read(&whole[body])).map(|message| (message, whole.len()))
+            }
+            Err(garbled) => Err(garbled),
+        };
         self.is_skipping = read.is_err();
         self.bytes.drain(..read.as_ref().map_or(1, |&(_, length)| length));
         Some(read.map(|(message, _)| message))
@@ -203,8 +247,8 @@ fn may_begin(bytes: &[u8]) -> bool {
     bytes.iter().zip(BEGINNING).all(|(found, wanted)| found == wanted)
 }
 
-/// The first message's body and its whole length, once all of it has come.
-fn frame(bytes: &[u8]) -> Result<Option<(&[u8], usize)>, Garbled> {
+/// Where the first message's body is, once its length has come.
+fn frame(bytes: &[u8]) -> Result<Option<Range<usize>>, Garbled> {
     let Some(rest) = bytes.strip_prefix(BEGINNING) else {
         let is_another_version = bytes.starts_with(b"8=FIX") && !bytes.starts_with(b"8=FIX.4.4");
         let garbled = if is_another_version { Garbled::Version } else { Garbled::Beginning };
@@ -213,15 +257,26 @@ fn frame(bytes: &[u8]) -> Result<Option<(&[u8], usize)>, Garbled> {
     let Some(width) = rest.iter().take(LONGEST_LENGTH + 1).position(|&byte| byte == SEPARATOR) else {
         return if rest.len() > LONGEST_LENGTH { Err(Garbled::Length) } else { Ok(None) };
     };
-    let length: usize = digits(&rest[..width]).filter(|&length| length <= LONGEST_BODY).ok_or(Garbled::Length)?;
+    let length: usize = digits(&rest[..width]).ok_or(Garbled::Length)?;
     let start = BEGINNING.len() + width + 1;
-    let end = start + length;
-    match bytes.get(end..end + TRAILER_BYTES) {
-        None => Ok(None),
-        Some(found) if !found.starts_with(b"10=") => Err(Garbled::Length),
-        Some(found) if found != trailer(&bytes[..end]).as_bytes() => Err(Garbled::Checksum),
-        Some(_) => Ok(Some((&bytes[start..end], end + TRAILER_BYTES))),
+    Ok(Some(start..start + length))
+}
+
+fn check_trailer(found: &[u8], message: &[u8]) -> Result<(), Garbled> {
+    if found == trailer(message).as_bytes() {
+        return Ok(());
     }
+    Err(if found.starts_with(b"10=") { Garbled::Checksum } else { Garbled::Length })
+}
+
+/// The MsgSeqNum in a body that is not parsed.
+fn number_in(body: &[u8]) -> Option<u64> {
+    digits(body.split(|&byte| byte == SEPARATOR).find_map(|field| field.strip_prefix(b"34="))?)
+}
+
+fn read(body: &[u8]) -> Result<Message, Garbled> {
+    let is_resent = || body.split(|&byte| byte == SEPARATOR).any(|field| field == b"43=Y");
+    parse(body).ok_or_else(|| if is_resent() { Garbled::FieldAgain(number_in(body)) } else { Garbled::Field })
 }
 
 fn parse(mut body: &[u8]) -> Option<Message> {

@@ -103,9 +103,33 @@ fn messages_are_found_however_the_stream_is_cut_and_whatever_lies_between_them()
 
 #[test]
 fn a_length_is_refused_before_anything_is_waited_for() {
-    for length in ["8193\x01", "-1\x01", "\x01", "99999999999"] {
+    for length in ["81x3\x01", "-1\x01", "\x01", "99999999999"] {
         assert!(decode(format!("8=FIX.4.4\x019={length}").as_bytes()) == [Err(Garbled::Length)]);
     }
+}
+
+#[test]
+fn a_message_that_can_never_be_read_is_rejected_and_holds_up_no_later_one() {
+    let long = |bytes| from_client(&format!("E|34=2|58={}", "x".repeat(bytes)), START);
+    let mut broken = from_client("D|34=2|43=Y", START);
+    broken.fields.push((58, "a\x01b".into()));
+    for unreadable in [long(8192), long(3_000_000), broken] {
+        for piece in [1, 4096, usize::MAX] {
+            let (mut rig, mut decoder, mut heard) = (Rig::logged_on(), Decoder::default(), Vec::new());
+            for bytes in [unreadable.encode(), from_client("F|34=3", START).encode()].concat().chunks(piece) {
+                decoder.feed(bytes);
+                heard.extend(decoder.by_ref().filter_map(|found| rig.session.hear(found, START)).map(|it| it.kind));
+            }
+            assert_eq!((rig.written(), heard), (vec!["3|34=3|373=99".into()], vec!["F".into()]));
+        }
+    }
+}
+
+#[test]
+fn a_long_message_that_was_damaged_on_the_way_is_not_counted() {
+    let mut damaged = from_client(&format!("E|34=2|58={}", "x".repeat(9000)), START).encode();
+    damaged[8500] ^= 1;
+    assert!(decode(&[damaged, message("0").encode()].concat()) == [Err(Garbled::Checksum), Ok(message("0"))]);
 }
 
 #[test]
