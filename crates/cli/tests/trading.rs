@@ -144,6 +144,8 @@ fn an_order_is_shown_placed_then_filled_then_proved(trader: &Home) {
     assert!(code == Some(0) && steps.ends_with(&["placed", "filled", "proved"]), "{lines:?}");
     assert!(trader.json("quotes")["assets"][0]["bands"][1]["ask_spread_bps"].as_f64().is_some_and(|bps| bps > 0.0));
     assert_eq!(trader.run("order buy 1 ACME --limit 1 --no-proof").0, Some(3));
+    fs::write(trader.0.join("thousand.csv"), "side;size;symbol;limit\nsell;1;ACME;1.000\n").unwrap();
+    assert_eq!(["list thousand.csv", "order sell 1 ACME --limit 1.000"].map(|it| trader.run(it).0), [Some(1); 2]);
     assert_eq!(trader.run("viewing-key key.view --epochs 0").0, Some(0));
     assert!(qm_protocol::ViewingKeys::from_text(&fs::read_to_string(trader.0.join("key.view")).unwrap()).is_some());
 }

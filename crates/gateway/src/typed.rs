@@ -1,9 +1,11 @@
-//! Reads the TOML files that people type.
+//! Reads the files and amounts that people type.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
+
+use crate::{Code, Problem};
 
 /// Reads a file that may be left out. It gives nothing only if the file's folder is there, and has no such name in it. A link
 /// to nothing, as to a share that is not mounted, is an error.
@@ -33,5 +35,28 @@ fn advice(character: char) -> Option<&'static str> {
         '\u{2018}'..='\u{201f}' => Some("\nThat line has curly quotes: type straight ones"),
         '\u{2010}'..='\u{2015}' | '\u{2212}' => Some("\nThat line has a dash: type a plain minus"),
         _ => None,
+    }
+}
+
+/// Refuses an amount such as `1.500` where amounts have fewer than three decimals, as much of Europe writes 1,500 so.
+pub fn check_typed_amount(text: &str, decimals: u8) -> Result<(), Problem> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let may_be_thousands = (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3;
+    if may_be_thousands && decimals < 3 {
+        let advice = format!("write {whole}{fraction} if it does, and otherwise at most {decimals} decimals");
+        return Err(Code::BadPrice.because(format!("the point in {text:?} may mark thousands: {advice}")));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_point_that_may_mark_thousands_is_refused() {
+        let refused = |text, decimals| check_typed_amount(text, decimals).is_err();
+        assert!(refused("1.000", 2) && refused("101.250", 2) && !refused("1.000", 3));
+        assert!(!["1000", "1.00", "1.0000", "0.500", "1000.000"].into_iter().any(|text| refused(text, 2)));
     }
 }

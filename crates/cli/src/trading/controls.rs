@@ -4,7 +4,7 @@ use anyhow::Result;
 use qm_gateway::{Cancel, Cancellation, Code, Limit, OrderRequest, Problem, Status, Ticket};
 use serde_json::json;
 
-use super::order::{new_id, parse_size};
+use super::order::{check_limit, new_id, parse_size};
 use super::remote::{Owner, Target};
 use super::show;
 
@@ -42,7 +42,7 @@ pub enum Controls {
         /// The worst price that will do [default: as it was]
         #[arg(long, group = "change")]
         limit: Option<String>,
-        /// For how many slots from now it may try again [default: as many as it had]
+        /// For how many slots from now it may try again, but never past its expiry [default: as many as it had]
         #[arg(long, group = "change")]
         retry_slots: Option<u32>,
         /// The new order's id. The same command with the same id changes nothing more [default: a new one]
@@ -90,6 +90,7 @@ impl Controls {
             Self::Replace { id, size, limit, retry_slots, new_id: own_id, target } => {
                 OrderRequest::check_id(&id)?;
                 let remote = target.trader()?;
+                limit.iter().try_for_each(|limit| check_limit(&remote, limit))?;
                 let old: Ticket = remote.get(&format!("/v1/orders/{id}"))?;
                 let request = OrderRequest {
                     id: own_id.map_or_else(|| new_id(&remote), Ok)?,

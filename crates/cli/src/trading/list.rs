@@ -1,7 +1,7 @@
 //! A list's legs, from CSV as a spreadsheet saves it.
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ReaderBuilder, StringRecord};
 use qm_gateway::LegRequest;
 use qm_market::Side;
 
@@ -11,13 +11,17 @@ const COLUMNS: [&str; 9] = ["side", "size", "symbol", "limit", "limit_bps", "sli
 pub fn read(text: &str) -> Result<Vec<LegRequest>> {
     // No column's name has one of these in it.
     let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
-    let reader = ReaderBuilder::new()
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .trim(Trim::All)
-        .from_reader(text.as_bytes());
-    let rows: Vec<StringRecord> = reader.into_records().collect::<Result<_, _>>()?;
+    let reader =
+        ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
+    let mut rows: Vec<StringRecord> = reader.into_records().collect::<Result<_, _>>()?;
+    // A quotation mark that is left open takes the rows after it into its cell.
+    if let Some(at) = rows.iter().position(|row| row.iter().any(|cell| cell.contains(['\n', '\r']))) {
+        bail!(
+            "a cell of row {} runs over several lines: close or remove its quotation mark, or its line break",
+            at + 1
+        );
+    }
+    rows.iter_mut().for_each(StringRecord::trim);
     let mut rows = rows.iter().filter(|row| row.iter().any(|cell| !cell.is_empty()));
     let header = rows.next().context("it is empty")?;
     let names = Vec::from_iter(header.iter().map(|name| name.to_lowercase().replace(' ', "_")));
@@ -87,6 +91,20 @@ mod tests {
         for text in [CLEAN, "\u{feff}Symbol;Side; Size ;Limit\r\n\r\n\"ACME\";BUY;1500.0;101.25\r\n;;;"] {
             assert!(read(text).unwrap() == [leg.clone()], "{text}");
         }
+    }
+
+    #[test]
+    fn a_quotation_mark_in_a_note_drops_no_leg() {
+        for (first, second) in [("\"", "\""), ("\"", ""), ("\"as agreed", "")] {
+            for end in ["\n", "\r\n", ""] {
+                let text = format!("side,size,symbol,limit,notes\nsell,1,ACME,9,{first}\nbuy,2,BOLT,9,{second}{end}");
+                assert!(read(&text).err().unwrap().to_string().contains("row 2"), "{text}");
+            }
+        }
+        assert_eq!(
+            read("side,size,symbol,limit,notes\nsell,1,ACME,9,5\" pipe\nbuy,2,BOLT,9,\"\"\"\"").unwrap().len(),
+            2
+        );
     }
 
     #[test]

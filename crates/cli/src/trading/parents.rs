@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use qm_gateway::{Cancel, Code, LegRequest, OrderRequest, Parent, ParentRequest, ParentState, Preview, Problem};
 use qm_market::Side;
 
-use super::order::{new_id, parse_size};
+use super::order::{check_limit, new_id, parse_size};
 use super::remote::{Owner, Remote, Target};
 use super::show::table;
 use crate::folder::read_text;
@@ -128,6 +128,7 @@ impl Parents {
 impl How {
     fn work(self, legs: Vec<LegRequest>) -> Result<()> {
         let (remote, target) = (self.target.trader()?, &self.target);
+        legs.iter().flat_map(|leg| &leg.limit).try_for_each(|limit| check_limit(&remote, limit))?;
         let request = ParentRequest { id: self.id.map_or_else(|| new_id(&remote), Ok)?, legs, slots: self.slots };
         if self.preview {
             return target.print(&remote.post("/v1/preview", &request)?, preview);

@@ -50,6 +50,17 @@ pub struct LegRequest {
 }
 
 impl ParentRequest {
+    /// Whether another differs at most in how its limits are written.
+    pub(super) fn means_the_same(&self, other: &Self, listing: &Listing) -> bool {
+        let plainly = |mut request: Self| {
+            for limit in request.legs.iter_mut().flat_map(|leg| &mut leg.limit) {
+                listing.price(limit).into_iter().for_each(|price| *limit = listing.cash(price.0));
+            }
+            request
+        };
+        plainly(self.clone()) == plainly(other.clone())
+    }
+
     /// Each leg as one order at its worst price, by the references that the line has now.
     pub(super) fn orders(&self, line: &Line) -> Result<Vec<Order>, Problem> {
         OrderRequest::check_id(&self.id)?;

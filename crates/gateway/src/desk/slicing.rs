@@ -259,7 +259,11 @@ impl Blotter {
         let (id, in_use) =
             (&request.id, || Code::IdInUse.because("that id names something else: give this one a new id"));
         if let Some(known) = PLANS.get(&line.store, id, 0)? {
-            return if known.request == request { Ok((known.view(line)?, false)) } else { Err(in_use()) };
+            return if known.request.means_the_same(&request, &line.listing) {
+                Ok((known.view(line)?, false))
+            } else {
+                Err(in_use())
+            };
         }
         if line.store.named::<Ticket>(id)?.is_some() {
             return Err(in_use());

@@ -175,3 +175,13 @@ fn whatever_stops_a_list_calls_back_the_slices_that_it_has_out() {
         assert_eq!((rig.progress(), rig.slots_ordered()), ((ParentState::Stopped, vec![0, 0]), vec![10, 11]));
     }
 }
+
+#[test]
+fn a_list_is_the_same_however_its_limits_are_written() {
+    let mut rig = limited("order_lots = 999");
+    let answers = ["90.50", "90.5", "90.51"].map(|limit| {
+        let legs = vec![LegRequest { limit: Some(limit.into()), ..leg(Side::Sell, 5, "ACME") }];
+        rig.work(ParentRequest { legs, ..block() }).map_err(|problem| problem.code)
+    });
+    assert_eq!(answers, [Ok(true), Ok(false), Err(Code::IdInUse)]);
+}
