@@ -68,7 +68,7 @@ pub struct Suspects {
     /// Format 1 kept only the last with each label and terms, under the bare trace.
     may_be_more: bool,
     /// None of them has the terms that the id has now come with.
-    have_other_terms: bool,
+    pub have_other_terms: bool,
 }
 
 /// Those under a trace, from the slots in which the id can have been sent.

@@ -77,7 +77,10 @@ pub fn deny(
         }
         _ => return Ok(Denial::Final(rejection.clone())),
     };
-    suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket))?;
+    // A fill with other terms is most likely another id's, and may be older than the ExecIDs that the client keeps.
+    if !suspects.have_other_terms {
+        suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket))?;
+    }
     let doubt = reports::doubt(rejection, terms.map(|order| order.size.0), &problem);
     let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
     Ok(if problem.code == Code::NotReady || may_find_more { Denial::Pending(doubt) } else { Denial::Final(doubt) })

@@ -103,3 +103,14 @@ fn a_limits_file_that_is_a_link_to_nothing_lifts_no_limit() {
     assert!(rig.keeper.read_limits(&rig.line).unwrap_err().message.contains("unmounted/limits.toml"));
     assert_eq!(rig.submit(request("a", 0)), Err(Code::OverLimit));
 }
+
+/// An order's packet bounds a sale's price only from below, and is prepared before its slot's quotes are.
+#[test]
+#[should_panic(expected = "it has passed the limit")]
+fn a_sale_keeps_to_a_limit_on_value_though_the_price_jumps_in_its_own_slot() {
+    let mut rig = limited("order_value = 1000");
+    rig.submit(sale("a", 10)).unwrap();
+    rig.ends(10, sale("a", 10).order(&rig.line.listing).ok(), Outcome::filled(Price(10_100)));
+    let price = rig.line.listing.price(&rig.ticket("a").price.unwrap()).unwrap();
+    assert!(10 * price.0 <= 100_000, "it has passed the limit");
+}
