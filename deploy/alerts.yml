@@ -48,11 +48,13 @@ groups:
         expr: quillmark_disk_free_bytes < 5e9
       - alert: Unarchived
         expr: 4 * quillmark_unarchived_seconds > quillmark_kept_seconds
+      - alert: NoRoom
+        expr: quillmark_no_room > 0
       - alert: ArchiveBehind
         expr: quillmark_blocks_behind_seconds > 60 or quillmark_proofs_behind_seconds > 60
         for: 2m
       - alert: ArchiveIncomplete
-        expr: quillmark_blocks_missing > 0 or quillmark_proofs_missing > 0
+        expr: quillmark_incomplete > 0
         for: 5m
       - alert: SlotsMissing
         expr: quillmark_slots_missing > 0 and delta(quillmark_slots_missing[10m]) >= 0

@@ -12,3 +12,5 @@ The tester's case was run again with the second fix. One of the two archives jum
 A tester of the second fix saw five archives of five fill their holes. One audit of a running archive called an expired proof missing, and passed once that had stopped. The cause was not found.
 
 **Test.** `an_archive_that_was_killed_just_after_a_jump_reports_it_again`, in which no block comes at first. It fails with the first fix too.
+
+**Since.** The note is gone. An archive [lists its holes](../an-archive-mends-itself.md) up to the checkpoint that it jumped to, and reports them in every status. The test is now `an_archive_that_was_killed_just_after_a_jump_reports_the_hole`.

@@ -6,22 +6,26 @@ use std::time::Duration;
 
 use qm_primitives::{Digest, NODES, NodeId, Time, VerifyingKey};
 use qm_protocol::{
-    Action, Core, Event, FromArchive, Holdings, Hole, Message, Peer, Progress, RelayId, ToArchive, Urgency, Venue,
-    Watermark, WorkerId,
+    Action, ArchiveId, Core, EarlierRequest, Event, FromArchive, Holdings, Hole, Message, Peer, Progress, RelayId,
+    ToArchive, Urgency, Venue, Watermark, WorkerId,
 };
-use qm_record::Record;
+use qm_record::{Expired, Record};
 
 use crate::copier::Copier;
+use crate::earlier::Earlier;
 use crate::expiry::Expiry;
 use crate::fetching::{Need, WRITERS};
 use crate::proofs::Proofs;
 use crate::recall::Cache;
 use crate::serving::{Reader, SERVERS, Serving};
-use crate::stocktaking::Stocktaking;
-use crate::{Config, Note, Out, Status};
+use crate::stock::Change;
+use crate::stocktaking::{Findings, Stocktaking, Tip};
+use crate::walk::Step;
+use crate::{Config, Loss, Note, Out, Status};
 
 const EXPIRY: WorkerId = WorkerId(0);
 const STOCKTAKING: WorkerId = WorkerId(9);
+const EARLIER: WorkerId = WorkerId(10);
 const STATUS_EVERY: Duration = Duration::from_secs(2);
 
 /// What passes between the core and its workers.
@@ -37,6 +41,16 @@ pub enum Errand {
     Served(WorkerId),
     /// No proof is awaited for the blocks up to this height. Then the ledger's steady time, and its number of seals.
     Expire(u64, Time, u64),
+    /// The record should be whole up to here.
+    TakeStock(Tip),
+    /// Stocktaking has checked some blocks.
+    Walked(Box<Step>),
+    /// All that it now knows.
+    Found(Findings),
+    /// The latest loss in the predecessors' records.
+    FoundEarlier(Option<Loss>),
+    /// Another archive's answer about one of those.
+    Supplied(ArchiveId, EarlierRequest, Option<Vec<u8>>),
 }
 
 /// The core of `quillmark archive`.
@@ -47,6 +61,7 @@ pub struct Archive {
     copier: Copier,
     proofs: Proofs,
     serving: Serving,
+    cache: Cache,
     /// Whom it knows as the holder of each seat.
     seats: [Option<VerifyingKey>; NODES],
     /// The edition of the relays that it knows.
@@ -54,8 +69,9 @@ pub struct Archive {
     status_at: Time,
     /// As of the last status.
     holdings: Holdings,
-    /// The checkpoint that its last life jumped to, until a later block is stored.
-    hole_shows_after: Option<u64>,
+    findings: Findings,
+    /// `None` until the predecessors' records have been looked at.
+    earlier_loss: Option<Option<Loss>>,
 }
 
 impl Archive {
@@ -67,11 +83,13 @@ impl Archive {
         Ok(Self {
             proofs: Proofs::open(record.clone(), config.keep_proofs)?,
             serving: Serving::default(),
+            cache: Cache::default(),
             relays_known: 0,
             seats: [None; NODES],
             status_at: Time(0),
             holdings: Holdings::default(),
-            hole_shows_after: None,
+            findings: Findings::default(),
+            earlier_loss: venue.predecessor().is_none().then_some(None),
             venue,
             record,
             config,
@@ -83,12 +101,16 @@ impl Archive {
         for (id, endpoint) in (0..).zip(&self.venue.genesis.relays).take(2) {
             out.push(Action::Know { peer: Peer::Relay(RelayId(id)), endpoint: endpoint.clone(), dial: true });
         }
-        let expiry = Expiry::new(self.record.clone(), self.config.keep_proofs, self.venue.genesis.terms.span(1));
+        let (venue, record, cache) = (&self.venue, &self.record, &self.cache);
+        let expiry = Expiry::new(venue.clone(), record.clone(), self.config.keep_proofs);
         out.push(Action::Spawn(EXPIRY, Urgency::Now, Box::new(expiry)));
-        let (venue, record, last) = (self.venue.clone(), self.record.clone(), self.copier.stored.0);
-        out.push(Action::Spawn(STOCKTAKING, Urgency::Background, Box::new(Stocktaking { venue, record, last })));
+        let stocktaking = Stocktaking::new(venue.clone(), record.clone(), cache.clone());
+        out.push(Action::Spawn(STOCKTAKING, Urgency::Background, Box::new(stocktaking)));
+        if venue.predecessor().is_some() {
+            let earlier = Earlier::new(venue.clone(), record.clone(), self.config.clone());
+            out.push(Action::Spawn(EARLIER, Urgency::Background, Box::new(earlier)));
+        }
         out.extend(WRITERS.map(|id| Action::Spawn(id, Urgency::Now, Box::new(ProofWriter(self.record.clone())))));
-        let cache = Cache::default();
         for id in SERVERS {
             let reader = Reader { id, venue: self.venue.clone(), record: self.record.clone(), cache: cache.clone() };
             out.push(Action::Spawn(id, Urgency::Background, Box::new(reader)));
@@ -109,27 +131,70 @@ impl Archive {
         Progress { blocks, proofs: self.proofs.awaited_since(blocks) }
     }
 
-    fn review_holdings(&mut self) -> io::Result<()> {
+    fn current_holdings(&self) -> Holdings {
         let blocks = Watermark { height: self.copier.stored.0, time: self.copier.stored.1 };
-        let whole = self.holdings.holes.first().map_or(self.holdings.blocks.height, |hole| hole.heights.start - 1);
-        let mut holes = Vec::new();
-        for heights in self.record.holes_after(whole)? {
-            let after = self.record.segments_from(heights.end)?.next().transpose()?;
-            let end = after.map_or(self.copier.ledger().next_seal(), |entry| entry.slot).next();
-            holes.push(Hole { heights, slots: self.venue.first_slot()..end });
+        let (mut holes, listed) = (self.findings.holes.clone(), self.findings.listed);
+        if listed.height < self.copier.jumped_to {
+            // Until stocktaking has listed these, any of them may be lacking.
+            let slots = listed.next_seal..self.copier.ledger().next_seal().next();
+            holes.push(Hole { heights: listed.height + 1..self.copier.jumped_to + 1, slots });
         }
-        self.holdings = Holdings::new(blocks, holes, self.proofs.watermarks(blocks));
-        Ok(())
+        Holdings::new(blocks, holes, self.proofs.watermarks(blocks))
+    }
+
+    fn last_missing_proof(&self) -> io::Result<Option<Loss>> {
+        let Some((height, proof)) = self.proofs.last_missing() else { return Ok(None) };
+        let mut segments = self.record.segments_from(height)?;
+        let after = segments.find(|entry| !entry.as_ref().is_ok_and(|entry| entry.first <= height)).transpose()?;
+        let before = after.map_or(self.copier.ledger().next_seal(), |entry| entry.slot);
+        Ok(Some(Loss::of(&self.record, Record::proof_name(&proof), before)))
+    }
+
+    fn status(&self) -> io::Result<Status> {
+        let findings = &self.findings;
+        let is_listed = findings.listed.height >= self.copier.jumped_to && self.earlier_loss.is_some();
+        Ok(Status {
+            height: self.copier.stored.0,
+            progress: self.progress(),
+            proofs_wanted: self.proofs.fetching.count(Need::Awaited),
+            proofs_missing: self.proofs.fetching.count(Need::Missing) as u64,
+            holes: findings.holes.iter().map(|hole| hole.heights.clone()).collect(),
+            loss: findings.loss.clone().max(self.earlier_loss.clone().flatten()).max(self.last_missing_proof()?),
+            has_checked_recent: findings.has_checked_recent && is_listed,
+            blocks_unchecked: findings.unchecked,
+        })
+    }
+
+    /// Tells the workers where the record now ends.
+    fn brief_workers(&self, out: &mut Out) {
+        let (height, ledger) = (self.copier.stored.0, self.copier.ledger());
+        let expire = Errand::Expire(self.proofs.through(height), ledger.steady_time(), ledger.seals());
+        out.push(Action::Tell(EXPIRY, Note::Internal(expire)));
+        // Expiry deletes a proof in the last seal of its time.
+        let expired = Expired::at(ledger.seals() + 1, self.config.keep_proofs, &self.venue);
+        let tip = Tip { height, next_seal: ledger.next_seal(), expired };
+        let workers = [STOCKTAKING].into_iter().chain(self.venue.predecessor().map(|_| EARLIER));
+        out.extend(workers.map(|worker| Action::Tell(worker, Note::Internal(Errand::TakeStock(tip)))));
+    }
+
+    fn take_walk(&mut self, now: Time, step: Step) -> io::Result<()> {
+        for &proof in step.lacking_stock.iter().filter(|proof| self.copier.stock.has(proof)) {
+            self.proofs.stock_has_changed(now, &Change::Made(proof));
+        }
+        self.proofs.reconcile(now, step)
+    }
+
+    fn take_findings(&mut self, findings: Findings) {
+        if findings.holes != self.findings.holes {
+            // Nodes keep a hole's proofs. Once it is filled, only the filler's lists make them.
+            self.proofs.look_again();
+        }
+        self.findings = findings;
     }
 
     fn step(&mut self, now: Time, event: Event<Note>, out: &mut Out) -> io::Result<()> {
         match &event {
-            Event::Start => {
-                self.start(out);
-                // Its last life ended between a jump and the blocks after it, so the hole does not show yet.
-                let last = self.record.last_segment()?.map_or(0, |entry| entry.last);
-                self.hole_shows_after = Some(self.copier.height()).filter(|&height| last < height);
-            }
+            Event::Start => self.start(out),
             Event::ClockSet(step) => {
                 self.proofs.clock_set(*step);
                 step.shift([&mut self.status_at]);
@@ -157,10 +222,15 @@ impl Archive {
             }
             Event::Note(Note::Internal(Errand::Stored(digest))) => self.proofs.stored(digest)?,
             Event::Note(Note::Internal(Errand::Served(worker))) => self.serving.served(worker, out),
+            Event::Note(Note::Internal(Errand::Walked(step))) => self.take_walk(now, *step)?,
+            Event::Note(Note::Internal(Errand::Found(findings))) => self.take_findings(findings),
+            Event::Note(Note::Internal(Errand::FoundEarlier(loss))) => self.earlier_loss = Some(loss),
+            Event::Message(Peer::Archive(peer), Message::FromArchive(FromArchive::Earlier(request, bytes)))
+                if self.venue.predecessor().is_some() =>
+            {
+                out.push(Action::Tell(EARLIER, Note::Internal(Errand::Supplied(peer, request, bytes))));
+            }
             event => self.copier.handle(now, event, out)?,
-        }
-        if self.hole_shows_after.take_if(|height| *height < self.copier.stored.0).is_some() {
-            out.push(Action::Report(Note::Jumped));
         }
         self.proofs.follow(self.copier.ledger());
         self.copier.lists.drain(..).for_each(|list| self.proofs.want(now, list));
@@ -170,14 +240,12 @@ impl Archive {
         self.proofs.advance(now, out)?;
         if self.status_at <= now {
             self.status_at = now + STATUS_EVERY;
-            let (height, ledger) = (self.copier.stored.0, self.copier.ledger());
-            let expire = Errand::Expire(self.proofs.through(height), ledger.steady_time(), ledger.seals());
-            out.push(Action::Tell(EXPIRY, Note::Internal(expire)));
-            let (proofs_wanted, proofs_missing) =
-                (self.proofs.fetching.count(Need::Awaited), self.proofs.fetching.count(Need::Missing) as u64);
-            self.review_holdings()?;
-            let status = Status { height, progress: self.progress(), proofs_wanted, proofs_missing };
-            out.push(Action::Report(Note::Status(status)));
+            self.brief_workers(out);
+            if let Some(height) = self.copier.unfiled.take_if(|height| *height <= self.findings.listed.height) {
+                self.cache.suspect(height);
+            }
+            self.holdings = self.current_holdings();
+            out.push(Action::Report(Note::Status(self.status()?)));
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use qm_ledger::{Followed, Follower, Ledger, WINDOW_TOLERANCES};
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Action, ArchiveId, Bulletin, Event, FinalBlock, Message, Peer, Snapshot, ValidatorId, Venue};
-use qm_record::{Expired, Record, Wanted, Writer, proofs_of, proved_in};
+use qm_record::{Expired, Record, Wanted, Writer, if_sound, proofs_of, proved_in};
 
 use crate::stock::{Change, Fate, Stock};
 use crate::{Config, Note, Out};
@@ -21,7 +21,7 @@ use crate::{Config, Note, Out};
 /// Blocks wait this long for more to join their segment.
 const FLUSH_AFTER: Duration = Duration::from_secs(2);
 /// One checkpoint is stored in this many slots. A reader executes at most so many to get to the slot that it wants.
-const SNAPSHOT_SLOTS: u64 = 300;
+pub(crate) const SNAPSHOT_SLOTS: u64 = 300;
 /// The evidence of a silence is drawn from earlier headers, which are read again after a restart. They are counted in
 /// blocks, as an outage takes slots and makes none. Blocks come about half as often as this.
 const BLOCK_EVERY: Duration = Duration::from_millis(25);
@@ -49,8 +49,12 @@ pub(crate) struct Copier {
     /// The height and time of the last block in the writer, and of the last in the record.
     taken: (u64, Time),
     pub stored: (u64, Time),
+    /// It has itself stored every block after this one.
+    pub jumped_to: u64,
     /// The lists of proofs that it has stored, for its owner to take.
     pub lists: Vec<Wanted>,
+    /// A block with a silence that its clerk has seen only a part of, for stocktaking to draw up.
+    pub unfiled: Option<u64>,
     pub stock: Stock,
     /// For its owner to take.
     pub stock_changes: Vec<Change>,
@@ -59,7 +63,7 @@ pub(crate) struct Copier {
 }
 
 impl Copier {
-    /// Goes on from the last block that the record has up to `from`, as far as `until`. It jumps to a checkpoint once all
+    /// Goes on from the last sound block that the record has up to `from`, as far as `until`. It jumps to a checkpoint once all
     /// but `dissent` of its sources say that they lack the next block.
     pub fn open(
         venue: Arc<Venue>,
@@ -68,25 +72,21 @@ impl Copier {
         (from, until): (u64, u64),
         dissent: usize,
     ) -> io::Result<Self> {
-        let mut ledger = match record.snapshot_up_to(from)? {
-            Some(snapshot) => Ledger::restore(venue.clone(), &snapshot).map_err(io::Error::other)?,
-            None => Ledger::new(venue.clone()),
-        };
+        let mut ledger = Ledger::new(venue.clone());
+        record.jump(&mut ledger, from.saturating_add(1))?;
         let (snapshot_slot, mut clerk) = (ledger.next_seal(), Clerk::new(&venue));
+        record.execute(&mut ledger, from, |_, _| Ok(()))?;
         for block in record.blocks_from(ledger.height().saturating_sub(look_back(&venue)))? {
-            let block = block?;
-            let header = &block.certificate.header;
-            if header.height > from.min(ledger.height() + 1) {
-                break;
+            match if_sound(block)? {
+                Some(block) if block.certificate.header.height > ledger.height() => break,
+                Some(block) => _ = clerk.observe(&block),
+                None => {}
             }
-            if header.height > ledger.height() && ledger.apply(&block.block).header != *header {
-                return Err(io::Error::other(format!("block {} in {record} is damaged", header.height)));
-            }
-            file_evidence(&venue, &record, &mut clerk, &block)?;
         }
 
-        // A damaged tip is for an audit to find. Without it, every proof is wanted.
-        let seals = record.tip().ok().flatten().map_or(0, |tip| tip.certificate.header.seals);
+        // Without a sound tip, every proof is wanted.
+        let tip = if_sound(record.tip())?.flatten();
+        let seals = tip.and_then(|tip| Some(tip.verify(&venue).ok()?.seals)).unwrap_or(0);
         let expired = Expired::at(seals, config.keep_proofs, &venue);
         let sources = Vec::from_iter(sources(&venue, &config).map(|(peer, _)| peer));
         let (writer, reached) = (Writer::new(record.clone(), &ledger), (ledger.height(), ledger.time()));
@@ -94,6 +94,7 @@ impl Copier {
         Ok(Self {
             stock_changes: stock.jump(&ledger),
             stock,
+            unfiled: None,
             lapsed: Vec::new(),
             follower: Follower::new(ledger, sources).keeping_history(dissent),
             record,
@@ -108,6 +109,7 @@ impl Copier {
             expired,
             taken: reached,
             stored: reached,
+            jumped_to: reached.0,
             lists: Vec::new(),
         })
     }
@@ -159,7 +161,7 @@ impl Copier {
             for step in followed {
                 match step {
                     Followed::Block(block) => self.take_block(now, block)?,
-                    Followed::Restored(snapshot) => self.take_jump(&snapshot, out)?,
+                    Followed::Restored(snapshot) => self.take_jump(&snapshot)?,
                     Followed::Ended(..) => {}
                 }
             }
@@ -176,15 +178,14 @@ impl Copier {
 
     fn take_block(&mut self, now: Time, block: FinalBlock) -> io::Result<()> {
         let (ledger, header) = (self.follower.ledger(), &block.certificate.header);
-        let (height, is_filed) = (header.height, file_evidence(ledger.venue(), &self.record, &mut self.clerk, &block)?);
-        if height == self.until {
-            // Once this block is stored there is no hole, and after a crash nobody would come back for the evidence.
-            let (venue, mut clerk) = (ledger.venue(), self.clerk.clone());
-            for later in self.record.blocks_from(height + 1)?.take(look_back(venue) as usize).flatten() {
-                file_evidence(venue, &self.record, &mut clerk, &later)?;
+        for dossier in self.clerk.observe(&block) {
+            if dossier.is_whole(ledger.venue()) {
+                self.record.put_evidence(&Record::evidence_name(header, &dossier.slashing), dossier.to_bytes())?;
+            } else {
+                self.unfiled = Some(header.height);
             }
         }
-        let (time, seals, mut proofs) = (header.time, header.seals, Vec::new());
+        let (height, time, seals, mut proofs) = (header.height, header.time, header.seals, Vec::new());
         self.recent_proofs.retain(|_, asked| *asked + RECENT_SEALS >= seals);
         let used = Vec::from_iter(proved_in(header).flat_map(|slot| proofs_of(ledger, slot)));
         if !self.expired.has(seals) {
@@ -206,40 +207,13 @@ impl Copier {
         if is_snapshot_due || self.writer.is_full() {
             self.flush()?;
         }
-        if !is_filed {
-            // The headers that the clerk missed may have been filled in since.
-            self.draw_up_again(height, height)?;
-        }
         match self.follower.checkpoint().cloned() {
             Some(snapshot) if is_snapshot_due => self.put_snapshot(&snapshot),
             _ => Ok(()),
         }
     }
 
-    /// Files the evidence of the slashings just after the blocks from `first` on, which it has copied into a hole.
-    pub fn draw_up_after_hole(&mut self, first: u64) -> io::Result<()> {
-        self.draw_up_again(first, self.height() + look_back(self.ledger().venue()))
-    }
-
-    /// Reads the record again, for the evidence of the slashings in these blocks. It stores its own blocks first, so that
-    /// of two copiers that each have a part of a silence, the later sees it all.
-    fn draw_up_again(&mut self, first: u64, last: u64) -> io::Result<()> {
-        self.flush()?;
-        let venue = self.ledger().venue();
-        let mut clerk = Clerk::new(venue);
-        for block in self.record.blocks_from(first.saturating_sub(look_back(venue)))? {
-            // Damage is for an audit to find, and must not stop the copying.
-            let Ok(block) = block else { continue };
-            match block.certificate.header.height {
-                height if height < first => _ = clerk.observe(&block),
-                height if height <= last => _ = file_evidence(venue, &self.record, &mut clerk, &block)?,
-                _ => break,
-            }
-        }
-        Ok(())
-    }
-
-    fn take_jump(&mut self, snapshot: &Snapshot, out: &mut Out) -> io::Result<()> {
+    fn take_jump(&mut self, snapshot: &Snapshot) -> io::Result<()> {
         self.flush()?;
         if self.is_done() {
             return Ok(());
@@ -256,10 +230,12 @@ impl Copier {
             }
         }
         self.put_snapshot(snapshot)?;
+        self.taken = (self.height(), self.ledger().time());
+        self.stored = self.taken;
         self.writer = Writer::new(self.record.clone(), self.follower.ledger());
         let stock_changes = self.stock.jump(self.follower.ledger());
         self.take_stock_changes(stock_changes);
-        out.push(Action::Report(Note::Jumped));
+        self.jumped_to = self.height();
         Ok(())
     }
 
@@ -291,20 +267,10 @@ impl Copier {
     }
 }
 
-/// How many blocks back the evidence of a silence can reach.
-fn look_back(venue: &Venue) -> u64 {
+/// How many blocks back the evidence of a silence reaches, while the venue runs.
+pub(crate) fn look_back(venue: &Venue) -> u64 {
     let terms = &venue.genesis.terms;
     (terms.span(terms.tolerance_slots) * WINDOW_TOLERANCES).div_duration_f64(BLOCK_EVERY) as u64
-}
-
-/// Shows the clerk a block, and files the dossiers that are whole. It says whether all were.
-fn file_evidence(venue: &Venue, record: &Record, clerk: &mut Clerk, block: &FinalBlock) -> io::Result<bool> {
-    let (whole, partial): (Vec<_>, Vec<_>) = clerk.observe(block).into_iter().partition(|it| it.is_whole(venue));
-    for dossier in whole {
-        let name = Record::evidence_name(&block.certificate.header, &dossier.slashing);
-        record.put_evidence(&name, dossier.to_bytes())?;
-    }
-    Ok(partial.is_empty())
 }
 
 /// The validators come first, as they have a block seconds before another archive does.

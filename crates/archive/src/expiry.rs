@@ -5,11 +5,12 @@
 //! leaps deletes nothing. The manifest stops promising them first.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qm_primitives::Time;
-use qm_protocol::{Bulletin, Core, Event};
-use qm_record::{Manifest, Record};
+use qm_protocol::{Bulletin, Core, Event, Venue};
+use qm_record::{Manifest, Record, if_sound};
 
 use crate::archive::{Errand, halt};
 use crate::{Note, Out};
@@ -17,10 +18,11 @@ use crate::{Note, Out};
 const SEGMENTS_AT_ONCE: usize = 64;
 
 pub(crate) struct Expiry {
+    venue: Arc<Venue>,
     record: Record,
     keep: Duration,
     keep_seals: u64,
-    /// As it is in the record, once it has been read.
+    /// As it should be in the record, once that has been read.
     manifest: Option<Manifest>,
     /// Nothing expires before the ledger's steady time is this.
     due: Time,
@@ -31,11 +33,12 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    pub fn new(record: Record, keep: Duration, slot: Duration) -> Self {
+    pub fn new(venue: Arc<Venue>, record: Record, keep: Duration) -> Self {
         Self {
             record,
             keep,
-            keep_seals: keep.div_duration_f64(slot) as u64,
+            keep_seals: keep.div_duration_f64(venue.genesis.terms.span(1)) as u64,
+            venue,
             manifest: None,
             due: Time(0),
             due_seals: 0,
@@ -45,9 +48,10 @@ impl Expiry {
 
     fn expire(&mut self, through: u64, ledger_time: Time, seals: u64) -> io::Result<()> {
         let is_due = |it: &Self| it.due <= ledger_time && it.due_seals <= seals;
-        let stored = self.manifest.take().map_or_else(|| self.record.manifest(), Ok)?;
+        let stored = if_sound(self.record.manifest())?;
+        let last = self.manifest.take().or(stored.clone()).unwrap_or_else(|| Manifest::new(self.venue.id));
         let keep_proofs_seconds = Some(self.keep.as_secs());
-        let mut manifest = Manifest { keep_proofs_seconds, proofs_through_height: through, ..stored.clone() };
+        let mut manifest = Manifest { keep_proofs_seconds, proofs_through_height: through, ..last };
         let (mut expired, mut expired_through) = (Vec::new(), manifest.expired_through_height);
         if let Some(first) = self.after_hole
             && self.record.segments_from(expired_through + 1)?.next().transpose()?.is_some_and(|it| it.first < first)
@@ -59,13 +63,8 @@ impl Expiry {
         for entry in segments.into_iter().flatten().take(SEGMENTS_AT_ONCE) {
             let entry = entry?;
             self.after_hole = (entry.first > expired_through + 1).then_some(entry.first);
-            let segment = match self.record.segment(entry) {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    tracing::error!(%error, "delete it, and it will be copied again");
-                    Default::default()
-                }
-                segment => segment?,
-            };
+            // Stocktaking will make a hole of it.
+            let Some(segment) = if_sound(self.record.sound_segment(&self.venue, entry))? else { continue };
             let headers = segment.blocks.iter().map(|block| &block.certificate.header);
             if let Some(last) = headers.clone().next_back() {
                 (self.due, self.due_seals) = (last.steady_time() + self.keep, last.seals + self.keep_seals);
@@ -81,11 +80,11 @@ impl Expiry {
             expired.extend(segment.expiring);
             expired_through = entry.last;
         }
-        if manifest != stored {
+        if Some(&manifest) != stored.as_ref() {
             self.record.put_manifest(&manifest)?;
         }
         expired.iter().try_for_each(|proof| self.record.remove_proof(proof))?;
-        // This goes into the record with the next change. A restart before then deletes the same again.
+        // This goes into the record in the next pass. A restart before then deletes the same again.
         self.manifest = Some(Manifest { expired_through_height: expired_through, ..manifest });
         Ok(())
     }

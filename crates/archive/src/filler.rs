@@ -22,8 +22,6 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// that those blocks name are left, in the record, for the [`Archive`](crate::Archive) to fetch.
 pub struct Filler {
     copier: Copier,
-    /// The first block of the hole.
-    first: u64,
     give_up_at: Option<Time>,
     is_finished: bool,
 }
@@ -32,7 +30,7 @@ impl Filler {
     /// A filler of the blocks at these heights. It reads the record back to the last checkpoint before them.
     pub fn new(venue: Arc<Venue>, record: Record, config: Config, hole: Range<u64>) -> io::Result<Self> {
         let copier = Copier::open(venue, record, config, (hole.start - 1, hole.end - 1), 0)?;
-        Ok(Self { copier, first: hole.start, give_up_at: None, is_finished: false })
+        Ok(Self { copier, give_up_at: None, is_finished: false })
     }
 
     fn step(&mut self, now: Time, event: Event<Note>, out: &mut Out) -> io::Result<()> {
@@ -48,9 +46,6 @@ impl Filler {
         }
         if self.copier.is_done() || *self.give_up_at.get_or_insert(now + PATIENCE) <= now {
             self.copier.flush()?;
-            if self.copier.height() >= self.first {
-                self.copier.draw_up_after_hole(self.first)?;
-            }
             self.is_finished = true;
             out.push(Action::Report(Note::Finished));
         }

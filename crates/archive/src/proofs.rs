@@ -18,6 +18,7 @@ use crate::Out;
 use crate::copier::RECENT_SEALS;
 use crate::fetching::{Fetching, Need};
 use crate::stock::{Change, Fate};
+use crate::walk::Step;
 
 /// A proof is missing after this many rounds, if the nodes have said that they lack it. Otherwise it has the most, which
 /// take over an hour.
@@ -50,6 +51,11 @@ impl Proofs {
         missing.values().flat_map(|list| &list.proofs).for_each(|&proof| fetching.seek(Time(0), proof, Need::Missing));
         let (expired, awaiting, backlog, look_at, unwanted) = Default::default();
         Ok(Self { fetching, record, keep, expired, awaiting, missing, backlog, look_at, unwanted })
+    }
+
+    /// The latest proof that is missing, and the height of a block that names it.
+    pub fn last_missing(&self) -> Option<(u64, Digest)> {
+        self.missing.values().rev().find_map(|list| Some((list.height, *list.proofs.first()?)))
     }
 
     /// The height up to which no proof is awaited, in a record that ends at `tip`.
@@ -94,6 +100,29 @@ impl Proofs {
         let earlier = self.awaiting.remove(&list.height).or_else(|| self.missing.remove(&list.height));
         list.proofs.extend(earlier.into_iter().flat_map(|earlier| earlier.proofs));
         self.awaiting.insert(list.height, list);
+    }
+
+    /// Makes the lists agree with what a walk has found. If it has too many, the rest are left for the next walk.
+    pub fn reconcile(&mut self, now: Time, step: Step) -> io::Result<()> {
+        let lacking = BTreeSet::from_iter(step.lacking.iter().flat_map(|list| &list.proofs));
+        // A damaged list can name a proof that does not exist.
+        let lists = self.awaiting.range(step.executed.clone()).chain(self.missing.range(step.executed));
+        let needless = lists.flat_map(|(_, list)| &list.proofs).filter(|proof| !lacking.contains(proof));
+        for proof in Vec::from_iter(needless.filter(|proof| !self.fetching.is_being_stored(proof)).copied()) {
+            self.strike_off(proof)?;
+        }
+        for mut list in step.lacking {
+            list.proofs.retain(|proof| matches!(self.need(proof), None | Some(Need::Stock)));
+            if !list.proofs.is_empty() && self.awaiting.len() < 2 * LISTS_AT_ONCE {
+                self.want(now, list);
+            }
+        }
+        Ok(())
+    }
+
+    /// Has it look for stored lists when it next advances.
+    pub fn look_again(&mut self) {
+        self.look_at = Time(0);
     }
 
     pub fn stock_has_changed(&mut self, now: Time, change: &Change) {

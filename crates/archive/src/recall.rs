@@ -19,7 +19,7 @@ use qm_primitives::{Digest, Pages, Signed, Words};
 use qm_proof::Fingerprint;
 use qm_protocol::{Block, RECALL_BYTES, ToClient, Transaction, Venue, Verdict, outcome_pages};
 use qm_protocol::{Bulletin, Certificate, Epoch, FinalBlock, Notice, Openings, RECALL_SLOTS, Recall, Says, Subject};
-use qm_record::Record;
+use qm_record::{Record, if_sound};
 use rayon::prelude::*;
 
 /// No more slots are begun once this much has been read for one answer, and none is waited for after twice as much.
@@ -52,9 +52,25 @@ struct Cached {
     /// Oldest first, each with its size.
     order: VecDeque<(Slot, usize)>,
     bytes: usize,
+    suspect: Option<u64>,
 }
 
 impl Cache {
+    /// Forgets every slot, as the record has been mended.
+    pub(crate) fn clear(&self) {
+        let mut cached = self.0.lock();
+        *cached = Cached { suspect: cached.suspect, ..Cached::default() };
+    }
+
+    /// Has stocktaking look soon at a block, where something is absent or damaged.
+    pub(crate) fn suspect(&self, height: u64) {
+        self.0.lock().suspect = Some(height);
+    }
+
+    pub(crate) fn take_suspect(&self) -> Option<u64> {
+        self.0.lock().suspect.take()
+    }
+
     /// The first of `slots`, as far as it has them all.
     fn run(&self, slots: &Range<Slot>) -> Vec<(Slot, Arc<Past>)> {
         let cached = self.0.lock();
@@ -87,7 +103,7 @@ pub fn recall(venue: &Venue, record: &Record, cache: &Cache, request: &Recall) -
     }
     let (mut answer, cached) = (Answer::new(venue, &request.accounts), cache.run(&request.slots));
     if cached.is_empty() {
-        Scan::new(venue, record, request.slots.clone())?.run(cache, &mut answer)?;
+        Scan::new(venue, record, cache, request.slots.clone())?.run(&mut answer)?;
     }
     cached.iter().for_each(|(slot, past)| answer.add(*slot, past));
     answer.into_messages(record)
@@ -147,6 +163,7 @@ impl<'a> Answer<'a> {
 struct Scan<'a> {
     venue: &'a Venue,
     record: &'a Record,
+    cache: &'a Cache,
     /// The proofs that later blocks announce may still be on their way.
     proofs_through: u64,
     /// The slots that may still be begun.
@@ -184,21 +201,21 @@ struct Gathered {
     nonces: Option<Collector>,
     /// Its fingerprints are in, or never will be.
     is_proved: bool,
-    /// The record has a hole where it was settled.
+    /// The record has a hole where it was settled, or lacks its committee.
     is_lost: bool,
 }
 
 impl<'a> Scan<'a> {
-    fn new(venue: &'a Venue, record: &'a Record, wanted: Range<Slot>) -> io::Result<Self> {
+    fn new(venue: &'a Venue, record: &'a Record, cache: &'a Cache, wanted: Range<Slot>) -> io::Result<Self> {
         let proofs_through = record.manifest()?.proofs_through_height;
         let next = record.segment_of(wanted.start)?.map_or(1, |entry| entry.first);
         let (begun, keys, bytes_read, results) = Default::default();
-        Ok(Self { venue, record, proofs_through, wanted, begun, next, keys, bytes_read, results })
+        Ok(Self { venue, record, cache, proofs_through, wanted, begun, next, keys, bytes_read, results })
     }
 
-    fn run(mut self, cache: &Cache, answer: &mut Answer) -> io::Result<()> {
+    fn run(mut self, answer: &mut Answer) -> io::Result<()> {
         let (mut entries, mut open) = (self.record.segments_from(self.next)?, Open::new());
-        // A segment that cannot be read matters only if it turns out to be needed.
+        // A segment that cannot be read matters only if it turns out to be needed. A damaged one is a hole.
         let mut unread = Ok(());
         while !(self.wanted.is_empty() && open.is_empty()) && self.bytes_read < 2 * READ_BYTES {
             unread?;
@@ -206,10 +223,10 @@ impl<'a> Scan<'a> {
             if entries.is_empty() {
                 break;
             }
-            let segments = Vec::from_par_iter(entries.into_par_iter().map(|entry| self.record.segment(entry?)));
+            let segments = Vec::from_par_iter(entries.into_par_iter().map(|entry| self.read_segment(entry?)));
             let mut blocks = Vec::new();
             unread = segments.into_iter().try_for_each(|segment| -> io::Result<()> {
-                for block in segment?.blocks {
+                for block in segment? {
                     blocks.extend(self.pass(block, &mut open)?);
                 }
                 Ok(())
@@ -220,7 +237,7 @@ impl<'a> Scan<'a> {
             open.retain(|_, gathered| !gathered.is_lost);
             for (slot, gathered) in open.extract_if(.., |_, gathered| gathered.is_whole()) {
                 answer.add(slot, &gathered.past);
-                cache.keep(slot, &Arc::new(gathered.past));
+                self.cache.keep(slot, &Arc::new(gathered.past));
             }
             let has_any = !(open.is_empty() && answer.slots.is_empty());
             if self.bytes_read >= READ_BYTES && has_any || answer.ends_before(self.wanted.start) {
@@ -232,6 +249,15 @@ impl<'a> Scan<'a> {
         open.retain(|_, it| it.is_settled() && it.decided.is_some_and(|before| self.results - before > patience));
         open.iter().for_each(|(&slot, overdue)| answer.add(slot, &overdue.past));
         Ok(())
+    }
+
+    fn read_segment(&self, entry: qm_record::Entry) -> io::Result<Vec<FinalBlock>> {
+        let blocks = if_sound(self.record.segment(entry))?.unwrap_or_default().blocks;
+        if blocks.iter().map(|block| block.certificate.header.height).eq(entry.first..=entry.last) {
+            return Ok(blocks);
+        }
+        self.cache.suspect(entry.first);
+        Ok(Vec::new())
     }
 
     /// Opens a slot, if it is the next that is wanted or a later one.
@@ -267,7 +293,8 @@ impl<'a> Scan<'a> {
                 Bulletin::Verdict(slot, Verdict::Result { epoch, .. }) => {
                     self.results = self.results.saturating_add(1);
                     if let (true, Entry::Vacant(unknown)) = (open.contains_key(&slot), self.keys.entry(epoch)) {
-                        unknown.insert(self.record.committee(epoch)?);
+                        let stored = if_sound(self.record.committee(epoch))?.flatten();
+                        unknown.insert(stored.filter(|certificate| certificate.verify(self.venue).is_ok()));
                     }
                 }
                 Bulletin::Halted(_) => self.results = u64::MAX,
@@ -277,18 +304,22 @@ impl<'a> Scan<'a> {
         Ok(Some(Passed { block: block.block, certificate: Arc::new(block.certificate), follows_hole, results_before }))
     }
 
+    /// Whether a block's proofs may still come. Those of a hole are wanted for a moment before the manifest says so.
+    fn awaits_proofs(&self, height: u64) -> io::Result<bool> {
+        Ok(height > self.proofs_through || self.record.is_wanted(height)?)
+    }
+
     /// How much of a proof is its fingerprints.
     fn head_bytes(&self) -> usize {
         Fingerprint::head_bytes(self.venue.matching.parties())
     }
 
-    fn keys_of(&self, epoch: Epoch) -> io::Result<&PairKeys> {
+    fn keys_of(&self, epoch: Epoch) -> Option<&PairKeys> {
         let mut bulletins = self.keys.get(&epoch).into_iter().flatten().flat_map(|it| &it.header.bulletins);
-        let keys = bulletins.find_map(|bulletin| match bulletin {
+        bulletins.find_map(|bulletin| match bulletin {
             Bulletin::Committee(committee) if committee.epoch == epoch => Some(&committee.keys),
             _ => None,
-        });
-        keys.ok_or_else(|| io::Error::other(format!("the committee of epoch {} is missing", epoch.0)))
+        })
     }
 }
 
@@ -327,11 +358,16 @@ impl Gathered {
                     self.decide(results_before.saturating_add(1), certificate);
                     self.take_outcomes(outcomes);
                     self.past.epoch = Some(epoch);
-                    self.nonces = Some(Collector::new(scan.keys_of(epoch)?, Purpose::Nonce(tape)));
+                    let Some(keys) = scan.keys_of(epoch) else {
+                        scan.cache.suspect(height);
+                        self.is_lost = true;
+                        return Ok(());
+                    };
+                    self.nonces = Some(Collector::new(keys, Purpose::Nonce(tape)));
                 }
                 Bulletin::Proved { slot: proved, proof, ref commitments, .. } if proved == slot => {
                     let head = scan.record.proof_start(&proof, scan.head_bytes())?;
-                    self.is_proved = head.is_some() || height <= scan.proofs_through;
+                    self.is_proved = head.is_some() || !scan.awaits_proofs(height)?;
                     if let Some(pages) = head.and_then(|head| qm_proof::fingerprints(&head, commitments).ok()) {
                         self.past.common.push(ToClient::Certificate(certificate.clone()));
                         self.past.trees.push((Subject::Fingerprints, Arc::new(pages)));

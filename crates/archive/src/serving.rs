@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use qm_primitives::Time;
 use qm_protocol::{Action, Core, Event, FromArchive, LedgerMessage, Message, Peer, ToArchive, Venue, WorkerId};
-use qm_record::Record;
+use qm_record::{Record, if_sound};
 
 use crate::archive::Errand;
 use crate::recall::{Cache, recall};
-use crate::{Note, Out};
+use crate::{Note, Out, earlier};
 
 pub(crate) const SERVERS: [WorkerId; 4] = [WorkerId(5), WorkerId(6), WorkerId(7), WorkerId(8)];
 const WAITING_PER_LINK: usize = 8;
@@ -90,6 +90,10 @@ impl Reader {
             Message::ToArchive(ToArchive::Evidence(after)) => {
                 vec![Message::FromArchive(FromArchive::Evidence(self.evidence(after)?))]
             }
+            Message::ToArchive(ToArchive::Earlier(request)) => {
+                let bytes = earlier::answer(&self.record, &request)?;
+                vec![Message::FromArchive(FromArchive::Earlier(request, bytes))]
+            }
             _ => Vec::new(),
         })
     }
@@ -97,7 +101,8 @@ impl Reader {
     /// The blocks from `height` as far as the next hole, or else the checkpoint that ends the hole.
     fn blocks(&self, height: u64) -> io::Result<Vec<LedgerMessage>> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        for (block, expected) in self.record.blocks_from(height)?.take(BATCH_BLOCKS).zip(height..=u64::MAX) {
+        let blocks = self.record.blocks_from(height)?.filter_map(|block| if_sound(block).transpose());
+        for (block, expected) in blocks.take(BATCH_BLOCKS).zip(height..=u64::MAX) {
             let block = block?;
             if block.certificate.header.height != expected && batch.is_empty() {
                 batch.extend(self.record.snapshot_from(height)?.map(|it| LedgerMessage::Snapshot(Arc::new(it))));

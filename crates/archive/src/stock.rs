@@ -32,11 +32,16 @@ pub(crate) struct Stock {
     in_reserve: BTreeSet<Digest>,
 }
 
-fn proofs<'a>(items: impl Iterator<Item = &'a StockItem>) -> impl Iterator<Item = Digest> {
+/// The proofs of these items' makings and joins.
+pub(crate) fn proofs<'a>(items: impl Iterator<Item = &'a StockItem>) -> impl Iterator<Item = Digest> {
     items.flat_map(|item| &item.makings).map(|making| making.proof)
 }
 
 impl Stock {
+    pub fn has(&self, proof: &Digest) -> bool {
+        self.fates.contains_key(proof)
+    }
+
     /// Takes a ledger that does not follow from the last.
     pub fn jump(&mut self, ledger: &Ledger) -> Vec<Change> {
         self.fates.values_mut().for_each(|fate| *fate = Fate::Unknown);

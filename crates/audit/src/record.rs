@@ -34,6 +34,8 @@ pub struct RecordSource {
     blocks: Option<(u64, Blocks)>,
     /// When it last found no more.
     ran_out: Time,
+    /// Why it could not give the last block that it was asked for, if that is there.
+    damage: Option<String>,
 }
 
 impl RecordSource {
@@ -41,7 +43,7 @@ impl RecordSource {
     pub fn new(venue: Arc<Venue>, record: Record) -> io::Result<Self> {
         let manifest = record.manifest_of(&venue)?;
         let (tip, set_back, seals, refreshed, ran_out) = Default::default();
-        Ok(Self { venue, record, manifest, tip, set_back, seals, refreshed, blocks: None, ran_out })
+        Ok(Self { venue, record, manifest, tip, set_back, seals, refreshed, blocks: None, ran_out, damage: None })
     }
 
     fn refresh(&mut self) -> io::Result<()> {
@@ -79,6 +81,7 @@ impl Source for RecordSource {
             _ if is_recent(self.ran_out) => return Ok(Next::Wait),
             _ => Box::new(self.record.blocks_from(height)?),
         };
+        self.damage = None;
         let why = match blocks.next() {
             None => return self.at_end(),
             Some(Ok(block)) => match block.verify(&self.venue).map(|header| header.height) {
@@ -87,9 +90,13 @@ impl Source for RecordSource {
                     return Ok(Next::Block(block));
                 }
                 Ok(found) => format!("the next block is missing, and block {found} comes"),
-                Err(why) => format!("the next block's certificate is bad: {why}"),
+                Err(why) => {
+                    let entry = self.record.segments_from(height)?.next().transpose()?;
+                    let name = entry.map_or("a segment".into(), |entry| self.record.segment_name(entry));
+                    self.damage.insert(format!("{name} is damaged: the next block's certificate is bad: {why}")).clone()
+                }
             },
-            Some(Err(error)) if is_damage(&error) => error.to_string(),
+            Some(Err(error)) if is_damage(&error) => self.damage.insert(error.to_string()).clone(),
             Some(Err(error)) => return Err(error),
         };
         let checkpoint = self.record.snapshot_from(height)?;
@@ -97,6 +104,10 @@ impl Source for RecordSource {
             Some(checkpoint) => Ok(Next::Checkpoint(Arc::new(checkpoint))),
             None => Err(io::Error::new(io::ErrorKind::InvalidData, why)),
         }
+    }
+
+    fn damage(&mut self) -> Option<String> {
+        self.damage.take()
     }
 
     fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {

@@ -15,6 +15,11 @@ pub trait Source {
     /// The block at this height, or what there is in its place.
     fn next(&mut self, height: u64) -> io::Result<Next>;
 
+    /// What is damaged, if that is why it has just given a checkpoint.
+    fn damage(&mut self) -> Option<String> {
+        None
+    }
+
     /// The proof with this hash.
     fn proof(&mut self, digest: &Digest) -> io::Result<Fetched>;
 
@@ -129,6 +134,10 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
             Fetched::Missing => Ok(self.archive.proof(digest).unwrap_or(Fetched::Missing)),
             fetched => Ok(fetched),
         }
+    }
+
+    fn damage(&mut self) -> Option<String> {
+        self.archive.damage()
     }
 
     fn expired_proof(&mut self, digest: &Digest) -> io::Result<Fetched> {

@@ -1,16 +1,20 @@
 //! `quillmark archive`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qm_archive::{Archive, Filler, Note, Status};
+use qm_archive::{Archive, Filler, Loss, Note, Status};
+use qm_market::Slot;
 use qm_net::{Settings, Shell};
 use qm_primitives::{SigningKey, Time};
-use qm_protocol::Recipient;
+use qm_protocol::{Recipient, Venue};
 use qm_record::Record;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 use tracing::{info, warn};
 
 use crate::folder::{Config, Folder};
@@ -19,12 +23,11 @@ use crate::server::{allow_many_sockets, check_key_is_unused};
 
 /// Every client of a relay may call at once.
 const GUESTS: usize = 16_384;
-/// A hole that nobody could fill is tried again this often.
-const FILL_EVERY: Duration = Duration::from_secs(300);
+/// A hole that nobody could fill is tried again after a wait that doubles from the first of these to the second.
+const FILL_WAITS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(300)];
 /// An archive that is further behind than this is unhealthy.
 const MOST_LAG: Duration = Duration::from_secs(60);
 const SHOW_EVERY: Duration = Duration::from_secs(1);
-const ASK_EVERY: Duration = Duration::from_secs(5);
 
 /// Where an archive keeps its records.
 pub fn store_of(folder: &Folder, config: &Config) -> String {
@@ -63,15 +66,13 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
     });
     let (record, archive) = opened.await?.with_context(|| format!("cannot use {location}"))?;
 
-    let (jumped, via) = (Notify::new(), settings.via.clone());
+    let via = settings.via.clone();
     let mut shell = Shell::start(archive, settings)?;
     let (reported, latest) = watch::channel(None);
     let tend = async {
         loop {
-            match shell.report().await? {
-                Note::Status(status) => _ = reported.send(Some(status)),
-                Note::Jumped => jumped.notify_one(),
-                Note::Finished | Note::Internal(_) => {}
+            if let Note::Status(status) = shell.report().await? {
+                reported.send_replace(Some(status));
             }
         }
     };
@@ -79,29 +80,49 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
         via: via.clone(),
         ..Settings::new(SigningKey::from_seed(&rand::random()), &venue, Recipient::Reader)
     };
-    let fill = async {
-        let mut whole_through = 0;
-        loop {
-            for hole in holes(&record, &mut whole_through, &gauges).await? {
-                info!(from = hole.start, to = hole.end - 1, "asking for blocks that the record lacks");
-                let (venue, record, choices) = (venue.clone(), record.clone(), choices.clone());
-                let filler = spawn_blocking(move || Filler::new(venue, record, choices, hole)).await??;
-                let mut filler = Shell::start(filler, guest())?;
-                while !matches!(filler.report().await?, Note::Finished) {}
-            }
-            for hole in holes(&record, &mut whole_through, &gauges).await? {
-                warn!(from = hole.start, to = hole.end - 1, "nobody has these blocks: name an archive that does");
-            }
-            if tokio::time::timeout(FILL_EVERY, jumped.notified()).await.is_ok() {
-                // A hole shows once there are blocks after it.
-                tokio::time::sleep(ASK_EVERY).await;
-            }
-        }
-    };
+    let fill = |hole| fill(venue.clone(), record.clone(), choices.clone(), hole, guest());
+    let accepted = Slot(config.accept_losses_before_slot.unwrap_or(0));
     tokio::select! {
         failed = tend => failed,
-        failed = fill => failed,
-        failed = keep_showing(&gauges, latest, Time::now) => failed,
+        failed = keep_filling(latest.clone(), fill) => failed,
+        failed = keep_showing(&gauges, latest, accepted, Time::now) => failed,
+    }
+}
+
+/// Copies as much of a hole as anybody has.
+async fn fill(
+    venue: Arc<Venue>,
+    record: Record,
+    choices: qm_archive::Config,
+    hole: Range<u64>,
+    guest: Settings,
+) -> Result<()> {
+    info!(from = hole.start, to = hole.end - 1, "asking for blocks that the record lacks");
+    let filler = spawn_blocking(move || Filler::new(venue, record, choices, hole)).await??;
+    let mut filler = Shell::start(filler, guest)?;
+    while !matches!(filler.report().await?, Note::Finished) {}
+    Ok(())
+}
+
+/// Has each hole filled that the core reports, the latest first. A new one does not wait for those that nobody can fill.
+async fn keep_filling<F: Future<Output = Result<()>>>(
+    mut latest: watch::Receiver<Option<Status>>,
+    fill: impl Fn(Range<u64>) -> F,
+) -> Result<()> {
+    // By a hole's end, which stays as it is filled: when to try again, and the last wait.
+    let mut tried = BTreeMap::<u64, (Instant, Duration)>::new();
+    loop {
+        latest.changed().await?;
+        let holes = latest.borrow().as_ref().map_or(Vec::new(), |status| status.holes.clone());
+        tried.retain(|&end, _| holes.iter().any(|hole| hole.end == end));
+        let due_at = |hole: &Range<u64>| tried.get(&hole.end).map(|&(at, _)| at);
+        if let Some(hole) =
+            holes.into_iter().rev().min_by_key(due_at).filter(|hole| due_at(hole) <= Some(Instant::now()))
+        {
+            let wait = tried.get(&hole.end).map_or(FILL_WAITS[0], |&(_, wait)| FILL_WAITS[1].min(2 * wait));
+            fill(hole.clone()).await?;
+            tried.insert(hole.end, (Instant::now() + wait, wait));
+        }
     }
 }
 
@@ -109,37 +130,46 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
 async fn keep_showing(
     gauges: &Gauges,
     mut latest: watch::Receiver<Option<Status>>,
+    accepted: Slot,
     now: impl Fn() -> Time,
 ) -> Result<()> {
+    let mut logged = None;
     loop {
         tokio::time::timeout(SHOW_EVERY, latest.changed()).await.ok().transpose()?;
-        latest.borrow().iter().for_each(|&status| show(gauges, status, now()));
+        let Some(mut status) = latest.borrow().clone() else { continue };
+        status.loss.take_if(|loss| loss.before <= accepted);
+        show(gauges, &status, now());
+        if let Some(loss) = status.loss.as_ref().filter(|_| status.loss != logged) {
+            warn!("{}", loss.what);
+        }
+        logged = status.loss;
     }
 }
 
-/// The record's holes, of which there are none up to `whole_through`.
-async fn holes(record: &Record, whole_through: &mut u64, gauges: &Gauges) -> Result<Vec<Range<u64>>> {
-    let (record, after) = (record.clone(), *whole_through);
-    let look = move || Ok::<_, std::io::Error>((record.last_segment()?, record.holes_after(after)?));
-    let (last, holes) = spawn_blocking(look).await?.context("cannot list the record")?;
-    *whole_through = holes.first().map_or(last.map_or(0, |entry| entry.last), |hole| hole.start - 1);
-    let missing = holes.iter().map(|hole| hole.end - hole.start).sum();
-    gauges.add(&[("blocks_missing", "Blocks before its last that the archive lacks", missing)]);
-    Ok(holes)
-}
-
-fn show(gauges: &Gauges, status: Status, now: Time) {
+fn show(gauges: &Gauges, status: &Status, now: Time) {
     let [blocks, proofs] = [status.progress.blocks, status.progress.proofs].map(|time| now.since(time));
+    let blocks_missing = status.holes.iter().map(|hole| hole.end - hole.start).sum();
     let readings = [
         ("blocks_behind_seconds", "The age of the last block that is stored", blocks.as_secs()),
+        ("blocks_missing", "Blocks before its last that the archive lacks", blocks_missing),
+        ("blocks_unchecked", "Blocks that it has yet to check since it started", status.blocks_unchecked),
         ("proofs_behind_seconds", "The age of the oldest proof that is awaited", proofs.as_secs()),
         ("proofs_wanted", "Proofs that are being fetched", status.proofs_wanted as u64),
-        ("proofs_missing", "Proofs that nobody would supply, since it started", status.proofs_missing),
+        ("proofs_missing", "Proofs that nobody has supplied, and that have yet to expire", status.proofs_missing),
+        ("incomplete", "Whether it lacks any history whose loss is not accepted", status.loss.is_some().into()),
     ];
     let catching_up = (blocks > MOST_LAG)
         .then_some("this archive is more than a minute behind the ledger: check its links and its store");
     let unsupplied = (proofs > MOST_LAG).then_some("a proof has not come for a minute: check the links to the nodes");
-    gauges.set(status.height, catching_up.or(unsupplied), &readings);
+    let unchecked = (!status.has_checked_recent).then_some("this archive is checking its latest history");
+    let loss = status.loss.as_ref().map(|Loss { before, what }| {
+        format!("{what}: if that lasts, name an archive that has it, or set `accept_losses_before_slot = {before}`")
+    });
+    gauges.set(
+        status.height,
+        [catching_up.or(unsupplied), loss.as_deref(), unchecked].into_iter().flatten(),
+        &readings,
+    );
 }
 
 #[cfg(test)]
@@ -150,14 +180,33 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn an_archive_is_unhealthy_until_it_has_checked_its_history_and_while_a_loss_is_not_accepted() {
+        let (venue, now) = (Stage::new(|_| ()).venue, Time(1 << 50));
+        let health = async |has_checked_recent, accepted| {
+            let gauges = Gauges::serve(&venue, &Default::default(), None).unwrap();
+            let loss = Some(Loss { before: Slot(40), what: "it lacks a block".into() });
+            let progress = Progress { blocks: now, proofs: now };
+            let (_core, latest) =
+                watch::channel(Some(Status { height: 1, progress, loss, has_checked_recent, ..Status::default() }));
+            let showing = keep_showing(&gauges, latest, Slot(accepted), || now);
+            assert!(tokio::time::timeout(2 * SHOW_EVERY, showing).await.is_err());
+            gauges.health()
+        };
+        let trouble = health(true, 39).await.unwrap_err();
+        assert!(trouble.starts_with("it lacks a block") && trouble.contains("before_slot = 40"), "{trouble}");
+        assert!(health(false, 40).await.unwrap_err().contains("is checking"));
+        assert_eq!(health(true, 40).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_lag_grows_while_a_store_that_hangs_keeps_the_core_from_reporting() {
         let venue = Stage::new(|_| ()).venue;
         let (gauges, (reported, latest)) =
             (Gauges::serve(&venue, &Default::default(), None).unwrap(), watch::channel(None));
         let (stored, began) = (Time(1 << 50), tokio::time::Instant::now());
         let progress = Progress { blocks: stored, proofs: stored };
-        reported.send(Some(Status { height: 1, progress, proofs_wanted: 0, proofs_missing: 0 })).unwrap();
-        let mut showing = std::pin::pin!(keep_showing(&gauges, latest, || stored + began.elapsed()));
+        reported.send(Some(Status { height: 1, progress, has_checked_recent: true, ..Status::default() })).unwrap();
+        let mut showing = std::pin::pin!(keep_showing(&gauges, latest, Slot(0), || stored + began.elapsed()));
         let mut health_after = async |wait| {
             assert!(tokio::time::timeout(wait, &mut showing).await.is_err());
             gauges.health()

@@ -78,6 +78,11 @@ pub struct Config {
     pub store: Option<String>,
     /// For how long an archive keeps proofs, if that is longer than the genesis file says.
     pub keep_proofs_hours: Option<u32>,
+    // Lets an archive be healthy though it lacks some history, which it goes on asking for. Off by default, as only a
+    // person can know that no copy is left. Set it to the slot that `/health` gives, once none is. See
+    // journal/an-archive-mends-itself.md.
+    /// An archive's health ignores what it lacks of the slots before this one.
+    pub accept_losses_before_slot: Option<u64>,
     // Restarts a ledger that lost disks have stopped, and loses nothing that was confirmed. Off by default, as a
     // restored backup looks like a whole disk, and no fault is left to spend on that. Set it on every validator when
     // they log that they cannot be sure which votes they have cast, and more than a third have their own, latest data.

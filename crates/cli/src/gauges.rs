@@ -32,8 +32,8 @@ struct Latest {
     readings: BTreeMap<(&'static str, &'static str), u64>,
     height: u64,
     moved: Option<Instant>,
-    trouble: Option<&'static str>,
-    /// It counts once there is no other trouble.
+    troubles: Vec<String>,
+    /// A trouble that comes from beside the core.
     alarm: Option<&'static str>,
     folder: Option<PathBuf>,
 }
@@ -59,13 +59,13 @@ impl Gauges {
         self.latest().folder = Some(folder);
     }
 
-    /// `height` is that of the last block applied, and `trouble` whatever else keeps the server from its work.
-    pub fn set(&self, height: u64, trouble: Option<&'static str>, readings: &[Reading]) {
+    /// `height` is that of the last block applied, and `troubles` all else that keeps the server from its work.
+    pub fn set<'a>(&self, height: u64, troubles: impl IntoIterator<Item = &'a str>, readings: &[Reading]) {
         let mut latest = self.latest();
         if std::mem::replace(&mut latest.height, height) < height {
             latest.moved = Some(Instant::now());
         }
-        latest.trouble = trouble;
+        latest.troubles = troubles.into_iter().map(String::from).collect();
         let all = readings.iter().copied().chain([("height", "The last block applied", height)]);
         latest.readings.extend(all.map(|(name, help, value)| ((name, help), value)));
     }
@@ -88,7 +88,10 @@ impl Gauges {
         match latest.moved.map(|moved| moved.elapsed()) {
             None => Err("no block has come yet: check the validators, and the links to them".into()),
             Some(still) if still > self.patience => Err(format!("no block has come for {} s", still.as_secs())),
-            Some(_) => latest.trouble.or(latest.alarm).map_or(Ok(()), |trouble| Err(trouble.into())),
+            Some(_) => {
+                let troubles = Vec::from_iter(latest.troubles.iter().map(String::as_str).chain(latest.alarm));
+                if troubles.is_empty() { Ok(()) } else { Err(troubles.join("; ")) }
+            }
         }
     }
 

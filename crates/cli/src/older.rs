@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use qm_record::Record;
 
 /// The last program of a format, such as `quillmark-1`: where `QUILLMARK_1` says, beside this one, or on the path.
 pub fn program(format: u32) -> Result<Command> {
@@ -26,4 +27,9 @@ pub fn program_or_own(format: u32) -> Result<Command> {
         Err(_) if format == qm_protocol::estate::FORMAT => Ok(Command::new(env::current_exe()?)),
         found => found,
     }
+}
+
+/// What to give a format's program, so that it finds a record in a store. That of format 1 looks in no folder of it.
+pub fn store_for(format: u32, store: &str, record: &Record) -> String {
+    if format == 1 { record.to_string() } else { store.into() }
 }

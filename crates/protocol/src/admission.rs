@@ -94,6 +94,7 @@ pub enum Kind {
     Kept,
     Transit,
     NoRoom,
+    Earlier,
 }
 
 impl Kind {
@@ -136,10 +137,11 @@ impl Kind {
             [15, ..] => Self::Wanted,
             [19, ..] => Self::Missed,
             [20, 0, ..] => Self::Recall,
-            [20, 1..=3, ..] => Self::ShortToArchive,
+            [20, 1..=4, ..] => Self::ShortToArchive,
             [21, 0, ..] => Self::Recalled,
             [21, 1, ..] => Self::Evidence,
             [21, 2 | 3, ..] => Self::Progress,
+            [21, 4, ..] => Self::Earlier,
             [22, ..] => Self::Kept,
             [23, ..] => Self::Transit,
             [24, ..] => Self::NoRoom,
@@ -217,10 +219,13 @@ impl Message {
             Self::Wanted(_) => Kind::Wanted,
             Self::Missed(_) => Kind::Missed,
             Self::ToArchive(ToArchive::Recall(_)) => Kind::Recall,
-            Self::ToArchive(ToArchive::Evidence(_) | ToArchive::Progress | ToArchive::Holdings) => Kind::ShortToArchive,
+            Self::ToArchive(
+                ToArchive::Evidence(_) | ToArchive::Progress | ToArchive::Holdings | ToArchive::Earlier(_),
+            ) => Kind::ShortToArchive,
             Self::FromArchive(FromArchive::Recalled(_)) => Kind::Recalled,
             Self::FromArchive(FromArchive::Evidence(_)) => Kind::Evidence,
             Self::FromArchive(FromArchive::Progress(_) | FromArchive::Holdings(_)) => Kind::Progress,
+            Self::FromArchive(FromArchive::Earlier(..)) => Kind::Earlier,
             Self::Kept(..) => Kind::Kept,
             Self::Transit(_) => Kind::Transit,
             Self::NoRoom => Kind::NoRoom,
@@ -270,7 +275,9 @@ impl Recipient {
             (Self::Archive | Self::Reader, Peer::Relay(_)) => {
                 is_for_followers || matches!(kind, Fetched | ShortToClient | Reached)
             }
-            (Self::Archive, Peer::Archive(_)) => is_for_followers || is_for_archives || kind == Fetched,
+            (Self::Archive, Peer::Archive(_)) => {
+                is_for_followers || is_for_archives || matches!(kind, Fetched | Earlier)
+            }
             (Self::Archive, Peer::Guest(_)) => is_for_archives,
             (Self::Reader, Peer::Archive(_)) => is_for_followers || matches!(kind, Fetched | Evidence | Progress),
 
@@ -388,6 +395,7 @@ impl Admission {
             // A job's record is sent in pieces that are shorter than a proof may be.
             Fetched | Work => PROOF_BYTES + sizes.job,
             Snapshot => CERTIFICATE_BYTES + sizes.state,
+            Earlier => PROOF_BYTES + CERTIFICATE_BYTES + sizes.state,
             Evidence => LONGEST_MESSAGE_BYTES,
         };
         (SHORT_BYTES + growing_part).min(LONGEST_MESSAGE_BYTES)

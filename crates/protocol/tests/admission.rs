@@ -153,11 +153,17 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
             let holes = vec![Hole { heights: 0..0, slots: slot..slot }; Holdings::MOST_HOLES];
             Message::FromArchive(FromArchive::Holdings(Holdings { holes, ..Holdings::default() }.into()))
         }),
+        (Archive, GUEST, Message::ToArchive(ToArchive::Earlier(earlier()))),
+        (Archive, ARCHIVE, Message::FromArchive(FromArchive::Earlier(earlier(), Some(vec![0; 16 << 20])))),
         (Node, Peer::Node(node), Message::NoRoom),
         (Node, Peer::Validator(ValidatorId(0)), Message::NoRoom),
     ];
     messages.extend(openings.map(|openings| (Client, RELAY, Message::ToClient(openings))));
     messages
+}
+
+fn earlier() -> EarlierRequest {
+    EarlierRequest { venue: Digest::default(), format: 1, part: EarlierPart::Object("x".repeat(400)) }
 }
 
 #[test]

@@ -23,7 +23,8 @@ pub struct Entry {
 }
 
 impl Entry {
-    fn parse(name: &str) -> Option<Self> {
+    /// Reads the last part of such a name.
+    pub fn parse(name: &str) -> Option<Self> {
         let numbers: Vec<u64> = name.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
         let [first, last, slot] = numbers.try_into().ok()?;
         Some(Self { first, last, slot: Slot(slot) })

@@ -11,16 +11,21 @@
 //! | `proofs/<hash>` | a proof, named by the hash that the ledger has for it |
 //! | `states/<slot>-<tape>` | only in format 1: a triple's recent masked state, for the last resort |
 //! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing. A node's second for that offence in that block has `<offence>.2` |
-//! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that it gave up |
+//! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that nobody has supplied |
+//! | `damaged/<name>` | an object that failed an archive's check. Nothing reads it |
+//! | `ends/<height>`, `sums/<folder>` | once the venue has a successor: how far the record reached, and if it is of an earlier format, its objects' hashes |
 //!
 //! Every object is written whole or not at all. So a writer may be killed at any
 //! moment, and a reader needs no lock.
 //!
-//! **Only [`Record::advance`] checks what it reads.** Names only say where to look. A reader that holds the genesis file
+//! **Most methods check nothing that they read.** Names only say where to look. A reader that holds the genesis file
 //! verifies certificates and hashes itself, so whoever keeps a record can withhold history and cannot alter it.
 
 mod expired;
 mod index;
+mod manifest;
+mod objects;
+mod place;
 mod record;
 mod replay;
 mod store;
@@ -28,5 +33,7 @@ mod writer;
 
 pub use expired::Expired;
 pub use index::Entry;
-pub use record::{Manifest, Record, Segment, Wanted};
-pub use writer::{Writer, proofs_of, proved_in};
+pub use manifest::Manifest;
+pub use objects::{GENESIS, MANIFEST, if_sound};
+pub use record::{Record, Segment, Wanted};
+pub use writer::{Writer, expiring_with, proofs_of, proved_in};

@@ -1,47 +1,30 @@
 //! Reading and writing each kind of object.
 
-use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_primitives::{Digest, Time, Words, encode};
-use qm_protocol::{Certificate, Epoch, FinalBlock, Header, Slashing, Snapshot, Venue};
-use serde::{Deserialize, Serialize};
+use qm_protocol::{Certificate, Epoch, FinalBlock, Header, Hole, Slashing, Snapshot};
 
 use crate::index::{Entry, Index};
+use crate::objects::{GENESIS, damaged, if_sound};
+use crate::replay::Verified;
 use crate::store::Store;
 
-const MANIFEST: &str = "manifest.json";
-const GENESIS: &str = "genesis.json";
 const WANTED: &str = "wanted";
 const MISSING: &str = "missing";
-const FORMAT: u32 = 1;
 
 /// A record's object store. Clones share it, and every call blocks.
 #[derive(Clone, Debug)]
 pub struct Record {
-    store: Store,
-    location: Arc<str>,
-}
-
-/// What a record's keeper says of it. It is only the keeper's word, so an auditor repeats it in its report.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
-    /// The version of the layout.
-    pub format: u32,
-    /// The hash of the genesis file.
-    pub venue: String,
-    /// For how long after a result is proved its proofs are kept, if that goes by time.
-    pub keep_proofs_seconds: Option<u64>,
-    /// The results of earlier slots may have had their proofs deleted, or were never meant to have them.
-    pub proofs_from_slot: u64,
-    /// The proofs of results that were proved in later blocks may still be on their way.
-    pub proofs_through_height: u64,
-    /// The proofs that expired with the blocks up to this height have been deleted.
-    pub expired_through_height: u64,
+    pub(crate) store: Store,
+    pub(crate) location: Arc<str>,
+    /// The top of its store, if it is in a folder there.
+    pub(crate) top: Option<Arc<Self>>,
+    pub(crate) verified: Verified,
 }
 
 /// Consecutive blocks, and two things that cannot be read off them without running the ledger.
@@ -67,117 +50,9 @@ pub struct Wanted {
 }
 
 impl Record {
-    /// Opens `s3://BUCKET/PREFIX`, or a folder that exists. An archive's own folder stands for the `data` in it.
-    pub fn open(location: &str) -> io::Result<Self> {
-        let store = if let Some(rest) = location.strip_prefix("s3://") {
-            let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            Store::s3(bucket, prefix)?
-        } else {
-            let folder = PathBuf::from(location);
-            if !folder.is_dir() {
-                return Err(io::Error::new(io::ErrorKind::NotFound, format!("there is no folder {location}")));
-            }
-            let data = folder.join("data");
-            Store::folder(if data.join(MANIFEST).exists() { data } else { folder })?
-        };
-        Ok(Self { store, location: location.into() })
-    }
-
-    /// The record of `venue` that is there. It fails if there is none.
-    pub fn open_of(location: &str, venue: &Venue) -> io::Result<Self> {
-        let record = Self::open_for(location, venue)?;
-        record.manifest_of(venue).map(|_| record)
-    }
-
-    fn open_for(location: &str, venue: &Venue) -> io::Result<Self> {
-        let store = Self::open(location)?;
-        if venue.predecessor().is_some() { store.place_of(venue.id) } else { Ok(store) }
-    }
-
-    /// A store keeps its first venue's record where it is, and each successor's in a folder that is named after it.
-    pub fn place_of(self, venue: Digest) -> io::Result<Self> {
-        if !self.store.has(MANIFEST)? || self.manifest()?.venue == venue.to_string() {
-            return Ok(self);
-        }
-        Ok(self.within(&format!("successor-{venue}")))
-    }
-
-    /// The records of the successors that are kept in the same store.
-    pub fn successors(&self) -> io::Result<Vec<Self>> {
-        Ok(self
-            .store
-            .list("")?
-            .iter()
-            .filter(|name| name.starts_with("successor-"))
-            .map(|name| self.within(name))
-            .collect())
-    }
-
-    fn within(&self, folder: &str) -> Self {
-        Self { store: self.store.within(folder), location: format!("{self}/{folder}").into() }
-    }
-
-    /// Whether this names a bucket, or a folder with a record in it.
-    pub fn is_at(location: &str) -> bool {
-        let folder = Path::new(location);
-        location.starts_with("s3://") || folder.join(MANIFEST).exists() || folder.join("data").join(MANIFEST).exists()
-    }
-
-    /// Opens a record of `venue` for its one writer, and starts it if it is new.
-    pub fn create(location: &str, venue: &Venue) -> io::Result<Self> {
-        if !location.starts_with("s3://") {
-            fs::create_dir_all(location)?;
-        }
-        Self::open_for(location, venue)?.dedicate(venue)
-    }
-
-    /// A new record of `venue` that lasts as long as its clones.
-    pub fn in_memory(venue: &Venue) -> io::Result<Self> {
-        Self { store: Store::in_memory(), location: "memory".into() }.dedicate(venue)
-    }
-
-    fn dedicate(self, venue: &Venue) -> io::Result<Self> {
-        if !self.store.has(MANIFEST)? {
-            self.store.put(GENESIS, venue.genesis.to_json().into())?;
-            self.put_manifest(&Manifest {
-                format: FORMAT,
-                venue: venue.id.to_string(),
-                keep_proofs_seconds: None,
-                proofs_from_slot: 0,
-                proofs_through_height: 0,
-                expired_through_height: 0,
-            })?;
-        }
-        self.manifest_of(venue).map(|_| self)
-    }
-
-    /// Its manifest, if that names `venue`.
-    pub fn manifest_of(&self, venue: &Venue) -> io::Result<Manifest> {
-        let manifest = self.manifest()?;
-        if manifest.venue != venue.id.to_string() {
-            return Err(io::Error::other(format!("{self} holds the history of another venue")));
-        }
-        Ok(manifest)
-    }
-
-    /// Fails if this is not a record, or is one of another format.
-    pub fn manifest(&self) -> io::Result<Manifest> {
-        let absent = || io::Error::new(io::ErrorKind::NotFound, format!("{self} has no {MANIFEST}: is it a record?"));
-        let manifest: Manifest = serde_json::from_slice(&self.store.get(MANIFEST)?.ok_or_else(absent)?)?;
-        if manifest.format != FORMAT {
-            return Err(io::Error::other(format!("{self} has format {}, and not {FORMAT}", manifest.format)));
-        }
-        Ok(manifest)
-    }
-
-    /// Replaces the manifest.
-    pub fn put_manifest(&self, manifest: &Manifest) -> io::Result<()> {
-        self.store.put(MANIFEST, serde_json::to_vec_pretty(manifest)?)
-    }
-
     /// The text of its copy of the genesis file.
     pub fn genesis(&self) -> io::Result<Option<String>> {
-        self.store.get(GENESIS)?.map(String::from_utf8).transpose().map_err(io::Error::other)
+        self.store.get(GENESIS)?.map(String::from_utf8).transpose().map_err(|why| damaged(GENESIS, why))
     }
 
     /// The blocks from `height` on, in order and once each. **Heights jump where the record has a hole.** A segment
@@ -203,12 +78,26 @@ impl Record {
     }
 
     /// The heights that it lacks, after `height` and before its last block.
-    pub fn holes_after(&self, mut height: u64) -> io::Result<Vec<Range<u64>>> {
-        let mut holes = Vec::new();
-        for entry in self.segments_from(height + 1)? {
-            let Entry { first, last, .. } = entry?;
-            holes.extend((first > height + 1).then_some(height + 1..first));
-            height = height.max(last);
+    pub fn holes_after(&self, height: u64) -> io::Result<Vec<Range<u64>>> {
+        let Some(last) = self.last_segment()? else { return Ok(Vec::new()) };
+        Ok(self.holes(height + 1..last.last, last.slot)?.into_iter().map(|hole| hole.heights).collect())
+    }
+
+    /// What it lacks of these blocks, by the names of its segments. After them, `next_seal` was the next slot to be sealed.
+    pub fn holes(&self, heights: Range<u64>, next_seal: Slot) -> io::Result<Vec<Hole>> {
+        let (mut holes, mut next) = (Vec::new(), heights.start);
+        let end = Entry { first: heights.end, last: heights.end, slot: next_seal };
+        for entry in self.segments_from(next)?.chain([Ok(end)]) {
+            if next >= heights.end {
+                break;
+            }
+            let Entry { first, last, slot } = entry?;
+            if first > next {
+                let before = self.segments().last_where(|entry| entry.first < next)?;
+                let slots = before.map_or(Slot(0), |entry| entry.slot)..Slot(slot.0.saturating_add(1));
+                holes.push(Hole { heights: next..first.min(heights.end), slots });
+            }
+            next = next.max(last.saturating_add(1));
         }
         Ok(holes)
     }
@@ -250,6 +139,12 @@ impl Record {
         self.snapshot(self.snapshots().last_where(|entry| entry.first <= height)?)
     }
 
+    /// The names of the checkpoints at these heights.
+    pub fn snapshot_entries(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<Entry>> {
+        let entries = self.snapshots().reaching(*heights.start())?;
+        entries.take_while(|entry| !entry.as_ref().is_ok_and(|entry| entry.first > *heights.end())).collect()
+    }
+
     /// The first checkpoint at `height` or after it. There is one at the end of every hole.
     pub fn snapshot_from(&self, height: u64) -> io::Result<Option<Snapshot>> {
         self.snapshot(self.snapshots().reaching(height)?.next().transpose()?)
@@ -271,29 +166,34 @@ impl Record {
         self.store.put(&committee_name(epoch), encode(certificate))
     }
 
+    /// Where within a record the proof with this hash is.
+    pub fn proof_name(digest: &Digest) -> String {
+        format!("proofs/{digest}")
+    }
+
     /// What is filed as the proof with this hash.
     pub fn proof(&self, digest: &Digest) -> io::Result<Option<Arc<Vec<u8>>>> {
-        Ok(self.store.get(&proof_name(digest))?.map(Arc::new))
+        Ok(self.store.get(&Self::proof_name(digest))?.map(Arc::new))
     }
 
     /// Up to so many of its first bytes.
     pub fn proof_start(&self, digest: &Digest, bytes: usize) -> io::Result<Option<Vec<u8>>> {
-        self.store.get_start(&proof_name(digest), bytes as u64)
+        self.store.get_start(&Self::proof_name(digest), bytes as u64)
     }
 
     /// Whether anything is filed as the proof with this hash.
     pub fn has_proof(&self, digest: &Digest) -> io::Result<bool> {
-        self.store.has(&proof_name(digest))
+        self.store.has(&Self::proof_name(digest))
     }
 
     /// Files a proof.
     pub fn put_proof(&self, digest: &Digest, bytes: Vec<u8>) -> io::Result<()> {
-        self.store.put(&proof_name(digest), bytes)
+        self.store.put(&Self::proof_name(digest), bytes)
     }
 
     /// Deletes a proof, if it is there.
     pub fn remove_proof(&self, digest: &Digest) -> io::Result<()> {
-        self.store.remove(&proof_name(digest))
+        self.store.remove(&Self::proof_name(digest))
     }
 
     /// What is filed as the masked state that a slot left under a tape. Only an archive of format 1 has any.
@@ -311,9 +211,14 @@ impl Record {
         self.store.numbers(WANTED)
     }
 
+    /// Whether there is one for this height.
+    pub fn is_wanted(&self, height: u64) -> io::Result<bool> {
+        self.store.has(&list_name(WANTED, height))
+    }
+
     /// One of those lists.
     pub fn wanted(&self, height: u64) -> io::Result<Option<Wanted>> {
-        self.read(&list_name(WANTED, height))
+        self.read_list(WANTED, height)
     }
 
     /// Deletes a list. The proofs that are `left` in it are set aside as missing.
@@ -328,7 +233,22 @@ impl Record {
 
     /// The lists of the proofs that were set aside.
     pub fn missing(&self) -> io::Result<Vec<Wanted>> {
-        self.store.numbers(MISSING)?.into_iter().map(|height| self.read_listed(&list_name(MISSING, height))).collect()
+        self.store
+            .numbers(MISSING)?
+            .into_iter()
+            .filter_map(|height| self.read_list(MISSING, height).transpose())
+            .collect()
+    }
+
+    /// A damaged list is deleted, as the blocks give it again.
+    fn read_list(&self, folder: &str, height: u64) -> io::Result<Option<Wanted>> {
+        let name = list_name(folder, height);
+        let list = if_sound(self.read_listed::<Wanted>(&name))?;
+        let list = list.filter(|list| list.height == height && !list.proofs.is_empty());
+        if list.is_none() {
+            self.store.remove(&name)?;
+        }
+        Ok(list)
     }
 
     /// Where within a record the evidence file is, for a slashing in this header.
@@ -354,7 +274,7 @@ impl Record {
         self.store.put(name, bytes)
     }
 
-    fn segments(&self) -> Index {
+    pub(crate) fn segments(&self) -> Index {
         Index { store: self.store.clone(), folder: "blocks" }
     }
 
@@ -367,11 +287,10 @@ impl Record {
     }
 
     fn read<T: BorshDeserialize>(&self, name: &str) -> io::Result<Option<T>> {
-        let damaged = |error| io::Error::new(io::ErrorKind::InvalidData, format!("{name} is damaged: {error}"));
-        self.store.get(name)?.map(|bytes| borsh::from_slice(&bytes).map_err(damaged)).transpose()
+        self.store.get(name)?.map(|bytes| borsh::from_slice(&bytes).map_err(|why| damaged(name, why))).transpose()
     }
 
-    fn read_listed<T: BorshDeserialize>(&self, name: &str) -> io::Result<T> {
+    pub(crate) fn read_listed<T: BorshDeserialize>(&self, name: &str) -> io::Result<T> {
         self.read(name)?.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("{name} is not there")))
     }
 }
@@ -384,10 +303,6 @@ impl fmt::Display for Record {
 
 fn committee_name(epoch: Epoch) -> String {
     format!("committees/{:08}", epoch.0)
-}
-
-fn proof_name(digest: &Digest) -> String {
-    format!("proofs/{digest}")
 }
 
 fn state_name(slot: Slot, tape: u64) -> String {

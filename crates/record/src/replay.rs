@@ -1,13 +1,61 @@
 //! The ledger as a record has it. Unlike the rest of this crate, this checks all that it reads.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use qm_ledger::Ledger;
-use qm_protocol::Header;
+use qm_primitives::Digest;
+use qm_protocol::{Header, Snapshot, Venue};
 
-use crate::Record;
+use crate::objects::{damaged, if_sound};
+use crate::{Entry, Record, Segment};
+
+/// A day and a half of segments, in about 3 MB.
+const MOST_VERIFIED: usize = 1 << 16;
+
+/// The hashes of segments that have passed. Signatures are most of the work of checking a small one again.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Verified(Arc<Mutex<BTreeSet<Digest>>>);
+
+impl Verified {
+    fn hashes(&self) -> MutexGuard<'_, BTreeSet<Digest>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn insert(&self, hash: Digest) {
+        let mut hashes = self.hashes();
+        if hashes.len() >= MOST_VERIFIED {
+            hashes.clear();
+        }
+        hashes.insert(hash);
+    }
+}
 
 impl Record {
+    /// A segment whose blocks are certified, and are those that its name gives. An error names it.
+    pub fn sound_segment(&self, venue: &Venue, entry: Entry) -> io::Result<Segment> {
+        let (segment, name) = (self.segment(entry)?, self.segment_name(entry));
+        let hash = Digest::of("quillmark verified segment", &(venue.id, &segment.blocks));
+        if !self.verified.hashes().contains(&hash) {
+            for block in &segment.blocks {
+                block.verify(venue).map_err(|why| damaged(&name, why))?;
+            }
+            self.verified.insert(hash);
+        }
+        let is_named_so =
+            segment.blocks.iter().map(|block| block.certificate.header.height).eq(entry.first..=entry.last);
+        if is_named_so { Ok(segment) } else { Err(damaged(&name, "it holds other blocks")) }
+    }
+
+    /// The same for a checkpoint.
+    pub fn sound_snapshot(&self, venue: &Venue, entry: Entry) -> io::Result<Snapshot> {
+        let name = self.snapshots().name(entry);
+        let snapshot: Snapshot = self.read_listed(&name)?;
+        let height = snapshot.verify(venue).map_err(|why| damaged(&name, why))?.height;
+        if height == entry.first { Ok(snapshot) } else { Err(damaged(&name, "it is of another block")) }
+    }
+
     /// The height of its last block or checkpoint, by their names alone.
     pub fn last_height(&self) -> io::Result<u64> {
         let ends = [self.last_segment()?, self.snapshots().last_where(|_| true)?];
@@ -28,7 +76,7 @@ impl Record {
             && entry.first > ledger.height()
         {
             below = entry.first;
-            let snapshot = unless_damaged(self.snapshot(Some(entry)))?.flatten();
+            let snapshot = if_sound(self.snapshot(Some(entry)))?.flatten();
             let restored = snapshot.and_then(|it| Ledger::restore(venue.clone(), &it).ok());
             if let Some(restored) = restored.filter(|it| it.height() > ledger.height()) {
                 *ledger = restored;
@@ -50,7 +98,7 @@ impl Record {
             if entry.first > last.min(ledger.height() + 1) {
                 break;
             }
-            for block in unless_damaged(self.segment(entry))?.unwrap_or_default().blocks {
+            for block in if_sound(self.segment(entry))?.unwrap_or_default().blocks {
                 let header = &block.certificate.header;
                 if header.height > last || header.parent != ledger.head() || block.verify(ledger.venue()).is_err() {
                     continue;
@@ -65,12 +113,5 @@ impl Record {
             }
         }
         Ok(())
-    }
-}
-
-fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
-    match read {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
-        read => read.map(Some),
     }
 }

@@ -1,6 +1,8 @@
 //! Blocking calls on an [`ObjectStore`]. Its callers are workers and auditors, which have threads of their own.
 
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
@@ -18,7 +20,35 @@ static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
 });
 
 #[derive(Clone, Debug)]
-pub(crate) struct Store(Arc<dyn ObjectStore>);
+pub(crate) struct Store {
+    objects: Arc<dyn ObjectStore>,
+    medium: Medium,
+}
+
+#[derive(Clone, Debug)]
+enum Medium {
+    Bucket,
+    Folder(Arc<Root>),
+    Memory,
+}
+
+/// The folder of a local store. The library makes any missing folder at each write, so if this one were unmounted or
+/// moved, history would go to whatever took its place. Holding it open also keeps its volume busy.
+#[derive(Debug)]
+struct Root {
+    path: PathBuf,
+    held: File,
+}
+
+impl Root {
+    fn check(&self) -> io::Result<()> {
+        let held = self.held.metadata()?;
+        if fs::metadata(&self.path).is_ok_and(|found| (found.dev(), found.ino()) == (held.dev(), held.ino())) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!("{} has been unmounted, moved or replaced", self.path.display())))
+    }
+}
 
 impl Store {
     /// Credentials, the region and the endpoint come from the usual `AWS_` variables.
@@ -36,20 +66,24 @@ impl Store {
                 "{endpoint} is not encrypted: use https, or set AWS_ALLOW_HTTP=true"
             )));
         }
-        Ok(Self(Arc::new(PrefixStore::new(settings.build()?, prefix))))
+        Ok(Self { objects: Arc::new(PrefixStore::new(settings.build()?, prefix)), medium: Medium::Bucket })
     }
 
     pub fn folder(folder: PathBuf) -> io::Result<Self> {
-        Ok(Self(Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))))
+        let objects = Arc::new(LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true));
+        Ok(Self {
+            objects,
+            medium: Medium::Folder(Arc::new(Root { held: File::open(&folder)?, path: folder.canonicalize()? })),
+        })
     }
 
     pub fn in_memory() -> Self {
-        Self(Arc::new(InMemory::new()))
+        Self { objects: Arc::new(InMemory::new()), medium: Medium::Memory }
     }
 
     /// The objects in one of its folders.
     pub fn within(&self, folder: &str) -> Self {
-        Self(Arc::new(PrefixStore::new(self.0.clone(), folder)))
+        Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), folder)), medium: self.medium.clone() }
     }
 
     pub fn get(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -74,7 +108,16 @@ impl Store {
 
     /// Once this returns the object survives a power cut.
     pub fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        if let Medium::Folder(root) = &self.medium {
+            root.check()?;
+        }
         self.run(name, |store, path| async move { store.put(&path, bytes.into()).await }).map(drop)
+    }
+
+    /// Does nothing if there is no such object.
+    pub fn rename(&self, name: &str, to: &str) -> io::Result<()> {
+        let to = Path::from(to);
+        if_found(self.run(name, |store, path| async move { store.rename(&path, &to).await })).map(drop)
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
@@ -101,8 +144,12 @@ impl Store {
         T: Send + 'static,
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
+        let request = request(self.objects.clone(), Path::from(name));
+        if let Medium::Memory = self.medium {
+            return Ok(futures_executor::block_on(request)?);
+        }
         let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
-        let answer = runtime.spawn(request(self.0.clone(), Path::from(name)));
+        let answer = runtime.spawn(request);
         Ok(futures_executor::block_on(tokio::task::unconstrained(answer))??)
     }
 }

@@ -40,21 +40,14 @@ impl Writer {
     /// The same, for a caller that has something to store before each segment, and so flushes by itself.
     pub fn add(&mut self, block: FinalBlock, ledger: &Ledger) -> io::Result<()> {
         for bulletin in &block.certificate.header.bulletins {
-            match *bulletin {
-                Bulletin::Committee(ref committee) if self.committee < Some(committee.epoch) => {
-                    self.record.put_committee(committee.epoch, &block.certificate)?;
-                    self.committee = Some(committee.epoch);
-                }
-                Bulletin::Proved { slot, .. } => {
-                    // The next result starts from the state on this one's tape, and stands on its proofs too.
-                    let tape = ledger.slot(slot).and_then(|record| ledger.stock_item(record.attempt.as_ref()?.tape));
-                    let is_of_tape =
-                        |proof: &Digest| tape.is_some_and(|it| it.makings.iter().any(|it| it.proof == *proof));
-                    self.segment.expiring.extend(proofs_of(ledger, slot).into_iter().filter(|it| !is_of_tape(it)));
-                }
-                _ => {}
+            if let Bulletin::Committee(committee) = bulletin
+                && self.committee < Some(committee.epoch)
+            {
+                self.record.put_committee(committee.epoch, &block.certificate)?;
+                self.committee = Some(committee.epoch);
             }
         }
+        self.segment.expiring.extend(expiring_with(ledger, &block.certificate.header));
         self.bytes += borsh::object_length(&block)?;
         self.segment.blocks.push(block);
         self.next_seal.1 = ledger.next_seal();
@@ -91,4 +84,16 @@ pub fn proofs_of(ledger: &Ledger, slot: Slot) -> Vec<Digest> {
 /// The slots whose results a header announces as proved.
 pub fn proved_in(header: &Header) -> impl Iterator<Item = Slot> {
     header.bulletins.iter().filter_map(|it| if let Bulletin::Proved { slot, .. } = *it { Some(slot) } else { None })
+}
+
+/// The proofs that expire with a block, which `ledger` has just applied.
+pub fn expiring_with(ledger: &Ledger, header: &Header) -> Vec<Digest> {
+    let mut proofs = Vec::new();
+    for slot in proved_in(header) {
+        // The next result starts from the state on this one's tape, and stands on its proofs too.
+        let tape = ledger.slot(slot).and_then(|record| ledger.stock_item(record.attempt.as_ref()?.tape));
+        let is_of_tape = |proof: &Digest| tape.is_some_and(|it| it.makings.iter().any(|it| it.proof == *proof));
+        proofs.extend(proofs_of(ledger, slot).into_iter().filter(|proof| !is_of_tape(proof)));
+    }
+    proofs
 }

@@ -111,3 +111,38 @@ fn a_triples_state_in_an_archive_of_format_1_is_read() {
     assert_eq!(record.state(Slot(7), 41).unwrap(), Some(vec![Word::new(5), Word::new(256)].into()));
     assert_eq!(record.state(Slot(7), 42).unwrap(), None);
 }
+
+#[test]
+fn nothing_is_written_to_a_folder_that_has_taken_the_stores_place() {
+    let (stage, folder) = (Stage::new(|_| {}), tempfile::tempdir().unwrap());
+    let store = folder.path().join("store");
+    let record = Record::create(store.to_str().unwrap(), &stage.venue).unwrap();
+    std::fs::rename(&store, folder.path().join("unmounted")).unwrap();
+    let refusal = record.put_evidence("evidence/node5-silence-572", Vec::new()).unwrap_err().to_string();
+    assert!(refusal.contains("has been unmounted") && !store.exists(), "{refusal}");
+}
+
+/// The text is as f41fdff8 and 5c40f285 wrote it.
+#[test]
+fn a_manifest_without_a_checksum_is_read_and_no_flipped_bit_changes_one_that_has_it() {
+    let stage = Stage::new(|_| {});
+    let record = Record::in_memory(&stage.venue).unwrap();
+    let fields = r#""keep_proofs_seconds": 604800, "proofs_from_slot": 7, "proofs_through_height": 1741, "expired_through_height": 9"#;
+    record
+        .put_object("manifest.json", format!(r#"{{"format": 1, "venue": "{}", {fields}}}"#, stage.venue.id).into())
+        .unwrap();
+    let manifest = record.manifest_of(&stage.venue).unwrap();
+    assert_eq!((manifest.proofs_from_slot, manifest.proofs_through_height), (7, 1741));
+
+    record.put_manifest(&manifest).unwrap();
+    let text = record.object("manifest.json").unwrap().unwrap();
+    for bit in 0..8 * text.len() {
+        let mut flipped = text.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        record.put_object("manifest.json", flipped).unwrap();
+        match record.manifest() {
+            Ok(read) => assert_eq!(read, manifest),
+            Err(error) => assert!(error.to_string().starts_with("manifest.json is damaged"), "{error}"),
+        }
+    }
+}

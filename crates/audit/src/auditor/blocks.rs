@@ -19,7 +19,7 @@ impl Auditor {
         if self.reading == Reading::NotBegun {
             self.reading = Reading::On;
             if let Some(checkpoint) = source.checkpoint_before(self.scope.from)? {
-                self.jump(&checkpoint)?;
+                self.jump(&checkpoint, None)?;
             }
         }
         match source.next(self.ledger.height() + 1)? {
@@ -27,7 +27,7 @@ impl Auditor {
             Next::Checkpoint(checkpoint) => {
                 self.finish_checks(0, source)?;
                 let known = self.halt;
-                self.jump(&checkpoint)?;
+                self.jump(&checkpoint, source.damage())?;
                 if let Some(halt) = self.halt.filter(|&halt| Some(halt) != known) {
                     // Any of the slots that it skipped may have had a result.
                     self.last_result = self.ledger.next_verdict().0.checked_sub(1).map(Slot);
@@ -49,7 +49,7 @@ impl Auditor {
     }
 
     /// Goes on from a checkpoint, on the validators' word for the state there.
-    pub(super) fn jump(&mut self, checkpoint: &Snapshot) -> io::Result<()> {
+    pub(super) fn jump(&mut self, checkpoint: &Snapshot, damage: Option<String>) -> io::Result<()> {
         let (height, left) = (self.ledger.height(), self.ledger.next_verdict());
         let ledger = Ledger::restore(self.ledger.venue().clone(), checkpoint).map_err(io::Error::other)?;
         if ledger.height() <= height {
@@ -62,8 +62,11 @@ impl Auditor {
         let unfinished = self.pending.extract_if(.., |_, pending| pending.checked != Some(true));
         let mut skipped = Vec::from_iter(unfinished.map(|(slot, _)| slot..slot.next()));
         skipped.extend(self.to_cover(left..self.ledger.next_verdict()));
+        let blocks = format!("blocks {} to {}", height + 1, self.ledger.height());
+        let detail =
+            damage.map_or(format!("{blocks} are missing"), |damage| format!("{blocks} were skipped, as {damage}"));
         for slots in skipped {
-            self.find(Kind::Gap, slots, format!("blocks {} to {} are missing", height + 1, self.ledger.height()));
+            self.find(Kind::Gap, slots, detail.clone());
         }
         Ok(())
     }

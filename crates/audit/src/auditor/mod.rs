@@ -193,7 +193,7 @@ impl Auditor {
         let Some(place) = place else { return Ok(auditor) };
         let there = Ledger::restore(auditor.ledger.venue().clone(), &place.checkpoint).map_err(io::Error::other)?;
         if auditor.is_settled_before(there.next_verdict()) {
-            auditor.jump(&place.checkpoint)?;
+            auditor.jump(&place.checkpoint, None)?;
             auditor.clerk = place.clerk.clone();
             auditor.place = Some(Arc::new(place.clone()));
             auditor.reading = Reading::On;

@@ -79,7 +79,8 @@ impl Predecessor {
         for &location in locations {
             let record = Record::open(location)?.place_of(estate.venue.id)?;
             if let Some(genesis) = record.genesis()? {
-                let found = Self { estate, location: location.clone(), scratch: tempfile::tempdir()? };
+                let location = crate::older::store_for(estate.format, location, &record);
+                let found = Self { estate, location, scratch: tempfile::tempdir()? };
                 qm_net::make_private_folder(found.folder())?;
                 fs::write(found.file("genesis.json"), genesis)?;
                 return Ok(Some(found));

@@ -71,8 +71,9 @@ impl Lack<'_> {
         let (mut genesis, mut copies) = (fs::read_to_string(kept(self.folder, id).join(GENESIS)).ok(), Vec::new());
         for place in self.copies {
             if let Some(archive) = archive_at(place) {
-                let found = Record::open(archive)?.place_of(id)?.genesis()?;
-                copies.extend(found.is_some().then(|| place.clone()));
+                let record = Record::open(archive)?.place_of(id)?;
+                let found = record.genesis()?;
+                copies.extend(found.is_some().then(|| crate::older::store_for(estate.format, archive, &record).into()));
                 genesis = genesis.or(found);
             } else {
                 copies.push(Some(kept(place, id)).filter(|set_aside| set_aside.is_dir()).unwrap_or(place.clone()));

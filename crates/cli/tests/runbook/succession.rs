@@ -75,7 +75,7 @@ fn endorse(site: &Site, validator: &str) {
 
 #[test]
 fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_what_it_owed_once() {
-    let (mut site, _) = stopped_specimen();
+    let (mut site, estate) = stopped_specimen();
     ["validator0", "validator1", "validator2"].into_iter().for_each(|name| endorse(&site, name));
     let rest = servers().filter(|(role, _)| *role != "validator").map(|(_, name)| name);
     for name in rest.chain(OTHERS.map(|(_, name)| name.to_owned())) {
@@ -87,6 +87,9 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
         site.stop(&command);
     }
     site.hand_genesis_to("validator3");
+    // The specimen's archive has no blocks.
+    let accepted = format!("accept_losses_before_slot = {}\n", estate.end.next_seal.next());
+    site.write("archive/config.toml", &(accepted + &site.read("archive/config.toml")));
     site.open();
 
     site.ok("rule reset --daemon maker");

@@ -3,6 +3,8 @@
 
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
+mod mending;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -25,6 +27,8 @@ struct Held {
     /// By validator: it has no block up to this height.
     pruned: [u64; 4],
     proofs: BTreeMap<Digest, Vec<u8>>,
+    /// Unlike at first.
+    node_1_answers: bool,
 }
 
 /// A validator, which gives out each block once its time has come, or a node. Of those only node 6 has proofs, node 0
@@ -45,7 +49,7 @@ impl Core for Server {
             (_, Event::Message(peer, Message::Ledger(LedgerMessage::Follow(from)))) => {
                 _ = self.followers.insert(peer, from)
             }
-            (Peer::Node(node), Event::Message(peer, Message::Fetch(digest))) if node.index() != 1 => {
+            (Peer::Node(node), Event::Message(peer, Message::Fetch(digest))) if node.index() != 1 || held.node_1_answers => {
                 let proof = held.proofs.get(&digest).filter(|_| node.index() == 6).cloned();
                 let proof = proof.or((node.index() == 0).then(|| b"false".to_vec()));
                 out.push(Action::Send(vec![peer], Message::Fetched(digest, proof.map(Arc::new))));
@@ -111,7 +115,7 @@ impl Scene {
             }
         }
         let proofs = (0..10_000).map(|job| encode(&JobId(job))).map(|proof| (proof_digest(&proof), proof)).collect();
-        let held = Held { blocks: stage.blocks.clone(), snapshots: stage.snapshots.clone(), pruned: [0; 4], proofs };
+        let held = Held { blocks: stage.blocks.clone(), snapshots: stage.snapshots.clone(), pruned: [0; 4], proofs, node_1_answers: false };
         let (held, mut world) = (Arc::new(Mutex::new(held)), World::new(1, stage.blocks[0].block.time, Weather::FAIR));
         let genesis = &stage.venue.genesis;
         let nodes = (0..).zip(&genesis.nodes).map(|(seat, it)| (Peer::Node(node(seat)), it.endpoint.key));
@@ -357,31 +361,32 @@ fn an_expired_proof_is_not_missing_though_its_segment_has_proofs_that_are_still_
     assert_eq!(status.proofs_missing, 0, "an expired proof counts as missing");
 }
 
-/// Q10. Its first look for holes comes before there is a block after this one, and only that note brings another.
+/// Q10. At first nobody sends it a block after the jump, so no segment's name shows the hole.
 #[test]
-fn an_archive_that_was_killed_just_after_a_jump_reports_it_again() {
+fn an_archive_that_was_killed_just_after_a_jump_reports_the_hole() {
     let mut scene = Scene::new();
     scene.run_past_the_end();
+    let hole = 1..scene.checkpoint(0) + 1;
     scene.held.lock().unwrap().pruned = [scene.checkpoint(0); 4];
-    let ((machine, _), record) = (scene.machine(), scene.record());
-    let has_jumped = |scene: &mut Scene| scene.notes.drain(..).any(|note| matches!(note, Note::Jumped));
+    let ((machine, endpoint), record) = (scene.machine(), scene.record());
     scene.start(machine, &record, &scene.config());
     assert!((0..60_000).any(|_| {
         scene.run_for(1);
-        has_jumped(&mut scene)
+        record.last_height().unwrap() > 0
     }));
     scene.world.kill(machine);
     assert!(record.last_segment().unwrap().is_none());
 
-    for is_first in [true, false] {
-        // At first nobody sends it a block, so a look would find no hole.
+    for _life in 0..2 {
         let blocks = std::mem::take(&mut scene.held.lock().unwrap().blocks);
         scene.start(machine, &record, &scene.config());
-        scene.run_for(9000);
-        assert!(!has_jumped(&mut scene), "it is reported before the hole shows");
-        scene.held.lock().unwrap().blocks = blocks;
-        scene.run_for(60_000);
-        assert_eq!(has_jumped(&mut scene), is_first, "the jump is reported until the hole shows");
+        for blocks in [Vec::new(), blocks] {
+            scene.held.lock().unwrap().blocks = blocks;
+            scene.run_for(9000);
+            let Some(Note::Status(status)) = scene.notes.pop() else { panic!("no status") };
+            assert_eq!(status.holes, std::slice::from_ref(&hole));
+            assert!(scene.holdings(&endpoint).holes.iter().map(|told| &told.heights).eq([&hole]));
+        }
         assert_eq!(record.holes_after(0).unwrap().len(), 1);
         scene.world.kill(machine);
     }

@@ -1,0 +1,288 @@
+//! Keeping the records of the venues before this one.
+//!
+//! Those no longer grow, and no server has their history. So this worker tours them as stocktaking does, and has whatever
+//! they lack [copied](copying) from other archives, object by object. A record of this program's format is checked by a
+//! [`Walk`]. It cannot read one of an earlier format, and holds that to [checksums](sums).
+
+mod copying;
+mod sums;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use copying::Copying;
+pub(crate) use copying::answer;
+use qm_primitives::{Digest, Time};
+use qm_protocol::estate::{End, FORMAT};
+use qm_protocol::{Action, ArchiveId, Core, Event, Genesis, Venue};
+use qm_record::{Expired, GENESIS, MANIFEST, Manifest, Record, if_sound};
+use serde_json::Value;
+use sums::Summing;
+
+use crate::archive::Errand;
+use crate::stocktaking::{FIRST_WAIT, LONGEST_WAIT, rest_between_tours};
+use crate::walk::{Walk, rest_after, set_aside};
+use crate::{Config, Loss, Note, Out};
+
+/// The folders of a record's history. Blocks are copied last, so that a copy that is cut short has a hole to show for it.
+const FOLDERS: [&str; 6] = ["committees", "evidence", "states", PROOFS, SNAPSHOTS, BLOCKS];
+const PROOFS: &str = "proofs";
+/// These two have a folder for each shard.
+const SNAPSHOTS: &str = "snapshots";
+const BLOCKS: &str = "blocks";
+/// Its empty objects are named after heights that the record has reached, so that the loss of its last blocks shows.
+const ENDS: &str = "ends";
+
+/// A venue before this one.
+#[derive(Clone)]
+struct Predecessor {
+    id: Digest,
+    format: u32,
+    end: End,
+    record: Record,
+}
+
+enum Check {
+    Walk(Box<Walk>),
+    Sums(Summing),
+}
+
+/// A check that is under way or to come, and the latest loss that this tour has found in its record.
+struct Visit {
+    of: Predecessor,
+    check: Check,
+    loss: Option<Loss>,
+}
+
+pub(crate) struct Earlier {
+    venue: Arc<Venue>,
+    record: Record,
+    config: Config,
+    /// `None` until the core has said.
+    expired: Option<Expired>,
+    /// The latest first, as far as their genesis files are there to name the next.
+    lineage: Vec<Predecessor>,
+    /// By venue. Each stands until a whole visit finds none.
+    losses: BTreeMap<Digest, Loss>,
+    tour: VecDeque<Visit>,
+    /// How many have ended since anything was last copied. The first does not rest.
+    tours: u32,
+    check_at: Time,
+    copying: VecDeque<Copying>,
+    /// When to ask the other archives next, and how often that has been done since the last tour that found no loss.
+    copy_at: Option<Time>,
+    attempts: u32,
+}
+
+impl Predecessor {
+    fn lacks(&self, object: impl std::fmt::Display) -> Loss {
+        Loss::of(&self.record, object, self.end.next_seal)
+    }
+
+    /// Checks all that takes little reading. Gives the rest of the visit, and the genesis file if that is sound.
+    fn begin_visit(&self, expired: Expired) -> io::Result<(Visit, Option<Value>)> {
+        let record = &self.record;
+        let (genesis, venue) = self.read_genesis()?;
+        if !record.has_manifest_of(self.id)? && record.object(MANIFEST)?.is_some() {
+            set_aside(record, MANIFEST)?;
+        }
+        let manifest = if_sound(record.manifest())?;
+        // An archive seldom has a venue's very last blocks, so it owes only those that it has had.
+        let stored = record.last_segment()?.map_or(0, |entry| entry.last);
+        let noted = record.list(ENDS)?.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0);
+        if stored > noted {
+            record.put_object(&format!("{ENDS}/{stored:012}"), Vec::new())?;
+        }
+        let promised = manifest.as_ref().map_or(0, |manifest| manifest.proofs_through_height);
+        let last = stored.max(noted).max(promised).max(1).min(self.end.height);
+
+        let hole = record.holes(1..last + 1, self.end.next_seal)?.last().map(|hole| Loss::of_blocks(record, hole));
+        let label = if genesis.is_none() { Some(GENESIS) } else { manifest.is_none().then_some(MANIFEST) };
+        let loss = hole.max(label.filter(|_| last > 0).map(|name| self.lacks(name)));
+        let check = match venue {
+            Some(venue) => Check::Walk(Walk::new(venue.into(), record.clone(), 1, last)?.into()),
+            None if self.format == FORMAT => Check::Sums(Summing::default()),
+            None => Check::Sums(Summing::of(record, self.folders(expired))?),
+        };
+        Ok((Visit { of: self.clone(), check, loss }, genesis))
+    }
+
+    /// Its genesis file as JSON, and as a venue if it is of this program's format. A damaged one is set aside.
+    fn read_genesis(&self) -> io::Result<(Option<Value>, Option<Venue>)> {
+        if self.format != FORMAT {
+            sums::check_genesis(&self.record)?;
+        }
+        let Some(bytes) = self.record.object(GENESIS)? else { return Ok((None, None)) };
+        let text = String::from_utf8(bytes).unwrap_or_default();
+        let venue = Genesis::from_json(&text).and_then(Venue::new).ok().filter(|venue| venue.id == self.id);
+        let genesis = serde_json::from_str(&text).ok().filter(|_| venue.is_some() || self.format != FORMAT);
+        if genesis.is_none() {
+            set_aside(&self.record, GENESIS)?;
+        }
+        Ok((genesis, venue))
+    }
+
+    /// The folders that it must still have.
+    fn folders(&self, expired: Expired) -> impl Iterator<Item = &'static str> {
+        FOLDERS.into_iter().filter(move |&folder| folder != PROOFS || !expired.has(self.end.seals))
+    }
+}
+
+/// What a genesis file of any format says of the venue before it.
+fn predecessor_in(genesis: &Value) -> Option<(Digest, u32, End)> {
+    let estate = genesis.get("predecessor")?;
+    let id = hex::FromHex::from_hex(estate["venue"]["id"].as_str()?).ok()?;
+    Some((Digest(id), estate["format"].as_u64()?.try_into().ok()?, serde_json::from_value(estate["end"].clone()).ok()?))
+}
+
+impl Visit {
+    /// Says how much it has read, and whether the visit is over.
+    fn step(&mut self, expired: Expired) -> io::Result<(usize, bool)> {
+        let (loss, progress) = match &mut self.check {
+            Check::Walk(walk) => {
+                let step = walk.step(expired)?;
+                // The proofs that were on their way when the venue stopped may be in no archive.
+                let through = if_sound(self.of.record.manifest())?.map_or(0, |manifest| manifest.proofs_through_height);
+                let lacking = step.lacking.iter().rfind(|list| list.height <= through);
+                let proof = lacking.map(|list| self.of.lacks(Record::proof_name(&list.proofs[0])));
+                (proof.max(walk.loss.take()), (step.bytes_read, step.is_last))
+            }
+            Check::Sums(summing) => {
+                let bytes_read = summing.step(&self.of.record)?;
+                (summing.lost.take().map(|name| self.of.lacks(name)), (bytes_read, summing.is_done()))
+            }
+        };
+        self.loss = self.loss.take().max(loss);
+        if progress.1 {
+            // The segments that it has set aside have left holes.
+            self.loss = self.loss.take().max(self.of.begin_visit(expired)?.0.loss);
+        }
+        Ok(progress)
+    }
+}
+
+impl Earlier {
+    pub fn new(venue: Arc<Venue>, record: Record, config: Config) -> Self {
+        let (expired, lineage, losses, tour, tours, check_at, copying, attempts) = Default::default();
+        let copy_at = Some(Time(0));
+        Self { venue, record, config, expired, lineage, losses, tour, tours, check_at, copying, copy_at, attempts }
+    }
+
+    fn begin_tour(&mut self, expired: Expired) -> io::Result<()> {
+        self.lineage.clear();
+        let mut next = self.venue.predecessor().map(|estate| (estate.venue.id, estate.format, estate.end.clone()));
+        while let Some((id, format, end)) = next.take()
+            && self.lineage.iter().all(|known| known.id != id)
+        {
+            let predecessor = Predecessor { id, format, end, record: self.record.predecessor(id, format)? };
+            let (visit, genesis) = predecessor.begin_visit(expired)?;
+            next = genesis.as_ref().and_then(predecessor_in);
+            self.losses.extend(visit.loss.clone().map(|loss| (id, loss)));
+            self.tour.push_back(visit);
+            self.lineage.push(predecessor);
+        }
+        self.losses.remove(&self.venue.id);
+        Ok(())
+    }
+
+    fn check(&mut self, now: Time, expired: Expired) -> io::Result<()> {
+        let Some(mut visit) = self.tour.pop_front() else { return self.begin_tour(expired) };
+        let (bytes_read, is_over) = visit.step(expired).unwrap_or_else(|error| {
+            visit.loss = Some(Loss::failure(&error, visit.of.end.next_seal));
+            (0, true)
+        });
+        match &visit.loss {
+            Some(loss) => _ = self.losses.insert(visit.of.id, loss.clone()),
+            None if is_over => _ = self.losses.remove(&visit.of.id),
+            None => {}
+        }
+        if !is_over {
+            self.tour.push_front(visit);
+        }
+        self.check_at = if self.tours > 0 { now + rest_after(bytes_read) } else { now };
+        if self.tour.is_empty() {
+            self.tours += 1;
+            self.check_at = self.check_at + rest_between_tours(self.tours);
+        }
+        Ok(())
+    }
+
+    /// Each attempt begins with another archive, as the first may have a damaged copy.
+    fn begin_copying(&mut self, expired: Expired) {
+        let peers = self.config.peers.len();
+        for peer in (0..peers).map(|nth| ArchiveId(((nth + self.attempts as usize) % peers) as u8)) {
+            self.copying
+                .extend(self.lineage.iter().map(|predecessor| Copying::new(predecessor.clone(), peer, expired)));
+        }
+        (self.copy_at, self.attempts) = (None, self.attempts + 1);
+    }
+
+    /// Writes the manifests that no other archive has supplied in a few attempts. They promise no proof.
+    fn write_manifests(&mut self) -> io::Result<()> {
+        for Predecessor { id, record, .. } in self.lineage.clone() {
+            if self.attempts > 1 && record.object(MANIFEST)?.is_none() && record.last_segment()?.is_some() {
+                let keep_proofs_seconds = Some(self.config.keep_proofs.as_secs());
+                record.put_manifest(&Manifest { keep_proofs_seconds, ..Manifest::new(id) })?;
+                self.start_again();
+            }
+        }
+        Ok(())
+    }
+
+    fn start_again(&mut self) {
+        (self.tour, self.tours, self.check_at) = Default::default();
+    }
+
+    fn work(&mut self, now: Time, expired: Expired, out: &mut Out) -> io::Result<()> {
+        if let Some(copying) = self.copying.front_mut() {
+            if !copying.ask(now, out) && self.copying.pop_front().is_some_and(|copying| copying.has_copied) {
+                self.start_again();
+            }
+        } else if self.copy_at.is_some_and(|at| at <= now) && !self.lineage.is_empty() {
+            self.write_manifests()?;
+            self.begin_copying(expired);
+        } else if self.check_at <= now {
+            self.check(now, expired)?;
+        }
+        if self.losses.is_empty() {
+            self.attempts = 0;
+        } else if self.copying.is_empty() {
+            self.copy_at.get_or_insert(now + (FIRST_WAIT * 2u32.saturating_pow(self.attempts / 2)).min(LONGEST_WAIT));
+        }
+        Ok(())
+    }
+}
+
+impl Core for Earlier {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+        let done = match (event, self.expired) {
+            (Event::Note(Note::Internal(Errand::TakeStock(tip))), _) => return self.expired = Some(tip.expired),
+            (Event::ClockSet(step), _) => {
+                let asks = self.copying.iter_mut().map(|copying| &mut copying.ask_at);
+                return step.shift(asks.chain(&mut self.copy_at).chain([&mut self.check_at]));
+            }
+            (Event::Note(Note::Internal(Errand::Supplied(peer, request, bytes))), Some(_)) => {
+                self.copying.front_mut().map_or(Ok(()), |copying| copying.take(peer, &request, bytes))
+            }
+            (Event::Tick, Some(expired)) => self.work(now, expired, out),
+            _ => return,
+        };
+        if let Err(error) = done {
+            self.losses.insert(self.venue.id, Loss::failure(&error, self.venue.first_slot()));
+            (self.copying, self.copy_at, self.check_at) = (VecDeque::new(), None, now + FIRST_WAIT);
+        }
+        out.push(Action::Report(Note::Internal(Errand::FoundEarlier(self.losses.values().max().cloned()))));
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        let idle = self.copy_at.map_or(self.check_at, |at| at.min(self.check_at));
+        self.expired.map(|_| self.copying.front().map_or(idle, |copying| copying.ask_at))
+    }
+
+    fn name(&self) -> &'static str {
+        "earlier"
+    }
+}
