@@ -49,7 +49,9 @@ impl Core for Server {
             (_, Event::Message(peer, Message::Ledger(LedgerMessage::Follow(from)))) => {
                 _ = self.followers.insert(peer, from)
             }
-            (Peer::Node(node), Event::Message(peer, Message::Fetch(digest))) if node.index() != 1 || held.node_1_answers => {
+            (Peer::Node(node), Event::Message(peer, Message::Fetch(digest)))
+                if node.index() != 1 || held.node_1_answers =>
+            {
                 let proof = held.proofs.get(&digest).filter(|_| node.index() == 6).cloned();
                 let proof = proof.or((node.index() == 0).then(|| b"false".to_vec()));
                 out.push(Action::Send(vec![peer], Message::Fetched(digest, proof.map(Arc::new))));
@@ -115,7 +117,13 @@ impl Scene {
             }
         }
         let proofs = (0..10_000).map(|job| encode(&JobId(job))).map(|proof| (proof_digest(&proof), proof)).collect();
-        let held = Held { blocks: stage.blocks.clone(), snapshots: stage.snapshots.clone(), pruned: [0; 4], proofs, node_1_answers: false };
+        let held = Held {
+            blocks: stage.blocks.clone(),
+            snapshots: stage.snapshots.clone(),
+            pruned: [0; 4],
+            proofs,
+            node_1_answers: false,
+        };
         let (held, mut world) = (Arc::new(Mutex::new(held)), World::new(1, stage.blocks[0].block.time, Weather::FAIR));
         let genesis = &stage.venue.genesis;
         let nodes = (0..).zip(&genesis.nodes).map(|(seat, it)| (Peer::Node(node(seat)), it.endpoint.key));
