@@ -148,6 +148,11 @@ impl Server {
                     ("next_seal", "The next slot to be sealed", status.next_seal.0),
                     ("tapes", "Tapes, each with a sheet, that any three answering nodes can use", status.stock as u64),
                     ("tapes_wanted", "The stock that the genesis file asks for", u64::from(terms.stock_slots)),
+                    (
+                        "files_lacking",
+                        "Tapes, proofs and states that are yet to be fetched",
+                        status.files_lacking as u64,
+                    ),
                     ("epoch", "The epoch that is serving", status.epoch.0.into()),
                     ("keys_age_slots", "The age of the oldest keys that are still in use", status.epoch_age_slots),
                     ("rotation_slots", "How long an epoch should serve", terms.rotation_slots.into()),
@@ -166,16 +171,7 @@ impl Server {
                     ("bond", "What is left of this node's bond", status.bond),
                     ("absences", "Recent slots from which this node was absent", status.absences as u64),
                 ];
-                let unseated = status
-                    .seat
-                    .is_none()
-                    .then_some("this node has no seat: it has been ejected or replaced, or is not yet appointed");
-                let unready = (!status.ready).then_some("this node lacks its keys or the state");
-                let is_unheard = status.receipts_owed > u64::from(terms.tolerance_slots / 3);
-                let unheard =
-                    is_unheard.then_some("this node's receipts are not reaching the ledger, and its bond is at risk");
-                let unjoined = status.has_yet_to_join.then_some("this node has joined under half of the stock so far");
-                gauges.set(status.height, unseated.or(unready).or(unheard).or(unjoined), &readings);
+                gauges.set(status.height, status.shortfalls.iter().map(|shortfall| shortfall.advice()), &readings);
             }
         }
     }

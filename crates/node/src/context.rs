@@ -14,6 +14,7 @@ use qm_protocol::{Body, Step, Urgency, ValidatorId, Venue, WorkerId, bears, disk
 use zeroize::Zeroizing;
 
 use crate::chore::{Chore, Later};
+use crate::disk_work::DiskWork;
 use crate::jobs::Order;
 use crate::note::{Inner, Note};
 use crate::{Config, Entropy};
@@ -52,6 +53,7 @@ pub(crate) struct Outbox {
     pub wake_at: Option<Time>,
     /// For the follower to submit.
     pub transactions: Vec<Transaction>,
+    pub disk_work: DiskWork,
     said: BTreeMap<Digest, Time>,
     workers: u64,
 }
@@ -217,7 +219,15 @@ impl<'a> Context<'a> {
         urgency: Urgency,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Later<T> {
-        self.vital_chore("disk", urgency, move || work().map_err(|error| format!("{}: {error}", disk_trouble(&error))))
+        let work = move || work().map_err(|error| format!("{}: {error}", disk_trouble(&error)));
+        let (later, slot) = (self.vital_chore("disk", urgency, work), self.slots(1));
+        self.outbox.disk_work.begin(WorkerId(self.outbox.workers), self.now, slot, urgency);
+        later
+    }
+
+    /// Whether some work on the disk is overdue.
+    pub fn is_disk_stuck(&self) -> bool {
+        self.outbox.disk_work.is_stuck(self.now)
     }
 
     /// Starts work that the node cannot go on without.

@@ -72,6 +72,9 @@ impl Copies {
         self.missing.retain(|(_, label, since)| {
             !store.has(&label.digest) && ledger.steady_time().since(*since) < cx.slots(GIVE_UP_SLOTS)
         });
+        if cx.is_disk_stuck() {
+            return;
+        }
         for &(slot, label, since) in &self.missing {
             for (from, offers) in NodeId::all().zip(&mut self.offers) {
                 if let Some(offer) = offers.iter().position(|offer| offer.slot == slot).and_then(|at| offers.remove(at))

@@ -7,6 +7,7 @@ use qm_mpc::JobId;
 use qm_primitives::NodeId;
 use qm_protocol::{Archived, Epoch, WorkerId};
 
+use crate::Shortfall;
 use crate::chore::Delivery;
 use crate::jobs::{Order, Progress};
 
@@ -22,11 +23,13 @@ pub enum Note {
 }
 
 /// How a node is doing. Nothing in it depends on a secret.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
+    /// All that keeps it from being healthy, the gravest first.
+    pub shortfalls: Vec<Shortfall>,
     /// Its seat, unless it has none or has lost it.
     pub seat: Option<NodeId>,
-    /// Whether it has its keys and the state, and so asks to be named in crews.
+    /// Whether it has its keys and the state.
     pub ready: bool,
     /// The height of its ledger.
     pub height: u64,
@@ -42,8 +45,8 @@ pub struct Status {
     pub is_refusing: bool,
     /// The slots for which the worst three of the nodes that answer have stock.
     pub stock: usize,
-    /// Whether it could serve under half as many slots from the stock as a node that had missed no making.
-    pub has_yet_to_join: bool,
+    /// How many of the state, and of the stock's tapes and proofs, are not on its disk.
+    pub files_lacking: usize,
     /// The traders that had a packet in the last slot.
     pub traders: usize,
     /// The fewest among whom orders are served.

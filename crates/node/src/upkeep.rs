@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use qm_ledger::{Ledger, Reserve, StockItem};
 use qm_mpc::JobId;
-use qm_primitives::Digest;
+use qm_primitives::{Digest, Time};
 use qm_protocol::{Schedule, Task};
 
 use crate::context::Context;
+use crate::health::Inventory;
 use crate::store::{Kind, Label, Store};
 
 /// Of what it lacks of the reserve, a pass looks at this many labels. So a few that are lost do not hold up the rest.
@@ -21,6 +22,8 @@ pub(crate) struct Shelves {
     proofs: BTreeSet<Digest>,
     /// The last is fetched first.
     lacking: Vec<Label>,
+    /// Since when tapes have been lacking and no fetch of one has begun, by the ledger's time.
+    tapes_wait_since: Time,
 }
 
 impl Shelves {
@@ -32,16 +35,16 @@ impl Shelves {
             self.lacking.reverse();
         }
         let next = self.lacking.len().saturating_sub(RESERVE_AT_ONCE);
-        self.lacking.extract_if(next.., |label| store.has(&label.digest)).for_each(drop);
+        self.lacking.extract_if(next.., |label| store.is_on_disk(&label.digest)).for_each(drop);
     }
 }
 
-/// What the store lacks of these items: the unused tapes, and then the proofs.
+/// What the disk lacks of these items: the unused tapes, and then the proofs.
 fn missing<'a>(cx: &Context, store: &Store, items: impl Iterator<Item = &'a StockItem> + Clone) -> Vec<Label> {
     let items = items.filter(|item| cx.ledger.epoch(item.epoch).is_some_and(|record| cx.serves(record)));
     let tapes = items.clone().filter(|item| !item.is_sheet() && item.assigned.is_none()).map(Label::of_tape);
     let proofs = items.flat_map(|item| &item.makings).map(|making| Label::of_making(cx.ledger.next_seal(), making));
-    tapes.chain(proofs).filter(|label| !store.has(&label.digest)).collect()
+    tapes.chain(proofs).filter(|label| !store.is_on_disk(&label.digest)).collect()
 }
 
 /// Fetches the current state, and says whether it is here.
@@ -50,21 +53,51 @@ pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
     store.need(cx, label).is_some()
 }
 
-/// Fetches what this node lacks of the stock, one thing at a time and oldest first: the tapes, so that any three nodes
-/// can go on with all of them, and then the proofs, which must outlast their makers' disks for results to be checked.
-/// A tape is about as long as all that a node sends in a run, so a fetch starts only well clear of one.
-pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store, shelves: &Shelves) {
+/// Fetches what this node lacks of the stock, oldest first: the tapes, so that any three nodes can go on with all of them,
+/// and beside them the proofs, which must outlast their makers' disks for results to be checked.
+///
+/// A tape is about as long as all that a node sends in a run, so its fetch starts only well clear of one. Where runs leave
+/// no such time, one tape a slot is fetched all the same.
+pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store, shelves: &mut Shelves) {
     let (ledger, mut missing) = (cx.ledger, missing(cx, store, cx.ledger.stock()));
-    missing.extend(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE).filter(|label| !store.has(&label.digest)));
+    missing.extend(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE));
+    missing.retain(|label| !store.has(&label.digest));
+    let (tapes, proofs): (Vec<_>, Vec<_>) = missing.into_iter().partition(|label| label.kind == Kind::Tape);
     let is_clear = |schedule: Schedule| schedule.open_slot(cx.now + cx.slots(1) / 4) <= ledger.next_verdict();
-    let is_idle = ledger.schedule().is_none_or(is_clear);
-    for label in missing {
-        if is_idle || store.is_seeking(&label.digest) {
+    let now = ledger.steady_time();
+    let is_time = ledger.schedule().is_none_or(is_clear) || now.since(shelves.tapes_wait_since) >= cx.slots(1);
+    if tapes.is_empty() || fetch_first(cx, store, tapes, is_time) {
+        shelves.tapes_wait_since = now;
+    }
+    fetch_first(cx, store, proofs, true);
+}
+
+/// Fetches the first of these that is not lost, and goes on asking for those before it. Says whether a fetch has begun.
+fn fetch_first(cx: &mut Context, store: &mut Store, labels: Vec<Label>, may_begin: bool) -> bool {
+    for label in labels {
+        let is_new = !store.is_seeking(&label.digest);
+        if may_begin || !is_new {
             store.need(cx, label);
         }
         if !store.is_lost(&label.digest) {
-            break;
+            return may_begin && is_new;
         }
+    }
+    false
+}
+
+/// Holds the disk against what the slots to come will need. What past slots stand on is the archives' to keep. The shelves
+/// must have been reviewed in this pass.
+pub(crate) fn inventory(cx: &Context, store: &Store, shelves: &Shelves) -> Inventory {
+    let is_unspent = |item: &&StockItem| {
+        item.assigned.is_none() && item.sheet_of.is_none_or(|slot| slot >= cx.ledger.next_verdict())
+    };
+    let working = missing(cx, store, cx.ledger.stock().filter(is_unspent));
+    let lacks_state = Label::of_state(cx.ledger.hidden_state()).is_some_and(|state| !store.is_on_disk(&state.digest));
+    let mut sought = working.iter().chain(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE));
+    Inventory {
+        lacking: working.len() + shelves.lacking.len() + usize::from(lacks_state),
+        has_loss: sought.any(|label| store.is_lost(&label.digest)),
     }
 }
 

@@ -95,6 +95,8 @@ pub struct Plan {
     /// A planted bug: a process that starts again draws the same random numbers as before, and a node has lost its mark
     /// of the ledger.
     pub stale_entropy: bool,
+    /// The nodes whose disks an operator changes in turn, each as soon as all say that they are healthy.
+    pub new_disks: NodeSet,
     /// In any order. Those of one role must not overlap.
     pub faults: Vec<Fault>,
 }
@@ -198,6 +200,7 @@ impl Plan {
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,
+            new_disks: NodeSet::EMPTY,
             faults: Vec::new(),
         }
     }

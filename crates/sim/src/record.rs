@@ -65,6 +65,8 @@ pub struct Record {
     pub quoted: BTreeMap<(Slot, MakerId), Vec<Vec<Quote>>>,
     /// What each client reported, and when.
     pub reports: BTreeMap<Role, Vec<(Time, Report)>>,
+    /// What each node said that it fell short of, each time that this changed.
+    pub health: BTreeMap<Role, Vec<(Time, Vec<qm_node::Shortfall>)>>,
     /// Processes that stopped by themselves, and why.
     pub halts: Vec<(Role, String)>,
     /// Promises that were seen broken on the wire.
@@ -129,6 +131,7 @@ impl Record {
         let (dossiers, balances, clerk) = (Vec::new(), None, Clerk::new(ledger.venue()));
         Self {
             steps: BTreeMap::new(),
+            health: BTreeMap::new(),
             dossiers,
             opening: ledger.venue().genesis.accounts().map(|(account, (_, held))| (account, held.clone())).collect(),
             balances,

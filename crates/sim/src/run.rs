@@ -12,6 +12,7 @@ use qm_client::{Command, Label};
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_mpc::Memo;
+use qm_node::Shortfall;
 use qm_primitives::{Time, remembering_checks};
 use qm_protocol::{LedgerMessage, Message, Schedule, Venue};
 
@@ -341,6 +342,24 @@ impl Run {
         self.start(role);
     }
 
+    fn on_health(&mut self, node: Role, shortfalls: Vec<Shortfall>) {
+        let (now, said) = (self.world.now(), self.record.health.entry(node).or_default());
+        if said.last().is_none_or(|(_, last)| *last != shortfalls) {
+            said.push((now, shortfalls));
+        }
+        let are_healthy = self.record.health.values().flat_map(|said| said.last()).all(|(_, last)| last.is_empty());
+        let ms = self.record.ms(now);
+        if let Some(seat) = self.record.plan.new_disks.iter().next().filter(|_| are_healthy && ms > 0) {
+            let fault = Fault { ms: ms..ms + 1, role: Role::Node(seat), harm: Harm::Kill(Leftovers::Nothing) };
+            self.strike(&fault);
+            self.heal(&fault);
+            // A process that has said nothing yet is not healthy.
+            self.record.health.entry(fault.role).or_default().push((now, vec![Shortfall::KeysOrState]));
+            self.record.plan.new_disks.remove(seat);
+            self.record.plan.faults.push(fault);
+        }
+    }
+
     fn price_work(&mut self) {
         if let Some(costs) = self.record.plan.costs.filter(|_| self.record.ledger.schedule().is_some()) {
             costs.price(&self.record.ledger, &mut self.world.load);
@@ -379,6 +398,11 @@ impl Run {
                             self.record.apply(&block);
                             self.price_work();
                             self.brief_adversaries();
+                        }
+                    }
+                    (role @ (Role::Node(_) | Role::Newcomer(_)), note) => {
+                        if let Ok(qm_node::Note::Status(status)) = note.downcast().map(|note| *note) {
+                            self.on_health(role, status.shortfalls);
                         }
                     }
                     (role, note) => {

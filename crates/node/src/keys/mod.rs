@@ -93,6 +93,12 @@ impl Keys {
             && ledger.hidden_state().tape.is_none_or(|(holding, _)| self.of_node(holding).is_some())
     }
 
+    /// Whether its disk has all the keys that it should hold, of those that have been made.
+    pub fn are_filed(&self, ledger: &Ledger) -> bool {
+        let is_made = |epoch| ledger.epoch(epoch).is_some_and(|record| record.keys.is_some());
+        self.epochs.iter().all(|(&epoch, keys)| keys.is_filed() || !is_made(epoch))
+    }
+
     /// An epoch never comes back into use, so this is safe even on a ledger that is behind.
     pub fn erase_unused(&mut self, cx: &mut Context, spared: &[Epoch]) {
         let in_use =

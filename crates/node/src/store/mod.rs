@@ -98,6 +98,9 @@ impl Store {
     }
 
     fn search(&mut self, cx: &mut Context, label: Label) {
+        if cx.is_disk_stuck() && !self.is_seeking(&label.digest) {
+            return;
+        }
         let on_disk = self.on_disk.contains_key(&label.digest);
         let search = self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, on_disk));
         let found = search.advance(cx);
@@ -226,6 +229,12 @@ impl Store {
         };
         let spare = Vec::from_iter(self.in_memory.extract_if(.., is_spare));
         self.kept_by.retain(|digest, _| self.in_memory.contains_key(digest));
+        if cx.is_disk_stuck() {
+            if !spare.is_empty() {
+                cx.chore(Urgency::Background, move || drop(spare));
+            }
+            return;
+        }
         let is_kept =
             |label: &Label| live(label) || (label.kind == Kind::State && cx.ledger.keeps_state(JobId(label.number)));
         let is_held =

@@ -7,7 +7,7 @@ use crate::situations::has_stalled;
 use crate::{KILL, assert_arose, costs_no_slot};
 
 /// Its runs have as many rounds as a real venue's.
-fn apart(round_trip_ms: u64, slots: u64) -> Plan {
+pub fn apart(round_trip_ms: u64, slots: u64) -> Plan {
     let weather = Weather { delay_us: round_trip_ms * 500, jitter_us: 500, ..Weather::FAIR };
     Plan { weather, coins: true, stock_slots: 8, ..Plan::calm(5, slots) }
 }
