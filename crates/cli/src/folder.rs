@@ -52,6 +52,11 @@ pub struct Config {
     pub monitor: Option<String>,
     /// The size of each thread pool. By default, one thread for each core.
     pub threads: Option<usize>,
+    /// The bound on a node's memory. By default, three quarters of what the machine allows it.
+    pub memory_gb: Option<u32>,
+    /// How many nodes a trial venue has put on this machine.
+    #[serde(skip)]
+    pub nodes_on_machine: u64,
     /// How many callers may be connected, besides the venue's own servers.
     pub guests: Option<usize>,
     // Off by default: `send_lead` in client/src/client.rs says what it gains and costs. See journal/the-lead.md.

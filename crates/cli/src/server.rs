@@ -120,6 +120,13 @@ impl Server {
         Self { venue: Arc::new(tamper(&self.venue)), ..self }
     }
 
+    /// The same server on a machine whose memory so many nodes share.
+    #[cfg(feature = "lab")]
+    pub fn among(mut self, nodes: usize) -> Self {
+        self.config.nodes_on_machine = nodes as u64;
+        self
+    }
+
     /// Runs the core that `wrap` makes of the node.
     pub async fn run_node<C: Core<Note = qm_node::Note>>(mut self, wrap: impl FnOnce(Node) -> C) -> Result<()> {
         let venue = self.venue.clone();
@@ -128,10 +135,11 @@ impl Server {
         let _lock = take_over(&self.folder, self.settings.listen.as_deref().unwrap_or_default()).await?;
         // Only then, as a node that is still exiting holds the monitor's port too.
         let gauges = self.start_monitor()?;
+        let memory_bytes = crate::slack::bound(&venue, self.config.memory_gb, self.config.nodes_on_machine)?;
         crate::slack::take_memory(&venue);
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let (keep_proofs_slots, watching) = self.keep(&gauges, None)?;
-        let config = qm_node::Config { keep_proofs_slots, no_archive: self.config.no_archive };
+        let config = qm_node::Config { keep_proofs_slots, no_archive: self.config.no_archive, memory_bytes };
         // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
         let entropy = |seed: &mut [u8; 32]| SysRng.try_fill_bytes(seed).expect("the system gives random bytes");
         let node = Node::new(venue.clone(), self.secrets, disk, config, Box::new(entropy))?;
@@ -168,6 +176,8 @@ impl Server {
                     ("refusing", "Whether the last slot was refused", status.is_refusing.into()),
                     ("backlog", "Results that lack their proofs", status.backlog as u64),
                     ("jobs", "Jobs that this node is working on", status.jobs as u64),
+                    ("memory_bound_bytes", "The bound on this node's memory", memory_bytes),
+                    ("memory_reckoned_bytes", "The most that all that it holds may come to", status.reckoned_bytes),
                     ("bond", "What is left of this node's bond", status.bond),
                     ("absences", "Recent slots from which this node was absent", status.absences as u64),
                 ];

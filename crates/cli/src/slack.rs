@@ -1,4 +1,4 @@
-//! The memory that a node takes before it needs it.
+//! The bound on a node's memory, and what it takes before it needs it.
 //!
 //! When a peer fails, the lost jobs are begun again beside the new ones, and a node's memory doubles within two slots. On a
 //! virtual machine a fresh gigabyte can take a core several seconds, so those jobs would be slow, and more would pile up
@@ -6,6 +6,7 @@
 
 use std::sync::OnceLock;
 
+use anyhow::{Result, ensure};
 use qm_alloc::Reusing;
 use qm_protocol::Venue;
 use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -19,10 +20,31 @@ const THREADS: usize = 4;
 
 pub static ALLOCATOR: OnceLock<&Reusing> = OnceLock::new();
 
-/// Starts to take it, and returns at once.
+/// The bound in bytes: the operator's, or else a share of a machine that has so many `nodes`.
+pub fn bound(venue: &Venue, memory_gb: Option<u32>, nodes: u64) -> Result<u64> {
+    choose_bound(qm_node::least_memory(venue), memory_gb, machine().total, nodes)
+}
+
+fn choose_bound(least: u64, memory_gb: Option<u32>, total: u64, nodes: u64) -> Result<u64> {
+    let least_gb = least.div_ceil(1 << 30);
+    if let Some(gb) = memory_gb.map(u64::from) {
+        ensure!(gb >= least_gb, "memory_gb: a node of this venue needs at least {least_gb}");
+        return Ok(gb << 30);
+    }
+    // A machine with several nodes has the rest of a trial venue too.
+    let share = if nodes > 1 { total / 2 / nodes } else { total / 4 * 3 };
+    if share < least {
+        tracing::warn!(least_gb, "this machine may have too little memory for a node of this venue");
+    }
+    Ok(share.max(least_gb << 30))
+}
+
+/// Starts to take the slack, and returns at once.
 pub fn take_memory(venue: &Venue) {
     let cost = venue.circuit().cost();
-    if let Some((&allocator, bytes)) = ALLOCATOR.get().zip(bytes_to_take(cost.run_words + cost.tape_words, room)) {
+    if let Some((&allocator, bytes)) =
+        ALLOCATOR.get().zip(bytes_to_take(cost.run_words + cost.tape_words, || machine().spare))
+    {
         for _ in 0..THREADS {
             // Without them the node is only slower.
             let _ = std::thread::Builder::new().name("slack".into()).spawn(move || allocator.keep_warm(bytes));
@@ -37,13 +59,18 @@ fn bytes_to_take(words: usize, room: impl FnOnce() -> u64) -> Option<[usize; 2]>
     Some(BYTES_A_WORD.map(|bytes| bytes * words))
 }
 
-/// The bytes that the machine has to spare, or this process's limit if that is less.
-fn room() -> u64 {
+/// A machine's memory in bytes. Neither figure is above this process's limit.
+struct Machine {
+    total: u64,
+    spare: u64,
+}
+
+fn machine() -> Machine {
     let (mut system, own) = (System::new(), Pid::from_u32(std::process::id()));
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
     let limit = system.process(own).and_then(Process::cgroup_limits).map_or(u64::MAX, |limits| limits.total_memory);
-    system.available_memory().min(limit)
+    Machine { total: system.total_memory().min(limit), spare: system.available_memory().min(limit) }
 }
 
 #[cfg(test)]
@@ -56,6 +83,14 @@ mod tests {
         assert_eq!(mb(1_000_000, 32_000), None);
         assert_eq!(mb(15_000_000, 32_000), Some([600, 4200]));
         assert_eq!(mb(15_000_000, 4000), Some([250, 1750]));
-        assert!(room() > 1 << 20);
+        assert!(machine().spare > 1 << 20);
+    }
+
+    #[test]
+    fn the_bound_is_the_operators_or_a_share_of_the_machine_and_never_less_than_the_venue_needs() {
+        let gb = |set, total_gb: u64, nodes| choose_bound(7 << 30, set, total_gb << 30, nodes).map(|bytes| bytes >> 30);
+        let chosen = [gb(None, 32, 1), gb(None, 128, 7), gb(None, 8, 1), gb(Some(10), 32, 1)];
+        assert_eq!(chosen.map(Result::unwrap), [24, 9, 7, 10]);
+        assert!(gb(Some(6), 32, 1).unwrap_err().to_string().ends_with("at least 7"));
     }
 }

@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 use crate::chore::{Chore, Later};
 use crate::disk_work::DiskWork;
 use crate::jobs::Order;
+use crate::memory::Scale;
 use crate::note::{Inner, Note};
 use crate::{Config, Entropy};
 
@@ -28,6 +29,7 @@ pub(crate) type Seed = Box<Zeroizing<[u8; 32]>>;
 /// What a node is started with. Workers share it.
 pub(crate) struct Own {
     pub venue: Arc<Venue>,
+    pub scale: Scale,
     pub secrets: Secrets,
     pub disk: Arc<dyn Disk>,
     pub config: Config,

@@ -13,6 +13,8 @@ pub enum Shortfall {
     KeysOrState,
     /// A read or a write is overdue.
     Disk,
+    /// Background work is waiting for room.
+    Memory,
     /// The ledger lacks its recent receipts.
     Receipts,
     /// It could serve under half as many slots from the stock as a node that had missed no making.
@@ -30,6 +32,7 @@ impl Shortfall {
             Self::Seat => "this node has no seat: it has been ejected or replaced, or is not yet appointed",
             Self::KeysOrState => "this node lacks its keys or the state",
             Self::Disk => "this node's disk hangs or is too slow, so the node takes no work: check the disk",
+            Self::Memory => "this node puts work off to keep within `memory_gb`: give it more cores or memory",
             Self::Receipts => "this node's receipts are not reaching the ledger, and its bond is at risk",
             Self::Joins => "this node has joined under half of the stock so far",
             Self::Files => "this node is still fetching the stock and its proofs: stop no other node yet",

@@ -59,6 +59,8 @@ pub struct Status {
     pub backlog: usize,
     /// The jobs that it is working on.
     pub jobs: usize,
+    /// The most memory that those, and all else that it holds, may come to.
+    pub reckoned_bytes: u64,
     /// What is left of its bond.
     pub bond: u64,
     /// Its recent absences.

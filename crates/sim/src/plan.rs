@@ -95,6 +95,8 @@ pub struct Plan {
     /// A planted bug: a process that starts again draws the same random numbers as before, and a node has lost its mark
     /// of the ledger.
     pub stale_entropy: bool,
+    /// The bound on each node's memory, in bytes.
+    pub node_memory: u64,
     /// The nodes whose disks an operator changes in turn, each as soon as all say that they are healthy.
     pub new_disks: NodeSet,
     /// In any order. Those of one role must not overlap.
@@ -127,6 +129,8 @@ pub enum Harm {
     CutFrom(Role),
     /// It takes this many milliseconds longer to read or write a state or a tape.
     SlowDisk(u64),
+    /// All its work takes this many times as long, in a plan with costs.
+    SlowCores(u32),
     /// All that it sends arrives this many milliseconds late.
     Lag(u64),
     /// Its clock is off by this many milliseconds.
@@ -165,7 +169,7 @@ impl Harm {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
             Self::SplitFromNodes(_) | Self::Lag(_) | Self::Skew(_) | Self::Tamper(_) => false,
-            Self::CutFrom(_) | Self::SlowDisk(_) => false,
+            Self::CutFrom(_) | Self::SlowDisk(_) | Self::SlowCores(_) => false,
             Self::Misbehave(how) => {
                 matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk | Misbehaviour::Quit)
             }
@@ -200,6 +204,7 @@ impl Plan {
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,
+            node_memory: u64::MAX,
             new_disks: NodeSet::EMPTY,
             faults: Vec::new(),
         }

@@ -67,6 +67,8 @@ pub struct Record {
     pub reports: BTreeMap<Role, Vec<(Time, Report)>>,
     /// What each node said that it fell short of, each time that this changed.
     pub health: BTreeMap<Role, Vec<(Time, Vec<qm_node::Shortfall>)>>,
+    /// At each report of any node: the jobs that it was working on, and the memory that it reckoned with.
+    pub loads: Vec<(usize, u64)>,
     /// Processes that stopped by themselves, and why.
     pub halts: Vec<(Role, String)>,
     /// Promises that were seen broken on the wire.
@@ -132,6 +134,7 @@ impl Record {
         Self {
             steps: BTreeMap::new(),
             health: BTreeMap::new(),
+            loads: Vec::new(),
             dossiers,
             opening: ledger.venue().genesis.accounts().map(|(account, (_, held))| (account, held.clone())).collect(),
             balances,

@@ -285,6 +285,7 @@ impl Run {
             Harm::SplitFromNodes(side) => self.world.set_clique(machine, side),
             Harm::CutFrom(other) => self.world.set_cut(machine, self.cast.machine(other), true),
             Harm::SlowDisk(ms) => _ = self.world.load.slow_disks.insert(machine, Duration::from_millis(ms)),
+            Harm::SlowCores(times) => _ = self.world.load.slow_cores.insert(machine, times),
             Harm::Lag(ms) => self.world.set_lag(machine, Duration::from_millis(ms)),
             Harm::Skew(ms) => self.world.set_skew(machine, ms * 1000),
             Harm::FullDisk => self.cast.disk(role).set_full(true),
@@ -310,6 +311,7 @@ impl Run {
             Harm::SplitFromNodes(_) => self.world.set_clique(machine, 0),
             Harm::CutFrom(other) => self.world.set_cut(machine, self.cast.machine(other), false),
             Harm::SlowDisk(_) => _ = self.world.load.slow_disks.remove(&machine),
+            Harm::SlowCores(_) => _ = self.world.load.slow_cores.remove(&machine),
             Harm::Lag(_) => self.world.set_lag(machine, Duration::ZERO),
             Harm::Skew(_) => self.world.set_skew(machine, 0),
             Harm::Tamper(_) | Harm::Misbehave(Misbehaviour::Tilt) => {
@@ -402,6 +404,7 @@ impl Run {
                     }
                     (role @ (Role::Node(_) | Role::Newcomer(_)), note) => {
                         if let Ok(qm_node::Note::Status(status)) = note.downcast().map(|note| *note) {
+                            self.record.loads.push((status.jobs, status.reckoned_bytes));
                             self.on_health(role, status.shortfalls);
                         }
                     }

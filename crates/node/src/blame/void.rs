@@ -4,7 +4,8 @@
 //! making that the ledger has voided. With them a maker replays the honest making against what the crew signed.
 //!
 //! Most makings fail because a node has gone, which is just when the others have least time. So one that is not suspect
-//! waits until the venue has got over that.
+//! waits until the venue has got over that. Where memory is short, a replay goes before other background work only if some
+//! member says that the making was spoilt.
 
 use std::collections::BTreeMap;
 
@@ -18,12 +19,24 @@ use crate::chore::Later;
 use crate::context::Context;
 use crate::jobs::Jobs;
 use crate::keys::Keys;
+use crate::memory::{Budget, Scale, Weight};
 
 #[derive(Default)]
 pub(crate) struct VoidTapes {
     cases: BTreeMap<JobId, Case>,
     /// When the next that is not suspect may be opened.
     open_at: Option<Time>,
+    room: Room,
+}
+
+/// The memory for the replay of a spoilt making.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Room {
+    #[default]
+    Unwanted,
+    Wanted,
+    /// Until the end of this pass.
+    Claimed,
 }
 
 struct Case {
@@ -52,13 +65,29 @@ impl VoidTapes {
         }
     }
 
-    pub fn pass(&mut self, cx: &mut Context, keys: &Keys, jobs: &Jobs) {
+    /// The memory that replays hold.
+    pub fn bytes(&self, scale: &Scale) -> u64 {
+        let replays = self.cases.values().flat_map(|case| &case.replay);
+        replays.filter(|replay| replay.get().is_none()).count() as u64 * Weight::Replay.bytes(scale)
+    }
+
+    /// Puts the replay of a spoilt making first in the queue for memory, if one is waiting for that.
+    pub fn claim_room(&mut self, cx: &Context, budget: &mut Budget) {
+        if self.room == Room::Wanted && budget.admits(&cx.own.scale, Weight::Replay) {
+            self.room = Room::Claimed;
+        }
+    }
+
+    /// `budget` is what the jobs have left.
+    pub fn pass(&mut self, cx: &mut Context, keys: &Keys, jobs: &Jobs, mut budget: Budget) {
         let ledger = cx.ledger;
+        let is_claimed = std::mem::take(&mut self.room) == Room::Claimed;
+        let has_room = is_claimed || budget.admits(&cx.own.scale, Weight::Replay);
         let mut earlier = std::mem::take(&mut self.cases);
         // One replay at a time. Every void tape gets one, as a second liar could otherwise hide behind the first.
         let mut is_busy = ledger.next_accusation().is_some() || earlier.values().any(|case| case.replay.is_some());
         let mut void = Vec::from_iter(ledger.failed_jobs().filter(|failed| failed.is_void()));
-        void.sort_by_key(|failed| !failed.is_suspect());
+        void.sort_by_key(|failed| (!failed.is_suspect(), is_claimed && !failed.is_spoilt()));
         let has_lull = !void.is_empty() && has_lull(cx);
         let tolerance = cx.slots(cx.own.venue.genesis.terms.tolerance_slots);
         for failed in void {
@@ -69,7 +98,13 @@ impl VoidTapes {
                 is_due.then(|| Case::new(cx, keys, failed))?
             };
             if let Some(mut case) = earlier.remove(&id).or_else(open) {
-                case.advance(cx, keys, jobs, failed, is_busy || !is_timely);
+                if case.advance(cx, jobs, failed, is_busy || !is_timely) {
+                    if has_room {
+                        case.replay = case.start_replay(cx, keys, jobs, failed);
+                    } else if failed.is_spoilt() {
+                        self.room = Room::Wanted;
+                    }
+                }
                 is_busy |= case.replay.is_some();
                 self.cases.insert(id, case);
             }
@@ -92,7 +127,8 @@ impl Case {
         Some(Self { own, seeds, heard: NodeSet::EMPTY, opened: cx.now, send_at: None, replay: None, is_closed: false })
     }
 
-    fn advance(&mut self, cx: &mut Context, keys: &Keys, jobs: &Jobs, void: &FailedJob, is_busy: bool) {
+    /// Says whether its replay is due, and has all that it needs.
+    fn advance(&mut self, cx: &mut Context, jobs: &Jobs, void: &FailedJob, is_busy: bool) -> bool {
         let job = &void.work.job;
         if cx.repeat(&mut self.send_at, cx.slots(1)) {
             cx.send_to_nodes(job.crew.members, Message::Seeds(job.id, self.own.clone()));
@@ -108,9 +144,9 @@ impl Case {
         self.replay.take_if(|replay| replay.get().is_some_and(|found| !found.iter().any(has_bond)));
         // A replay does the work of the whole crew, so the makers take turns, and the first honest one is enough.
         let rank = job.crew.members.iter().take_while(|&node| node != cx.seat).count() as u32;
-        if !self.is_closed && !is_busy && self.replay.is_none() && cx.is_due(self.opened + cx.slots(2 * rank)) {
-            self.replay = self.start_replay(cx, keys, jobs, void);
-        }
+        let is_due =
+            !self.is_closed && !is_busy && self.replay.is_none() && cx.is_due(self.opened + cx.slots(2 * rank));
+        is_due && self.seeds.revealed().is_some() && jobs.post(job.id).is_some_and(|post| post.record.is_some())
     }
 
     fn start_replay(
@@ -121,7 +157,6 @@ impl Case {
         void: &FailedJob,
     ) -> Option<Later<Vec<qm_mpc::Evidence>>> {
         let job = &void.work.job;
-        self.seeds.revealed()?;
         let (record, signers) = (jobs.post(job.id)?.record.clone()?, cx.ledger.signers(job.epoch)?);
         let keys = keys.of_node(job.epoch)?.public().clone();
         let (tape, venue) =

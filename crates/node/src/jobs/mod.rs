@@ -34,6 +34,7 @@ use crate::context::Context;
 use crate::keys::Keys;
 use crate::lottery::Lotteries;
 use crate::mail::Mail;
+use crate::memory::{Budget, Held, Weight};
 use crate::store::{Goods, Label, Store};
 
 /// A true record is a few megabytes at most.
@@ -66,6 +67,18 @@ impl Jobs {
     /// How many it is working on.
     pub fn working(&self) -> usize {
         self.posts.values().filter(|post| post.is_working()).count()
+    }
+
+    /// The memory that its jobs hold, or soon will.
+    pub fn held(&self, cx: &Context) -> Held {
+        let (scale, mut held) = (&cx.own.scale, Held::default());
+        self.posts.values().for_each(|post| post.weigh(scale, &mut held));
+        let gathering = self.gathering.iter().filter_map(|&id| cx.ledger.job(id));
+        for work in gathering.filter(|work| !cx.ledger.is_urgent(work)) {
+            held.background += Weight::of(cx.ledger, &work.job.task).bytes(scale);
+        }
+        held.idle += self.prepared.tapes_held() as u64 * Weight::Tape.bytes(scale);
+        held
     }
 
     /// Passes a peer's message on, or keeps it for a job that has not started here.
@@ -115,7 +128,13 @@ impl Jobs {
         self.posts.values_mut().for_each(Post::send_vote_again);
     }
 
-    pub fn pass(&mut self, cx: &mut Context, mark: AwayMark, keys: &Keys, lotteries: &Lotteries, store: &mut Store) {
+    pub fn pass(
+        &mut self,
+        cx: &mut Context,
+        mark: AwayMark,
+        (keys, lotteries, store): (&Keys, &Lotteries, &mut Store),
+        budget: &mut Budget,
+    ) {
         let ledger = cx.ledger;
         self.posts.retain(|&id, post| match ledger.job(id) {
             Some(work) => {
@@ -141,9 +160,11 @@ impl Jobs {
             let is_mine =
                 work.job.crew.members.contains(cx.seat) && ledger.epoch(work.job.epoch).is_some_and(|it| cx.serves(it));
             let urgency = if ledger.is_urgent(work) { Urgency::Now } else { Urgency::Background };
-            let may_start = work.height >= mark.height
-                && (urgency == Urgency::Now || !is_hushed || gathering.contains(&work.job.id));
-            if is_mine && may_start && !self.posts.contains_key(&work.job.id) {
+            if !is_mine || work.height < mark.height || self.posts.contains_key(&work.job.id) {
+                continue;
+            }
+            let has_room = urgency == Urgency::Now || gathering.contains(&work.job.id);
+            if has_room || budget.admits(&cx.own.scale, Weight::of(cx.ledger, &work.job.task)) && !is_hushed {
                 let started = self.try_to_start(cx, (keys, lotteries, store), work, urgency);
                 self.gathering.extend(started.is_none().then_some(work.job.id));
             }
@@ -212,7 +233,7 @@ impl Jobs {
         let class =
             if matches!(work.job.task, Task::Prove(_)) && has_run_behind { Urgency::Background } else { urgency };
         let (worker, others) = (cx.spawn(class, member), work.job.crew.members - cx.seat.into());
-        self.posts.insert(work.job.id, Post::new(work, worker, urgency));
+        self.posts.insert(work.job.id, Post::new(work, worker, urgency, Weight::of(cx.ledger, &work.job.task)));
         // Each goes by itself, as a session stops reading one at its first forgery.
         for (record, from) in other_records.into_iter().zip(others.iter()) {
             let record = Message::Record(work.job.id, record);

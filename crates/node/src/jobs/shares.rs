@@ -101,6 +101,11 @@ impl Prepared {
         })
     }
 
+    /// How many tapes it has expanded, or is expanding.
+    pub fn tapes_held(&self) -> usize {
+        self.tapes.0.len()
+    }
+
     /// Has a tape ready at once, if its making has left it in memory.
     fn adopt(&mut self, item: &StockItem) {
         if let Some(made) = self.kept.take_tape(item.id, item.words) {

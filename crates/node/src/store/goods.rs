@@ -8,6 +8,8 @@ use qm_mpc::{JobId, Part, RunWords, TapeWords, hash_words};
 use qm_primitives::{Digest, Words, encode};
 use qm_protocol::{Claim, Venue, proof_digest, rounds_digest};
 
+use crate::memory::Scale;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// The masked balances that a run left.
@@ -50,11 +52,11 @@ impl Kind {
     }
 
     /// About how long goods of this kind are, if that is long.
-    pub fn words(self, venue: &Venue) -> usize {
+    pub fn words(self, scale: &Scale) -> u64 {
         match self {
-            Self::State => venue.circuit().state_len(),
-            Self::Tape => venue.circuit().cost().tape_words,
-            Self::Words => venue.circuit().cost().run_words,
+            Self::State => scale.state_words,
+            Self::Tape => scale.tape_words,
+            Self::Words => scale.run_words,
             Self::Record | Self::Proof => 0,
         }
     }

@@ -22,6 +22,7 @@ use search::Search;
 
 use crate::chore::Later;
 use crate::context::Context;
+use crate::memory::Scale;
 
 /// The disk may have thousands of tapes and proofs, so those are looked through once in this many blocks.
 const SIFTING_BLOCKS: u64 = 16;
@@ -162,6 +163,15 @@ impl Store {
     /// Whether the goods are here, in memory or on disk.
     pub fn has(&self, digest: &Digest) -> bool {
         self.in_memory.contains_key(digest) || self.filed(digest).is_some()
+    }
+
+    /// About how much memory the goods take. One that is being written is there twice.
+    pub fn bytes_in_memory(&self, scale: &Scale) -> u64 {
+        let bytes = |(label, goods): &(Label, Goods)| {
+            let once = if let Goods::Proof(proof) = goods { proof.len() as u64 } else { 4 * label.kind.words(scale) };
+            once * if self.writing.contains_key(&label.digest) { 2 } else { 1 }
+        };
+        self.in_memory.values().map(bytes).sum()
     }
 
     /// Whether the goods are being read or fetched. That is given up unless each pass asks for them again.

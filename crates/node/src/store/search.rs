@@ -26,7 +26,7 @@ impl Search {
             label,
             reading: on_disk.then(|| cx.disk_chore(Urgency::Now, read)),
             checking: Vec::new(),
-            fetching: Fetching::new(cx.now, label.digest, label.kind.words(&cx.own.venue)),
+            fetching: Fetching::new(cx.now, label.digest, label.kind.words(&cx.own.scale) as usize),
         }
     }
 

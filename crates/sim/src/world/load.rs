@@ -28,6 +28,8 @@ pub struct Load {
     pub chores: Vec<(&'static str, Duration)>,
     /// What the workers that read and write states and tapes cost on top, by machine.
     pub slow_disks: BTreeMap<MachineId, Duration>,
+    /// How many times as long all work takes, by machine.
+    pub slow_cores: BTreeMap<MachineId, u32>,
     paid: BTreeMap<(MachineId, JobId), BTreeSet<u32>>,
     busy: BTreeMap<(MachineId, WorkerId), (Urgency, Time)>,
 }
@@ -52,6 +54,7 @@ impl Load {
         if cost.is_zero() {
             return None;
         }
+        let cost = cost * self.slow_cores.get(&machine).copied().unwrap_or(1);
         self.busy.retain(|_, (_, until)| *until > now);
         let others = self.busy.iter().filter(|((on, _), _)| *on == machine);
         let until = now + cost * (100 + others.map(|(_, &(of, _))| drag(of, urgency)).sum::<u32>()) / 100;

@@ -54,7 +54,7 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
         match member.role {
             Role::Validator => server(Extent::WithCircuit)?.run_validator().await,
             Role::Relay => server(Extent::Protocol)?.run_relay(|relay| relay).await,
-            Role::Node => run_node(server(Extent::WithCircuit)?, &plan, member).await,
+            Role::Node => run_node(server(Extent::WithCircuit)?.among(nodes_here(&plan)), &plan, member).await,
             Role::Traders | Role::Makers | Role::Prices => crowd::play(&folder, member, &plan, &part, &meter).await,
             Role::Recorder => recorder::record(folder.venue()?, &plan, &part, &meter).await,
         }
@@ -70,8 +70,11 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
 /// Seven nodes that each took every core would spend their time looking for work to steal.
 fn share_of_cores(plan: &Plan) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let nodes = plan.members.iter().filter(|member| member.role == Role::Node).count();
-    (cores / nodes.max(1)).max(1)
+    (cores / nodes_here(plan).max(1)).max(1)
+}
+
+fn nodes_here(plan: &Plan) -> usize {
+    plan.members.iter().filter(|member| member.role == Role::Node).count()
 }
 
 /// Also makes sure that this process ends with its host.

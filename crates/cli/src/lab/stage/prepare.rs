@@ -48,6 +48,9 @@ pub struct Staging {
     /// The size of each process's thread pools [default: a share of its machine's cores]
     #[arg(long)]
     pub threads: Option<usize>,
+    /// The bound on each node's memory [default: a share of its machine's]
+    #[arg(long)]
+    pub memory_gb: Option<u32>,
     // Gains no speed. Only such a run shows what relays cost when traders share no link: with 10,000 links a relay, 7%
     // of one machine's orders were missed, and with 4,000, 14 of 900,000 orders. Off by default, as shared links take
     // far fewer relays and machines. Turn it on to size relays, and plan on 1,000 links a core (docs/performance.md).
@@ -75,6 +78,7 @@ impl Staging {
             rotation: None,
             fault_phase: 10,
             threads: None,
+            memory_gb: None,
             own_connections: false,
             count_traffic: false,
             archive: None,
@@ -165,6 +169,7 @@ pub fn prepare(
                 genesis: "../genesis.json".into(),
                 monitor: machine.port(member).map(|port| format!("127.0.0.1:{}", port + 2)),
                 threads: staging.threads,
+                memory_gb: staging.memory_gb.filter(|_| member.role == Role::Node),
                 archives: staging.archive.iter().cloned().collect(),
                 no_archive: staging.archive.is_none() && matches!(member.role, Role::Node | Role::Validator),
                 keep_minutes: Some(if member.role == Role::Node { PROOF_MINUTES } else { BLOCK_MINUTES }),
