@@ -18,6 +18,8 @@ A proof's file is named by the slot in which the node filed it. We first meant t
 ## Whose word
 All named archives must agree, so one that lies or loses its store costs nothing. But then one dead archive of two would stop the venue, and the second is there to prevent that. So one word is enough once the disk is down to twice its reserve.
 
+At first an archive's last word stood for ever. But one that has died may have lost its store, and the servers would go on deleting the only other copy of its last hour. So a word lapses after a minute, unless room is tight.
+
 ## Refusing slots with no new rule
 Nodes sign empty tables, and the ledger refuses the slot for its floor. A node that did so alone would stop nothing, as three receipts place a packet, and a validator has no table to empty. So each server that is short tells the nodes, and they all act once three nodes or a third of the validators have. With a lower count, corrupt servers could stop trading.
 

@@ -1,6 +1,6 @@
-# Upgrade 5: an emptied archive was healthy without its predecessor
+# Upgrade 5, ops 4: an emptied archive was healthy without its predecessor
 
-**Who found it, and how it showed.** Outside testing of upgrades. An archive that lost its store after a succession came back with only the successor's slots. Reading the code predicted worse: if the store had lost only its first manifest, the successor overwrote the predecessor's genesis file.
+**Who found it, and how it showed.** Outside testing of upgrades. An archive that lost its store after a succession came back with only the successor's slots. Reading the code predicted worse: if the store had lost only its first manifest, the successor overwrote the predecessor's genesis file. Outside testing of the operator's tools then showed that.
 
 **Cause.** Only the present venue's record was opened. A store with no manifest was taken for an empty one.
 

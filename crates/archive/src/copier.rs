@@ -12,7 +12,9 @@ use qm_audit::Clerk;
 use qm_ledger::{Followed, Follower, Ledger, WINDOW_TOLERANCES};
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{Action, ArchiveId, Bulletin, Event, FinalBlock, Message, Peer, Snapshot, ValidatorId, Venue};
+use qm_protocol::{
+    Action, ArchiveId, Bulletin, Event, FinalBlock, LedgerMessage, Message, Peer, Snapshot, ValidatorId, Venue,
+};
 use qm_record::{Expired, Record, Wanted, Writer, if_sound, proofs_of, proved_in};
 
 use crate::stock::{Change, Fate, Stock};
@@ -152,6 +154,13 @@ impl Copier {
             }
             Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
             Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),
+            // It has none of the hole. Taking its checkpoint would end the wait for a slower source that has.
+            Event::Message(peer, Message::Ledger(LedgerMessage::Snapshot(offer)))
+                if offer.certificate.header.height >= self.until =>
+            {
+                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Follow(u64::MAX))));
+                self.follower.disconnected(now, peer, out);
+            }
             Event::Message(peer, Message::Ledger(message)) => {
                 followed.extend(self.follower.receive(now, peer, message))
             }
@@ -215,9 +224,6 @@ impl Copier {
 
     fn take_jump(&mut self, snapshot: &Snapshot) -> io::Result<()> {
         self.flush()?;
-        if self.is_done() {
-            return Ok(());
-        }
         tracing::warn!(
             from = self.stored.0 + 1,
             to = self.height(),

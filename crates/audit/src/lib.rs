@@ -14,6 +14,7 @@
 
 mod accuser;
 mod auditor;
+mod deferred;
 mod dossier;
 mod live;
 mod proofs;
@@ -24,6 +25,7 @@ mod viewer;
 
 pub use accuser::Accuser;
 pub use auditor::{Auditor, Event, Place, Scope, Step};
+pub use deferred::DeferredRecord;
 pub use dossier::{Clerk, Dossier, DossierError};
 pub use live::Live;
 pub use proofs::SlotProofs;

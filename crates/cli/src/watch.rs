@@ -31,6 +31,8 @@ use crate::gauges::Gauges;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const REMEMBER_EVERY: Duration = Duration::from_secs(60);
+/// An archive that has been silent for this long may have lost its store.
+const WORD_LASTS: Duration = Duration::from_secs(60);
 /// A disk's reserve is an eighth of it, or this if that is less. The ledger goes on into it while slots are refused.
 const MOST_RESERVE_BYTES: u64 = 4 << 30;
 /// These files in `data/` hold [`Standing::archived`] and [`Standing::lacks`], so that a restart silences no alarm.
@@ -65,8 +67,10 @@ pub struct Watching {
 /// All that a watch knows.
 #[derive(Default)]
 struct Standing {
-    /// What the core is told.
+    /// Each archive's last word, however old.
     told: Archived,
+    /// When that came, by the archive's number.
+    heard: BTreeMap<usize, Instant>,
     /// The server's seat, if it is a node that has one.
     seat: Option<NodeId>,
     /// The best progress so far.
@@ -80,6 +84,17 @@ impl Standing {
     /// How far an archive has got with what this server keeps.
     fn watermark(&self, holdings: &Holdings) -> Watermark {
         self.seat.map_or(holdings.blocks, |seat| holdings.proofs[seat.index()])
+    }
+
+    /// What the core is told. An old word counts only once room is tight.
+    fn for_core(&self, now: Instant) -> Archived {
+        let mut archived = self.told.clone();
+        for (&archive, &heard) in &self.heard {
+            if archived.room == Room::Ample && now - heard > WORD_LASTS {
+                archived.holdings[archive] = Holdings::default();
+            }
+        }
+        archived
     }
 
     fn alarm(&self) -> Option<&'static str> {
@@ -100,7 +115,7 @@ impl Watching {
         let mut standing = self.standing.subscribe();
         tokio::spawn(async move {
             while standing.changed().await.is_ok() {
-                let told = standing.borrow().told.clone();
+                let told = standing.borrow().for_core(Instant::now());
                 if core.send(note(told)).await.is_err() {
                     break;
                 }
@@ -173,6 +188,7 @@ impl Watch {
                     let news = answers.news(now, Peer::Archive(archive), standing.watermark(&holdings).time);
                     standing.archived = archived_by(now, standing.archived, news);
                     standing.told.holdings[usize::from(archive.0)] = *holdings;
+                    standing.heard.insert(archive.0.into(), Instant::now());
                 });
             }
             sleep_until(review_at).await;
@@ -335,6 +351,19 @@ mod tests {
         assert_eq!(gauges.health(), Err(LACKING.into()));
         watching.change(false, |standing| standing.told.holdings[0].proofs[2].height = 600);
         assert_eq!(gauges.health(), Ok(()));
+    }
+
+    #[test]
+    fn nothing_is_deleted_on_the_word_of_an_archive_that_has_fallen_silent_until_room_is_tight() {
+        let holdings = Holdings { blocks: Watermark { height: 9, time: Time(0) }, ..Holdings::default() };
+        let heard = Instant::now();
+        let may_delete = |silence, room| {
+            let told = Archived { holdings: vec![holdings.clone()], room };
+            let standing = Standing { told, heard: [(0, heard)].into(), ..Standing::default() };
+            standing.for_core(heard + silence).has_blocks(&(1..=9), room)
+        };
+        assert!(may_delete(ASK_EVERY, Room::Ample) && may_delete(2 * WORD_LASTS, Room::Tight));
+        assert!(!may_delete(2 * WORD_LASTS, Room::Ample));
     }
 
     #[test]

@@ -31,6 +31,9 @@ impl Record {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
             return Ok(Self::top_of(Store::s3(bucket, prefix)?, location));
         }
+        if location.contains("://") {
+            return Err(io::Error::other(format!("{location} is neither a folder nor s3://BUCKET/PREFIX")));
+        }
         let folder = PathBuf::from(location);
         if !folder.is_dir() {
             return Err(io::Error::new(io::ErrorKind::NotFound, format!("there is no folder {location}")));
@@ -80,7 +83,7 @@ impl Record {
 
     /// Opens a record of `venue` for its one writer, and starts it if it is new.
     pub fn create(location: &str, venue: &Venue) -> io::Result<Self> {
-        if !location.starts_with("s3://") {
+        if !location.contains("://") {
             fs::create_dir_all(location)?;
         }
         let top = Self::open(location)?;

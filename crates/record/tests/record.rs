@@ -146,3 +146,9 @@ fn a_manifest_without_a_checksum_is_read_and_no_flipped_bit_changes_one_that_has
         }
     }
 }
+
+#[test]
+fn another_services_address_is_not_taken_for_a_folder() {
+    let refusal = Record::create("gs://bucket/a", &Stage::new(|_| {}).venue).unwrap_err().to_string();
+    assert!(refusal.contains("neither a folder nor s3://"), "{refusal}");
+}

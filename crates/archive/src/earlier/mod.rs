@@ -33,6 +33,8 @@ const SNAPSHOTS: &str = "snapshots";
 const BLOCKS: &str = "blocks";
 /// Its empty objects are named after heights that the record has reached, so that the loss of its last blocks shows.
 const ENDS: &str = "ends";
+/// Without its manifest, a record is taken to have awaited the proofs of so many of its last blocks: about a minute.
+const IN_FLIGHT_BLOCKS: u64 = 1200;
 
 /// A venue before this one.
 #[derive(Clone)]
@@ -98,8 +100,10 @@ impl Predecessor {
         let last = stored.max(noted).max(promised).max(1).min(self.end.height);
 
         let hole = record.holes(1..last + 1, self.end.next_seal)?.last().map(|hole| Loss::of_blocks(record, hole));
-        let label = if genesis.is_none() { Some(GENESIS) } else { manifest.is_none().then_some(MANIFEST) };
-        let loss = hole.max(label.filter(|_| last > 0).map(|name| self.lacks(name)));
+        // A venue that never started has no record, but only its genesis file leads to any earlier history.
+        let lacks_genesis = genesis.is_none() && (last > 0 || self.end.seals > 0);
+        let label = if lacks_genesis { Some(GENESIS) } else { (manifest.is_none() && last > 0).then_some(MANIFEST) };
+        let loss = hole.max(label.map(|name| self.lacks(name)));
         let check = match venue {
             Some(venue) => Check::Walk(Walk::new(venue.into(), record.clone(), 1, last)?.into()),
             None if self.format == FORMAT => Check::Sums(Summing::default()),
@@ -218,12 +222,18 @@ impl Earlier {
         (self.copy_at, self.attempts) = (None, self.attempts + 1);
     }
 
-    /// Writes the manifests that no other archive has supplied in a few attempts. They promise no proof.
+    /// Once all other archives have been asked, writes the manifests that none has supplied.
     fn write_manifests(&mut self) -> io::Result<()> {
+        if !self.copying.is_empty() {
+            return Ok(());
+        }
         for Predecessor { id, record, .. } in self.lineage.clone() {
-            if self.attempts > 1 && record.object(MANIFEST)?.is_none() && record.last_segment()?.is_some() {
+            if record.object(MANIFEST)?.is_none()
+                && let Some(last) = record.last_segment()?
+            {
+                let proofs_through_height = last.last.saturating_sub(IN_FLIGHT_BLOCKS);
                 let keep_proofs_seconds = Some(self.config.keep_proofs.as_secs());
-                record.put_manifest(&Manifest { keep_proofs_seconds, ..Manifest::new(id) })?;
+                record.put_manifest(&Manifest { keep_proofs_seconds, proofs_through_height, ..Manifest::new(id) })?;
                 self.start_again();
             }
         }
@@ -236,12 +246,15 @@ impl Earlier {
 
     fn work(&mut self, now: Time, expired: Expired, out: &mut Out) -> io::Result<()> {
         if let Some(copying) = self.copying.front_mut() {
-            if !copying.ask(now, out) && self.copying.pop_front().is_some_and(|copying| copying.has_copied) {
-                self.start_again();
+            if !copying.ask(now, out) {
+                if self.copying.pop_front().is_some_and(|copying| copying.has_copied) {
+                    self.start_again();
+                }
+                self.write_manifests()?;
             }
         } else if self.copy_at.is_some_and(|at| at <= now) && !self.lineage.is_empty() {
-            self.write_manifests()?;
             self.begin_copying(expired);
+            self.write_manifests()?;
         } else if self.check_at <= now {
             self.check(now, expired)?;
         }

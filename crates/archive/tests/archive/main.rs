@@ -438,6 +438,23 @@ fn a_hole_and_its_proofs_are_filled_from_another_archive() {
     scene.assert_whole(&record);
 }
 
+/// The validators offer a checkpoint at once, and the other archive's store takes seconds.
+#[test]
+fn a_hole_is_filled_from_an_archive_that_is_slow_to_answer() {
+    let mut scene = Scene::new();
+    let ((slow, endpoint), whole) = (scene.machine(), scene.record());
+    scene.start(slow, &whole, &scene.config());
+    scene.run_past_the_end();
+    scene.world.set_lag(slow, Duration::from_secs(4));
+    scene.held.lock().unwrap().pruned = [scene.checkpoint(1); 4];
+
+    let ((machine, _), record, last) = (scene.machine(), scene.record(), scene.checkpoint(1));
+    let config = Config { peers: vec![endpoint], ..scene.config() };
+    scene.world.start(machine, Filler::new(scene.stage.venue.clone(), record.clone(), config, 1..last + 1).unwrap());
+    scene.run_for(30_000);
+    assert_eq!(record.blocks_from(1).unwrap().count() as u64, last);
+}
+
 /// X4. The filler wants no proofs that have expired, so an audit fails for as long as the manifest promises them.
 #[test]
 fn the_proofs_of_a_hole_expire_once_it_is_filled_and_not_only_after_a_restart() {

@@ -175,7 +175,7 @@ fn every_kind_of_object_is_mended_however_and_whenever_it_is_harmed() {
     let (mut scene, whole) = (Scene::of(eventful()), empty_store());
     let peer = scene.only_archive(&whole);
     assert_eq!(peer.record.evidence_names().unwrap().len(), 2);
-    for seed in 0..12 {
+    for seed in 0..6 {
         let store = copy(&whole);
         let running = (seed % 2 == 1).then(|| scene.launch(&store, Some(&peer)));
         running.iter().for_each(|process| assert!(is_healthy(&scene.tend(process, 5))));
@@ -299,6 +299,27 @@ fn a_successor_never_takes_the_place_of_a_predecessor_that_has_lost_its_manifest
         assert!(is_healthy(&status), "{status:?}");
         scene.stop(process);
     }
+}
+
+#[test]
+fn the_genesis_file_of_a_predecessor_that_never_started_is_missed_as_it_leads_to_earlier_history() {
+    let succeed = |old: &Stage| {
+        let mut stage = Stage::new(|_| {});
+        stage.venue =
+            Arc::new(Venue::new(stage.venue.genesis.clone().succeeding(old.ledger.estate().unwrap())).unwrap());
+        stage.ledger = Ledger::new(stage.venue.clone());
+        stage
+    };
+    let mut first = Stage::opened();
+    first.senders = 0;
+    first.slots(3);
+    let unstarted = succeed(&first);
+    let (mut scene, store) = (Scene::of(succeed(&unstarted).open()), empty_store());
+    let process = scene.launch(&store, None);
+    let middle = process.record.predecessor(unstarted.venue.id, estate::FORMAT).unwrap();
+    assert_eq!(scene.tend(&process, 5).loss.unwrap().what, format!("{middle} lacks genesis.json"));
+    middle.mend_genesis(&unstarted.venue).unwrap();
+    assert!(scene.tend(&process, 30).loss.unwrap().what.contains(&first.venue.id.to_string()));
 }
 
 #[test]

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use qm_audit::{Auditor, Backed, Event, Fetched, Live, Next, RecordSource, Source, Step};
+use qm_audit::{Auditor, Backed, DeferredRecord, Event, Fetched, Live, Next, Source, Step};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time, sharing_checks};
 use qm_protocol::{FalseProof, Recipient, Venue};
-use qm_record::Record;
 use tokio::sync::mpsc;
 
 use crate::folder::Via;
@@ -58,7 +57,11 @@ pub fn live_source(venue: &Arc<Venue>, via: Via, archive: Option<&str>, meter: &
     let connected = Connected { _links: Shell::start(live.clone(), settings)?, live };
     Ok(match archive {
         Some(archive) => {
-            Box::new(Backed::new(connected, RecordSource::new(venue.clone(), Record::open_of(archive, venue)?)?))
+            let mut record = DeferredRecord::new(venue.clone(), archive);
+            if let Err(error) = record.open() {
+                tracing::warn!(%error, "cannot open --archive: going on without it until it is needed");
+            }
+            Box::new(Backed::new(connected, record))
         }
         None => Box::new(connected),
     })
