@@ -47,6 +47,7 @@ class Status(Answer):
     halted: str | None
     earlier_halts: int
     desk_halt: str | None
+    held: str | None = None
 
 
 class Balances(Answer):

@@ -218,8 +218,12 @@ impl Premises {
                         let halted = status.halted.map(|_| "the venue is halted: see `halted` in /v1/status");
                         let new_key =
                             status.new_key.map(|_| "the account is going to a new key: see `new_key` in /v1/status");
-                        let trouble =
-                            halted.or(new_key).or(alarm).or((!status.ready).then_some("not in touch with the venue"));
+                        let held = status.held.map(|_| "its folder may lack a brake: see `held` in /v1/status");
+                        let trouble = halted
+                            .or(new_key)
+                            .or(alarm)
+                            .or(held)
+                            .or((!status.ready).then_some("not in touch with the venue"));
                         gauges.set(status.settled.map_or(0, |slot| slot + 1), trouble, &readings);
                     }
                     Err(_) => gauges.set(0, Some("the records cannot be kept"), &[]),

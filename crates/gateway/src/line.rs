@@ -6,6 +6,7 @@
 mod calendar;
 mod days;
 mod hearing;
+mod hold;
 mod readiness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use qm_primitives::Time;
 use qm_protocol::{Announced, Halt, Refusal, RelayId, Venue};
 
 use crate::indication::Spreads;
-use crate::maker::Anchor;
+use crate::maker::{Anchor, LastingStops};
 use crate::slot_log::{self, SlotLog};
 use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
 use crate::store::{Change, Entry, Mark, Store, disk};
@@ -28,6 +29,7 @@ use crate::{Event, Holdings, Listing, Status, StoreError};
 
 pub(crate) use calendar::Calendar;
 pub(crate) use days::DAY_US;
+pub(crate) use hold::{Edition, Hold};
 
 pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start, in which an id may have traded. Until one of those \
     in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N";
@@ -46,6 +48,11 @@ pub struct Line {
     pub(crate) folder: PathBuf,
     /// Only a maker has one.
     pub(crate) anchor: Option<Anchor>,
+    pub(crate) hold: Hold,
+    /// A hold has begun since the last commit.
+    is_hold_unsaved: bool,
+    /// What a trader's client has been given for its cover.
+    cover_edition: u16,
     pub(crate) mark: Mark,
     /// Those of the mark's `unproved` whose proofs have come since the last verdict. They leave it with the next one's write,
     /// which saves a write in each slot. An order's own writes must not take them out sooner: see [`Self::resume`].
@@ -136,6 +143,7 @@ impl Line {
             trouble: None,
             alarm: None,
             desk_halt: None,
+            held: None,
             earlier_halts: mark.earlier.iter().filter(|venue| !venue.void().is_empty()).count(),
             halted: mark.void_from.map(|void_from| Refusal::Halted(Halt { void_from }).to_string()),
         };
@@ -147,6 +155,9 @@ impl Line {
             folder: file.with_file_name("."),
             slot_log: SlotLog::default(),
             anchor: None,
+            hold: Hold::default(),
+            is_hold_unsaved: false,
+            cover_edition: 0,
             just_proved: BTreeSet::new(),
             bar: Bar::default(),
             send_lead: None,
@@ -350,6 +361,7 @@ impl Line {
     pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
         let slots = std::mem::take(&mut self.slot_log).into_changes(&self.store, |slot| self.awaits(slot))?;
         self.changes.extend(slots);
+        self.follow_hold().map_err(disk)?;
         self.mark.balances = self.tally.balances();
         let (new, old) = (&self.mark, &self.stored);
         let can_wait = self.is_in_outage
@@ -359,6 +371,7 @@ impl Line {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries), &std::mem::take(&mut self.changes))?;
             self.stored = self.mark.clone();
             self.anchor.iter_mut().try_for_each(|anchor| anchor.follow(&self.stored.stops)).map_err(disk)?;
+            self.hold.keep_stops(&LastingStops::of(&self.stored.stops)).map_err(disk)?;
             let holdings = self.holdings();
             if self.told.replace(holdings.clone()).as_ref() != Some(&holdings) {
                 self.events.push(Event::Balances(holdings));

@@ -21,7 +21,7 @@ use qm_protocol::{Recipient, RelayId, Secrets, Venue};
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tracing::error;
 
-use crate::line::Line;
+use crate::line::{Hold, Line};
 use crate::{Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError, Traffic};
 
 const WAITING_CALLS: usize = 1024;
@@ -93,11 +93,17 @@ pub struct Office<K> {
     calls: mpsc::Sender<Call<K>>,
     events: broadcast::Sender<Event>,
     listing: Arc<Listing>,
+    hold: Hold,
 }
 
 impl<K> Clone for Office<K> {
     fn clone(&self) -> Self {
-        Self { calls: self.calls.clone(), events: self.events.clone(), listing: self.listing.clone() }
+        Self {
+            calls: self.calls.clone(),
+            events: self.events.clone(),
+            listing: self.listing.clone(),
+            hold: self.hold.clone(),
+        }
     }
 }
 
@@ -121,6 +127,7 @@ impl<K: Keeper> Office<K> {
     ) -> Result<Self, SetupError> {
         qm_net::make_private_folder(&setup.folder)?;
         let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
+        line.check_folder(&setup.home)?;
         line.send_lead = setup.send_lead;
         line.first_slot = setup.tenure.map_or(line.first_slot, |(_, first)| first);
         let keeper = keeper(&mut line)?;
@@ -143,7 +150,12 @@ impl<K: Keeper> Office<K> {
     /// Starts the thread, beside a client that is running.
     pub(crate) fn serve(keeper: K, line: Line, setup: Setup, shell: Shell<Note>) -> Result<Self, SetupError> {
         let (calls, waiting) = mpsc::channel(WAITING_CALLS);
-        let office = Self { calls, events: broadcast::channel(WAITING_EVENTS).0, listing: line.listing.clone().into() };
+        let office = Self {
+            calls,
+            events: broadcast::channel(WAITING_EVENTS).0,
+            listing: line.listing.clone().into(),
+            hold: line.hold.clone(),
+        };
         let clerk = Clerk { keeper, line, setup, traffic: BTreeMap::new(), sequel: None };
         let (runtime, events) =
             (tokio::runtime::Builder::new_current_thread().enable_time().build()?, office.events.clone());
@@ -202,6 +214,11 @@ impl<K: Keeper> Office<K> {
     /// The venue's symbols, decimals and bounds.
     pub fn listing(&self) -> &Listing {
         &self.listing
+    }
+
+    /// Has the daemon refuse these named tokens while it holds.
+    pub(crate) fn govern(&self, users: &crate::Users) {
+        users.put_under(&self.hold);
     }
 
     /// Everything that happens from now on. Subscribe before asking how things stand, and nothing falls between.

@@ -116,6 +116,8 @@ pub struct Mark {
     pub traded: crate::desk::Traded,
     /// The first alarm that nobody has cleared.
     pub alarm: Option<String>,
+    /// The edition of the brakes beside which these records were last written.
+    pub brakes: Option<crate::line::Edition>,
     /// What keeps a maker from quoting.
     pub stops: Stops,
     /// When the slots of the owner's own venue closed.

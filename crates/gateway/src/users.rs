@@ -1,10 +1,11 @@
 //! Named tokens, each with a role. The daemon keeps only their hashes.
 //!
-//! They are in a file beside the records and not in them, so a backup of those brings back no token that was revoked.
+//! They are in a file beside the records and not in them, so a backup of those brings back no token that was revoked. After a
+//! backup of the whole folder, the daemon [holds](Hold).
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use qm_primitives::Digest;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use subtle::ConstantTimeEq;
 use utoipa::ToSchema;
 
 use crate::http::Token;
+use crate::line::Hold;
 use crate::{Code, Problem};
 
 const OWNER: &str = "owner";
@@ -103,6 +105,7 @@ impl User {
 pub struct Users {
     file: Option<PathBuf>,
     named: Arc<Mutex<Vec<User>>>,
+    hold: Arc<OnceLock<Hold>>,
 }
 
 fn hash(token: &str) -> String {
@@ -112,11 +115,15 @@ fn hash(token: &str) -> String {
 impl Users {
     /// A missing file holds none.
     pub fn read(file: PathBuf) -> io::Result<Self> {
-        let named: Vec<User> = match std::fs::read(&file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            read => serde_json::from_slice(&read?)?,
+        let named: Vec<User> = match crate::read_if_present(&file)? {
+            None => Vec::new(),
+            Some(json) => serde_json::from_str(&json)?,
         };
-        Ok(Self { file: Some(file), named: Arc::new(named.into()) })
+        Ok(Self { file: Some(file), named: Arc::new(named.into()), hold: Arc::default() })
+    }
+
+    pub(crate) fn put_under(&self, hold: &Hold) {
+        self.hold.get_or_init(|| hold.clone());
     }
 
     /// Whose a secret is. The `own` ones are the owner's.
@@ -128,10 +135,15 @@ impl Users {
         self.named().iter().find(|user| user.hash == hash).cloned()
     }
 
-    /// Fails once a user's token has been revoked. A connection that lasts asks before each thing that it does.
+    /// Fails once a user's token has been revoked, and while it may have been. A connection that lasts asks before each thing that it does.
     pub(crate) fn check(&self, user: &User) -> Result<(), Problem> {
-        let holds = user.hash.is_empty() || self.named().contains(user);
-        if holds { Ok(()) } else { Err(Code::Unauthorized.because("this token has been revoked")) }
+        if user.hash.is_empty() {
+            Ok(())
+        } else if !self.named().contains(user) {
+            Err(Code::Unauthorized.because("this token has been revoked"))
+        } else {
+            self.hold.get().and_then(Hold::why).map_or(Ok(()), |why| Err(Code::NotReady.because(why)))
+        }
     }
 
     pub(crate) fn list(&self) -> Vec<Grant> {
@@ -160,6 +172,9 @@ impl Users {
         self.change(|named| {
             let at = named.iter().position(|user| user.name == name);
             at.map(|at| drop(named.remove(at))).ok_or(format!("no token is named {name:?}: see `quillmark token list`"))
+        })?;
+        self.hold.get().map_or(Ok(()), Hold::count_revocation).map_err(|error| {
+            Code::NotSaved.because(format!("it is revoked, but a backup of the folder could undo that: {error}"))
         })
     }
 

@@ -56,6 +56,8 @@ pub struct Status {
     pub earlier_halts: usize,
     /// If this trader's own desk is halted, by whom and when. It takes no order until that is ended, though it is `ready`.
     pub desk_halt: Option<String>,
+    /// If its folder may lack a brake, why. It then trades nothing and refuses named tokens, until its owner confirms the brakes.
+    pub held: Option<String>,
 }
 
 /// What the account holds. The venue states one balance in each slot, so a new daemon takes a few to learn them all.

@@ -54,6 +54,11 @@ pub enum Trading {
     ///
     /// From then on, send no id from before the daemon's start with other terms: it would trade again.
     TrustIds(Target),
+    /// Have a trader or maker go on whose folder was restored, moved or made anew
+    ///
+    /// Such a folder may lack a halt, a pull, a limit or a token's revocation. First check `limits` or `rule show`, and
+    /// `token list`, and halt, pull or revoke again. This ends nothing but the hold.
+    ConfirmBrakes(Target),
     /// Show what a trader or maker holds
     Balances(Target),
     /// Show a trader's orders, or a maker's fills
@@ -112,6 +117,11 @@ impl Trading {
                 let warning =
                     "An id from before the daemon's start may now trade again if it is sent with other terms.\n";
                 target.print_done(&status, |_| warning.into())
+            }
+            Self::ConfirmBrakes(target) => {
+                let status: Status = target.connect()?.post("/v1/confirm-brakes", &())?;
+                target
+                    .print_done(&status, |_| "The daemon goes on with the brakes and tokens that it has now.\n".into())
             }
             Self::Rule(rule) => rule.run(),
             Self::Balances(target) => target.print(&target.connect()?.get("/v1/balances")?, show::holdings),

@@ -12,8 +12,11 @@ use crate::{Blotter, Code, Problem, Selection};
 
 const FILE: &str = "halted";
 
-/// Fails while the desk is halted.
+/// Fails while the desk is halted, or may have been.
 pub fn check(line: &Line) -> Result<(), Problem> {
+    if let Some(why) = line.hold.why() {
+        return Err(Code::DeskHalted.because(format!("{why}. Nothing was sent")));
+    }
     match line.desk_halt() {
         Some(halt) => Err(Code::DeskHalted.because(format!("{halt}. Nothing was sent: `quillmark unhalt` ends that"))),
         None => Ok(()),
@@ -22,10 +25,10 @@ pub fn check(line: &Line) -> Result<(), Problem> {
 
 impl Blotter {
     pub(super) fn read_halt(&self, line: &mut Line) -> Result<(), Problem> {
-        match std::fs::read_to_string(self.home.join(FILE)) {
-            Ok(text) if text.trim().is_empty() => line.set_desk_halt(Some("trading is halted".into())),
-            Ok(text) => line.set_desk_halt(Some(text.trim().into())),
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
+        match crate::read_if_present(&self.home.join(FILE)) {
+            Ok(Some(text)) if text.trim().is_empty() => line.set_desk_halt(Some("trading is halted".into())),
+            Ok(Some(text)) => line.set_desk_halt(Some(text.trim().into())),
+            Ok(None) => {}
             Err(error) => return Err(Code::Malformed.because(format!("cannot read the file `{FILE}`: {error}"))),
         }
         Ok(())
@@ -42,9 +45,10 @@ impl Blotter {
 
     pub(crate) fn keep_halt(&self, line: &Line) -> Result<(), Problem> {
         let Some(halt) = line.desk_halt() else { return Ok(()) };
-        qm_net::write_privately(&self.home.join(FILE), &[halt.as_bytes(), b"\n"]).map_err(|error| {
-            Code::NotSaved.because(format!("trading is halted, but a restart would end that: {error}"))
-        })
+        let written = qm_net::write_privately(&self.home.join(FILE), &[halt.as_bytes(), b"\n"]);
+        written
+            .and_then(|()| line.hold.renew())
+            .map_err(|error| Code::NotSaved.because(format!("trading is halted, but a restart may end that: {error}")))
     }
 
     pub(crate) fn unhalt(&self, line: &mut Line) -> Result<(), Problem> {

@@ -172,7 +172,13 @@ impl Desk {
 
     /// Reads their file again. They hold for each further try of the orders that are working.
     pub async fn reload_limits(&self) -> Result<Vec<Limit>, Problem> {
-        self.call(|blotter, line| blotter.read_limits(line).map(|()| blotter.limits(line))).await
+        self.call(|blotter, line| {
+            blotter.read_limits(line)?;
+            let unsaved = |error| format!("they are in force, but a backup of the folder could undo that: {error}");
+            line.hold.renew().map_err(|error| crate::Code::NotSaved.because(unsaved(error)))?;
+            Ok(blotter.limits(line))
+        })
+        .await
     }
 
     /// Every order whose outcome is still to come, newest first.

@@ -43,6 +43,7 @@ impl Drop for Seat<'_> {
 impl Acceptor {
     /// With no session logged on.
     pub fn new(desk: Desk, settings: FixSettings) -> Self {
+        desk.govern(&settings.users);
         Self { desk, settings, logged_on: Mutex::default() }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::ws::{WebSocketUpgrade, rejection::WebSocketUpgradeRejection};
 use axum::extract::{Extension, State};
-use axum::{Json, Router, response::Response, routing::delete, routing::get};
+use axum::{Json, Router, response::Response, routing::delete, routing::get, routing::post};
 use utoipa::OpenApi;
 
 use super::extract::{LARGEST_BODY, Options};
@@ -13,13 +13,14 @@ use super::stream::{self, Streamed};
 use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Trade, Traffic, User};
 
 #[derive(OpenApi)]
-#[openapi(paths(status, clear_alarm, balances, quotes, traffic, trades, stream))]
+#[openapi(paths(status, clear_alarm, confirm_brakes, balances, quotes, traffic, trades, stream))]
 pub struct Api;
 
 pub fn routes<K: Streamed>() -> Router<Office<K>> {
     Router::new()
         .route("/v1/status", get(status))
         .route("/v1/alarm", delete(clear_alarm))
+        .route("/v1/confirm-brakes", post(confirm_brakes))
         .route("/v1/balances", get(balances))
         .route("/v1/quotes", get(quotes))
         .route("/v1/traffic", get(traffic))
@@ -43,6 +44,15 @@ async fn status<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Statu
 ))]
 async fn clear_alarm<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Status>, Problem> {
     office.clear_alarm().await.map(Json)
+}
+
+/// Ends the hold of a daemon whose folder may have lacked a brake, once its owner has checked them. It ends nothing else.
+#[utoipa::path(post, path = "/v1/confirm-brakes", responses(
+    (status = 200, body = Status, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn confirm_brakes<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Status>, Problem> {
+    office.confirm_brakes().await.map(Json)
 }
 
 /// What the account holds.

@@ -196,6 +196,7 @@ pub(super) async fn check_token(
     let (_, shown) = shown.ok_or_else(|| Code::Unauthorized.because(format!("there is no token: {advice}")))?;
     let user = guard.users().identify(shown.trim(), &[&guard.access.token, &guard.access.pass]);
     let user = user.ok_or_else(|| Code::Unauthorized.because(format!("the token is wrong: {advice}")))?;
+    guard.users().check(&user)?;
     user.check(roles(request.method(), request.uri().path()))?;
     let mut request = spare_brakes(request, guard.pace(&user)).await?;
     request.extensions_mut().insert(user);

@@ -38,6 +38,7 @@ use crate::{Code, Desk, Maker, Problem};
 
 /// A trader's interface and page.
 pub fn trader(desk: Desk, access: Access) -> Router {
+    desk.govern(&access.users);
     let routes =
         trader::routes().merge(controls::routes()).merge(parents::routes()).merge(account::routes()).with_state(desk);
     assemble(
@@ -50,6 +51,7 @@ pub fn trader(desk: Desk, access: Access) -> Router {
 
 /// A maker's interface and page.
 pub fn maker(maker: Maker, access: Access) -> Router {
+    maker.govern(&access.users);
     assemble(maker::routes().merge(account::routes()).with_state(maker), pages::maker(), maker::Api::openapi(), access)
 }
 

@@ -150,7 +150,7 @@ fn a_wrong_method_or_path_is_never_answered_as_an_order_that_is_not_found() {
 fn every_described_path_exists_and_needs_the_token() {
     let daemon = Daemon::start();
     let description = daemon.description();
-    assert_eq!(description["paths"].as_object().unwrap().len(), 27);
+    assert_eq!(description["paths"].as_object().unwrap().len(), 28);
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let request = daemon.request(

@@ -31,6 +31,7 @@ impl Line {
         self.note_proofs(report);
         self.note_times(now, report);
         self.slot_log.note(report);
+        verdicts(report).into_iter().for_each(|settled| self.look_for_another_folder(settled));
         keeper.hear(self, now, report);
         match report {
             Report::Settled(settled) if settled.verdict.references().is_some() => {

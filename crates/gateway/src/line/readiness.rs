@@ -108,7 +108,7 @@ impl Line {
         let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
         let next = self.status.sent.filter(|_| matches!(self.account, Account::Trader(_))).map(|sent| Slot(sent + 1));
         let bar = next.and_then(|slot| self.bars_orders(slot)).map(str::to_owned);
-        let why_not = self.silence.map(|why| why.to_string()).or(bar);
+        let why_not = self.hold.why().or(self.silence.map(|why| why.to_string())).or(bar);
         let doubt = self.doubts_ids().then(|| IN_DOUBT.to_owned());
         let ready = ready && !self.expects_an_archive();
         Status {
@@ -120,6 +120,7 @@ impl Line {
             send_lead_ms: self.timetable.map(|timetable| timetable.lead.as_millis() as u64),
             missing_slots: self.lacked().count(),
             alarm: self.mark.alarm.clone(),
+            held: self.hold.why(),
             ..self.status.clone()
         }
     }

@@ -16,7 +16,11 @@ use super::Stops;
 const PREFIX: &str = "edition-";
 
 /// A file's inode, and when it was made if the file system says.
-pub(super) type Identity = (u64, Option<SystemTime>);
+pub(crate) type Identity = (u64, Option<SystemTime>);
+
+pub(crate) fn identity(file: &Path) -> io::Result<Identity> {
+    fs::metadata(file).map(|it| (it.ino(), it.created().ok()))
+}
 
 /// See the module.
 pub(crate) struct Anchor {
@@ -31,7 +35,7 @@ impl Anchor {
         for entry in fs::read_dir(folder)? {
             let edition = entry?.file_name().to_str().and_then(|name| name.strip_prefix(PREFIX)?.parse().ok());
             if let Some(anchor) = edition.map(|edition| Self { folder: folder.into(), edition }) {
-                let identity = anchor.identity()?;
+                let identity = identity(&anchor.path())?;
                 found.push((anchor, identity));
             }
         }
@@ -55,7 +59,7 @@ impl Anchor {
         let anchor = Self { folder: folder.into(), edition: stops.edition() };
         File::options().write(true).create_new(true).mode(0o600).open(anchor.path())?.sync_all()?;
         File::open(folder)?.sync_all()?;
-        stops.anchor = Some(anchor.identity()?);
+        stops.anchor = Some(identity(&anchor.path())?);
         Ok(anchor)
     }
 
@@ -72,9 +76,5 @@ impl Anchor {
 
     pub(super) fn path(&self) -> PathBuf {
         self.folder.join(format!("{PREFIX}{}", self.edition))
-    }
-
-    fn identity(&self) -> io::Result<Identity> {
-        fs::metadata(self.path()).map(|it| (it.ino(), it.created().ok()))
     }
 }

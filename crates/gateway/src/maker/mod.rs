@@ -9,11 +9,13 @@
 //! | `funds` | trims the fills of all assets to what the maker holds |
 //! | `activity` | counts the slots in which quotes were live, and keeps why they were not |
 //! | `anchor` | tells records that have been put back from those that a crash has left |
+//! | `lasting` | the stops that are kept outside the records too |
 //! | `quoter` | gives the client the next packet's quotes, and keeps the fills |
 
 mod activity;
 mod anchor;
 mod funds;
+mod lasting;
 mod position;
 mod protection;
 mod quoter;
@@ -27,7 +29,8 @@ use qm_market::{Account, MakerId};
 use qm_primitives::Time;
 
 pub use activity::{Activity, Spell};
-pub(crate) use anchor::Anchor;
+pub(crate) use anchor::{Anchor, Identity, identity};
+pub(crate) use lasting::LastingStops;
 pub(crate) use protection::Stops;
 pub use quoter::{Quoter, Reset};
 pub use rule::RuleCheck;

@@ -51,6 +51,12 @@ pub(super) type Volume = [u64; 2];
 pub struct Stops {
     /// Why nothing is quoted.
     pub(crate) halted: Option<String>,
+    /// It is halted for what the records may lack. The reset that ends that is no word about the caps.
+    #[serde(default)]
+    pub(super) is_unsure: bool,
+    /// How many tokens have been revoked. It is here so that packets show a snapshot which lacks one.
+    #[serde(default)]
+    pub(super) revocations: u64,
     /// The assets and the traders' sides whose quotes are pulled by name.
     #[serde(default)]
     pub(super) pulled: BTreeSet<(u8, Side)>,
@@ -80,6 +86,11 @@ pub struct Stops {
 }
 
 impl Stops {
+    pub(crate) fn halt_unsure(&mut self, why: String) {
+        self.halted.get_or_insert(why);
+        self.is_unsure = true;
+    }
+
     pub(super) fn edition(&self) -> u32 {
         self.editions.back().map_or(0, |run| run.end - 1)
     }
@@ -93,7 +104,7 @@ impl Stops {
     pub(super) fn revise(&mut self, stored: &Self, has_own_run: bool) -> bool {
         let is_same = (&self.halted, &self.jumps, &self.streamed_until, self.has_had_cap)
             == (&stored.halted, &stored.jumps, &stored.streamed_until, stored.has_had_cap)
-            && (&self.pulled, &self.capped) == (&stored.pulled, &stored.capped);
+            && (&self.pulled, &self.capped, self.revocations) == (&stored.pulled, &stored.capped, stored.revocations);
         if is_same || self.editions != stored.editions {
             return false;
         }

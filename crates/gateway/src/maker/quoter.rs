@@ -38,7 +38,7 @@ type Gist = (Option<String>, Vec<Scope>, Vec<(RuleSpec, bool, Option<String>, bo
 
 /// What a reset ends.
 pub enum Reset {
-    /// Every halt. All caps' windows start afresh.
+    /// Every halt. All caps' windows start afresh. After a restore, it leaves the caps as they are.
     Halts,
     /// The halt by this asset's cap. Its window starts afresh.
     Cap(String),
@@ -58,6 +58,10 @@ pub struct Quoter {
     first_sent: Option<Slot>,
     /// The packets from before this run that the records do not account for.
     strays: u32,
+    /// At this run's start, the records were known to be a copy, or to lack slots.
+    is_on_a_copy: bool,
+    /// A reset in this run has answered for all of those.
+    was_reset: bool,
     /// The edition of the stops that the client has been given, and whether this life has made one.
     edition: (u32, bool),
     /// The next packet: its slot, and the quotes that the client has for it.
@@ -99,6 +103,8 @@ impl Quoter {
             announced,
             first_sent,
             strays,
+            is_on_a_copy: false,
+            was_reset: false,
             edition,
             packet,
             quoted,
@@ -109,12 +115,14 @@ impl Quoter {
             told,
         };
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
+        line.hold.stops().add_to(&mut line.mark.stops);
         if Anchor::belie(&Anchor::find(&line.folder).map_err(disk)?, &line.mark.stops) {
-            line.mark.stops.halted.get_or_insert(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
+            line.mark.stops.halt_unsure(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
             // The halt is on disk before its grounds are taken away.
             quoter.tick(line, Time(0))?;
             line.commit()?;
         }
+        quoter.is_on_a_copy = line.mark.stops.is_unsure;
         line.anchor = Some(Anchor::settle(&line.folder, &mut line.mark.stops).map_err(disk)?);
         Ok(quoter)
     }
@@ -160,6 +168,7 @@ impl Quoter {
     }
 
     pub(crate) fn reset(&mut self, line: &mut Line, now: Time, reset: &Reset) -> Result<Quoting, Problem> {
+        let is_restored = line.mark.stops.is_unsure || line.first_in_doubt().is_some();
         let stops = &mut line.mark.stops;
         match reset {
             Reset::Jump(symbol) => {
@@ -174,10 +183,13 @@ impl Quoter {
                 self.positions[asset.index()].exposure.forgive();
             }
             Reset::Halts => {
-                (stops.halted, stops.has_had_cap, stops.forgiven) = (None, false, line.mark.entries);
-                stops.capped.clear();
-                self.positions.iter_mut().for_each(|position| position.exposure.forgive());
-                self.counted.clear();
+                (stops.halted, stops.is_unsure, self.was_reset) = (None, false, true);
+                if !is_restored {
+                    (stops.has_had_cap, stops.forgiven) = (false, line.mark.entries);
+                    stops.capped.clear();
+                    self.positions.iter_mut().for_each(|position| position.exposure.forgive());
+                    self.counted.clear();
+                }
                 stops.accounted_for.insert(Slot(0)..self.first_sent.unwrap_or_default());
                 line.waive_doubts();
             }
@@ -275,6 +287,7 @@ impl Quoter {
                 "its reference jumped from {from} to {to}. If it is right now, run `quillmark rule reset {symbol}`"
             ));
         }
+        line.hold.why().map_or(Ok(()), Err)?;
         require(line.mark.stops.halted.is_none(), "the maker is halted")?;
         line.mark.stops.capped.get(&asset.0).map_or(Ok(()), |halt| Err(halt.advice(listing.symbol(asset))))?;
         if let Some(lapses) = line.mark.stops.streamed_until.get(&asset.0)
@@ -362,6 +375,9 @@ impl Quoter {
         let read_until = line.first_in_doubt().or(line.mark.next).unwrap_or_default();
         let accounted_for = &mut line.mark.stops.accounted_for;
         accounted_for.insert(*self.first_sent.get_or_insert(slot)..slot.next());
+        if self.was_reset {
+            accounted_for.insert(Slot(0)..slot);
+        }
         if let Some(first) = accounted_for.ranges().first() {
             accounted_for.insert(first.start..read_until);
         }
@@ -371,16 +387,22 @@ impl Quoter {
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
         let (slot, is_uncleared, stops) = (settled.slot, line.too_soon(settled.slot).is_some(), &mut line.mark.stops);
         let is_earlier = self.first_sent.is_none_or(|first| slot < first);
-        let is_unaccounted = is_earlier && !stops.accounted_for.contains(slot);
+        let is_unaccounted = is_earlier && !self.was_reset && !stops.accounted_for.contains(slot);
         let follows_a_failure = own.edition.is_some_and(|named| stops.has_had(mirror(named)));
         let is_stray = is_unaccounted && own.quotes.is_some() && !follows_a_failure;
         self.strays += u32::from(is_stray);
         // An earlier life's packet may have taken the place of one of this life's first.
-        let may_be_anothers = is_unaccounted || (!is_earlier && is_uncleared);
+        let may_be_anothers = is_unaccounted || (!is_earlier && is_uncleared && !self.was_reset);
         let is_strange =
             may_be_anothers && !follows_a_failure && own.edition.is_some_and(|edition| !stops.has_had(edition));
         if is_strange || (is_stray && self.strays > STRAY_PACKETS) {
-            stops.halted.get_or_insert(format!("{OLD_RECORDS}: they lack its packet of slot {slot}, {CHECK_STOPS}"));
+            // Records that have run, and that their anchor has not shown to be a copy, went back with their whole folder.
+            let have_run = stops.accounted_for.meets(&(Slot(0)..line.began_from.min(slot)));
+            let is_snapshot = is_strange && have_run && !self.is_on_a_copy;
+            stops.halt_unsure(format!("{OLD_RECORDS}: they lack its packet of slot {slot}, {CHECK_STOPS}"));
+            if is_snapshot && line.is_unconfirmed(slot) {
+                line.begin_hold(&format!("it ran in slot {slot} from a later state of its folder"));
+            }
         }
         for traded in &own.report.lines {
             let fill = Fill {
@@ -440,7 +462,7 @@ impl Keeper for Quoter {
                     slots.start,
                     slots.end.0 - 1
                 );
-                line.mark.stops.halted.get_or_insert(why);
+                line.mark.stops.halt_unsure(why);
             }
             Report::Cleared(_) | Report::Trouble(_) | Report::Mismatch(..) => {}
             Report::Link(..) | Report::Silent(_) | Report::Halted(_) => {}
@@ -457,6 +479,7 @@ impl Keeper for Quoter {
 
     fn tick(&mut self, line: &mut Line, _: Time) -> Result<(), StoreError> {
         let (stored, (given, has_own_run)) = (line.stored().stops.clone(), &mut self.edition);
+        line.mark.stops.revocations = line.hold.revocations();
         *has_own_run |= line.mark.stops.revise(&stored, *has_own_run);
         if std::mem::replace(given, stored.edition()) != *given {
             line.prompt_commands.push(Command::Edition(self.maker, *given));

@@ -185,7 +185,7 @@ fn take_in(
                 Missed::Refused(slots) => batch.void.push(slots),
                 Missed::Result(result) if line.mark.gaps.contains(result.slot) => {
                     if line.mark.stops.has_had_cap && result.maker.as_ref().is_some_and(|it| !it.fills.is_empty()) {
-                        line.mark.stops.halted.get_or_insert(CAP_UNKEPT.into());
+                        line.mark.stops.halt_unsure(CAP_UNKEPT.into());
                     }
                     batch.slots.push(result.recalled(account, &line.listing.limits));
                 }

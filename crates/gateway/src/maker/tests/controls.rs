@@ -1,5 +1,7 @@
 //! A maker's own prices, pulls by name, lapses, a cap's halt, trimming, and what it is told of each.
 
+mod restores;
+
 use super::*;
 
 const BOLT: Asset = Asset(1);

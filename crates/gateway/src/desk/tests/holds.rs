@@ -1,0 +1,182 @@
+//! A folder that may lack a brake.
+
+use std::fs;
+use std::path::Path;
+
+use super::*;
+use crate::{Grant, Role, Users};
+
+/// Its settings are in `home`, beside its records.
+fn at_home() -> Rig<Blotter> {
+    Rig::new(Account::Trader(ME), |line| {
+        let home = line.folder.join("home");
+        fs::create_dir_all(&home).unwrap();
+        line.check_folder(&home).unwrap();
+        let mut blotter = Blotter::load(ME, line).unwrap();
+        blotter.obey(line, home).unwrap();
+        blotter
+    })
+}
+
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+impl Rig<Blotter> {
+    fn halts(&mut self) {
+        self.keeper.halt(&mut self.line, self.now, "risk").unwrap();
+        self.keeper.keep_halt(&self.line).unwrap();
+        self.commit();
+    }
+
+    fn users(&self) -> Users {
+        let users = Users::read(self.folder.path().join("home/tokens.json")).unwrap();
+        users.put_under(&self.line.hold);
+        users
+    }
+
+    fn cover_edition(&self) -> u16 {
+        let named = |command: &Command| if let Command::CoverEdition(it) = command { Some(*it) } else { None };
+        self.commands.iter().rev().find_map(named).unwrap()
+    }
+
+    fn shows(&mut self, slot: u64, edition: u16) {
+        let outcome = Outcome::unfilled(Status::Cover);
+        self.settle(slot, |it| {
+            it.traders.push(TraderOutcome {
+                trader: ME,
+                order: None,
+                label: None,
+                outcome,
+                receipts: 7,
+                statement: None,
+            });
+            it.cover_editions.push(edition);
+        });
+    }
+}
+
+#[test]
+fn a_backup_of_the_whole_folder_or_a_new_folder_takes_no_order_and_no_named_token_until_the_owners_word() {
+    for how in ["over it", "in its place", "a new one", "damaged"] {
+        let mut rig = at_home();
+        let [home, backup, old] = ["home", "backup", "old"].map(|name| rig.folder.path().join(name));
+        let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Trade }).unwrap().token;
+        let records = rig.backup();
+        copy(&home, &backup);
+        // It keeps its inode from being used again within one tick of the file system's clock.
+        let _open = fs::File::open(home.join("brakes")).unwrap();
+        rig.users().revoke("dana").unwrap();
+        rig.halts();
+        if how != "over it" {
+            fs::rename(&home, old).unwrap();
+        }
+        copy(&backup, &home);
+        match how {
+            "a new one" => fs::remove_file(home.join("brakes")).unwrap(),
+            "damaged" => fs::write(home.join("brakes"), "").unwrap(),
+            _ => {}
+        }
+
+        let mut rig = rig.restore(&records, 9).crash(9);
+        let dana = rig.users().identify(&token, &[]).unwrap();
+        assert_eq!(rig.submit(request("a", 0)), Err(Code::DeskHalted), "{how}");
+        assert_eq!(rig.users().check(&dana).unwrap_err().code, Code::NotReady, "{how}");
+        assert!(rig.users().check(&crate::User::owner()).is_ok() && !rig.line.status().ready);
+        rig.line.confirm_brakes().unwrap();
+        let mut rig = rig.crash(9);
+        assert!(rig.users().check(&dana).is_ok());
+        let has_its_halt = how == "over it";
+        assert_eq!(rig.submit(request("a", 0)), if has_its_halt { Err(Code::DeskHalted) } else { Ok(true) });
+    }
+}
+
+#[test]
+fn a_snapshot_from_before_a_halt_is_found_out_by_one_packet_of_cover() {
+    let mut rig = at_home();
+    let [brakes, halted, kept] = ["home/brakes", "home/halted", "kept"].map(|name| rig.folder.path().join(name));
+    let (records, before) = (rig.backup(), rig.cover_edition());
+    fs::hard_link(&brakes, &kept).unwrap();
+    rig.halts();
+    let after = rig.cover_edition();
+    fs::rename(kept, brakes).and_then(|()| fs::remove_file(halted)).unwrap();
+
+    let mut rig = rig.restore(&records, 11);
+    rig.shows(9, before);
+    assert_eq!(rig.line.status().held, None);
+    rig.shows(10, after);
+    let mut rig = rig.crash(11);
+    assert_eq!(rig.submit(request("a", 0)), Err(Code::DeskHalted));
+    rig.line.confirm_brakes().unwrap();
+    rig.shows(10, after);
+    assert_eq!(rig.submit(request("a", 0)), Ok(true));
+}
+
+#[test]
+fn a_backup_of_the_records_alone_needs_no_word() {
+    let mut rig = at_home();
+    let records = rig.backup();
+    rig.halts();
+    rig.keeper.unhalt(&mut rig.line).unwrap();
+    let edition = rig.cover_edition();
+    let mut rig = rig.restore(&records, 11);
+    rig.shows(9, 0);
+    rig.shows(10, edition);
+    assert_eq!(rig.submit(request("a", 0)), Ok(true));
+}
+
+#[test]
+fn a_folder_with_no_such_file_holds_only_if_its_key_has_run_beyond_its_records() {
+    let mut new = at_home();
+    new.shows(3, 0);
+    assert!(new.line.status().held.is_some());
+
+    let of_format_2 = rig().backup();
+    let rig = at_home();
+    fs::remove_file(rig.folder.path().join("home/brakes")).unwrap();
+    let mut rig = rig.restore(&of_format_2, 99);
+    (9..12).for_each(|slot| rig.shows(slot, 0));
+    assert_eq!(rig.line.status().held, None);
+    (12..40).for_each(|slot| rig.shows(slot, 0));
+    assert!(rig.line.status().held.is_some());
+}
+
+#[test]
+fn a_backup_of_format_2_that_is_copied_over_the_folder_brings_no_token_back() {
+    let (of_format_2, rig) = (rig().backup(), at_home());
+    let tokens = rig.folder.path().join("home/tokens.json");
+    let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Trade }).unwrap().token;
+    let as_they_were = fs::read(&tokens).unwrap();
+    rig.users().revoke("dana").unwrap();
+    fs::write(tokens, as_they_were).unwrap();
+    let rig = rig.restore(&of_format_2, 9);
+    assert!(rig.users().check(&rig.users().identify(&token, &[]).unwrap()).is_err());
+}
+
+/// M15, a known issue. No result holds a packet from after the halt, so nothing tells this from a crash just before it.
+#[test]
+#[should_panic(expected = "it trades again")]
+fn a_halt_that_no_result_shows_outlasts_a_snapshot_of_the_file_system() {
+    let mut rig = at_home();
+    let [brakes, halted, kept] = ["home/brakes", "home/halted", "kept"].map(|name| rig.folder.path().join(name));
+    let records = rig.backup();
+    fs::hard_link(&brakes, &kept).unwrap();
+    rig.halts();
+    fs::rename(kept, brakes).and_then(|()| fs::remove_file(halted)).unwrap();
+    assert!(rig.restore(&records, 9).submit(request("a", 0)).is_err(), "it trades again");
+}
+
+/// KN2, a known issue. The order never left the machine, so only the records knew of it.
+#[test]
+#[should_panic(expected = "it is taken as new")]
+fn an_order_that_was_taken_and_cancelled_after_the_backup_stays_cancelled() {
+    let mut rig = at_home();
+    let records = rig.backup();
+    rig.submit(request("a", 0)).unwrap();
+    rig.keeper.cancel(&mut rig.line, "a", "owner").unwrap();
+    rig.commit();
+    assert!(rig.restore(&records, 9).submit(request("a", 0)) != Ok(true), "it is taken as new");
+}

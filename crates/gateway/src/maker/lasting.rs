@@ -1,0 +1,42 @@
+//! The stops that outlast the reset which a restore calls for. The maker's folder has a copy of them, so a backup of its records ends none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qm_market::Side;
+use serde::{Deserialize, Serialize};
+
+use super::Stops;
+use super::protection::{CapHalt, NEVER};
+
+/// Each is as in [`Stops`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastingStops {
+    pulled: BTreeSet<(u8, Side)>,
+    capped: BTreeMap<u8, CapHalt>,
+    jumps: BTreeMap<u8, [u32; 2]>,
+    /// The assets whose last streamed rule leaves them stopped.
+    stopped: BTreeSet<u8>,
+}
+
+impl LastingStops {
+    pub fn of(stops: &Stops) -> Self {
+        Self {
+            pulled: stops.pulled.clone(),
+            capped: stops.capped.clone(),
+            jumps: stops.jumps.clone(),
+            stopped: stops
+                .streamed_until
+                .iter()
+                .filter(|&(_, &until)| until == NEVER)
+                .map(|(&asset, _)| asset)
+                .collect(),
+        }
+    }
+
+    pub fn add_to(self, stops: &mut Stops) {
+        stops.pulled.extend(self.pulled);
+        stops.capped.extend(self.capped);
+        stops.jumps.extend(self.jumps);
+        stops.streamed_until.extend(self.stopped.into_iter().map(|asset| (asset, NEVER)));
+    }
+}

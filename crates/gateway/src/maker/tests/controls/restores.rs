@@ -1,0 +1,75 @@
+//! What a restore, and the reset after it, leave of a maker's brakes.
+
+use super::*;
+
+/// Its file `brakes` lies beside its records, and no backup of those touches it.
+fn at_home(own: RuleSet) -> Rig<Quoter> {
+    OWN.set(own);
+    Rig::new(Account::Maker(ME), |line| {
+        line.check_folder(&line.folder.clone()).unwrap();
+        Quoter::load(ME, OWN.with_borrow(|own| own.checked(&line.listing)).unwrap(), line).unwrap()
+    })
+}
+
+impl Rig<Quoter> {
+    fn is_reset(&mut self) {
+        self.call(|quoter, line, now| quoter.reset(line, now, &Reset::Halts));
+    }
+}
+
+#[test]
+fn the_reset_after_a_restore_leaves_a_used_cap_used() {
+    let mut rig = at_home(with("cap = { lots = 300, window_slots = 100 }"));
+    let backup = rig.backup();
+    rig.report(9, &[], &[]);
+    assert!(rig.play(10, 10_000));
+    rig.report(10, &[(book(Side::Buy, 0), 290)], &[]);
+
+    let mut rig = rig.restore(&backup, 11);
+    rig.report(9, &[], &[]);
+    rig.report(10, &[(book(Side::Buy, 0), 290)], &[]);
+    assert!(rig.line.mark.stops.halted.is_some());
+    rig.is_reset();
+    assert!(!rig.play(12, 10_000) && rig.withheld().contains("cap.lots"), "{}", rig.withheld());
+    rig.is_reset();
+    assert!(rig.play(13, 10_000));
+}
+
+#[test]
+fn a_pull_by_name_outlasts_a_restore_and_its_reset() {
+    let (mut rig, scope) = (at_home(rules("", "")), Scope { symbol: Some("ACME".into()), side: None });
+    let backup = rig.backup();
+    rig.call(|quoter, line, now| quoter.set_pulled(line, now, &scope, true));
+    let mut rig = rig.restore(&backup, 9);
+    rig.is_reset();
+    assert!(!rig.play(10, 10_000));
+    rig.call(|quoter, line, now| quoter.set_pulled(line, now, &scope, false));
+    assert!(rig.crash(9).play(10, 10_000));
+}
+
+#[test]
+fn a_maker_whose_folder_is_a_copy_quotes_nothing_until_its_brakes_are_confirmed() {
+    let rig = at_home(rules("", ""));
+    let [brakes, copy] = ["brakes", "copy"].map(|name| rig.folder.path().join(name));
+    fs::copy(&brakes, &copy).and_then(|_| fs::rename(copy, brakes)).unwrap();
+    let mut rig = rig.crash(9);
+    rig.is_reset();
+    assert!(!rig.play(10, 10_000) && rig.withheld().contains("confirm-brakes"));
+    rig.line.confirm_brakes().unwrap();
+    assert!(rig.play(11, 10_000));
+}
+
+#[test]
+fn a_reset_before_the_venue_is_reached_answers_for_the_slots_that_come_after_it() {
+    let rig = at_home(rules("", ""));
+    let Rig { line, folder, venue, .. } = rig;
+    drop(line);
+    let mut line = crate::line::Line::open(&venue, Account::Maker(ME), &folder.path().join("records")).unwrap();
+    let mut keeper = Quoter::load(ME, BTreeMap::new(), &mut line).unwrap();
+    keeper.reset(&mut line, Time(0), &Reset::Halts).unwrap();
+    let mut settled = crate::testing::result(10, Time(0));
+    let (prices, report, statement) = (Vec::new(), qm_market::Report { lines: vec![], short: vec![] }, Word::new(0));
+    settled.makers.push(MakerOutcome { maker: ME, quotes: None, edition: Some(77), prices, report, statement });
+    line.take_in(&mut keeper, Time(0), &Report::Settled(settled.into()));
+    assert_eq!(line.mark.stops.halted, None);
+}
