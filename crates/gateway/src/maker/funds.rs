@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use qm_client::Tally;
-use qm_market::{Asset, Balances, Holding, Quote, ReferencePrices};
+use qm_market::{Asset, Balances, Book, Holding, Quote, ReferencePrices};
 
 use super::view::Shortfall;
 use crate::Listing;
@@ -32,6 +32,11 @@ impl Funds {
             self.0.extend(tally.get(holding).or(guess).map(|held| (holding, held)));
         }
         not_live
+    }
+
+    pub fn covers_a_fill(&self, listing: &Listing, references: &ReferencePrices, book: Book) -> bool {
+        let cost = listing.ladder.worst_fill(&listing.limits, book, references);
+        self.0.get(&book.maker_pays()).is_none_or(|&held| cost <= held)
     }
 
     /// Cuts the fills down, and gives the holdings that made it do so.

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `spec`, `view` | what a maker writes, and what it is shown |
 //! | `rule` | checks a rule's bounds, and prices it on the ladder |
-//! | `protection` | the guard on reference prices, and the caps over a window |
+//! | `guard`, `protection` | the guard on reference prices; the stops, and the caps over a window |
 //! | `position` | applies one asset's rule, pulls and caps |
 //! | `funds` | trims the fills of all assets to what the maker holds |
 //! | `activity` | counts the slots in which quotes were live, and keeps why they were not |
@@ -16,6 +16,7 @@ mod activity;
 mod anchor;
 mod funds;
 mod lasting;
+mod guard;
 mod position;
 mod protection;
 mod quoter;
@@ -34,6 +35,7 @@ pub(crate) use lasting::LastingStops;
 pub(crate) use protection::Stops;
 pub use quoter::{Quoter, Reset};
 pub use rule::RuleCheck;
+pub(crate) use spec::usual_age;
 pub use spec::{Cap, Inventory, Number, OnLapse, RuleSet, RuleSpec, Scope, SidePrices, Sides};
 pub use view::{BandOffer, Fill, Offer, Quoting, Shortfall, Standing};
 

@@ -1,8 +1,9 @@
 //! All that is kept for one asset: which rule stands for it, and what is left of that rule's quotes after pulls and caps.
 
-use qm_market::{Asset, Holding, Price, Quote, ReferencePrices, Side, Slot};
+use qm_market::{Asset, Holding, Quote, ReferencePrices, Side, Slot};
 
 use super::activity::Intent;
+use super::funds::Funds;
 use super::protection::{CapHalt, Exposure, NEVER, Room, Stops, books};
 use super::rule::{Cut, Rule};
 use super::spec::{Cap, OnLapse, Sides};
@@ -49,18 +50,6 @@ impl Position {
         stops.streamed_until.get(&self.asset.0) == Some(&NEVER) && !has_live_rule
     }
 
-    /// Judges the reference that a packet is about to be priced on, and no other. So a reset accepts just what the maker
-    /// is shown. A spell with no rule is a gap, in which the guard keeps the last reference that it saw.
-    pub fn guard(&self, stops: &mut Stops, slot: Slot, reference: Price) {
-        let window = stops.windows.entry(self.asset.0).or_default();
-        if self.rule().is_some() || window.is_empty() {
-            window.push(slot, reference);
-        }
-        if let Some(jump) = self.rule().and_then(|rule| window.jump(rule.max_jump?)) {
-            stops.jumps.entry(self.asset.0).or_insert(jump);
-        }
-    }
-
     pub fn set_streamed(&mut self, streamed: Option<(Rule, Slot)>, from: Slot) {
         let before = self.rule().map(|rule| rule.spec.clone());
         self.streamed = streamed;
@@ -84,6 +73,7 @@ impl Position {
         line: &Line,
         slot: Slot,
         references: &ReferencePrices,
+        funds: &Funds,
         quotes: &mut [Quote],
     ) -> Result<(), String> {
         let (asset, listing) = (self.asset, &line.listing);
@@ -106,9 +96,14 @@ impl Position {
 
         let whole = Side::BOTH.map(|side| fills(asset, side, quotes));
         let rooms = self.caps().map(|(cap, _)| self.exposure.room(cap, slot));
-        rooms.fold(Room::default(), Room::least).trim(&listing.limits, asset, quotes);
+        let can_pay = |book| funds.covers_a_fill(listing, references, book);
+        rooms.fold(Room::default(), Room::least).trim(&listing.limits, asset, can_pay, quotes);
         for side in Side::BOTH.into_iter().filter(|&side| fills(asset, side, quotes) < whole[side.index()]) {
             cuts.push((side, format!("the {}s are cut to the room that its cap leaves", Sides::facing(side).name())));
+        }
+        let is_used = |cap| self.exposure.room_after_fills(cap, slot).exhausted(rule.smallest_fill(listing)).is_some();
+        if self.caps().any(|(cap, _)| is_used(cap)) {
+            if_none_is_left(quotes, "its cap has no room left for one fill of any band that it quotes");
         }
         if_none_is_left(quotes, "its cap is taken up by quotes whose reports have not come");
 

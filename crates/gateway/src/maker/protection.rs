@@ -1,4 +1,4 @@
-//! What stops a maker from trading more than it meant to, or on a wrong reference.
+//! What stops a maker from trading more than it meant to.
 //!
 //! **Why a cap holds while reports are late.** A quote that has gone may fill in full, at the top of its band, and the
 //! maker learns of that only from the slot's report. So until the report comes, the quote counts as filled in full. The
@@ -21,17 +21,16 @@ use std::fmt;
 use std::ops::Range;
 
 use qm_client::Gaps;
-use qm_market::{Asset, BANDS, Book, Limits, Price, Quote, Side, Slot};
+use qm_market::{Asset, BANDS, Book, Limits, Quote, Side, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Identity;
+use super::guard::ReferenceWindow;
 use super::rule::WINDOW_SLOTS;
 use super::spec::Cap;
 
 /// When a stop lapses.
 pub(super) const NEVER: Slot = Slot(u64::MAX);
-/// A reference is compared with all those of this many slots, so that it cannot creep past the guard in small steps.
-const JUMP_WINDOW_SLOTS: u64 = 60;
 /// Editions are counted in runs of up to this many, each from a random start, and so many runs are kept.
 const RUN_EDITIONS: usize = 1024;
 const KEPT_RUNS: usize = 8;
@@ -67,6 +66,9 @@ pub struct Stops {
     pub(super) jumps: BTreeMap<u8, [u32; 2]>,
     /// By asset, the references that the guard compares with.
     pub(super) windows: BTreeMap<u8, ReferenceWindow>,
+    /// By asset, the widest move of its reference since a rule with fills last stood. The next one judges it.
+    #[serde(default)]
+    pub(super) unjudged: BTreeMap<u8, [u32; 2]>,
     /// By asset, the first slot without the last streamed rule. The rule itself is not kept, and it may have been a
     /// stop or a cap, so a daemon that no longer has it quotes nothing in that asset before then.
     pub(super) streamed_until: BTreeMap<u8, Slot>,
@@ -147,44 +149,6 @@ impl fmt::Display for CapHalt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "reached its {} in slot {}", self.bound, self.slot)
     }
-}
-
-/// The references on which one asset's recent packets were priced.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct ReferenceWindow(VecDeque<(Slot, Price)>);
-
-impl ReferenceWindow {
-    /// The latest reference before this one is kept however old it is, so a gap hides no jump.
-    pub fn push(&mut self, slot: Slot, price: Price) {
-        if self.0.back() == Some(&(slot, price)) {
-            return;
-        }
-        while self.0.len() > 1 && self.0[0].0.0 + JUMP_WINDOW_SLOTS < slot.0 {
-            self.0.pop_front();
-        }
-        self.0.push_back((slot, price));
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Forgets all but the latest.
-    pub fn accept(&mut self) {
-        self.0.drain(..self.0.len().saturating_sub(1));
-    }
-
-    /// An earlier reference from which the latest has moved by more than this many millionths, and the latest.
-    pub fn jump(&self, most: i64) -> Option<[u32; 2]> {
-        let &(_, latest) = self.0.back()?;
-        let &(_, earlier) = self.0.iter().rev().find(|&&(_, earlier)| is_far(earlier, latest, most))?;
-        Some([earlier.0, latest.0])
-    }
-}
-
-/// Whether `to` is more than this many millionths away.
-pub(super) fn is_far(Price(from): Price, Price(to): Price, most: i64) -> bool {
-    1_000_000 * i64::from(from.abs_diff(to)) > most * i64::from(from)
 }
 
 /// What a maker has traded in one asset, and what it may have.
@@ -284,9 +248,16 @@ impl Room {
 
     /// Cuts an asset's fills down to what fits. They are dealt one at a time round the books, smallest band first, so
     /// that a tight cap thins every quote before it drops one.
-    pub fn trim(&mut self, limits: &Limits, asset: Asset, quotes: &mut [Quote]) {
+    /// Books in which the maker could not pay for a fill get only what the others leave.
+    pub fn trim(&mut self, limits: &Limits, asset: Asset, can_pay: impl Fn(Book) -> bool, quotes: &mut [Quote]) {
         let books = (0..BANDS as u8).flat_map(|band| Side::BOTH.map(|side| Book { asset, side, band }));
-        let wanted = Vec::from_iter(books.map(|book| (book, std::mem::take(&mut quotes[book.index()].fills))));
+        let (payable, others): (Vec<_>, Vec<_>) = books.partition(|&book| can_pay(book));
+        self.deal(limits, &payable, quotes);
+        self.deal(limits, &others, quotes);
+    }
+
+    fn deal(&mut self, limits: &Limits, books: &[Book], quotes: &mut [Quote]) {
+        let wanted = Vec::from_iter(books.iter().map(|&book| (book, std::mem::take(&mut quotes[book.index()].fills))));
         for round in 0..wanted.iter().map(|&(_, fills)| fills).max().unwrap_or(0) {
             for &(book, _) in wanted.iter().filter(|&&(_, fills)| round < fills) {
                 let lots = top(limits, book);

@@ -69,7 +69,7 @@ pub struct Quoter {
     /// The slots for which the client has been given quotes, and that it has not sent.
     quoted: BTreeSet<Slot>,
     not_live: Vec<Shortfall>,
-    funds: Funds,
+    pub(super) funds: Funds,
     /// The holdings that the next packet is trimmed to.
     trimmed: Vec<Shortfall>,
     activity: ActivityLog,
@@ -136,7 +136,7 @@ impl Quoter {
         let slot = line.next_to_quote(now).unwrap_or_default();
         for (asset, rule) in checked {
             let position = &mut self.positions[asset.index()];
-            let lapses = if rule.has_fills() { Slot(slot.0 + u64::from(rules.life_slots)) } else { NEVER };
+            let lapses = if rule.spec.has_fills() { Slot(slot.0 + u64::from(rules.life_slots)) } else { NEVER };
             let rule = position.own.iter().fold(rule, Rule::bounded_by);
             line.mark.stops.streamed_until.insert(asset.0, if rule.on_lapse == OnLapse::Stop { NEVER } else { lapses });
             position.set_streamed(Some((rule, lapses)), slot);
@@ -171,11 +171,7 @@ impl Quoter {
         let is_restored = line.mark.stops.is_unsure || line.first_in_doubt().is_some();
         let stops = &mut line.mark.stops;
         match reset {
-            Reset::Jump(symbol) => {
-                let asset = line.listing.asset(symbol)?;
-                stops.jumps.remove(&asset.0);
-                stops.windows.entry(asset.0).or_default().accept();
-            }
+            Reset::Jump(symbol) => stops.accept_reference(line.listing.asset(symbol)?),
             Reset::Cap(symbol) => {
                 let asset = line.listing.asset(symbol)?;
                 stops.capped.remove(&asset.0);
@@ -227,12 +223,13 @@ impl Quoter {
             let position = &mut self.positions[asset.index()];
             position.lapse(slot);
             if let Some(reference) = self.announced.get(&slot).and_then(|announced| announced.prices.get(asset)) {
-                position.guard(&mut line.mark.stops, slot, reference);
+                line.mark.stops.guard(asset, position.rule(), slot, reference, line.mark.next.unwrap_or(slot));
             }
             let allowed = self.may_quote(line, asset, slot);
             let position = &mut self.positions[asset.index()];
             position.cuts.clear();
-            position.withheld = allowed.and_then(|()| position.quote(line, slot, &references, &mut quotes)).err();
+            position.withheld =
+                allowed.and_then(|()| position.quote(line, slot, &references, &self.funds, &mut quotes)).err();
         }
         self.trim(line, slot, &references, &mut quotes);
         for position in &mut self.positions {
@@ -312,7 +309,7 @@ impl Quoter {
         let announced = self.announced.get(&slot).ok_or(UNANNOUNCED)?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
         let is_fresh = announced.ages[asset.index()] <= rule.max_age;
-        require(is_fresh || rule.has_own_prices(), "its reference is older than max_reference_age_slots")?;
+        require(is_fresh, "its reference is older than max_reference_age_slots")?;
         rule.check_own_prices(listing, &announced.prices)?;
         let held = position.held(line);
         require(held.is_some() || rule.spec.inventory.is_none(), "the venue has not yet stated its inventory")
@@ -383,7 +380,17 @@ impl Quoter {
         }
     }
 
+    /// Shows the guard the references of a slot that it may have missed.
+    fn guard_earlier(&self, line: &mut Line, settled: &Settled) {
+        for position in &self.positions {
+            if let Some(reference) = settled.verdict.references().and_then(|prices| prices.get(position.asset)) {
+                line.mark.stops.guard_earlier(position.asset, position.rule(), settled.slot, reference);
+            }
+        }
+    }
+
     fn read(&mut self, line: &mut Line, settled: &Settled) {
+        self.guard_earlier(line, settled);
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
         let (slot, is_uncleared, stops) = (settled.slot, line.too_soon(settled.slot).is_some(), &mut line.mark.stops);
         let is_earlier = self.first_sent.is_none_or(|first| slot < first);

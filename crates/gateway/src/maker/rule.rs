@@ -9,7 +9,8 @@ use std::ops::RangeInclusive;
 
 use qm_market::{Asset, Book, Holding, PRICE_BOUND, Price, Quote, ReferencePrices, Side};
 
-use super::protection::{Room, is_far};
+use super::guard::is_far;
+use super::protection::Room;
 use super::spec::{Cap, Number, OnLapse, RuleSet, RuleSpec, Sides};
 use super::view::{BandOffer, Offer};
 use crate::{Code, Listing, Problem};
@@ -111,7 +112,7 @@ impl RuleSet {
             let mut cuts = rule.quote(listing, references, None, &mut quotes);
             if let Some(cap) = rule.spec.cap {
                 cuts.extend(rule.drop_beyond(cap, listing, &mut quotes));
-                Room::whole(cap).trim(limits, rule.asset, &mut quotes);
+                Room::whole(cap).trim(limits, rule.asset, |_| true, &mut quotes);
             }
             left_out.extend(cuts.into_iter().map(|(_, why)| (rule.spec.symbol.clone(), why)));
         }
@@ -143,6 +144,9 @@ impl Rule {
             ceiling: price("ceiling", &spec.ceiling)?.map(FinePrice::down),
             inventory_skew: 0,
         };
+        if rule.has_own_prices() {
+            rule.max_age = u32::MAX;
+        }
         if let Some(inventory) = spec.inventory {
             within("inventory.range_lots", inventory.range_lots, 1..=u32::MAX)?;
             rule.inventory_skew = round_up(distance("inventory.skew_bps", inventory.skew_bps)?);

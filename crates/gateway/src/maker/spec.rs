@@ -33,7 +33,7 @@ fn usual_jump() -> f64 {
     500.0
 }
 
-fn usual_age() -> u32 {
+pub(crate) fn usual_age() -> u32 {
     5
 }
 
