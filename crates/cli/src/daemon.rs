@@ -22,6 +22,7 @@ use tracing::info;
 use crate::folder::{Folder, read_text, read_venue};
 use crate::gauges::Gauges;
 use crate::output::{self, tell};
+use crate::rule_file;
 use crate::trading::show;
 
 pub const TRADER_ADDRESS: &str = "127.0.0.1:7700";
@@ -270,9 +271,8 @@ impl RunMaker {
         let Opened { account, setup, access, listener } = self.premises.open(MAKER_ADDRESS).await?;
         let Account::Maker(id) = account else { bail!("that is the key of {account}: run `quillmark trader`") };
         let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
-        let file = self.rules.clone().or(Some(self.premises.folder.join("rules.toml")).filter(|file| file.exists()));
-        let rules = file.map(|file| read_rules(&file, &Listing::of(&venue.genesis))).transpose()?;
-        let maker = Maker::start(setup, id, &rules.unwrap_or_default())?;
+        let rules = rule_file::of_daemon(&self.premises.folder, self.rules.as_deref(), &Listing::of(&venue.genesis))?;
+        let maker = Maker::start(setup, id, &rules)?;
         Ok((self.premises.serve(maker.clone(), (&venue, &meter), (listener, access), http::maker)?, maker))
     }
 
@@ -319,13 +319,6 @@ fn start_serving(listener: TcpListener, routes: http::Router) -> Result<Serving>
     let mut serving = Serving { address: listener.local_addr()?, pass: None, tasks: JoinSet::new() };
     serving.tasks.spawn(async { match http::serve(listener, routes).await {} });
     Ok(serving)
-}
-
-/// Reads a rule file, and checks its bounds.
-pub fn read_rules(file: &Path, listing: &Listing) -> Result<RuleSet> {
-    let rules = RuleSet::from_toml(&read_text(file)?)
-        .and_then(|rules| rules.check(listing, &Default::default()).map(|_| rules));
-    rules.with_context(|| format!("{} is wrong", file.display()))
 }
 
 fn read_profile(file: &Path, listing: &Listing) -> Result<Profile> {

@@ -10,6 +10,7 @@ mod build_info;
 mod daemon;
 mod folder;
 mod gauges;
+mod hangup;
 #[cfg(feature = "lab")]
 mod lab;
 mod observer;
@@ -19,6 +20,7 @@ mod output;
 mod own_account;
 mod pass;
 mod reader;
+mod rule_file;
 mod server;
 mod slack;
 mod status_line;
@@ -209,7 +211,12 @@ impl Command {
             Self::Genesis(genesis) => genesis.run().await,
             Self::Status(status) => status.run().await,
             Self::Trace(trace) => trace.run(),
-            Self::Custodian(custodian) => custodian.run().await,
+            // A payment that is cut short must be noted as given up.
+            Self::Custodian(custodian) => tokio::select! {
+                biased;
+                () = hangup::comes() => bail!("interrupted, as its terminal has gone"),
+                done = custodian.run() => done,
+            },
             Self::Consent(consent) => consent.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
             Self::Missed(missed) => missed.run(),

@@ -63,12 +63,17 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     let backlog = ledger.backlog();
     raise("ProofsBehind", 2 * backlog > terms.backlog_slots as usize, format!("{backlog} results have no proof"));
     let listing = Listing::of(&ledger.venue().genesis);
-    let stale = listing
-        .assets()
-        .filter(|&asset| last.references.get(asset).is_none() && !ledger.measures().halted.contains(&asset));
+    let is_stale = |asset| last.references.get(asset).is_none() || is_too_old(ledger, ledger.reference_slot(asset));
+    let stale = listing.assets().filter(|&asset| is_stale(asset) && !ledger.measures().halted.contains(&asset));
     let stale = Vec::from_iter(stale.map(|asset| listing.symbol(asset))).join(", ");
     raise("ReferenceStale", !stale.is_empty(), format!("there is no fresh price for {stale}"));
     alarms
+}
+
+/// Whether makers' usual rules would not quote on a price that was signed for this slot, in the last slot to be announced.
+pub fn is_too_old(ledger: &Ledger, signed_for: Option<qm_market::Slot>) -> bool {
+    let oldest = crate::maker::usual_age().min(ledger.venue().genesis.terms.reference_life_slots.saturating_sub(1));
+    signed_for.is_none_or(|slot| slot.0 + u64::from(oldest) < ledger.next_seal().next().0)
 }
 
 /// The traders that had a packet in the last slot.

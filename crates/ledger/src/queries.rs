@@ -164,6 +164,16 @@ impl Ledger {
         &self.state.registry.measures
     }
 
+    /// An asset's price that was signed for this slot, until a later one has taken its place.
+    pub fn signed_reference(&self, from: Slot, asset: qm_market::Asset) -> Option<qm_market::Price> {
+        self.state.registry.references.signed_for(from, asset)
+    }
+
+    /// The slot that an asset's last announced price was signed for.
+    pub fn reference_slot(&self, asset: qm_market::Asset) -> Option<Slot> {
+        self.state.registry.references.standing_from(asset)
+    }
+
     /// The latest retractions of payments, and the last for each withdrawal that has not been paid since.
     pub fn retractions(&self) -> impl Iterator<Item = qm_protocol::Payment> {
         self.state.registry.payments().filter(|payment| payment.is_retraction)

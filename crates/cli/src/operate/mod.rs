@@ -15,6 +15,7 @@ mod in_force;
 mod keygen;
 mod last_resort;
 mod post;
+mod price_file;
 mod price_lines;
 mod prices;
 mod relays;

@@ -1,7 +1,6 @@
 //! Reads a price feed. Whatever comes is either a whole line with a price, a blank or a comment, or is an error that says why.
 
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -13,6 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::sync::mpsc;
 
+use super::price_file::{Change, Version, Versions};
 use super::unsigned::Moment;
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -104,19 +104,26 @@ fn follow(input: impl AsFd, send: impl Fn(Line, Moment) -> Option<()>) -> Option
     }
 }
 
-/// Sends the file's lines each time that it changes. What it held at the start is of unknown age, and is skipped.
+/// Sends the file's lines each time that it is written. What it held at the start is of unknown age, and is skipped.
 fn watch(file: &Path, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
-    // Two writes may well have one time.
-    let version = || fs::metadata(file).ok().map(|it| (it.modified().ok(), it.len(), it.ino()));
-    let (mut looked, mut seen) = (Moment::now(), version());
+    let (mut looked, mut versions) = (Moment::now(), Versions::default());
+    versions.see(Version::of(file));
     loop {
         std::thread::sleep(LOOK_EVERY);
-        let before = std::mem::replace(&mut looked, Moment::now());
-        if std::mem::replace(&mut seen, version()) != seen {
-            match read_file(file) {
-                Ok(bytes) => lines(&bytes).try_for_each(|line| send(line, before))?,
-                Err(error) => send(Err(error), before)?,
-            }
+        let (before, now, version) = (looked, Moment::now(), Version::of(file));
+        // What was written while it was out of reach may be as old as the last look that found it.
+        if version.is_some() {
+            looked = now;
+        }
+        let read = match versions.see(version) {
+            Change::None => continue,
+            Change::Written => read_file(file),
+            Change::Gone => Err(anyhow!("cannot read {}: it is out of reach", file.display())),
+            Change::PutBack => Err(anyhow!("{} is no newer than it has been, so it was not signed", file.display())),
+        };
+        match read {
+            Ok(bytes) => lines(&bytes).try_for_each(|line| send(line, before))?,
+            Err(error) => send(Err(error), before)?,
         }
     }
 }

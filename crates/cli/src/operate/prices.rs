@@ -8,10 +8,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use qm_gateway::Listing;
+use qm_gateway::health::is_too_old;
 use qm_market::{Asset, Slot};
 use qm_net::Meter;
 use qm_primitives::{Digest, SigningKey};
-use qm_protocol::Transaction;
+use qm_protocol::{References, Transaction};
 use tracing::{info, warn};
 
 use super::post::Post;
@@ -40,7 +41,7 @@ struct Source {
     /// Until it has been, even the schedule that it has may be an old one.
     has_been_at_tip: bool,
     unsigned: Unsigned,
-    pending: BTreeMap<Digest, (Slot, Vec<Asset>)>,
+    pending: BTreeMap<Digest, References>,
     /// For each asset, the last slot whose price the ledger took.
     taken: BTreeMap<Asset, Slot>,
     /// Lines that could not be read, and prices that the ledger did not take.
@@ -126,26 +127,35 @@ impl Source {
             return Ok(());
         }
         let Some(references) = self.unsigned.take_due(schedule, now) else { return Ok(()) };
-        let (from, assets) = (references.from, references.prices.iter().map(|&(asset, _)| asset).collect());
-        let transaction = Transaction::References(self.key.sign(&ledger.venue().id, references));
-        self.pending.insert(transaction.id(), (from, assets));
+        let transaction = Transaction::References(self.key.sign(&ledger.venue().id, references.clone()));
+        self.pending.insert(transaction.id(), references);
         self.reader.send(transaction).await
     }
 
     fn note_answer(&mut self, id: Digest, rejection: Option<qm_ledger::Rejection>) {
-        let Some((slot, assets)) = self.pending.remove(&id) else { return };
+        let Some(References { from: slot, prices }) = self.pending.remove(&id) else { return };
         if let Some(why) = rejection {
             self.failures += 1;
             return warn!(%slot, %why, "the ledger did not take the prices");
         }
-        info!(%slot, assets = assets.len(), "the ledger took the prices");
-        self.taken.extend(assets.into_iter().map(|asset| (asset, slot)));
+        // The ledger takes an update if it wants any one of its prices.
+        let (taken, dropped): (Vec<_>, Vec<_>) = prices
+            .into_iter()
+            .partition(|&(asset, price)| self.reader.ledger.signed_reference(slot, asset) == Some(price));
+        for &(asset, _) in &dropped {
+            self.failures += 1;
+            let symbol = self.listing.symbol(asset);
+            warn!(%slot, symbol, "a price was not taken, as the ledger has another: is a second source running?");
+        }
+        if !taken.is_empty() {
+            info!(%slot, assets = taken.len(), "the ledger took the prices");
+        }
+        self.taken.extend(taken.into_iter().map(|(asset, _)| (asset, slot)));
     }
 
     fn show(&self, gauges: &Gauges) {
         let ledger = &self.reader.ledger;
-        let life = u64::from(ledger.venue().genesis.terms.reference_life_slots);
-        let is_stale = |asset: &Asset| self.taken.get(asset).is_none_or(|from| from.0 + life <= ledger.next_seal().0);
+        let is_stale = |asset: &Asset| is_too_old(ledger, self.taken.get(asset).copied());
         let stale =
             self.listing.assets().filter(|asset| is_stale(asset) && !ledger.measures().halted.contains(asset)).count()
                 as u64;
@@ -153,9 +163,67 @@ impl Source {
             ("stale_references", "Assets for which this process has no fresh price on the ledger", stale),
             ("price_failures", "Lines that could not be read, and updates that were not taken", self.failures),
         ];
-        let trouble = (stale > 0).then_some("an asset has no fresh price, so it is not quoted: check the feed");
+        let trouble = (stale > 0)
+            .then_some("an asset has no fresh price, so it is not quoted: check the feed, and this machine's clock");
         let is_ahead = ledger.schedule().is_some_and(|it| self.unsigned.is_ahead_of_ledger(it, Moment::now()));
         let ahead = is_ahead.then_some("nothing is signed, as the clock is ahead of the ledger's: check both");
         gauges.set(ledger.height(), ahead.or(trouble), &readings);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_gateway::health::alarms;
+    use qm_ledger::testing::Stage;
+    use qm_market::Price;
+
+    use super::*;
+
+    fn post(stage: &mut Stage, from: Slot, prices: &[(u8, u32)]) -> (Digest, References) {
+        let references =
+            References { from, prices: prices.iter().map(|&(it, price)| (Asset(it), Price(price))).collect() };
+        let signed = stage.keyring.price_source().identity.sign(&stage.venue.id, references.clone());
+        let transaction = Transaction::References(signed);
+        assert_eq!(stage.block(vec![transaction.clone()]).rejected, []);
+        (transaction.id(), references)
+    }
+
+    #[test]
+    fn a_price_that_the_ledger_drops_for_another_sources_is_a_failure() {
+        let mut stage = Stage::opened();
+        let slot = stage.ledger.next_seal();
+        post(&mut stage, slot, &[(0, 10_000)]);
+        let (id, references) = post(&mut stage, slot, &[(0, 10_100), (1, 5_000)]);
+        let mut source = Source {
+            key: stage.keyring.price_source().identity,
+            listing: Listing::of(&stage.venue.genesis),
+            reader: Reader::idle_at_genesis(&stage.venue),
+            has_been_at_tip: true,
+            unsigned: Unsigned::default(),
+            pending: [(id, references)].into(),
+            taken: BTreeMap::new(),
+            failures: 0,
+        };
+        source.reader.ledger = stage.ledger.clone();
+        source.note_answer(id, None);
+        assert_eq!((source.failures, source.taken), (1, [(Asset(1), slot)].into()));
+    }
+
+    #[test]
+    fn prices_that_are_born_too_old_for_makers_raise_the_alarm() {
+        for (slow_by, is_raised) in [(0, false), (3, false), (4, true)] {
+            let mut stage = Stage::opened();
+            stage.slots(5);
+            for _ in 0..4 {
+                let from = Slot(stage.ledger.next_seal().0 - slow_by);
+                post(&mut stage, from, &[(0, 10_000), (1, 5_000)]);
+                stage.slots(1);
+            }
+            assert_eq!(
+                alarms(&stage.ledger, None).iter().any(|it| it.name == "ReferenceStale"),
+                is_raised,
+                "{slow_by}"
+            );
+        }
     }
 }

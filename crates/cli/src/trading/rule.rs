@@ -10,8 +10,8 @@ use serde::Serialize;
 
 use super::remote::{Owner, Target};
 use super::show;
-use crate::daemon::read_rules;
 use crate::folder::{Folder, read_text, read_venue};
+use crate::rule_file;
 
 #[derive(clap::Subcommand)]
 pub enum Rule {
@@ -89,9 +89,7 @@ impl Rule {
         match self {
             Self::Check(check) => check.run(),
             Self::Send { file, target } => {
-                let rules =
-                    RuleSet::from_toml(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?;
-                check_not_empty(&rules, &file)?;
+                let rules = rule_file::read(&file)?;
                 target
                     .print_done(&target.brake(Owner::Maker, |remote| remote.post("/v1/rules", &rules))?, show::quoting)
             }
@@ -128,8 +126,7 @@ impl Check {
             || Folder(self.target.daemon.clone()).venue().context("give --genesis, or a maker's folder with --daemon");
         let venue = self.genesis.as_deref().map_or_else(own, read_venue)?;
         let listing = Listing::of(&venue.genesis);
-        let rules = read_rules(&self.file, &listing)?;
-        check_not_empty(&rules, &self.file)?;
+        let rules = rule_file::read_checked(&self.file, &listing)?;
 
         // A daemon that is not running only leaves the references and balances unknown.
         let remote = self.target.maker().ok().filter(|_| self.genesis.is_none());
@@ -165,11 +162,6 @@ impl Check {
         let read = |(symbol, price): (String, String)| Ok((listing.asset(&symbol)?, listing.price(&price)?));
         current.chain(given).map(|pair| pair.and_then(read)).collect()
     }
-}
-
-fn check_not_empty(rules: &RuleSet, file: &Path) -> Result<()> {
-    ensure!(!rules.rule.is_empty(), "{} has no rules: add a [[rule]] for each asset", file.display());
-    Ok(())
 }
 
 fn in_words(Checked { prices, needs, left_out }: &Checked) -> String {

@@ -64,6 +64,19 @@ impl ReferenceBook {
         self.announced.get(&slot).cloned().unwrap_or_default()
     }
 
+    /// The price that was signed for this slot, if it stands or waits.
+    pub fn signed_for(&self, from: Slot, asset: Asset) -> Option<Price> {
+        match self.standing.get(&asset) {
+            Some(&(standing, price)) if standing == from => Some(price),
+            _ => self.waiting.get(&(from, asset)).copied(),
+        }
+    }
+
+    /// The slot that the standing price was signed for.
+    pub fn standing_from(&self, asset: Asset) -> Option<Slot> {
+        self.standing.get(&asset).map(|&(from, _)| from)
+    }
+
     fn wants(&self, from: Slot, asset: Asset) -> bool {
         self.standing.get(&asset).is_none_or(|&(standing, _)| standing < from)
             && !self.waiting.contains_key(&(from, asset))

@@ -1,0 +1,82 @@
+//! Tells a price file that has been written from one that has only come back, as when its folder is mounted again.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+/// Two writes may well have one time.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Version {
+    written: SystemTime,
+    length: u64,
+    inode: u64,
+}
+
+impl Version {
+    /// `None` while the file is out of reach.
+    pub fn of(file: &Path) -> Option<Self> {
+        let found = std::fs::metadata(file).ok()?;
+        Some(Self { written: found.modified().ok()?, length: found.len(), inode: found.ino() })
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Change {
+    None,
+    Written,
+    Gone,
+    /// It has a time that it had before, or an earlier one than at the last look.
+    PutBack,
+}
+
+/// What has been seen of the file.
+#[derive(Default)]
+pub struct Versions {
+    present: Option<Version>,
+    last_time: Option<SystemTime>,
+    /// This is later than the last if an old file was put back, or the feed's clock was set back.
+    newest_time: Option<SystemTime>,
+}
+
+impl Versions {
+    pub fn see(&mut self, version: Option<Version>) -> Change {
+        let before = std::mem::replace(&mut self.present, version);
+        let time = match version {
+            _ if version == before => return Change::None,
+            Some(version) => Some(version.written),
+            None => return Change::Gone,
+        };
+        let is_same_instant = before.is_some() && time == self.last_time;
+        let is_later = time > self.last_time && time != self.newest_time;
+        (self.last_time, self.newest_time) = (time, time.max(self.newest_time));
+        if is_same_instant || is_later { Change::Written } else { Change::PutBack }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Each look finds a file with this time and inode, or with a time of zero none.
+    fn written(looks: &[(u64, u64)]) -> Vec<u64> {
+        let mut versions = Versions::default();
+        let is_written = |&&(time, inode): &&(u64, u64)| {
+            let version = Version { written: SystemTime::UNIX_EPOCH + Duration::from_secs(time), length: 9, inode };
+            versions.see((time > 0).then_some(version)) == Change::Written
+        };
+        looks.iter().filter(is_written).map(|&(time, _)| time).collect()
+    }
+
+    #[test]
+    fn a_file_that_comes_back_is_not_written_again() {
+        assert_eq!(written(&[(5, 1), (0, 0), (5, 1), (0, 0), (5, 2), (5, 2), (0, 0), (6, 2)]), [5, 6]);
+        assert_eq!(written(&[(5, 1), (2, 7), (5, 1), (2, 7), (6, 1)]), [5, 6], "an old file lies under the mount");
+    }
+
+    #[test]
+    fn a_feed_goes_on_after_two_writes_at_one_time_and_after_its_clock_is_set_back() {
+        assert_eq!(written(&[(50, 1), (50, 2), (7, 3), (8, 4), (9, 5)]), [50, 50, 8, 9]);
+    }
+}
