@@ -15,6 +15,7 @@ from .link import Link
 from .models import Balances, Event, Execution, Fill, Order, Parent, Quotes, Quoting, Status
 
 PAGE = 1000
+SLOTS_IN_FLIGHT = 2
 Row = dict[str, Any]
 STATES: dict[str, type[Status | Balances | Quotes | Quoting]] = {
     "status": Status,
@@ -37,12 +38,21 @@ class Memory(ABC):
     async def catch_up(self, status: Row) -> list[Event]:
         """What is new in the records. Call it once a stream is open. If it fails, nothing counts as told."""
         if self._is_new:
-            if status["settled"] is None:
-                raise Refused("not_ready", "the daemon has heard of no slot yet, so it cannot tell old fills from new")
-            self._began = status["settled"]
-        events = await self._read(status["halted"] is not None or status["earlier_halts"] != self._earlier_halts, status)
+            self._begin(status)
+        events = await self._read(
+            status["halted"] is not None or status["earlier_halts"] != self._earlier_halts, status
+        )
         self._is_new, self._earlier_halts = False, status["earlier_halts"]
         return events
+
+    def _begin(self, status: Row) -> None:
+        """A restored daemon has yet to read fills that its earlier life gave out, and those are no news."""
+        sent, settled = status["sent"], status["settled"]
+        if status["halted"] is None and (sent is None or settled is None or settled + SLOTS_IN_FLIGHT < sent):
+            raise Refused("not_ready", "the daemon lacks the latest verdicts, so it cannot tell old fills from new")
+        if settled is None:
+            raise Refused("not_ready", status["halted"])
+        self._began = settled
 
     @abstractmethod
     async def _read(self, may_be_void: bool, status: Row) -> list[Event]:

@@ -42,7 +42,7 @@ class Daemon:
         self.records, self.posted, self.answers, self.sockets, self.cash = [], [], [], [], 0
         self.status = dict.fromkeys(Status.model_fields) | {"venue": "", "account": "", "ready": True, "settled": 7}
         self.status |= {"relays": 1, "slot_ms": 1, "missing_slots": 0, "restrictions": [], "symbols": [], "decimals": 2}
-        self.status["earlier_halts"] = 0
+        self.status |= {"earlier_halts": 0, "sent": 0}
         self.paths = []
 
     async def handle(self, request):
@@ -234,6 +234,18 @@ async def test_an_id_that_had_ended_unfilled_fills_after_a_restore(daemon, folde
         await daemon.tell(events, records=[])
         told = await daemon.tell(events, order(8, "queued", slot=20, taken_ms=2), order(8, slot=20, taken_ms=2))
         assert booked(told) == [(20, False)] and [it.state for it in told[:2]] == ["queued", "filled"]
+
+
+@scripted
+async def test_a_subscription_waits_for_a_restored_daemon_to_read_its_old_fills(daemon, folder):
+    daemon.status["sent"] = 30
+    entering = asyncio.create_task(AsyncTrader(folder).events().__aenter__())
+    while daemon.paths.count("status") < 2 and not entering.done():
+        await asyncio.sleep(0.01)
+    daemon.status["settled"] = 29
+    events = await entering
+    assert booked(await daemon.tell(events, order(20), order(30))) == [(30, False)]
+    await events.__aexit__()
 
 
 @scripted

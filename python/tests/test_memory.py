@@ -27,7 +27,11 @@ class Model:
         return sorted(set(self.truth) - {row["slot"] for row in self.rows if row["price"]})
 
     def status(self):
-        return {"settled": self.slot, "missing_slots": len(self.missing()), "halted": None, "earlier_halts": 0}
+        return {"settled": self.slot, "sent": self.slot} | {
+            "missing_slots": len(self.missing()),
+            "halted": None,
+            "earlier_halts": 0,
+        }
 
     def put(self, row):
         self.rows[row["number"] : row["number"] + 1] = [row]
