@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use qm_gateway::fix::{Acceptor, FixSettings, Profile};
 use qm_gateway::http::{self, Access, Token};
 use qm_gateway::standing::{RELAYS_FILE, read_relays};
-use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, RuleSet, Setup, Users};
+use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, Setup, Users};
 use qm_market::Account;
 use qm_net::Meter;
 use qm_protocol::{RelayId, Venue};
@@ -19,7 +19,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::task::JoinSet;
 use tracing::info;
 
-use crate::folder::{Folder, read_text, read_venue};
+use crate::folder::{Folder, read_venue};
 use crate::gauges::Gauges;
 use crate::output::{self, tell};
 use crate::rule_file;

@@ -1,16 +1,16 @@
 //! `quillmark rule`.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use qm_gateway::{Activity, Holdings, Listing, Offer, Quotes, RuleSet};
+use anyhow::{Context, Result};
+use qm_gateway::{Activity, Holdings, Listing, Offer, Quotes};
 use qm_market::{Asset, Holding, Price};
 use serde::Serialize;
 
 use super::remote::{Owner, Target};
 use super::show;
-use crate::folder::{Folder, read_text, read_venue};
+use crate::folder::{Folder, read_venue};
 use crate::rule_file;
 
 #[derive(clap::Subcommand)]

@@ -15,8 +15,8 @@
 mod activity;
 mod anchor;
 mod funds;
-mod lasting;
 mod guard;
+mod lasting;
 mod position;
 mod protection;
 mod quoter;
