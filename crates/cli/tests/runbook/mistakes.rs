@@ -78,3 +78,25 @@ fn a_server_that_cannot_start_says_what_to_change() {
     site.refuses("custodian alice transfers", "custodian key");
     site.refuses("prices alice", "price source key");
 }
+
+/// Only a command that ends by itself notes that it has given a payment up.
+#[test]
+fn a_custodians_command_ends_by_itself_when_its_terminal_goes_unless_it_is_under_nohup() {
+    use rustix::process::{Pid, Signal, kill_process};
+
+    let site = Site::founded();
+    for (hangups, last, words) in [
+        ("--default-signal=HUP", Signal::HUP, "its terminal has gone"),
+        ("--ignore-signal=HUP", Signal::TERM, "interrupted\n"),
+    ] {
+        let validator = TcpListener::bind(("127.0.0.1", site.port("validator0"))).unwrap();
+        let mut command = std::process::Command::new("env");
+        command.args([hangups, "./quillmark", "custodian", "custodian", "transfers"]).current_dir(site.path(""));
+        let child = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+        let _call = validator.accept().unwrap();
+        [Signal::HUP, last].into_iter().for_each(|signal| kill_process(Pid::from_child(&child), signal).unwrap());
+        let ended = child.wait_with_output().unwrap();
+        let said = String::from_utf8_lossy(&ended.stderr);
+        assert!(ended.status.code() == Some(1) && said.contains(words), "{hangups}: {}: {said}", ended.status);
+    }
+}
