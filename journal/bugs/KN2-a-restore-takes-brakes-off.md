@@ -18,8 +18,10 @@
 - A maker's pulls by name, stops, jumps and halts by a cap are kept in the folder too.
 - The reset after a restore ends the halt, and leaves the caps. It answers for every earlier slot, read or not.
 
+**A wrong guess.** At first cover named a count, and any count up to the folder's own was taken for its past. Outside testing of the fix read two holes in that: a standby counts on from the same number, and a start that fails reaches the count of a halt that a snapshot lacks. So each number is now drawn, and the file keeps the last 32. Another folder's passes for one of them about once in a thousand.
+
 **Tests.** `desk/tests/holds.rs`, `maker/tests/controls/restores.rs`, and `a_later_life_reads_the_edition_in_an_earlier_ones_cover_and_no_relay_sees_it`. They need the new calls, so they were not run on the old code.
-On real processes a trader was halted, had a token revoked, and got its `data/` back, its whole folder, a folder whose `brakes` kept its inode, and a new folder. It refused the order and the token each time, and traded after the word.
+On real processes, while cover still named a count, a trader was halted, had a token revoked, and got its `data/` back, its whole folder, a folder whose `brakes` kept its inode, and a new folder. It refused the order and the token each time, and traded after the word.
 
 **Cost.** One command after a whole folder is restored or moved. A halt, a revocation, a reload of the limits and a pull by name take two more syncs before their answer: a halt took 29 ms and not 18, on a busy disk. A maker whose disk is full stops at its next such stop.
 

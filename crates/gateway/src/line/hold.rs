@@ -9,11 +9,12 @@
 //! | that the file does not have the inode and the time of birth that it names | a copy, in the folder's place or over it |
 //! | that the records name another folder's file, or a later edition | `data/` on another machine |
 //! | that the records name none, though a token has been revoked here | a folder of format 2 that is copied over this one |
-//! | a later edition in its own cover of an earlier life | a snapshot that was rolled back, or a return from a standby |
-//! | any packet of an earlier life, when it has just made the file | a new folder for an old key |
+//! | an edition that the file does not know, in an earlier life's cover | a snapshot that was rolled back, or a return from a standby |
+//! | any packet from before the folder's first | a new folder for an old key |
 //!
 //! A daemon that holds sends only cover, and refuses named tokens. The owner's word ends that, and nothing else.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
@@ -31,28 +32,16 @@ use crate::store::Mark;
 use crate::{Code, Event, Keeper, Office, Problem, Status};
 
 const FILE: &str = "brakes";
-/// Zero in cover names none.
-const EDITIONS: u64 = COVER_EDITIONS as u64 - 1;
+/// So many of the latest numbers that cover has named are known again.
+const KEPT_NUMBERS: usize = 32;
 
 /// One version of one folder's brakes.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Edition {
-    /// Drawn when the folder's first file was made.
+    /// Drawn when the folder's first file was made, and again in each copy.
     folder: u32,
     /// How many versions have come before.
     count: u64,
-}
-
-impl Edition {
-    fn in_cover(self) -> u16 {
-        ((u64::from(self.folder) + self.count) % EDITIONS + 1) as u16
-    }
-
-    /// Whether cover names this one, or one before it.
-    fn follows(self, named: u16) -> bool {
-        let back = (u64::from(self.in_cover()) + EDITIONS - u64::from(named)) % EDITIONS;
-        back <= self.count.min(EDITIONS / 2)
-    }
 }
 
 /// What the file holds.
@@ -62,8 +51,12 @@ struct Kept {
     edition: Edition,
     /// Why the daemon holds.
     held: Option<String>,
-    /// The owner has answered for whatever the slots before this one show.
+    /// The slots before this one show no other folder, or the owner has answered for them.
     confirmed_before: Slot,
+    /// The first slot that any life has sent for beside this file.
+    first_sent: Option<Slot>,
+    /// What cover has named for the latest editions, oldest first. They are drawn, so a copy does not come to the same.
+    numbers: VecDeque<u16>,
     /// How many tokens have been revoked.
     revocations: u64,
     /// A maker's, which its records alone would lose to a backup.
@@ -79,8 +72,8 @@ struct Shared {
     /// It is never locked over a write, so a disk that hangs keeps no caller from showing its token.
     kept: Mutex<Kept>,
     writing: Mutex<()>,
-    /// The edition that this life found. Nothing, if the folder had no file.
-    found: Option<Edition>,
+    /// The records have every slot before this one, and any hold that those called for is on disk.
+    read_until: Mutex<Slot>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -88,11 +81,16 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Hold {
-    fn open(home: &Path, mark: &Mark) -> io::Result<Self> {
+    fn open(home: &Path, mark: &Mark, reach_slots: u64) -> io::Result<Self> {
         let path = home.join(FILE);
-        let new = Kept { edition: Edition { folder: rand::random(), count: 0 }, ..Kept::default() };
+        let first_edition = Edition { folder: rand::random(), count: 0 };
+        // A folder of format 2 has no file either, and its daemon can have sent so far beyond its records.
+        let confirmed_before = mark.next.map_or(Slot(0), |next| Slot(next.0 + reach_slots));
+        let new = Kept { edition: first_edition, confirmed_before, ..Kept::default() };
         let (found, doubt) = match fs::read(&path).map(|json| serde_json::from_slice::<Kept>(&json)) {
-            Ok(Ok(kept)) if kept.file != identity(&path)? => (Some(kept), Some("its folder is a copy")),
+            Ok(Ok(kept)) if kept.file != identity(&path)? => {
+                (Some(Kept { edition: first_edition, ..kept }), Some("its folder is a copy"))
+            }
             Ok(Ok(kept)) => (Some(kept), None),
             Ok(Err(_)) => (None, Some("its file `brakes` is damaged")),
             Err(error) if error.kind() == ErrorKind::NotFound => (None, None),
@@ -108,9 +106,12 @@ impl Hold {
         let may_lack_a_revocation = mark.brakes.is_none() && mark.next.is_some() && kept.revocations > 0;
         let doubt = doubt.or(may_lack_a_revocation.then_some("its records are an earlier release's"));
         kept.held = kept.held.or(doubt.map(str::to_owned));
-        let hold = Self(Some(Shared { path, kept: kept.into(), writing: Mutex::default(), found: edition }.into()));
         // The limits or the rules may have been changed while it was stopped.
-        hold.renew().map(|()| hold)
+        kept.edition.count += 1;
+        write(&path, &mut kept)?;
+        Ok(Self(Some(
+            Shared { path, kept: kept.into(), writing: Mutex::default(), read_until: Mutex::default() }.into(),
+        )))
     }
 
     fn read<T: Default>(&self, part: impl FnOnce(&Kept) -> T) -> T {
@@ -123,12 +124,13 @@ impl Hold {
         let _writing = lock(&shared.writing);
         let mut next = lock(&shared.kept).clone();
         next.edition.count += 1;
+        next.confirmed_before = next.confirmed_before.max(*lock(&shared.read_until));
+        next.numbers.push_back(rand::random_range(1..COVER_EDITIONS));
+        next.numbers.drain(..next.numbers.len().saturating_sub(KEPT_NUMBERS));
         edit(&mut next);
-        write(&shared.path, &mut next).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot write {}: {error}", shared.path.display()))
-        })?;
+        write(&shared.path, &mut next)?;
         let mut kept = lock(&shared.kept);
-        kept.edition = next.edition;
+        (kept.edition, kept.confirmed_before, kept.numbers) = (next.edition, next.confirmed_before, next.numbers);
         edit(&mut kept);
         Ok(())
     }
@@ -166,6 +168,11 @@ impl Hold {
 }
 
 fn write(path: &Path, kept: &mut Kept) -> io::Result<()> {
+    replace(path, kept)
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display())))
+}
+
+fn replace(path: &Path, kept: &mut Kept) -> io::Result<()> {
     let draft = path.with_added_extension("unfinished");
     let file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     kept.file = identity(&draft)?;
@@ -178,7 +185,7 @@ fn write(path: &Path, kept: &mut Kept) -> io::Result<()> {
 impl Line {
     /// Takes up the file in the daemon's folder. Call it before the keeper is loaded.
     pub(crate) fn check_folder(&mut self, home: &Path) -> io::Result<()> {
-        self.hold = Hold::open(home, &self.mark)?;
+        self.hold = Hold::open(home, &self.mark, self.reach_slots)?;
         self.hold.why().iter().for_each(|why| error!("{why}"));
         Ok(())
     }
@@ -198,13 +205,12 @@ impl Line {
     }
 
     pub(super) fn look_for_another_folder(&mut self, settled: &Settled) {
-        let Some(shared) = self.hold.0.as_ref().filter(|_| self.is_unconfirmed(settled.slot)) else { return };
-        let is_strange = |&named: &u16| named != 0 && shared.found.is_none_or(|own| !own.follows(named));
         let has_packet = !settled.cover_editions.is_empty() || settled.makers.iter().any(|own| own.edition.is_some());
-        // A folder of format 2 has no file either, and its daemon can have sent so far beyond its records.
-        let own_until = if self.began_from == Slot(0) { 0 } else { self.began_from.0 + self.reach_slots };
-        let is_new_folder = shared.found.is_none() && has_packet && settled.slot.0 >= own_until;
-        if is_new_folder || settled.cover_editions.iter().any(is_strange) {
+        let is_anothers = self.hold.read(|kept| {
+            let is_too_early = has_packet && kept.first_sent.is_none_or(|first| settled.slot < first);
+            is_too_early || settled.cover_editions.iter().any(|named| *named != 0 && !kept.numbers.contains(named))
+        });
+        if is_anothers && self.is_unconfirmed(settled.slot) {
             self.begin_hold(&format!(
                 "it ran in slot {} from another folder, or a later state of this one",
                 settled.slot
@@ -214,15 +220,24 @@ impl Line {
 
     /// Has the records and a trader's cover name the latest edition.
     pub(super) fn follow_hold(&mut self) -> io::Result<()> {
+        let Some(shared) = &self.hold.0 else { return Ok(()) };
+        let read_until = self.stored.doubts.ranges().first().map(|slots| slots.start).or(self.stored.next);
+        *lock(&shared.read_until) = read_until.unwrap_or_default();
         if std::mem::take(&mut self.is_hold_unsaved) {
             self.hold.renew()?;
         }
-        let Some(edition) = self.hold.read(|kept| Some(kept.edition)) else { return Ok(()) };
-        self.mark.brakes = Some(edition);
-        let is_trader = matches!(self.account, Account::Trader(_));
-        if is_trader && std::mem::replace(&mut self.cover_edition, edition.in_cover()) != self.cover_edition {
-            self.prompt_commands.push(Command::CoverEdition(self.cover_edition));
+        if let Some(first_sent) = self.first_sent {
+            // Only a start that gets this far draws a number, so those that fail push none out.
+            if self.cover_edition == 0 {
+                self.hold.change(|kept| _ = kept.first_sent.get_or_insert(first_sent))?;
+            }
+            let number = self.hold.read(|kept| kept.numbers.back().copied().unwrap_or(0));
+            let is_trader = matches!(self.account, Account::Trader(_));
+            if std::mem::replace(&mut self.cover_edition, number) != number && is_trader {
+                self.prompt_commands.push(Command::CoverEdition(number));
+            }
         }
+        self.mark.brakes = self.hold.read(|kept| Some(kept.edition));
         Ok(())
     }
 

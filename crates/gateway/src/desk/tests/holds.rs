@@ -104,7 +104,8 @@ fn a_snapshot_from_before_a_halt_is_found_out_by_one_packet_of_cover() {
     let after = rig.cover_edition();
     fs::rename(kept, brakes).and_then(|()| fs::remove_file(halted)).unwrap();
 
-    let mut rig = rig.restore(&records, 11);
+    // Its first starts are cut short.
+    let mut rig = rig.restore(&records, 11).crash(11).crash(11);
     rig.shows(9, before);
     assert_eq!(rig.line.status().held, None);
     rig.shows(10, after);
@@ -113,6 +114,25 @@ fn a_snapshot_from_before_a_halt_is_found_out_by_one_packet_of_cover() {
     rig.line.confirm_brakes().unwrap();
     rig.shows(10, after);
     assert_eq!(rig.submit(request("a", 0)), Ok(true));
+}
+
+#[test]
+fn a_return_from_a_standby_is_held_however_many_editions_the_first_folder_has_had_since_the_copy() {
+    let (mut first, standby) = (at_home(), at_home());
+    copy(&first.folder.path().join("home"), &standby.folder.path().join("home"));
+    for _ in 0..6 {
+        first = first.crash(9);
+    }
+    let mut standby = standby.crash(10);
+    standby.line.confirm_brakes().unwrap();
+    standby.commit();
+    let confirmed = standby.cover_edition();
+    standby.halts();
+
+    let mut first = first.crash(12);
+    first.shows(10, confirmed);
+    first.shows(11, standby.cover_edition());
+    assert_eq!(first.submit(request("a", 0)), Err(Code::DeskHalted));
 }
 
 #[test]
@@ -131,6 +151,9 @@ fn a_backup_of_the_records_alone_needs_no_word() {
 #[test]
 fn a_folder_with_no_such_file_holds_only_if_its_key_has_run_beyond_its_records() {
     let mut new = at_home();
+    new.line.mark.doubts.insert(Slot(0)..Slot(9));
+    new.commit();
+    let mut new = new.crash(12);
     new.shows(3, 0);
     assert!(new.line.status().held.is_some());
 
