@@ -13,3 +13,5 @@ A maker's numbers can coincide after a restore, so a known row does not show tha
 The scripted daemon of five older tests said `settled` 7 whatever its fills' slots were. It now says a slot that fits them, and their assertions are the same.
 
 **Cost.** Entering `events()` waits for a daemon that is behind, and is refused after `patience` while the venue has not opened or is stalled.
+
+**What it missed.** Outside testing of this fix found that 5 of 300 subscribers to a maker lost a fill that was recorded as they opened: all that the first reading found was taken for old. It goes by the slot too, and the model now trades between the status and the reading.

@@ -200,7 +200,8 @@ class MakersMemory(Memory):
         first = rows[0]["number"] if rows else 0
         self._records = {number: kind for number, kind in self._records.items() if number < first}
         self._recorded = Counter(self._records.values())
-        fills = [event for row in rows for event in self.hear("fill", row) if not self._is_new]
+        heard = [(row["slot"], event) for row in rows for event in self.hear("fill", row)]
+        fills = [event for slot, event in heard if not self._is_new or slot > self._began]
         return [*fills, *self.hear("rules", rules)]
 
     def hear(self, kind: str, row: Row) -> Iterator[Event]:

@@ -71,7 +71,9 @@ async def follow(daemon):
     began, told = daemon.slot, []
     for connection in range(8):
         daemon.stream = []
-        told += await subscriber.catch_up(daemon.status())
+        status = daemon.status()
+        daemon.step()
+        told += await subscriber.catch_up(status)
         steps = daemon.rng.randrange(10)
         while (steps := steps - 1) > 0 or connection == 7 and daemon.missing():
             daemon.step()
