@@ -27,6 +27,6 @@ On real processes, while cover still named a count, a trader was halted, had a t
 
 ## What is left
 - M15: a snapshot is not found out if no result holds a packet from after the brake. Calling a brake `kept` only once a result has held it was not built. Until a start has read those slots, a token that the snapshot brought back can read, though not trade.
-- A new folder with no `data/` looks like a first start until a slot shows the key's earlier life. After 300 slots away that takes an archive, and meanwhile it takes dated ids.
+- A new folder with no `data/` looks like a first start until a slot shows the key's earlier life. After 300 slots away that takes an archive, and meanwhile it takes dated ids. The hold calls back those that are still working.
 - A backup of f41fdff8 names no edition. On a new machine it is held only once the slots show that the key ran on after it. Copied over an upgraded folder, it brings its limits back unnoticed, unless a token has been revoked there.
 - An order that was taken and cancelled after the backup, and never sent, can be sent again under its id.

@@ -32,6 +32,10 @@ impl Line {
         self.note_times(now, report);
         self.slot_log.note(report);
         verdicts(report).into_iter().for_each(|settled| self.look_for_another_folder(settled));
+        // A maker's next packet follows the hold by itself.
+        if self.is_hold_unsaved && matches!(self.account, qm_market::Account::Trader(_)) {
+            keeper.give_up(self);
+        }
         keeper.hear(self, now, report);
         match report {
             Report::Settled(settled) if settled.verdict.references().is_some() => {

@@ -136,6 +136,18 @@ fn a_return_from_a_standby_is_held_however_many_editions_the_first_folder_has_ha
 }
 
 #[test]
+fn a_hold_that_begins_late_calls_back_the_working_orders() {
+    let mut rig = at_home();
+    rig.idles(9..10);
+    rig.submit(request("a", 30)).unwrap();
+    rig.recover(3, |settled| settled.cover_editions.push(0));
+    assert!(rig.commands.iter().any(|command| matches!(command, Command::Cancel { .. })));
+    rig.sent(10);
+    rig.ends(10, the_order(), Outcome::unfilled(Status::NoQuote));
+    assert_eq!(rig.slots_ordered(), [10]);
+}
+
+#[test]
 fn a_backup_of_the_records_alone_needs_no_word() {
     let mut rig = at_home();
     let records = rig.backup();
