@@ -14,7 +14,8 @@ We also first counted the proofs of spent stock. Failed runs keep that on the le
 
 **Tests,** in `sim/tests/venue/health.rs`: `changing_every_nodes_disk_in_turn_as_soon_as_all_are_healthy_loses_no_stock`, `no_result_stands_on_stock_whose_proof_is_lost_and_a_new_epoch_replaces_it` and `a_node_fetches_the_stock_though_runs_leave_no_pause`. They were not run without the fix.
 
-**The script that found it has not passed yet.** Two full runs were on cores that other work saturated. The stock ran out, so `status --check` never passed, and both ended with no result. In one the first node was healthy after 88 s, with all 120 tapes.
+**The script that found it has not passed yet.** Three runs were on cores that other work saturated. In each the stock ran out, so `status --check` did not pass. Two ended with no result, and we stopped the third. In two, the first node was healthy after 84 and 88 s, with its tapes.
+We take the load for the cause, but ran no control, so the fix is not ruled out. Run it on a quiet machine, and allow it a quarter of an hour.
 
 **Cost.** A node is unhealthy for as long as it fetches. A slot whose sheet's proof is lost is refused, and its attempts use up tapes, as the scheduler does not know to pass such stock over. That needs a ledger rule.
 
