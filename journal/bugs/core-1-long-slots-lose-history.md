@@ -8,4 +8,6 @@
 
 **Test.** `history_is_kept_for_its_slots_though_they_last_ten_seconds`, and `history_whose_names_do_not_give_its_age_is_read_and_kept` for old disks. The first version counted one stretch too many, which the older test of pruning caught.
 
+**Rerun.** The script that showed it passes: no block is missing, and the audit verifies.
+
 **Cost.** Older snapshots count as no age, so after an upgrade a validator keeps up to twice `keep_minutes`, once.

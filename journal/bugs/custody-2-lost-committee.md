@@ -8,4 +8,6 @@
 
 **Test.** `every_kind_of_object_is_mended_however_and_whenever_it_is_harmed` and `a_lost_committee_or_segment_costs_a_client_only_its_own_slots`.
 
+**Rerun.** The script of record 2 passes. That of custody 2 had every committee back in three runs of three. In two of those, on saturated cores, the daemon still lacked 27 and 21 slots when it was judged, and we did not find out why. A daemon rests for 30 slots after a few empty answers, which may be the cause. The third, a copy that also logged the daemon's progress and waited for it, had every slot after nine seconds.
+
 **Cost.** One more certificate is verified for each epoch in an answer.

@@ -8,4 +8,6 @@
 
 **Test.** `an_archive_that_is_alone_makes_again_what_its_blocks_give_and_names_the_rest`.
 
+**Rerun.** That part of the script of custody 3 passed in three runs of three. The script of record 3 was not run again.
+
 **Cost.** Evidence of a silence that the copier saw only a part of is filed some seconds after its block.

@@ -8,4 +8,6 @@
 
 **Test.** `every_kind_of_object_is_mended_however_and_whenever_it_is_harmed`, `a_damaged_list_of_proofs_to_fetch_loses_none_and_leaves_none_missing` and `a_missing_proof_is_kept_by_the_node_that_may_have_it_and_is_fetched_whenever_it_turns_up`.
 
+**Rerun.** That part of its script passed in three runs of three.
+
 **Cost.** Each tour reads every proof that is promised.

@@ -8,4 +8,6 @@
 
 **Test.** `a_damaged_segment_is_named_though_the_audit_goes_on_from_a_later_checkpoint`, and the seeded tests in `archive/tests/archive/mending.rs`.
 
+**Rerun.** That part of its script passed in three runs of three.
+
 **Cost.** A start verifies the certificates of the blocks since its checkpoint, which it only executed before.

@@ -8,4 +8,6 @@
 
 **Test.** `nothing_is_written_to_a_folder_that_has_taken_the_stores_place`. The seeded tests lose segments under a running archive.
 
+**Rerun.** Its script passes, as the volume cannot be unmounted.
+
 **Cost.** Two `stat` calls a write, and a few listings every five seconds.

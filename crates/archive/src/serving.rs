@@ -20,7 +20,8 @@ const WAITING_PER_LINK: usize = 8;
 const WAITING_BYTES: usize = 64 << 20;
 /// A follower gets this much for each request, and asks again when the blocks stop.
 const BATCH_BYTES: usize = 16 << 20;
-const BATCH_BLOCKS: usize = 2048;
+/// None is sent until all are read, and a small venue has a segment in every few dozen.
+const BATCH_BLOCKS: usize = 512;
 const EVIDENCE_FILES: usize = 32;
 
 #[derive(Default)]

@@ -149,15 +149,21 @@ async fn keep_showing(
 fn show(gauges: &Gauges, status: &Status, now: Time) {
     let [blocks, proofs] = [status.progress.blocks, status.progress.proofs].map(|time| now.since(time));
     let blocks_missing = status.holes.iter().map(|hole| hole.end - hole.start).sum();
-    let readings = [
+    let mut readings = vec![
         ("blocks_behind_seconds", "The age of the last block that is stored", blocks.as_secs()),
-        ("blocks_missing", "Blocks before its last that the archive lacks", blocks_missing),
-        ("blocks_unchecked", "Blocks that it has yet to check since it started", status.blocks_unchecked),
         ("proofs_behind_seconds", "The age of the oldest proof that is awaited", proofs.as_secs()),
         ("proofs_wanted", "Proofs that are being fetched", status.proofs_wanted as u64),
         ("proofs_missing", "Proofs that nobody has supplied, and that have yet to expire", status.proofs_missing),
+    ];
+    let found = [
+        ("blocks_missing", "Blocks before its last that the archive lacks", blocks_missing),
+        ("blocks_unchecked", "Blocks that it has yet to check since it started", status.blocks_unchecked),
         ("incomplete", "Whether it lacks any history whose loss is not accepted", status.loss.is_some().into()),
     ];
+    // Until it has looked, a 0 would be read as good news.
+    if status.has_checked_recent || found.iter().any(|&(.., value)| value > 0) {
+        readings.extend(found);
+    }
     let catching_up = (blocks > MOST_LAG)
         .then_some("this archive is more than a minute behind the ledger: check its links and its store");
     let unsupplied = (proofs > MOST_LAG).then_some("a proof has not come for a minute: check the links to the nodes");
