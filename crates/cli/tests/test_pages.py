@@ -194,6 +194,18 @@ def test_a_double_click_on_replace_makes_one_order(page, trader):
     expect(page.locator("#refusal")).to_be_hidden()
 
 
+def test_a_block_that_is_sent_twice_at_once_leaves_no_warning_and_a_plain_ticket(page, trader):
+    questions(page, True)
+    type_order(page, size=18, limit=50, retry_slots=20, slice=9)
+    expect(page.locator("#send")).to_be_enabled()
+    with page.expect_response(lambda it: it.request.method == "POST" and it.status == 200) as repeat:
+        page.evaluate("ticket.requestSubmit(), ticket.requestSubmit()")
+    repeat.value.body()
+    trader.cancel_all()
+    expect(page.locator("#parents")).to_contain_text("stopped")
+    assert (page.locator("#refusal").is_visible(), page.input_value("[name=slice]")) == (False, "")
+
+
 def test_a_replace_that_is_too_late_tells_of_the_fill(page, trader):
     questions(page, True)
     # The replace must come after the packet has gone, and before its verdict.
