@@ -112,6 +112,10 @@ impl Dealer {
         let old = finds.iter().take_while(|&&(_, found_ms)| now.since(Time(1000 * found_ms)) > RECENT_FINDS);
         let mut watched = BTreeMap::new();
         if visitor.is_copy() {
+            for number in line.stored().orders.numbers() {
+                let ticket: Ticket = line.store.entry(number)?;
+                watched.extend(ticket.state.is_working().then_some((ticket.id, Told::Nothing)));
+            }
             for (number, slot) in LATE_FILLS.range(&line.store, "", 0..=u64::MAX, usize::MAX)? {
                 if line.close(slot).is_none_or(|traded| now.since(traded) <= RECENT_FINDS) {
                     watched.insert(line.store.entry::<Ticket>(number)?.id, Told::Placed);
@@ -121,7 +125,7 @@ impl Dealer {
         Ok(Owed {
             watched,
             finds_from: old.last().map_or(0, |(number, _)| number + 1),
-            copy_from: visitor.is_copy().then_some(0),
+            copy_from: visitor.is_copy().then_some(line.stored().entries + 1),
             ..Owed::default()
         })
     }
@@ -325,8 +329,11 @@ impl Dealer {
                 if ticket.replaced_by.is_some()
                     || self.owed.cancels.get(&ticket.id).is_some_and(|other| *other != id) =>
             {
-                let advice = "a cancel or a replace of it is pending already";
-                amend::about(Amendment::Cancel.reject(&id, &ticket.id, Obstacle::Pending, advice), &ticket)
+                let advice = match &ticket.replaced_by {
+                    Some(new) => format!("a replace of it is pending already: to stop both, cancel {new}"),
+                    None => "a cancel of it is pending already".into(),
+                };
+                amend::about(Amendment::Cancel.reject(&id, &ticket.id, Obstacle::Pending, &advice), &ticket)
             }
             Ok(ticket) => {
                 let pending = reports::pending_cancel(&turn.subject(&ticket)?, turn.now);

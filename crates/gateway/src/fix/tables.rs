@@ -62,7 +62,7 @@ pub struct Owed {
     /// By a watched order's ClOrdID, that of the request to cancel it.
     #[serde(default)]
     pub cancels: BTreeMap<String, String>,
-    /// Only for a drop copy: the number of the first order that it has yet to watch, or 0 at its beginning.
+    /// Only for a drop copy: the number of the first order that it has yet to watch. Older records have 0 until it has begun.
     pub copy_from: Option<u64>,
 }
 

@@ -153,3 +153,27 @@ fn a_new_id_that_only_shares_an_old_fills_label_is_told_how_to_go_on_and_not_of_
     assert_eq!(brief(&told, &[150, 39]), ["8|150=I|39=9"]);
     assert!(told[0].get(58).unwrap().contains("quillmark trust-ids") && desk.commands.is_empty());
 }
+
+#[test]
+fn a_drop_copy_whose_first_connection_is_cut_at_once_misses_no_fill() {
+    let (mut desk, _) = resting();
+    let mut copy = Caller::new("RISK", Habit::Resets);
+    copy.visitor = || visitor(Role::Read);
+    let logon = Logon::read(&copy.engine.log_on("108=30", desk.now), "QUILLMARK", desk.now).unwrap();
+    let mut cut = Conversation::open(&desk.line, logon, (copy.visitor)(), Decoder::default(), desk.now).unwrap();
+    cut.turn(&mut desk.keeper, &mut desk.line, desk.now).unwrap();
+    desk.keeper.submit(&mut desk.line, desk.now, request("b", 2)).unwrap();
+    settle(&mut desk, 10, Some(("a", 1)));
+    settle(&mut desk, 11, Some(("b", 2)));
+    assert_eq!(brief(&of_type(&copy.log_on(&mut desk), "F"), &[11]), ["8|11=a", "8|11=b"]);
+}
+
+#[test]
+fn a_cancel_by_the_new_id_stops_an_order_whose_replace_is_pending() {
+    let (mut desk, mut caller) = resting();
+    let told = caller.ask(&mut desk, &[&management::replace("b", "a", 2), "F|11=x|41=a", "F|11=y|41=b"]);
+    assert!(told[1].get(102) == Some("3") && told[1].get(58).unwrap().contains("cancel b"));
+    no_quote(&mut desk, 10);
+    caller.hear(&mut desk);
+    assert_eq!((last_status(&caller, "b"), desk.keeper.working().len()), ("4".into(), 0));
+}
