@@ -15,6 +15,8 @@ pub(super) struct Position {
     pub own: Option<Rule>,
     /// With the first slot that it is not for. One that has stopped the asset stays, and never lapses.
     pub streamed: Option<(Rule, Slot)>,
+    /// The cap of the last streamed rule to lapse, and the first slot that it was not for.
+    lapsed_cap: Option<(Cap, Slot)>,
     /// The first slot for which the standing rule was the same as now.
     pub since: Slot,
     pub in_force: bool,
@@ -27,7 +29,7 @@ pub(super) struct Position {
 impl Position {
     pub fn new(asset: Asset, own: Option<Rule>) -> Self {
         let (streamed, since, in_force, withheld, cuts, exposure) = Default::default();
-        Self { asset, own, streamed, since, in_force, withheld, cuts, exposure }
+        Self { asset, own, streamed, lapsed_cap: None, since, in_force, withheld, cuts, exposure }
     }
 
     pub fn rule(&self) -> Option<&Rule> {
@@ -62,7 +64,10 @@ impl Position {
     pub fn lapse(&mut self, slot: Slot) {
         match self.streamed.as_mut().filter(|(_, lapses)| *lapses <= slot) {
             Some((rule, lapses)) if rule.on_lapse == OnLapse::Stop => *lapses = NEVER,
-            Some(_) => self.set_streamed(None, slot),
+            Some((rule, lapses)) => {
+                self.lapsed_cap = rule.spec.cap.map(|cap| (cap, *lapses));
+                self.set_streamed(None, slot);
+            }
             None => {}
         }
     }
@@ -129,11 +134,17 @@ impl Position {
     }
 
     /// Halts the asset if the fills up to this slot have reached a cap, and ends a halt whose pause is over if they have not.
-    pub fn judge_caps(&self, line: &mut Line, slot: Slot) {
-        let reached = self.caps().filter_map(|(cap, rule)| {
-            let least = [self.rule().unwrap_or(rule), rule].map(|rule| rule.smallest_fill(&line.listing));
+    /// The rule that the slot's `quotes` were made by may have lapsed since, or have been lost in a restart.
+    pub fn judge_caps(&self, line: &mut Line, slot: Slot, quotes: &[Quote]) {
+        let all_books = Side::BOTH.into_iter().flat_map(|side| books(self.asset, side));
+        let quoted = all_books.filter(|book| quotes.get(book.index()).is_some_and(|quote| quote.fills > 0));
+        let least_quoted = quoted.map(|book| u64::from(line.listing.limits.sizes(book).1.0)).min();
+        let lapsed = self.lapsed_cap.filter(|&(_, lapses)| slot < lapses && self.streamed.is_none());
+        let caps = self.caps().map(|(cap, rule)| (cap, Some(rule))).chain(lapsed.map(|(cap, _)| (cap, None)));
+        let reached = caps.filter_map(|(cap, rule)| {
+            let least = self.rule().into_iter().chain(rule).map(|rule| rule.smallest_fill(&line.listing));
             // A rule with no fills is there only for its bounds.
-            let least = least.into_iter().filter(|&lots| lots > 0).min()?;
+            let least = least.chain(least_quoted).filter(|&lots| lots > 0).min()?;
             let bound = self.exposure.room_after_fills(cap, slot).exhausted(least)?.to_owned();
             let until = cap.pause_slots.map_or(NEVER, |pause| Slot(slot.0 + u64::from(pause)));
             Some(CapHalt { bound, slot, until })

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qm_client::{Command, Recalled, Report, Settled};
-use qm_market::{Asset, MakerId, Quote, ReferencePrices, Side, Slot};
+use qm_market::{Asset, MAX_ASSETS, MakerId, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Announced;
 
@@ -74,6 +74,8 @@ pub struct Quoter {
     trimmed: Vec<Shortfall>,
     activity: ActivityLog,
     told: Gist,
+    /// The subscribers have been told that the fills from this slot on are void, or an earlier life's have.
+    void_from: Option<Slot>,
 }
 
 impl Quoter {
@@ -113,6 +115,7 @@ impl Quoter {
             trimmed,
             activity,
             told,
+            void_from: line.mark.void_from,
         };
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
         line.hold.stops().add_to(&mut line.mark.stops);
@@ -159,7 +162,8 @@ impl Quoter {
     ) -> Result<Quoting, Problem> {
         let named = scope.symbol.as_deref().map(|symbol| line.listing.asset(symbol)).transpose()?;
         let pulled = &mut line.mark.stops.pulled;
-        for asset in line.listing.assets().filter(|&asset| named.is_none_or(|named| named == asset)) {
+        // A successor may list more assets.
+        for asset in (0..MAX_ASSETS as u8).map(Asset).filter(|&asset| named.is_none_or(|named| named == asset)) {
             for side in Side::BOTH.into_iter().filter(|&side| scope.side.unwrap_or_default().face(side)) {
                 _ = if is_pulled { pulled.insert((asset.0, side)) } else { pulled.remove(&(asset.0, side)) };
             }
@@ -367,6 +371,19 @@ impl Quoter {
         Ok(line.store.latest(before, most)?.into_iter().map(as_it_stands).collect())
     }
 
+    /// Goes through the history once a halt is on disk, and so every fill from before it.
+    fn tell_of_voids(&mut self, line: &mut Line) -> Result<(), StoreError> {
+        let Some(first) = line.stored().void_from.filter(|&first| Some(first) != self.void_from) else { return Ok(()) };
+        let undone = first..self.void_from.replace(first).unwrap_or(NEVER);
+        for fill in line.store.snapshot::<Fill>()? {
+            let fill = fill?;
+            if !fill.void && undone.contains(&Slot(fill.slot)) {
+                line.events.push(Event::Fill(Fill { void: true, ..fill }));
+            }
+        }
+        Ok(())
+    }
+
     fn note_sent(&mut self, line: &mut Line, slot: Slot) {
         self.quoted = self.quoted.split_off(&slot.next());
         let read_until = line.first_in_doubt().or(line.mark.next).unwrap_or_default();
@@ -441,7 +458,7 @@ impl Quoter {
         let quotes = own.quotes.as_deref().unwrap_or_default();
         for position in &mut self.positions {
             position.in_force = position.since <= slot && is_quoted(position.asset, quotes);
-            position.judge_caps(line, slot);
+            position.judge_caps(line, slot, quotes);
         }
         let needs = line.listing.ladder.needs(&line.listing.limits, references, quotes);
         self.not_live = self.funds.learn(&line.listing, &line.tally, &needs, &own.report.short);
@@ -485,6 +502,7 @@ impl Keeper for Quoter {
     }
 
     fn tick(&mut self, line: &mut Line, _: Time) -> Result<(), StoreError> {
+        self.tell_of_voids(line)?;
         let (stored, (given, has_own_run)) = (line.stored().stops.clone(), &mut self.edition);
         line.mark.stops.revocations = line.hold.revocations();
         *has_own_run |= line.mark.stops.revise(&stored, *has_own_run);

@@ -290,3 +290,57 @@ fn a_stopped_asset_that_the_file_has_no_rule_for_is_shown_as_stopped_after_a_res
     assert_eq!(Vec::from_iter(shown.iter().map(|it| (&*it.rule.symbol, it.stopped))), [("ACME", true)]);
     assert!(rig.withheld().contains("stopped it") && rig.keeper.activity()[0].spells[0].why.contains("stopped it"));
 }
+
+#[test]
+fn a_cap_halts_its_asset_though_the_streamed_rule_has_gone_before_the_report() {
+    let bounds = || rules("fills = [8, 4, 0, 0]", &format!("{CAP}\nfills = [0, 0, 0, 0]"));
+    for (own, streamed, crashes) in [(bounds(), "", false), (bounds(), "", true), (with(""), CAP, false)] {
+        let mut rig = rig(own);
+        rig.report(9, &[], &[]);
+        rig.call(|quoter, line, now| quoter.stream(line, now, &RuleSet { life_slots: 1, ..with(streamed) }));
+        assert!(rig.play(10, 10_000));
+        if crashes {
+            let sent = std::mem::take(&mut rig.commands);
+            rig = rig.crash(30);
+            rig.commands = sent;
+        }
+        rig.report(10, &[(book(Side::Buy, 0), 500), (book(Side::Sell, 0), 401)], &[]);
+        assert_eq!(rig.keeper.view(&rig.line).halted_only, ["ACME"], "{streamed:?}, {crashes}");
+    }
+}
+
+#[test]
+fn a_halt_of_the_venue_tells_the_subscribers_once_of_each_fill_that_it_undoes() {
+    let mut rig = rig(with(""));
+    rig.report(9, &[], &[]);
+    for slot in [10, 11] {
+        rig.play(slot, 10_000);
+        rig.report(slot, &[(book(Side::Buy, 0), 40)], &[]);
+    }
+    for _twice in 0..2 {
+        rig.hear(Report::Halted(qm_protocol::Halt { void_from: Slot(11) }));
+    }
+    let told =
+        rig.events.iter().filter_map(|it| if let Event::Fill(it) = it { Some((it.slot, it.void)) } else { None });
+    assert_eq!(Vec::from_iter(told), [(10, false), (11, false), (11, true)]);
+}
+
+#[test]
+fn a_pull_of_one_side_covers_the_assets_that_are_not_listed_yet_and_so_does_its_end() {
+    let mut rig = rig(with(""));
+    let next = rig.line.listing.assets().count() as u8;
+    for is_pulled in [true, false] {
+        rig.set_pulled(None, Some(Sides::Bid), is_pulled);
+        assert_eq!(Side::BOTH.map(|side| rig.line.stored().stops.pulled.contains(&(next, side))), [false, is_pulled]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has no proof state")]
+fn a_makers_fill_whose_proof_never_came_is_exported_as_unchecked_at_the_successor() {
+    let mut rig = rig(with(""));
+    rig.reach_the_cap_in_slot_10();
+    let rig = rig.succeed(crate::testing::estate(10, 11), true);
+    let trades = crate::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()().unwrap();
+    assert_eq!(trades[0].proof, Some(crate::Proof::Unchecked), "it has no proof state");
+}
