@@ -174,6 +174,7 @@ fn a_cancel_by_the_new_id_stops_an_order_whose_replace_is_pending() {
     let told = caller.ask(&mut desk, &[&management::replace("b", "a", 2), "F|11=x|41=a", "F|11=y|41=b"]);
     assert!(told[1].get(102) == Some("3") && told[1].get(58).unwrap().contains("cancel b"));
     no_quote(&mut desk, 10);
-    caller.hear(&mut desk);
+    // A replacement's reports may come a turn after the old order's.
+    (0..2).for_each(|_| _ = caller.hear(&mut desk));
     assert_eq!((last_status(&caller, "b"), desk.keeper.working().len()), ("4".into(), 0));
 }
