@@ -328,7 +328,7 @@ impl Session {
 
     /// Counts a message that will never be readable, as all later ones would wait for it.
     fn reject_unread(&mut self, number: u64, why: Garbled, now: Time) {
-        (self.heard, self.is_testing) = (now, false);
+        (self.heard, self.is_testing, self.garbled) = (now, false, 0);
         if number == self.numbers.next_in {
             self.numbers.next_in += 1;
             let reject = Message::new(kind::REJECT).with(tag::REF_SEQ_NUM, number);

@@ -160,7 +160,7 @@ pub enum Garbled {
     Beginning,
     #[error("BeginString (8) must be FIX.4.4")]
     Version,
-    #[error("BodyLength (9) must count the bytes from tag 35 up to tag 10")]
+    #[error("BodyLength (9) must count the bytes from tag 35 up to tag 10, and be at most {LONGEST_BODY}")]
     Length,
     #[error("CheckSum (10) must be the sum of all the bytes before it, modulo 256, in three digits")]
     Checksum,
@@ -185,7 +185,7 @@ pub struct Decoder {
 
 /// A message that is too long to keep, while it goes by.
 struct Long {
-    number: Option<u64>,
+    head: Vec<u8>,
     /// How many bytes are still to come before its trailer.
     left: usize,
     /// That of those which have gone.
@@ -198,17 +198,21 @@ impl Decoder {
         self.bytes.extend(bytes);
     }
 
-    /// Drops what has come of a long message. Once that is all of it, it says what was wrong.
+    /// Drops what has come of a long message, but never another's beginning. It says so if the message proves whole.
     fn pass_over(&mut self, mut long: Long) -> Option<Garbled> {
-        let count = long.left.min(self.bytes.len());
+        let count = long.left.min(self.next_beginning());
+        long.head.extend(&self.bytes[..count.min(LONGEST_BODY - long.head.len())]);
         (long.left, long.sum) = (long.left - count, self.bytes.drain(..count).fold(long.sum, u8::wrapping_add));
-        if self.bytes.len() < TRAILER_BYTES {
-            self.long = Some(long);
-            return None;
+        if long.left == 0 && self.bytes.len() >= TRAILER_BYTES {
+            let is_whole = check_trailer(&self.bytes[..TRAILER_BYTES], &[long.sum]).is_ok();
+            return is_whole.then(|| Garbled::TooLong(number_in(&long.head)));
         }
-        let flaw = check_trailer(&self.bytes[..TRAILER_BYTES], &[long.sum]).err();
-        self.is_skipping = true;
-        flaw.or(Some(Garbled::TooLong(long.number)))
+        self.long = (!self.bytes.starts_with(BEGINNING)).then_some(long);
+        None
+    }
+
+    fn next_beginning(&self) -> usize {
+        (0..self.bytes.len()).find(|&at| may_begin(&self.bytes[at..])).unwrap_or(self.bytes.len())
     }
 }
 
@@ -217,18 +221,20 @@ impl Iterator for Decoder {
 
     /// Gives nothing until more has been fed.
     fn next(&mut self) -> Option<Self::Item> {
-        if let Some(long) = self.long.take() {
-            return self.pass_over(long).map(Err);
+        if let Some(whole) = self.long.take().and_then(|long| self.pass_over(long)) {
+            return Some(Err(whole));
+        }
+        if self.long.is_some() {
+            return None;
         }
         if self.is_skipping {
-            let start = (0..self.bytes.len()).find(|&at| may_begin(&self.bytes[at..]));
-            self.bytes.drain(..start.unwrap_or(self.bytes.len()));
+            self.bytes.drain(..self.next_beginning());
             self.is_skipping = self.bytes.len() < BEGINNING.len();
         }
         let read = match frame(&self.bytes).transpose()? {
             Ok(body) if body.len() > LONGEST_BODY => {
-                let number = number_in(self.bytes[body.start..].get(..LONGEST_BODY)?);
-                return self.pass_over(Long { number, left: body.end, sum: 0 }).map(Err);
+                self.long = Some(Long { head: Vec::new(), left: body.end - 1, sum: self.bytes[0] });
+                Err(Garbled::Length)
             }
             Ok(body) => {
                 let whole = self.bytes.get(..body.end + TRAILER_BYTES)?;

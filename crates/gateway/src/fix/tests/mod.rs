@@ -103,7 +103,7 @@ fn messages_are_found_however_the_stream_is_cut_and_whatever_lies_between_them()
 
 #[test]
 fn a_length_is_refused_before_anything_is_waited_for() {
-    for length in ["81x3\x01", "-1\x01", "\x01", "99999999999"] {
+    for length in ["8193\x01", "-1\x01", "\x01", "99999999999"] {
         assert!(decode(format!("8=FIX.4.4\x019={length}").as_bytes()) == [Err(Garbled::Length)]);
     }
 }
@@ -120,7 +120,8 @@ fn a_message_that_can_never_be_read_is_rejected_and_holds_up_no_later_one() {
                 decoder.feed(bytes);
                 heard.extend(decoder.by_ref().filter_map(|found| rig.session.hear(found, START)).map(|it| it.kind));
             }
-            assert_eq!((rig.written(), heard), (vec!["3|34=3|373=99".into()], vec!["F".into()]));
+            let answers = if unreadable.kind == "E" { "B|34=3 3|34=4|373=99" } else { "3|34=3|373=99" };
+            assert_eq!((rig.written().join(" "), heard), (answers.into(), vec!["F".into()]));
         }
     }
 }
@@ -129,7 +130,13 @@ fn a_message_that_can_never_be_read_is_rejected_and_holds_up_no_later_one() {
 fn a_long_message_that_was_damaged_on_the_way_is_not_counted() {
     let mut damaged = from_client(&format!("E|34=2|58={}", "x".repeat(9000)), START).encode();
     damaged[8500] ^= 1;
-    assert!(decode(&[damaged, message("0").encode()].concat()) == [Err(Garbled::Checksum), Ok(message("0"))]);
+    assert!(decode(&[damaged, message("0").encode()].concat()) == [Err(Garbled::Length), Ok(message("0"))]);
+}
+
+#[test]
+fn a_length_that_is_far_too_high_swallows_no_later_message() {
+    let (wrong, cancel) = (b"8=FIX.4.4\x019=99999\x0135=0\x0110=000\x01".to_vec(), message("F|11=x|41=a"));
+    assert!(decode(&[wrong, cancel.encode()].concat()) == [Err(Garbled::Length), Ok(cancel)]);
 }
 
 #[test]
