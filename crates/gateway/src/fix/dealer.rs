@@ -87,14 +87,14 @@ pub struct Dealer {
     logged_on: Time,
     /// When the Logon was read, by the daemon's clock.
     admitted: Time,
-    /// The client resends no orders, and this connection has not been told that the records had lost some.
+    /// This connection has not been told that the records had lost orders.
     needs_news: bool,
 }
 
 impl Dealer {
     pub fn new(logon: &Logon, visitor: Visitor, uptime: Duration, owed: Owed) -> Self {
         Self {
-            needs_news: logon.resets || visitor.is_copy(),
+            needs_news: true,
             visitor,
             desk_halt: None,
             owed,
@@ -162,7 +162,7 @@ impl Dealer {
                 turn.tell_find(ticket)?;
             }
         }
-        // An engine that keeps its numbers is asked for its orders again.
+        // Even an engine that keeps its numbers resends nothing if the records are from before its last reset.
         self.owed.must_ask |= !finds.is_empty() && std::mem::take(&mut self.needs_news);
         // A gap fill would take the place of a News that went before the client had caught up.
         if turn.session.read_before() > 0 && std::mem::take(&mut self.owed.must_ask) {

@@ -362,7 +362,7 @@ fn a_fill_that_a_backup_lacks_is_told_under_the_exec_id_that_it_had() {
     (10..14).for_each(|slot| settle(&mut desk, slot, (slot == 10).then_some(("a", 1))));
     told.extend(caller.hear(&mut desk));
     let found = format!("8|11=found:10:07070707|150=F|39=2|17={name}|97=Y");
-    assert_eq!(brief(&told, &[11, 150, 39, 17, 97]), ["8|11=a|150=I|39=A|17=0", &found, "8|11=a|150=I|39=9|17=0"]);
+    assert_eq!(brief(&told, &[11, 150, 39, 17, 97]), ["8|11=a|150=I|39=A|17=0", &found, "B", "8|11=a|150=I|39=9|17=0"]);
 }
 
 /// The records had "a" and "b" working. "a" ended before the halt, and "d" is this life's own.
@@ -447,7 +447,7 @@ fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_t
 
     settle(&mut desk, 10, Some(("a", 250)));
     let known = ["8|11=a|150=I|39=9", "8|11=b|150=8|39=8|103=2", "8|11=c|150=8|39=8|103=8", "8|11=d|150=I|39=8|103=5"];
-    assert_eq!(exchange(&mut desk, &[]), [&["8|11=found:10:07070707|150=F|39=2"][..], &known].concat());
+    assert_eq!(exchange(&mut desk, &[]), [&["8|11=found:10:07070707|150=F|39=2", "B"][..], &known].concat());
     assert_eq!(exchange(&mut desk, &[&status("a"), &resent("a", 1), &resent("a", 600)]), [known[0]; 3]);
     let mistyped = |id: &str| resent(id, 1).replace("ACME", "ACNE");
     assert_eq!(exchange(&mut desk, &[&mistyped("a"), &mistyped("e")]), [known[0], "8|11=e|150=8|39=8|103=1"]);
@@ -469,7 +469,7 @@ fn every_order_that_a_backup_lacks_gets_its_answer_however_many_there_are() {
     (10..21).for_each(|slot| settle(&mut desk, slot, (slot == 10).then_some(("o149", 150))));
     let mut told = brief(&caller.log_on(&mut desk), &[11, 150, 39]);
     let mut due = Vec::from_iter(ids[..149].iter().map(|id| format!("8|11={id}|150=8|39=8")));
-    due.extend(["8|11=found:10:07070707|150=F|39=2", "8|11=o149|150=I|39=9"].map(str::to_owned));
+    due.extend(["8|11=found:10:07070707|150=F|39=2", "8|11=o149|150=I|39=9", "B"].map(str::to_owned));
     [&mut told, &mut due].into_iter().for_each(|reports| reports.sort());
     assert_eq!(told, due);
     assert!(caller.log_on(&mut desk).is_empty());

@@ -176,7 +176,10 @@ fn a_replace_that_a_backup_lacks_is_not_rejected_if_its_order_may_have_filled() 
     (10..14).for_each(|slot| settle(&mut desk, slot, (slot == 11).then_some(("b", 2))));
     told.extend(caller.ask(&mut desk, &["F|11=x|41=b"]));
     told.retain(|it| it.get(11) != Some("a"));
-    assert_eq!(brief(&told, &[11, 39]), ["8|11=b|39=A", "8|11=found:11:07070707|39=2", "8|11=b|39=9", "9|11=x|39=9"]);
+    assert_eq!(
+        brief(&told, &[11, 39]),
+        ["8|11=b|39=A", "8|11=found:11:07070707|39=2", "B", "8|11=b|39=9", "9|11=x|39=9"]
+    );
 }
 
 #[test]
