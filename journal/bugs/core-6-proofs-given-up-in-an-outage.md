@@ -8,4 +8,6 @@
 
 **Test.** `a_missing_proof_is_kept_by_the_node_that_may_have_it_and_is_fetched_whenever_it_turns_up`.
 
+**Rerun.** Its script has not been run against the fix.
+
 **Cost.** One request to each node every five minutes, for each missing proof.

@@ -8,4 +8,6 @@
 
 **Test.** `a_silence_has_its_evidence_however_many_blocks_ago_it_began`.
 
+**Rerun.** Its script has not been run against the fix.
+
 **Cost.** Such a file comes some seconds after its block, and takes a reading of the whole outage.

@@ -8,6 +8,6 @@
 
 **Test.** `a_hole_is_filled_from_an_archive_that_is_slow_to_answer`.
 
-**Rerun.** With batches of 2,048, its script saw no block arrive in two lives of 15 s, and then passed within a second of the third start. That pass does not count, as `blocks_missing` read 0 before the store had been listed. That gauge is now absent until then.
+**Rerun.** With batches of 2,048, its script saw no block arrive in two lives of 15 s, and then passed within a second of the third start. That pass does not count, as `blocks_missing` read 0 before the store had been listed. That gauge is now absent until then. With that and the smaller batches it passes, with all 2,652 blocks in 24 s, over one restart.
 
 **Cost.** A try at a hole that nobody can fill takes 20 s, where it took three at most. By reckoning, a store that takes about a second a request is still too slow, and a small venue's history is copied at under half the former rate.

@@ -8,4 +8,6 @@
 
 **Test.** `an_archive_that_is_down_holds_a_live_auditor_up_only_while_it_is_needed`.
 
+**Rerun.** Its script has not been run against the fix.
+
 **Cost.** A mistyped `--archive` is only a warning until the archive is needed.
