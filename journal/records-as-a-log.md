@@ -17,6 +17,7 @@ Only the chosen design was built. The others were judged by reading.
 - **Postscripts.** A copy may read the log before a transaction and the postscripts after it, and then they are of no use. They used to hold any change of the mark alone, a maker's pull among them. Now they hold only a mark that has moved on through idle slots, and every 32nd slot is logged.
 - **A torn last frame, or a flipped one.** Dropping any bad last frame would let one bit take a confirmed order. A power cut leaves a short file or sectors of zeros. So a last frame with neither, and with a sound header or a sound body, is damage. A file system that shows stale bytes after a power cut could thus get a refusal where a start would have been right.
 - **Compaction.** A thread of its own would work at the moment of sending, and only when there have been orders. So it goes 256 KB with each transaction, on the office's thread. Each frame has the whole mark. Logging only the changed claims was not needed: compaction bounds the file.
+- **An export from old records.** At first `fills` turned a stopped daemon's records into a log, and outside testing of the fix found that the old program then did not start. It now reads a copy.
 - **A full disk.** redb had spare pages in its file. The log reserves 1 to 2 MB beyond its end instead.
 
 ## Cost

@@ -33,7 +33,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::format2::OldRecords;
-pub use self::format2::{open_database, read_table};
+pub use self::format2::{copy_if_old, open_database, read_table};
 use self::index::Index;
 use self::log::Log;
 use self::writer::Writer;

@@ -236,6 +236,8 @@ pub fn read_trades(
     if !file.exists() {
         return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
     }
+    let copy = crate::store::copy_if_old(folder)?;
+    let file = copy.as_ref().map_or(file, |copy| copy.path().join("records"));
     let (line, now) = (Line::open(venue, account, &file)?, Time::now());
     Ok((prepare(&line, date, true, now)?()?, prepare(&line, date, false, now).err()))
 }

@@ -4,7 +4,7 @@
 //! for byte, so the postscripts still follow it.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::Path;
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableHandle};
@@ -35,6 +35,35 @@ pub fn read_table<K: redb::Key, V: redb::Value>(
     }
 }
 
+fn is_old(file: &Path) -> io::Result<bool> {
+    let mut start = Vec::new();
+    File::open(file)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    Ok(start.is_empty() || start == MAGIC)
+}
+
+/// If a folder has such records, a copy of its files inside it. Opening that leaves them fit for the program that wrote them.
+pub fn copy_if_old(folder: &Path) -> Result<Option<tempfile::TempDir>, StoreError> {
+    let file = folder.join("records");
+    if !is_old(&file).map_err(disk)? {
+        return Ok(None);
+    }
+    let _locked = open_database(&file, CACHE_BYTES)?;
+    let copy = || -> io::Result<_> {
+        let copy = tempfile::tempdir_in(folder)?;
+        for entry in std::fs::read_dir(folder)? {
+            let entry = entry?;
+            // It can be a sparse file of hundreds of gigabytes, and is only read.
+            if entry.file_name() == "slots" {
+                std::os::unix::fs::symlink("../slots", copy.path().join("slots"))?;
+            } else if entry.path().is_file() {
+                std::fs::copy(entry.path(), copy.path().join(entry.file_name()))?;
+            }
+        }
+        Ok(copy)
+    };
+    copy().map(Some).map_err(disk)
+}
+
 pub struct OldRecords {
     database: Database,
     pub mark: Vec<u8>,
@@ -43,9 +72,7 @@ pub struct OldRecords {
 impl OldRecords {
     /// Nothing, if the file is not of that kind. If they were never written, their mark is `blank`.
     pub fn open(file: &Path, blank: &Mark) -> Result<Option<Self>, StoreError> {
-        let mut start = Vec::new();
-        File::open(file).and_then(|file| file.take(MAGIC.len() as u64).read_to_end(&mut start)).map_err(disk)?;
-        if !start.is_empty() && start != MAGIC {
+        if !is_old(file).map_err(disk)? {
             return Ok(None);
         }
         let database = open_database(file, CACHE_BYTES)?;
