@@ -4,7 +4,7 @@
 
 **Cause.** "Old" meant below the first page's last row, by number and by slot. Orders do not fill in the order of their numbers, and a restored daemon has no row yet for what it lacks.
 
-**Fix.** A subscription notes `settled`. A fill is news if it is untold, and later than that or of an order that was then working. That alone left the second case, where `settled` is old. So it begins only once `settled` is within two slots of `sent`.
+**Fix.** A subscription notes `settled`. A fill is news if it is untold, and later than that or of an order that was then working. That alone left the second case, where `settled` is old. So it notes `sent`, less the two slots in flight, and begins there once that is settled. At first it waited for the two to be that close at one moment, which a saturated venue never was in 30 s.
 To begin at `sent` without waiting was turned down: a fast clock would then drop true fills.
 
 A maker's numbers can coincide after a restore, so a known row does not show that all below it is known. An untold fill can lie below only in the place of an old one, which is then missing or has moved. In either case the whole history is read.

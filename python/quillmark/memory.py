@@ -32,6 +32,7 @@ class Memory(ABC):
         self.link = link
         self._is_new = True
         self._began = 0
+        self._due: int | None = None
         self._earlier_halts = 0
         self._states: dict[str, Event] = {}
 
@@ -48,11 +49,12 @@ class Memory(ABC):
     def _begin(self, status: Row) -> None:
         """A restored daemon has yet to read fills that its earlier life gave out, and those are no news."""
         sent, settled = status["sent"], status["settled"]
-        if status["halted"] is None and (sent is None or settled is None or settled + SLOTS_IN_FLIGHT < sent):
+        if self._due is None and sent is not None:
+            self._due = max(sent - SLOTS_IN_FLIGHT, settled or 0)
+        due = self._due if status["halted"] is None else settled
+        if due is None or settled is None or settled < due:
             raise Refused("not_ready", "the daemon lacks the latest verdicts, so it cannot tell old fills from new")
-        if settled is None:
-            raise Refused("not_ready", status["halted"])
-        self._began = settled
+        self._began = due
 
     @abstractmethod
     async def _read(self, may_be_void: bool, status: Row) -> list[Event]:

@@ -242,7 +242,7 @@ async def test_a_subscription_waits_for_a_restored_daemon_to_read_its_old_fills(
     entering = asyncio.create_task(AsyncTrader(folder).events().__aenter__())
     while daemon.paths.count("status") < 2 and not entering.done():
         await asyncio.sleep(0.01)
-    daemon.status["settled"] = 29
+    daemon.status |= {"settled": 29, "sent": 40}
     events = await entering
     assert booked(await daemon.tell(events, order(20), order(30))) == [(30, False)]
     await events.__aexit__()
