@@ -46,7 +46,8 @@ impl Versions {
             Some(version) => Some(version.written),
             None => return Change::Gone,
         };
-        let is_same_instant = before.is_some() && time == self.last_time;
+        let is_same_instant =
+            before.zip(version).is_some_and(|(old, new)| old.written == new.written && old.length != new.length);
         let is_later = time > self.last_time && time != self.newest_time;
         (self.last_time, self.newest_time) = (time, time.max(self.newest_time));
         if is_same_instant || is_later { Change::Written } else { Change::PutBack }
@@ -59,11 +60,12 @@ mod tests {
 
     use super::*;
 
-    /// Each look finds a file with this time and inode, or with a time of zero none.
+    /// Each look finds a file with this time and inode, or with a time of zero none. The inode's tens are its length.
     fn written(looks: &[(u64, u64)]) -> Vec<u64> {
         let mut versions = Versions::default();
         let is_written = |&&(time, inode): &&(u64, u64)| {
-            let version = Version { written: SystemTime::UNIX_EPOCH + Duration::from_secs(time), length: 9, inode };
+            let version =
+                Version { written: SystemTime::UNIX_EPOCH + Duration::from_secs(time), length: inode / 10, inode };
             versions.see((time > 0).then_some(version)) == Change::Written
         };
         looks.iter().filter(is_written).map(|&(time, _)| time).collect()
@@ -73,10 +75,18 @@ mod tests {
     fn a_file_that_comes_back_is_not_written_again() {
         assert_eq!(written(&[(5, 1), (0, 0), (5, 1), (0, 0), (5, 2), (5, 2), (0, 0), (6, 2)]), [5, 6]);
         assert_eq!(written(&[(5, 1), (2, 7), (5, 1), (2, 7), (6, 1)]), [5, 6], "an old file lies under the mount");
+        assert_eq!(written(&[(5, 1), (5, 2)]), [5], "a copy has kept its time");
+    }
+
+    /// A known issue: that looks like a feed whose clock was set back.
+    #[test]
+    #[should_panic(expected = "an old price is signed")]
+    fn two_old_files_that_are_put_back_in_turn_are_not_signed() {
+        assert_eq!(written(&[(50, 1), (7, 2), (8, 3)]), [50], "an old price is signed");
     }
 
     #[test]
     fn a_feed_goes_on_after_two_writes_at_one_time_and_after_its_clock_is_set_back() {
-        assert_eq!(written(&[(50, 1), (50, 2), (7, 3), (8, 4), (9, 5)]), [50, 50, 8, 9]);
+        assert_eq!(written(&[(50, 1), (50, 12), (7, 3), (8, 4), (9, 5)]), [50, 50, 8, 9]);
     }
 }
