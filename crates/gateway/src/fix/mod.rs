@@ -28,7 +28,6 @@ mod dictionary;
 #[cfg(test)]
 pub(crate) mod engine;
 mod format1;
-mod lookout;
 mod market;
 mod notes;
 mod profile;
