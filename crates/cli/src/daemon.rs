@@ -1,7 +1,7 @@
 //! `quillmark trader`, `maker` and `console`.
 
 use std::fs::File;
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -21,8 +21,8 @@ use tracing::info;
 
 use crate::folder::{Folder, read_venue};
 use crate::gauges::Gauges;
-use crate::output::{self, tell};
 use crate::rule_file;
+use crate::spool::Spool;
 use crate::trading::show;
 
 pub const TRADER_ADDRESS: &str = "127.0.0.1:7700";
@@ -154,6 +154,7 @@ impl Premises {
     }
 
     async fn open(&self, usual_address: &str) -> Result<Opened> {
+        crate::server::allow_many_sockets();
         let folder = Folder(self.folder.clone());
         let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
         folder.claim_data(&venue)?;
@@ -201,6 +202,8 @@ impl Premises {
         let mut serving = start_serving(listener, routes(office.clone(), access))?;
         std::fs::write(self.folder.join("address"), format!("{}\n", serving.address))?;
         serving.pass = Some(crate::pass::publish(&self.folder, &pass)?);
+        let doors = office.clone();
+        serving.tasks.spawn(async move { match doors.attend().await {} });
         serving.tasks.spawn(async move {
             loop {
                 tokio::select! {
@@ -281,12 +284,14 @@ impl RunMaker {
         info!(address = %serving.address, "serving. `quillmark page` gives the address of the maker's page");
         // A service's output ends up in a log, where fills do not belong.
         let (mut events, is_watched) = (maker.subscribe(), std::io::stdout().is_terminal());
+        let mut screen = Spool::start("stdout", std::io::stdout())?;
+        let mut print = |text: String| screen.write_all(text.as_bytes());
         loop {
             tokio::select! {
                 failed = serving.run() => return failed,
                 event = events.recv(), if is_watched => match event {
-                    Ok(Event::Fill(fill)) => tell!("slot {}: {}", fill.slot, show::fill(&fill)),
-                    Ok(Event::Rules(quoting)) => output::print_done(&show::quoting(&quoting)),
+                    Ok(Event::Fill(fill)) => print(format!("slot {}: {}\n", fill.slot, show::fill(&fill)))?,
+                    Ok(Event::Rules(quoting)) => print(show::quoting(&quoting))?,
                     Ok(_) | Err(RecvError::Lagged(_)) => {}
                     Err(RecvError::Closed) => bail!("the client has stopped"),
                 },

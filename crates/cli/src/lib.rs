@@ -22,22 +22,21 @@ mod pass;
 mod reader;
 mod rule_file;
 mod server;
+mod service;
 mod slack;
+mod spool;
 mod status_line;
 mod succeed;
 mod trace;
 mod trading;
 mod watch;
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::{CommandFactory, FromArgMatches};
 use qm_selftest::Extent;
-use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 use crate::folder::Folder;
 use crate::server::Server;
@@ -144,14 +143,15 @@ pub fn main(commit: &str, allocator: &'static qm_alloc::Reusing) -> ExitCode {
         Err(error) => error.exit(),
     };
     let is_service = cli.command.is_service();
-    start_logs(if is_service { "info,commonware=warn" } else { "error" }, cli.log_json);
-    let Err(error) = cli.command.run_until_signal() else { return ExitCode::SUCCESS };
-    if is_service && cli.log_json {
-        tracing::error!("{error:#}");
-    } else {
-        output::fail(&error, in_json);
+    service::start_logs(if is_service { "info,commonware=warn" } else { "error" }, cli.log_json);
+    let done = cli.command.run_until_signal();
+    match &done {
+        Ok(()) => {}
+        Err(error) if is_service && cli.log_json => tracing::error!("{error:#}"),
+        Err(error) => output::fail(error, in_json),
     }
-    ExitCode::FAILURE
+    service::end();
+    if done.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 impl Command {
@@ -180,12 +180,14 @@ impl Command {
         let runs_until_stopped = self.runs_until_stopped();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let done = runtime.block_on(async {
-            let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            let stop = service::stop_signal()?;
+            if self.is_service() {
+                service::begin()?;
+            }
             // Dropping the command stops whatever it has started.
             tokio::select! {
                 done = self.run() => return done,
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
+                () = stop => {}
             }
             if runs_until_stopped { Ok(()) } else { bail!("interrupted") }
         });
@@ -237,11 +239,4 @@ impl Command {
             Self::Archive(home) => archive::run_archive(Folder(home.folder)).await,
         }
     }
-}
-
-fn start_logs(level: &str, json: bool) {
-    let filter = EnvFilter::try_from_env("QUILLMARK_LOG").unwrap_or_else(|_| EnvFilter::new(level));
-    let logs =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
-    if json { logs.json().init() } else { logs.with_ansi(std::io::stderr().is_terminal()).init() }
 }

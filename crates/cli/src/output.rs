@@ -65,5 +65,5 @@ fn as_json(code: Value, message: &str) -> String {
 /// Writes a line on stderr.
 pub fn say(line: &str) {
     // The log may be on the very disk that is full.
-    _ = writeln!(io::stderr(), "{line}");
+    _ = crate::service::stderr().write_all(format!("{line}\n").as_bytes());
 }

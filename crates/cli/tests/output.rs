@@ -36,3 +36,20 @@ fn the_version_gives_the_commit_and_the_width_of_the_vectors() {
     assert!(is_a_hash || commit == "unknown", "{version}");
     assert_eq!(vectors == "512-bit vectors)\n", cfg!(target_feature = "avx512f"), "{version}");
 }
+
+#[test]
+fn a_service_does_not_wait_for_a_log_that_nobody_reads() {
+    use std::io::Write;
+    let (mut log, _unread) = std::os::unix::net::UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(&[0; 4096]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let (empty, mut relay) = (tempfile::tempdir().unwrap(), Command::new(env!("CARGO_BIN_EXE_quillmark")));
+    let mut relay = relay.arg("relay").arg(empty.path()).stderr(std::os::fd::OwnedFd::from(log)).spawn().unwrap();
+    let began = std::time::Instant::now();
+    while relay.try_wait().unwrap().is_none() && began.elapsed().as_secs() < 60 {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    relay.kill().unwrap();
+    assert_eq!(relay.wait().unwrap().code(), Some(1));
+}

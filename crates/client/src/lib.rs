@@ -42,6 +42,7 @@ mod settling;
 mod standby;
 mod tally;
 mod timetable;
+mod veto;
 mod witness;
 mod words;
 
@@ -54,6 +55,7 @@ pub use keys::KeyWork;
 pub use recall::RecallWork;
 pub use tally::Tally;
 pub use timetable::Timetable;
+pub use veto::Veto;
 pub use words::COVER_EDITIONS;
 
 type Out = Vec<qm_protocol::Action<Note>>;

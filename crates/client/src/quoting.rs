@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_market::{MakerId, Quote, Slot};
+use qm_market::{Book, MakerId, Quote, Slot};
 use qm_matching::{Matching, QUOTE_WORDS};
 use qm_mpc::Shares;
 use qm_primitives::Word;
@@ -60,6 +60,15 @@ impl QuoteDrafts {
         let own = draft[maker * self.matching.quote_packet_words()..].as_chunks_mut().0;
         own.iter_mut().zip(quotes).for_each(|(words, &quote)| *words = self.matching.encode_quote(quote));
         Ok(())
+    }
+
+    /// Takes every maker's quotes out of these books.
+    pub fn clear(&mut self, slot: Slot, books: &[Book]) {
+        let Some(draft) = self.drafts.get_mut(&slot) else { return };
+        let none = self.matching.encode_quote(Quote::default());
+        for packet in draft.chunks_mut(self.matching.quote_packet_words()) {
+            books.iter().for_each(|book| packet.as_chunks_mut().0[book.index()] = none);
+        }
     }
 
     /// Makes a slot's packets. The caller sees to it that this happens at most once for a slot, in any life.

@@ -11,6 +11,7 @@
 //! A daemon's client runs on a thread of its own, and sends the same at the same moments whatever the daemon is asked.
 //! Everything that depends on an order happens on another thread, the [`Office`]'s.
 
+mod brakes;
 mod console;
 mod desk;
 pub mod fix;
@@ -23,6 +24,7 @@ mod maker;
 mod office;
 mod problem;
 mod slot_log;
+mod sockets;
 pub mod standing;
 mod store;
 mod succession;

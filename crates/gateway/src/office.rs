@@ -1,37 +1,44 @@
 //! The thread that keeps one account's records, between its client and whoever calls.
 //!
-//! It takes one thing at a time, a report or a call. Then it commands the client, writes to disk, tells the
-//! subscribers, and answers the caller, in that order. A new order waits for a second such round.
+//! It works in [turns](clerk), and takes calls in the order in which they came. A [brake](crate::brakes) acts before its turn.
 //!
-//! So an order is on disk before the client hears of it, and one that gets there after its slot is frozen takes its spare
+//! An order is on disk before the client hears of it, and one that gets there after its slot is frozen takes its spare
 //! slot. The client never waits for the office or for the disk. They do share processors, so the office starts nothing
 //! around the send point, in any slot.
 //! If its own disk fails it calls back every order, tells its subscribers and refuses all calls, and the client goes on sending cover.
 
+mod clerk;
+
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use qm_client::{Client, Command, Config, Note, Report, Timetable};
+use qm_client::{Client, Config, Note, Report};
 use qm_market::{Account, Slot};
 use qm_net::{Meter, PostscriptDisk, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
 use qm_protocol::{Recipient, RelayId, Secrets, Venue};
 use tokio::sync::{broadcast, mpsc, oneshot};
-use tracing::error;
+use tokio::time::{Instant, timeout_at};
 
+pub(crate) use self::clerk::HUSH_PART;
+use self::clerk::{Call, Clerk};
+use crate::brakes::{Brake, Brakes, Pressed, Try};
 use crate::line::{Hold, Line};
 use crate::{Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError, Traffic};
 
-const WAITING_CALLS: usize = 1024;
+/// A call is refused if so many are waiting. Brakes have further room, and those that stop everything yet more.
+const WAITING_CALLS: usize = 4096;
+const WAITING_BRAKES: usize = 2 * WAITING_CALLS;
+const WAITING_HALTS: usize = 3 * WAITING_CALLS;
+/// For the deadlines of doors a slot counts as no shorter than this, and no longer than that.
+const DOORS_SLOT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
 /// A subscriber that is further behind than this is told so.
 const WAITING_EVENTS: usize = 1024;
 /// In the second the keeper acts on what the first has put on disk.
 pub(crate) const ROUNDS: usize = 2;
-const KEPT_TRAFFIC_SLOTS: usize = 120;
-/// The office keeps still for this part of a slot on each side of the moment of sending.
-const HUSH_PART: u32 = 25;
 
 /// What a daemon needs.
 pub struct Setup {
@@ -73,6 +80,9 @@ pub enum SetupError {
 
 /// What is particular to a trader's records, or to a maker's.
 pub trait Keeper: Send + 'static {
+    /// What a brake's caller is told if it has acted, and is not on disk yet.
+    const NOT_SAVED: &str;
+
     /// Takes in a report, after the line has.
     fn hear(&mut self, line: &mut Line, now: Time, report: &Report);
 
@@ -82,6 +92,11 @@ pub trait Keeper: Send + 'static {
     /// Acts on all that it has taken in. It is called before and after each write, and at least once in each slot.
     fn tick(&mut self, _: &mut Line, _: Time) -> Result<(), StoreError> {
         Ok(())
+    }
+
+    /// The tries that the client has, or is about to be given.
+    fn tries(&self) -> BTreeMap<Slot, Try> {
+        BTreeMap::new()
     }
 
     /// Calls back what the client has been given, since the records have failed and nobody can stop it after this.
@@ -94,6 +109,9 @@ pub struct Office<K> {
     events: broadcast::Sender<Event>,
     listing: Arc<Listing>,
     hold: Hold,
+    brakes: Arc<Brakes>,
+    /// A slot's length, within [`DOORS_SLOT`].
+    slot: Duration,
 }
 
 impl<K> Clone for Office<K> {
@@ -103,20 +121,10 @@ impl<K> Clone for Office<K> {
             events: self.events.clone(),
             listing: self.listing.clone(),
             hold: self.hold.clone(),
+            brakes: self.brakes.clone(),
+            slot: self.slot,
         }
     }
-}
-
-/// Does its work, and returns what answers the caller once that work is on disk.
-type Call<K> = Box<dyn FnOnce(&mut Clerk<K>) -> Box<dyn FnOnce() + Send> + Send>;
-
-struct Clerk<K> {
-    keeper: K,
-    line: Line,
-    setup: Setup,
-    traffic: BTreeMap<Slot, Traffic>,
-    /// The rest of a call, which waits for the client's echo. No other call is taken meanwhile.
-    sequel: Option<Call<K>>,
 }
 
 impl<K: Keeper> Office<K> {
@@ -141,28 +149,46 @@ impl<K: Keeper> Office<K> {
             (SigningKey::from_seed(&rand::random()), Arc::new(PostscriptDisk::open(setup.folder.join("journal"))?));
         let accounts = vec![(account, setup.secrets.clone())];
         let client = Client::new(setup.venue.clone(), link.public(), accounts, config, Some(journal), rand::random())?;
+        let brakes = Arc::new(Brakes::default());
+        let client = client.with_veto(brakes.clone());
         let (meter, via) = (setup.meter.clone(), setup.via.clone());
         let shell =
             Shell::start(client, Settings { meter, via, ..Settings::new(link, &setup.venue, Recipient::Client) })?;
-        Self::serve(keeper, line, setup, shell)
+        Self::serve(keeper, line, setup, shell, brakes)
     }
 
     /// Starts the thread, beside a client that is running.
-    pub(crate) fn serve(keeper: K, line: Line, setup: Setup, shell: Shell<Note>) -> Result<Self, SetupError> {
-        let (calls, waiting) = mpsc::channel(WAITING_CALLS);
+    pub(crate) fn serve(
+        keeper: K,
+        line: Line,
+        setup: Setup,
+        shell: Shell<Note>,
+        brakes: Arc<Brakes>,
+    ) -> Result<Self, SetupError> {
+        let (calls, waiting) = mpsc::channel(WAITING_HALTS);
+        let slot = line.span(1).clamp(DOORS_SLOT.0, DOORS_SLOT.1);
         let office = Self {
             calls,
             events: broadcast::channel(WAITING_EVENTS).0,
             listing: line.listing.clone().into(),
             hold: line.hold.clone(),
+            brakes,
+            slot,
         };
-        let clerk = Clerk { keeper, line, setup, traffic: BTreeMap::new(), sequel: None };
-        let (runtime, events) =
-            (tokio::runtime::Builder::new_current_thread().enable_time().build()?, office.events.clone());
-        std::thread::Builder::new()
-            .name("office".into())
-            .spawn(move || runtime.block_on(clerk.run(shell, waiting, events)))?;
+        let clerk = Clerk::new(keeper, line, setup.meter, shell, &office);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        std::thread::Builder::new().name("office".into()).spawn(move || runtime.block_on(clerk.run(waiting)))?;
         Ok(office)
+    }
+
+    /// It never waits, so calls keep the order in which they were made, and one whose caller leaves is carried out.
+    fn enqueue(&self, room: usize, call: Call<K>) -> Result<(), Problem> {
+        let full =
+            || Code::TooMany.because(format!("{room} calls are waiting for the daemon's disk: nothing was done"));
+        if WAITING_HALTS - self.calls.capacity() >= room {
+            return Err(full());
+        }
+        self.calls.try_send(call).map_err(|_| if self.calls.is_closed() { stopped() } else { full() })
     }
 
     async fn ask<R: Send + 'static>(
@@ -172,9 +198,9 @@ impl<K: Keeper> Office<K> {
         let (answer, answered) = oneshot::channel();
         let call: Call<K> = Box::new(move |clerk| {
             let result = work(clerk);
-            Box::new(move || _ = answer.send(result))
+            Box::new(move |_, _| _ = answer.send(result))
         });
-        self.calls.send(call).await.map_err(|_| stopped())?;
+        self.enqueue(WAITING_CALLS, call)?;
         answered.await.map_err(|_| stopped())?
     }
 
@@ -195,15 +221,65 @@ impl<K: Keeper> Office<K> {
         let (answer, answered) = oneshot::channel();
         let begun = self.ask(move |clerk| {
             let done = work(&mut clerk.keeper, &mut clerk.line)?;
-            clerk.line.prompt_commands.push(Command::Echo);
-            clerk.sequel = Some(Box::new(move |clerk| {
-                let seen = view(&clerk.keeper, &clerk.line, done);
-                Box::new(move || _ = answer.send(seen))
-            }));
+            clerk.sequels.push(Box::new(move |keeper, line| _ = answer.send(view(keeper, line, done))));
             Ok(())
         });
         begun.await?;
         answered.await.map_err(|_| stopped())
+    }
+
+    /// The same for work that stops what `brake` does, which is pressed meanwhile. It answers by the
+    /// [deadline](Self::brakes_deadline), with [`Code::NotSaved`] if the work is not on disk by then.
+    pub(crate) async fn brake<T: Clone + Send + 'static, R: Send + 'static>(
+        &self,
+        brake: Brake,
+        work: impl FnOnce(&mut K, &mut Line) -> Result<T, Problem> + Send + 'static,
+        view: fn(&K, &Line, T) -> R,
+    ) -> Result<R, Problem> {
+        let room = if matches!(brake, Brake::Books(None, None)) { WAITING_HALTS } else { WAITING_BRAKES };
+        let (pressed, deadline) = (self.press(brake), self.brakes_deadline());
+        let ((save, saved), (echo, echoed)) = (oneshot::channel(), oneshot::channel());
+        let call: Call<K> = Box::new(move |clerk| {
+            let done = work(&mut clerk.keeper, &mut clerk.line);
+            let same = done.clone();
+            clerk.sequels.push(Box::new(move |keeper, line| {
+                drop(pressed);
+                _ = same.map(|done| echo.send(view(keeper, line, done)));
+            }));
+            Box::new(move |keeper, line| _ = save.send(done.map(|done| view(keeper, line, done))))
+        });
+        self.enqueue(room, call)?;
+        let saved = timeout_at(deadline, saved).await.map_err(|_| Code::NotSaved.because(K::NOT_SAVED))?;
+        let as_saved = saved.map_err(|_| stopped())??;
+        Ok(timeout_at(deadline, echoed).await.ok().and_then(Result::ok).unwrap_or(as_saved))
+    }
+
+    /// When a brake that comes now must have its answer, so that its caller has that within two slots.
+    pub(crate) fn brakes_deadline(&self) -> Instant {
+        Instant::now() + self.slot * 15 / 8
+    }
+
+    /// For a door that makes its call later, and then [lets go](Self::let_go).
+    pub(crate) fn press(&self, brake: Brake) -> Pressed {
+        self.brakes.press(brake)
+    }
+
+    /// Lets go once the client has taken the commands of all the calls so far.
+    pub(crate) fn let_go(&self, pressed: Vec<Pressed>) {
+        let call: Call<K> = Box::new(move |clerk| {
+            clerk.sequels.push(Box::new(move |_, _| drop(pressed)));
+            Box::new(|_, _| {})
+        });
+        _ = self.enqueue(WAITING_BRAKES, call);
+    }
+
+    /// Run this on the thread that serves the doors. From then on nothing trades while that has been stalled for a slot, as
+    /// it could not take a brake.
+    pub async fn attend(&self) -> Infallible {
+        loop {
+            self.brakes.attend_for(self.slot);
+            tokio::time::sleep(self.slot / 4).await;
+        }
     }
 
     /// Returns once the thread has stopped, which it does only if its client has.
@@ -252,93 +328,6 @@ impl<K: Keeper> Office<K> {
     }
 }
 
-impl<K: Keeper> Clerk<K> {
-    async fn run(
-        mut self,
-        mut shell: Shell<Note>,
-        mut calls: mpsc::Receiver<Call<K>>,
-        events: broadcast::Sender<Event>,
-    ) {
-        let started = Instant::now();
-        let failure = 'turns: loop {
-            let (report, call) = tokio::select! {
-                biased;
-                report = shell.report() => match report {
-                    Ok(Note::Report(Report::Echo)) => (None, self.sequel.take()),
-                    Ok(report) => (Some(report), None),
-                    Err(halted) => return error!(%halted, "the client has stopped"),
-                },
-                call = calls.recv(), if self.sequel.is_none() => if call.is_some() { (None, call) } else { return },
-                () = tokio::time::sleep(self.line.span(1)) => (None, None),
-            };
-            std::thread::sleep(self.line.timetable.map_or(Duration::ZERO, |timetable| hush(timetable, Time::now())));
-            self.line.uptime = started.elapsed();
-            if let Some(Note::Report(report)) = report {
-                self.hear(&report);
-            }
-            let mut answer = call.map(|call| call(&mut self));
-            for _ in 0..ROUNDS {
-                let ticked = self.keeper.tick(&mut self.line, Time::now());
-                self.command(&shell).await;
-                match ticked.and_then(|()| self.line.commit()) {
-                    Ok(told) => told.into_iter().for_each(|event| _ = events.send(event)),
-                    Err(failure) => break 'turns failure,
-                }
-                answer.take().into_iter().for_each(|answer| answer());
-                self.line.uptime = started.elapsed();
-            }
-        };
-        self.keeper.give_up(&mut self.line);
-        self.command(&shell).await;
-        error!(%failure, "refusing all calls until restarted");
-        self.sequel = None;
-        _ = events.send(Event::Error { id: None, problem: stopped() });
-        tokio::select! {
-            _ = shell.halted() => {}
-            () = async { while calls.recv().await.is_some() {} } => {}
-        }
-    }
-
-    async fn command(&mut self, shell: &Shell<Note>) {
-        for command in std::mem::take(&mut self.line.prompt_commands) {
-            // A client that has stopped says so in its next report.
-            _ = shell.notes().send(Note::Command(command)).await;
-        }
-    }
-
-    fn hear(&mut self, report: &Report) {
-        self.line.take_in(&mut self.keeper, Time::now(), report);
-        if let Report::Sent(_) = report {
-            for (slot, counted) in self.setup.meter.take_traffic().into_iter().filter(|(_, it)| it.bytes_out > 0) {
-                self.traffic.entry(slot).or_insert(Traffic { slot: slot.0, bytes_out: 0 }).bytes_out +=
-                    counted.bytes_out;
-            }
-            while self.traffic.len() > KEPT_TRAFFIC_SLOTS {
-                self.traffic.pop_first();
-            }
-        }
-    }
-}
-
 pub(crate) fn stopped() -> Problem {
     Code::Stopped.because("the daemon cannot keep its records: see its log, and restart it")
-}
-
-/// How long to keep still, from `now`.
-fn hush(timetable: Timetable, now: Time) -> Duration {
-    let schedule = timetable.schedule;
-    let (sending, margin) = (timetable.send_time(schedule.open_slot(now)), schedule.slot_length() / HUSH_PART);
-    if now + margin >= sending { (sending + margin).since(now) } else { Duration::ZERO }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_office_keeps_still_only_around_the_moment_of_sending() {
-        let schedule = qm_protocol::Schedule::new(Time(10_000_000), 1000);
-        let at = |ms: u64| hush(Timetable::new(schedule, None), Time(1000 * ms)).as_millis();
-        assert_eq!([10_000, 10_459, 10_460, 10_500, 10_539, 10_540, 10_999].map(at), [0, 0, 80, 40, 1, 0, 0]);
-    }
 }

@@ -105,6 +105,8 @@ impl User {
 pub struct Users {
     file: Option<PathBuf>,
     named: Arc<Mutex<Vec<User>>>,
+    /// Held over a change and its write, which `named` never is, so that a slow disk keeps no caller out.
+    changing: Arc<Mutex<()>>,
     hold: Arc<OnceLock<Hold>>,
 }
 
@@ -119,7 +121,7 @@ impl Users {
             None => Vec::new(),
             Some(json) => serde_json::from_str(&json)?,
         };
-        Ok(Self { file: Some(file), named: Arc::new(named.into()), hold: Arc::default() })
+        Ok(Self { file: Some(file), named: Arc::new(named.into()), ..Self::default() })
     }
 
     pub(crate) fn put_under(&self, hold: &Hold) {
@@ -179,14 +181,14 @@ impl Users {
     }
 
     fn change(&self, edit: impl FnOnce(&mut Vec<User>) -> Result<(), String>) -> Result<(), Problem> {
-        let mut named = self.named();
-        let mut changed = named.clone();
+        let _alone = self.changing.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut changed = self.named().clone();
         edit(&mut changed).map_err(|advice| Code::Malformed.because(advice))?;
         if let Some(file) = &self.file {
             let write = || qm_net::write_privately(file, &[&serde_json::to_vec_pretty(&changed)?]);
             write().map_err(|error| Code::NotSaved.because(format!("the tokens are as they were: {error}")))?;
         }
-        *named = changed;
+        *self.named() = changed;
         Ok(())
     }
 

@@ -110,7 +110,8 @@ impl Controls {
                 tell_one(&target, &remote.post(&format!("/v1/orders/{id}/replace"), &request).map_err(advise)?)
             }
             Self::Halt(target) => {
-                let all: Vec<Cancellation> = target.brake(Owner::Trader, |remote| remote.post("/v1/halt", &()))?;
+                let all: Vec<Cancellation> =
+                    target.lasting_brake(Owner::Trader, |remote| remote.post("/v1/halt", &()))?;
                 target.print_done(&all, |all| {
                     in_words(all) + "Trading is halted until `quillmark unhalt`. Cover goes on.\n"
                 })

@@ -1,16 +1,17 @@
 //! Finds a daemon by its folder, and calls it.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use qm_gateway::{Problem, Status};
+use qm_gateway::{Code, Problem, Status};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::pass::Pass;
 
 /// Longer than the daemon's longest wait.
 const PATIENCE: Duration = Duration::from_secs(30);
+const REPEAT: Duration = Duration::from_secs(1);
 /// A day's fills take about 400 bytes each.
 const LARGEST_ANSWER: u64 = 1 << 30;
 const NAMED_TOKEN: &str = "QUILLMARK_TOKEN";
@@ -109,10 +110,41 @@ impl Target {
     /// Makes a call that must not be turned away. It asks for nothing else first, as any other call may be.
     pub fn brake<T>(&self, whose: Owner, call: impl FnOnce(&Remote) -> Result<T>) -> Result<T> {
         let remote = self.connect()?;
-        call(&remote).map_err(|error| match (whose, error.is::<Problem>().then(|| remote.is_maker())) {
-            (Owner::Trader, Some(Ok(true))) => anyhow!(NOT_A_TRADER),
-            (Owner::Maker, Some(Ok(false))) => anyhow!(NOT_A_MAKER),
-            _ => error,
+        call(&remote).map_err(|error| {
+            match (
+                whose,
+                error
+                    .downcast_ref()
+                    .is_some_and(|it: &Problem| it.code == Code::UnknownPath)
+                    .then(|| remote.is_maker()),
+            ) {
+                (Owner::Trader, Some(Ok(true))) => anyhow!(NOT_A_TRADER),
+                (Owner::Maker, Some(Ok(false))) => anyhow!(NOT_A_MAKER),
+                _ => error,
+            }
+        })
+    }
+
+    /// The same for one that is to outlast a restart. If it has acted and is not saved, that is said at once, and it is made
+    /// again for as long as any call may take.
+    pub fn lasting_brake<T>(&self, whose: Owner, call: impl Fn(&Remote) -> Result<T>) -> Result<T> {
+        let is_unsaved =
+            |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::NotSaved);
+        self.brake(whose, |remote| {
+            let (began, mut answer) = (Instant::now(), call(remote));
+            // A disk that has refused is not waited for.
+            if let Some(error) = answer.as_ref().err().filter(|error| is_unsaved(error) && began.elapsed() >= REPEAT) {
+                if self.json {
+                    crate::output::fail(error, true);
+                } else {
+                    crate::output::say(&format!("{error}\nWaiting up to {} s for the disk.", PATIENCE.as_secs()));
+                }
+                while answer.as_ref().is_err_and(is_unsaved) && began.elapsed() < PATIENCE {
+                    std::thread::sleep(REPEAT);
+                    answer = call(remote);
+                }
+            }
+            answer
         })
     }
 

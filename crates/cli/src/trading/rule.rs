@@ -99,7 +99,7 @@ impl Rule {
             }
             Self::Pull(Scope { symbol, side, target }) => {
                 let path = with_query("/v1/pull", [("symbol", symbol), ("side", side)]);
-                target.print_done(&target.brake(Owner::Maker, |remote| remote.post(&path, &()))?, show::quoting)
+                target.print_done(&target.lasting_brake(Owner::Maker, |remote| remote.post(&path, &()))?, show::quoting)
             }
             Self::Unpull(Scope { symbol, side, target }) => {
                 let path = with_query("/v1/unpull", [("symbol", symbol), ("side", side)]);

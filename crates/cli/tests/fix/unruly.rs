@@ -45,6 +45,11 @@ impl Caller {
     /// It gets not a byte, and the daemon's log says why.
     async fn is_refused(&mut self, home: &Path, advice: &str) {
         assert_eq!(soon(self.socket.read(&mut [0])).await.unwrap(), 0);
+        // The log has a thread of its own, so its line may follow the hang-up.
+        let began = std::time::Instant::now();
+        while !read(home, "log").contains(advice) && began.elapsed().as_secs() < 2 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
         assert!(read(home, "log").contains(advice), "no {advice:?} in {}", read(home, "log"));
     }
 

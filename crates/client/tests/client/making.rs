@@ -155,3 +155,38 @@ fn a_maker_notices_quotes_that_the_nodes_forged_even_while_it_was_away() {
     let foreign = |slot| Trouble::ForeignPacket(Slot(slot), Account::Maker(MakerId(0)));
     assert_eq!((rig.troubles(maker), mismatches(&rig, maker)), (vec![&foreign(1), &foreign(4)], vec![1, 4]));
 }
+
+/// It stops the order of slot 2, and the quotes of every packet after it has seen slot 2.
+#[derive(Default)]
+struct FromSlotTwo(std::sync::OnceLock<()>);
+
+impl qm_client::Veto for FromSlotTwo {
+    fn stops_orders(&self, slot: Slot) -> bool {
+        slot == Slot(2) && self.0.set(()).is_ok()
+    }
+
+    fn stopped_books(&self, books: Vec<qm_market::Book>) -> Vec<qm_market::Book> {
+        self.0.get().map_or(Vec::new(), |()| books)
+    }
+}
+
+#[test]
+fn a_veto_takes_an_order_or_quotes_out_of_a_packet_which_goes_all_the_same() {
+    let mut rig = Rig::new();
+    let (maker, alice) = (rig.lone_maker(), rig.machine());
+    let own = vec![(Account::Maker(MakerId(0)), rig.keyring.maker(0))];
+    for (machine, accounts) in [(maker, own), (alice, rig.traders(0..1))] {
+        let client = rig.client(machine, accounts, Config::default(), None);
+        rig.world.start(machine, client.with_veto(std::sync::Arc::new(FromSlotTwo::default())));
+    }
+    (1..4).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(4, 400);
+
+    assert_eq!(outcomes(&rig, alice), [Outcome::filled(ASK), NO_QUOTE]);
+    let heard = rig.picked(alice, |report| match report {
+        Report::Cancelled(_, Slot(2)) => Some("cancelled"),
+        Report::Sent(Slot(2)) => Some("sent"),
+        _ => None,
+    });
+    assert_eq!(heard, ["cancelled", "sent"]);
+}

@@ -4,11 +4,14 @@
 //! A replacement is an order of its own, which is taken in the write that stops the old one, and is sent only once that
 //! has ended unfilled. No later life sends either, so at most one of them fills, whatever is restored.
 
+use std::sync::Arc;
+
 use qm_market::{Order, Side, TraderId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::open::Open;
+use crate::brakes::{Name, Try};
 use crate::line::Line;
 use crate::{Blotter, Code, OrderState, Problem, Ticket};
 
@@ -58,6 +61,12 @@ pub struct Selection {
 }
 
 impl Open {
+    /// Its name, after those of the orders whose place it has taken.
+    pub fn lineage(&self) -> Arc<[Name]> {
+        let forebears = self.sending.iter().flat_map(|sending| sending.forebears.iter().copied());
+        forebears.chain([Name::order(&self.ticket.id)]).collect()
+    }
+
     pub fn cancel(&mut self, line: &mut Line, trader: TraderId, user: Option<&str>) {
         if self.ticket.state.is_working() && self.ticket.cancel.is_none() {
             (self.ticket.cancel, self.ticket.cancelled_by) = (Some(Cancel::Pending), user.map(str::to_owned));
@@ -116,6 +125,18 @@ impl Blotter {
         }
         self.cancel_parents(line, user, |_, leg| is_meant(leg))?;
         Ok(ids)
+    }
+
+    /// The order's try, if it has one out. A brake must stop it just if the cancel that follows that will.
+    pub(super) fn try_of(&self, open: &Open) -> Option<Try> {
+        let forebears = open.sending.as_ref().filter(|sending| sending.is_out)?.forebears.clone();
+        let (mut names, mut orders) = (vec![Name::order(&open.ticket.id)], vec![open.claim.order]);
+        if let Some(parent) = &open.ticket.parent {
+            let slices = self.open.iter().filter(|it| it.sending.is_some() && it.ticket.parent == open.ticket.parent);
+            names.extend(slices.map(|slice| Name::order(&slice.ticket.id)).chain([Name::parent(parent)]));
+            orders.extend(self.legs_left(parent));
+        }
+        Some(Try { names, forebears, books: orders.iter().map(|order| (order.asset, order.side)).collect() })
     }
 
     /// How a cancel of this order stands, by what is on disk.

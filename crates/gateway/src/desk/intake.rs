@@ -105,11 +105,7 @@ impl Blotter {
         check_no_fact(line, &request.id, Some(order))?;
         super::halt::check(line)?;
         let replaced = replaces.as_deref().map(|id| self.replaceable(line, id, order)).transpose()?;
-        let working = self.slots_in_use().filter(|&slot| !line.mark.gaps.contains(slot)).count();
-        if working >= MAX_WORKING + usize::from(replaced.is_some()) {
-            let advice = format!("{MAX_WORKING} orders are working, and one goes in each slot: wait for one to end");
-            return Err(Code::TooMany.because(advice));
-        }
+        self.check_room(line, replaced.is_some())?;
         let (first, index) = (line.next_for_an_order(now)?, self.open.len());
         check_dated(line, &request.id, first)?;
         // At most one of an order and its replacement fills.
@@ -153,7 +149,8 @@ impl Blotter {
         let end = Slot(slot.0 + u64::from(request.retry_slots) + spare + 1).min(claim.slots().end);
         let deadline = line.uptime + line.span(end.0 - first.0 + line.reach_slots);
         let follows = replaced.map(|at| self.open[at].claim.number);
-        let sending = Sending { end, deadline, follows, ..Sending::default() };
+        let forebears = replaced.map(|at| self.open[at].lineage()).unwrap_or_default();
+        let sending = Sending { end, deadline, follows, forebears, ..Sending::default() };
         let ticket = new_ticket(line, now, request.id, &claim, asked_slots);
         let expires_ms = expires.map(|time| time.0 / 1000);
         let last_slot = last.map_or(ticket.last_slot, |last| last.0.min(ticket.last_slot));
@@ -170,6 +167,15 @@ impl Blotter {
         let ticket = open.ticket.clone();
         self.open.push(open);
         Ok((ticket, true))
+    }
+
+    pub(super) fn check_room(&self, line: &Line, is_replacement: bool) -> Result<(), Problem> {
+        let working = self.slots_in_use().filter(|&slot| !line.mark.gaps.contains(slot)).count();
+        if working >= MAX_WORKING + usize::from(is_replacement) {
+            let advice = format!("{MAX_WORKING} orders are working, and one goes in each slot: wait for one to end");
+            return Err(Code::TooMany.because(advice));
+        }
+        Ok(())
     }
 }
 

@@ -16,10 +16,9 @@ mod tests;
 mod ticket;
 pub(crate) mod unlisted;
 
-use std::time::Duration;
-
 use qm_market::{Account, TraderId};
 use qm_primitives::Time;
+use tokio::time::timeout_at;
 
 pub use blotter::Blotter;
 pub(crate) use blotter::Pending;
@@ -31,12 +30,9 @@ pub use parent::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState
 pub(crate) use slicing::{ADOPTED, Adoption};
 pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
 
+use crate::brakes::{Brake, Name};
 use crate::line::Line;
 use crate::{Office, Problem, Setup, SetupError, Status, User};
-
-/// How long a cancel waits for the outcome of a try that had gone.
-const CANCEL_WAIT_SLOTS: u64 = 3;
-const LONGEST_CANCEL_WAIT: Duration = Duration::from_secs(20);
 
 /// A running trader: it sends cover in every slot, and verifies all that it is told.
 ///
@@ -70,34 +66,35 @@ impl Desk {
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
     /// By the time of the answer an order that could be called back has ended.
     pub async fn cancel(&self, id: String, user: &User) -> Result<Cancellation, Problem> {
-        let mut all =
-            self.brake(user, move |blotter, line, user| Ok(vec![blotter.cancel(line, &id, user)?.id])).await?;
-        Ok(all.remove(0))
+        let (brake, user) = (Brake::Named(Name::order(&id)), user.name.clone());
+        let cancel = move |blotter: &mut Blotter, line: &mut Line| Ok(vec![blotter.cancel(line, &id, &user)?.id]);
+        Ok(self.brake(brake, cancel, cancellations).await??.remove(0))
     }
 
     /// The same for each working order, oldest first.
     pub async fn cancel_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
-        self.brake(user, move |blotter, line, user| blotter.cancel_all(line, &which, user)).await
+        let (brake, user) = (Brake::books(self.listing(), which.symbol.as_deref(), which.side)?, user.name.clone());
+        self.brake(brake, move |blotter, line| blotter.cancel_all(line, &which, &user), cancellations).await?
     }
 
     /// Cancels an order, and takes one that is sent only if that succeeds. Asking again is as safe as with [`Self::submit`].
     pub async fn replace(&self, id: String, request: OrderRequest, user: &User) -> Result<Cancellation, Problem> {
-        let replace = |blotter: &mut Blotter, line: &mut Line, user: &str| {
-            let origin = Origin { user: Some(user.into()), replaces: Some(id.clone()), ..Origin::default() };
+        let user = user.name.clone();
+        let replace = |blotter: &mut Blotter, line: &mut Line| {
+            let origin = Origin { user: Some(user), replaces: Some(id.clone()), ..Origin::default() };
             blotter.take(line, Time::now(), request, origin).map(|_| vec![id])
         };
-        Ok(self.brake(user, replace).await?.remove(0))
+        Ok(self.command(replace, cancellations).await??.remove(0))
     }
 
     /// Cancels every order, and takes no more until [`Self::unhalt`], across restarts too.
     pub async fn halt(&self, user: &User) -> Result<Vec<Cancellation>, Problem> {
-        let (desk, user) = (self.clone(), user.clone());
-        // A caller that hangs up must not leave the halt unwritten.
-        let halt = tokio::spawn(async move {
-            let orders = desk.brake(&user, |blotter, line, user| blotter.halt(line, Time::now(), user)).await?;
-            desk.call(|blotter, line| blotter.keep_halt(line)).await.map(|()| orders)
-        });
-        halt.await.map_err(|_| crate::office::stopped())?
+        let user = user.name.clone();
+        let halt = move |blotter: &mut Blotter, line: &mut Line| {
+            let orders = blotter.halt(line, Time::now(), &user)?;
+            blotter.keep_halt(line).map(|()| orders)
+        };
+        self.brake(Brake::EVERYTHING, halt, cancellations).await?
     }
 
     /// Takes orders again.
@@ -105,34 +102,24 @@ impl Desk {
         self.call(|blotter, line| blotter.unhalt(line).map(|()| line.status())).await
     }
 
-    /// Does work that stops the orders whose ids it gives, and says how they stand once the client has heard of it.
-    async fn brake(
+    /// Makes a cancel, and waits for the orders that are pending for as long as a brake's answer may take.
+    pub async fn conclude(
         &self,
-        user: &User,
-        work: impl FnOnce(&mut Blotter, &mut Line, &str) -> Result<Vec<String>, Problem> + Send + 'static,
+        cancel: impl Future<Output = Result<Vec<Cancellation>, Problem>>,
     ) -> Result<Vec<Cancellation>, Problem> {
-        let user = user.name.clone();
-        let view =
-            |_: &_, line: &Line, ids: Vec<String>| ids.iter().map(|id| Blotter::cancellation(line, id)).collect();
-        self.command(move |blotter, line| work(blotter, line, &user), view).await?
-    }
-
-    /// Waits a few slots for those that are pending.
-    pub async fn conclude(&self, mut orders: Vec<Cancellation>) -> Result<Vec<Cancellation>, Problem> {
-        let mut events = self.subscribe();
-        let patience = self.call(|_, line| Ok(line.span(CANCEL_WAIT_SLOTS))).await?;
-        let deadline = tokio::time::Instant::now() + patience.min(LONGEST_CANCEL_WAIT);
-        loop {
-            orders = self
-                .call(move |_, line| orders.iter().map(|it| Blotter::cancellation(line, &it.order.id)).collect())
-                .await?;
-            let is_pending = orders.iter().any(|order| order.result == Cancel::Pending);
-            if !is_pending || tokio::time::Instant::now() >= deadline {
-                return Ok(orders);
-            }
-            _ = tokio::time::timeout_at(deadline, events.recv()).await;
-            events = events.resubscribe();
+        let (deadline, mut events) = (self.brakes_deadline(), self.subscribe());
+        let mut orders = cancel.await?;
+        while orders.iter().any(|order| order.result == Cancel::Pending) {
+            let ids = orders.iter().map(|it| it.order.id.clone()).collect();
+            let news = async {
+                _ = events.recv().await;
+                events = events.resubscribe();
+                self.call(|blotter, line| cancellations(blotter, line, ids)).await
+            };
+            let Ok(news) = timeout_at(deadline, news).await else { break };
+            orders = news?;
         }
+        Ok(orders)
     }
 
     /// Takes a block or a list, once every leg has passed its checks. Asking again is as safe as with [`Self::submit`].
@@ -158,11 +145,11 @@ impl Desk {
 
     /// Makes no more slices of one, and cancels those that are out.
     pub async fn cancel_parent(&self, id: String, user: &User) -> Result<Parent, Problem> {
-        let user = user.name.clone();
+        let (brake, user) = (Brake::Named(Name::parent(&id)), user.name.clone());
         let cancel = move |blotter: &mut Blotter, line: &mut Line| {
             Ok(blotter.cancel_parents(line, &user, |own, _| own == id).map(|()| id)?)
         };
-        self.command(cancel, |_, line, id| Blotter::find_parent(line, &id)).await?
+        self.brake(brake, cancel, |_, line, id| Blotter::find_parent(line, &id)).await?
     }
 
     /// The limits that are in force.
@@ -206,4 +193,8 @@ impl Desk {
     pub async fn history(&self, before: Option<u64>, most: usize) -> Result<Vec<Ticket>, Problem> {
         self.call(move |_, line| Ok(line.store.latest(before.unwrap_or(u64::MAX), most)?)).await
     }
+}
+
+fn cancellations(_: &Blotter, line: &Line, ids: Vec<String>) -> Result<Vec<Cancellation>, Problem> {
+    ids.iter().map(|id| Blotter::cancellation(line, id)).collect()
 }

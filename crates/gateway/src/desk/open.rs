@@ -42,6 +42,8 @@ pub struct Sending {
     pub refusal: Option<Refusal>,
     /// The number of the order that it replaces, until that has ended unfilled. It is not sent meanwhile.
     pub follows: Option<u64>,
+    /// That order, and all whose place it had taken.
+    pub forebears: std::sync::Arc<[crate::brakes::Name]>,
 }
 
 impl Open {

@@ -349,6 +349,12 @@ impl Blotter {
         Ok(())
     }
 
+    /// The legs that a working parent has yet to fill.
+    pub(super) fn legs_left(&self, id: &str) -> impl Iterator<Item = Order> {
+        let plans = self.plans.iter().filter(move |plan| plan.request.id == id);
+        plans.flat_map(|plan| &plan.legs).filter(|leg| leg.left() > 0).map(|leg| leg.whole)
+    }
+
     /// Takes in the slices that have ended, and makes the next.
     pub(super) fn work_parents(&mut self, line: &mut Line, now: Time) -> Result<(), StoreError> {
         for index in 0..self.plans.len() {
@@ -397,7 +403,9 @@ impl Blotter {
             plan.stop(OVER);
         }
         while let Some(at) = plan.next_leg() {
-            let slice = line.next_for_an_order(now).and_then(|_| plan.slice(line, at));
+            // Finding a slice's id takes thousands of hashes, so that comes last.
+            let has_room = line.next_for_an_order(now).and_then(|_| self.check_room(line, false));
+            let slice = has_room.and_then(|()| plan.slice(line, at));
             match slice.and_then(|(request, origin)| self.take(line, now, request, origin)) {
                 Ok((ticket, _)) => (plan.legs[at].out, plan.turn) = (Some((ticket.number, ticket.size)), at + 1),
                 Err(problem) if matches!(problem.code, Code::NotReady | Code::TooMany) => {

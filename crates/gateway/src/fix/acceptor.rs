@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use qm_primitives::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, tcp::ReadHalf};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::conversation::{Conversation, FixSettings, Next};
+use super::lookout::Lookout;
 use super::wire::{Decoder, Message};
 use crate::{Desk, Problem, User};
 
@@ -54,6 +55,9 @@ impl Acceptor {
             tokio::select! {
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                    Ok((socket, _)) if crate::sockets::is_one_too_many(&socket) => {
+                        warn!("a FIX connection is refused: close others, or raise the limit on open files");
+                    }
                     Ok((socket, _)) => _ = connections.spawn(acceptor.clone().attend(socket)),
                     Err(error) => {
                         warn!(%error, "cannot take a FIX connection");
@@ -68,7 +72,8 @@ impl Acceptor {
         _ = socket.set_nodelay(true);
         match self.admit(&mut socket).await {
             Ok((_seat, user, conversation)) => {
-                if let Err(problem) = self.hold(&mut socket, &user, conversation).await {
+                let lookout = Lookout::new(&self.desk, &self.settings, &user, conversation.unread());
+                if let Err(problem) = self.hold(&mut socket, &user, conversation, lookout).await {
                     warn!(%problem, "a FIX connection is dropped");
                 }
             }
@@ -99,38 +104,89 @@ impl Acceptor {
     }
 
     /// Returns when the connection should be closed. The client misses nothing that it cannot ask for again.
-    async fn hold(&self, socket: &mut TcpStream, user: &User, mut conversation: Conversation) -> Result<(), Problem> {
-        let mut bytes = [0; READ_BYTES];
+    ///
+    /// A cancel that has been read is carried out even if the client has gone.
+    async fn hold(
+        &self,
+        socket: &mut TcpStream,
+        user: &User,
+        mut conversation: Conversation,
+        lookout: Lookout<'_>,
+    ) -> Result<(), Problem> {
+        let (reader, mut writer) = socket.split();
+        let mut inward = Inward { reader, lookout, has_ended: false };
         loop {
             self.settings.users.check(user)?;
             let mut events = self.desk.subscribe();
             let turn =
                 self.desk.call(|blotter, line| Ok((conversation.turn(blotter, line, Time::now())?, conversation)));
             let (written, next);
-            ((written, next), conversation) = turn.await?;
-            match timeout(PATIENCE, socket.write_all(&written)).await {
-                Ok(Ok(())) => {}
-                Ok(Err(_)) => return Ok(()),
+            ((written, next), conversation) = inward.read_during(turn).await?;
+            match inward.read_during(timeout(PATIENCE, writer.write_all(&written))).await {
+                Ok(Err(_)) if !inward.lookout.is_pressing() => return Ok(()),
+                Ok(_) => {}
                 Err(_) => return self.desk.call(|_, line| conversation.cut_off(line)).await,
             }
             match next {
-                Next::Turn => {}
+                Next::Turn => continue,
                 Next::Close => return Ok(()),
-                Next::Read | Next::Pause => tokio::select! {
+                Next::Read => inward.lookout.catch_up(),
+                Next::Pause => {}
+            }
+            if next == Next::Pause || inward.lookout.is_empty() {
+                if next == Next::Read && inward.has_ended {
+                    return Ok(());
+                }
+                tokio::select! {
                     biased;
-                    read = socket.read(&mut bytes), if next == Next::Read => match read {
-                        Ok(0) | Err(_) => return Ok(()),
-                        Ok(count) => conversation.feed(&bytes[..count]),
-                    },
+                    () = inward.read() => {}
                     _ = events.recv() => {}
                     () = sleep(TICK) => {}
-                },
+                }
+            }
+            if next == Next::Read {
+                if inward.has_ended && inward.lookout.is_empty() {
+                    return Ok(());
+                }
+                conversation.feed(&inward.lookout.take(READ_BYTES));
             }
         }
     }
 
     fn logged_on(&self) -> MutexGuard<'_, BTreeSet<String>> {
         self.logged_on.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// What comes from a client that has logged on.
+struct Inward<'a> {
+    reader: ReadHalf<'a>,
+    lookout: Lookout<'a>,
+    has_ended: bool,
+}
+
+impl Inward<'_> {
+    /// Returns once bytes have come, or their end. It is safe to cancel.
+    async fn read(&mut self) {
+        if self.has_ended || !self.lookout.has_room() {
+            return std::future::pending().await;
+        }
+        let mut bytes = [0; READ_BYTES];
+        match self.reader.read(&mut bytes).await {
+            Ok(0) | Err(_) => self.has_ended = true,
+            Ok(count) => self.lookout.feed(&bytes[..count]),
+        }
+    }
+
+    async fn read_during<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut wait => return done,
+                () = self.read() => {}
+            }
+        }
     }
 }
 

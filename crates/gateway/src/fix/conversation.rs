@@ -143,6 +143,11 @@ impl Conversation {
         Ok(conversation)
     }
 
+    /// What it has been fed, and has yet to read.
+    pub fn unread(&self) -> Decoder {
+        self.decoder.clone()
+    }
+
     /// Takes what has arrived.
     pub fn feed(&mut self, bytes: &[u8]) {
         self.decoder.feed(bytes);

@@ -28,6 +28,7 @@ mod dictionary;
 #[cfg(test)]
 pub(crate) mod engine;
 mod format1;
+mod lookout;
 mod market;
 mod notes;
 mod profile;

@@ -175,7 +175,7 @@ pub enum Garbled {
 }
 
 /// Finds the messages in a stream. Once drained, it holds less than one.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Decoder {
     bytes: Vec<u8>,
     /// It has reported garbage, and is looking for the next beginning.
@@ -184,6 +184,7 @@ pub struct Decoder {
 }
 
 /// A message that is too long to keep, while it goes by.
+#[derive(Clone)]
 struct Long {
     head: Vec<u8>,
     /// How many bytes are still to come before its trailer.

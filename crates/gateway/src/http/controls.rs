@@ -3,6 +3,7 @@
 use axum::body::Bytes;
 use axum::extract::{Extension, Path, State};
 use axum::{Json, Router, routing::get, routing::post};
+use futures_util::TryFutureExt;
 use utoipa::OpenApi;
 
 use super::extract::{Body, Nothing, Options, parse};
@@ -23,7 +24,7 @@ pub fn routes() -> Router<Desk> {
         .route("/v1/limits/reload", post(reload_limits))
 }
 
-/// Cancels an order. If a try has gone, it waits up to three slots for its outcome. No bound on calls applies to it.
+/// Cancels an order. If a try has gone, it waits up to two slots for its outcome. No bound on calls applies to it.
 #[utoipa::path(post, path = "/v1/orders/{id}/cancel", params(("id" = String, Path)), responses(
     (status = 200, body = Cancellation, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
@@ -33,8 +34,8 @@ async fn cancel(
     Extension(user): Extension<User>,
     Path(id): Path<String>,
 ) -> Result<Json<Cancellation>, Problem> {
-    let begun = desk.cancel(id, &user).await?;
-    Ok(Json(desk.conclude(vec![begun]).await?.remove(0)))
+    let begun = desk.cancel(id, &user).map_ok(|order| vec![order]);
+    Ok(Json(desk.conclude(begun).await?.remove(0)))
 }
 
 /// Cancels an order, and takes another with its symbol and side, which is sent only if the first is `cancelled`.
@@ -50,8 +51,8 @@ async fn replace(
     Path(id): Path<String>,
     Body(request): Body<OrderRequest>,
 ) -> Result<Json<Cancellation>, Problem> {
-    let begun = desk.replace(id, request, &user).await?;
-    Ok(Json(desk.conclude(vec![begun]).await?.remove(0)))
+    let begun = desk.replace(id, request, &user).map_ok(|order| vec![order]);
+    Ok(Json(desk.conclude(begun).await?.remove(0)))
 }
 
 /// Cancels every working order, or those that the body selects, whoever sent them. No bound on calls applies to it.
@@ -66,7 +67,7 @@ async fn cancel_all(
     body: Bytes,
 ) -> Result<Json<Vec<Cancellation>>, Problem> {
     let which: Option<Selection> = if body.trim_ascii().is_empty() { None } else { parse(&body)? };
-    desk.conclude(desk.cancel_all(which.unwrap_or_default(), &user).await?).await.map(Json)
+    desk.conclude(desk.cancel_all(which.unwrap_or_default(), &user)).await.map(Json)
 }
 
 /// Cancels every order, and takes no more, across restarts too. Cover goes on. No bound on calls applies to it.
@@ -77,8 +78,8 @@ async fn cancel_all(
     (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn halt(State(desk): State<Desk>, Extension(user): Extension<User>) -> Result<Json<Vec<Cancellation>>, Problem> {
-    let orders = desk.halt(&user).await?;
-    if user.role == Role::Halt { Ok(Json(Vec::new())) } else { desk.conclude(orders).await.map(Json) }
+    let halt = desk.halt(&user);
+    if user.role == Role::Halt { halt.await.map(|_| Json(Vec::new())) } else { desk.conclude(halt).await.map(Json) }
 }
 
 /// Takes orders again. Only for the owner.

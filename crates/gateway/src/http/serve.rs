@@ -20,6 +20,7 @@ use tracing::warn;
 
 use super::extract::read_first;
 use super::guard::spare_brakes;
+use crate::sockets::is_one_too_many;
 use crate::{Code, Problem};
 
 const MAX_CONNECTIONS: usize = 512;
@@ -58,14 +59,14 @@ pub(super) async fn serve_up_to(connections: usize, listener: TcpListener, route
     loop {
         match listener.accept().await {
             Ok((socket, _)) => match room.clone().try_acquire_owned() {
-                Ok(place) => {
+                Ok(place) if !is_one_too_many(&socket) => {
                     let routes = routes.clone();
                     tokio::spawn(async move {
                         converse(socket, routes, true).await;
                         drop(place);
                     });
                 }
-                Err(_) => {
+                _ => {
                     turning_away.retain(|task| !task.is_finished());
                     turning_away.push_back(tokio::spawn(converse(socket, crowded.clone(), false)));
                     if turning_away.len() > TURNING_AWAY {
@@ -84,7 +85,9 @@ pub(super) async fn serve_up_to(connections: usize, listener: TcpListener, route
 }
 
 async fn only_brakes(request: Request, next: Next) -> Result<Response, Problem> {
-    let crowded = Code::TooMany.because(format!("{MAX_CONNECTIONS} connections are open: close some"));
+    let crowded = Code::TooMany.because(format!(
+        "{MAX_CONNECTIONS} connections are open, or all that the limit on open files allows: close some"
+    ));
     Ok(next.run(spare_brakes(request, Err(crowded)).await?).await)
 }
 
@@ -93,6 +96,8 @@ async fn converse(socket: TcpStream, routes: Router, keep_alive: bool) {
     _ = socket.set_nodelay(true);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10).keep_alive(keep_alive);
+    // A caller that has closed its sending half still has its request carried out, and answered.
+    http.half_close(true);
     let mut connection =
         pin!(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).with_upgrades());
     if timeout(LIFE, connection.as_mut()).await.is_err() {

@@ -1,14 +1,21 @@
 //! One WebSocket. It never skips an event in silence: a subscriber that falls behind is told, and closed.
 //!
 //! One that has stopped reading cannot be told at once. The reason waits behind what it has not read, for a minute.
+//!
+//! Messages are read as they come, and their calls are queued in that order. Reading waits for no answer and no write, so
+//! a brake is never behind a backlog. Answers keep their order too, but a brake's waits only for other brakes'.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::future::{BoxFuture, ready};
+use futures_util::stream::{SplitSink, SplitStream, poll_fn};
+use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
 use serde::Deserialize;
 use tokio::sync::broadcast::{Receiver, error::RecvError};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::extract::{LARGEST_BODY, parse};
@@ -20,6 +27,8 @@ use crate::{
 
 /// How long a stream that is over waits for its subscriber to read why.
 const LINGER: Duration = Duration::from_secs(60);
+/// So many messages may be waiting for their answers, and as many brakes.
+const UNANSWERED: usize = 1024;
 
 /// What a subscriber's own messages mean.
 pub trait Streamed: Keeper + Sized {
@@ -103,78 +112,133 @@ struct Named {
     id: String,
 }
 
+/// What a message will be answered with, unless an event does that.
+type Answer = BoxFuture<'static, Option<Event>>;
+
+/// Who sends and hears on a stream.
+struct Subscriber<K> {
+    office: Office<K>,
+    guard: Arc<Guard>,
+    user: User,
+}
+
 pub async fn run<K: Streamed>(
-    mut socket: WebSocket,
+    socket: WebSocket,
     office: Office<K>,
     events: Receiver<Event>,
     guard: Arc<Guard>,
     user: User,
 ) {
-    if let Some(problem) = converse(&mut socket, office, events, guard, user).await {
-        _ = timeout(LINGER, take_leave(socket, problem)).await;
-    }
+    let (subscriber, (mut outward, mut inward)) = (Subscriber { office, guard, user }, socket.split());
+    let ((in_turn, answers), (prompt, prompt_answers)) = (lane(), lane());
+    let mut reading = pin!(subscriber.read(&mut inward, in_turn, prompt).fuse());
+    let (problem, is_reading) = tokio::select! {
+        problem = &mut reading => (problem, false),
+        problem = subscriber.write(&mut outward, events, answers, prompt_answers) => (problem, true),
+    };
+    let close = Message::Close(Some(CloseFrame { code: close_code::POLICY, reason: "see the last message".into() }));
+    let take_leave = async {
+        outward.send(in_json(&Event::Error { id: None, problem: problem? })?).await.ok()?;
+        outward.send(close).await.ok()
+    };
+    // A subscriber that is stuck in sending would never get to reading.
+    let read_on = async { if is_reading { reading.await } else { None } };
+    _ = timeout(LINGER, async { tokio::join!(take_leave, read_on) }).await;
 }
 
-/// Returns why the stream must end, unless the subscriber has gone.
-async fn converse<K: Streamed>(
-    socket: &mut WebSocket,
-    office: Office<K>,
-    mut events: Receiver<Event>,
-    guard: Arc<Guard>,
-    user: User,
-) -> Option<Problem> {
-    loop {
-        let event = tokio::select! {
-            event = events.recv() => match event {
-                Ok(event) => event,
-                Err(RecvError::Closed) => return Some(crate::office::stopped()),
-                Err(RecvError::Lagged(_)) => return Some(too_slow()),
-            },
-            message = socket.recv() => match message? {
-                Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
-                    let bytes = message.into_data();
-                    let paced = guard.pace(&user).or_else(|refusal| K::is_brake(&bytes).then_some(()).ok_or(refusal));
-                    let allowed = guard.users().check(&user).and(user.check(&[Role::Trade])).and(paced);
-                    match async { allowed?; K::obey(&office, &bytes, &user).await }.await {
-                        Ok(Some(answer)) => answer,
-                        Ok(None) => continue,
-                        Err(problem) => Event::Error { id: parse(&bytes).ok().map(|Named { id }| id), problem },
-                    }
-                }
+/// Answers that keep their order.
+fn lane() -> (mpsc::Sender<Answer>, impl Stream<Item = Event>) {
+    let (sender, mut receiver) = mpsc::channel::<Answer>(UNANSWERED);
+    (sender, poll_fn(move |context| receiver.poll_recv(context)).filter_map(|answer| answer).boxed())
+}
+
+impl<K: Streamed> Subscriber<K> {
+    /// Returns why the stream must end, unless the subscriber has gone. Once nothing can be answered it obeys only brakes.
+    async fn read(
+        &self,
+        inward: &mut SplitStream<WebSocket>,
+        in_turn: mpsc::Sender<Answer>,
+        prompt: mpsc::Sender<Answer>,
+    ) -> Option<Problem> {
+        loop {
+            let message = match inward.next().await? {
+                Ok(message @ (Message::Text(_) | Message::Binary(_))) => message.into_data(),
                 Ok(_) => continue,
                 Err(error) => {
                     let advice = format!("{error}. Open another stream, and send JSON of under {LARGEST_BODY} bytes");
                     return Some(Code::Malformed.because(advice));
                 }
-            },
-        };
-        if let Err(revoked) = guard.users().check(&user) {
-            return Some(revoked);
+            };
+            let paced = self.guard.pace(&self.user);
+            if K::is_brake(&message) {
+                let (given, is_given) = tokio::sync::oneshot::channel();
+                let answer = self.begin(message, Ok(())).inspect(|_| _ = given.send(()));
+                _ = in_turn.try_send(is_given.map(|_| None).boxed());
+                _ = prompt.send(answer.boxed()).await;
+            } else if let Ok(place) = in_turn.try_reserve() {
+                place.send(self.begin(message, paced));
+            } else {
+                let full = format!("{UNANSWERED} messages are waiting for their answers: nothing was done");
+                _ = prompt.send(self.begin(message, paced.and(Err(Code::TooMany.because(full))))).await;
+            }
+            tokio::task::coop::consume_budget().await;
         }
-        match event {
-            Event::Error { problem, .. } if problem.code == Code::Stopped => return Some(problem),
-            event => match timeout(PATIENCE, socket.send(in_json(&event)?)).await {
-                Ok(sent) => sent.ok()?,
-                Err(_) => return Some(too_slow()),
-            },
+    }
+
+    /// Queues a message's call before it returns.
+    fn begin(&self, message: axum::body::Bytes, paced: Result<(), Problem>) -> Answer {
+        let (office, user) = (self.office.clone(), self.user.clone());
+        let allowed = self.guard.users().check(&user).and(user.check(&[Role::Trade])).and(paced);
+        let answer = async move {
+            let obeyed = match allowed {
+                Ok(()) => K::obey(&office, &message, &user).await,
+                Err(refusal) => Err(refusal),
+            };
+            obeyed.unwrap_or_else(|problem| {
+                Some(Event::Error { id: parse(&message).ok().map(|Named { id }| id), problem })
+            })
+        };
+        let mut answer = answer.boxed();
+        (&mut answer).now_or_never().map_or(answer, |done| ready(done).boxed())
+    }
+
+    /// Returns why the stream must end, unless the subscriber has gone.
+    async fn write(
+        &self,
+        outward: &mut SplitSink<WebSocket, Message>,
+        mut events: Receiver<Event>,
+        answers: impl Stream<Item = Event>,
+        prompt_answers: impl Stream<Item = Event>,
+    ) -> Option<Problem> {
+        let (mut answers, mut prompt_answers) = (pin!(answers), pin!(prompt_answers));
+        loop {
+            let event = tokio::select! {
+                biased;
+                event = events.recv() => match event {
+                    Ok(event) => event,
+                    Err(RecvError::Closed) => return Some(crate::office::stopped()),
+                    Err(RecvError::Lagged(_)) => return Some(too_slow()),
+                },
+                Some(answer) = answers.next() => answer,
+                Some(answer) = prompt_answers.next() => answer,
+            };
+            if let Err(revoked) = self.guard.users().check(&self.user) {
+                return Some(revoked);
+            }
+            match event {
+                Event::Error { problem, .. } if problem.code == Code::Stopped => return Some(problem),
+                event => match timeout(PATIENCE, outward.send(in_json(&event)?)).await {
+                    Ok(sent) => sent.ok()?,
+                    Err(_) => return Some(too_slow()),
+                },
+            }
         }
     }
 }
 
-/// What the subscriber sends meanwhile is thrown away, since one that is stuck in sending would never get to reading.
-async fn take_leave(socket: WebSocket, problem: Problem) {
-    let (mut outward, mut inward) = socket.split();
-    let close = Message::Close(Some(CloseFrame { code: close_code::POLICY, reason: "see the last message".into() }));
-    let tell = async {
-        outward.send(in_json(&Event::Error { id: None, problem })?).await.ok()?;
-        outward.send(close).await.ok()
-    };
-    tokio::join!(tell, async { while let Some(Ok(_)) = inward.next().await {} });
-}
-
 fn too_slow() -> Problem {
     Code::TooSlow.because(
-        "this stream was read too slowly, so later events were not sent, and messages that have no answer were ignored. \
+        "this stream was read too slowly, so later events were not sent, and messages that have no answer may have been ignored. \
          Open another, read it all the time, and fetch what you missed. Sending an order's id again is safe",
     )
 }

@@ -45,7 +45,7 @@ async fn tokens(Extension(guard): Extension<Arc<Guard>>) -> Json<Vec<Grant>> {
     (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn issue(Extension(guard): Extension<Arc<Guard>>, Body(grant): Body<Grant>) -> Result<Json<Issued>, Problem> {
-    guard.users().issue(grant).map(Json)
+    aside(move || guard.users().issue(grant).map(Json)).await
 }
 
 /// Revokes a token, which ends its streams and FIX connections. Its orders go on. It gives those that are left. Only for the owner.
@@ -57,5 +57,10 @@ async fn revoke(
     Extension(guard): Extension<Arc<Guard>>,
     Path(name): Path<String>,
 ) -> Result<Json<Vec<Grant>>, Problem> {
-    guard.users().revoke(&name).map(|()| Json(guard.users().list()))
+    aside(move || guard.users().revoke(&name).map(|()| Json(guard.users().list()))).await
+}
+
+/// Keeps a write off the thread that takes brakes.
+async fn aside<T: Send + 'static>(write: impl FnOnce() -> Result<T, Problem> + Send + 'static) -> Result<T, Problem> {
+    tokio::task::spawn_blocking(write).await.map_err(|_| crate::office::stopped())?
 }

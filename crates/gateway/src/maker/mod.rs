@@ -26,7 +26,9 @@ mod spec;
 mod tests;
 mod view;
 
-use qm_market::{Account, MakerId};
+use std::time::Instant;
+
+use qm_market::{Account, MakerId, Side};
 use qm_primitives::Time;
 
 pub use activity::{Activity, Spell};
@@ -39,6 +41,7 @@ pub(crate) use spec::usual_age;
 pub use spec::{Cap, Inventory, Number, OnLapse, RuleSet, RuleSpec, Scope, SidePrices, Sides};
 pub use view::{BandOffer, Fill, Offer, Quoting, Shortfall, Standing};
 
+use crate::brakes::Brake;
 use crate::line::Line;
 use crate::{Office, Problem, Setup, SetupError};
 
@@ -56,7 +59,14 @@ impl Maker {
     /// daemon's own rules then come back, unless either says to stop.
     /// The bounds of those hold all along, and a rule with no fills never lapses.
     pub async fn stream(&self, rules: RuleSet) -> Result<Quoting, Problem> {
-        self.command(move |quoter, line| quoter.stream(line, Time::now(), &rules).map(drop), view).await
+        let (came, stops) = (Instant::now(), rules.only_stops().then(|| rules.checked(self.listing())).transpose()?);
+        let stream = move |quoter: &mut Quoter, line: &mut Line| {
+            quoter.stream_after(line, Time::now(), came.elapsed(), &rules).map(drop)
+        };
+        match stops {
+            Some(stops) => self.brake(Brake::Books(Some(stops.into_keys().collect()), None), stream, view).await,
+            None => self.command(stream, view).await,
+        }
     }
 
     /// Quotes nothing from the next packet on, across restarts too, until it is [reset](Self::reset).
@@ -65,7 +75,7 @@ impl Maker {
             quoter.pull(line, Time::now());
             Ok(())
         };
-        self.command(pull, view).await
+        self.brake(Brake::EVERYTHING, pull, view).await
     }
 
     /// Pulls these quotes until they are [unpulled](Self::unpull). A scope that names nothing is a whole [pull](Self::pull).
@@ -73,7 +83,9 @@ impl Maker {
         if scope == Scope::default() {
             return self.pull().await;
         }
-        self.command(move |quoter, line| quoter.set_pulled(line, Time::now(), &scope, true).map(drop), view).await
+        let side = Side::BOTH.into_iter().find(|&side| scope.side == Some(Sides::facing(side)));
+        let brake = Brake::books(self.listing(), scope.symbol.as_deref(), side)?;
+        self.brake(brake, move |quoter, line| quoter.set_pulled(line, Time::now(), &scope, true).map(drop), view).await
     }
 
     /// Ends the pulls by name of these quotes. A halt stays.

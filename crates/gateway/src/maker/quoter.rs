@@ -5,6 +5,7 @@
 //! quotes nothing from then on, and nothing that happens here shows on the wire.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use qm_client::{Command, Recalled, Report, Settled};
 use qm_market::{Asset, MAX_ASSETS, MakerId, Quote, ReferencePrices, Side, Slot};
@@ -18,6 +19,7 @@ use super::position::{Position, fills, is_quoted};
 use super::protection::{NEVER, mirror};
 use super::rule::{Rule, WINDOW_SLOTS};
 use crate::line::Line;
+use crate::office::HUSH_PART;
 use crate::store::{Entry, disk};
 use crate::{
     Event, Fill, Keeper, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, Shortfall, Sides, Standing, StoreError,
@@ -130,16 +132,32 @@ impl Quoter {
         Ok(quoter)
     }
 
+    #[cfg(test)]
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
+        self.stream_after(line, now, Duration::ZERO, rules)
+    }
+
+    /// Takes rules that have waited so long for their turn. The packets that went meanwhile count towards their life, but
+    /// for one that they missed only by the office's hush.
+    pub(crate) fn stream_after(
+        &mut self,
+        line: &mut Line,
+        now: Time,
+        waited: Duration,
+        rules: &RuleSet,
+    ) -> Result<Quoting, Problem> {
         let checked = rules.checked(&line.listing)?;
         // A stop is taken however the daemon stands.
         if !rules.only_stops() {
             line.next_to_send(now)?;
         }
         let slot = line.next_to_quote(now).unwrap_or_default();
+        let came = now - waited.saturating_sub(line.span(1) / HUSH_PART);
+        let missed = line.timetable.map_or(0, |it| it.first_unfrozen(now).0.saturating_sub(it.first_unfrozen(came).0));
+        let life = u64::from(rules.life_slots).saturating_sub(missed);
         for (asset, rule) in checked {
             let position = &mut self.positions[asset.index()];
-            let lapses = if rule.spec.has_fills() { Slot(slot.0 + u64::from(rules.life_slots)) } else { NEVER };
+            let lapses = if rule.spec.has_fills() { Slot(slot.0 + life) } else { NEVER };
             let rule = position.own.iter().fold(rule, Rule::bounded_by);
             line.mark.stops.streamed_until.insert(asset.0, if rule.on_lapse == OnLapse::Stop { NEVER } else { lapses });
             position.set_streamed(Some((rule, lapses)), slot);
@@ -466,6 +484,9 @@ impl Quoter {
 }
 
 impl Keeper for Quoter {
+    const NOT_SAVED: &str = "it has acted, and those quotes are in no further packet, but the disk is slow and has not saved \
+        it yet. A restart now might bring them back: ask again to see whether it is saved";
+
     fn hear(&mut self, line: &mut Line, now: Time, report: &Report) {
         match report {
             Report::Sent(slot) => self.note_sent(line, *slot),

@@ -85,6 +85,7 @@ pub fn obey_host(cable: Cable) -> Result<()> {
     std::thread::Builder::new().name("host".into()).spawn(move || {
         let wirings = stdin().lines().map_while(|line| serde_json::from_str::<Wiring>(&line.ok()?).ok());
         wirings.for_each(|wiring| wiring.apply(&cable));
+        crate::service::end();
         std::process::exit(1)
     })?;
     Ok(())
