@@ -4,6 +4,7 @@
 //!
 //! Messages are read as they come, and their calls are queued in that order. Reading waits for no answer and no write, so
 //! a brake is never behind a backlog. Answers keep their order too, but a brake's waits only for other brakes'.
+//! A caller that waits for each answer gets it before the events that its message caused.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,12 +12,12 @@ use std::time::Duration;
 
 use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
 use futures_util::future::{BoxFuture, ready};
-use futures_util::stream::{SplitSink, SplitStream, poll_fn};
+use futures_util::stream::{SplitSink, SplitStream, poll_fn, unfold};
 use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
 use serde::Deserialize;
 use tokio::sync::broadcast::{Receiver, error::RecvError};
-use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::extract::{LARGEST_BODY, parse};
 use super::guard::{Guard, only_stops};
@@ -29,6 +30,7 @@ use crate::{
 const LINGER: Duration = Duration::from_secs(60);
 /// So many messages may be waiting for their answers, and as many brakes.
 const UNANSWERED: usize = 1024;
+const UNANSWERED_BYTES: usize = 4 << 20;
 
 /// What a subscriber's own messages mean.
 pub trait Streamed: Keeper + Sized {
@@ -120,6 +122,8 @@ struct Subscriber<K> {
     office: Office<K>,
     guard: Arc<Guard>,
     user: User,
+    /// Until when events wait for an answer that is due.
+    events_wait: watch::Sender<Option<Instant>>,
 }
 
 pub async fn run<K: Streamed>(
@@ -129,8 +133,9 @@ pub async fn run<K: Streamed>(
     guard: Arc<Guard>,
     user: User,
 ) {
-    let (subscriber, (mut outward, mut inward)) = (Subscriber { office, guard, user }, socket.split());
-    let ((in_turn, answers), (prompt, prompt_answers)) = (lane(), lane());
+    let subscriber = Subscriber { office, guard, user, events_wait: watch::Sender::new(None) };
+    let (mut outward, mut inward) = socket.split();
+    let ((in_turn, answers), (prompt, prompt_answers)) = (Lane::new(), Lane::new());
     let mut reading = pin!(subscriber.read(&mut inward, in_turn, prompt).fuse());
     let (problem, is_reading) = tokio::select! {
         problem = &mut reading => (problem, false),
@@ -146,20 +151,49 @@ pub async fn run<K: Streamed>(
     _ = timeout(LINGER, async { tokio::join!(take_leave, read_on) }).await;
 }
 
-/// Answers that keep their order.
-fn lane() -> (mpsc::Sender<Answer>, impl Stream<Item = Event>) {
-    let (sender, mut receiver) = mpsc::channel::<Answer>(UNANSWERED);
-    (sender, poll_fn(move |context| receiver.poll_recv(context)).filter_map(|answer| answer).boxed())
+/// Answers that keep their order, and the room that their messages take until they are given.
+struct Lane {
+    answers: mpsc::UnboundedSender<Answer>,
+    room: Arc<Semaphore>,
+}
+
+impl Lane {
+    fn new() -> (Self, impl Stream<Item = Event>) {
+        let (answers, mut receiver) = mpsc::unbounded_channel::<Answer>();
+        let given = poll_fn(move |context| receiver.poll_recv(context)).filter_map(|answer| answer);
+        (Self { answers, room: Semaphore::new(UNANSWERED_BYTES).into() }, given.boxed())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.room.available_permits() == UNANSWERED_BYTES
+    }
+
+    fn weight(message: &[u8]) -> u32 {
+        message.len().max(UNANSWERED_BYTES / UNANSWERED) as u32
+    }
+
+    /// There is none once nothing can be answered.
+    fn free_place(&self, message: &[u8]) -> Option<OwnedSemaphorePermit> {
+        if self.answers.is_closed() {
+            return None;
+        }
+        self.room.clone().try_acquire_many_owned(Self::weight(message)).ok()
+    }
+
+    fn put(&self, place: OwnedSemaphorePermit, answer: Answer) {
+        _ = self.answers.send(answer.inspect(|_| drop(place)).boxed());
+    }
+
+    async fn wait_and_put(&self, message: &[u8], answer: Answer) {
+        if let Ok(place) = self.room.clone().acquire_many_owned(Self::weight(message)).await {
+            self.put(place, answer);
+        }
+    }
 }
 
 impl<K: Streamed> Subscriber<K> {
     /// Returns why the stream must end, unless the subscriber has gone. Once nothing can be answered it obeys only brakes.
-    async fn read(
-        &self,
-        inward: &mut SplitStream<WebSocket>,
-        in_turn: mpsc::Sender<Answer>,
-        prompt: mpsc::Sender<Answer>,
-    ) -> Option<Problem> {
+    async fn read(&self, inward: &mut SplitStream<WebSocket>, in_turn: Lane, prompt: Lane) -> Option<Problem> {
         loop {
             let message = match inward.next().await? {
                 Ok(message @ (Message::Text(_) | Message::Binary(_))) => message.into_data(),
@@ -170,16 +204,25 @@ impl<K: Streamed> Subscriber<K> {
                 }
             };
             let paced = self.guard.pace(&self.user);
+            let is_alone = in_turn.is_empty() && prompt.is_empty();
+            let begin = |paced| {
+                let answer = self.begin(message.clone(), paced);
+                if is_alone { self.before_events(answer) } else { answer }
+            };
             if K::is_brake(&message) {
-                let (given, is_given) = tokio::sync::oneshot::channel();
-                let answer = self.begin(message, Ok(())).inspect(|_| _ = given.send(()));
-                _ = in_turn.try_send(is_given.map(|_| None).boxed());
-                _ = prompt.send(answer.boxed()).await;
-            } else if let Ok(place) = in_turn.try_reserve() {
-                place.send(self.begin(message, paced));
+                let (given, is_given) = oneshot::channel();
+                let answer = begin(Ok(())).inspect(|_| _ = given.send(()));
+                if let Some(place) = in_turn.free_place(&[]) {
+                    in_turn.put(place, is_given.map(|_| None).boxed());
+                }
+                prompt.wait_and_put(&message, answer.boxed()).await;
+            } else if let Some(place) = in_turn.free_place(&message) {
+                in_turn.put(place, begin(paced));
             } else {
-                let full = format!("{UNANSWERED} messages are waiting for their answers: nothing was done");
-                _ = prompt.send(self.begin(message, paced.and(Err(Code::TooMany.because(full))))).await;
+                let full = format!(
+                    "{UNANSWERED} messages, or {UNANSWERED_BYTES} bytes, are waiting for their answers: nothing was done"
+                );
+                prompt.wait_and_put(&message, begin(paced.and(Err(Code::TooMany.because(full))))).await;
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -202,19 +245,37 @@ impl<K: Streamed> Subscriber<K> {
         (&mut answer).now_or_never().map_or(answer, |done| ready(done).boxed())
     }
 
+    /// Holds events back until this answer is given, but no longer than a brake's may take.
+    fn before_events(&self, answer: Answer) -> Answer {
+        let events_wait = self.events_wait.clone();
+        events_wait.send_replace(Some(self.office.brakes_deadline()));
+        answer.inspect(move |_| _ = events_wait.send_replace(None)).boxed()
+    }
+
+    async fn next_event(&self, events: &mut Receiver<Event>) -> Result<Event, RecvError> {
+        let event = events.recv().await;
+        let mut wait = self.events_wait.subscribe();
+        let deadline = *wait.borrow();
+        if let Some(deadline) = deadline {
+            _ = timeout_at(deadline, wait.changed()).await;
+        }
+        event
+    }
+
     /// Returns why the stream must end, unless the subscriber has gone.
     async fn write(
         &self,
         outward: &mut SplitSink<WebSocket, Message>,
-        mut events: Receiver<Event>,
+        events: Receiver<Event>,
         answers: impl Stream<Item = Event>,
         prompt_answers: impl Stream<Item = Event>,
     ) -> Option<Problem> {
-        let (mut answers, mut prompt_answers) = (pin!(answers), pin!(prompt_answers));
+        let events = unfold(events, |mut events| async move { Some((self.next_event(&mut events).await, events)) });
+        let (mut events, mut answers, mut prompt_answers) = (pin!(events), pin!(answers), pin!(prompt_answers));
         loop {
             let event = tokio::select! {
                 biased;
-                event = events.recv() => match event {
+                Some(event) = events.next() => match event {
                     Ok(event) => event,
                     Err(RecvError::Closed) => return Some(crate::office::stopped()),
                     Err(RecvError::Lagged(_)) => return Some(too_slow()),
