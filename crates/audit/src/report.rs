@@ -189,6 +189,12 @@ impl Report {
         Slot(verified.get(&0).map_or(0, |range| range.end().saturating_add(1)))
     }
 
+    /// The first slot that it would leave behind, with no finding, if its auditor went on from `from`.
+    pub fn first_skipped(&self, from: Slot) -> Option<Slot> {
+        let first = *self.asked.first()?.start();
+        self.explained().gaps(&(first..=u64::MAX)).next().map(|gap| Slot(*gap.start())).filter(|&slot| slot < from)
+    }
+
     /// Whether every result up to `slot` is verified or accepted, so that money may be paid on the balances after it.
     pub fn vouches_for(&self, slot: Slot) -> Result<(), Unverified> {
         let open = self.findings.iter().filter(|it| it.first <= slot && self.standing(it) == Standing::Open);
@@ -232,8 +238,7 @@ impl Report {
         let Some(last) = end.next_seal.0.checked_sub(1) else { return Ok(()) };
         self.asked.insert(0..=last);
         self.covered.extend((traded_until.0 <= last).then_some(traded_until.0..=last));
-        let explained = &self.settled() | &self.findings.iter().map(Finding::slots).collect();
-        for gap in explained.gaps(&(0..=last)) {
+        for gap in self.explained().gaps(&(0..=last)) {
             let detail = "it had not been verified when its venue ended".into();
             self.add(Finding { kind: Kind::Gap, first: Slot(*gap.start()), last: Slot(*gap.end()), detail });
         }
@@ -254,6 +259,10 @@ impl Report {
     /// The slots that need no more work.
     pub(crate) fn settled(&self) -> Slots {
         &self.covered | &self.accepted_slots()
+    }
+
+    fn explained(&self) -> Slots {
+        &self.settled() | &self.findings.iter().map(Finding::slots).collect()
     }
 
     fn accepted_slots(&self) -> Slots {

@@ -26,6 +26,7 @@ mod service;
 mod slack;
 mod spool;
 mod status_line;
+mod stored;
 mod succeed;
 mod trace;
 mod trading;

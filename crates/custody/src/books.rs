@@ -1,10 +1,11 @@
-//! The custodian's books: lines of JSON, which are only ever added to.
+//! The custodian's books: [checked](crate::checked) lines of JSON, which are only ever added to.
 //!
 //! They hold what the ledger cannot. Each entry must be on disk before the step that rests on it:
 //!
 //! | entry | is written before | so that |
 //! | --- | --- | --- |
 //! | `signed` | a transfer is sent | no other is taken for it, be that a thief's or a repeat |
+//! | `new_key` | notice of an account's new key is sent | it is not taken for a thief's, if its command is cut short |
 //! | `taken` | the next command has its turn | that one reads the ledger at least so far, whatever its clock says |
 //! | `verdict` | an instruction lets the ledger forget it | every verdict is on the ledger or here |
 //! | `accepted` | anything is paid beside a deposit that has no `signed` | a person answers for that deposit |
@@ -16,13 +17,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qm_ledger::{Instructed, Ledger, SettledTransfer};
-use qm_market::{Direction, Slot};
+use qm_market::{Account, Direction, Slot};
 use qm_primitives::Digest;
-use qm_protocol::Payment;
 use qm_protocol::estate::Estate;
+use qm_protocol::{AccountKeys, NewKey, Payment};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
+use crate::checked::{self, Damage};
 use crate::fate::{Fate, on_ledger, standing};
 
 /// Instructions' numbers, as ranges that include both ends.
@@ -33,6 +35,7 @@ pub type Numbers = RangeInclusiveSet<u64>;
 pub struct Books {
     /// The transfers that were signed in this folder, by number. At most one of each number is on the ledger.
     signed: BTreeMap<u64, Vec<Instructed>>,
+    new_keys: Vec<NewKey>,
     taken: BTreeSet<u64>,
     verdicts: BTreeMap<u64, SettledTransfer>,
     accepted: Vec<Acceptance>,
@@ -49,6 +52,10 @@ pub struct Books {
 enum Entry {
     Venue(String),
     Signed(Instructed),
+    NewKey {
+        sequence: u64,
+        keys: AccountKeys,
+    },
     Taken(u64),
     Verdict(SettledTransfer),
     Accepted(Acceptance),
@@ -89,8 +96,12 @@ pub enum BooksError {
     OtherVenue,
     #[error("the estate is too old: it lacks an instruction, a verdict or a payment that these books have")]
     OldEstate,
-    #[error("line {0} is damaged. Mend it from a backup")]
-    Damaged(usize),
+    #[error(transparent)]
+    Damaged(#[from] Damage),
+    #[error(
+        "its verdict on instruction {0} is not the ledger's. Pay nothing until you know which of the two is damaged"
+    )]
+    Contradicted(u64),
     #[error("the ledger has no instruction {0} yet")]
     NotGiven(u64),
     #[error("none of those instructions is a deposit that waits to be accepted")]
@@ -107,28 +118,32 @@ impl Books {
     /// Reads the books of the venue with this id. No bytes give new books.
     pub fn parse(bytes: &[u8], venue: Digest) -> Result<Self, BooksError> {
         let (mut books, venue) = (Self::default(), venue.to_string());
-        if bytes.is_empty() {
-            books.add(Entry::Venue(venue.clone()));
-        }
-        // A power cut leaves the start of a write, perhaps with zeros after it. Nothing was done on such an entry.
-        let bytes = Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0));
         let mut owner = None;
-        for (line, number) in bytes.split(|&byte| byte == b'\n').zip(1..) {
-            match serde_json::from_slice(line) {
-                Ok(Entry::Venue(id)) if owner.as_ref().is_some_and(|owner| *owner != id) => {
+        for entry in checked::read_log(bytes)? {
+            match &entry {
+                Entry::Venue(id) if owner.as_ref().is_some_and(|owner| owner != id) => {
                     return Err(BooksError::OtherVenue);
                 }
-                Ok(entry) => {
-                    if let Entry::Venue(id) | Entry::Succeeded { venue: id, .. } = &entry {
-                        owner = Some(id.clone());
-                    }
-                    books.take_in(entry);
-                }
-                Err(error) if error.is_eof() => {}
-                Err(_) => return Err(BooksError::Damaged(number)),
+                Entry::Venue(id) | Entry::Succeeded { venue: id, .. } => owner = Some(id.clone()),
+                _ => {}
             }
+            books.take_in(entry);
         }
-        if owner.is_some_and(|owner| owner != venue) { Err(BooksError::OtherVenue) } else { Ok(books) }
+        match owner {
+            Some(owner) if owner != venue => return Err(BooksError::OtherVenue),
+            Some(_) => {}
+            None => books.add(Entry::Venue(venue)),
+        }
+        Ok(books)
+    }
+
+    /// Fails if they and the ledger have different verdicts on one instruction.
+    pub fn check_against(&self, ledger: &Ledger) -> Result<(), BooksError> {
+        let differs = |it: &&SettledTransfer| self.verdicts.get(&it.instructed.sequence).is_some_and(|own| own != *it);
+        ledger
+            .settled_transfers()
+            .find(differs)
+            .map_or(Ok(()), |it| Err(BooksError::Contradicted(it.instructed.sequence)))
     }
 
     /// Makes a stopped venue's books its successor's, unless they know of more than its estate has.
@@ -154,14 +169,12 @@ impl Books {
         Ok(())
     }
 
-    /// Hands `append` the text of all that has been noted, if anything has. If that fails, it is offered again.
+    /// Hands `append` the lines of all that has been noted, if anything has. If that fails, they are offered again.
     pub fn write_with<E>(&mut self, append: impl FnOnce(&str) -> Result<(), E>) -> Result<(), E> {
         if self.unwritten.is_empty() {
             return Ok(());
         }
-        let line = |entry| serde_json::to_string(entry).expect("an entry is plain data") + "\n";
-        // The first line break ends a line that a crash has torn.
-        append(&format!("\n{}", String::from_iter(self.unwritten.iter().map(line))))?;
+        append(&String::from_iter(self.unwritten.iter().map(checked::line)))?;
         self.unwritten.clear();
         Ok(())
     }
@@ -174,6 +187,7 @@ impl Books {
                 self.verdicts.retain(|_, it| void_from.is_none_or(|from| it.slot < from))
             }
             Entry::Signed(instructed) => self.signed.entry(instructed.sequence).or_default().push(instructed),
+            Entry::NewKey { sequence, keys } => self.new_keys.push(NewKey { sequence, keys }),
             Entry::Taken(number) => _ = self.taken.insert(number),
             Entry::Verdict(settled) => _ = self.verdicts.insert(settled.instructed.sequence, settled),
             Entry::Accepted(acceptance) => self.accepted.push(acceptance),
@@ -192,6 +206,11 @@ impl Books {
     /// Before a transfer is sent.
     pub fn note_signed(&mut self, instructed: Instructed) {
         self.add(Entry::Signed(instructed));
+    }
+
+    /// Before notice of an account's new key is sent.
+    pub fn note_new_key(&mut self, sequence: u64, keys: AccountKeys) {
+        self.add(Entry::NewKey { sequence, keys });
     }
 
     /// Once the ledger has taken an instruction that was given from them.
@@ -331,9 +350,8 @@ impl Books {
         let is_whole = self.lacking(ledger) == 0;
         let may_credit =
             |taken: Option<Instructed>| taken.map_or(!is_whole, |it| it.transfer.direction == Direction::Deposit);
-        let measures = ledger.measures();
-        let new_keys = measures.notices.values().map(|(_, new)| new).chain(measures.rekeyed.values());
-        let rekeyings = BTreeSet::from_iter(new_keys.map(|new| new.sequence));
+        let others_keys = new_keys(ledger).filter(|(_, new)| !self.new_keys.contains(new));
+        let rekeyings = BTreeSet::from_iter(others_keys.map(|(_, new)| new.sequence));
         let deposits =
             self.given_elsewhere(ledger).filter(|&(number, taken)| may_credit(taken) || rekeyings.contains(&number));
         self.without_accepted(deposits.map(|(number, _)| number..=number).collect())
@@ -368,6 +386,13 @@ impl Books {
         let only_here = self.verdicts.range(..ledger.next_instruction()).filter(|(number, _)| !kept.contains(number));
         ledger.forgotten_transfers().saturating_sub(only_here.count() as u64)
     }
+}
+
+/// The new keys that accounts have been given, or have notice of.
+pub fn new_keys(ledger: &Ledger) -> impl Iterator<Item = (Account, &NewKey)> {
+    let measures = ledger.measures();
+    let given = measures.rekeyed.iter().map(|((account, _), new)| (*account, new));
+    given.chain(measures.notices.iter().map(|(account, (_, new))| (*account, new)))
 }
 
 /// Those of one number, without the repeats.

@@ -5,12 +5,13 @@
 //! left to pay when the venue is over.
 
 mod books;
+pub mod checked;
 mod fate;
 mod paying;
 mod review;
 mod winding_up;
 
-pub use books::{Acceptance, Books, BooksError, Numbers};
+pub use books::{Acceptance, Books, BooksError, Numbers, new_keys};
 pub use fate::{Fate, is_void};
 pub use paying::Step;
 pub use review::{Course, Hold, Item, Review, Told};

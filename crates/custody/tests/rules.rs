@@ -142,8 +142,24 @@ fn an_accounts_new_key_that_these_books_did_not_give_holds_up_payments_as_a_depo
     let rekey = qm_protocol::Measure::Rekey(Account::Trader(TraderId(2)), stage.keyring.trader(20).account_keys());
     stage.block(vec![stage.measure(rekey)]);
     assert_eq!(may_pay(&stage, &books, Course::Moving), Err(Hold::Unaccepted([2..=2].into())));
+    let mut cut_short = books.clone();
+    for (trader, is_own) in [(21, false), (20, true)] {
+        cut_short.note_new_key(2, stage.keyring.trader(trader).account_keys());
+        assert_eq!(may_pay(&stage, &cut_short, Course::Moving).is_ok(), is_own);
+    }
     books.note_taken(2);
     assert_eq!(may_pay(&stage, &books, Course::Moving), Ok(()));
+}
+
+#[test]
+fn old_books_whose_verdict_is_not_the_ledgers_are_refused() {
+    let (stage, _) = honest_venue();
+    let mut settled = *stage.ledger.settled_transfers().next().unwrap();
+    for expected in [Ok(()), Err(BooksError::Contradicted(0))] {
+        let line = format!("{}\n", serde_json::json!({"verdict": settled}));
+        assert_eq!(Books::parse(line.as_bytes(), stage.venue.id).unwrap().check_against(&stage.ledger), expected);
+        settled.instructed.transfer.amount ^= 8;
+    }
 }
 
 #[test]

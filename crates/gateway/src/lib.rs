@@ -49,6 +49,6 @@ pub use problem::{Code, Problem};
 pub use store::StoreError;
 pub use succession::{Earlier, Missed, MissedResult, SuccessionError, carry_records, check_records, take_in_missed};
 pub use trades::{Trade, read_trades};
-pub use typed::{check_typed_amount, read_if_present, read_toml};
+pub use typed::{check_typed_amount, read_if_present, read_toml, unless_absent};
 pub use users::{Grant, Issued, Role, User, Users};
 pub use views::*;

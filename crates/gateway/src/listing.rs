@@ -3,7 +3,7 @@
 use qm_market::{Asset, Holding, Ladder, Limits, PRICE_BOUND, Price};
 use qm_protocol::Genesis;
 
-use crate::{Code, Problem};
+use crate::{Code, Problem, check_typed_amount};
 
 /// How a venue's assets and amounts are written.
 #[derive(Clone, Debug)]
@@ -66,7 +66,9 @@ impl Listing {
 
     /// Reads an amount of a holding: whole lots, or cash as a decimal. It is never rounded.
     pub fn read_amount(&self, holding: Holding, text: &str) -> Result<u64, Problem> {
-        let places = if holding == Holding::Cash { self.decimals.into() } else { 0 };
+        let decimals = if holding == Holding::Cash { self.decimals } else { 0 };
+        check_typed_amount(text, decimals)?;
+        let places = usize::from(decimals);
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
         let fraction = fraction.trim_end_matches('0');
         let is_plain = !whole.is_empty() && whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
@@ -133,6 +135,10 @@ mod tests {
         let (listing, lots) = (Listing::example(), Holding::Lots(Asset(0)));
         assert_eq!(listing.read_amount(Holding::Cash, "5000000.5"), Ok(500_000_050));
         assert_eq!(listing.read_amount(lots, "250"), Ok(250));
+        assert_eq!(listing.read_amount(lots, "25.00"), Ok(25));
+        for holding in [lots, Holding::Cash] {
+            assert!(listing.read_amount(holding, "25.000").unwrap_err().message.contains("may mark thousands"));
+        }
         for (holding, text) in [(lots, "2.5"), (lots, "268435456"), (lots, "+1"), (Holding::Cash, "1.001")] {
             assert!(listing.read_amount(holding, text).is_err(), "{text}");
         }

@@ -10,7 +10,12 @@ use crate::{Code, Problem};
 /// Reads a file that may be left out. It gives nothing only if the file's folder is there, and has no such name in it. A link
 /// to nothing, as to a share that is not mounted, is an error.
 pub fn read_if_present(file: &Path) -> io::Result<Option<String>> {
-    match std::fs::read_to_string(file) {
+    unless_absent(file, std::fs::read_to_string(file))
+}
+
+/// The same for the outcome of any other way to read it.
+pub fn unless_absent<T>(file: &Path, read: io::Result<T>) -> io::Result<Option<T>> {
+    match read {
         Err(error) if error.kind() == ErrorKind::NotFound => match std::fs::read_link(file) {
             Ok(target) => Err(io::Error::other(format!("it is a link to {}, which is missing", target.display()))),
             Err(_) => std::fs::metadata(file.with_file_name(".")).map(|_| None),

@@ -11,28 +11,29 @@
 //! | `lock` | held by the one auditor that may write the rest |
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use qm_audit::{Acceptance, Auditor, Event, Place, Report, Scope, Unverified};
-use qm_custody::Numbers;
+use qm_custody::{Numbers, checked};
 use qm_ledger::Ledger;
 use qm_market::Slot;
-use qm_net::{Meter, write_atomically};
+use qm_net::{FolderDisk, Meter, write_atomically};
 use qm_primitives::{Digest, Time, encode};
-use qm_protocol::Venue;
+use qm_protocol::{Disk, Venue};
 use qm_record::Record;
 
 use super::running::{STALL, live_source, run_to_end};
 use crate::folder::{Folder, Via, read_venue};
 use crate::operate::{books, wording};
 use crate::status_line::StatusLine;
+use crate::stored;
 
 /// A crash loses no more work than this, and no finding.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
+const ACCEPTED: &str = "accepted.jsonl";
 const UNACCEPTED: &str = "unaccepted.json";
 
 #[derive(Clone, Debug)]
@@ -42,8 +43,8 @@ pub struct AuditFolder(pub PathBuf);
 pub struct Tenancy {
     folder: AuditFolder,
     saved: Instant,
-    /// The deposits that the custodian's books lack, and the ledger's next instruction when it last looked.
-    unaccepted: Option<(Numbers, u64)>,
+    /// The deposits that the custodian's books lack, as of the ledger's next instruction and the books' length.
+    unaccepted: Option<(Numbers, (u64, u64))>,
     _lock: File,
 }
 
@@ -87,23 +88,27 @@ impl AuditFolder {
     }
 
     fn save_report(&self, venue: &Venue, report: &Report) -> Result<()> {
-        let saved = serde_json::to_vec_pretty(&(venue.id.to_string(), report))?;
-        Ok(write_atomically(&self.0.join("report.json"), &[&saved])?)
+        let saved = checked::document(&(venue.id.to_string(), report));
+        Ok(write_atomically(&self.0.join("report.json"), &[saved.as_bytes()])?)
     }
 
     fn report_of(&self, venue: Digest) -> Result<Report> {
         let Some(bytes) = self.read("report.json")? else { return Ok(Report::default()) };
         let (id, report): (String, Report) =
-            serde_json::from_slice(&bytes).with_context(|| self.damaged("report.json"))?;
+            checked::read_document(&bytes).with_context(|| self.damaged("report.json"))?;
         ensure!(id == venue.to_string(), "{} holds the audit of another venue", self.0.display());
         Ok(Report { accepted: self.accepted()?, ..report })
     }
 
     /// The custodian in whose folder this is, if it is in one.
-    fn custodian(&self) -> Result<Option<Folder>> {
-        let custodian = Folder(self.0.join(".."));
-        let is_custodians = Self::of_custodian(&custodian).0.canonicalize().ok() == Some(self.0.canonicalize()?);
-        Ok((is_custodians && custodian.0.join("config.toml").exists()).then_some(custodian))
+    pub fn custodian(&self) -> Result<Option<Folder>> {
+        // `audit` may be a link that leads out of that folder, or this may be one that leads into it.
+        let (given, real) = (path::absolute(&self.0)?, self.0.canonicalize()?);
+        let is_its_own = |custodian: &Folder| {
+            Self::of_custodian(custodian).0.canonicalize().is_ok_and(|audit| audit == real)
+                && !stored::is_absent(&custodian.0.join("config.toml"))
+        };
+        Ok([&*given, &*real].into_iter().filter_map(Path::parent).map(|it| Folder(it.into())).find(is_its_own))
     }
 
     /// That custodian's `[via]`.
@@ -114,18 +119,15 @@ impl AuditFolder {
     /// The deposits that its auditor found that custodian's books to lack, and that no person has accepted since.
     pub fn unaccepted(&self, venue: &Venue) -> Result<Numbers> {
         let Some((custodian, found)) = self.custodian()?.zip(self.read(UNACCEPTED)?) else { return Ok(Numbers::new()) };
-        let found = serde_json::from_slice(&found).with_context(|| self.damaged(UNACCEPTED))?;
+        let found = checked::read_document(&found).with_context(|| self.damaged(UNACCEPTED))?;
         Ok(books::open(&custodian.0, venue)?.without_accepted(found))
     }
 
     /// Records a person's decision. An auditor that is running takes it up within a second.
-    pub fn accept(&self, acceptance: &Acceptance) -> Result<()> {
-        let report = self.report(&*self.venue()?)?;
+    pub fn accept(&self, venue: &Venue, acceptance: &Acceptance) -> Result<()> {
+        let report = self.report(venue)?;
         report.check_acceptance(&(acceptance.first.0..=acceptance.last.0)).map_err(|why| anyhow!(why))?;
-        let mut log = File::options().create(true).append(true).open(self.0.join("accepted.jsonl"))?;
-        // The line break before it ends a line that a crash has torn.
-        log.write_all(format!("\n{}\n", serde_json::to_string(acceptance)?).as_bytes())?;
-        Ok(log.sync_all().and_then(|()| File::open(&self.0)?.sync_all())?)
+        Ok(stored::append(&self.0.join(ACCEPTED), &checked::line(acceptance))?)
     }
 
     /// `None` while another auditor has it.
@@ -154,7 +156,7 @@ impl AuditFolder {
                         .await?;
                 }
                 (Err(Unverified::NotYet(first)), None) => {
-                    let starts_later = report.asked.first().is_some_and(|asked| first.0 < *asked.start());
+                    let starts_later = !report.asked.contains(&first.0) && report.asked.overlaps(&(first.0..=u64::MAX));
                     ensure!(!starts_later, "your auditor was started with --from, and must answer for every slot");
                     if std::mem::replace(&mut time, report.time_micros) != report.time_micros {
                         moved = Instant::now();
@@ -168,16 +170,12 @@ impl AuditFolder {
     }
 
     fn accepted(&self) -> Result<Vec<Acceptance>> {
-        let log = self.read("accepted.jsonl")?.unwrap_or_default();
-        // A torn line was never confirmed, and accepts nothing.
-        Ok(log.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect())
+        let log = self.read(ACCEPTED)?.unwrap_or_default();
+        checked::read_log(&log).with_context(|| format!("cannot read {}", self.0.join(ACCEPTED).display()))
     }
 
-    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.0.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => bytes.map(Some),
-        }
+    fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        stored::read(&self.0.join(name))
     }
 
     fn damaged(&self, name: &str) -> String {
@@ -196,9 +194,15 @@ impl Tenancy {
         {
             report.succeed(estate).map_err(|why| anyhow!(why))?;
         }
+        if let Some(slot) = report.first_skipped(scope.from) {
+            bail!(
+                "the auditor in {} has yet to verify slot {slot}: leave --from out, or give it a new folder",
+                folder.0.display()
+            );
+        }
         write_atomically(&folder.0.join("genesis.json"), &[venue.genesis.to_json().as_bytes()])?;
         // A place is good only with the report that led to it.
-        let place = folder.read("place")?.filter(|_| !report.blocks.is_empty());
+        let place = FolderDisk::inspect(&folder.0)?.read("place")?.filter(|_| !report.blocks.is_empty());
         let place = place.map(|bytes| borsh::from_slice::<Place>(&bytes)).transpose();
         let resumed = place.and_then(|place| Auditor::resume(venue.clone(), scope, report, place.as_ref()));
         resumed.with_context(|| folder.damaged("place"))
@@ -218,7 +222,7 @@ impl Tenancy {
         }
         for event in events {
             if let Event::Place(place) = event {
-                write_atomically(&self.folder.0.join("place"), &[&encode(place)])?;
+                FolderDisk::inspect(&self.folder.0)?.write("place", &encode(place))?;
             }
         }
         Ok(())
@@ -238,18 +242,20 @@ impl Tenancy {
 
     /// Minted money can be traded away at once, so the alarm does not wait for a withdrawal.
     fn compare_with_books(&mut self, ledger: &Ledger) -> Result<()> {
-        let next = ledger.next_instruction();
-        let is_known = self.unaccepted.as_ref().is_some_and(|(numbers, at)| numbers.is_empty() && *at == next);
-        let Some(custodian) = self.folder.custodian()?.filter(|_| !is_known) else { return Ok(()) };
+        let Some(custodian) = self.folder.custodian()? else { return Ok(()) };
+        let now = (ledger.next_instruction(), fs::metadata(custodian.0.join(books::BOOKS)).map_or(0, |it| it.len()));
+        if self.unaccepted.as_ref().is_some_and(|(numbers, at)| numbers.is_empty() && *at == now) {
+            return Ok(());
+        }
         // Books that cannot be read vouch for no deposit, and must not stop the audit.
         let found = books::open(&custodian.0, ledger.venue()).unwrap_or_default().unaccepted(ledger);
         if self.unaccepted.as_ref().is_none_or(|(known, _)| *known != found) {
-            write_atomically(&self.folder.0.join(UNACCEPTED), &[&serde_json::to_vec(&found)?])?;
+            write_atomically(&self.folder.0.join(UNACCEPTED), &[checked::document(&found).as_bytes()])?;
             if !found.is_empty() {
                 tracing::error!("{}", wording::unaccepted(&found));
             }
         }
-        self.unaccepted = Some((found, next));
+        self.unaccepted = Some((found, now));
         Ok(())
     }
 
@@ -267,14 +273,4 @@ impl Tenancy {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_custodians_own_folder_is_not_taken_for_its_auditors() {
-        let (stage, place) = (qm_ledger::testing::Stage::new(|_| {}), tempfile::tempdir().unwrap());
-        fs::write(place.path().join("genesis.json"), stage.venue.genesis.to_json()).unwrap();
-        let error = AuditFolder(place.path().into()).venue().unwrap_err().to_string();
-        assert!(error.contains("runs in `audit`"), "{error}");
-    }
-}
+mod tests;

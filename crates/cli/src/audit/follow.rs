@@ -33,6 +33,10 @@ pub async fn follow(
         Some(folder) => {
             let tenancy = wait_for(&folder).await?;
             let via = folder.via()?;
+            match folder.custodian()? {
+                Some(custodian) => info!(custodian = %custodian.0.display(), "comparing deposits with the books"),
+                None => info!("this is no custodian's `audit`, so no deposit is compared with any books"),
+            }
             gauges.watch_disk(folder.0);
             let auditor = tenancy.resume(&venue, scope)?;
             (Some(tenancy), auditor, via)

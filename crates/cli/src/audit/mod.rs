@@ -242,7 +242,8 @@ impl Task {
             Self::Accept { folder, slots, decision: Decision { by, reason } } => {
                 let (first, last) = (Slot(*slots.start()), Slot(*slots.end()));
                 let acceptance = Acceptance { first, last, by, reason, at: timestamp(Time::now()) };
-                AuditFolder(folder).accept(&acceptance)?;
+                let folder = AuditFolder(folder);
+                folder.accept(&*folder.venue()?, &acceptance)?;
                 tell!("Accepted, and recorded: {acceptance}");
             }
             Self::Show { folder, json } => {

@@ -1,7 +1,6 @@
 //! The custodian's folder: its [`Books`] in `books.jsonl`, which is only ever added to, and the turn to write there.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -14,8 +13,9 @@ use qm_record::Record;
 
 use crate::output::remark;
 use crate::status_line::with_progress;
+use crate::stored;
 
-const BOOKS: &str = "books.jsonl";
+pub const BOOKS: &str = "books.jsonl";
 
 /// The right to give the next instruction from a folder. It ends with the process, however that ends.
 pub struct Turn {
@@ -79,27 +79,24 @@ pub fn inherited(folder: &Path, venue: &Venue) -> Result<Books> {
 
 fn read(folder: &Path, venue: Digest) -> Result<Books> {
     let path = folder.join(BOOKS);
-    let unreadable = || format!("cannot read {}", path.display());
-    let bytes = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        bytes => bytes.with_context(unreadable)?,
-    };
-    Books::parse(&bytes, venue).with_context(unreadable)
+    Books::parse(&stored::read(&path)?.unwrap_or_default(), venue)
+        .with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Puts on disk all that has been noted.
 pub fn write(folder: &Path, books: &mut Books) -> Result<()> {
     let path = folder.join(BOOKS);
-    let append = |lines: &str| {
-        let mut file = File::options().create(true).append(true).open(&path)?;
-        file.write_all(lines.as_bytes())?;
-        file.sync_all().and_then(|()| File::open(folder)?.sync_all())
-    };
-    books.write_with(append).with_context(|| format!("cannot write {}", path.display()))
+    books.write_with(|lines| stored::append(&path, lines)).with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Fails unless they and the ledger have every verdict between them.
+/// Fails if they and the ledger differ on a verdict.
+pub fn check_true(books: &Books, ledger: &Ledger) -> Result<()> {
+    books.check_against(ledger).with_context(|| format!("cannot use {BOOKS}"))
+}
+
+/// Fails unless they and the ledger agree, and have every verdict between them.
 pub fn check_whole(books: &Books, ledger: &Ledger) -> Result<()> {
+    check_true(books, ledger)?;
     let lacking = books.lacking(ledger);
     ensure!(
         lacking == 0,
@@ -147,6 +144,8 @@ fn fill_from(books: &mut Books, archive: Record, latest: &Ledger) -> Result<()> 
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use qm_custody::{Fate, Numbers};
     use qm_ledger::testing::{BLOCK_TIME, Stage};
     use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};

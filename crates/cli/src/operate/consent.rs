@@ -127,7 +127,8 @@ impl Seats {
 
 impl Consent {
     pub fn read(path: &Path) -> Result<Self> {
-        let consent = serde_json::from_str(&read_text(path)?).ok();
+        // It has no spaces of its own, and a mail program may wrap it anywhere.
+        let consent = serde_json::from_str(&String::from_iter(read_text(path)?.split_whitespace()));
         consent.with_context(|| format!("{} is not what `quillmark consent` printed", path.display()))
     }
 
@@ -181,7 +182,7 @@ pub fn describe(venue: &Venue, Instruction { sequence, command, .. }: &Instructi
         Command::Measure(measure) => measure.in_words(&venue.genesis),
         Command::SetFloor(traders) => format!("set the floor to {traders} traders"),
         Command::NewEpoch(newcomers) => newcomers.iter().fold("start a new epoch".into(), |text, (seat, operator)| {
-            format!("{text}, with {} as {seat}", operator.endpoint.address)
+            format!("{text}, with {} as {seat}", operator.endpoint.address.escape_debug())
         }),
     };
     format!("instruction {sequence}: {what}")

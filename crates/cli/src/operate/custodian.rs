@@ -13,14 +13,15 @@ mod measures;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_audit::{Report, list_slots};
+use qm_audit::Report;
 use qm_custody::{Acceptance, Books, Course, Fate, Hold, Item, Review, Step, Told};
 use qm_ledger::{Instructed, Ledger, Rejection};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, Time};
-use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Payment, Transaction, Venue};
+use qm_protocol::{Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Payment, Transaction, Venue};
 use qm_record::Record;
 
 use super::books::{self, Posting, Turn};
@@ -33,6 +34,9 @@ use crate::folder::Folder;
 use crate::output::{self, remark, tell};
 use crate::reader::{Disks, Reader};
 use crate::status_line::StatusLine;
+
+/// A reader that was current a moment ago has every instruction of the books well within this time.
+const CATCHING_UP: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Custodian {
@@ -138,10 +142,7 @@ impl Custodian {
         let turn =
             if matches!(self.task, Task::Transfers) { None } else { Some(take_turn(&folder, &mut reader).await?) };
         let mut books = books::open(&folder.0, &venue)?;
-        if !reader.is_stalled {
-            let is_seen = |ledger: &Ledger| ledger.next_instruction() >= books.next_instruction();
-            reader.until(|it| is_seen(it).then_some(()).ok_or("reading up to your last instruction".into())).await?;
-        }
+        read_up_to(&books, &mut reader).await?;
         if let Some(archive) = self.archive.as_ref().filter(|_| books.lacking(&reader.ledger) > 0) {
             books = books::filled_from(books, &Record::open_of(archive, &venue)?, &reader.ledger).await?;
             books::write(&folder.0, &mut books)?;
@@ -149,6 +150,10 @@ impl Custodian {
         let unaccepted = books.unaccepted(&reader.ledger);
         if !unaccepted.is_empty() && !matches!(self.task, Task::Accept { .. } | Task::Withdraw { .. }) {
             remark!("WARNING: {}.", wording::unaccepted(&unaccepted));
+        } else if let Some(number) =
+            books.last_given_elsewhere(&reader.ledger).filter(|&it| it >= books.next_instruction())
+        {
+            remark!("WARNING: instruction {number} was not given from these books, or its command was cut short.");
         }
         let (audit, waits) = (AuditFolder::of_custodian(&folder), !self.no_wait);
         let mut session = Session { folder, venue, key, reader, books, turn, waits, audit, archive: self.archive };
@@ -185,6 +190,21 @@ async fn take_turn(folder: &Folder, reader: &mut Reader) -> Result<Turn> {
         status.show(&"waiting for another command in this folder to send its instruction");
         reader.idle().await?;
     }
+}
+
+/// Reads a moving ledger as far as the books go. It fails if the two do not agree.
+async fn read_up_to(books: &Books, reader: &mut Reader) -> Result<()> {
+    if !reader.is_stalled {
+        let next = books.next_instruction();
+        let is_seen = |it: &Ledger| {
+            (it.next_instruction() >= next).then_some(()).ok_or("reading up to your last instruction".into())
+        };
+        let ahead = || {
+            format!("nothing was sent: {} has instruction {} as taken, and the ledger lacks it", books::BOOKS, next - 1)
+        };
+        tokio::time::timeout(CATCHING_UP, reader.until(is_seen)).await.ok().with_context(ahead)??;
+    }
+    books::check_true(books, &reader.ledger)
 }
 
 impl Session {
@@ -423,17 +443,9 @@ impl Session {
     fn accept(&mut self, numbers: &RangeInclusive<u64>, Decision { by, reason }: Decision) -> Result<()> {
         let (ledger, first, last) = (&self.reader.ledger, *numbers.start(), *numbers.end());
         let acceptance = Acceptance { first, last, by, reason, at: timestamp(Time::now()) };
-        let mut unseen = self.books.accept(ledger, acceptance).context("nothing was accepted")?;
+        let freed = self.books.accept(ledger, acceptance).context("nothing was accepted")?;
         books::write(&self.folder.0, &mut self.books)?;
-        for (number, (deposit, _)) in self.books.fates(ledger) {
-            if unseen.contains(&number) {
-                unseen.remove(number..=number);
-                tell!("Accepted, and recorded: {}", describe_transfer(&self.venue, &deposit));
-            }
-        }
-        if !unseen.is_empty() {
-            tell!("Accepted UNSEEN, as the ledger has forgotten them: instructions {}", list_slots(&unseen));
-        }
+        wording::accepted(&self.books, ledger, freed).iter().for_each(|line| tell!("{line}"));
         match self.books.unaccepted(ledger) {
             left if left.is_empty() => tell!("No unknown deposit is left."),
             left => remark!("WARNING: {}.", wording::unaccepted(&left)),
@@ -491,10 +503,15 @@ impl Session {
             Command::Transfer(transfer) => Some(Instructed { sequence, transfer, reference: memo.reference }),
             _ => None,
         };
+        let new_key = match &instruction.command {
+            Command::Measure(Measure::Rekey(_, keys)) => Some(keys.clone()),
+            _ => None,
+        };
         let instruction = self.key.sign(&self.venue.id, Instruction { memo, ..instruction });
         let transaction = Transaction::Instruction { instruction, consents };
         self.reader.ledger.check(&transaction).with_context(|| format!("the ledger would not take {in_words}"))?;
         instructed.into_iter().for_each(|instructed| self.books.note_signed(instructed));
+        new_key.into_iter().for_each(|keys| self.books.note_new_key(sequence, keys));
         books::write(&self.folder.0, &mut self.books).context("nothing was sent")?;
 
         tell!("Sending {in_words}");

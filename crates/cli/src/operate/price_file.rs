@@ -2,7 +2,10 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
+
+/// Some file systems keep times no finer than this.
+const JUST_NOW: Duration = Duration::from_secs(2);
 
 /// Two writes may well have one time.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,7 +28,7 @@ pub enum Change {
     None,
     Written,
     Gone,
-    /// It has a time that it had before, or an earlier one than at the last look.
+    /// It is no newer than it has been, and was not written just now by a clock that has been set back.
     PutBack,
 }
 
@@ -39,7 +42,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub fn see(&mut self, version: Option<Version>) -> Change {
+    pub fn see(&mut self, version: Option<Version>, now: SystemTime) -> Change {
         let before = std::mem::replace(&mut self.present, version);
         let time = match version {
             _ if version == before => return Change::None,
@@ -48,7 +51,8 @@ impl Versions {
         };
         let is_same_instant =
             before.zip(version).is_some_and(|(old, new)| old.written == new.written && old.length != new.length);
-        let is_later = time > self.last_time && time != self.newest_time;
+        let is_recent = (Some(now - JUST_NOW)..Some(now + JUST_NOW)).contains(&time);
+        let is_later = time > self.newest_time || is_recent && time > self.last_time && time != self.newest_time;
         (self.last_time, self.newest_time) = (time, time.max(self.newest_time));
         if is_same_instant || is_later { Change::Written } else { Change::PutBack }
     }
@@ -56,17 +60,20 @@ impl Versions {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     /// Each look finds a file with this time and inode, or with a time of zero none. The inode's tens are its length.
     fn written(looks: &[(u64, u64)]) -> Vec<u64> {
+        written_at(60, looks)
+    }
+
+    fn written_at(now: u64, looks: &[(u64, u64)]) -> Vec<u64> {
         let mut versions = Versions::default();
         let is_written = |&&(time, inode): &&(u64, u64)| {
             let version =
                 Version { written: SystemTime::UNIX_EPOCH + Duration::from_secs(time), length: inode / 10, inode };
-            versions.see((time > 0).then_some(version)) == Change::Written
+            versions.see((time > 0).then_some(version), SystemTime::UNIX_EPOCH + Duration::from_secs(now))
+                == Change::Written
         };
         looks.iter().filter(is_written).map(|&(time, _)| time).collect()
     }
@@ -78,15 +85,13 @@ mod tests {
         assert_eq!(written(&[(5, 1), (5, 2)]), [5], "a copy has kept its time");
     }
 
-    /// A known issue: that looks like a feed whose clock was set back.
     #[test]
-    #[should_panic(expected = "an old price is signed")]
     fn two_old_files_that_are_put_back_in_turn_are_not_signed() {
         assert_eq!(written(&[(50, 1), (7, 2), (8, 3)]), [50], "an old price is signed");
     }
 
     #[test]
     fn a_feed_goes_on_after_two_writes_at_one_time_and_after_its_clock_is_set_back() {
-        assert_eq!(written(&[(50, 1), (50, 12), (7, 3), (8, 4), (9, 5)]), [50, 50, 8, 9]);
+        assert_eq!(written_at(9, &[(50, 1), (50, 12), (7, 3), (8, 4), (9, 5)]), [50, 50, 8, 9]);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -42,7 +42,10 @@ pub fn parse(listing: &Listing, line: &str) -> Result<Option<(Asset, Price)>> {
             [_, ref parts @ ..] if parts.len() > 1 && parts.iter().all(|part| part.parse::<f64>().is_ok()) => {
                 bail!("write a symbol and a price, with a point for its decimals, and no comma or space inside it")
             }
-            [symbol, price] => Ok(Some((listing.asset(symbol)?, listing.price(price)?))),
+            [symbol, price] => {
+                qm_gateway::check_typed_amount(price, listing.decimals)?;
+                Ok(Some((listing.asset(symbol)?, listing.price(price)?)))
+            }
             _ => bail!("write a symbol and a price on each line, such as \"{} 101.25\"", listing.symbol(Asset(0))),
         }
     };
@@ -107,7 +110,7 @@ fn follow(input: impl AsFd, send: impl Fn(Line, Moment) -> Option<()>) -> Option
 /// Sends the file's lines each time that it is written. What it held at the start is of unknown age, and is skipped.
 fn watch(file: &Path, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
     let (mut looked, mut versions) = (Moment::now(), Versions::default());
-    versions.see(Version::of(file));
+    versions.see(Version::of(file), SystemTime::now());
     loop {
         std::thread::sleep(LOOK_EVERY);
         let (before, now, version) = (looked, Moment::now(), Version::of(file));
@@ -115,7 +118,7 @@ fn watch(file: &Path, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
         if version.is_some() {
             looked = now;
         }
-        let read = match versions.see(version) {
+        let read = match versions.see(version, SystemTime::now()) {
             Change::None => continue,
             Change::Written => read_file(file),
             Change::Gone => Err(anyhow!("cannot read {}: it is out of reach", file.display())),
@@ -133,6 +136,14 @@ mod tests {
     use qm_market::Limits;
 
     use super::*;
+
+    #[test]
+    fn a_price_whose_point_may_mark_thousands_is_not_signed() {
+        let listing = Listing::of(&qm_ledger::testing::Stage::new(|_| {}).venue.genesis);
+        let read = |price| parse(&listing, &format!("{} {price}\n", listing.symbol(Asset(0))));
+        assert!(format!("{:#}", read("1.250").unwrap_err()).contains("may mark thousands"));
+        assert_eq!(read("1.2500").unwrap(), Some((Asset(0), Price(125))));
+    }
 
     #[test]
     fn a_line_that_waited_in_the_pipe_is_dated_before_it_was_written() {

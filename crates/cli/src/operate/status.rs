@@ -251,7 +251,7 @@ impl fmt::Display for Status {
         write!(f, "{}", self.in_force)?;
         writeln!(f, "\n{:<10}{:<11}{:>12}{:>10}  address", "seat", "state", "bond", "absences")?;
         for Seat { seat, address, state, bond, absences } in &self.nodes {
-            writeln!(f, "node{seat:<6}{state:<11}{bond:>12}{absences:>10}  {address}")?;
+            writeln!(f, "node{seat:<6}{state:<11}{bond:>12}{absences:>10}  {}", address.escape_debug())?;
         }
         writeln!(f)?;
         for FormerOperator { key, bond, released } in &self.former_operators {

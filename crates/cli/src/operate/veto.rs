@@ -24,7 +24,7 @@ impl CastVeto {
         let (account, _) =
             reader.ledger.tenure(&key.public()).context("this folder's key has no account at the venue")?;
         let notice = |ledger: &Ledger| ledger.measures().notices.get(&account).map(|(_, new)| new.sequence);
-        let standing = notice(&reader.ledger);
+        let standing = notice(&reader.ledger).filter(|_| reader.account_of(&key.public()).is_some());
         if let Some(sequence) = standing {
             reader.submit(Transaction::Veto(key.sign(&venue.id, Veto { account, sequence }))).await?;
             reader.until(|it| (notice(it) != standing).then_some(()).ok_or("reading up to the veto".into())).await?;

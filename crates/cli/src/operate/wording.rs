@@ -2,12 +2,13 @@
 
 use anyhow::{Error, Result, anyhow, ensure};
 use qm_audit::list_slots as list;
-use qm_custody::{Books, Fate, Hold, Item, Numbers, Review, Settlement, Sums, Told, WindingUp};
+use qm_custody::{Books, Fate, Hold, Item, Numbers, Review, Settlement, Sums, Told, WindingUp, new_keys};
 use qm_gateway::Listing;
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Holding, Transfer};
+use qm_protocol::{Command, Instruction, Measure};
 
-use super::consent::describe_transfer;
+use super::consent::{describe, describe_transfer};
 
 pub const MAY_BE_BEHIND: &str = "THESE BOOKS MAY BE BEHIND, as the ledger has an instruction that was not given from \
                                  them. Make sure that this was not paid from other ones";
@@ -26,6 +27,27 @@ pub fn unaccepted(numbers: &Numbers) -> String {
          --reason WHY`",
         list(numbers)
     )
+}
+
+/// The lines of `custodian accept`, for the instructions that it has freed.
+pub fn accepted(books: &Books, ledger: &Ledger, mut freed: Numbers) -> Vec<String> {
+    let transfers = books.fates(ledger).into_iter().map(|(number, (it, _))| (number, Command::Transfer(it.transfer)));
+    let keys = new_keys(ledger)
+        .map(|(account, new)| (new.sequence, Command::Measure(Measure::Rekey(account, new.keys.clone()))));
+    let mut lines = Vec::new();
+    for (number, command) in transfers.chain(keys) {
+        if freed.contains(&number) {
+            freed.remove(number..=number);
+            lines.push(format!(
+                "Accepted, and recorded: {}",
+                describe(ledger.venue(), &Instruction::new(number, command))
+            ));
+        }
+    }
+    if !freed.is_empty() {
+        lines.push(format!("Accepted UNSEEN, as the ledger has forgotten them: instructions {}", list(&freed)));
+    }
+    lines
 }
 
 /// The error of a command that would have said to pay.

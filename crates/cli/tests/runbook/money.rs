@@ -86,8 +86,9 @@ fn equal_deposits_are_never_one(site: &mut Site) -> usize {
     // A command is cut short just before it sends.
     let books = site.read("custodian/books.jsonl");
     let signed = books.lines().find(|line| line.contains("signed")).unwrap();
-    let signed = signed.replace("\"sequence\":0", &format!("\"sequence\":{next}"));
-    site.write("custodian/books.jsonl", &format!("{books}{signed}\n"));
+    let mut signed = serde_json::from_str::<serde_json::Value>(signed).unwrap()["signed"].take();
+    signed["sequence"] = next.into();
+    site.write("custodian/books.jsonl", &(books + &qm_custody::checked::line(&serde_json::json!({"signed": signed}))));
     site.refuses(&format!("custodian custodian {DEPOSIT}"), &format!("--number {next}"));
     assert!(site.ok(&format!("custodian branch {DEPOSIT}")).contains("Credited"));
     site.refuses(&format!("custodian custodian {DEPOSIT} --number {next}"), "NOT CREDITED");
@@ -157,7 +158,7 @@ fn of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(site: &mu
 fn a_validator_with_no_room_for_history_says_so(site: &mut Site) {
     site.write("validator0/config.toml", &format!("keep_gb = 0\n{}", site.read("validator0/config.toml")));
     site.start_unit("validator", "validator0");
-    site.until("the alarm", || site.read("validator0.log").contains("history that no archive has"));
+    site.until("the alarm", || site.read("validator0.log").contains("history that no archive has is filling"));
 }
 
 /// The custodian's books know better. So does a node, if the custodian has none.

@@ -184,3 +184,12 @@ async fn a_payment_whose_command_was_killed_as_it_posted_it_is_paid_with_no_doub
     scene.session.reader.until(|it| (!it.is_unpaid(0)).then_some(()).ok_or(String::new())).await.unwrap();
     assert_eq!(scene.book_payment().await.unwrap(), None, "it is left in doubt");
 }
+
+#[test]
+fn an_accepted_new_key_is_described() {
+    let (mut stage, books) = (Stage::opened(), Books::default());
+    let rekey = Measure::Rekey(Account::Trader(TraderId(2)), stage.keyring.trader(20).account_keys());
+    stage.block(vec![stage.measure(rekey.clone())]);
+    let said = wording::accepted(&books, &stage.ledger, books.unaccepted(&stage.ledger));
+    assert_eq!(said, [format!("Accepted, and recorded: instruction 0: {}", rekey.in_words(&stage.venue.genesis))]);
+}
