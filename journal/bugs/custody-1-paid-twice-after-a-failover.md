@@ -22,5 +22,7 @@ So the books first note `paid_elsewhere` or `retracted_elsewhere`. Older books l
 
 **Cost.** By reading, a repeat from another copy waits for two more blocks and one sync. A first payment waits for nothing more. Between the two blocks the ledger has the withdrawal as unpaid, so if it stops just then, a third copy lists it as owed, with `THESE BOOKS MAY BE BEHIND`.
 
-**Left,** by reading. A payment that is held up on its way across another copy's "Pay" and a third's retraction, and is then given up, is discounted with no doubt while it is the very oldest of the ledger's 256. The replacing transaction would close that.
-And a failover that was made with f41fdff8 left nothing on the ledger: the changelog has the step for it.
+**A remainder, since closed.** A payment that was held up on its way across another copy's "Pay" and a third's retraction, and then given up, was discounted with no doubt once the ledger had forgotten that retraction. `a_payment_that_was_held_up_across_anothers_pay_is_in_doubt_however_many_follow` showed it, after 256 further entries.
+No replacing transaction was needed. `gave_up` now names the ledger's last payment when it was sent. Once that has left the ledger's latest 256, something may have been forgotten, and the withdrawal is in doubt. Keeping one more retraction on the ledger would only have moved the hole.
+
+**Left.** A failover that was made with f41fdff8 left nothing on the ledger: the changelog has the step for it.

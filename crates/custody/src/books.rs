@@ -40,8 +40,8 @@ pub struct Books {
     verdicts: BTreeMap<u64, SettledTransfer>,
     accepted: Vec<Acceptance>,
     paid: BTreeSet<u64>,
-    /// Payments, each by its withdrawal's number and its own reference.
-    given_up: BTreeSet<(u64, u64)>,
+    /// Payments, each by its withdrawal's number and its own reference, with the ledger's last when it was sent.
+    given_up: BTreeMap<(u64, u64), Option<Payment>>,
     paid_elsewhere: BTreeSet<u64>,
     retracted_elsewhere: BTreeSet<u64>,
     unwritten: Vec<Entry>,
@@ -63,6 +63,8 @@ enum Entry {
     GaveUp {
         number: u64,
         reference: u64,
+        /// A payment's fields.
+        after: Option<(u64, u64, bool)>,
     },
     PaidElsewhere(u64),
     RetractedElsewhere(u64),
@@ -192,7 +194,11 @@ impl Books {
             Entry::Verdict(settled) => _ = self.verdicts.insert(settled.instructed.sequence, settled),
             Entry::Accepted(acceptance) => self.accepted.push(acceptance),
             Entry::Pay(number) => _ = self.paid.insert(number),
-            Entry::GaveUp { number, reference } => _ = self.given_up.insert((number, reference)),
+            Entry::GaveUp { number, reference, after } => {
+                let after =
+                    after.map(|(sequence, reference, is_retraction)| Payment { sequence, reference, is_retraction });
+                self.given_up.insert((number, reference), after);
+            }
             Entry::PaidElsewhere(number) => _ = self.paid_elsewhere.insert(number),
             Entry::RetractedElsewhere(number) => _ = self.retracted_elsewhere.insert(number),
         }
@@ -224,8 +230,10 @@ impl Books {
     }
 
     /// Once it is sure that the command which sent this payment will not say to pay. That stays true in any backup.
-    pub fn note_given_up(&mut self, payment: Payment) {
-        self.add(Entry::GaveUp { number: payment.sequence, reference: payment.reference });
+    /// `after` was the ledger's last when it was sent.
+    pub fn note_given_up(&mut self, payment: Payment, after: Option<Payment>) {
+        let after = after.map(|it| (it.sequence, it.reference, it.is_retraction));
+        self.add(Entry::GaveUp { number: payment.sequence, reference: payment.reference, after });
     }
 
     /// Keeps what the ledger shows of other books' payments of a withdrawal.
@@ -305,7 +313,7 @@ impl Books {
     /// The payments that stand on the ledger, though nobody was told to pay.
     pub fn given_up(&self, ledger: &Ledger) -> impl Iterator<Item = Payment> {
         let standing = |&(number, reference)| ledger.payment(number).filter(|it| it.reference == reference);
-        self.given_up.iter().filter_map(standing)
+        self.given_up.keys().filter_map(standing)
     }
 
     /// Whether a payment of this withdrawal stands, or was seen to, that they have neither as made nor as given up.
@@ -316,13 +324,16 @@ impl Books {
     }
 
     /// Whether a payment of this withdrawal was retracted that they do not have as given up. It may have been made.
+    /// One could also hide behind a payment that they gave up, once the ledger has forgotten any since that was sent.
     pub fn is_retracted_elsewhere(&self, ledger: &Ledger, number: u64) -> bool {
+        let mut given_up = self.given_up.range((number, 0)..=(number, u64::MAX));
         self.retracted_elsewhere.contains(&number)
+            || !self.has_paid(number) && given_up.any(|(_, &after)| !ledger.has_every_payment_after(after))
             || ledger.retractions().any(|payment| payment.sequence == number && !self.has_given_up(&payment))
     }
 
     fn has_given_up(&self, payment: &Payment) -> bool {
-        self.given_up.contains(&(payment.sequence, payment.reference))
+        self.given_up.contains_key(&(payment.sequence, payment.reference))
     }
 
     /// The acceptance that covers an instruction.

@@ -179,6 +179,16 @@ impl Ledger {
         self.state.registry.payments().filter(|payment| payment.is_retraction)
     }
 
+    /// The last payment or retraction that it has taken.
+    pub fn last_payment(&self) -> Option<qm_protocol::Payment> {
+        self.state.registry.payments().next_back()
+    }
+
+    /// Whether it is sure to have forgotten no payment or retraction since this was [the last](Self::last_payment).
+    pub fn has_every_payment_after(&self, last: Option<qm_protocol::Payment>) -> bool {
+        self.state.registry.has_every_payment_after(last)
+    }
+
     /// The payment that stands for a withdrawal, if it is among the latest.
     pub fn payment(&self, sequence: u64) -> Option<qm_protocol::Payment> {
         self.state.registry.payment(sequence)

@@ -41,6 +41,8 @@ pub struct Posting<'a> {
     pub folder: &'a Path,
     pub venue: &'a Venue,
     pub payment: Payment,
+    /// The ledger's last, when this was sent.
+    pub after: Option<Payment>,
 }
 
 impl Posting<'_> {
@@ -53,7 +55,7 @@ impl Posting<'_> {
 impl Drop for Posting<'_> {
     fn drop(&mut self) {
         let noted = open(self.folder, self.venue).and_then(|mut books| {
-            books.note_given_up(self.payment);
+            books.note_given_up(self.payment, self.after);
             write(self.folder, &mut books)
         });
         if let Err(error) = noted {

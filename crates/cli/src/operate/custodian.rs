@@ -9,6 +9,7 @@
 //! whichever copy of the books each has.
 
 mod measures;
+mod paying;
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -17,18 +18,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_audit::Report;
-use qm_custody::{Acceptance, Books, Course, Fate, Hold, Item, Review, Step, Told};
-use qm_ledger::{Instructed, Ledger, Rejection};
-use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
+use qm_custody::{Acceptance, Books, Course, Fate, Item, Review, Told};
+use qm_ledger::{Instructed, Ledger};
+use qm_market::{Account, Direction, MakerId, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, Time};
-use qm_protocol::{Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Payment, Transaction, Venue};
+use qm_protocol::{Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Transaction, Venue};
 use qm_record::Record;
 
-use super::books::{self, Posting, Turn};
+use super::books::{self, Turn};
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer, gather};
 use super::post::Post;
-use super::wording::{self, MAY_BE_BEHIND, PAID_AND_VOID, PAID_ELSEWHERE, how_to_repeat};
+use super::wording::{self, PAID_AND_VOID, how_to_repeat};
 use crate::audit::{AuditFolder, Decision, parse_range, timestamp};
 use crate::folder::Folder;
 use crate::output::{self, remark, tell};
@@ -128,6 +129,8 @@ struct Session {
     /// Held until the ledger has this command's instruction.
     turn: Option<Turn>,
     waits: bool,
+    /// A payment that has taken longer than this comes with a doubt.
+    prompt_within: Duration,
     audit: AuditFolder,
     archive: Option<String>,
 }
@@ -156,7 +159,18 @@ impl Custodian {
             remark!("WARNING: instruction {number} was not given from these books, or its command was cut short.");
         }
         let (audit, waits) = (AuditFolder::of_custodian(&folder), !self.no_wait);
-        let mut session = Session { folder, venue, key, reader, books, turn, waits, audit, archive: self.archive };
+        let mut session = Session {
+            folder,
+            venue,
+            key,
+            reader,
+            books,
+            turn,
+            waits,
+            prompt_within: paying::PROMPT,
+            audit,
+            archive: self.archive,
+        };
         match self.task {
             Task::Admit { keys } => session.admit(&keys).await,
             Task::Deposit { account, amount, number } => {
@@ -319,119 +333,6 @@ impl Session {
         self.review(&Report::default()).item(number)
     }
 
-    /// Says to pay a withdrawal that the ledger has as covered, if nothing holds that up.
-    async fn clear_payment(&mut self, number: u64, slot: Slot) -> Result<()> {
-        let mut report = self.audit.report(&self.venue)?;
-        // An auditor cannot catch up with a ledger that it cannot reach, and nothing would be paid on its word.
-        if !self.reader.is_stalled && matches!(self.review(&report).may_pay(Some(slot)), Err(Hold::Unverified(_))) {
-            let ledger = self.reader.ledger.clone();
-            let verified = self.audit.verify_through(&ledger, slot, self.archive.as_deref());
-            let verified = self.reader.while_awaiting(verified).await?;
-            report = verified.with_context(|| format!("NOT VERIFIED: pay nothing. {}", self.debited(number, slot)))?;
-        }
-        let doubt = self.book_payment(number, slot, &report).await;
-        let doubt = doubt.inspect_err(|_| remark!("{}.", self.debited(number, slot)))?;
-        for accepted in report.accepted.iter().filter(|it| it.first <= slot) {
-            tell!("This rests on a gap that was accepted: {accepted}");
-        }
-        doubt.iter().for_each(|doubt| tell!("{doubt}"));
-        tell!("Covered, debited in slot {slot}, and verified by your auditor. Pay instruction {number} once.");
-        Ok(())
-    }
-
-    /// How a withdrawal stands that this command does not say to pay.
-    fn debited(&self, number: u64, slot: Slot) -> String {
-        let told = match self.item(number).map(|item| item.told) {
-            Some(Told::Here) => "An earlier command said to pay it. ".into(),
-            Some(Told::Elsewhere) => format!("{PAID_ELSEWHERE}. "),
-            _ => String::new(),
-        };
-        format!(
-            "The ledger has instruction {number} as debited in slot {slot}. {told}It is safe to repeat this command"
-        )
-    }
-
-    /// Records a payment on the ledger, and then in the books. It says why that may have been made already.
-    async fn book_payment(&mut self, number: u64, slot: Slot, report: &Report) -> Result<Option<String>> {
-        // Another command may have added to the books since this one read them.
-        let _turn = take_turn(&self.folder, &mut self.reader).await?;
-        self.retract_given_up().await?;
-        let is_first = self.post_payment(number, slot, report).await;
-        if is_first.is_err() {
-            self.retract_given_up().await?;
-        }
-        let is_first = is_first?;
-        if self.books.has_paid(number) {
-            return Ok(Some("You have been told this before. If you paid then, do not pay again.".into()));
-        }
-        self.books.note_verdicts(&self.reader.ledger);
-        self.books.note_paid(number);
-        // To fail now would leave it unpaid, and listed as paid.
-        self.write_books_if_possible();
-        if !is_first {
-            return Ok(Some(format!("You may have been told this before. {PAID_ELSEWHERE}. If so, do not pay again.")));
-        }
-        Ok(self.item(number).filter(|item| item.books_may_be_behind).map(|_| format!("{MAY_BE_BEHIND}.")))
-    }
-
-    /// Returns once this withdrawal may be paid and the ledger has a payment of it that no books discount. It says whether
-    /// that is the first that may have been made.
-    async fn post_payment(&mut self, sequence: u64, slot: Slot, report: &Report) -> Result<bool> {
-        let may_pay = |it: &Self| it.review(report).may_pay(Some(slot)).map_err(|hold| wording::refusal(&hold));
-        let (folder, venue) = (self.folder.0.clone(), self.venue.clone());
-        loop {
-            may_pay(self)?;
-            let ledger = &self.reader.ledger;
-            let step = self.books.step_to_pay(ledger, sequence);
-            let is_first = !self.books.is_paid_elsewhere(ledger, sequence);
-            if step != Step::Repeat && (!is_first || self.books.is_retracted_elsewhere(ledger, sequence)) {
-                books::write(&folder, &mut self.books).context("pay nothing yet")?;
-            }
-            match step {
-                Step::Repeat => return Ok(false),
-                Step::Retract(payment) => self.retract(payment).await?,
-                Step::Post => {
-                    let payment = Payment { sequence, reference: rand::random(), is_retraction: false };
-                    let posting = Posting { folder: &folder, venue: &venue, payment };
-                    self.post(payment, |ledger| !ledger.is_unpaid(sequence) || is_retracted(ledger, payment)).await?;
-                    // One that was given up in a stall may have got there first.
-                    self.retract_given_up().await?;
-                    // The blocks up to here may have brought a deposit.
-                    may_pay(self)?;
-                    if self.reader.ledger.payment(sequence) == Some(payment) {
-                        posting.keep();
-                        return Ok(is_first);
-                    }
-                }
-            }
-        }
-    }
-
-    /// Reads the books again, and takes the payments that they have as given up off a ledger that moves.
-    async fn retract_given_up(&mut self) -> Result<()> {
-        self.books = books::open(&self.folder.0, &self.venue)?;
-        for payment in Vec::from_iter(self.books.given_up(&self.reader.ledger).filter(|_| !self.reader.is_stalled)) {
-            self.retract(payment).await?;
-        }
-        Ok(())
-    }
-
-    async fn retract(&mut self, Payment { sequence, reference, .. }: Payment) -> Result<()> {
-        let is_gone = |ledger: &Ledger| ledger.payment(sequence).is_none_or(|standing| standing.reference != reference);
-        self.post(Payment { sequence, reference, is_retraction: true }, is_gone).await
-    }
-
-    /// Sends a payment, and reads on until it or a rival has had its effect.
-    async fn post(&mut self, payment: Payment, has_effect: impl Fn(&Ledger) -> bool) -> Result<()> {
-        let transaction = Transaction::Payment(self.key.sign(&self.venue.id, payment));
-        let stalled = || wording::refusal(&Hold::Stalled);
-        if let Some(rejection @ Rejection::Invalid(_)) = self.reader.submit(transaction).await.with_context(stalled)? {
-            return Err(rejection).context("pay nothing, as the ledger did not take the payment");
-        }
-        let is_read = |it: &Ledger| has_effect(it).then_some(()).ok_or("reading up to the payment".into());
-        self.reader.until(is_read).await.with_context(stalled)
-    }
-
     fn list_transfers(&self) -> Result<()> {
         let (ledger, report) = (&self.reader.ledger, self.audit.report(&self.venue)?);
         let list = String::from_iter(wording::transfers(&self.review(&report)).iter().map(|line| format!("{line}\n")));
@@ -548,10 +449,6 @@ impl Session {
         };
         self.reader.account_of(&keys.identity).with_context(|| format!("{name} has no account: admit it first"))
     }
-}
-
-fn is_retracted(ledger: &Ledger, payment: Payment) -> bool {
-    ledger.retractions().any(|retraction| retraction == Payment { is_retraction: true, ..payment })
 }
 
 /// Whether the latest epoch holds the balances, and if not, how far it has got.

@@ -14,6 +14,8 @@ pub const MAY_BE_BEHIND: &str = "THESE BOOKS MAY BE BEHIND, as the ledger has an
                                  them. Make sure that this was not paid from other ones";
 pub const PAID_ELSEWHERE: &str = "The ledger has its payment, and these books do not: they are behind, or that command \
                                   was killed. Check with your bank whether it was paid";
+pub const HELD_UP: &str = "THIS COMMAND WAS HELD UP. If anybody has used another copy of the folder meanwhile, check with \
+                           your bank whether this was paid";
 pub const PAID_AND_VOID: &str =
     "you were told to pay it, and a halt has since voided it. The last resort takes it off the final balances";
 

@@ -158,6 +158,11 @@ impl Registry {
         self.payments().rfind(|it| it.sequence == sequence).filter(|it| !it.is_retraction)
     }
 
+    pub fn has_every_payment_after(&self, last: Option<Payment>) -> bool {
+        let payments = &self.accounts.payments;
+        payments.len() <= KEPT_PAYMENTS || payments.iter().rev().take(KEPT_PAYMENTS).any(|it| Some(*it) == last)
+    }
+
     pub fn check_payment(&self, venue: &Venue, signed: &Signed<Payment>) -> Checked {
         let Payment { sequence, reference, is_retraction } = signed.body;
         let has_passed = sequence < self.next_instruction();

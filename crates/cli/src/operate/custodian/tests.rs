@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use qm_ledger::testing::Stage;
-use qm_market::Holding;
+use qm_market::{Holding, Slot};
 use qm_net::{Meter, Settings, Shell};
 use qm_protocol::{Action, Core, Event, LedgerMessage, Message};
 use tempfile::TempDir;
@@ -81,7 +81,18 @@ impl Scene {
         let reader = Reader::after(End { ledger, is_stalled: false }, via, &Meter::default()).unwrap();
 
         let (books, audit) = (Books::default(), AuditFolder::of_custodian(&folder));
-        let session = Session { folder, venue, key, reader, books, turn: None, waits: true, audit, archive: None };
+        let session = Session {
+            folder,
+            venue,
+            key,
+            reader,
+            books,
+            turn: None,
+            waits: true,
+            prompt_within: PATIENCE,
+            audit,
+            archive: None,
+        };
         Self { session, slot, gate, _kept: (validator, home) }
     }
 
@@ -183,6 +194,23 @@ async fn a_payment_whose_command_was_killed_as_it_posted_it_is_paid_with_no_doub
     std::fs::write(&file, at_the_kill).unwrap();
     scene.session.reader.until(|it| (!it.is_unpaid(0)).then_some(()).ok_or(String::new())).await.unwrap();
     assert_eq!(scene.book_payment().await.unwrap(), None, "it is left in doubt");
+}
+
+/// The block that it then reads is old, and a standby may have said to pay since.
+#[tokio::test]
+async fn a_command_that_was_frozen_after_it_sent_its_payment_says_so() {
+    let mut scene = Scene::new(|_| None);
+    scene.session.books.note_taken(0);
+    books::write(&scene.session.folder.0, &mut scene.session.books).unwrap();
+    let (gate, freeze) = (scene.gate.clone(), Duration::from_millis(200));
+    scene.session.prompt_within = freeze;
+    let mut payment = std::pin::pin!(scene.book_payment());
+    {
+        let _stall = gate.lock().unwrap();
+        assert!(payment.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending());
+    }
+    std::thread::sleep(freeze);
+    assert!(payment.await.unwrap().expect("it says to pay, with no doubt").contains("WAS HELD UP"));
 }
 
 #[test]
