@@ -94,9 +94,8 @@ def restore(site: Site, trader: str) -> None:
     (site.root / "backup").rename(site.root / trader / "data")
 
 
-def live(site: Site) -> None:
-    """Leaves a stopped venue that owes instruction 6, and in which bob's daemon has missed a fill."""
-    description = site.describe(["ACME", "BOLT"], TABLES) + ACCOUNTS
+def found(site: Site, tables: str = TABLES) -> None:
+    description = site.describe(["ACME", "BOLT"], tables) + ACCOUNTS
     site.keygen("archive", "archive")
     site.keygen("trader", *TRADERS)
     site.keygen("maker", "maker")
@@ -104,7 +103,10 @@ def live(site: Site) -> None:
     site.write("maker/rules.toml", '[[rule]]\nsymbol = "ACME"\nspread_bps = 5\nfills = [2, 1, 0, 0]\n')
     (site.root / "custodian/audit").mkdir()
     at_once(lambda name: site.run(f"node {name} --self-test"), NODES)
-    site.start(*NODES, *VALIDATORS, *RELAYS, "archive", "prices", "alice", "bob", "maker")
+
+
+def trade(site: Site) -> list[dict[str, Any]]:
+    """Leaves instruction 6 owed, and in `backup` a copy of bob's data that lacks a fill. Gives the orders."""
     site.start("auditor", command=AUDITOR)
     until("a block", lambda: site.json("status").get("height"))
     deposits = ["trader2 12.34 cash", "trader3 9.99 cash", "trader1 5 BOLT", "trader0 9 ACME"]
@@ -114,10 +116,20 @@ def live(site: Site) -> None:
     site.run(f"custodian custodian --no-wait withdraw {OWED} --consent owed-consent")
     site.start("carol", "dave")
     orders = [fill(site, "alice", "alice-1", "buy 250 ACME --limit 101"), fill(site, "bob", "bob-0", "sell 15 ACME --limit 99")]
-    orders.append(fill_after_a_backup(site, "bob", "bob-missed", "sell 7 ACME --limit 99"))
+    return [*orders, fill_after_a_backup(site, "bob", "bob-missed", "sell 7 ACME --limit 99")]
+
+
+def write_expected(site: Site, orders: list[dict[str, Any]]) -> None:
     held = at_once(lambda name: {"folder": name, **until("balances", lambda: holdings(site, name))}, DAEMONS)
     expected = {"orders": orders, "balances": dict(zip(DAEMONS, held)), "maker_fills": site.json("history --daemon maker")}
     site.write("expected.json", json.dumps(expected, default=str))
+
+
+def live(site: Site) -> None:
+    """Leaves a stopped venue that owes instruction 6, and in which bob's daemon has missed a fill."""
+    found(site)
+    site.start(*NODES, *VALIDATORS, *RELAYS, "archive", "prices", "alice", "bob", "maker")
+    write_expected(site, trade(site))
 
     def has_stopped() -> bool:
         status = site.json("status")

@@ -1,11 +1,13 @@
 //! The programs of earlier formats. Only they can read those ledgers, so that no old rule is kept in this one.
 
 use std::env;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use qm_record::Record;
+use qm_protocol::Genesis;
+use qm_protocol::estate::FORMAT;
 
 /// The last program of a format, such as `quillmark-1`: where `QUILLMARK_1` says, beside this one, or on the path.
 pub fn program(format: u32) -> Result<Command> {
@@ -24,12 +26,15 @@ pub fn program(format: u32) -> Result<Command> {
 /// The same, where this program stands in for its own format.
 pub fn program_or_own(format: u32) -> Result<Command> {
     match program(format) {
-        Err(_) if format == qm_protocol::estate::FORMAT => Ok(Command::new(env::current_exe()?)),
+        Err(_) if format == FORMAT => Ok(Command::new(env::current_exe()?)),
         found => found,
     }
 }
 
-/// What to give a format's program, so that it finds a record in a store. That of format 1 looks in no folder of it.
-pub fn store_for(format: u32, store: &str, record: &Record) -> String {
-    if format == 1 { record.to_string() } else { store.into() }
+/// If this is a genesis file of an earlier format, that format's program takes this process over, with its arguments.
+pub fn hand_over_if_older(genesis: &str) -> Result<()> {
+    let Some(format @ ..FORMAT) = Genesis::format_of(genesis) else { return Ok(()) };
+    let mut older = program(format)?;
+    let error = older.args(env::args_os().skip(1)).exec();
+    Err(error).with_context(|| format!("cannot run {}", older.get_program().display()))
 }

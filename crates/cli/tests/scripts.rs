@@ -15,6 +15,11 @@ fn script(name: &str) -> Command {
     Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts").join(name))
 }
 
+/// CI names the operators' program in `QUILLMARK_SHIPPED`.
+fn shipped() -> PathBuf {
+    std::env::var_os("QUILLMARK_SHIPPED").map_or(PROGRAM.into(), PathBuf::from)
+}
+
 #[test]
 fn a_replay_by_machines_py_on_three_local_machines_passes_its_checkers() {
     let (place, ports) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| Ports::claim().unwrap()));
@@ -30,17 +35,37 @@ fn a_replay_by_machines_py_on_three_local_machines_passes_its_checkers() {
     }
 }
 
-/// CI names the operators' program in `QUILLMARK_SHIPPED`.
 #[test]
 fn every_promise_holds_in_blackbox_py_under_the_faults_that_are_tolerated() {
     if std::thread::available_parallelism().unwrap().get() < 4 {
         return eprintln!("not run: a whole venue needs four cores to keep one-second slots");
     }
     let mut blackbox = script("blackbox.py");
-    blackbox.arg(std::env::var_os("QUILLMARK_SHIPPED").map_or(PROGRAM.into(), PathBuf::from));
+    blackbox.arg(shipped());
     let status = blackbox.args(["--scenario", "tolerated", "--seconds", "20", "--stock", "24"]).status().unwrap();
     if status.code() == Some(NO_RIGHTS) {
         return eprintln!("not run: it needs the right to make network namespaces");
     }
     assert!(status.success());
+}
+
+/// CI builds the programs of earlier formats, and names them in `QUILLMARK_1` and `QUILLMARK_2`.
+fn carry_over(formats: &[u32]) {
+    let named = formats.iter().map(|format| std::env::var_os(format!("QUILLMARK_{format}")));
+    let Some(older) = named.collect::<Option<Vec<_>>>() else {
+        return eprintln!("not run: it needs QUILLMARK_N to name what `scripts/dist --format-N` builds");
+    };
+    let (ports, mut lived_in) = (Ports::claim().unwrap(), script("succession/lived_in.py"));
+    lived_in.args(older).arg(shipped()).arg(format!("--port={}", ports.port(0)));
+    assert!(lived_in.status().unwrap().success());
+}
+
+#[test]
+fn a_lived_in_venue_of_format_2_comes_through_whole() {
+    carry_over(&[2]);
+}
+
+#[test]
+fn a_lived_in_venue_of_format_1_comes_through_whole() {
+    carry_over(&[1]);
 }

@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AccountKeys, Endpoint, Epoch, Instructed, Operator, SettledTransfer, json};
 
-/// The format of this program's venues. It says what the words of a masked state mean, and what is in each folder.
-pub const FORMAT: u32 = 2;
+/// The format of this program's venues. It says what the ledger's rules are, what the words of a masked state mean,
+/// and what is in each folder.
+pub const FORMAT: u32 = 3;
 const DOMAIN: &str = "quillmark estate";
 
 /// A stopped venue, as its last block left it.

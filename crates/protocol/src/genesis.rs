@@ -1,4 +1,6 @@
 //! The genesis file: the one thing that everybody trusts. It holds nothing secret.
+//!
+//! A successor reads and hashes its predecessors' files from format 2 on, so [`Genesis`] is a stored format.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -54,6 +54,16 @@ impl Genesis {
         self.predecessor.as_deref().map(|estate| Estate { traders, makers, ..estate.clone() })
     }
 
+    /// [`Venue::first_slot`], in any format.
+    pub fn first_slot(&self) -> Slot {
+        self.predecessor.as_ref().map_or(Slot(0), |estate| estate.end.next_seal)
+    }
+
+    /// [`Venue::first_epoch`], in any format.
+    pub fn first_epoch(&self) -> Epoch {
+        Epoch(self.predecessor.as_ref().and_then(|estate| estate.epochs.last()).map_or(0, |latest| latest.epoch + 1))
+    }
+
     /// The verdicts on the transfers in the predecessor's unreleased results. A file that has been checked gives them.
     pub fn late_verdicts(&self) -> Option<Vec<SettledTransfer>> {
         let mut settled = Vec::new();
@@ -213,12 +223,12 @@ impl Venue {
 
     /// The slot that it opens with. Earlier ones are its predecessor's.
     pub fn first_slot(&self) -> Slot {
-        self.predecessor().map_or(Slot(0), |estate| estate.end.next_seal)
+        self.genesis.first_slot()
     }
 
     /// The first epoch whose keys it makes.
     pub fn first_epoch(&self) -> Epoch {
-        Epoch(self.predecessor().and_then(|estate| estate.epochs.last()).map_or(0, |latest| latest.epoch + 1))
+        self.genesis.first_epoch()
     }
 
     /// Whether a tape is the predecessor's, so that the state under its masks is the inherited one.

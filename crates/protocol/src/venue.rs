@@ -56,19 +56,29 @@ pub enum GenesisError {
 }
 
 impl Genesis {
-    /// Reads the file's text.
+    /// Reads the file's text. It takes every format but 1, though only [`FORMAT`] makes a [`Venue`].
     pub fn from_json(text: &str) -> Result<Self, GenesisError> {
+        // The format is looked for only in a file that fails, as a long one takes time to read.
+        serde_json::from_str(text).map_err(|error| match Self::format_of(text) {
+            Some(format) if format != FORMAT => GenesisError::Format(format),
+            _ => error.into(),
+        })
+    }
+
+    /// The format of any release's genesis file.
+    pub fn format_of(text: &str) -> Option<u32> {
         #[derive(serde::Deserialize)]
         struct Named {
             format: Option<u32>,
             #[serde(rename = "build")]
             _build: serde::de::IgnoredAny,
         }
-        // The format is looked for only in a file that fails, as a long one takes time to read.
-        serde_json::from_str(text).map_err(|error| match serde_json::from_str(text) {
-            Ok(Named { format, .. }) if format != Some(FORMAT) => GenesisError::Format(format.unwrap_or(1)),
-            _ => error.into(),
-        })
+        serde_json::from_str(text).ok().map(|Named { format, .. }| format.unwrap_or(1))
+    }
+
+    /// Its hash, which is its venue's id.
+    pub fn id(&self) -> Digest {
+        Digest::of("quillmark genesis", self)
     }
 
     /// The file's text.
@@ -167,7 +177,7 @@ impl Venue {
         let matching = Matching::new(genesis.shape, genesis.limits, genesis.ladder.clone())?;
         genesis.check_predecessor(&matching)?;
         let (circuit, first_circuit) = Default::default();
-        Ok(Self { id: Digest::of("quillmark genesis", &genesis), genesis, matching, circuit, first_circuit })
+        Ok(Self { id: genesis.id(), genesis, matching, circuit, first_circuit })
     }
 
     /// Reads a genesis file for a real process, which refuses weak proofs.

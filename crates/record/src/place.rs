@@ -126,8 +126,8 @@ impl Record {
         if self.has_manifest_of(venue)? {
             return Ok(true);
         }
-        Ok(match Genesis::from_json(&if_sound(self.genesis())?.flatten().unwrap_or_default()).and_then(Venue::new) {
-            Ok(found) => found.id == venue,
+        Ok(match Genesis::from_json(&if_sound(self.genesis())?.flatten().unwrap_or_default()) {
+            Ok(found) => found.id() == venue,
             // This program cannot hash that file, but a venue of format 1 has no predecessor that it could be taken for.
             Err(GenesisError::Format(1)) => format == 1 && if_sound(self.manifest())?.is_none(),
             Err(_) => false,

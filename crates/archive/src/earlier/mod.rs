@@ -114,17 +114,18 @@ impl Predecessor {
 
     /// Its genesis file as JSON, and as a venue if it is of this program's format. A damaged one is set aside.
     fn read_genesis(&self) -> io::Result<(Option<Value>, Option<Venue>)> {
-        if self.format != FORMAT {
+        // This program cannot hash one of format 1.
+        if self.format == 1 {
             sums::check_genesis(&self.record)?;
         }
         let Some(bytes) = self.record.object(GENESIS)? else { return Ok((None, None)) };
         let text = String::from_utf8(bytes).unwrap_or_default();
-        let venue = Genesis::from_json(&text).and_then(Venue::new).ok().filter(|venue| venue.id == self.id);
-        let genesis = serde_json::from_str(&text).ok().filter(|_| venue.is_some() || self.format != FORMAT);
+        let sound = Genesis::from_json(&text).ok().filter(|genesis| genesis.id() == self.id);
+        let genesis = serde_json::from_str(&text).ok().filter(|_| sound.is_some() || self.format == 1);
         if genesis.is_none() {
             set_aside(&self.record, GENESIS)?;
         }
-        Ok((genesis, venue))
+        Ok((genesis, sound.and_then(|genesis| Venue::new(genesis).ok())))
     }
 
     /// The folders that it must still have.

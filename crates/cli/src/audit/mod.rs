@@ -25,12 +25,13 @@ use qm_record::Record;
 use qm_selftest::Extent;
 
 pub use self::folder::AuditFolder;
-use self::predecessor::{Question, hand_over_if_older, latest_genesis};
+use self::predecessor::{Question, latest_genesis};
 use self::running::{BoxedSource, run_to_end};
 pub use self::running::{Watch, live_source};
 use self::tip::Tip;
 pub use self::viewing_key::MakeViewingKey;
 use crate::folder::{read_text, read_venue_for};
+use crate::older::hand_over_if_older;
 use crate::operate::wording;
 use crate::output::{self, tell};
 

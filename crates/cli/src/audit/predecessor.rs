@@ -2,24 +2,23 @@
 //! venue before that one.
 
 use std::fs;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use qm_protocol::estate::{Estate, FORMAT, InheritedState, LastBalances, MaskedState};
-use qm_protocol::{Genesis, GenesisError, Venue};
+use qm_protocol::estate::{Estate, InheritedState, LastBalances, MaskedState};
+use qm_protocol::{Genesis, Venue};
 use qm_record::Record;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::folder::read_text;
-use crate::older::{program, program_or_own};
+use crate::older::program_or_own;
 
 /// A stopped venue's record, and the estate that its successor starts from.
 pub struct Predecessor {
     pub estate: Estate,
-    /// The store that has it.
+    /// Its own folder in a store, which the program of any format can open.
     pub location: String,
     /// Only its owner can read it. It has a copy of the genesis file, so that every step goes by the same one.
     scratch: TempDir,
@@ -52,22 +51,14 @@ pub struct Answer {
     pub failure: Option<String>,
 }
 
-/// If this is a genesis file of an earlier format, that format's program takes this process over, with its arguments.
-pub fn hand_over_if_older(genesis: &str) -> Result<()> {
-    let Err(GenesisError::Format(format @ ..FORMAT)) = Genesis::from_json(genesis) else { return Ok(()) };
-    let mut older = program(format)?;
-    let error = older.args(std::env::args_os().skip(1)).exec();
-    Err(error).with_context(|| format!("cannot run {}", older.get_program().display()))
-}
-
 /// The genesis file of the last venue in a store.
 pub fn latest_genesis(store: &Record) -> Result<String> {
     let text =
         |record: &Record| record.genesis()?.with_context(|| format!("{record} has no genesis.json: is it a record?"));
     let numbered = |record: &Record| {
         let text = text(record)?;
-        let venue = Venue::from_json(&text).with_context(|| format!("cannot use the genesis file in {record}"))?;
-        Ok((venue.first_epoch(), text))
+        let genesis = Genesis::from_json(&text).with_context(|| format!("cannot use the genesis file in {record}"))?;
+        Ok((genesis.first_epoch(), text))
     };
     let successors = store.successors()?.iter().map(numbered).collect::<Result<Vec<_>>>()?;
     successors.into_iter().max().map_or_else(|| text(store), |(_, text)| Ok(text))
@@ -79,7 +70,7 @@ impl Predecessor {
         for &location in locations {
             let record = Record::open(location)?.place_of(estate.venue.id)?;
             if let Some(genesis) = record.genesis()? {
-                let location = crate::older::store_for(estate.format, location, &record);
+                let location = record.to_string();
                 let found = Self { estate, location, scratch: tempfile::tempdir()? };
                 qm_net::make_private_folder(found.folder())?;
                 fs::write(found.file("genesis.json"), genesis)?;

@@ -18,9 +18,10 @@ use qm_record::Record;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::predecessor::{Predecessor, hand_over_if_older, run, succeeded};
+use super::predecessor::{Predecessor, run, succeeded};
 use super::{parse_range, timestamp};
 use crate::folder::{Config, Folder, read_text};
+use crate::older::hand_over_if_older;
 use crate::output::{self, tell};
 use crate::reader::Reader;
 
@@ -127,6 +128,9 @@ impl MakeViewingKey {
         Folder(earlier.folder().into()).configure(&Config { genesis: "genesis.json".into(), ..Config::default() })?;
         let (mut command, file) = (earlier.command("viewing-key")?, earlier.file("viewing-key"));
         command.arg(&file).arg("--daemon").arg(earlier.folder()).args(["--json", "--archive", &earlier.location]);
+        if earlier.estate.format > 1 {
+            command.args(self.predecessor.as_ref().or(self.archive.as_ref()).map(|it| format!("--predecessor={it}")));
+        }
         let done = run(command.arg(format!("--epochs={}-{}", epochs.start(), epochs.end().min(&(first_own - 1)))))?;
         succeeded(&done)?;
         // It trusted the archive's own genesis file.

@@ -35,6 +35,11 @@ pub struct WriteEstate {
 impl WriteEstate {
     pub async fn run(self) -> Result<()> {
         let folder = Some(Folder(self.own.clone())).filter(|folder| folder.0.is_dir());
+        let genesis = match &folder {
+            Some(folder) => folder.0.join(folder.config()?.genesis),
+            None => self.own.clone(),
+        };
+        crate::older::hand_over_if_older(&read_text(&genesis)?)?;
         let (venue, via) = match &folder {
             Some(folder) => (folder.venue()?, folder.config()?.via),
             None => (read_venue(&self.own)?, Via::default()),
@@ -62,10 +67,11 @@ pub async fn estate_from(format: u32, genesis: &Path, copies: Vec<PathBuf>) -> R
         };
         return Ok(ledger.estate()?);
     }
-    ensure!(!copies.is_empty(), "there is no ledger here to check the estate against: add --ledger");
+    ensure!(format > 1 || !copies.is_empty(), "there is no ledger here to check the estate against: add --ledger");
     let (mut program, place) = (crate::older::program(format)?, tempfile::tempdir()?);
     let out = place.path().join("estate.json");
-    program.args(["estate", "--no-other-copy", "--out"]).arg(&out).arg(genesis);
+    let extent = if copies.is_empty() { "--never-started" } else { "--no-other-copy" };
+    program.args(["estate", extent, "--out"]).arg(&out).arg(genesis);
     program.args(copies.iter().flat_map(|copy| ["--ledger".as_ref(), copy.as_os_str()]));
     let name = program.get_program().display().to_string();
     let done = program.output().with_context(|| format!("cannot run {name}"))?;

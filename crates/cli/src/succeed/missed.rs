@@ -73,7 +73,9 @@ impl Lack<'_> {
             if let Some(archive) = archive_at(place) {
                 let record = Record::open(archive)?.place_of(id)?;
                 let found = record.genesis()?;
-                copies.extend(found.is_some().then(|| crate::older::store_for(estate.format, archive, &record).into()));
+                copies.extend(
+                    found.is_some().then(|| if estate.format == 1 { record.to_string().into() } else { place.clone() }),
+                );
                 genesis = genesis.or(found);
             } else {
                 copies.push(Some(kept(place, id)).filter(|set_aside| set_aside.is_dir()).unwrap_or(place.clone()));

@@ -11,8 +11,8 @@ use qm_market::Slot;
 use qm_mpc::{Reveal, Reveals};
 use qm_net::FolderDisk;
 use qm_primitives::encode;
+use qm_protocol::Genesis;
 use qm_protocol::estate::{Estate, FORMAT};
-use qm_protocol::{Genesis, GenesisError};
 
 use super::read_hex;
 use crate::folder::{Folder, read_text};
@@ -32,11 +32,7 @@ impl Release {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
         let genesis = folder.0.join(folder.config()?.genesis);
-        let format = if let Err(GenesisError::Format(format)) = Genesis::from_json(&read_text(&genesis)?) {
-            format
-        } else {
-            FORMAT
-        };
+        let format = Genesis::format_of(&read_text(&genesis)?).unwrap_or(FORMAT);
         let estate = estate_from(format, &genesis, self.ledger).await?;
         ensure!(estate.unreleased().next().is_some(), "every result on this ledger has been released");
         let releases = qm_node::late_releases(&estate, &folder.secrets()?, &FolderDisk::inspect(&folder.data())?)?;

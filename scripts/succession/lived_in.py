@@ -1,0 +1,255 @@
+#!/usr/bin/env python3
+"""Carries a venue that has been lived in from each program to the next, by the changelog's steps alone, on real processes.
+
+    scripts/succession/lived_in.py target/dist/quillmark-2 target/release/quillmark
+
+Balances, bonds, transfers, the books, daemons' records, brakes and backups, a FIX session and the archive's history must all
+come through, and verify. It takes about three minutes on four cores, and 99 ports.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import shutil
+import tempfile
+import time
+from datetime import UTC, datetime
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+from engine import EXEC_TYPE, Engine
+from parties import NODES, RELAYS, VALIDATORS, Site, at_once, say, until
+from upgrade import (
+    AUDITOR,
+    DAEMONS,
+    TABLES,
+    Lineage,
+    found,
+    restore,
+    trade,
+    write_expected,
+)
+
+SILENT = NODES[-1]
+OF_AN_EXPORT = ["time", "slot", "symbol", "side", "lots", "price", "proof"]
+
+
+def today() -> str:
+    return f"{datetime.now(UTC):%F}"
+
+
+class Venue:
+    def __init__(self, site: Site) -> None:
+        self.site, self.first_day = site, today()
+        self.fix_port, self.archive_port = site.port + 90, site.port + 91
+        found(site, TABLES.replace("tolerance_slots = 10", "tolerance_slots = 4"))
+        for name in [*NODES, *VALIDATORS, *DAEMONS]:
+            self.configure(name, 'archives = ["../archive/public.json"]')
+        self.configure("archive", f'monitor = "127.0.0.1:{self.archive_port}"')
+        shutil.copy(site.root / "genesis.json", site.root / "first.json")
+        # Format 1 has no exports, limits, halts or pulls by name.
+        self.has_desk = self.format() > 1
+        self.fix_fills: list[str] = []
+
+    def format(self) -> int:
+        return int(json.loads(self.site.read("genesis.json")).get("format", 1))
+
+    def configure(self, name: str, line: str) -> None:
+        self.site.write(f"{name}/config.toml", f"{line}\n" + self.site.read(f"{name}/config.toml"))
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            self.site.start(name, command={"alice": f"trader alice --fix 127.0.0.1:{self.fix_port}", "auditor": AUDITOR}.get(name, ""))
+
+    def ended(self, id: str) -> dict[str, Any]:
+        def find() -> Any:
+            return next((it for it in self.site.json("history --daemon alice") if it["id"] == id and it["done"]), None)
+
+        return {"trader": "alice", **until(f"{id} to end", find)}
+
+    def fill_over_fix(self, name: str, is_away: bool = False) -> dict[str, Any]:
+        """Each order has one try. One that `is_away` closes the line before it hears of its fill."""
+        for id in (f"{name}-{nth}" for nth in range(20)):
+            self.engine.buy(id, 2)
+            if is_away:
+                self.engine.hear(lambda message, id=id: id in message.values())  # type: ignore[misc]
+                self.engine.link.close()
+            elif self.engine.ending(id)[EXEC_TYPE] != "F":
+                time.sleep(1)
+                continue
+            if (order := self.ended(id))["state"] == "filled":
+                self.fix_fills.append(id)
+                return order
+            self.engine.log_on()
+        raise AssertionError(f"no try of {name} filled")
+
+    def exports(self) -> list[Any]:
+        days = itertools.product(["alice", "maker"], sorted({self.first_day, today()}))
+        tables = [(name, self.site.json(f"fills --date {day} --partial --daemon {name}")) for name, day in days]
+        return [[name, *(row[key] for key in OF_AN_EXPORT)] for name, rows in tables for row in rows]
+
+    def history(self) -> dict[Path, bytes]:
+        files = (self.site.root / "archive/data").rglob("*")
+        return {path: path.read_bytes() for path in files if path.is_file() and "#" not in path.name}
+
+    def live(self) -> None:
+        site = self.site
+        self.start(*NODES, *VALIDATORS, *RELAYS, "archive", "prices", "alice", "bob", "maker")
+        until("the first slot", lambda: site.json("status").get("slots_decided"))
+        site.stop(SILENT, kill=True)
+        orders = trade(site)
+        site.stop("dave")
+        shutil.copytree(site.root / "dave/data", site.root / "daves-backup")
+        self.start("dave")
+        self.engine = Engine(self.fix_port, site.read("alice/token").strip())
+        self.engine.log_on()
+        orders += [self.fill_over_fix("heard"), self.fill_over_fix("unheard", is_away=True)]
+        if self.has_desk:
+            site.write("alice/limits.toml", "order_lots = 300\n")
+            for command in ["limits --reload --daemon alice", "halt --daemon carol", "rule pull BOLT --daemon maker"]:
+                site.run(command)
+        until("a fine", lambda: site.json("status")["slashings"])
+        self.start(SILENT)
+        until("its return", lambda: site.json("status")["nodes"][-1]["state"] == "answering")
+        write_expected(site, orders)
+        self.lineage, self.exported = Lineage(site), self.exports() if self.has_desk else []
+        assert len(self.exported) == 8 * self.has_desk, self.exported
+        self.transfers = site.run("custodian custodian transfers")
+        say(f"a venue of format {self.format()} has traded, admitted, fined and owes")
+
+    def stop(self) -> None:
+        site = self.site
+        site.stop(*RELAYS)
+        decided = site.json("status")["slots_decided"]
+
+        def is_quiet() -> bool:
+            self.status = site.json("status")
+            return self.status["slots_decided"] > decided + 3 and not self.status["backlog"] and not self.status["transfers_waiting"]
+
+        until("the last proofs", is_quiet)
+        height = self.status["height"]
+        until("the auditor", lambda: site.json("audit show custodian/audit")["blocks"][-1][1] >= height)
+        site.stop(*NODES)
+        site.stop(*VALIDATORS)
+        site.stop(*site.running)
+
+    def upgrade(self, program: Path) -> None:
+        site, old = self.site, self.site.program
+        os.environ[f"QUILLMARK_{self.format()}"] = str(old)
+        copies = site.write_estate(VALIDATORS[:3])
+        site.program = program.resolve()
+        site.write("next.toml", 'predecessor = "estate.json"\n' + site.read("venue.toml").split("[[traders]]")[0])
+        (site.root / "next.json").unlink(missing_ok=True)
+        site.run("genesis next.toml --out next.json")
+        others = [*NODES, *RELAYS, "archive", "custodian", "prices", *DAEMONS]
+        at_once(lambda name: site.run(f"succeed {name} --genesis next.json --check {copies * (name in VALIDATORS)}"), VALIDATORS + others)
+        at_once(lambda name: site.write(f"{name}.says", site.run(f"succeed {name} --genesis next.json {copies}")), VALIDATORS)
+        at_once(self.move, others)
+        shutil.copy(site.root / "next.json", site.root / "genesis.json")
+        self.start(*VALIDATORS, *(name for name in others if name != "custodian"), "auditor")
+        first = json.loads(site.read("estate.json"))["end"]["next_seal"]
+        until("the first slot", lambda: site.json("status").get("slots_decided", 0) > first)
+        say(f"its successor of format {self.format()} has opened")
+
+    def move(self, name: str) -> None:
+        command = f"succeed {name} --genesis next.json --endorsement " + " ".join(f"{it}.says" for it in VALIDATORS[:3])
+        done = self.site.attempt(command)
+        if "lack slots" in done.stderr:
+            done = self.site.attempt(f"{command} --ledger archive")
+        assert done.returncode == 0 and "lack slots" not in done.stderr, done
+
+    def check_ledger(self) -> None:
+        status, estate = self.site.json("status"), json.loads(self.site.read("estate.json"))
+        for key in ["traders", "makers", "floor", "next_instruction"]:
+            assert status[key] == self.status[key], (key, status, self.status)
+        bonds = [[seat["bond"] for seat in it["nodes"]] for it in (status, self.status)]
+        assert bonds[0] == bonds[1] and bonds[0][-1] < 1_000_000 and estate["penalties"], bonds
+        transfers = self.site.run("custodian custodian transfers")
+        credited = [[line for line in it.splitlines() if "credited" in line] for it in (transfers, self.transfers)]
+        assert credited[0] == credited[1] and len(credited[0]) == 4, (transfers, self.transfers)
+        say("accounts, the floor, bonds and transfers are as they were")
+
+    def check_desks(self) -> None:
+        site, engine = self.site, self.engine
+        assert all(row in self.exports() for row in self.exported), (self.exported, self.exports())
+        engine.log_on()
+        for id in self.fix_fills:
+            engine.ending(id)
+        engine.buy(self.fix_fills[0], 2)
+        self.lineage.check("bob-2")
+        self.lineage.note(self.fill_over_fix("later"))
+        assert sorted(terms[0] for terms in engine.booked.values()) == sorted(self.fix_fills), engine.booked
+        say("the FIX session goes on from its numbers, and has booked each fill once")
+        if self.has_desk:
+            for trader, lots, words in [("alice", 301, "order_lots"), ("carol", 1, "halt")]:
+                refused = site.attempt(f"order buy {lots} ACME --limit 101 --daemon {trader}")
+                assert refused.returncode and words in refused.stderr, refused
+            assert "BOLT" in json.dumps(site.json("rule show --daemon maker")["pulled"]), site.json("rule show --daemon maker")
+            say("exports, a limit, a halt and a pull are as they were")
+
+    def check_backups(self) -> None:
+        site = self.site
+        site.stop("dave", "maker")
+        shutil.rmtree(site.root / "dave/data")
+        shutil.copytree(site.root / "daves-backup", site.root / "dave/data")
+        shutil.rmtree(site.root / "maker/data")
+        shutil.copytree(site.root / "makers-backup", site.root / "maker/data")
+        at_once(self.move, ["dave", "maker"])
+        self.start("dave", "maker")
+        until("the maker's reset, which follows any restore", lambda: site.attempt("rule reset --daemon maker").returncode == 0)
+        self.lineage.check("bob-3")
+        say("backups of the first venue restore")
+
+    def is_archive_healthy(self) -> bool:
+        link = HTTPConnection("127.0.0.1", self.archive_port, timeout=10)
+        link.request("GET", "/health")
+        return link.getresponse().status == 200
+
+    def check_history(self, history: dict[Path, bytes]) -> None:
+        site = self.site
+        until("a healthy archive", self.is_archive_healthy)
+        changed = [path for path, _ in history.items() - self.history().items()]
+        assert not changed, changed
+        self.lineage.audit([])
+        site.run(f"verify {next((site.root / 'archive/data/evidence').iterdir())} --genesis first.json")
+        site.run("viewing-key alice.key --daemon alice --archive archive")
+        site.run("audit archive --genesis genesis.json --viewing-key alice.key --csv alice.csv")
+        assert ",buy,250," in site.read("alice.csv"), site.read("alice.csv")
+        site.run("audit archive")
+        say("the archive is healthy, its old objects are untouched, and evidence and a viewing key read them")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("founder", type=Path, help="the program that the venue is lived in with")
+    parser.add_argument("later", type=Path, nargs="+", help="those of its successors")
+    parser.add_argument("--port", type=int, default=23000, help="the first to use")
+    args = parser.parse_args()
+    site = Site(args.founder, Path(tempfile.mkdtemp(prefix="quillmark-lived-in-")), args.port)
+    say(f"the folders and logs are in {site.root}, and stay there if a check fails")
+    try:
+        venue = Venue(site)
+        venue.live()
+        venue.stop()
+        restore(site, "bob")
+        shutil.copytree(site.root / "maker/data", site.root / "makers-backup")
+        history = venue.history()
+        for program in args.later[:-1]:
+            venue.upgrade(program)
+            venue.stop()
+        venue.upgrade(args.later[-1])
+        venue.check_ledger()
+        venue.check_desks()
+        venue.lineage.pay()
+        venue.check_backups()
+        venue.check_history(history)
+    finally:
+        site.stop(*site.running, kill=True)
+    shutil.rmtree(site.root)
+    say("passed")
+
+
+if __name__ == "__main__":
+    main()
