@@ -68,3 +68,5 @@ takes 3.5 s a trip and no call gets through between them. Those are the blocks o
 **A simple rule was tried for it,** of two lines: the count of a gap also starts again at a seal in which three receipts hear the node. On the staged ledger, with peers that hear it, a node that was in no seal for 84 slots then lost nothing, where it had paid
 at the 52nd. But so did one that was in none for 400. A node could send heartbeats and never a receipt, and silence would not always be fined. Any bound on that word is the old grace again. So it was taken out.
 It should also spare [a very late node](K2c-a-new-link-that-is-very-late.md), if its peers hear it. That was not run.
+
+Its peers now [carry its own word](K2c-a-new-link-that-is-very-late.md#the-fix-by-way-of-its-peers), which needs no rule.

@@ -9,6 +9,8 @@ use crate::context::Context;
 pub enum Shortfall {
     /// It is not on the latest committee.
     Seat,
+    /// Another process with its key has claimed the seat.
+    Displaced,
     /// It could not do a run, or its disk lacks the keys of an epoch that is in use.
     KeysOrState,
     /// A read or a write is overdue.
@@ -30,6 +32,7 @@ impl Shortfall {
     pub fn advice(self) -> &'static str {
         match self {
             Self::Seat => "this node has no seat: it has been ejected or replaced, or is not yet appointed",
+            Self::Displaced => "another process has started with this node's key, so this one signs nothing: stop one",
             Self::KeysOrState => "this node lacks its keys or the state",
             Self::Disk => "this node's disk hangs or is too slow, so the node takes no work: check the disk",
             Self::Memory => "this node puts work off to keep within `memory_gb`: give it more cores or memory",

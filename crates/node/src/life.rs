@@ -1,8 +1,15 @@
 //! Amnesia. A node keeps no record of what it has signed, because a disk can be put back to any earlier day.
 //!
 //! Instead, each time that it starts it posts an away notice with a fresh nonce, and signs nothing else until it has
-//! seen that notice on the ledger. Every earlier life ended before that block. So none of them saw a job that was
-//! opened since, or the seal that it must see before it signs the receipt after next. Those are this life's to sign.
+//! seen that notice on the ledger. That block gives it the seat. Any other life has ended, or stops signing when it reads
+//! the block. So none of them starts a job that was opened since, or goes on from the seal that it must read before it
+//! signs the receipt after next. Those are this life's to sign.
+//!
+//! Lives may therefore overlap, as when a standby is started for a machine that was only paused. One that has lost the
+//! seat claims it again if it falls silent: the other may have died, or its notice may have been an old one.
+//!
+//! Nothing that can conflict may be signed ahead of the blocks, where such a notice would be unseen. A node whose blocks
+//! are held up signs an **excuse**: an away notice that claims no seat.
 //!
 //! The notice goes out before the node has read a block, and another follows each half tolerance for as long as it is
 //! reading. So the time that catching up takes is never silence. That goes for a successor too, which does not yet know
@@ -11,23 +18,30 @@
 //! The ledger refuses a notice that is dated before the node's last few, as it might be a replay. The clock may be behind
 //! those, so each validator shows it one of them as soon as it is called.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use qm_ledger::AwayMark;
+use qm_ledger::{AwayMark, Bond};
 use qm_primitives::{NodeId, Signed, SigningKey, Time};
 use qm_protocol::{Action, Epoch, LedgerMessage, Message, Notice, Peer, Says, Transaction, ValidatorId, Venue};
 
 use crate::context::Context;
 
+/// A life that has lost the seat claims it again once it has been unheard for so many beats, or for a tolerance.
+const VACANT_BEATS: u32 = 3;
+
 #[derive(Default)]
 pub(crate) struct Life {
-    /// The nonce of all its notices, and the date of the latest.
+    /// The nonce of all its claims, and the date of the latest.
     notice: Option<([u8; 16], Time)>,
     renew_at: Option<Time>,
     /// Whether a validator has sent anything since the latest notice.
     pub is_reading: bool,
     is_on_ledger: bool,
-    /// When it last signed notices without a seat, and their date.
+    /// Whether the last claim that it has read is its own.
+    holds_seat: bool,
+    /// The height of the ledger when it last looked, and the node's notices there.
+    observed: (u64, BTreeSet<(Time, [u8; 16])>),
+    /// When it last signed an excuse, and its date.
     knocked: Option<(Time, Time)>,
     /// Just after the latest of its past notices that it has been shown.
     least_date: Time,
@@ -72,31 +86,66 @@ impl Life {
         }
         let next = self.knocked.map_or(now, |(_, date)| after(date, now)).max(self.least_date);
         let (at, date) = *self.knocked.insert(recent.unwrap_or((now, next)));
-        // An earlier life may have used a date that is not the clock's, and the ledger takes no notice twice.
-        let nonce = u128::from(date.0.abs_diff(at.0)).to_le_bytes();
         let validators = (0..venue.genesis.validators.len()).map(|id| Peer::Validator(ValidatorId(id as u8)));
         for node in NodeId::all() {
-            let notice = key.sign(&venue.id, Notice { epoch: Epoch(0), node, says: Says::Away(nonce, date) });
+            let notice = key.sign(&venue.id, Notice { epoch: Epoch(0), node, says: excuse(at, date) });
             let message = Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice)));
             out.push(Action::Send(validators.clone().collect(), message));
         }
     }
 
-    /// Where this life's right to sign begins, once the ledger has its notice.
+    /// Signs an excuse for a node whose blocks are held up.
+    pub fn excuse(&mut self, cx: &Context) -> Transaction {
+        let key = &cx.own.secrets.identity;
+        let earliest = cx.ledger.bond(&key.public()).map(Bond::earliest_away).unwrap_or_default();
+        let date = self.knocked.map_or(cx.now, |(_, date)| after(date, cx.now)).max(self.least_date).max(earliest);
+        self.knocked = Some((cx.now, date));
+        let notice = Notice { epoch: Epoch(0), node: cx.seat, says: excuse(cx.now, date) };
+        Transaction::Notice(key.sign(&cx.own.venue.id, notice))
+    }
+
+    /// Whether it has begun, and then lost the seat to another life.
+    pub fn is_displaced(&self) -> bool {
+        self.is_on_ledger && !self.holds_seat
+    }
+
+    /// Looks at the ledger after each block. All lives judge a block alike, so at most one holds the seat at any height.
+    pub fn observe(&mut self, cx: &Context) {
+        let last_height = std::mem::replace(&mut self.observed.0, cx.ledger.height());
+        let Some(bond) = cx.ledger.bond(&cx.own.secrets.identity.public()) else { return };
+        if bond.away.is_none_or(|mark| mark.height <= last_height) {
+            return;
+        }
+        let known = std::mem::replace(&mut self.observed.1, bond.away_notices().collect());
+        let nonces = self.observed.1.difference(&known).map(|&(_, nonce)| nonce);
+        let claims = Vec::from_iter(nonces.filter(is_claim));
+        if cx.ledger.height() > last_height + 1 {
+            // A checkpoint has only some of the notices that were jumped over, and not their order.
+            self.holds_seat = false;
+        } else if !claims.is_empty() {
+            self.holds_seat = self.notice.is_some_and(|(own, _)| claims.iter().all(|&nonce| nonce == own));
+        }
+    }
+
+    /// Where this life's right to sign begins, while it holds the seat.
     pub fn mark(&mut self, cx: &mut Context) -> Option<AwayMark> {
+        self.observe(cx);
         let (nonce, date) = self.notice.get_or_insert_with(|| {
             let random = cx.random();
             (std::array::from_fn(|i| random[i]), cx.now)
         });
         let bond = cx.ledger.bond(&cx.own.secrets.identity.public())?;
-        if !self.is_on_ledger && cx.serves(cx.ledger.latest_epoch()) {
-            // An earlier life's notice may land after this one's. Its mark is later, and so is safe too.
-            self.is_on_ledger = bond.was_away(nonce);
-            if self.is_on_ledger {
-                tracing::info!(height = cx.ledger.height(), "caught up with the ledger");
-            } else {
-                let every = cx.slots(cx.own.venue.genesis.terms.tolerance_slots) / 2;
-                if cx.repeat(&mut self.renew_at, every) && std::mem::take(&mut self.is_reading) {
+        let tolerance = cx.own.venue.genesis.terms.tolerance_slots;
+        let is_vacant = bond.missed_beats() >= VACANT_BEATS.min(tolerance) as usize;
+        if cx.serves(cx.ledger.latest_epoch()) {
+            if self.holds_seat {
+                if !std::mem::replace(&mut self.is_on_ledger, true) {
+                    tracing::info!(height = cx.ledger.height(), "caught up with the ledger");
+                }
+            } else if !self.is_on_ledger || is_vacant {
+                let is_due =
+                    cx.repeat(&mut self.renew_at, cx.slots(tolerance) / 2) && std::mem::take(&mut self.is_reading);
+                if is_due || self.observed.1.contains(&(*date, *nonce)) {
                     *date = after(*date, cx.now);
                 }
                 // The clock may be behind those of earlier lives.
@@ -104,8 +153,19 @@ impl Life {
                 cx.say(Epoch(0), Says::Away(*nonce, *date));
             }
         }
-        bond.away.filter(|_| self.is_on_ledger)
+        bond.away.filter(|_| self.is_on_ledger && self.holds_seat)
     }
+}
+
+/// An earlier life may have used a date that is not the clock's, and the ledger takes no notice twice. So the nonce is
+/// their difference.
+fn excuse(now: Time, date: Time) -> Says {
+    Says::Away(u128::from(date.0.abs_diff(now.0)).to_le_bytes(), date)
+}
+
+/// Whether a nonce is a life's random one, and not that of an [`excuse`].
+fn is_claim(nonce: &[u8; 16]) -> bool {
+    u128::from_le_bytes(*nonce) > u64::MAX.into()
 }
 
 /// Whether it is under half a tolerance ago.

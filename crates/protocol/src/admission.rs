@@ -242,7 +242,9 @@ impl Recipient {
         let is_for_archives = matches!(kind, Recall | ShortToArchive | Fetch | Follow);
         match (self, from) {
             (Self::Node, Peer::Node(_) | Peer::Validator(_)) if kind == NoRoom => true,
-            (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
+            (Self::Node, Peer::Node(_)) => {
+                matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched | Missed | Submit)
+            }
             (Self::Node, Peer::Validator(_)) => {
                 is_for_followers
                     || matches!(kind, Abridged | Forerunner | Missed | Wanted | PastNotice | Fetch | Fetched | Kept)
@@ -369,7 +371,10 @@ impl Admission {
         if !recipient.takes(from, kind) {
             return 0;
         }
+        let is_between_nodes = recipient == Recipient::Node && matches!(from, Peer::Node(_));
         let growing_part = match kind {
+            Submit if is_between_nodes => 0,
+            Missed if is_between_nodes => crate::Certificate::SHORT_BYTES,
             Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Transit | NoRoom => 0,
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,

@@ -53,7 +53,7 @@ pub enum Message {
     /// From a node to the other nodes, by the clock, so that each can say in its receipt whom it hears.
     Heartbeat,
     /// From a validator to a node that has missed a seal: the header that announces it. It overtakes the blocks, so that a
-    /// node on a slow link can give its late receipt however far behind those are.
+    /// node on a slow link can excuse itself however far behind those are. A node shows its latest to a peer that is unheard.
     Missed(Certificate),
     /// From anyone to an archive.
     ToArchive(ToArchive),
@@ -107,7 +107,7 @@ impl Statement for Reached {
 /// How the ledger is written and read. Relays answer these too, for callers who cannot reach a validator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LedgerMessage {
-    /// Asks for a transaction to be put in a block.
+    /// Asks for a transaction to be put in a block. A node takes its peers' late receipts and away notices, to pass on.
     Submit(Transaction),
     /// The transaction with this hash will never be applied, for this reason.
     Rejected(Digest, String),

@@ -137,6 +137,8 @@ pub enum Harm {
     Skew(i64),
     /// Its disk is full. If it halts, it is started again at the end.
     FullDisk,
+    /// A standby runs, whether or not the first machine does.
+    Overlap,
     /// It is corrupt.
     Misbehave(Misbehaviour),
     /// A node is started again with a program that spoils the balances, and at the end with its own.
@@ -169,7 +171,7 @@ impl Harm {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
             Self::SplitFromNodes(_) | Self::Lag(_) | Self::Skew(_) | Self::Tamper(_) => false,
-            Self::CutFrom(_) | Self::SlowDisk(_) | Self::SlowCores(_) => false,
+            Self::CutFrom(_) | Self::SlowDisk(_) | Self::SlowCores(_) | Self::Overlap => false,
             Self::Misbehave(how) => {
                 matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk | Misbehaviour::Quit)
             }

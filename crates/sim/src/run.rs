@@ -144,7 +144,8 @@ impl Run {
             if role.is_node() {
                 self.world.set_clique(self.cast.machine(role), 0);
             }
-            if !matches!(role, Role::Node(seat) if self.record.plan.latecomers.contains(seat)) {
+            let is_late = matches!(role, Role::Node(seat) if self.record.plan.latecomers.contains(seat));
+            if !is_late && !matches!(role, Role::Standby(_)) {
                 self.start(role);
             }
         }
@@ -280,6 +281,7 @@ impl Run {
         let machine = self.cast.machine(role);
         match harm {
             Harm::Kill(_) => self.world.kill(machine),
+            Harm::Overlap => self.start(role),
             Harm::Pause => self.world.pause(machine),
             Harm::Partition(side) => self.world.set_side(machine, side),
             Harm::SplitFromNodes(side) => self.world.set_clique(machine, side),
@@ -306,6 +308,7 @@ impl Run {
         let machine = self.cast.machine(role);
         match harm {
             Harm::Kill(leftovers) => self.restart(role, leftovers),
+            Harm::Overlap => self.world.kill(machine),
             Harm::Pause => self.world.resume(machine),
             Harm::Partition(_) => self.world.set_side(machine, 0),
             Harm::SplitFromNodes(_) => self.world.set_clique(machine, 0),

@@ -132,13 +132,6 @@ fn a_node_that_is_dead_for_longer_than_the_tolerance_pays_though_an_outage_came_
     assert_is_fined(&silence::unheard_after_an_outage());
 }
 
-/// K2, what is left. Node 6's link takes 3.5 s, and the validators restart six times, 14 s apart, with no slot skipped.
-#[test]
-#[should_panic(expected = "an honest node is fined")]
-fn a_node_on_a_slow_link_is_not_fined_however_often_restarts_of_the_validators_cut_its_calls_short() {
-    assert_eq!(silence::unheard_between_restarts(6).ledger.slashings(), [], "an honest node is fined");
-}
-
 /// H2c, what is left. A member that gives up ends its triple's job at once, before the others have waited long enough to speak.
 #[test]
 #[should_panic(expected = "the next triple holds the saboteur")]

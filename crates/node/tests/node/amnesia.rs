@@ -37,7 +37,7 @@ fn a_node_that_restarts_between_its_receipt_and_the_seal_does_not_sign_again() {
 }
 
 #[test]
-fn a_node_whose_blocks_are_held_up_gives_late_receipts_on_true_certificates_alone() {
+fn a_node_whose_blocks_are_held_up_is_heard_on_true_certificates_alone() {
     let mut bench = Bench::idle();
     bench.run(2000);
     bench.is_paused = true;

@@ -33,6 +33,7 @@ impl Quitter {
     fn press_on(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
         let mut late = None;
         sent.retain(|(_, message)| match message {
+            _ if scene.is_carried(message) => true,
             Message::Body(_, Body::Table(table)) => {
                 self.layout = Some(table.layout());
                 true

@@ -51,6 +51,12 @@ impl Scene<'_> {
         NodeId::all().find(|seat| nodes[seat.index()].endpoint.key == key)
     }
 
+    /// Whether this is a peer's late receipt, which the node only passes on.
+    pub fn is_carried(&self, message: &Message) -> bool {
+        let Message::Ledger(LedgerMessage::Submit(Transaction::LateReceipt(receipt))) = message else { return false };
+        self.key.public().verify(self.venue, &receipt.body, &receipt.signature).is_err()
+    }
+
     pub fn notice(&self, says: Says) -> Option<Transaction> {
         let notice = Notice { epoch: self.committee?.epoch, node: self.seat()?, says };
         Some(Transaction::Notice(self.key.sign(self.venue, notice)))

@@ -23,7 +23,7 @@ const ANSWERED_SLOTS: u64 = 4;
 /// A node that is still running has a debt this soon after it has left work undone.
 const OWED_WITHIN_SLOTS: u64 = 3;
 
-fn holder(record: &Record, epoch: Epoch, seat: NodeId) -> Role {
+pub(super) fn holder(record: &Record, epoch: Epoch, seat: NodeId) -> Role {
     let is_new = epoch > Epoch(0) && record.plan.new_epoch.is_some_and(|(_, seats)| seats.contains(seat));
     if is_new { Role::Newcomer(seat) } else { Role::Node(seat) }
 }

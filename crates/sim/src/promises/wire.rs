@@ -82,7 +82,15 @@ impl Wire {
             Message::Seeds(tape, _) => self.once(Place::Fate(*tape), &"void"),
             Message::Release(slot, nonces) => self.release(record, from, *slot, nonces),
             Message::Ledger(LedgerMessage::Submit(transaction)) if from.is_node() => match transaction {
-                Transaction::LateReceipt(receipt) => self.once(Place::Receipt(from, receipt.body.slot), receipt),
+                Transaction::LateReceipt(receipt) => {
+                    // A node also carries its peers' receipts. Each must agree with all else that its signer has said.
+                    let is_own = matches!(from, Role::Node(seat) | Role::Newcomer(seat) | Role::Standby(seat) if seat == receipt.body.node);
+                    let signer =
+                        if is_own { from } else { super::bonds::holder(record, receipt.body.epoch, receipt.body.node) };
+                    if !record.plan.is_corrupt(signer) {
+                        self.once(Place::Receipt(signer, receipt.body.slot), receipt);
+                    }
+                }
                 Transaction::Notice(notice) => {
                     if let Says::Release(slot, nonces) = &notice.body.says {
                         self.release(record, from, *slot, nonces);

@@ -22,7 +22,7 @@ fn a_shell_takes_all_that_honest_processes_send_each_other() {
     for run in plans.iter().map(Playback::record) {
         for (role, heard) in &run.heard {
             let recipient = match role {
-                Role::Node(_) | Role::Newcomer(_) => Recipient::Node,
+                Role::Node(_) | Role::Newcomer(_) | Role::Standby(_) => Recipient::Node,
                 Role::Validator(_) => Recipient::Validator,
                 Role::Relay(_) => Recipient::Relay,
                 Role::Traders(_) | Role::Makers | Role::Feed => Recipient::Client,

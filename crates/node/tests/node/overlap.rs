@@ -1,0 +1,41 @@
+//! Another process has the node's key.
+
+use qm_market::Slot;
+use qm_protocol::{Epoch, Event, Message, Says};
+
+use crate::bench::{Bench, VALIDATOR, seat};
+
+/// Puts another life's notice on the ledger, and gives the first slot that that life may sign for.
+fn start_another(bench: &mut Bench) -> Slot {
+    let stage = &mut bench.stage;
+    stage.block(vec![stage.says(Epoch(0), seat(), Says::Away([7; 16], stage.now))]);
+    stage.ledger.bond_of(Epoch(0), seat()).unwrap().away.unwrap().first_slot
+}
+
+#[test]
+fn a_node_signs_nothing_of_a_later_lifes_and_takes_the_seat_back_when_that_is_silent() {
+    let mut bench = Bench::idle();
+    bench.run(3000);
+    let first = start_another(&mut bench);
+    bench.run(8000);
+    let back = bench.stage.ledger.bond_of(Epoch(0), seat()).unwrap().away.unwrap().first_slot;
+    assert!(back > first, "it goes on under the other's notice");
+    assert!(bench.all_receipts().iter().all(|receipt| !(first..back).contains(&receipt.slot)));
+    assert!(bench.stage.ledger.present(Epoch(0)).contains(seat()));
+    bench.assert_clean_record();
+}
+
+#[test]
+fn nor_if_certificates_overtake_the_block_with_its_notice() {
+    let mut bench = Bench::idle();
+    bench.run(3000);
+    bench.is_paused = true;
+    let first = start_another(&mut bench);
+    while bench.stage.ledger.next_seal().0 < first.0 + 20 {
+        bench.step();
+        let certificate = bench.stage.blocks.last().unwrap().certificate.clone();
+        bench.give(Event::Message(VALIDATOR, Message::Missed(certificate)));
+    }
+    assert!(bench.all_receipts().iter().all(|receipt| receipt.slot < first));
+    bench.assert_clean_record();
+}
