@@ -24,3 +24,5 @@ Books whose verdict differs from the ledger's are refused, which also covers lin
 **Tests.** `a_flipped_bit_in_any_of_a_custodians_files_is_named_or_changes_nothing` was seen to fail first. `custody/tests/damage.rs` flips every bit, zeroes every run, and crashes twice at every pair of bytes, in new logs and in those of format 1. Also `old_books_whose_verdict_is_not_the_ledgers_are_refused` and `a_damaged_note_gives_no_other_account_or_tenure`.
 
 **Cost.** 25 bytes a line. The older program cannot read books that this one has added to.
+
+The report's script looks for `"taken":0}`. It was run from a copy that looks for `"taken":0,`, as the sum now follows.

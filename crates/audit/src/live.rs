@@ -3,7 +3,7 @@
 //! Blocks are streamed from one relay or validator at a time, and the stream is paused while the auditor is busy. A
 //! checkpoint in place of blocks is taken only when nobody has them, so one hostile server cannot cause a gap. Proofs
 //! are asked of the relays in turn, and then of the nodes. Only the relays need be reachable, until there is a false proof
-//! to bring to the validators.
+//! to bring to the validators. If none is, it also reads the newest headers, which say where the relays have gone.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -32,6 +32,10 @@ const FETCHES_PER_SLOT: usize = 12;
 const KEPT: Duration = Duration::from_secs(5);
 /// A height that no block has, so following from it stops a stream.
 const PAUSE: u64 = u64::MAX;
+/// Following from here gives the newest blocks.
+const NEWEST: u64 = 0;
+/// The ledger names its relays more than once in so many slots.
+const SCOUTED_SLOTS: u32 = 32;
 
 type Out = Vec<Action<Infallible>>;
 
@@ -55,6 +59,8 @@ struct Feed {
     /// The time of the last block that came.
     latest: Time,
     stream: Option<Stream>,
+    /// Whose newest blocks it is reading meanwhile, and since when.
+    scout: Option<(Peer, Time)>,
     last_streamer: Option<Peer>,
     offer: Option<Offer>,
     fetches: BTreeMap<Digest, Fetch>,
@@ -103,6 +109,7 @@ impl Live {
             blocks: VecDeque::new(),
             latest: Time::default(),
             stream: None,
+            scout: None,
             last_streamer: None,
             offer: None,
             fetches: BTreeMap::new(),
@@ -195,6 +202,7 @@ impl Feed {
     fn clock_set(&mut self, step: ClockStep) {
         step.shift(self.sent.iter_mut().map(|(at, _)| at));
         step.shift(self.stream.iter_mut().flat_map(|stream| [&mut stream.began, &mut stream.heard]));
+        step.shift(self.scout.as_mut().map(|(_, since)| since));
         step.shift(self.offer.as_mut().map(|offer| &mut offer.since));
         for Fetch { awaited, polled, .. } in self.fetches.values_mut() {
             step.shift(awaited.iter_mut().map(|(_, until)| until).chain([polled]));
@@ -221,15 +229,21 @@ impl Feed {
     fn take_block(&mut self, peer: Peer, block: FinalBlock, out: &mut Out) {
         let header = &block.certificate.header;
         let is_full = self.blocks.len() as u64 >= BUFFERED_BLOCKS;
-        if is_full || Some(header.height) != self.lacked() || block.verify(&self.venue).is_err() {
+        let is_next = !is_full && Some(header.height) == self.lacked();
+        let moves_relays =
+            |it: &Bulletin| matches!(it, Bulletin::Standing(it) if it.relays.edition > self.relays_known);
+        if !(is_next || header.bulletins.iter().any(moves_relays)) || block.verify(&self.venue).is_err() {
             return;
         }
         for bulletin in &header.bulletins {
             match bulletin {
-                Bulletin::Committee(committee) => self.know_nodes(committee, out),
+                Bulletin::Committee(committee) if is_next => self.know_nodes(committee, out),
                 Bulletin::Standing(standing) => standing.relays.introduce(&mut self.relays_known, true, out),
                 _ => {}
             }
+        }
+        if !is_next {
+            return;
         }
         self.stream.iter_mut().filter(|stream| stream.peer == peer).for_each(|stream| stream.heard = self.now);
         (self.latest, self.offer) = (header.time, None);
@@ -266,12 +280,21 @@ impl Feed {
             out.push(follow(peer, PAUSE));
             self.offer.iter_mut().for_each(|offer| _ = offer.tried.insert(peer));
         }
-        if self.stream.is_some() || buffered > BUFFERED_BLOCKS / 2 {
+        let is_paused = buffered > BUFFERED_BLOCKS / 2;
+        let is_lost = is_paused && !self.connected.iter().any(|peer| matches!(peer, Peer::Relay(_)));
+        let turn = self.venue.genesis.terms.span(SCOUTED_SLOTS);
+        if let Some((peer, _)) = self.scout.take_if(|(_, since)| !is_lost || now.since(*since) > turn) {
+            out.push(follow(peer, PAUSE));
+        }
+        if self.stream.is_some() || self.scout.is_some() {
             return;
         }
         let later = self.streamers().find(|&peer| self.last_streamer.is_none_or(|last| peer < last));
         let next = later.or(self.streamers().next());
-        if let Some((peer, height)) = next.zip(self.lacked()) {
+        if let Some(peer) = next.filter(|_| is_lost) {
+            out.push(follow(peer, NEWEST));
+            (self.scout, self.last_streamer) = (Some((peer, now)), Some(peer));
+        } else if let Some((peer, height)) = next.zip(self.lacked()).filter(|_| !is_paused) {
             out.push(follow(peer, height));
             (self.stream, self.last_streamer) = (Some(Stream { peer, began: now, heard: now }), Some(peer));
         }

@@ -11,6 +11,7 @@
 use std::io::{self, Write};
 
 use qm_gateway::Problem;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde_json::{Value, json};
 
 /// Prints a result. A reader such as `head` may leave before the end, which is no failure.
@@ -33,6 +34,12 @@ pub fn print_done(text: &str) {
     if let Err(error) = print(text) {
         say(&format!("cannot print this ({error}): {}", text.trim_end()));
     }
+}
+
+/// Whether stdout is a pipe, a socket or a terminal whose reader has gone.
+pub fn is_unread() -> bool {
+    let stdout = io::stdout();
+    poll(&mut [PollFd::new(&stdout, PollFlags::empty())], Some(&Timespec::default())).is_ok_and(|failed| failed > 0)
 }
 
 /// [`print_done`], with the arguments of `println!`.

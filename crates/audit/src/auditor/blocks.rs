@@ -12,6 +12,7 @@ use qm_protocol::{Bulletin, Command, FinalBlock, Halt, Refusal, Slashing, Snapsh
 use qm_record::Record;
 
 use super::{Auditor, Event, Pending, Place, Reading};
+use crate::source::is_damage;
 use crate::{Dossier, Kind, Next, Slashed, Source};
 
 impl Auditor {
@@ -105,7 +106,7 @@ impl Auditor {
                 _ => {}
             }
         }
-        self.clerk.observe(block).into_iter().for_each(|dossier| self.take_slashing(dossier, source));
+        self.clerk.observe(block).into_iter().try_for_each(|dossier| self.take_slashing(dossier, source))?;
         self.start_checks();
         let range = self.range();
         self.view(|viewer, ledger| viewer.observe(ledger, block, &range));
@@ -168,10 +169,14 @@ impl Auditor {
         }
     }
 
-    fn take_slashing(&mut self, dossier: Dossier, source: &mut dyn Source) {
+    fn take_slashing(&mut self, dossier: Dossier, source: &mut dyn Source) -> io::Result<()> {
         let Slashing { slot, node, offence, amount, .. } = dossier.slashing;
         let evidence = Record::evidence_name(&dossier.certificate.header, &dossier.slashing);
-        if let Some(Err(why)) = source.evidence(&evidence).map(|file| self.check_file(file, &dossier.slashing)) {
+        let file = match source.evidence(&evidence) {
+            Some(Err(error)) if !is_damage(&error) && error.kind() != io::ErrorKind::NotFound => return Err(error),
+            file => file,
+        };
+        if let Some(Err(why)) = file.map(|file| self.check_file(file, &dossier.slashing)) {
             self.find(Kind::Evidence, slot..slot.next(), format!("{evidence}: {why}"));
         }
         let (node, offence, is_drawn_up) =
@@ -180,7 +185,7 @@ impl Auditor {
         match self.report.slashings.iter_mut().find(|known| Slashed { is_drawn_up, ..Slashed::clone(known) } == slashed)
         {
             Some(known) if is_drawn_up && !known.is_drawn_up => known.is_drawn_up = true,
-            Some(_) => return,
+            Some(_) => return Ok(()),
             None => self.report.slashings.push(slashed),
         }
         self.events.push(if is_drawn_up {
@@ -188,6 +193,7 @@ impl Auditor {
         } else {
             Event::SlashedUnseen(dossier.slashing)
         });
+        Ok(())
     }
 
     fn check_file(&self, file: io::Result<Vec<u8>>, slashing: &Slashing) -> Result<(), Box<dyn Error>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use qm_audit::{Auditor, Backed, DeferredRecord, Event, Fetched, Live, Next, Source, Step};
+use qm_audit::{Auditor, Backed, DeferredRecord, Event, Fetched, Impatient, Live, Next, Source, Step};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time, sharing_checks};
 use qm_protocol::{FalseProof, Recipient, Venue};
@@ -19,6 +19,8 @@ use crate::status_line::StatusLine;
 pub const NAP: Duration = Duration::from_millis(20);
 /// An audit that is to end gives up when it has got no further for this long.
 pub const STALL: Duration = Duration::from_secs(25);
+/// It goes on without its archive before then.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(15);
 
 pub type BoxedSource = Box<dyn Source + Send>;
 
@@ -57,8 +59,8 @@ pub fn live_source(venue: &Arc<Venue>, via: Via, archive: Option<&str>, meter: &
     let connected = Connected { _links: Shell::start(live.clone(), settings)?, live };
     Ok(match archive {
         Some(archive) => {
-            let mut record = DeferredRecord::new(venue.clone(), archive);
-            if let Err(error) = record.open() {
+            let record = Impatient::new(DeferredRecord::new(venue.clone(), archive), ARCHIVE_PATIENCE);
+            if let Err(error) = record.call(|record| record.open().map(drop)) {
                 tracing::warn!(%error, "cannot open --archive: going on without it until it is needed");
             }
             Box::new(Backed::new(connected, record))

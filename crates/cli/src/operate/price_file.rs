@@ -1,5 +1,6 @@
 //! Tells a price file that has been written from one that has only come back, as when its folder is mounted again.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -7,11 +8,12 @@ use std::time::{Duration, SystemTime};
 /// Some file systems keep times no finer than this.
 const JUST_NOW: Duration = Duration::from_secs(2);
 
-/// Two writes may well have one time.
+/// Two writes may well have one time, and one length.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Version {
     written: SystemTime,
-    length: u64,
+    /// A hash.
+    contents: u64,
     inode: u64,
 }
 
@@ -19,7 +21,9 @@ impl Version {
     /// `None` while the file is out of reach.
     pub fn of(file: &Path) -> Option<Self> {
         let found = std::fs::metadata(file).ok()?;
-        Some(Self { written: found.modified().ok()?, length: found.len(), inode: found.ino() })
+        let bytes = found.is_file().then(|| std::fs::read(file)).transpose().ok()?;
+        let contents = BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes);
+        Some(Self { written: found.modified().ok()?, contents, inode: found.ino() })
     }
 }
 
@@ -50,7 +54,7 @@ impl Versions {
             None => return Change::Gone,
         };
         let is_same_instant =
-            before.zip(version).is_some_and(|(old, new)| old.written == new.written && old.length != new.length);
+            before.zip(version).is_some_and(|(old, new)| old.written == new.written && old.contents != new.contents);
         let is_recent = (Some(now - JUST_NOW)..Some(now + JUST_NOW)).contains(&time);
         let is_later = time > self.newest_time || is_recent && time > self.last_time && time != self.newest_time;
         (self.last_time, self.newest_time) = (time, time.max(self.newest_time));
@@ -62,7 +66,7 @@ impl Versions {
 mod tests {
     use super::*;
 
-    /// Each look finds a file with this time and inode, or with a time of zero none. The inode's tens are its length.
+    /// Each look finds a file with this time and inode, or with a time of zero none. The inode's tens are its contents.
     fn written(looks: &[(u64, u64)]) -> Vec<u64> {
         written_at(60, looks)
     }
@@ -71,7 +75,7 @@ mod tests {
         let mut versions = Versions::default();
         let is_written = |&&(time, inode): &&(u64, u64)| {
             let version =
-                Version { written: SystemTime::UNIX_EPOCH + Duration::from_secs(time), length: inode / 10, inode };
+                Version { written: SystemTime::UNIX_EPOCH + Duration::from_secs(time), contents: inode / 10, inode };
             versions.see((time > 0).then_some(version), SystemTime::UNIX_EPOCH + Duration::from_secs(now))
                 == Change::Written
         };
@@ -88,6 +92,16 @@ mod tests {
     #[test]
     fn two_old_files_that_are_put_back_in_turn_are_not_signed() {
         assert_eq!(written(&[(50, 1), (7, 2), (8, 3)]), [50], "an old price is signed");
+    }
+
+    #[test]
+    fn a_new_price_with_the_time_and_length_of_the_last_is_written() {
+        let (file, mut versions) = (tempfile::NamedTempFile::new().unwrap(), Versions::default());
+        for price in ["ACME 100.00\n", "ACME 105.00\n"] {
+            std::fs::write(&file, price).unwrap();
+            file.as_file().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            assert_eq!(versions.see(Version::of(file.path()), SystemTime::now()), Change::Written);
+        }
     }
 
     #[test]

@@ -66,6 +66,11 @@ fn a_payment_that_the_ledger_has_taken_is_made_though_the_books_cannot_be_writte
     site.write("alice.consent", &site.ok("consent alice withdraw 60000.00 cash"));
     site.ok(&format!("{UNPAID} --no-wait"));
 
+    let (_, unread) = std::io::pipe().unwrap();
+    let mut command = Command::new(site.path("quillmark"));
+    assert!(!command.args(UNPAID.split(' ')).current_dir(site.path("")).stdout(unread).status().unwrap().success());
+    assert!(site.ok("custodian custodian transfers").contains("No command here has said to pay it"));
+
     // Zeros are passed over. They make the books longer than this command may write any file.
     fs::File::options().write(true).open(site.path("custodian/books.jsonl")).unwrap().set_len(64 << 20).unwrap();
     let line = format!("trap '' XFSZ; ulimit -f 32768; exec ./quillmark {UNPAID}");

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qm_audit::Report;
 use qm_custody::{Hold, Step, Told};
 use qm_ledger::{Ledger, Rejection};
@@ -12,7 +12,7 @@ use qm_protocol::{Payment, Transaction};
 use super::{Session, take_turn};
 use crate::operate::books::{self, Posting};
 use crate::operate::wording::{self, HELD_UP, MAY_BE_BEHIND, PAID_ELSEWHERE};
-use crate::output::{remark, tell};
+use crate::output::{self, remark, tell};
 
 /// In this time nobody fails over to another copy of the folder, asks the bank, and pays.
 pub const PROMPT: Duration = Duration::from_secs(2);
@@ -102,6 +102,10 @@ impl Session {
                     // The blocks up to here may have brought a deposit.
                     may_pay(self)?;
                     if self.reader.ledger.payment(sequence) == Some(payment) {
+                        ensure!(
+                            !output::is_unread(),
+                            "nobody is reading this command's output, so it does not say to pay"
+                        );
                         posting.keep();
                         return Ok(is_first);
                     }
