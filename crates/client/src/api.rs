@@ -327,6 +327,8 @@ pub enum Declined {
     Early(Slot),
     #[error("slot {0} carried cover, because the ledger was not known to have got near it: try a later slot")]
     Stalled(Slot),
+    #[error("slot {0} carried cover, because another process has sent with this account's key: stop one of the two")]
+    Displaced(Slot),
     #[error("the trader already has an order for slot {0}")]
     Taken(Slot),
     #[error("too many orders are waiting for later slots")]

@@ -9,7 +9,8 @@
 //!    earlier life had ended before that slot was sealed, and before the result was dated.
 //!
 //! So it knows the last slot that can have been announced to any of them, and from the next it is **cleared**. Two lives
-//! can still send for one slot, but then one of the packets is random, and so is their difference.
+//! can still send for one slot, but then one of the packets is random, and so is their difference. An earlier life that
+//! has not ended is kept out by the [fence](crate::fence).
 //!
 //! While slots are refused there is no result. So three receipts for its random words clear a trader too. But it sends no
 //! order before its first result, which may put its clearance off. Nor do receipts show where earlier lives' orders end: only
@@ -68,7 +69,7 @@ impl Client {
             Some(Declined::Uncleared(slot))
         } else if self.wallet.traders.is_empty() || slot < first_unannounced(schedule, self.ledger_time, *sealed_before)
         {
-            None
+            self.fence.bars(slot)
         } else if schedule.close(slot) > self.reckoned(now) + length + DELAY.max(2 * length) {
             Some(Declined::Early(slot))
         } else {

@@ -89,6 +89,8 @@ pub(crate) struct Inbox {
     pub first_unannounced: Slot,
     /// The root of its packets, if it was sealed in the block that has its verdict.
     pub sealed: Option<Digest>,
+    /// The same, if an earlier block sealed it, and the client has been shown that.
+    pub early_seal: Option<Digest>,
     pub nonces: Option<Revealed>,
     pub commitments: Option<SlotCommitments>,
     /// Whether each trader has been reported as placed.

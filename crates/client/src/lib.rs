@@ -12,6 +12,7 @@
 //! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
 //! | once it has them all | unmasks every account's outcome | `reading` |
 //! | once receipts or a result hold a packet of this life's | lets orders and quotes into its packets | `clearance` |
+//! | if a slot holds another life's packet | keeps them out again | `fence` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
 //! | if its first relay fails it | has the others send it the slot too | `standby` |
 //! | if no relay has a slot | asks an archive for it | `recall`, `gaps` |
@@ -25,6 +26,7 @@ mod api;
 mod clearance;
 mod client;
 mod feed;
+mod fence;
 mod gaps;
 mod hearing;
 mod hindsight;

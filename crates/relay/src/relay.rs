@@ -45,6 +45,8 @@ pub struct Relay {
     pub(crate) held: Held,
     /// When to offer this slot to the links that stand by.
     pub(crate) offer: Option<(Time, Slot)>,
+    /// The certificate that sealed each slot with no verdict, and when to publish it.
+    pub(crate) seals: BTreeMap<Slot, (Time, Item)>,
     quiet_at: Time,
 }
 
@@ -90,6 +92,7 @@ impl Relay {
             allowance: Allowance::new(&venue),
             held: Held::default(),
             offer: None,
+            seals: BTreeMap::new(),
             quiet_at: Time(0),
             venue,
             config,
@@ -136,6 +139,7 @@ impl Relay {
         self.archive.clock_set(step);
         self.held.release(out);
         step.shift(self.offer.iter_mut().map(|(at, _)| at).chain([&mut self.quiet_at]));
+        step.shift(self.seals.values_mut().map(|(at, _)| at));
     }
 
     fn tick(&mut self, now: Time, out: &mut Out) {
@@ -152,6 +156,7 @@ impl Relay {
             let standing_by = self.guests.clients().filter(|(_, guest)| guest.stands_by() && guest.awaits(slot));
             Item::Common(ToClient::Offer(slot)).send(&self.venue, slot, standing_by, out);
         }
+        self.publish_late_seals(now, out);
         self.shelf.ask(now, out);
         self.feed_followers(now, out);
         if self.quiet_at <= now {
@@ -222,6 +227,6 @@ impl Core for Relay {
     fn wake_at(&self) -> Option<Time> {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
         let more = [self.shelf.wake_at(), self.held.until(), self.offer.map(|(at, _)| at), Some(self.quiet_at)];
-        wakes.into_iter().chain(more).flatten().min()
+        wakes.into_iter().chain(more).flatten().chain(self.seals.values().map(|&(at, _)| at)).min()
     }
 }

@@ -483,3 +483,84 @@ fn a_makers_edition_is_in_all_its_packets_and_is_read_back_with_any_disk() {
     let given = Some((1 << 30) - 1);
     assert_eq!(read, [(Some(0), true), (None, false), (given, false), (given, true), (None, false)]);
 }
+
+/// Has the relays drop a life's packets while a flag is set. They see them all the same.
+fn live_beside(rig: &mut Rig, machine: MachineId, account: Account, relay: u16) -> (Packets, Arc<Mutex<bool>>) {
+    rig.has_secrets = true;
+    let secrets = if account == MAKER { rig.keyring.maker(0) } else { rig.keyring.trader(0) };
+    let config = Config { relays: vec![qm_protocol::RelayId(relay)], ..Config::default() };
+    let client = rig.client(machine, vec![(account, secrets)], config, Some(&MemoryDisk::default()));
+    let (packets, is_dropped) = (Packets::default(), Arc::new(Mutex::new(false)));
+    let (seen, drops) = (packets.clone(), is_dropped.clone());
+    let watch = move |message: Message| {
+        let Some((slot, _)) = row(&message) else { return vec![message] };
+        seen.lock().unwrap().insert(slot, message.clone());
+        if *drops.lock().unwrap() { Vec::new() } else { vec![message] }
+    };
+    rig.world.start(machine, Tampering(client, watch));
+    (0..40).filter(|_| account == TRADER).for_each(|slot| rig.order(machine, slot, buy(1)));
+    (packets, is_dropped)
+}
+
+#[test]
+fn a_life_that_returns_beside_its_standby_shares_no_pad_with_it_and_trades_once_that_has_stopped() {
+    for (account, is_paused) in [(TRADER, true), (TRADER, false), (MAKER, true), (MAKER, false)] {
+        let mut rig = Rig::new();
+        let (machine, standby) = (machine_for(&mut rig, account), rig.machine());
+        let (first, is_dropped) = live_beside(&mut rig, machine, account, 0);
+        rig.run_to(6, 400);
+        *is_dropped.lock().unwrap() = true;
+        if is_paused {
+            rig.world.pause(machine);
+        }
+        let (second, _) = live_beside(&mut rig, standby, account, 1);
+        rig.run_to(13, 400);
+        rig.world.resume(machine);
+        rig.run_to(20, 400);
+        assert!(served(&rig, machine).contains(&6) && served(&rig, standby).contains(&20));
+        assert_random_differences(&first, &second);
+        let is_told = |it: &Report| matches!(it, Report::HeldBack(Slot(20), Declined::Displaced(_)));
+        assert!(rig.reports[&machine].iter().any(is_told));
+
+        rig.world.kill(standby);
+        *is_dropped.lock().unwrap() = false;
+        rig.run_to(23, 400);
+        assert!(served(&rig, machine).ends_with(&[20, 23]), "{:?}", served(&rig, machine));
+    }
+}
+
+/// Receipts still show it that the ledger goes on.
+#[test]
+fn a_life_from_which_the_relays_hide_its_standby_sends_no_order_beside_it() {
+    let mut rig = Rig::new();
+    let is_hiding = Arc::new(Mutex::new(false));
+    let hides = is_hiding.clone();
+    rig.corrupt_relay(0, move |message| {
+        let is_certificate = matches!(message, Message::ToClient(qm_protocol::ToClient::Certificate(_)));
+        if is_certificate && *hides.lock().unwrap() { Vec::new() } else { vec![message] }
+    });
+    let (machine, standby) = (rig.machine(), rig.machine());
+    let (first, is_dropped) = live_beside(&mut rig, machine, TRADER, 0);
+    rig.run_to(6, 400);
+    let (second, _) = live_beside(&mut rig, standby, TRADER, 1);
+    rig.run_to(7, 400);
+    (*is_dropped.lock().unwrap(), *is_hiding.lock().unwrap()) = (true, true);
+    rig.run_to(14, 400);
+    assert!(served(&rig, machine).contains(&7) && served(&rig, standby).contains(&12));
+    assert_random_differences(&first, &second);
+}
+
+#[test]
+fn two_lives_whose_packets_the_relays_pass_on_in_turn_share_no_pad() {
+    for (account, span) in [TRADER, MAKER].into_iter().flat_map(|account| [1, 2, 3, 5].map(|span| (account, span))) {
+        let mut rig = Rig::new();
+        let machines = [machine_for(&mut rig, account), rig.machine()];
+        let lives = [0, 1].map(|nth| live_beside(&mut rig, machines[nth], account, nth as u16));
+        for slot in 0..20 {
+            (0..).zip(&lives).for_each(|(nth, (_, is_dropped))| *is_dropped.lock().unwrap() = slot / span % 2 == nth);
+            rig.run_to(slot, 400);
+        }
+        assert!(span < 3 || !served(&rig, machines[0]).is_empty());
+        assert_random_differences(&lives[0].0, &lives[1].0);
+    }
+}

@@ -98,3 +98,31 @@ fn a_first_relay_that_withholds_whenever_it_serves_alone_gets_ever_fewer_chances
     let usual = waits.iter().min().unwrap() + 60;
     assert_eq!(Vec::from_iter((0..waits.len()).filter(|&slot| waits[slot] > usual)), [0, 4, 12, 28, 60]);
 }
+
+fn told_old(rig: &Rig, client: MachineId) -> Vec<u64> {
+    let mut told = rig.picked(client, |it| if let Report::OldReferences(it) = it { Some(it.slot.0) } else { None });
+    told.sort();
+    told
+}
+
+#[test]
+fn a_first_relay_cannot_pass_an_old_reference_off_as_fresh() {
+    let mut rig = Rig::new();
+    let announces = |it: &qm_protocol::Bulletin| matches!(it, qm_protocol::Bulletin::References(_));
+    rig.corrupt_relay(
+        0,
+        withholding(move |it| matches!(it, ToClient::Certificate(it) if it.header.bulletins.iter().any(announces))),
+    );
+    let alice = rig.alice(Config::default(), None);
+    rig.run_to(11, 400);
+    assert_eq!(told_old(&rig, alice), [11, 12, 13]);
+}
+
+#[test]
+fn a_trader_that_was_away_when_an_old_reference_was_announced_is_told_of_it_with_its_slot() {
+    let mut rig = Rig::new();
+    rig.run_to(11, 400);
+    let alice = rig.alice(Config { resume: Some(Slot(10)), ..Config::default() }, None);
+    rig.run_to(13, 400);
+    assert_eq!(told_old(&rig, alice), [11, 12, 13, 14, 15]);
+}

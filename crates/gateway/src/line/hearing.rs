@@ -167,6 +167,7 @@ impl Line {
             Report::Bounded(slot) => self.bound = Some(*slot),
             Report::Life(life) => self.is_shown |= life.is_own,
             Report::HeldBack(_, Declined::Uncleared(_) | Declined::Stalled(_)) => {}
+            Report::HeldBack(_, why @ Declined::Displaced(_)) => self.trouble(now, why.to_string()),
             Report::HeldBack(slot, why) => self.held_back = Some((*slot, *why)),
             Report::Behind(is_behind) => self.is_behind = *is_behind,
             Report::Silent(why) => {

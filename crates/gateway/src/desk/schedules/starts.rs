@@ -47,9 +47,10 @@ fn start_behind_the_ledger(is_refused_at_once: bool) -> Daemon {
     let (hidden, request) = (rig.hide_certificates(), request(&rig, "a"));
     let mut daemon = Daemon::new(&mut rig, ME, Duration::ZERO);
     let order = request.order(&Listing::of(&rig.venue.genesis)).unwrap();
-    rig.has_secrets = true;
+    // The first life has no secrets, as the fence would keep its order from so far ahead.
     let kept = Arc::new(Mutex::new(None));
     let (first, keeper) = (rig.client(daemon.machine, rig.traders(0..1), sending_early(), None), kept.clone());
+    rig.has_secrets = true;
     let keep = move |message: Message| {
         if slot_of(&message) == Some(Slot(14)) {
             *keeper.lock().unwrap() = Some(message.clone());
