@@ -7,6 +7,7 @@
 //! around the send point, in any slot.
 //! If its own disk fails it calls back every order, tells its subscribers and refuses all calls, and the client goes on sending cover.
 
+mod aside;
 mod clerk;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,8 @@ use qm_protocol::{Recipient, RelayId, Secrets, Venue};
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+use self::aside::Aside;
+pub(crate) use self::aside::GoOn;
 pub(crate) use self::clerk::HUSH_PART;
 use self::clerk::{Call, Clerk};
 use crate::brakes::{Brake, Brakes, Pressed, Try};
@@ -37,6 +40,8 @@ const WAITING_HALTS: usize = 3 * WAITING_CALLS;
 const DOORS_SLOT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
 /// A subscriber that is further behind than this is told so.
 const WAITING_EVENTS: usize = 1024;
+/// A daemon calls its relays this long after it began to open its records.
+const FIRST_CALL: Duration = Duration::from_millis(250);
 /// In the second the keeper acts on what the first has put on disk.
 pub(crate) const ROUNDS: usize = 2;
 
@@ -110,6 +115,7 @@ pub struct Office<K> {
     listing: Arc<Listing>,
     hold: Hold,
     brakes: Arc<Brakes>,
+    aside: Aside,
     /// A slot's length, within [`DOORS_SLOT`].
     slot: Duration,
 }
@@ -122,6 +128,7 @@ impl<K> Clone for Office<K> {
             listing: self.listing.clone(),
             hold: self.hold.clone(),
             brakes: self.brakes.clone(),
+            aside: self.aside.clone(),
             slot: self.slot,
         }
     }
@@ -133,6 +140,7 @@ impl<K: Keeper> Office<K> {
         account: Account,
         keeper: impl FnOnce(&mut Line) -> Result<K, SetupError>,
     ) -> Result<Self, SetupError> {
+        let began = Instant::now();
         qm_net::make_private_folder(&setup.folder)?;
         let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
         line.check_folder(&setup.home)?;
@@ -150,7 +158,7 @@ impl<K: Keeper> Office<K> {
         let accounts = vec![(account, setup.secrets.clone())];
         let client = Client::new(setup.venue.clone(), link.public(), accounts, config, Some(journal), rand::random())?;
         let brakes = Arc::new(Brakes::default());
-        let client = client.with_veto(brakes.clone());
+        let client = client.with_veto(brakes.clone()).calling_after(until_first_call(began.elapsed()));
         let (meter, via) = (setup.meter.clone(), setup.via.clone());
         let shell =
             Shell::start(client, Settings { meter, via, ..Settings::new(link, &setup.venue, Recipient::Client) })?;
@@ -173,6 +181,7 @@ impl<K: Keeper> Office<K> {
             listing: line.listing.clone().into(),
             hold: line.hold.clone(),
             brakes,
+            aside: Aside::default(),
             slot,
         };
         let clerk = Clerk::new(keeper, line, setup.meter, shell, &office);
@@ -254,6 +263,14 @@ impl<K: Keeper> Office<K> {
         Ok(timeout_at(deadline, echoed).await.ok().and_then(Result::ok).unwrap_or(as_saved))
     }
 
+    /// Does work that reads the account's history, [aside] from the office's thread.
+    pub(crate) async fn aside<R: Send + 'static>(
+        &self,
+        job: impl FnOnce(GoOn) -> R + Send + 'static,
+    ) -> Result<R, Problem> {
+        self.aside.run(self.call(|_, line| Ok(line.timetable)).await?, job).await
+    }
+
     /// When a brake that comes now must have its answer, so that its caller has that within two slots.
     pub(crate) fn brakes_deadline(&self) -> Instant {
         Instant::now() + self.slot * 15 / 8
@@ -326,6 +343,16 @@ impl<K: Keeper> Office<K> {
     pub async fn traffic(&self) -> Result<Vec<Traffic>, Problem> {
         self.ask(|clerk| Ok(clerk.traffic.values().copied().collect())).await
     }
+}
+
+/// Records take longer to open the more orders they have, which the relays must not see. If that took too long for the usual
+/// moment, they learn only the power of four.
+fn until_first_call(taken: Duration) -> Duration {
+    let mut moment = FIRST_CALL;
+    while moment < taken {
+        moment *= 4;
+    }
+    moment - taken
 }
 
 pub(crate) fn stopped() -> Problem {

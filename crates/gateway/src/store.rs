@@ -47,7 +47,7 @@ const NAMES: Shelf<u64> = Shelf::new("names");
 const MARK: &str = "mark";
 
 /// A mark that only moves on is still logged once in so many slots. A copy whose postscripts are of no use hears those again.
-const LOGGED_EVERY_SLOTS: u64 = 32;
+const LOGGED_EVERY_SLOTS: u64 = qm_client::PERIOD_SLOTS;
 
 /// The records cannot be read or written.
 #[derive(Debug, thiserror::Error)]

@@ -172,11 +172,11 @@ impl<Note: Send + 'static> Seat<Note> {
         self.core.handle(now, event, &mut actions);
         let mut actions = actions.into_iter().peekable();
         while !self.stopped.is_cancelled() {
-            let to_guests = |action: &Action<Note>| {
-                let is_guest = |peer: &Peer| matches!(peer, Peer::Guest(_));
+            let on_guests_links = |action: &Action<Note>| {
+                let is_guest = |peer: &Peer| matches!(peer, Peer::Guest(_)) || !self.driver.links.is_server;
                 self.role == Role::Main && matches!(action, Action::Send(peers, _) if peers.iter().all(is_guest))
             };
-            self.driver.links.send_together(std::iter::from_fn(|| match actions.next_if(to_guests)? {
+            self.driver.links.send_together(std::iter::from_fn(|| match actions.next_if(on_guests_links)? {
                 Action::Send(peers, message) => Some((peers, route(Urgency::Now, &message), message)),
                 _ => None,
             }));

@@ -46,4 +46,5 @@ pub use pass::{PASS_BYTES, Pass, PassKey};
 pub use ports::Ports;
 pub use postscript::{Postscript, PostscriptDisk};
 pub use shell::{Bounds, Halted, Notes, Settings, Shell};
+pub use threads::lower_priority;
 pub use traces::Traces;

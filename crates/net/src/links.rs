@@ -161,9 +161,22 @@ impl Links {
         order.sort();
         for own in order.chunk_by(|a, b| a.0 == b.0) {
             let Some(link) = self.link_to(own[0].0) else { continue };
-            for (lane, frame, under) in own.iter().map(|&(_, nth)| &frames[nth]) {
-                self.push(&link, *lane, frame, *under);
+            let own = own.iter().map(|&(_, nth)| &frames[nth]);
+            if self.is_server {
+                own.for_each(|(lane, frame, under)| self.push(&link, *lane, frame, *under));
+            } else {
+                self.push_as_one(&link, own.map(|(_, frame, under)| (frame, *under)));
             }
+        }
+    }
+
+    /// A link writes as soon as it has anything. So load, which may come of orders, would otherwise decide how many TLS records
+    /// a client's frames take.
+    fn push_as_one<'a>(&self, link: &Link, frames: impl Iterator<Item = (&'a Frame, Option<(Slot, usize)>)> + Clone) {
+        let joined = Vec::from_iter(frames.clone().map(|(frame, _)| frame.as_slice())).concat();
+        match link.push(Lane::Urgent, &joined.into()) {
+            Ok(()) => frames.for_each(|(frame, under)| self.meter.sent(under, frame.len())),
+            Err(error) => self.end(link, &error),
         }
     }
 

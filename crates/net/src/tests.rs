@@ -23,6 +23,7 @@ struct Puppet(Vec<Action<Note>>);
 
 enum Note {
     Do(Box<Action<Note>>),
+    DoAll(Vec<Action<Note>>),
     Saw(Box<Event<Note>>),
     /// Holds the core up until the sender is dropped.
     Wait(std::sync::mpsc::Receiver<()>),
@@ -36,6 +37,7 @@ impl Core for Puppet {
         match event {
             Event::Start => out.append(&mut self.0),
             Event::Note(Note::Do(action)) => out.push(*action),
+            Event::Note(Note::DoAll(actions)) => out.extend(actions),
             Event::Note(Note::Wait(release)) => _ = release.recv(),
             Event::Note(Note::Panic) => panic!("as told"),
             // The machine's clock may be set at any time, and no test here is about that.
@@ -417,4 +419,33 @@ async fn two_servers_pad_a_new_link_in_turn_and_their_cores_hear_nothing_of_it()
     tokio::time::timeout(Duration::from_secs(60), padded).await.unwrap();
     act(&shells[0], Action::Send(vec![b.peer], Message::Transit(7))).await;
     assert!(matches!(message(&mut shells[1]).await, Message::Transit(7)));
+}
+
+#[tokio::test]
+async fn what_a_client_sends_in_one_step_takes_one_tls_record() {
+    const FRAMES: u64 = 200;
+    let (relay, proxy) = (Party::new(2), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let via = [(relay.endpoint.address.clone(), proxy.local_addr().unwrap().to_string())].into();
+    let settings = Settings { via, ..Settings::taking_everything(SigningKey::from_seed(&[1; 32]), VENUE) };
+    let (_server, mut client) = (relay.start(&[]), Party { settings, ..Party::new(1) }.start(&[(&relay, true)]));
+    let (mut from_client, mut to_client) = proxy.accept().await.unwrap().0.into_split();
+    let (mut from_relay, mut to_relay) = TcpStream::connect(&relay.endpoint.address).await.unwrap().into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut from_relay, &mut to_client).await });
+    tokio::select! {
+        _ = tokio::io::copy(&mut from_client, &mut to_relay) => panic!("the link has ended"),
+        _ = connected(&mut client) => {}
+    }
+    let whole = FRAMES as usize * crate::frame::encode(&small(1)).unwrap().len();
+    for _ in 0..20 {
+        let sends = (0..FRAMES).map(|_| Action::Send(vec![relay.peer], small(1)));
+        client.notes().send(Note::DoAll(sends.collect())).await.unwrap();
+        // A record's body has a type and a tag besides its bytes.
+        let mut carried = crate::frame::HEARTBEAT.len();
+        while carried == crate::frame::HEARTBEAT.len() {
+            from_client.read_exact(&mut [0; 3]).await.unwrap();
+            let mut body = vec![0; from_client.read_u16().await.unwrap().into()];
+            carried = from_client.read_exact(&mut body).await.unwrap() - 17;
+        }
+        assert!(carried >= whole, "a record has {carried} of {whole} bytes");
+    }
 }

@@ -103,7 +103,7 @@ pub(crate) fn spawn_in_pool(name: String, urgency: Urgency, work: impl FnOnce() 
 }
 
 /// Makes the calling thread nicer. Only on Linux does each thread have a niceness of its own.
-fn lower_priority() {
+pub fn lower_priority() {
     qm_alloc::in_background();
     if cfg!(target_os = "linux")
         && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)

@@ -103,3 +103,31 @@ fn at_full_size_a_trader_gets_under_400_mb_a_day_from_its_relays_together() {
     println!("{bytes} bytes in {writes} writes: {:?}", Vec::from_iter(got.map(|sent| sent.bytes)));
     assert!(bytes * 86_400 <= 400_000_000);
 }
+
+/// What a client that had reached slot 45 exchanges after a start with these records, and the slots that it reports.
+fn restart(records_end: u64, opening_ms: u64) -> (Vec<qm_sim::world::Transmission>, Vec<u64>) {
+    let (mut rig, disk) = (Rig::new(), qm_protocol::MemoryDisk::default());
+    let config = Config { whole_history: true, ..Config::default() };
+    let alice = rig.alice(config.clone(), Some(&disk));
+    rig.run_to(45, 800);
+    rig.world.kill(alice);
+    rig.run_for(opening_ms);
+    rig.reports.clear();
+    rig.world.tap();
+    let config = Config { resume: Some(qm_market::Slot(records_end)), ..config };
+    let client = rig.client(alice, rig.traders(0..1), config, Some(&disk));
+    rig.world.start(alice, client.calling_after(std::time::Duration::from_millis(250 - opening_ms)));
+    rig.run_to(50, 400);
+    assert!(rig.proved(alice).iter().all(|&slot| slot >= records_end));
+    let own = rig.world.trace().iter().filter(|sent| [sent.from, sent.to].contains(&alice));
+    (own.copied().collect(), rig.settled(alice).iter().map(|settled| settled.slot.0).collect())
+}
+
+#[test]
+fn a_restart_shows_neither_where_the_records_end_nor_how_long_they_took_to_open() {
+    for [one, other] in [[(45, 0), (39, 0)], [(33, 0), (35, 0)], [(45, 10), (45, 60)]] {
+        let [(seen, reported), (seen_too, _)] = [other, one].map(|(end, opening_ms)| restart(end, opening_ms));
+        assert!(seen == seen_too, "the relays can tell {one:?} from {other:?}");
+        assert_eq!(reported, Vec::from_iter(other.0..=50));
+    }
+}

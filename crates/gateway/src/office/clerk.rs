@@ -175,7 +175,7 @@ impl<K: Keeper> Clerk<K> {
 }
 
 /// How long to keep still, from `now`.
-fn hush(timetable: Timetable, now: Time) -> Duration {
+pub(super) fn hush(timetable: Timetable, now: Time) -> Duration {
     let schedule = timetable.schedule;
     let (sending, margin) = (timetable.send_time(schedule.open_slot(now)), schedule.slot_length() / HUSH_PART);
     if now + margin >= sending { (sending + margin).since(now) } else { Duration::ZERO }

@@ -1,7 +1,7 @@
 //! The same faults twice, with orders and without. A daemon must send the same sizes at the same times, and be sent the
 //! same sizes.
 //!
-//! The records' writes take no time here. One that does can put off the next, and a crash in between shows that.
+//! The records' writes take no time here. The last test has one that does.
 
 use qm_sim::world::Transmission;
 
@@ -73,9 +73,8 @@ fn a_daemons_traffic_is_the_same_with_orders_and_without_through_drawn_faults() 
     assert!(differences.is_empty(), "{differences:#?}");
 }
 
-/// C10. A client resumes where the records end, and tells its relays so.
+/// What the relays send after a start shows where the client has told them that it goes on from.
 #[test]
-#[should_panic(expected = "the relays can tell")]
 fn a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up() {
     let resume = |write_ms: u64, has_order: bool| {
         let mut rig = Rig::new();
@@ -93,9 +92,15 @@ fn a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up
             daemon.work(&mut rig);
         }
         assert!(daemon.words.refused.is_empty());
+        rig.world.tap();
         daemon.start(&mut rig, Vec::new());
-        daemon.office.unwrap().line.resume()
+        let records_end = daemon.office.as_ref().unwrap().line.resume();
+        rig.run_for(5000);
+        let own = rig.world.trace().iter().filter(|sent| [sent.from, sent.to].contains(&daemon.machine));
+        (records_end, Vec::from_iter(own.copied()))
     };
     assert_eq!(resume(0, false), resume(0, true), "the disk is quick");
-    assert_eq!(resume(2800, false), resume(2800, true), "the relays can tell");
+    let [(idle_end, idle), (busy_end, busy)] = [false, true].map(|has_order| resume(2800, has_order));
+    assert!(busy_end < idle_end && !idle.is_empty(), "the order did not hold the records up");
+    assert!(idle == busy, "the relays can tell");
 }
