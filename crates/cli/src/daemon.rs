@@ -49,6 +49,11 @@ pub struct Premises {
     /// A name by which callers may reach it, besides localhost and IP addresses
     #[arg(long = "host-name")]
     host_names: Vec<String>,
+    // Lets a proxy or an engine that runs as another user show any token. Empty by default, as that user could collect
+    // tokens on the port while the daemon is down. See journal/bugs/T12-local-doors.md.
+    /// The number of a user of this machine who may show any token, besides root and the daemon's own user
+    #[arg(long = "trust-uid", value_name = "UID")]
+    trusted_uids: Vec<u32>,
     /// The relays to use, by their places in the genesis file. For a trader, all but the first stand by [default: two, chosen by the account's number]
     #[arg(long, value_delimiter = ',')]
     relays: Vec<u16>,
@@ -67,9 +72,8 @@ pub struct Premises {
 pub struct RunTrader {
     #[command(flatten)]
     pub premises: Premises,
-    // Lets a trader order from a FIX engine. Off by default, as it is one more port, in plain TCP, and an engine gives
-    // the token to whoever answers there (journal/bugs/T12-local-doors.md). Turn it on if the trader's system speaks
-    // FIX. See journal/fix.md.
+    // Lets a trader order from a FIX engine. Off by default, as it is one more port, in plain TCP. Turn it on if the
+    // trader's system speaks FIX. See journal/fix.md.
     /// Also accept FIX 4.4, at 127.0.0.1:7703 or at this address. A Logon's Password is the token
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = FIX_ADDRESS)]
     pub fix: Option<String>,
@@ -138,6 +142,7 @@ impl Premises {
             listen: Some(listen),
             allow_remote: false,
             host_names: Vec::new(),
+            trusted_uids: Vec::new(),
             relays: Vec::new(),
             send_lead_ms: None,
             monitor: None,
@@ -164,6 +169,7 @@ impl Premises {
         let token = Token::read_or_make(&file).with_context(|| format!("cannot use {}", file.display()))?;
         let file = self.folder.join("tokens.json");
         let users = Users::read(file.clone()).with_context(|| format!("cannot use {}", file.display()))?;
+        let users = users.trusting(self.trusted_uids.clone());
         let (account, tenure) = crate::own_account::find(&folder, &venue, secrets.identity.public()).await?;
         let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
         let relays = relays.into_iter().map(RelayId).collect();

@@ -5,12 +5,14 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
+use qm_gateway::fix::{Message, timestamp};
 use qm_ledger::testing::Stage;
 use qm_protocol::Secrets;
 use serde_json::{Value, json};
@@ -217,30 +219,51 @@ fn whoever_has_a_stopped_daemons_port_gets_no_call_and_no_secret_that_is_of_use(
     assert_eq!([page.split_once('#').unwrap().1, &read("pass"), &read("token")].map(opens), [false, true, true]);
 }
 
+/// How a daemon's answer begins, if this user of the machine sends it these bytes. Only root can act as another.
+fn answer_to(uid: u32, address: &str, request: &str) -> String {
+    let (mut shell, socket) = (Command::new("bash"), format!("/dev/tcp/{}", address.trim().replace(':', "/")));
+    shell.args(["-c", r#"exec 3<>"$0"; printf %s "$1" >&3; head -c 12 <&3"#, &socket, request]);
+    String::from_utf8(shell.uid(uid).current_dir("/").output().unwrap().stdout).unwrap()
+}
+
 /// A program that cannot read the folder, and so has been given the lasting token, calls while the daemon is down.
 #[test]
-#[should_panic(expected = "a stranger can call the daemon")]
 fn whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_either() {
+    let [stranger, ann, proxy] = [65_531, 65_532, 65_533];
     let home = folder_of(|stage| stage.keyring.trader(0), "127.0.0.1:1", "");
     let (folder, read) = (home.path(), |name| fs::read_to_string(home.path().join(name)).unwrap());
     let start = || {
-        let daemon = Running::start(folder, "trader . --listen 127.0.77.5:0");
+        let words = format!("trader . --listen 127.0.77.5:0 --fix 127.0.77.5:0 --trust-uid {proxy}");
+        let daemon = Running::start(folder, &words);
         until("the daemon", || run(folder, "balances").status.success());
         daemon
     };
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    let call = |authorization: &str| {
-        let request = agent.get(format!("http://{}/v1/balances", read("address").trim()));
-        request.header("authorization", authorization).call().is_ok()
+    let calls = |uid, token: &str| {
+        let request = format!("GET /v1/balances HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n\r\n");
+        answer_to(uid, &read("address"), &request) == "HTTP/1.1 200"
+    };
+    let logs_on = |uid, token: &str| {
+        let logon = Message::new("A").with(49, format!("{uid}-{token:.8}")).with(56, "QUILLMARK").with(34, 1);
+        let logon = logon.with(52, timestamp(qm_primitives::Time::now())).with(98, 0).with(108, 30).with(554, token);
+        answer_to(uid, &read("fix-address"), &String::from_utf8(logon.encode()).unwrap()).starts_with("8=FIX")
     };
     drop(start());
+    let own = fs::metadata(folder).unwrap().uid();
     let heard = answer(TcpListener::bind(read("address").trim()).unwrap(), |_| (200, json!({})));
-    call(&format!("Bearer {}", read("token").trim()));
+    calls(own, read("token").trim());
     let head = heard.recv_timeout(PATIENCE).unwrap();
 
     let _daemon = start();
-    let overheard = head.lines().find_map(|line| line.strip_prefix("authorization: "));
-    assert!(!overheard.is_some_and(call), "a stranger can call the daemon");
+    let overheard = head.lines().find_map(|line| line.strip_prefix("authorization: Bearer ")).unwrap();
+    let opens = |uid, token: &str| [calls(uid, token), logs_on(uid, token)];
+    assert_eq!(opens(own, overheard), [true; 2]);
+    if own != 0 {
+        return eprintln!("other users' calls were not tried, as that takes root");
+    }
+    assert_eq!(opens(stranger, overheard), [false; 2], "a stranger can call the daemon");
+    let anns = String::from_utf8(run(folder, &format!("token add ann --role trade --uid {ann}")).stdout).unwrap();
+    assert_eq!([opens(ann, anns.trim()), opens(proxy, overheard)], [[true; 2]; 2]);
+    assert_eq!([opens(stranger, anns.trim()), opens(ann, overheard)], [[false; 2]; 2]);
 }
 
 #[test]

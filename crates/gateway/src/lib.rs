@@ -12,6 +12,7 @@
 //! Everything that depends on an order happens on another thread, the [`Office`]'s.
 
 mod brakes;
+mod caller;
 mod console;
 mod desk;
 pub mod fix;

@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use qm_primitives::Digest;
 use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
 use utoipa::ToSchema;
 
+use crate::caller::Caller;
 use crate::http::Token;
 use crate::line::Hold;
 use crate::{Code, Problem};
@@ -48,6 +48,9 @@ pub struct Grant {
     pub name: String,
     /// What it may do.
     pub role: Role,
+    /// The number of the user of the daemon's machine who may show it, besides root and the daemon's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uid: Option<u32>,
 }
 
 impl Grant {
@@ -77,16 +80,18 @@ pub struct User {
     pub(crate) role: Role,
     /// It tells a token from a later one with its name.
     hash: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    uid: Option<u32>,
 }
 
 impl User {
     /// Whoever has the daemon's own secrets.
     pub fn owner() -> Self {
-        Self { name: OWNER.into(), role: Role::Owner, hash: String::new() }
+        Self { name: OWNER.into(), role: Role::Owner, hash: String::new(), uid: None }
     }
 
     pub(crate) fn grant(&self) -> Grant {
-        Grant { name: self.name.clone(), role: self.role }
+        Grant { name: self.name.clone(), role: self.role, uid: self.uid }
     }
 
     /// Fails unless it is the owner, or has one of these roles.
@@ -108,6 +113,8 @@ pub struct Users {
     /// Held over a change and its write, which `named` never is, so that a slow disk keeps no caller out.
     changing: Arc<Mutex<()>>,
     hold: Arc<OnceLock<Hold>>,
+    /// The other users of this machine who may show any token.
+    trusted_uids: Vec<u32>,
 }
 
 fn hash(token: &str) -> String {
@@ -124,13 +131,37 @@ impl Users {
         Ok(Self { file: Some(file), named: Arc::new(named.into()), ..Self::default() })
     }
 
+    /// Takes every token from these users of this machine too.
+    #[must_use]
+    pub fn trusting(self, trusted_uids: Vec<u32>) -> Self {
+        Self { trusted_uids, ..self }
+    }
+
+    /// Fails if a lasting token is shown by a user of this machine that it is not for.
+    pub(crate) fn check_caller(&self, user: &User, caller: &Caller) -> Result<(), Problem> {
+        let own = [0, rustix::process::geteuid().as_raw()];
+        let advice = match caller {
+            Caller::Remote => return Ok(()),
+            Caller::Local(uid) if own.iter().chain(&self.trusted_uids).chain(&user.uid).any(|it| it == uid) => {
+                return Ok(());
+            }
+            Caller::Local(uid) => format!(
+                "{}'s token is not for user {uid} of this machine: give that user one with `quillmark token add --uid {uid}`, or \
+                 start the daemon with --trust-uid {uid}",
+                user.name
+            ),
+            Caller::Unknown(why) => format!("the daemon cannot tell which user is calling ({why}): show `pass`"),
+        };
+        Err(Code::Forbidden.because(advice))
+    }
+
     pub(crate) fn put_under(&self, hold: &Hold) {
         self.hold.get_or_init(|| hold.clone());
     }
 
     /// Whose a secret is. The `own` ones are the owner's.
     pub(crate) fn identify(&self, shown: &str, own: &[&Token]) -> Option<User> {
-        if own.iter().any(|secret| shown.as_bytes().ct_eq(secret.expose().as_bytes()).into()) {
+        if own.iter().any(|secret| secret.is(shown)) {
             return Some(User::owner());
         }
         let hash = hash(shown);
@@ -152,7 +183,7 @@ impl Users {
         self.named().iter().map(User::grant).collect()
     }
 
-    pub(crate) fn issue(&self, Grant { name, role }: Grant) -> Result<Issued, Problem> {
+    pub(crate) fn issue(&self, Grant { name, role, uid }: Grant) -> Result<Issued, Problem> {
         Grant::check_name(&name)?;
         let token = Token::random().expose().to_owned();
         self.change(|named| {
@@ -163,7 +194,7 @@ impl Users {
             } else if named.len() >= MAX_USERS {
                 Err(format!("there are {MAX_USERS} tokens: revoke one first"))
             } else {
-                named.push(User { name, role, hash: hash(&token) });
+                named.push(User { name, role, hash: hash(&token), uid });
                 Ok(())
             }
         })?;

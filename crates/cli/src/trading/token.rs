@@ -16,6 +16,9 @@ pub enum Token {
         /// `read` changes nothing, `trade` also sends, cancels and halts, and `halt` only halts
         #[arg(long, value_parser = ["read", "trade", "halt"])]
         role: String,
+        /// The number of the user of the daemon's machine who may show it, besides root and the daemon's own user
+        #[arg(long)]
+        uid: Option<u32>,
         #[command(flatten)]
         target: Target,
     },
@@ -34,8 +37,9 @@ impl Token {
         let show =
             |all: &Vec<Grant>| table(["<name", "<role"], all.iter().map(|it| [it.name.clone(), it.role.to_string()]));
         match self {
-            Self::Add { name, role, target } => {
-                let issued: Issued = target.connect()?.post("/v1/tokens", &json!({"name": name, "role": role}))?;
+            Self::Add { name, role, uid, target } => {
+                let issued: Issued =
+                    target.connect()?.post("/v1/tokens", &json!({"name": name, "role": role, "uid": uid}))?;
                 target.print(&issued, |it| format!("{}\n", it.token))
             }
             Self::List(target) => target.print(&target.connect()?.get("/v1/tokens")?, show),

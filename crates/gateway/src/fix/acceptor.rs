@@ -15,6 +15,7 @@ use tracing::warn;
 use super::conversation::{Conversation, FixSettings, Next};
 use super::lookout::Lookout;
 use super::wire::{Decoder, Message};
+use crate::caller::Caller;
 use crate::{Desk, Problem, User};
 
 /// More wait to be accepted. Those that do not log on make room within seconds.
@@ -89,10 +90,11 @@ impl Acceptor {
     }
 
     async fn admit(&self, socket: &mut TcpStream) -> Result<(Seat<'_>, User, Conversation), String> {
-        let mut decoder = Decoder::default();
+        let (mut decoder, caller) = (Decoder::default(), Caller::of(socket));
         let late = |_| Err(format!("send a whole Logon (35=A) within {} s of connecting", PATIENCE.as_secs()));
         let first = timeout(PATIENCE, first_message(socket, &mut decoder)).await.unwrap_or_else(late)?;
         let (logon, visitor) = self.settings.admit(&first, Time::now())?;
+        self.settings.users.check_caller(&visitor.user, &caller).map_err(|problem| problem.message)?;
         let session = visitor.session(&logon.client);
         if !self.logged_on().insert(session.clone()) {
             return Err("that SenderCompID (49) is logged on: close its other connection, or use another name".into());

@@ -12,11 +12,13 @@ use std::time::Duration;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, header, uri::Authority};
 use axum::{middleware::Next, response::Response};
+use subtle::ConstantTimeEq;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use zeroize::Zeroizing;
 
 use super::extract::{LARGEST_BODY, parse};
+use crate::caller::Caller;
 use crate::{Code, Problem, Role, RuleSet, User, Users};
 
 pub(super) const CALLS_A_SECOND: u32 = 200;
@@ -55,6 +57,10 @@ impl Token {
     /// A new one.
     pub fn random() -> Self {
         Self(Zeroizing::new(hex::encode(rand::random::<[u8; 24]>())))
+    }
+
+    pub(crate) fn is(&self, shown: &str) -> bool {
+        shown.as_bytes().ct_eq(self.0.as_bytes()).into()
     }
 
     /// For showing it to a daemon, or to its owner.
@@ -181,6 +187,20 @@ pub(super) async fn check_site(
     Ok(next.run(request).await)
 }
 
+/// A kill switch may close its socket as soon as it has written, and is then nobody's. So it can still stop the trading.
+async fn check_caller(users: &Users, user: &User, request: Request) -> Result<Request, Problem> {
+    // A request that came by no socket is the embedder's own.
+    let Some(caller) = request.extensions().get::<Caller>() else { return Ok(request) };
+    let checked = users.check_caller(user, caller);
+    if matches!(caller, Caller::Unknown(_))
+        && request.method() == Method::POST
+        && !request.uri().path().starts_with("/v1/tokens")
+    {
+        return spare_brakes(request, checked).await;
+    }
+    checked.map(|()| request)
+}
+
 /// Calls without the token do not count against the rate, so they cannot use it up.
 pub(super) async fn check_token(
     State(guard): State<Arc<Guard>>,
@@ -195,9 +215,11 @@ pub(super) async fn check_token(
         "send `Authorization: Bearer <token>`, with the contents of the file `pass` or `token` in the daemon's folder";
     let (_, shown) = shown.ok_or_else(|| Code::Unauthorized.because(format!("there is no token: {advice}")))?;
     let user = guard.users().identify(shown.trim(), &[&guard.access.token, &guard.access.pass]);
+    let is_lasting = !guard.access.pass.is(shown.trim());
     let user = user.ok_or_else(|| Code::Unauthorized.because(format!("the token is wrong: {advice}")))?;
     guard.users().check(&user)?;
     user.check(roles(request.method(), request.uri().path()))?;
+    let request = if is_lasting { check_caller(guard.users(), &user, request).await? } else { request };
     let mut request = spare_brakes(request, guard.pace(&user)).await?;
     request.extensions_mut().insert(user);
     request.extensions_mut().insert(guard);

@@ -3,6 +3,7 @@
 //! | what could go wrong | what stops it | where |
 //! | --- | --- | --- |
 //! | another user of the machine calls | a bearer token. There are no cookies, so a browser adds nothing by itself | `guard` |
+//! | another user collects tokens on the port while the daemon is down | a lasting token is taken only from the users that it is for | `guard` |
 //! | a colleague does more than was meant | a named token has a role, and can be revoked | `guard`, `tokens` |
 //! | a web page calls from another site | its `Origin` is refused | `guard` |
 //! | a web page's name is rebound to this machine | its `Host` is refused | `guard` |

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use axum::middleware::{Next, from_fn};
 use axum::{Router, extract::Request, response::Response};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
@@ -20,6 +22,7 @@ use tracing::warn;
 
 use super::extract::read_first;
 use super::guard::spare_brakes;
+use crate::caller::Caller;
 use crate::sockets::is_one_too_many;
 use crate::{Code, Problem};
 
@@ -98,8 +101,12 @@ async fn converse(socket: TcpStream, routes: Router, keep_alive: bool) {
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10).keep_alive(keep_alive);
     // A caller that has closed its sending half still has its request carried out, and answered.
     http.half_close(true);
-    let mut connection =
-        pin!(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).with_upgrades());
+    let (caller, routes) = (Caller::of(&socket), TowerToHyperService::new(routes));
+    let routes = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(caller.clone());
+        routes.call(request)
+    });
+    let mut connection = pin!(http.serve_connection(TokioIo::new(socket), routes).with_upgrades());
     if timeout(LIFE, connection.as_mut()).await.is_err() {
         connection.as_mut().graceful_shutdown();
         _ = timeout(LIFE, connection).await;

@@ -507,8 +507,9 @@ fn named_tokens_outlast_a_restart_in_a_file_that_holds_no_secret() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("tokens.json");
     let users = crate::Users::read(file.clone()).unwrap();
-    let issue =
-        |name: &str| users.issue(crate::Grant { name: name.into(), role: crate::Role::Read }).map(|it| it.token);
+    let issue = |name: &str| {
+        users.issue(crate::Grant { name: name.into(), role: crate::Role::Read, uid: None }).map(|it| it.token)
+    };
     let tokens = ["ann", "bob"].map(|name| issue(name).unwrap());
     assert!(["Ann", "owner", "", "a/b", "=1"].into_iter().all(|name| issue(name).is_err()));
     users.revoke("bob").unwrap();

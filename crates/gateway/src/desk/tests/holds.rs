@@ -64,7 +64,7 @@ fn a_backup_of_the_whole_folder_or_a_new_folder_takes_no_order_and_no_named_toke
     for how in ["over it", "in its place", "a new one", "damaged"] {
         let mut rig = at_home();
         let [home, backup, old] = ["home", "backup", "old"].map(|name| rig.folder.path().join(name));
-        let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Trade }).unwrap().token;
+        let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Trade, uid: None }).unwrap().token;
         let records = rig.backup();
         copy(&home, &backup);
         // It keeps its inode from being used again within one tick of the file system's clock.
@@ -183,7 +183,7 @@ fn a_folder_with_no_such_file_holds_only_if_its_key_has_run_beyond_its_records()
 fn a_backup_of_format_2_that_is_copied_over_the_folder_brings_no_token_back() {
     let (of_format_2, rig) = (rig().backup(), at_home());
     let tokens = rig.folder.path().join("home/tokens.json");
-    let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Trade }).unwrap().token;
+    let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Trade, uid: None }).unwrap().token;
     let as_they_were = fs::read(&tokens).unwrap();
     rig.users().revoke("dana").unwrap();
     fs::write(tokens, as_they_were).unwrap();
