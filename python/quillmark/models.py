@@ -48,6 +48,7 @@ class Status(Answer):
     earlier_halts: int
     desk_halt: str | None
     held: str | None = None
+    brakes_kept: bool = False
 
 
 class Balances(Answer):

@@ -95,6 +95,8 @@ pub enum Report {
     Bounded(Slot),
     /// A result holds cover that says when its life was cleared. It is said before that slot's [`Report::Settled`].
     Life(Life),
+    /// A result holds this life's cover with another [edition](Command::CoverEdition) than the last that did.
+    CoverEdition(u16),
     /// An order will be in the trader's packet for this slot.
     Queued(TraderId, Slot),
     /// The trader's packet for this slot will be cover.

@@ -7,6 +7,7 @@ mod calendar;
 mod days;
 mod hearing;
 mod hold;
+mod kept;
 mod readiness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,6 +54,7 @@ pub struct Line {
     is_hold_unsaved: bool,
     /// What a trader's client has been given for its cover.
     cover_edition: u16,
+    shown: kept::Shown,
     pub(crate) mark: Mark,
     /// Those of the mark's `unproved` whose proofs have come since the last verdict. They leave it with the next one's write,
     /// which saves a write in each slot. An order's own writes must not take them out sooner: see [`Self::resume`].
@@ -144,6 +146,7 @@ impl Line {
             alarm: None,
             desk_halt: None,
             held: None,
+            brakes_kept: false,
             earlier_halts: mark.earlier.iter().filter(|venue| !venue.void().is_empty()).count(),
             halted: mark.void_from.map(|void_from| Refusal::Halted(Halt { void_from }).to_string()),
         };
@@ -158,6 +161,7 @@ impl Line {
             hold: Hold::default(),
             is_hold_unsaved: false,
             cover_edition: 0,
+            shown: Default::default(),
             just_proved: BTreeSet::new(),
             bar: Bar::default(),
             send_lead: None,
@@ -377,6 +381,7 @@ impl Line {
                 self.events.push(Event::Balances(holdings));
             }
         }
+        self.note_stored_edition();
         Ok(std::mem::take(&mut self.events))
     }
 }

@@ -58,6 +58,9 @@ pub struct Status {
     pub desk_halt: Option<String>,
     /// If its folder may lack a brake, why. It then trades nothing and refuses named tokens, until its owner confirms the brakes.
     pub held: Option<String>,
+    /// A result has held a packet from after the last halt, pull or revocation. So not even a snapshot of the whole disk can undo those unnoticed.
+    #[serde(default)]
+    pub brakes_kept: bool,
 }
 
 /// What the account holds. The venue states one balance in each slot, so a new daemon takes a few to learn them all.

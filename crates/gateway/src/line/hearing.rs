@@ -29,6 +29,7 @@ impl Line {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
         self.note_proofs(report);
+        self.note_shown(report);
         self.note_times(now, report);
         self.slot_log.note(report);
         verdicts(report).into_iter().for_each(|settled| self.look_for_another_folder(settled));

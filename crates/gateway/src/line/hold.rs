@@ -145,6 +145,11 @@ impl Hold {
         self.change(|kept| kept.revocations += 1)
     }
 
+    /// What cover names for the latest edition.
+    pub(super) fn number(&self) -> u16 {
+        self.read(|kept| kept.numbers.back().copied().unwrap_or(0))
+    }
+
     pub(crate) fn revocations(&self) -> u64 {
         self.read(|kept| kept.revocations)
     }
@@ -231,7 +236,7 @@ impl Line {
             if self.cover_edition == 0 {
                 self.hold.change(|kept| _ = kept.first_sent.get_or_insert(first_sent))?;
             }
-            let number = self.hold.read(|kept| kept.numbers.back().copied().unwrap_or(0));
+            let number = self.hold.number();
             let is_trader = matches!(self.account, Account::Trader(_));
             if std::mem::replace(&mut self.cover_edition, number) != number && is_trader {
                 self.prompt_commands.push(Command::CoverEdition(number));

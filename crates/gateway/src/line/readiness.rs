@@ -121,6 +121,7 @@ impl Line {
             missing_slots: self.lacked().count(),
             alarm: self.mark.alarm.clone(),
             held: self.hold.why(),
+            brakes_kept: self.are_brakes_kept(),
             ..self.status.clone()
         }
     }

@@ -55,7 +55,7 @@ pub struct Stops {
     pub(super) is_unsure: bool,
     /// How many tokens have been revoked. It is here so that packets show a snapshot which lacks one.
     #[serde(default)]
-    pub(super) revocations: u64,
+    pub(crate) revocations: u64,
     /// The assets and the traders' sides whose quotes are pulled by name.
     #[serde(default)]
     pub(super) pulled: BTreeSet<(u8, Side)>,
@@ -93,7 +93,7 @@ impl Stops {
         self.is_unsure = true;
     }
 
-    pub(super) fn edition(&self) -> u32 {
+    pub(crate) fn edition(&self) -> u32 {
         self.editions.back().map_or(0, |run| run.end - 1)
     }
 

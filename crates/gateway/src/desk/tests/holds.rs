@@ -191,6 +191,19 @@ fn a_backup_of_format_2_that_is_copied_over_the_folder_brings_no_token_back() {
     assert!(rig.users().check(&rig.users().identify(&token, &[]).unwrap()).is_err());
 }
 
+#[test]
+fn a_halt_is_called_kept_only_once_a_result_has_held_cover_from_after_it() {
+    let mut rig = at_home();
+    rig.hear(Report::CoverEdition(rig.cover_edition()));
+    assert!(rig.line.status().brakes_kept);
+    let before = rig.cover_edition();
+    rig.halts();
+    // The numbers are drawn, and one in 32,767 is the last again.
+    assert_eq!(rig.line.status().brakes_kept, rig.cover_edition() == before);
+    rig.hear(Report::CoverEdition(rig.cover_edition()));
+    assert!(rig.line.status().brakes_kept);
+}
+
 /// M15, a known issue. No result holds a packet from after the halt, so nothing tells this from a crash just before it.
 #[test]
 #[should_panic(expected = "it trades again")]
