@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 
 use crate::desk::{ADOPTED, Adoption};
 use crate::line::{DAY_US, Line};
+use crate::office::GoOn;
 use crate::slot_log::{KeptSlot, MARKOUT_SLOTS, SLOTS};
 use crate::store::Mark;
 use crate::{Code, Keeper, Listing, Office, Problem, Proof, StoreError};
@@ -102,7 +103,7 @@ pub(crate) fn prepare(
     date: &str,
     is_partial: bool,
     now: Time,
-) -> Result<impl FnOnce() -> Result<Vec<Trade>, StoreError> + Send + use<>, Problem> {
+) -> Result<impl FnOnce(GoOn) -> Result<Vec<Trade>, StoreError> + Send + use<>, Problem> {
     let parsed = NaiveDate::parse_from_str(date, "%F").ok().filter(|_| date.len() == "2027-01-04".len());
     let export = Export {
         date: parsed.ok_or_else(|| Code::Malformed.because(format!("{date:?} is no date: write one as 2027-01-04")))?,
@@ -116,10 +117,12 @@ pub(crate) fn prepare(
         check_whole(line, export.date, now).map_err(|why| Code::NotReady.because(why))?;
     }
     let (entries, slots) = (line.store.snapshot::<Entry>()?, SLOTS.snapshot(&line.store)?);
-    Ok(move || {
+    Ok(move |go_on: GoOn| {
         let kept = |slot| slots(slot).map(Option::unwrap_or_default);
         let mut trades = Vec::new();
-        for entry in entries.filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.price.is_none())) {
+        for entry in
+            entries.take_while(|_| go_on()).filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.price.is_none()))
+        {
             let entry = entry?;
             let own = kept(entry.slot)?;
             if let Some(time) = export.time_in_day(Slot(entry.slot), &own) {
@@ -221,7 +224,7 @@ impl<K: Keeper> Office<K> {
                 (export, _) => break export?,
             }
         };
-        Ok(tokio::task::spawn_blocking(export).await.map_err(|_| crate::office::stopped())??)
+        Ok(self.aside(export).await??)
     }
 }
 
@@ -239,5 +242,5 @@ pub fn read_trades(
     let copy = crate::store::copy_if_old(folder)?;
     let file = copy.as_ref().map_or(file, |copy| copy.path().join("records"));
     let (line, now) = (Line::open(venue, account, &file)?, Time::now());
-    Ok((prepare(&line, date, true, now)?()?, prepare(&line, date, false, now).err()))
+    Ok((prepare(&line, date, true, now)?(&|| true)?, prepare(&line, date, false, now).err()))
 }

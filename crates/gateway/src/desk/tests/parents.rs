@@ -124,7 +124,7 @@ fn a_backup_sends_no_more_of_a_block_and_counts_or_names_the_slices_that_it_lack
         assert!(terms(&rig.serve(12..20, 100)).is_empty());
         if has_the_block {
             assert_eq!((again, rig.progress()), (Ok(false), (ParentState::Stopped, vec![200])));
-            let trades = crate::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()().unwrap();
+            let trades = crate::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()(&|| true).unwrap();
             let whose = Vec::from_iter(trades.iter().map(|it| (it.parent.as_deref(), it.user.as_deref())));
             assert_eq!(whose, [(Some("block"), Some("ann")); 2]);
         } else {

@@ -93,8 +93,10 @@ fn an_export_has_every_fill_of_a_long_day() {
     }
     rig.commit();
     let start = std::time::Instant::now();
-    let json = serde_json::to_vec(&crate::trades::prepare(&rig.line, "1970-01-01", false, rig.now).unwrap()().unwrap())
-        .unwrap();
+    let json = serde_json::to_vec(
+        &crate::trades::prepare(&rig.line, "1970-01-01", false, rig.now).unwrap()(&|| true).unwrap(),
+    )
+    .unwrap();
     assert_eq!(serde_json::from_slice::<Vec<crate::Trade>>(&json).unwrap().len(), count);
     println!("{count} fills, {} bytes of JSON, in {:?}", json.len(), start.elapsed());
 }
@@ -110,7 +112,7 @@ fn a_day_with_a_fill_that_no_order_has_taken_in_yet_is_exported_only_as_partial(
     rig.finds(midnight, "a", FILLED);
     let export = |rig: &Rig<Blotter>| {
         let export = crate::trades::prepare(&rig.line, "1970-01-02", false, rig.line.close(Slot(midnight)).unwrap());
-        export.map(|export| export().unwrap().len()).map_err(|problem| problem.code)
+        export.map(|export| export(&|| true).unwrap().len()).map_err(|problem| problem.code)
     };
     assert_eq!(export(&rig), Err(Code::NotReady));
     let void = vec![Slot(midnight - 2)..Slot(midnight)];
@@ -120,7 +122,7 @@ fn a_day_with_a_fill_that_no_order_has_taken_in_yet_is_exported_only_as_partial(
 
 fn export(rig: &Rig<impl crate::Keeper>, date: &str, is_partial: bool) -> Result<Vec<crate::Trade>, Code> {
     let export = crate::trades::prepare(&rig.line, date, is_partial, rig.now);
-    export.map(|export| export().unwrap()).map_err(|problem| problem.code)
+    export.map(|export| export(&|| true).unwrap()).map_err(|problem| problem.code)
 }
 
 /// A power cut may take every file that is not synced, and a copy may have read them long before the log.

@@ -341,6 +341,6 @@ fn a_makers_fill_whose_proof_never_came_is_exported_as_unchecked_at_the_successo
     let mut rig = rig(with(""));
     rig.reach_the_cap_in_slot_10();
     let rig = rig.succeed(crate::testing::estate(10, 11), true);
-    let trades = crate::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()().unwrap();
+    let trades = crate::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()(&|| true).unwrap();
     assert_eq!(trades[0].proof, Some(crate::Proof::Unchecked), "it has no proof state");
 }
