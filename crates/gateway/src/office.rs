@@ -276,6 +276,11 @@ impl<K: Keeper> Office<K> {
         Instant::now() + self.slot * 15 / 8
     }
 
+    /// If a call takes so long, a brake's next two may well miss that deadline.
+    pub(crate) fn long_turn(&self) -> Duration {
+        self.slot / 2
+    }
+
     /// For a door that makes its call later, and then [lets go](Self::let_go).
     pub(crate) fn press(&self, brake: Brake) -> Pressed {
         self.brakes.press(brake)

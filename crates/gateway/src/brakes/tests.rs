@@ -15,7 +15,7 @@ use tungstenite::{ClientRequestBuilder, WebSocket};
 
 use super::*;
 use crate::fix::engine::{Engine, Habit};
-use crate::fix::{Acceptor, FixSettings};
+use crate::fix::{Acceptor, FixSettings, Message};
 use crate::http::{self, Access, Token};
 use crate::testing::Rig;
 use crate::{Blotter, Code, Keeper, Office, Quoter, Reset, RuleSet, User};
@@ -230,7 +230,7 @@ fn a_makers_brakes_act_and_answer_at_each_door_on_any_disk() {
 }
 
 /// Sends a request over FIX while a write takes so long, sees it act, and waits for its answer.
-fn cancel_over_fix(request: &str, sync: Duration, disk_returns: bool, patience: Duration) -> bool {
+fn cancel_over_fix(request: &str, sync: Duration, disk_returns: bool, patience: Duration) -> Vec<Message> {
     let daemon = desk(false);
     let listener = daemon.runtime.block_on(http::listen("127.0.0.1:0")).unwrap();
     let (mut socket, mut engine) = (connect(listener.local_addr().unwrap()), Engine::new("ANN", Habit::Asks));
@@ -248,6 +248,12 @@ fn cancel_over_fix(request: &str, sync: Duration, disk_returns: bool, patience: 
     while !engine.is_on {
         assert!(read(&mut socket, &mut engine));
     }
+    // Nothing is reported to a client until it has shown that it accepts the daemon's numbers.
+    engine.send("x|320=s|559=4", Time::now());
+    socket.write_all(&std::mem::take(&mut engine.outbox)).unwrap();
+    while engine.told.is_empty() {
+        assert!(read(&mut socket, &mut engine));
+    }
     let disk = daemon.hold_up(sync);
     engine.send(&format!("{request}|60={}", crate::fix::timestamp(Time::now())), Time::now());
     socket.write_all(&engine.outbox).unwrap();
@@ -256,24 +262,24 @@ fn cancel_over_fix(request: &str, sync: Duration, disk_returns: bool, patience: 
     let _hung = (!disk_returns).then_some(disk);
     socket.set_read_timeout(Some(patience)).unwrap();
     while read(&mut socket, &mut engine) {}
-    engine.told.iter().any(|message| message.get(11) == Some("x"))
+    engine.told
 }
 
 #[test]
 fn a_cancel_over_fix_acts_on_any_disk() {
     for request in ["F|11=x|41=a|54=1|55=ACME", "q|11=x|530=7"] {
-        SYNCS.into_iter().for_each(|sync| assert!(cancel_over_fix(request, sync, true, PATIENCE), "{request}"));
+        for sync in SYNCS {
+            let told = cancel_over_fix(request, sync, true, PATIENCE);
+            assert!(told.iter().any(|message| message.get(11) == Some("x")), "{request}");
+        }
     }
 }
 
-/// A known bug: a FIX message goes only once its number is on disk.
 #[test]
-#[should_panic(expected = "no answer came within two slots")]
 fn a_cancel_over_fix_is_answered_while_the_disk_hangs() {
-    assert!(
-        cancel_over_fix("q|11=x|530=7", FOR_EVER, false, Duration::from_secs(2)),
-        "no answer came within two slots"
-    );
+    let told = cancel_over_fix("q|11=x|530=7", FOR_EVER, false, Duration::from_secs(2));
+    let is_notice = |message: &Message| message.get(58).is_some_and(|text| text.starts_with("request x has acted"));
+    assert!(told.iter().any(is_notice), "no answer came within two slots");
 }
 
 #[test]

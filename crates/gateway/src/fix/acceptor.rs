@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use qm_primitives::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream, tcp::ReadHalf};
+use tokio::net::{TcpListener, TcpStream, tcp::ReadHalf, tcp::WriteHalf};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::conversation::{Conversation, FixSettings, Next};
@@ -112,22 +112,23 @@ impl Acceptor {
         &self,
         socket: &mut TcpStream,
         user: &User,
-        mut conversation: Conversation,
+        conversation: Conversation,
         lookout: Lookout<'_>,
     ) -> Result<(), Problem> {
         let (reader, mut writer) = socket.split();
         let mut inward = Inward { reader, lookout, has_ended: false };
+        let (shared, mut is_slow) = (Arc::new(Mutex::new(Shared { conversation, is_saving: false })), false);
         loop {
             self.settings.users.check(user)?;
             let mut events = self.desk.subscribe();
-            let turn =
-                self.desk.call(|blotter, line| Ok((conversation.turn(blotter, line, Time::now())?, conversation)));
-            let (written, next);
-            ((written, next), conversation) = inward.read_during(turn).await?;
+            let began = Instant::now();
+            let overdue = if is_slow { began } else { began + self.desk.long_turn() };
+            let (written, next) = self.turn(&shared, (&mut inward, &mut writer), overdue).await?;
+            is_slow = began.elapsed() >= self.desk.long_turn();
             match inward.read_during(timeout(PATIENCE, writer.write_all(&written))).await {
                 Ok(Err(_)) if !inward.lookout.is_pressing() => return Ok(()),
                 Ok(_) => {}
-                Err(_) => return self.desk.call(|_, line| conversation.cut_off(line)).await,
+                Err(_) => return self.desk.call(move |_, line| lock(&shared).conversation.cut_off(line)).await,
             }
             match next {
                 Next::Turn => continue,
@@ -150,14 +151,57 @@ impl Acceptor {
                 if inward.has_ended && inward.lookout.is_empty() {
                     return Ok(());
                 }
-                conversation.feed(&inward.lookout.take(READ_BYTES));
+                lock(&shared).conversation.feed(&inward.lookout.take(READ_BYTES));
+            }
+        }
+    }
+
+    /// Gives the conversation a turn at the desk. Once that is `overdue`, the client is told of each cancel that has acted.
+    async fn turn(
+        &self,
+        shared: &Arc<Mutex<Shared>>,
+        (inward, writer): (&mut Inward<'_>, &mut WriteHalf<'_>),
+        overdue: Instant,
+    ) -> Result<(Vec<u8>, Next), Problem> {
+        let lent = shared.clone();
+        let mut turn = std::pin::pin!(self.desk.call(move |blotter, line| {
+            let mut shared = lock(&lent);
+            let (written, next) = shared.conversation.turn(blotter, line, Time::now())?;
+            shared.is_saving = !written.is_empty();
+            Ok((written, next))
+        }));
+        loop {
+            let news = match shared.try_lock() {
+                Ok(mut shared) if !shared.is_saving && Instant::now() >= overdue => {
+                    shared.conversation.interject(inward.lookout.notices(), Time::now())
+                }
+                _ => Vec::new(),
+            };
+            // A client that has not taken all of it would misread what follows.
+            if inward.read_during(timeout(PATIENCE, writer.write_all(&news))).await.is_err() {
+                _ = writer.shutdown().await;
+            }
+            if let Ok(done) = inward.read_during(timeout(TICK, &mut turn)).await {
+                lock(shared).is_saving = false;
+                return done;
             }
         }
     }
 
     fn logged_on(&self) -> MutexGuard<'_, BTreeSet<String>> {
-        self.logged_on.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.logged_on)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// What a connection shares with the office's thread.
+struct Shared {
+    conversation: Conversation,
+    /// Messages have their numbers and wait for the disk, so no other can go.
+    is_saving: bool,
 }
 
 /// What comes from a client that has logged on.

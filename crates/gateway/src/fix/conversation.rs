@@ -153,9 +153,20 @@ impl Conversation {
         self.decoder.feed(bytes);
     }
 
+    /// Gives a News for each of these, to be written between turns. It takes none while other messages wait to be written.
+    /// Their numbers reach the disk only with the next turn, so a crash can leave the records behind, as a backup is.
+    pub fn interject(&mut self, notices: impl Iterator<Item = String>, now: Time) -> Vec<u8> {
+        if !self.session.is_confirmed() || self.session.has_outputs() || !self.outbox.is_empty() {
+            return Vec::new();
+        }
+        notices.for_each(|text| self.session.notify(&text, now));
+        let fresh = |output| if let Output::Fresh(sent) = output { Some(sent) } else { None };
+        self.session.take().into_iter().filter_map(fresh).flat_map(|sent| self.session.encode(&sent)).collect()
+    }
+
     /// Notes that the client has stopped reading, so that its next connection is told.
-    pub fn cut_off(self, line: &mut Line) -> Result<(), Problem> {
-        line.changes.push(SESSIONS.put(&self.name, 0, &Progress { was_slow: true, ..self.stored }));
+    pub fn cut_off(&self, line: &mut Line) -> Result<(), Problem> {
+        line.changes.push(SESSIONS.put(&self.name, 0, &Progress { was_slow: true, ..self.stored.clone() }));
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use super::request::Request;
-use super::tag::kind;
+use super::tag::{self, kind};
 use super::wire::{Decoder, Message};
 use super::{FixSettings, Profile};
 use crate::brakes::{Brake, Name, Pressed};
@@ -24,8 +24,8 @@ pub struct Lookout<'a> {
     bytes: VecDeque<u8>,
     /// How many it has been given.
     given: usize,
-    /// Each with how many bytes had come by then.
-    pressed: VecDeque<(usize, Pressed)>,
+    /// Each with how many bytes had come by then, and its ClOrdID until the client has had notice.
+    pressed: VecDeque<(usize, Pressed, Option<String>)>,
 }
 
 impl<'a> Lookout<'a> {
@@ -53,13 +53,25 @@ impl<'a> Lookout<'a> {
     pub fn feed(&mut self, bytes: &[u8]) {
         self.bytes.extend(bytes);
         self.decoder.feed(bytes);
-        while let Some(found) = self.decoder.next() {
-            if let Some(brake) = found.ok().and_then(|it| brake(&it, self.desk.listing(), &self.settings.profile))
+        for found in self.decoder.by_ref() {
+            if let Ok(message) = found
+                && let Some(brake) = brake(&message, self.desk.listing(), &self.settings.profile)
                 && self.settings.users.check(self.user).and(self.user.check(&[Role::Trade])).is_ok()
             {
-                self.pressed.push_back((self.given + self.bytes.len(), self.desk.press(brake)));
+                let id = message.get(tag::CL_ORD_ID).map(str::to_owned);
+                self.pressed.push_back((self.given + self.bytes.len(), self.desk.press(brake), id));
             }
         }
+    }
+
+    /// What the client can be told while the disk holds its answers up. Each is given once.
+    pub fn notices(&mut self) -> impl Iterator<Item = String> {
+        self.pressed.iter_mut().filter_map(|(.., id)| id.take()).map(|id| {
+            format!(
+                "request {id} has acted, and what it cancels gets no further try. The disk is slow, so it may not be saved yet, \
+                 and its reports wait for that"
+            )
+        })
     }
 
     /// The conversation's next bytes.
@@ -71,9 +83,9 @@ impl<'a> Lookout<'a> {
 
     /// The conversation has acted on all that it has been given.
     pub fn catch_up(&mut self) {
-        let count = self.pressed.partition_point(|&(end, _)| end <= self.given);
+        let count = self.pressed.partition_point(|&(end, ..)| end <= self.given);
         if count > 0 {
-            self.desk.let_go(self.pressed.drain(..count).map(|(_, pressed)| pressed).collect());
+            self.desk.let_go(self.pressed.drain(..count).map(|(_, pressed, _)| pressed).collect());
         }
     }
 }
