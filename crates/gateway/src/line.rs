@@ -21,7 +21,7 @@ use qm_primitives::Time;
 use qm_protocol::{Announced, Halt, Refusal, RelayId, Venue};
 
 use crate::indication::Spreads;
-use crate::maker::{Anchor, LastingStops};
+use crate::maker::Anchor;
 use crate::slot_log::{self, SlotLog};
 use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
 use crate::store::{Change, Entry, Mark, Store, disk};
@@ -375,7 +375,7 @@ impl Line {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries), &std::mem::take(&mut self.changes))?;
             self.stored = self.mark.clone();
             self.anchor.iter_mut().try_for_each(|anchor| anchor.follow(&self.stored.stops)).map_err(disk)?;
-            self.hold.keep_stops(&LastingStops::of(&self.stored.stops)).map_err(disk)?;
+            self.hold.keep_stops(&self.stored.stops).map_err(disk)?;
             let holdings = self.holdings();
             if self.told.replace(holdings.clone()).as_ref() != Some(&holdings) {
                 self.events.push(Event::Balances(holdings));

@@ -9,7 +9,7 @@
 //! | that the file does not have the inode and the time of birth that it names | a copy, in the folder's place or over it |
 //! | that the records name another folder's file, or a later edition | `data/` on another machine |
 //! | that the records name none, though a token has been revoked here | a folder of format 2 that is copied over this one |
-//! | an edition that the file does not know, in an earlier life's cover | a snapshot that was rolled back, or a return from a standby |
+//! | an edition that the file does not know, in an earlier life's packet | a snapshot that was rolled back, or a return from a standby |
 //! | any packet from before the folder's first | a new folder for an old key |
 //!
 //! A daemon that holds sends only cover, and refuses named tokens. The owner's word ends that, and nothing else.
@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tracing::error;
 
 use super::Line;
-use crate::maker::{Identity, LastingStops, identity};
+use crate::maker::{Identity, LastingStops, Stops, identity};
 use crate::store::Mark;
 use crate::{Code, Event, Keeper, Office, Problem, Status};
 
@@ -61,6 +61,9 @@ struct Kept {
     revocations: u64,
     /// A maker's, which its records alone would lose to a backup.
     stops: LastingStops,
+    /// The latest [runs](Stops::runs) of a maker's editions, for the same reason. Oldest first.
+    #[serde(default)]
+    runs: VecDeque<u32>,
 }
 
 /// A folder's file. Clones share it. The default has none, and never holds.
@@ -158,8 +161,17 @@ impl Hold {
         self.read(|kept| kept.stops.clone())
     }
 
-    pub(super) fn keep_stops(&self, stops: &LastingStops) -> io::Result<()> {
-        if self.read(|kept| kept.stops != *stops) { self.change(|kept| kept.stops = stops.clone()) } else { Ok(()) }
+    pub(crate) fn keep_stops(&self, stops: &Stops) -> io::Result<()> {
+        let lasting = LastingStops::of(stops);
+        let new_runs = self.read(|kept| Vec::from_iter(stops.runs().filter(|run| !kept.runs.contains(run))));
+        if new_runs.is_empty() && !self.read(|kept| kept.stops != lasting) {
+            return Ok(());
+        }
+        self.change(|kept| {
+            kept.stops = lasting.clone();
+            kept.runs.extend(&new_runs);
+            kept.runs.drain(..kept.runs.len().saturating_sub(KEPT_NUMBERS));
+        })
     }
 
     /// Why the daemon holds, and how to end that.
@@ -213,7 +225,10 @@ impl Line {
         let has_packet = !settled.cover_editions.is_empty() || settled.makers.iter().any(|own| own.edition.is_some());
         let is_anothers = self.hold.read(|kept| {
             let is_too_early = has_packet && kept.first_sent.is_none_or(|first| settled.slot < first);
-            is_too_early || settled.cover_editions.iter().any(|named| *named != 0 && !kept.numbers.contains(named))
+            let is_own = |named| kept.runs.iter().chain(&[0]).any(|&first| Stops::is_in_run(first, named));
+            is_too_early
+                || settled.makers.iter().filter_map(|own| own.edition).any(|named| !is_own(named))
+                || settled.cover_editions.iter().any(|named| *named != 0 && !kept.numbers.contains(named))
         });
         if is_anothers && self.is_unconfirmed(settled.slot) {
             self.begin_hold(&format!(

@@ -101,6 +101,16 @@ impl Stops {
         edition == 0 || self.editions.iter().any(|run| run.contains(&edition))
     }
 
+    /// The first edition of each run.
+    pub(crate) fn runs(&self) -> impl Iterator<Item = u32> {
+        self.editions.iter().map(|run| run.start)
+    }
+
+    /// Whether a packet can name this in the run that begins with `first`.
+    pub(crate) fn is_in_run(first: u32, named: u32) -> bool {
+        [named, mirror(named)].iter().any(|edition| (first..first + RUN_EDITIONS as u32).contains(edition))
+    }
+
     /// Makes a new edition if these stop other things than `stored` do, and says whether it did. A life starts a run of its
     /// own, as another may have gone on from the same copy.
     pub(super) fn revise(&mut self, stored: &Self, has_own_run: bool) -> bool {

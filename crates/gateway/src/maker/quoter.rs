@@ -121,6 +121,7 @@ impl Quoter {
         };
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
         line.hold.stops().add_to(&mut line.mark.stops);
+        line.hold.keep_stops(&line.mark.stops).map_err(disk)?;
         if Anchor::belie(&Anchor::find(&line.folder).map_err(disk)?, &line.mark.stops) {
             line.mark.stops.halt_unsure(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
             // The halt is on disk before its grounds are taken away.
@@ -190,7 +191,9 @@ impl Quoter {
     }
 
     pub(crate) fn reset(&mut self, line: &mut Line, now: Time, reset: &Reset) -> Result<Quoting, Problem> {
-        let is_restored = line.mark.stops.is_unsure || line.first_in_doubt().is_some();
+        // Only the slots before this life can show that the records were put back over their own folder.
+        let has_read_them = self.first_sent.is_some() && self.first_sent <= line.mark.next;
+        let is_restored = line.mark.stops.is_unsure || line.first_in_doubt().is_some() || !has_read_them;
         let stops = &mut line.mark.stops;
         match reset {
             Reset::Jump(symbol) => stops.accept_reference(line.listing.asset(symbol)?),

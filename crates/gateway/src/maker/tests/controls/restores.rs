@@ -73,3 +73,30 @@ fn a_reset_before_the_venue_is_reached_answers_for_the_slots_that_come_after_it(
     line.take_in(&mut keeper, Time(0), &Report::Settled(settled.into()));
     assert_eq!(line.mark.stops.halted, None);
 }
+
+#[test]
+fn a_reset_before_the_earlier_slots_are_read_leaves_a_used_cap_used() {
+    let mut rig = at_home(with("cap = { lots = 300, window_slots = 100 }"));
+    rig.report(9, &[], &[]);
+    assert!(rig.play(10, 10_000));
+    rig.report(10, &[(book(Side::Buy, 0), 290)], &[]);
+    let backup = rig.backup();
+    let mut rig = rig.restore(&backup, 14);
+    rig.is_reset();
+    (11..15).for_each(|slot| rig.report_absent(slot));
+    assert!(!rig.play(15, 10_000) && rig.withheld().contains("cap.lots"), "{}", rig.withheld());
+}
+
+#[test]
+fn restored_records_hold_a_maker_just_if_a_standby_has_run_since() {
+    for has_standby in [false, true] {
+        let mut rig = at_home(rules("", ""));
+        let backup = rig.backup();
+        rig.call(|quoter, line, now| Ok(quoter.pull(line, now)));
+        let own = rig.edition();
+        let mut rig = rig.restore(&backup, 14);
+        rig.report_random(9, Some(own));
+        rig.report_random(10, Some(if has_standby { own ^ (1 << 20) } else { own }));
+        assert_eq!(rig.line.status().held.is_some(), has_standby);
+    }
+}
