@@ -18,11 +18,9 @@ An order then had it found sooner, and the client stopped or began to send at an
 **Fix.** The records note where an outage began, and a client resumes from there until a later verdict has come. It costs one write in an outage, and a restart at that time hears the outage again.
 `where_a_client_resumes_just_after_an_outage_does_not_depend_on_its_orders` failed without it.
 
-## What is left
+## Where the records end
 An order adds writes, and they hold up the next slot's. A daemon that dies in between resumes from an earlier slot than it would have. On a quick disk that is a matter of milliseconds, and we know of no way for a relay to choose the moment.
 By reading, there are two more of the kind. If an order's write is the one that finds the disk full, the records end at that order. And in its first slot a client may reserve one more slot for having been woken by an order, which a second restart at once would show.
-
-`a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up` is expected to fail.
 
 ## An attempt
 [This patch](C10-attempt.patch) resumes from the client's own journal's cursor less eight slots, if the records go further, as the journal never waits for them. It has the experiment too. On virtual time a daemon gets an order in slot 17, or none,
@@ -33,9 +31,22 @@ and is killed in each of the next six slots. The table counts the kills after wh
 | from the records | 0 | 0 | 5 | 5 | 6 | 6 |
 | from the journal, less eight | 0 | 0 | 0 | 0 | 0 | 0 |
 
-So it hides records that are a few slots behind, and every start hears seven more slots. The four tests in `schedules::starts` pass with it. It is not applied:
+So it hides records that are a few slots behind, and every start hears seven more slots. The four tests in `schedules::starts` pass with it. It was not applied:
 
 - It does not end the leak. Records that are further behind still name their own slot, and that is the likeliest case: a full disk lets an idle slot's postscript through and fails an order's transaction, and a restart then takes a person.
   Hiding that would take resuming 300 slots back, which adds 19 slots to every start, and an archive would see anything older.
 - By reading, a start after 293 to 300 slots would ask for slots that no relay has, and count them as unchecked.
 - The schedules of drawn faults were stopped after 100 s, before any had ended, so it is unchecked under them. Its cost to the five seconds of a start was not timed.
+
+## The fix
+The client asks from eight slots before its journal's cursor, as in that attempt. Records that are further behind are rounded down to a multiple of 32. The records now log a transaction in each such period, order or no order, so an idle daemon's can end in any period on a full disk too.
+The client reports none of these slots, so the records hear nothing twice, and count nothing as unchecked (`client/src/lead_in.rs`).
+
+A ring of every slot's messages on the client's disk was not built. It would hide more slots, for about 0.7 GB of writes a day.
+
+**Tests.** `a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up`, which was expected to fail, and `a_restart_shows_neither_where_the_records_end_nor_how_long_they_took_to_open`.
+
+**Cost.** Each start hears about eight more slots, so it needs an archive after 292 slots away, and not 300.
+
+## What is left
+A relay still sees that the records were over eight slots behind. On a disk whose syncs take seconds, an order makes that likelier.

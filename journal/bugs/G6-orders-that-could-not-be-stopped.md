@@ -22,5 +22,5 @@ and `scripts/browser.mjs`, whose press lasts over two tries, at a phone's width,
 The office now calls back every try as it gives up. In the same run one order filled, in the first slot, and eight were `unfilled` after the restart. Their packets go as cover, so the traffic is the same.
 Serving stops with no records would have kept the other orders alive, but nobody could have been told of their fills. Test: `a_desk_whose_records_fail_calls_back_every_try`, and the drawn schedules' failed disks do the same.
 
-A disk that hangs still holds a stop up, as the office waits for its write.
+A disk that hung held a stop up too, until [stress 1](stress-1-a-slow-disk-held-up-brakes.md) was fixed.
 `a_stop_needs_no_other_call` and `working_orders_are_listed_with_no_other_call` fail with the program of 5c40f285.

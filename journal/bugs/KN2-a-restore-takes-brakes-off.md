@@ -26,7 +26,7 @@ On real processes, while cover still named a count, a trader was halted, had a t
 **Cost.** One command after a whole folder is restored or moved. A halt, a revocation, a reload of the limits and a pull by name take two more syncs before their answer: a halt took 29 ms and not 18, on a busy disk. A maker whose disk is full stops at its next such stop.
 
 ## What is left
-- M15: a snapshot is not found out if no result holds a packet from after the brake. Calling a brake `kept` only once a result has held it was not built. Until a start has read those slots, a token that the snapshot brought back can read, though not trade.
+- M15: a snapshot is not found out if no result holds a packet from after the brake. The status says when one has, in `brakes_kept`. Until a start has read those slots, a token that the snapshot brought back can read, though not trade.
 - A new folder with no `data/` looks like a first start until a slot shows the key's earlier life. After 300 slots away that takes an archive, and meanwhile it takes dated ids. The hold calls back those that are still working.
 - A backup of f41fdff8 names no edition. On a new machine it is held only once the slots show that the key ran on after it. Copied over an upgraded folder, it brings its limits back unnoticed, unless a token has been revoked there.
 - An order that was taken and cancelled after the backup, and never sent, can be sent again under its id.

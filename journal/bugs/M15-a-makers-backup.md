@@ -49,3 +49,6 @@ The tests of what the venue shows now roll that file back too, as a snapshot doe
 A stop is lost with a snapshot of the whole file system from before it, if no result has held a packet that was made after it, and the snapshot lacks fewer than three packets with quotes. In a healthy venue the daemon must die
 within a slot of the stop, but refused slots and missed packets lengthen that. A folder that was moved aside, and is moved back in place of its copy, is such a snapshot too. Then its disk and the ledger are just as if it had crashed a moment before the stop. Only a reset after every start would cover that, and no maker
 would come back from a crash by itself. `a_pull_that_no_result_shows_outlasts_a_snapshot_of_the_file_system` is expected to fail.
+
+So both daemons now say when that moment has passed. The status has `brakes_kept` only once a result has held a packet that names the last halt, pull or revocation (`gateway/src/line/kept.rs`).
+The answer to a brake does not wait for it, as no result may come. Tests: `a_pull_is_called_kept_only_once_a_result_has_held_a_packet_from_after_it`, and its twin for a halt.

@@ -12,10 +12,25 @@ prove that it knows the token would not have done: whoever has the port serves t
 **Test.** `whoever_has_a_stopped_daemons_port_gets_no_call_and_no_secret_that_is_of_use`.
 
 **Cost.** After a restart the page needs `quillmark page` again. The command line needs the daemon's own folder, and not a copy.
-**What is left.** A FIX engine, or a program of the trader's own that shows `token`, still gives it to whoever answers. Nor can a page tell who has answered.
-`whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_either` is expected to fail.
-The daemon alone cannot mend that. Such a caller sends the same bytes to whoever answers, and they must open the next daemon too, which cannot tell who repeats them. A token that ends with the daemon is the pass,
-and needs the folder. Anything else needs the caller to check whom it has reached, by TLS or a port that no other user may take, and FIX 4.4's Password has no way to. So a fix is possible, with TLS or a Unix socket at both ends, and has not been tried.
+
+## Lasting tokens
+A FIX engine, or a program that shows `token` or a named token, still gave it to whoever answered, and that user could then trade the account.
+
+**A wrong guess.** We thought that the daemon alone could not mend that, as it cannot tell who repeats the bytes. On one machine it can: the kernel knows who owns the other socket.
+
+| option | why not |
+| --- | --- |
+| take lasting tokens only over TLS or a Unix socket | every such caller must change, and a stock FIX engine may have neither |
+| read `/proc/net/tcp` | it walks every socket of the machine, for each connection |
+| **ask sock_diag for the caller's user** | chosen |
+
+**Fix.** A lasting token is taken from root, from the daemon's own user, and from the users that `--uid` or `--trust-uid` names (`gateway/src/caller.rs`).
+
+**Test.** `whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_either`, which was expected to fail. Its stranger is now another user, which takes root.
+
+**Cost.** A caller that runs as another user must be let in. Two sockets are opened and closed for each connection.
+
+**What is left.** A socket that has been closed has no owner. A kill switch may close its own at once, so a halt, a pull or a cancel is taken from one, and a thief can do as much. The daemon cannot see behind a proxy, or onto another machine. Whoever has the port still sees any order that is sent there.
 
 ## Modes
 **Cause.** Folders were made private only when they were made, and the files in them not at all. That went for a node's `keys-N` too, which is one of M13's five.
