@@ -13,13 +13,16 @@ import contextlib
 import csv
 import os
 import random
+import re
 import shlex
 import shutil
+import statistics
 import subprocess
 import sys
 import time
 import tomllib
 import urllib.request
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -29,6 +32,7 @@ NODES = [f"node{seat}" for seat in range(7)]
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 USUAL_BACKLOG = 5
 GB = 2**30
+JOB_LINE = re.compile(r"(started|ended|stalled) job=(\d+) task=(\w+)(?:.*members: \{(.*?)\})?(?:.* ms=(-?\d+))?(?: fault=(\w+))?")
 
 Gauges = dict[str, float]
 
@@ -98,10 +102,40 @@ def gauges(folder: Path) -> Gauges:
     return {}
 
 
+def processor_ticks() -> list[int]:
+    """The whole machine's time so far: in programs, in the kernel, idle, and withheld by the host."""
+    user, nice, system, idle, disk, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return [user + nice, system + hard + soft, idle + disk, stolen]
+
+
+def print_jobs(log: Path, every: int) -> None:
+    """One node's jobs, a line for so many of its runs. Times are medians, in seconds from the close before a job was opened."""
+    print("runs: kind count/start/end, and the jobs that stalled, that failed, and that lacked a node")
+    times: dict[int, dict[str, dict[str, list[int]]]] = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
+    troubles: dict[int, list[int]] = defaultdict(lambda: [0, 0, 0])
+    runs = 0
+    for found in filter(None, map(JOB_LINE.search, log.read_text().splitlines())):
+        event, _, task, crew, ms, fault = found.groups()
+        runs += (event, task) == ("started", "Run")
+        if runs:
+            times[(runs - 1) // every][task][event].append(int(ms or 0))
+            lacks_node = task == "MakeTape" and crew is not None and len(re.findall(r"\d", crew)) < len(NODES)
+            for index, has_it in enumerate(("stalled" in event, fault == "Some", lacks_node)):
+                troubles[(runs - 1) // every][index] += has_it
+    for part, tasks in times.items():
+        figures = (
+            f"{task.removeprefix('Make')} {len(events['started'])}/"
+            + "/".join(f"{statistics.median(events[event] or [0]) / 1000:.1f}" for event in ("started", "ended"))
+            for task, events in sorted(tasks.items())
+        )
+        print(f"{part * every}:", *figures, *troubles[part])
+
+
 def follow(replay: "subprocess.Popen[bytes]", args: argparse.Namespace) -> Watch:
     """Watches the replay to its end, and takes its cores away and gives them back on the way."""
     watch, give_up = Watch(), time.monotonic() + args.timeout
     cores = given = sorted(os.sched_getaffinity(0))
+    ticks = processor_ticks()
     with ThreadPoolExecutor(len(NODES)) as pool:
         while replay.poll() is None and not watch.timed_out:
             time.sleep(0.5)
@@ -129,7 +163,9 @@ def follow(replay: "subprocess.Popen[bytes]", args: argparse.Namespace) -> Watch
             watch.samples.append(Sample(slot, stock, backlog, is_stocked, latest["refusing"] == 1, healthy))
             if slot // args.every > last // args.every:
                 sizes = f"{max(resident.values(), default=0) / GB:.1f} {most['memory_reckoned_bytes'] / GB:.1f}"
-                print(slot, len(given), stock, backlog, int(most["jobs"]), healthy, sizes, flush=True)
+                earlier, ticks = ticks, processor_ticks()
+                shares = (100 * (now - then) // max(1, sum(ticks) - sum(earlier)) for now, then in zip(ticks, earlier))
+                print(slot, len(given), stock, backlog, int(most["jobs"]), healthy, sizes, "/".join(map(str, shares)), flush=True)
     return watch
 
 
@@ -192,9 +228,10 @@ def main() -> int:
     workload = ["--out", args.dir / "workload", "--slots", str(args.slots), "--seed", str(seed), *shlex.split(args.workload)]
     subprocess.run([sys.executable, SCRIPTS / "workload.py", *workload], check=True, stdout=subprocess.DEVNULL)
     command = [args.program, "replay", args.dir / "workload", "--record", args.dir / "record", "--dir", args.dir / "venue"]
-    print(f"seed {seed}\nslot cores stock unproved jobs healthy GB reckoned")
+    print(f"seed {seed}\nslot cores stock unproved jobs healthy GB reckoned programs/kernel/idle/withheld%")
     with (args.dir / "replay.log").open("w") as log:
-        replay = subprocess.Popen([*command, *shlex.split(args.replay)], stdout=log, stderr=log)
+        with_jobs = os.environ | {"QUILLMARK_LOG": "info,qm_node::jobs=debug"}
+        replay = subprocess.Popen([*command, *shlex.split(args.replay)], stdout=log, stderr=log, env=with_jobs)
     try:
         watch = follow(replay, args)
     finally:
@@ -206,6 +243,7 @@ def main() -> int:
     if not watch.samples:
         print("the venue never opened:", (args.dir / "replay.log").read_text()[-600:])
         return 2
+    print_jobs(args.dir / "venue/local/node0/log", 2 * args.every)
     faults = judge(watch, replay.returncode, args)
     print("FAILED: " + "; ".join(faults) if faults else "passed")
     return 1 if faults else 0
