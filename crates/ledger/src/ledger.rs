@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_primitives::{Digest, Signed, Time, encode};
 use qm_protocol::{
-    ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, Header, Receipt, Schedule, Seal, SetBack, Snapshot,
+    ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, Epoch, Header, Receipt, Schedule, Seal, SetBack, Snapshot,
     Transaction, Venue,
 };
 
@@ -267,11 +267,17 @@ impl Ledger {
             && (self.schedule().is_some() || self.state.safety.has_opening_stock(self.cx(), latest.epoch))
         {
             let State { time, registry, safety, .. } = &mut self.state;
+            let mut first = safety.first_unstocked();
             // Only a routine rotation waits for the reserve's tapes to be used up.
-            let serving = registry.epoch_of(next_seal).epoch;
-            let reserve = if registry.is_rotation_routine() { safety.reserve().count(serving, false) } else { 0 };
-            let unstocked = Slot(safety.first_unstocked().0 + reserve as u64);
-            registry.announce_committee(&self.venue, *time, unstocked, &mut self.effects);
+            if registry.is_rotation_routine() {
+                let reserve = safety.reserve().count(registry.epoch_of(next_seal).epoch, false);
+                let planned = registry.plan(Slot(first.0 + reserve as u64));
+                if planned > first.max(Slot(next_seal.0 + u64::from(self.venue.genesis.terms.working_slots()))) {
+                    return;
+                }
+                first = first.max(planned);
+            }
+            registry.announce_committee(&self.venue, *time, first, &mut self.effects);
         }
     }
 
@@ -382,6 +388,11 @@ impl Ledger {
     /// How many slots have been sealed, which leaves out those that were skipped.
     pub fn seals(&self) -> u64 {
         self.state.safety.seals
+    }
+
+    /// The first slot of a routine epoch, which is planned long before it is announced.
+    pub fn planned_slot(&self, epoch: Epoch) -> Option<Slot> {
+        self.state.registry.planned_for(epoch)
     }
 
     /// What tells its history from any other.

@@ -456,7 +456,7 @@ pub(super) fn handover(ledger: &Ledger) -> Result<(), String> {
     let record = ledger.latest_epoch();
     let (Epoch(number), ceremony) = (record.epoch, &record.ceremony);
     let holding = ledger.hidden_state().tape.map_or(ledger.epoch_of(ledger.next_verdict()).epoch, |(epoch, _)| epoch);
-    match (&record.keys, record.first_slot()) {
+    match (&record.keys, record.first_slot().or(ledger.planned_slot(record.epoch))) {
         (None, _) => Err(format!("epoch {number} is making its keys: {} nodes have begun", ceremony.posted().len())),
         (_, None) if ceremony.is_complete => {
             let (made, wanted) = (

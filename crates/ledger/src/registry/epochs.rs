@@ -4,6 +4,9 @@
 //! preprocessing yet, so the stock turns over into the new keys at the usual pace, and nothing is made twice. Its first
 //! run starts from a state under the old epoch's masks. That is the **handover**.
 //!
+//! A routine epoch lets the old reserve be used up too, which can take an hour. Meanwhile it is only **planned**. Clients hear
+//! of it when the working stock reaches its first slot, so until then any other rotation can take its place.
+//!
 //! Shares belong to seats, and so do keys: whoever takes a seat over is given that seat's keys for the epochs in use.
 //! So a handover has all seven seats to draw on, like any other run, and two of them cannot stop it.
 //!
@@ -174,12 +177,26 @@ impl Registry {
         later > earlier && self.members(later).len() > self.members(earlier).len()
     }
 
-    /// The slots that an epoch serves, as far as is known.
+    /// The slots that an epoch serves, as far as is known or planned.
     pub fn slots_of(&self, epoch: Epoch) -> Range<u64> {
         let is_to_open = self.schedule.is_none() && epoch == self.latest_epoch().epoch;
-        let first = if is_to_open { Some(Slot(0)) } else { self.epoch(epoch).and_then(EpochRecord::first_slot) };
-        let end = self.epochs.iter().filter(|record| record.epoch > epoch).find_map(EpochRecord::first_slot);
+        let first_of = |record: &EpochRecord| record.first_slot().or_else(|| self.planned_for(record.epoch));
+        let first = if is_to_open { Some(Slot(0)) } else { self.epoch(epoch).and_then(first_of) };
+        let end = self.epochs.iter().filter(|record| record.epoch > epoch).find_map(first_of);
         first.map_or(0..0, |first| first.0..end.map_or(u64::MAX, |end| end.0))
+    }
+
+    /// The slot from which the latest epoch is meant to serve.
+    pub fn planned_for(&self, epoch: Epoch) -> Option<Slot> {
+        self.planned.filter(|&(of, _)| of == epoch && of == self.latest_epoch().epoch).map(|(_, slot)| slot)
+    }
+
+    /// The slot for which the latest epoch is planned, which is `slot` unless it has one.
+    pub fn plan(&mut self, slot: Slot) -> Slot {
+        let epoch = self.latest_epoch().epoch;
+        let slot = self.planned_for(epoch).unwrap_or(slot);
+        self.planned = Some((epoch, slot));
+        slot
     }
 
     /// The operator that may have a seat's keys for an epoch: the one that sits on it, or else its successor, once a
@@ -289,12 +306,16 @@ impl Registry {
     }
 
     /// Takes note of the epoch whose keys the balances are under, and starts another if that one is the latest and a
-    /// rotation is owed.
+    /// rotation is owed. One that is only planned is given up for any rotation that is not routine.
     pub fn rotate_if_due(&mut self, venue: &Venue, holding: Epoch, next_seal: Slot, out: &mut Vec<Effect>) {
         if holding > self.holding.max(self.departure.epoch) {
             self.departure.handovers_owed = self.departure.handovers_owed.saturating_sub(1);
         }
         self.holding = holding;
+        let latest = self.latest_epoch();
+        if latest.committee.is_none() && self.planned_for(latest.epoch).is_some() && !self.is_rotation_routine() {
+            return self.record_new_epoch(&[], out);
+        }
         let Some(first) = self.latest_epoch().first_slot().filter(|_| holding == self.latest_epoch().epoch) else {
             return;
         };

@@ -39,6 +39,8 @@ pub(crate) struct Registry {
     /// The epoch whose keys the balances are under.
     holding: Epoch,
     departure: Departure,
+    /// An epoch that has not been announced, and the slot from which its reserve is made. It lapses with the epoch.
+    planned: Option<(Epoch, Slot)>,
     /// The latest floors of traders, in order.
     floors: Vec<Floor>,
     /// The identity key of every operator that has ever been given a seat.
@@ -62,6 +64,7 @@ impl Registry {
             has_standing: measures != Measures::default(),
             measures: Arc::new(measures),
             schedule: None,
+            planned: None,
             holding: inherited.as_ref().map_or(venue.first_epoch(), |record| record.epoch),
             departure: inherited.as_ref().map_or_else(Departure::default, |record| Departure::after(record.epoch)),
             epochs: inherited.into_iter().chain([EpochRecord::first(venue)]).collect(),

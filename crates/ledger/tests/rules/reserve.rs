@@ -147,3 +147,39 @@ fn a_rotation_that_the_custodian_asks_for_waits_only_for_the_working_stock() {
     stage.slots(DEEP as u64);
     assert_eq!((stage.ledger.usable_stock().slots(), stage.refusals()), (DEEP, vec![]));
 }
+
+/// How many slots pass between an instruction and the first result under keys that were made after it.
+fn slots_until_new_keys(mut stage: Stage, order: fn(&Stage) -> Transaction) -> u64 {
+    stage.slots(60);
+    let (from, old) = (stage.ledger.next_seal(), stage.ledger.latest_epoch().epoch);
+    assert_eq!(stage.block(vec![order(&stage)]).rejected, []);
+    while stage.ledger.epoch_of(stage.ledger.next_verdict()).epoch <= old {
+        stage.slots(1);
+    }
+    stage.slots(3);
+    assert_eq!(stage.refusals(), []);
+    stage.ledger.next_seal().0 - from.0
+}
+
+#[test]
+fn no_rotation_for_the_custodian_or_a_new_key_or_an_ejection_waits_behind_a_routine_one() {
+    let stage = |rotation_slots| {
+        let adjust = |it: &mut qm_protocol::Blueprint| {
+            (it.terms.opening_stock_slots, it.terms.stock_slots) = (300, 300);
+            (it.terms.rotation_slots, it.terms.rekey_notice_slots) = (rotation_slots, 30);
+        };
+        Stage::new(adjust).open()
+    };
+    let orders: [fn(&Stage) -> Transaction; 3] = [
+        |stage| stage.instruct(Command::NewEpoch(Vec::new()), &[]),
+        |stage| {
+            let alice = qm_market::Account::Trader(qm_market::TraderId(0));
+            stage.measure(qm_protocol::Measure::Rekey(alice, stage.keyring.trader(20).account_keys()))
+        },
+        |stage| stage.equivocation(qm_ledger::testing::node(6)),
+    ];
+    for order in orders {
+        let [alone, behind] = [86_400, 20].map(|rotation_slots| slots_until_new_keys(stage(rotation_slots), order));
+        assert!(behind <= alone + 2, "it takes {alone} slots alone, and {behind} behind a routine rotation");
+    }
+}
