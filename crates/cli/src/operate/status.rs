@@ -78,6 +78,8 @@ struct Status {
     silence_slots: u32,
     nodes: Vec<Seat>,
     former_operators: Vec<FormerOperator>,
+    /// Whether a halted venue has let every bond go.
+    bonds_released: bool,
     slashings: Vec<Penalty>,
     #[serde(flatten)]
     in_force: InForce,
@@ -194,6 +196,7 @@ impl Status {
             silence_slots: venue.genesis.terms.silence_slots(),
             nodes: NodeId::all().map(|seat| Seat::of(ledger, seat)).collect(),
             former_operators: FormerOperator::all(ledger),
+            bonds_released: ledger.bonds().all(|(_, bond)| bond.released),
             slashings: ledger.slashings().iter().map(penalty).collect(),
             in_force: InForce::of(ledger),
             alarms: health::alarms(ledger, is_stalled.then_some(age)),
@@ -254,6 +257,9 @@ impl fmt::Display for Status {
             writeln!(f, "node{seat:<6}{state:<11}{bond:>12}{absences:>10}  {}", address.escape_debug())?;
         }
         writeln!(f)?;
+        if self.bonds_released {
+            writeln!(f, "bonds     what is left of each is released")?;
+        }
         for FormerOperator { key, bond, released } in &self.former_operators {
             let standing = if *released { "released" } else { "still at stake" };
             writeln!(f, "replaced  the operator with key {key} has a bond of {bond}, which is {standing}")?;

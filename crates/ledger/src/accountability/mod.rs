@@ -52,7 +52,9 @@ impl Accountability {
         let posted = genesis.nodes.iter().map(|node| (node.endpoint.key, Bond::new(genesis.terms.bond)));
         let inherited = venue.predecessor().into_iter().flat_map(|estate| &estate.bonds);
         Self {
-            bonds: posted.chain(inherited.map(|stake| (stake.operator, Bond::inherited(stake)))).collect(),
+            bonds: posted
+                .chain(inherited.map(|stake| (stake.operator, Bond::inherited(stake, &genesis.nodes))))
+                .collect(),
             slashings: Vec::new(),
             metronome: Metronome::default(),
             in_touch: NodeSet::EMPTY,

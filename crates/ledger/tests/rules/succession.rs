@@ -216,6 +216,21 @@ fn a_halted_venue_goes_on_from_its_last_good_state_without_those_who_were_ejecte
 }
 
 #[test]
+fn a_bond_that_a_halted_venue_has_released_is_at_stake_again_in_its_successor() {
+    let mut old = Stage::new(|it| it.terms.tolerance_slots = 2).open();
+    let accusation = Arc::new(Accusation::FalseProof(old.false_proofs(Slot(1)).remove(0)));
+    old.block([0, 1].map(|validator| old.finding(validator, &accusation, true)).into());
+    old.slots(130);
+    assert!(old.ledger.bonds().all(|(_, bond)| bond.released));
+    let mut genesis = genesis(old.ledger.estate().unwrap());
+    for (seat, newcomer) in old.ledger.latest_epoch().out.iter().zip(7..) {
+        genesis.nodes[seat.index()] = old.keyring.node(newcomer).operator("newcomer:1");
+    }
+    let new = successor_with(&old, genesis);
+    assert!(new.venue.genesis.nodes.iter().all(|it| !new.ledger.bond(&it.endpoint.key).unwrap().released));
+}
+
+#[test]
 fn a_genesis_file_that_could_lose_or_change_an_inherited_balance_is_refused() {
     let old = predecessor();
     let good = genesis(old.ledger.estate().unwrap());
