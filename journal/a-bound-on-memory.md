@@ -30,7 +30,7 @@ No process died, and the bound held. **All three runs fail,** as neither the sto
 
 - **The refusals cannot be compared.** The first run had a far worse host.
 - **This machine had no time to spare.** In the first two runs the stock had fallen to 13 and 11 before any core was taken. In the third, unproved results rose from 2 to 5 while every node was healthy.
-- **The bound may have made the third run worse.** From about slot 60 it held jobs back, while nodes took only 5.6 GiB. f41fdff8 was not run beside it. Earlier it refused 6, 14 and 0 slots in such runs. Run both next, and `--memory-gb 14`.
+- **The bound may have made the third run worse.** From about slot 60 it held jobs back, while nodes took only 5.6 GiB. f41fdff8 was not run beside it. Earlier it refused 6, 14 and 0 slots in such runs. [It did](riding-out-overload.md).
 - **The reckoning is too high at first, and too low later.** A node reckoned 8.1 GiB when it took 5.6. At the end it reckoned 7.8 and took 8.5, and was still growing by about 0.1 GiB a minute. We suspect gaps in the arenas, and did not look. So a longer overload may pass the bound.
 
 ## What it costs

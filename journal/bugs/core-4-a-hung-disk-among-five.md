@@ -11,4 +11,11 @@ One slot would let a triple take over sooner. But nodes that share storage would
 
 **Cost.** Five nodes whose every write takes over three slots serve nothing, though some writes would have met the deadline.
 
-**Left.** A corrupt node among five can still withhold only its votes. The scheduler must mark a stall when a full crew's run has had ample time and no result, which changes a ledger rule.
+## A node that withholds only its votes
+That still had every slot refused, and a second round of outside testing found that a disk which takes 1.5 slots for each sync refused 15 of 24.
+
+**Fix.** The ledger sees no single vote, but each voter knows its own. One that has seen twelve blocks and a slot and a half go by since then, with no result, says that it is held up. The ledger's usual search does the rest. In a triple it takes one slot, and three that are alone say nothing.
+We had meant to have the ledger mark a stall whenever a run ran out of time. That takes five slots, and would hand slow machines' slots to a triple, which is slower still.
+
+**Tests.** `a_node_that_keeps_only_its_votes_back_among_five_or_four_costs_two_slots_at_most` and `a_hung_disk_among_four_nodes_costs_two_slots_at_most`. The script for a hung disk among four, which had cost eight slots, already passed with the first fix.
+The simulator had stood a slow disk in for a hung one, and its writes then slowed each other until 40 slots after the fault. It now has a disk that hangs until the fault ends.

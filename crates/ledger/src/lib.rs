@@ -46,6 +46,7 @@ pub use safety::{
     Attempt, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots, Proposal,
     ProvedResult, Reserve, RunInputs, Signers, SlotRecord, StockItem, StockLevel,
 };
+pub use scheduling::{AMPLE_ROOM, LEAST_ROOM};
 
 /// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
-pub const RULES_LABEL: &str = "quillmark ledger rules 6";
+pub const RULES_LABEL: &str = "quillmark ledger rules 7";

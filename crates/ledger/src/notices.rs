@@ -39,6 +39,8 @@ impl Ledger {
             Says::Answer(call, header) => accountability.check_answer(cx, (epoch, node), *call, header.as_ref()),
             Says::Accuse(evidence) => accountability.check_accusation(cx, epoch, node, evidence),
             Says::Hears(slot, heard) => scheduler.check_hears(self, (epoch, node), *slot, *heard),
+            Says::Room(life, _) => scheduler.check_room(self, (epoch, node), *life),
+            Says::Busy(job) => scheduler.check_busy(self, (epoch, node), *job),
         }
     }
 
@@ -71,7 +73,7 @@ impl Ledger {
                 accountability.record_answer(cx, safety, (epoch, node), *call, header.is_some(), out);
             }
             Says::Accuse(evidence) => accountability.record_accusation(epoch, node, evidence),
-            Says::Hears(..) => {}
+            Says::Hears(..) | Says::Room(..) | Says::Busy(_) => {}
         }
         self.with_scheduler(|scheduler, ledger| scheduler.on_notice(ledger, &signed.body));
     }

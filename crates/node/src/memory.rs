@@ -4,10 +4,10 @@
 //! each thing at the most that it comes to, and background work starts only if it would still fit. What traders wait for
 //! always starts, and room is kept for it. `journal/a-bound-on-memory.md` holds the reckoning against measurements.
 //!
-//! A job that does not fit waits, and so do all later ones. Every member thus begins jobs in the same order, and none holds
+//! The node tells the ledger how many jobs fit, so it is seldom given more. One that does not fit waits, and so do all later ones. Every member thus begins jobs in the same order, and none holds
 //! room for a job that another will not begin. To decline it instead would void a making, which all its makers then replay.
 
-use qm_ledger::{Ledger, StockItem};
+use qm_ledger::{AMPLE_ROOM, LEAST_ROOM, Ledger, StockItem};
 use qm_protocol::{Task, Venue};
 
 /// The program, its links, and messages for jobs that have not started.
@@ -91,12 +91,21 @@ fn standing_bytes(scale: &Scale) -> u64 {
     FIXED_BYTES + Weight::Base.bytes(scale) + scale.working_slots * Weight::Keepsakes.bytes(scale)
 }
 
-/// The least bound that a node of this venue can keep: one in which its largest piece of work fits beside the runs.
+/// What a node that keeps up needs beside its background work.
+fn bytes_beside_work(scale: &Scale) -> u64 {
+    let leftovers = USUAL_LEFTOVERS * (Weight::Tape.bytes(scale) + Weight::Session.bytes(scale));
+    standing_bytes(scale) + leftovers + RUNS * Weight::Run.bytes(scale) + Weight::Growth.bytes(scale)
+}
+
+/// How many [jobs](Weight::Job) fit in a bound.
+pub(crate) fn room(scale: &Scale, bound: u64) -> u8 {
+    (bound.saturating_sub(bytes_beside_work(scale)) / Weight::Job.bytes(scale)).min(AMPLE_ROOM.into()) as u8
+}
+
+/// The least bound that a node of this venue can keep: one that holds a replay, or all the jobs that any node may be given.
 pub fn least_memory(venue: &Venue) -> u64 {
     let scale = &Scale::of(venue);
-    let leftovers = USUAL_LEFTOVERS * (Weight::Tape.bytes(scale) + Weight::Session.bytes(scale));
-    let largest = Weight::Replay.bytes(scale) + Weight::Growth.bytes(scale);
-    standing_bytes(scale) + leftovers + RUNS * Weight::Run.bytes(scale) + largest
+    bytes_beside_work(scale) + Weight::Replay.bytes(scale).max(u64::from(LEAST_ROOM) * Weight::Job.bytes(scale))
 }
 
 /// The bytes that a node's duties hold.

@@ -219,6 +219,10 @@ pub enum Says {
     SpareKey(u64, Point),
     /// The epoch's keys that it has in common with this seat, under that one's spare key.
     Leave(NodeId, Handover),
+    /// In the life whose away notice is in this block, its memory holds so many jobs that work on a whole tape or run.
+    Room(u64, u8),
+    /// Its own part in this background job has taken longer than it would wait for others, so it is short of cores.
+    Busy(JobId),
 }
 
 impl Statement for References {

@@ -142,6 +142,7 @@ impl Safety {
     pub fn record_failure(&mut self, cx: Context, node: NodeId, id: JobId, failure: Failure) {
         let Some(work) = self.jobs.get_mut(&id) else { return self.mark_spoilt(id, node.into()) };
         work.gave_up.insert(node, failure);
+        work.first_complaint.get_or_insert(cx.time);
         work.last_complaint = Some(cx.time);
         if work.has_reported(node) {
             work.first_report.get_or_insert(cx.time);

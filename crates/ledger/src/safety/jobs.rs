@@ -42,7 +42,9 @@ pub struct OpenJob {
     pub gave_up: BTreeMap<NodeId, Failure>,
     /// When the first member said that it was done, or had given up.
     pub(crate) first_report: Option<Time>,
-    /// When the latest gave up, or said whom it was waiting for.
+    /// When the first gave up, or said whom it was waiting for.
+    pub(crate) first_complaint: Option<Time>,
+    /// When the latest did.
     pub(crate) last_complaint: Option<Time>,
 }
 
@@ -115,6 +117,7 @@ impl Safety {
             done: BTreeMap::new(),
             gave_up: BTreeMap::new(),
             first_report: None,
+            first_complaint: None,
             last_complaint: None,
         })
     }

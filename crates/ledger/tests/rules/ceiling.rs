@@ -68,3 +68,42 @@ fn two_nodes_that_hold_up_a_large_venues_proofs_cost_it_no_slot() {
     hold_up_and_frame(&mut stage, 150);
     assert_eq!(stage.refusals(), []);
 }
+
+/// The most makings of tapes that are open at once, if none ends, once so many nodes have said that they have little room.
+fn most_tapes_after_words_of(seats: usize) -> usize {
+    let mut stage = with_peak(8, 40);
+    for member in nodes(0..seats).iter() {
+        stage.block(vec![stage.away(member, 1)]);
+        let room = stage.says(FIRST, member, Says::Room(stage.ledger.height(), 0));
+        accept(&mut stage, room);
+    }
+    stage.slots(3);
+    stage.hold = |job| is_tape(&job.task);
+    stage.slots(8);
+    stage.ledger.jobs().filter(|work| is_tape(&work.job.task)).count()
+}
+
+#[test]
+fn three_nodes_that_have_little_room_lower_the_ceiling_to_five_tapes_and_two_do_not() {
+    assert_eq!([2, 3].map(most_tapes_after_words_of), [8, 5]);
+}
+
+#[test]
+fn a_job_lives_longer_if_three_nodes_are_busy_and_not_if_two_say_so() {
+    for (seats, life) in [(2, 9), (3, 36)] {
+        let mut stage = with_peak(8, 60);
+        stage.slots(1);
+        stage.hold = |job| is_tape(&job.task);
+        let job = next_job(&mut stage, is_tape).job;
+        for member in nodes(0..seats).iter() {
+            let busy = stage.says(FIRST, member, Says::Busy(job.id));
+            accept(&mut stage, busy);
+        }
+        while stage.ledger.job(job.id).is_some() {
+            let newest = stage.ledger.jobs().filter(|work| is_tape(&work.job.task)).last().unwrap().job.id;
+            stage.block(nodes(0..seats).iter().map(|it| stage.says(FIRST, it, Says::Busy(newest))).collect());
+            stage.step();
+        }
+        assert_eq!(stage.ledger.steady_time().since(job.opened).as_secs(), life);
+    }
+}

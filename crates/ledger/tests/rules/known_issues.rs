@@ -221,3 +221,15 @@ fn three_nodes_use_the_whole_stock_after_an_outage_that_began_in_a_rotation() {
     stage.slots(1);
     assert!(stage.ledger.usable_stock().slots() >= 7, "the old epoch's stock is lost");
 }
+
+/// KN4. Its provers keep the proof back, or the auditor is away, for longer than `challenge_slots`.
+#[test]
+#[should_panic(expected = "the balances before it are gone")]
+fn a_false_proof_that_is_found_late_still_leaves_the_balances_before_it() {
+    let mut stage = Stage::new(|it| it.terms.challenge_slots = 10).open();
+    let accusation = qm_protocol::Accusation::FalseProof(stage.false_proofs(qm_market::Slot(1)).remove(0)).into();
+    stage.slots(20);
+    stage.block([0, 1].map(|validator| stage.finding(validator, &accusation, true)).into());
+    let (_, tape) = stage.ledger.halt().and(stage.ledger.hidden_state().tape).unwrap();
+    assert!(stage.ledger.keeps_state(tape), "the balances before it are gone");
+}

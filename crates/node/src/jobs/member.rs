@@ -37,6 +37,8 @@ pub(crate) enum Progress {
     WantsPermit(Digest, Option<Vec<Part>>),
     /// The session has waited as long as it is to, most of all for these members.
     Stalled(NodeSet),
+    /// Its own part in a background job has taken as long as the allowance.
+    Busy,
     /// A run has opened most of its new state.
     Midway(RunWords),
     /// A run also says how much longer it waited than it computed.
@@ -65,17 +67,16 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    /// It reports a stall once it has waited for `patience` in all.
     pub fn new(
         work: &OpenJob,
         session: Session<Made>,
         accusations: Receiver<qm_proof::Evidence>,
         midway: Receiver<RunWords>,
-        patience: Duration,
+        waits: Waits,
     ) -> Self {
         let (job, follows) = (&work.job, work.follows());
         let stopwatch = matches!(job.task, Task::Run(_)).then(Stopwatch::default);
-        let (job, slot, waits) = (job.id, job.slot, Waits::new(patience));
+        let (job, slot) = (job.id, job.slot);
         Self { job, slot, session, accusations, midway, asked_permit: None, waits, follows, stopwatch }
     }
 
@@ -119,6 +120,7 @@ impl Core for Member {
 
     fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
         let stall = self.waits.end(now).map(Progress::Stalled);
+        let busy = self.waits.take_labour().then_some(Progress::Busy);
         let order = match event {
             Event::Note(Note::Private(Private(Inner::Order(order)))) => Some(*order),
             _ => None,
@@ -143,7 +145,7 @@ impl Core for Member {
         });
         let midway = self.midway.try_recv().ok().map(Progress::Midway);
         let ended = self.session.take_result().map(|result| Progress::Ended(result, waited));
-        let news = [reply, stall, midway, self.new_permit(), ended];
+        let news = [reply, stall, busy, midway, self.new_permit(), ended];
         let job = self.job;
         let news = self.take_evidence().map(Progress::Evidence).chain(news.into_iter().flatten());
         out.extend(news.map(|progress| Action::Report(Inner::Progress(job, Box::new(progress)).into())));

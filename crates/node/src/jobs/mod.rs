@@ -28,13 +28,13 @@ use qm_mpc::{Inquiry, JobId, Message, Mode, Patience, Session, Setup};
 use qm_primitives::{ClockStep, Digest, NodeId, NodeSet};
 use qm_protocol::{Body, Peer, Says, Step, Task, Urgency};
 use shares::Prepared;
-use waits::Distance;
+use waits::{Distance, Waits};
 
 use crate::context::Context;
 use crate::keys::Keys;
 use crate::lottery::Lotteries;
 use crate::mail::Mail;
-use crate::memory::{Budget, Held, Weight};
+use crate::memory::{self, Budget, Held, Weight};
 use crate::store::{Goods, Label, Store};
 
 /// A true record is a few megabytes at most.
@@ -135,7 +135,10 @@ impl Jobs {
         (keys, lotteries, store): (&Keys, &Lotteries, &mut Store),
         budget: &mut Budget,
     ) {
-        let ledger = cx.ledger;
+        let (ledger, room) = (cx.ledger, memory::room(&cx.own.scale, cx.own.config.memory_bytes));
+        if ledger.wants_room_of(cx.seat, room) && cx.serves(ledger.latest_epoch()) {
+            cx.say(ledger.latest_epoch().epoch, Says::Room(mark.height, room));
+        }
         self.posts.retain(|&id, post| match ledger.job(id) {
             Some(work) => {
                 post.advance(cx, store, work);
@@ -292,7 +295,8 @@ fn member(
     };
     let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations, midway };
-    Some(Member::new(work, Session::new(setup, |link| bench.play(link, plan)), accused, passed, allowance))
+    let waits = Waits::new(allowance, urgency);
+    Some(Member::new(work, Session::new(setup, |link| bench.play(link, plan)), accused, passed, waits))
 }
 
 /// Liars can pad a record in every round, and peers take no message that is much longer than a true one.

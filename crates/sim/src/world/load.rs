@@ -28,6 +28,8 @@ pub struct Load {
     pub chores: Vec<(&'static str, Duration)>,
     /// What the workers that read and write states and tapes cost on top, by machine.
     pub slow_disks: BTreeMap<MachineId, Duration>,
+    /// Until when those workers hang, by machine.
+    pub hung_disks: BTreeMap<MachineId, Time>,
     /// How many times as long all work takes, by machine.
     pub slow_cores: BTreeMap<MachineId, u32>,
     paid: BTreeMap<(MachineId, JobId), BTreeSet<u32>>,
@@ -49,6 +51,10 @@ impl Load {
     ) -> Option<Time> {
         let chore = self.chores.iter().find(|(it, _)| *it == name && !effects.is_empty()).map(|&(_, cost)| cost);
         let is_on_disk = matches!(name, "disk" | "states") && !effects.is_empty();
+        if let Some(&until) = self.hung_disks.get(&machine).filter(|&&until| is_on_disk && until > now) {
+            self.busy.insert((machine, worker), (urgency, until));
+            return Some(until);
+        }
         let chores = chore.into_iter().chain(self.slow_disks.get(&machine).copied().filter(|_| is_on_disk));
         let cost: Duration = effects.iter().filter_map(|effect| self.new_round(machine, effect)).chain(chores).sum();
         if cost.is_zero() {

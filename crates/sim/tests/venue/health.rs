@@ -3,6 +3,7 @@
 use qm_market::Slot;
 use qm_node::Shortfall;
 use qm_primitives::NodeSet;
+use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Harm, Leftovers, Plan, Record, Role, simulate};
 
 use crate::far_apart::apart;
@@ -67,9 +68,28 @@ fn no_node_of_a_calm_venue_falls_short_of_its_files_even_in_a_rotation() {
 #[test]
 fn a_node_whose_disk_hangs_says_so_and_leaves_the_slots_to_the_four_that_are_sound() {
     let plan = Plan { stock_slots: 24, ..Plan::calm(1, 24) }.with(500..22_000, Role::nodes(5..7), KILL);
-    let record = simulate(&plan.with(3500..20_000, Role::nodes([4]), Harm::SlowDisk(16_000)));
+    let record = simulate(&plan.with(3500..20_000, Role::nodes([4]), Harm::HungDisk));
     assert!(record.refused().len() <= 2, "{}", record.timeline());
     assert_a_triple_traded(&record);
     assert!(said(&record, 4).any(|(ms, it)| ms < 8000 && it.contains(&Shortfall::Disk)));
     record.assert_promises_kept();
+}
+
+#[test]
+fn a_hung_disk_among_four_nodes_costs_two_slots_at_most() {
+    for seat in [0, 2] {
+        let plan = Plan { stock_slots: 24, ..Plan::calm(1, 16) }.with(500..15_000, Role::nodes(4..7), KILL);
+        let record = keeps_its_promises(&plan.with(4500..15_000, Role::nodes([seat]), Harm::HungDisk));
+        assert!(record.refused().len() <= 2, "{}", record.timeline());
+    }
+}
+
+#[test]
+fn a_node_that_keeps_only_its_votes_back_among_five_or_four_costs_two_slots_at_most() {
+    for (up, seat) in [(5, 0), (4, 1)] {
+        let plan = Plan { stock_slots: 24, ..Plan::calm(1, 20) }.with(500..19_000, Role::nodes(up..7), KILL);
+        let record = simulate(&plan.with(3500..19_000, Role::nodes([seat]), Harm::Misbehave(Misbehaviour::Abstain)));
+        assert!(record.refused().len() <= 2, "{}", record.timeline());
+        record.assert_promises_kept();
+    }
 }

@@ -9,7 +9,6 @@ use qm_sim::adversary::Misbehaviour::{Snub, Squander};
 use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
 use crate::durability::slow_to_keep_states;
-use crate::keeping_up::runs_out_of_stock;
 use crate::situations::{failed_jobs, has_stalled};
 use crate::{KILL, NEEDLESS, assert_arose, keeps_its_promises, offences};
 
@@ -131,17 +130,4 @@ fn three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_wri
     );
     let has_finished_one = record.results_ms().any(|(_, ms)| (2000..10_000).contains(&ms));
     assert!(has_finished_one, "three nodes finish nothing: {}", record.strip());
-}
-
-/// P56. These machines make a tape a slot and no more, so their stock never comes back, and a small delay costs slots.
-#[test]
-#[should_panic(expected = "the venue has not recovered")]
-fn slow_machines_lose_no_slot_to_one_nodes_pause_half_a_minute_after_their_stock_ran_out() {
-    let plan = runs_out_of_stock(Costs { tape_ms: 2300, run_ms: 400, ..Costs::MAIN_JOB }, 54);
-    let pause = |plan: Plan| plan.with(45_500..47_000, Role::nodes([0]), Harm::Pause);
-    let stocked = keeps_its_promises(&pause(Plan { faults: Vec::new(), ..plan.clone() }));
-    assert_arose(&stocked, stocked.refused().is_empty(), "the pause alone costs no slot");
-    let record = may_refuse(&pause(plan), 10..54, 16);
-    assert_arose(&record, record.levels[14].0 == 0, "the stock runs out");
-    assert!(record.refused().iter().all(|slot| slot.0 <= 14 + 30), "the venue has not recovered: {}", record.strip());
 }

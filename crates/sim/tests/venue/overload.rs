@@ -1,9 +1,11 @@
 //! Machines that cannot keep up for a while.
 
-use qm_protocol::Offence;
-use qm_sim::adversary::Misbehaviour;
+use qm_primitives::NodeId;
+use qm_protocol::{Offence, Task};
+use qm_sim::adversary::{Misbehaviour, Tactic};
 use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
+use crate::situations::failed_jobs;
 use crate::{NEEDLESS, assert_arose, costs_no_slot, keeps_its_promises, offences};
 
 const BACK_AT: u64 = 22;
@@ -32,8 +34,13 @@ fn most_bytes(record: &Record) -> u64 {
 
 #[test]
 fn slow_nodes_put_work_off_to_keep_within_their_memory_and_trade_again_once_they_are_quick() {
-    let (plan, unbounded) = (with_least_memory(slowed(50)), simulate(&slowed(BACK_AT)));
+    // Slow cores alone do not have the ledger open more than fits.
+    let drag = Harm::Misbehave(Misbehaviour::Drag(Tactic::InMakings, 8000));
+    let dragged = slowed(BACK_AT).with(2000..BACK_AT * 1000, Role::nodes([1, 4]), drag);
+    let (plan, unbounded) = (with_least_memory(slowed(50)), simulate(&dragged));
     assert_arose(&unbounded, most_bytes(&unbounded) > plan.node_memory, "the ledger opens more than fits");
+    let bounded = simulate(&with_least_memory(dragged));
+    assert!(most_bytes(&bounded) <= plan.node_memory && most_jobs(&bounded) < most_jobs(&unbounded));
     let record = simulate(&plan);
     println!(
         "{} jobs, and {} bytes of {}: {}",
@@ -51,6 +58,7 @@ fn slow_nodes_put_work_off_to_keep_within_their_memory_and_trade_again_once_they
 #[test]
 fn nodes_with_the_least_memory_keep_up() {
     let record = costs_no_slot(&with_least_memory(main_job(16)));
+    assert!(NodeId::all().all(|node| !record.ledger.wants_room_of(node, 0)), "each has said what room it has");
     assert!(record.levels.iter().all(|&(tapes, unproved)| tapes >= 9 && unproved <= 4), "{:?}", record.levels);
 }
 
@@ -59,4 +67,13 @@ fn nodes_with_the_least_memory_find_who_spoilt_a_tape() {
     let plan =
         with_least_memory(main_job(16)).with(2000..6000, Role::nodes([2]), Harm::Misbehave(Misbehaviour::LieOnTape));
     assert_eq!(offences(&keeps_its_promises(&plan)), [(2, Offence::WrongTape)]);
+}
+
+#[test]
+fn slow_nodes_throw_no_work_away_and_have_their_stock_back_soon_after_their_cores() {
+    let record = simulate(&slowed(36));
+    assert_arose(&record, record.levels.iter().any(|&(tapes, _)| tapes == 0), "the stock runs out");
+    assert_eq!(failed_jobs(&record).filter(|work| !matches!(work.job.task, Task::Run(_))).count(), 0);
+    let later = &record.levels[BACK_AT as usize + 8..];
+    assert!(later.iter().all(|&(tapes, unproved)| tapes >= 9 && unproved <= 4), "{:?}", record.levels);
 }

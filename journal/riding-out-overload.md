@@ -1,0 +1,41 @@
+# Riding out overload
+
+**The problem.** With [a bound on memory](a-bound-on-memory.md), a venue of full size on one machine refused 20 of 240 slots with no fault, and never had its stock back.
+
+## What the trace showed
+`scripts/overload.py` now prints the cores' use and one node's jobs. In the first two runs below, only the bound differs.
+
+- **The machine has no time to spare.** It is 88 to 93% busy. A tape takes 2.0 s with three jobs at a node, and 4.6 s with eight.
+- **The bound turned that into a collapse.** At nine jobs a node kept one waiting, and its peers reported a stall. Crews shrank to five, jobs were ended and replayed, and the nodes that were left out had to fetch and join tapes. With 15 GB no job stalled.
+- **One failure brings the next.** In the third run a member that had little to compute ran out of patience. Fifteen seconds later jobs stalled on nodes 0, 1 and 2, which are the first to replay a void tape. We did not see the replays themselves.
+
+## The options
+| option | |
+| --- | --- |
+| windows that halve when a job is slow, as in TCP ([a patch](overload-windows.patch) to 1f07b34b) | 1 slot refused in the simulator's trial, against 9. Not chosen: the ledger cannot tell busy cores from distance or from a member that drags, so two nodes could narrow the window and fill it |
+| **nodes say what only they know: their room, and their own time** | chosen. Three must say it. 9 slots refused in that trial, 8 of them on purpose. No job failed, against 31, and the stock was back at slot 28, against 43 |
+| only a longer allowance for a member that has computed long | the third run. Members' shares of the cores differ too much. It is kept, beside the ledger's patience |
+| leave the slowest node out | not built. On one machine no node is the slowest for long, and crews of five cost more than they save |
+| refuse a slot whenever the stock is low | not built. It would refuse slots in dips that the stock is there for |
+| **refuse slots in a run, once one is lost** | chosen. An empty stock makes every slot wait, and a late proof must expand its tape again |
+
+## Every run at full size
+40,000 traders, 500 orders, a stock of 24, on 32 virtual cores of an AMD EPYC of family 25 with 128 GB that ran nothing else. Each has a new seed. "Kept waiting" is how long the host withheld its processors.
+
+| program, bound | half of the cores are gone | slots | refused | stalls and failures at node 0 | stock and unproved at the end | largest node, GiB | kept waiting |
+| --- | --- | ---: | --- | --- | --- | ---: | ---: |
+| 33911c61, 9 | never | 100 | none seen. Stopped before it had drained | 102, 31 | 0, 27 | 8.5 | 70 s |
+| 33911c61, 15 | never | 100 | 0 | 0, 0 | 20, 4 | 5.8 | 15 s |
+| the first draft, 10 | slots 20 to 80 | 220 | 45 | 21, 9 | 0 for any three, 14 | 9.2 | 226 s |
+| the second draft, 10 | slots 20 to 80 | 220 | 28: slot 32, 89 to 114, and 212 | 0, 0 | 18, 13 | 8.1 | 5 s |
+
+The second draft added the ledger's patience, the putting off of replays, and the forgiving of disputes. Its stock and proofs were whole at slot 120, 40 slots after the cores.
+
+## What needs a cheaper slot
+From slot 120 that run wasted nothing, and its unproved results still grew by one in ten slots, with 7 to 9% of the cores idle. So that machine is about 3% too slow for 500 orders a second, and no scheduler could keep it from refusing some.
+
+## What it costs
+- A node needs 2 GB more at least, to hold five tapes and three proofs.
+- A venue that catches up refuses up to 25 slots that it could have served late.
+- While three nodes are busy, a member that holds jobs up is found after 18 slots, and not 3. But held jobs take no cores, so that ends the nodes' being busy.
+- A making that only stalled is replayed at once only by a node with room for 24 jobs, which is 19 GB at full size, and only if nodes are not busy. Otherwise it waits for a lull, which widens K9d.
