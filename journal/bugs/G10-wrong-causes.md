@@ -29,7 +29,7 @@ reads everything when that changes. Doing so at every connection would cost a ca
 `skew_bps` and `inventory` raise it, as the manual says. Holding them at `bid` would have made an inventory lean only one way, and `ceiling` is that bound already. So the API's description was put right, and no price changed.
 `a_skew_moves_a_makers_own_prices_as_far_as_its_ceiling`.
 
-## Not mended
-- On a WebSocket the answer to `cancel_parent` can overtake an older event of that parent. `revision` orders them, and the last is always the latest. Sending the waiting events first could leave an older answer last.
-- `--daemon` takes `HOST:PORT`, and reads `http://HOST:PORT` as a folder's name.
-- A desk that has never had a fill reads all its orders at each start.
+## Mended after f41fdff8
+- On a WebSocket the answer to `cancel_parent` could overtake an older event of that parent, which then read `stopped`, `working`, `stopped`. A stream now leaves out a state that is older than one it has told. Sending the waiting events first could have left an older answer last. `an_event_that_an_answer_has_overtaken_is_not_told`.
+- `--daemon` read `http://HOST:PORT` as a folder's name. It takes that as the address.
+- A desk that had never had a fill read all its orders at each start. It does so once. `a_desk_with_no_fill_reads_its_old_orders_at_no_later_start`.

@@ -10,5 +10,8 @@ Now an order ends as its last try that a sealed slot shows, and slots with cover
 into another, and cannot count such tries.
 
 **No fix is possible for that.** Take a backup from just after an order was taken. In one history the order is then placed, and the seal lacks it. In another the daemon crashes before it sends. The backup and the ledger are the same
-in both, so the restored daemon must say the same, and cannot say `expired` in the first and `missed` in the second. Having one word for both would undo [N7](N7-placed-then-missed.md)'s fix. What it does say is true of either:
-the order was not in the sealed slot, and never traded. `a_backup_gives_an_order_that_was_not_served_the_same_reason` is expected to fail.
+in both, so the restored daemon must say the same, and cannot say `expired` in the first and `missed` in the second. Having one word for both would undo [N7](N7-placed-then-missed.md)'s fix.
+
+**It can say that it does not know,** and since f41fdff8 it does. An earlier life's order that no slot served has a null `reason`, unless the records hold its receipts or its slot is void. `why` says that it never reached the market.
+A new reason such as `not_served` was turned down, as the released Python client and command line would have failed to read it. The cost is that a plain crash gives null too, where it gave `missed` or `refused`.
+The test is `a_backup_gives_an_order_that_was_not_served_the_same_reason_or_none`.

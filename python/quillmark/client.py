@@ -2,14 +2,13 @@
 
 import datetime
 import os
-import secrets
+import time
 from collections.abc import Iterable
 from typing import Any, Literal, TypeVar
 from urllib.parse import quote
 
 from pydantic import TypeAdapter
 
-from .errors import Refused
 from .events import AsyncEvents
 from .link import Link
 from .memory import MakersMemory, TradersMemory
@@ -85,24 +84,14 @@ class AsyncTrader(AsyncDaemon):
 
     async def new_id(self) -> str:
         """An id that even a daemon with an old or empty disk takes. Store it first, if your program may crash."""
-
-        async def attempt() -> str:
-            settled = (await self._link.once("GET", "status"))["settled"]
-            if settled is None:
-                raise Refused("not_ready", "the daemon has heard of no slot yet. Nothing was sent")
-            return f"after:{settled}:{secrets.token_hex(8)}"
-
-        return await self._link.insist(attempt)
-
-    async def _id(self, given: str | None) -> str:
-        return await self.new_id() if given is None else given
+        return await self._link.new_id()
 
     async def send(
         self, side: Side, size: int, symbol: str, *, limit: Number, retry_slots: int = 0, id: str | None = None
     ) -> Order:
         """Sends an order, and returns once it is on the daemon's disk. From then on it may fill."""
         terms = {"side": side, "size": size, "symbol": symbol, "limit": str(limit), "retry_slots": retry_slots}
-        return Order.model_validate(await self._link.post("orders", {"id": await self._id(id), **terms}))
+        return Order.model_validate(await self._link.place("orders", terms, id))
 
     async def order(self, order: str | Order) -> Order:
         """How an order stands."""
@@ -141,11 +130,12 @@ class AsyncTrader(AsyncDaemon):
         id: str | None = None,
     ) -> Cancellation:
         """Cancels an order, and sends one with these changes only if that succeeds."""
+        since = time.monotonic()
         old = await self.order(order)
         changes = {"size": size, "limit": None if limit is None else str(limit), "retry_slots": retry_slots}
-        new = old.model_dump(mode="json", include={"side", "symbol", *changes}) | {"id": await self._id(id)}
+        new = old.model_dump(mode="json", include={"side", "symbol", *changes})
         new |= {name: value for name, value in changes.items() if value is not None}
-        return Cancellation.model_validate(await self._link.post(f"{path('orders', old)}/replace", new))
+        return Cancellation.model_validate(await self._link.place(f"{path('orders', old)}/replace", new, id, since))
 
     async def preview(self, *legs: Leg) -> Preview:
         """Checks a block or a list, and gives its worst prices and the cash needed. Nothing is sent."""
@@ -153,8 +143,8 @@ class AsyncTrader(AsyncDaemon):
 
     async def send_parent(self, *legs: Leg, slots: int = 60, id: str | None = None) -> Parent:
         """Has the daemon work a block or a list in slices. Asking in many slots helps those who would name a trader."""
-        request = {"id": await self._id(id), "legs": in_json(legs), "slots": slots}
-        return Parent.model_validate(await self._link.post("parents", request))
+        request = {"legs": in_json(legs), "slots": slots}
+        return Parent.model_validate(await self._link.place("parents", request, id))
 
     async def parent(self, parent: str | Parent) -> Parent:
         """How a block or a list stands."""

@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import os
 import re
+import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
@@ -74,15 +75,20 @@ class Link:
                 return answer
             if answer["error"] == "stopped":
                 raise Unreachable(answer["message"])
+            # A proxy's, which may have passed the call on.
+            if reply.status >= 500 and answer["error"] not in ("not_ready", "not_saved"):
+                raise Unreachable(f"status {reply.status}")
             raise Refused(answer["error"], answer["message"])
         except aiohttp.ClientConnectorError as error:
             raise Unreachable(f"cannot reach {url}: check that the daemon is running") from error
-        except (aiohttp.ClientError, OSError, ValueError, LookupError, Unreachable) as error:
+        except (aiohttp.ClientError, OSError, ValueError, LookupError, TypeError, Unreachable) as error:
             raise (Unreachable if method == "GET" else InDoubt)(f"no answer from {url}: {error}") from error
 
-    async def insist(self, attempt: Callable[[], Awaitable[T]], id: str | None = None) -> T:
-        """Repeats a call that is safe to repeat, for as long as the patience lasts."""
-        deadline, is_in_doubt = time.monotonic() + self.patience, False
+    async def insist(
+        self, attempt: Callable[[], Awaitable[T]], id: str | None = None, since: float | None = None
+    ) -> T:
+        """Repeats a call that is safe to repeat, for as long as the patience lasts. That counts from now, or `since`."""
+        deadline, is_in_doubt = (since or time.monotonic()) + self.patience, False
         while True:
             try:
                 return await attempt()
@@ -105,6 +111,21 @@ class Link:
 
     async def post(self, path: str, body: dict[str, Any] | None = None, **query: str | None) -> Any:
         return await self.insist(lambda: self.once("POST", path, body, **query), (body or {}).get("id"))
+
+    async def new_id(self, since: float | None = None) -> str:
+        async def attempt() -> str:
+            settled = (await self.once("GET", "status"))["settled"]
+            if settled is None:
+                raise Refused("not_ready", "the daemon has heard of no slot yet. Nothing was sent")
+            return f"after:{settled}:{secrets.token_hex(8)}"
+
+        return await self.insist(attempt, since=since)
+
+    async def place(self, path: str, terms: dict[str, Any], id: str | None, since: float | None = None) -> Any:
+        """Posts these terms under this id, or a new one, all within one patience."""
+        since = since or time.monotonic()
+        id = await self.new_id(since) if id is None else id
+        return await self.insist(lambda: self.once("POST", path, terms | {"id": id}), id, since)
 
     @asynccontextmanager
     async def stream(self) -> AsyncIterator[AsyncIterator[Any]]:

@@ -52,7 +52,7 @@ class Status(Answer):
 
 
 class Balances(Answer):
-    """Each is None until the venue has stated it."""
+    """Each is None until the venue has stated it, and until the daemon has read the slots from before its start."""
 
     cash: Decimal | None
     lots: dict[str, int | None]
@@ -126,6 +126,7 @@ class Order(Answer):
     last_slot: int
     tries: int
     receipts: int
+    placed_before: bool = False
     reason: Literal["no_quote", "unfunded", "invalid", "busy", "missed", "expired", "refused", "cancelled"] | None
     why: str | None
     stopped: bool

@@ -5,6 +5,7 @@ import fcntl
 import sys
 from contextlib import asynccontextmanager
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from aiohttp import test_utils, web
@@ -27,6 +28,7 @@ from quillmark import (
 def order(number, state="filled", **changes):
     counts = dict.fromkeys(["size", "retry_slots", "taken_ms", "try_slot", "last_slot", "tries", "receipts"], 1)
     terms = {"id": f"o{number}", "side": "buy", "symbol": "ACME", "limit": "2", "stopped": False, "timed_out": False}
+    terms["placed_before"] = False
     has_filled = state in ("filled", "void")
     outcome = {"state": state, "price": "1.50" if has_filled else None, "done": has_filled, "revision": 1}
     return dict.fromkeys(Order.model_fields) | counts | terms | outcome | {"number": number, "slot": number} | changes
@@ -58,6 +60,8 @@ class Daemon:
             answer = self.answers.pop(0)
             if answer is None:
                 request.transport.close()
+            if isinstance(answer, web.Response):
+                return answer
             is_refusal = isinstance(answer, str)
             return web.json_response(
                 {"error": answer, "message": ""} if is_refusal else answer, status=200 + 222 * is_refusal
@@ -128,6 +132,28 @@ async def test_a_refusal_after_a_lost_answer_leaves_the_order_in_doubt(daemon, f
         with pytest.raises(kind) as raised:
             await AsyncTrader(folder).send("buy", 1, "ACME", limit=1)
     assert raised.value.id == daemon.posted[-1]["id"]
+
+
+@scripted
+async def test_a_proxys_error_in_json_leaves_the_order_in_doubt(daemon, folder):
+    for status, body in [(504, {"error": "Gateway Timeout", "message": ""}), (503, {"error": "down", "message": ""}), (502, [])]:
+        daemon.answers = [web.json_response(body, status=status)]
+        with pytest.raises(InDoubt):
+            await AsyncTrader(folder, patience=0).send("buy", 1, "ACME", limit=1)
+
+
+@scripted
+async def test_an_order_and_the_wait_for_its_id_share_one_patience(daemon, folder):
+    """Each call takes a second of the client's clock."""
+    daemon.status["settled"], daemon.answers = None, ["not_ready"] * 10
+
+    def monotonic():
+        daemon.status["settled"] = 7 if len(daemon.paths) >= 3 else None
+        return 1 + len(daemon.paths)
+
+    with mock.patch("quillmark.link.time", mock.Mock(monotonic=monotonic)), pytest.raises(Refused):
+        await AsyncTrader(folder, patience=5).send("buy", 1, "ACME", limit=1)
+    assert daemon.paths == ["status"] * 4 + ["orders"]
 
 
 @scripted

@@ -47,7 +47,7 @@ pub struct Premises {
     // Lets callers use a DNS name. Other names are refused by default, as another site can rebind its name to this
     // address. Give one when callers reach the daemon by it. See docs/trading.md.
     /// A name by which callers may reach it, besides localhost and IP addresses
-    #[arg(long = "host-name")]
+    #[arg(long = "host-name", value_parser = parse_host_name)]
     host_names: Vec<String>,
     // Lets a proxy or an engine that runs as another user show any token. Empty by default, as that user could collect
     // tokens on the port while the daemon is down. See journal/bugs/T12-local-doors.md.
@@ -78,7 +78,7 @@ pub struct RunTrader {
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = FIX_ADDRESS)]
     pub fix: Option<String>,
     /// The daemon's CompID in FIX
-    #[arg(long, default_value = FIX_NAME)]
+    #[arg(long, default_value = FIX_NAME, value_parser = parse_fix_name)]
     pub fix_name: String,
 }
 
@@ -198,16 +198,18 @@ impl Premises {
     fn serve<K: Keeper>(
         &self,
         office: Office<K>,
-        (venue, meter): (&Venue, &Meter),
+        (venue, meter): (&std::sync::Arc<Venue>, &Meter),
         (listener, access): (TcpListener, Access),
         routes: fn(Office<K>, Access) -> http::Router,
     ) -> Result<Serving> {
-        let monitor = self.monitor.clone().or(Folder(self.folder.clone()).config()?.monitor);
+        let config = Folder(self.folder.clone()).config()?;
+        let monitor = self.monitor.clone().or(config.monitor);
         let gauges = Gauges::serve(venue, meter, monitor.as_deref())?;
         let pass = access.pass.clone();
         let mut serving = start_serving(listener, routes(office.clone(), access))?;
         std::fs::write(self.folder.join("address"), format!("{}\n", serving.address))?;
         serving.pass = Some(crate::pass::publish(&self.folder, &pass)?);
+        serving.tasks.spawn(crate::lost_relays::seek(office.clone(), venue.clone(), config.via));
         let doors = office.clone();
         serving.tasks.spawn(async move { match doors.attend().await {} });
         serving.tasks.spawn(async move {
@@ -330,6 +332,16 @@ fn start_serving(listener: TcpListener, routes: http::Router) -> Result<Serving>
     let mut serving = Serving { address: listener.local_addr()?, pass: None, tasks: JoinSet::new() };
     serving.tasks.spawn(async { match http::serve(listener, routes).await {} });
     Ok(serving)
+}
+
+fn parse_host_name(name: &str) -> Result<String, &'static str> {
+    let is_plain = !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    is_plain.then(|| name.into()).ok_or("give one name, with no scheme, port or wildcard, such as desk.example.com")
+}
+
+fn parse_fix_name(name: &str) -> Result<String, &'static str> {
+    let is_plain = !name.is_empty() && !name.contains(char::is_control);
+    is_plain.then(|| name.into()).ok_or("give a name that a FIX field can hold, such as QUILLMARK")
 }
 
 fn read_profile(file: &Path, listing: &Listing) -> Result<Profile> {

@@ -104,6 +104,23 @@ pub struct Config {
     pub via: Via,
 }
 
+impl Config {
+    /// Fails for a setting that would be passed over, or taken for something else.
+    fn check(&self) -> Result<()> {
+        ensure!(self.threads != Some(0), "threads: at least 1");
+        for address in self.via.iter().flat_map(|(listed, instead)| [listed, instead]) {
+            ensure!(is_host_and_port(address), "[via]: {address:?} is not HOST:PORT");
+        }
+        Ok(())
+    }
+}
+
+/// Whether a text has the form of an address.
+pub fn is_host_and_port(text: &str) -> bool {
+    let is_host = |host: &str| !host.is_empty() && !host.contains(['/', '*', ' ']);
+    text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok())
+}
+
 /// Everything that one process keeps.
 #[derive(Clone, Debug)]
 pub struct Folder(pub PathBuf);
@@ -135,6 +152,7 @@ impl Folder {
         ensure!(self.0.is_dir(), "there is no folder {}: `quillmark keygen` makes one", self.0.display());
         qm_gateway::read_toml(&read_text(&path)?)
             .map_err(anyhow::Error::msg)
+            .and_then(|config: Config| config.check().map(|()| config))
             .with_context(|| format!("{} is wrong", path.display()))
     }
 

@@ -13,6 +13,7 @@ mod gauges;
 mod hangup;
 #[cfg(feature = "lab")]
 mod lab;
+mod lost_relays;
 mod observer;
 mod older;
 mod operate;

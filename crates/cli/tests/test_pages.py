@@ -277,3 +277,35 @@ def test_the_makers_page_says_pulled_only_until_quoting_resumes(blank):
     finally:
         run(MAKER, "rule", "reset")
     expect(blank.locator("#done")).to_be_hidden()
+
+
+CONTRAST = """(pill) => {
+  const paint = Object.assign(document.createElement("canvas"), { width: 1, height: 1 }).getContext("2d");
+  const light = (...colours) => {
+    for (paint.fillStyle of colours) paint.fillRect(0, 0, 1, 1);
+    const [red, green, blue] = [...paint.getImageData(0, 0, 1, 1).data].map((byte) => ((byte / 255 + 0.055) / 1.055) ** 2.4);
+    return 0.05 + 0.2126 * red + 0.7152 * green + 0.0722 * blue;
+  };
+  const [own, card] = [pill, pill.closest(".card")].map((node) => getComputedStyle(node));
+  return light(card.backgroundColor, own.backgroundColor) / light(own.color);
+}"""
+
+
+def test_a_phone_lists_working_orders_oldest_first_with_legible_states_and_large_targets(blank, trader):
+    trader.wait(trader.send("buy", 70, "ACME", limit="50"))
+    sizes = [order.size for order in rest(trader, 71, 72, 73)]
+    blank.set_viewport_size({"width": 390, "height": 800})
+    # The stream's word on the newest order comes ahead of the lists.
+    newest, streams, lists = {"type": "order"} | trader.working()[0].model_dump(mode="json"), [], []
+    blank.route_web_socket("**/v1/stream", lambda route: (route.connect_to_server(), streams.append(route)))
+    blank.route(lambda url: "/v1/working" in url or "/v1/orders?" in url, lambda route: lists.append(route))
+    with blank.expect_request("**/v1/working"):
+        blank.goto(run(TRADER, "page").strip())
+    streams[0].send(json.dumps(newest))
+    for size in sizes:
+        expect(line(blank, size)).to_be_visible()
+    for route in lists:
+        route.continue_()
+    expect(blank.locator("#working li b")).to_contain_text([f"buy {size} ACME" for size in sizes])
+    assert blank.locator("#blotter .pill", has_text="unfilled").first.evaluate(CONTRAST) >= 4.5
+    assert min(it.bounding_box()["height"] for it in blank.locator(":is(button, input, select):visible").all()) >= 44

@@ -65,6 +65,8 @@ pub enum Command {
     /// Puts a number below [`COVER_EDITIONS`](crate::COVER_EDITIONS) in the traders' cover from the next packet on, but for
     /// that which tells of a [`Life`]. Only they can [read it back](Settled::cover_editions). It is not answered.
     CoverEdition(u16),
+    /// Calls the relays at these addresses, which must be from the certified ledger, unless it knows of later ones. It is not answered.
+    Relays(Box<qm_protocol::NewRelays>),
     /// Does nothing, and is answered by [`Report::Echo`].
     Echo,
     /// Submits any transaction, such as reference prices or an instruction of the custodian's. It goes at once, so a

@@ -7,7 +7,7 @@ use qm_market::{Account, Slot};
 use qm_primitives::{Digest, encode};
 use qm_protocol::{NewRelays, Standing};
 
-use crate::Listing;
+use crate::{Keeper, Listing, Office, Problem};
 
 /// The relays that have replaced those of a genesis file. A daemon keeps it beside its records.
 pub const RELAYS_FILE: &str = "relays";
@@ -47,15 +47,35 @@ impl Bar {
     }
 }
 
+impl<K: Keeper> Office<K> {
+    /// Has the client call the relays that the certified ledger names, for a daemon that can reach none to hear that from.
+    pub async fn follow_relays(&self, relays: NewRelays) -> Result<(), Problem> {
+        self.call(|_, line| {
+            line.prompt_commands.push(qm_client::Command::Relays(relays.into()));
+            Ok(())
+        })
+        .await
+    }
+}
+
 /// A file that is missing, damaged or another venue's names none.
 pub fn read_relays(file: &Path, venue: Digest) -> NewRelays {
-    let kept = std::fs::read(file).ok().and_then(|bytes| borsh::from_slice::<(Digest, NewRelays)>(&bytes).ok());
-    kept.filter(|(of, _)| *of == venue).map(|(_, relays)| relays).unwrap_or_default()
+    let bytes = std::fs::read(file).unwrap_or_default();
+    let Ok((_, relays)) = <(Digest, NewRelays) as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]) else {
+        return NewRelays::default();
+    };
+    // Formats 1 and 2 wrote no checksum.
+    let is_sound = bytes == relays_bytes(venue, &relays) || bytes == encode(&(venue, &relays));
+    if is_sound { relays } else { NewRelays::default() }
+}
+
+fn relays_bytes(venue: Digest, relays: &NewRelays) -> Vec<u8> {
+    encode(&(venue, relays, blake3::keyed_hash(&venue.0, &encode(relays)).as_bytes()))
 }
 
 /// Writes such a file.
 pub fn write_relays(file: &Path, venue: Digest, relays: &NewRelays) -> io::Result<()> {
-    qm_net::write_atomically(file, &[&encode(&(venue, relays))])
+    qm_net::write_atomically(file, &[&relays_bytes(venue, relays)])
 }
 
 /// A file that is missing, damaged or another venue's names none, and the archives are asked.
@@ -89,6 +109,20 @@ mod tests {
     use super::*;
     use crate::desk::Blotter;
     use crate::testing::Rig;
+
+    #[test]
+    fn a_damaged_file_of_relays_names_none() {
+        let (folder, venue) = (tempfile::tempdir().unwrap(), Digest([7; 32]));
+        let (file, relays) = (folder.path().join(RELAYS_FILE), NewRelays { edition: 3, ..Default::default() });
+        let read = |bytes: &[u8]| std::fs::write(&file, bytes).map(|()| read_relays(&file, venue)).unwrap();
+        let sound = relays_bytes(venue, &relays);
+        assert!(read(&sound) == relays && read(&encode(&(venue, &relays))) == relays);
+        for at in 0..sound.len() {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 4;
+            assert_eq!(read(&damaged), NewRelays::default());
+        }
+    }
 
     #[test]
     fn a_daemon_says_what_concerns_its_account_and_remembers_new_relays_across_a_crash() {

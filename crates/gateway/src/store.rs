@@ -245,6 +245,7 @@ impl<T: Serialize + DeserializeOwned> Shelf<T> {
         Ok(store.index.rows(self.0, (name, 0)..=(name, u64::MAX))?.take(count).count() == count)
     }
 
+    #[cfg(test)]
     pub fn count(&self, store: &Store) -> Result<u64, StoreError> {
         store.index.count(self.0)
     }

@@ -20,7 +20,7 @@ let doneAt = null;
 // Draws the rules anew, beside what the last look found.
 let showRules = () => {};
 
-const known = (amount) => (amount == null ? "not stated yet" : grouped(amount));
+const known = (amount) => (amount == null ? "not known yet" : grouped(amount));
 const brakes = ({ halted, halted_only, pulled }) => JSON.stringify([!!halted, halted_only, pulled]);
 const share = (part, whole) => (whole ? `${Math.floor((100 * part) / whole)}%` : "–");
 

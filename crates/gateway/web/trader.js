@@ -107,7 +107,7 @@ function showTraffic(slots) {
 }
 
 function showBalances({ cash, lots }) {
-  const cells = ([name, amount]) => [name, amount == null ? el("span", "faint", "not stated yet") : grouped(amount)];
+  const cells = ([name, amount]) => [name, amount == null ? el("span", "faint", "not known yet") : grouped(amount)];
   rows("balances", [["cash", cash], ...Object.entries(lots)].map(cells), "");
 }
 
@@ -242,11 +242,13 @@ function addWorking(order) {
   const [button, news, trouble] = [el("button", "", "cancel"), el("p", "note"), Object.assign(el("p", "bad"), { hidden: true })];
   const change = Object.assign(el("button", "", "replace"), { onclick: () => edit(order) });
   button.hidden = change.hidden = me.role === "read" || !!order.parent;
-  const line = { news, trouble, buttons: [button, change], row: el("li", "", el("b", "", `${named(order)}, limit ${order.limit}`), button, change, news, trouble) };
+  const line = { number: order.number, news, trouble, buttons: [button, change], row: el("li", "", el("b", "", `${named(order)}, limit ${order.limit}`), button, change, news, trouble) };
   button.onclick = () => stop(order.id, line);
   // The line may move while it is pressed.
   button.onpointerdown = ({ pointerId }) => button.setPointerCapture(pointerId);
-  $("working").append(line.row);
+  const newer = [...working.values()].filter((other) => other.number > order.number).sort((one, other) => one.number - other.number);
+  if (newer.length) newer[0].row.before(line.row);
+  else $("working").append(line.row);
   working.set(order.id, line);
 }
 

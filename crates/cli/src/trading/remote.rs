@@ -79,9 +79,12 @@ impl Target {
 
     fn address(&self) -> Result<String> {
         let given = self.daemon.to_string_lossy();
-        let is_address =
-            !given.contains('/') && given.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        if is_address && !self.daemon.is_dir() {
+        let given = given.strip_prefix("http://").map_or(&*given, |address| address.trim_end_matches('/'));
+        ensure!(
+            !given.contains("://"),
+            "the command line speaks only plain HTTP: name a folder, or a tunnel's HOST:PORT"
+        );
+        if crate::folder::is_host_and_port(given) && !self.daemon.is_dir() {
             return Ok(given.into());
         }
         let address = std::fs::read_to_string(self.daemon.join("address")).ok().with_context(|| {

@@ -31,7 +31,7 @@ fn traded(side: Side) -> &'static str {
 pub fn holdings(holdings: &Holdings) -> String {
     let lots = holdings.lots.iter().map(|(symbol, lots)| (symbol.clone(), lots.map(|lots| lots.to_string())));
     let all = [("cash".to_owned(), holdings.cash.clone())].into_iter().chain(lots);
-    table(["<holding", "balance"], all.map(|(name, amount)| [name, amount.unwrap_or("not stated yet".into())]))
+    table(["<holding", "balance"], all.map(|(name, amount)| [name, amount.unwrap_or("not known yet".into())]))
 }
 
 /// A row for an asset's smallest band, and for each other that has a price. Only the first names the asset.
@@ -85,7 +85,8 @@ pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer>) -> String {
 
 /// Records of format 1 have only the reason.
 pub fn why_unfilled(ticket: &Ticket) -> Option<String> {
-    ticket.reason.map(|reason| ticket.why.clone().unwrap_or(reason.to_string()))
+    let has_failed = ticket.reason.is_some() || ticket.state == OrderState::Unfilled;
+    ticket.why.clone().filter(|_| has_failed).or(ticket.reason.map(|reason| reason.to_string()))
 }
 
 /// An order's state, and what it means.

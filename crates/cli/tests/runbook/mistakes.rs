@@ -100,3 +100,18 @@ fn a_custodians_command_ends_by_itself_when_its_terminal_goes_unless_it_is_under
         assert!(ended.status.code() == Some(1) && said.contains(words), "{hangups}: {}: {said}", ended.status);
     }
 }
+
+#[test]
+fn a_setting_of_another_form_is_refused() {
+    let site = Site::founded();
+    site.refuses("trader alice --host-name https://desk.example", "no scheme");
+    site.refuses("trader alice --fix-name=", "a FIX field");
+    for (setting, advice) in [
+        ("threads = 0", "at least 1"),
+        ("[via]\nrelay0 = '127.0.0.1:1'", "not HOST:PORT"),
+        ("[via]\n'127.0.0.1:2' = 'socks5://127.0.0.1:1'", "not HOST:PORT"),
+    ] {
+        site.write("alice/config.toml", &format!("genesis = 'genesis.json'\n{setting}"));
+        site.refuses("trader alice", advice);
+    }
+}

@@ -52,3 +52,23 @@ fn a_founding_accounts_client_takes_another_key_only_if_it_is_told_since_when() 
     };
     assert!(!starts(None) && starts(Some((Epoch(1), Slot(30)))));
 }
+
+#[test]
+fn a_trader_whose_relays_are_all_gone_trades_once_it_is_told_of_a_new_one() {
+    let mut rig = Rig::new();
+    let heir = rig.keyring.relay(2).endpoint("new:1");
+    rig.run_to(1, 400);
+    rig.world.kill(rig.relays[0]);
+    let alice = rig.alice(Config { relays: vec![RelayId(0)], ..Config::default() }, None);
+    rig.relays[0] = rig.world.add_machine(heir.key);
+    rig.world.start(rig.relays[0], Relay::new(rig.venue.clone(), Default::default()));
+    let decree = Decree { number: 0, appointment: Appointment::Relay(RelayId(0), heir.clone()) };
+    rig.backstage().pool.push(Transaction::Decree(rig.keyring.trustee().identity.sign(&rig.venue.id, decree)));
+    rig.run_to(6, 400);
+    let relays = qm_protocol::NewRelays { edition: 1, replaced: [(RelayId(0), heir)].into() };
+    rig.tell(alice, qm_client::Command::Relays(relays.into()));
+    rig.run_to(18, 400);
+    rig.order(alice, 20, buy(7));
+    rig.run_to(21, 0);
+    assert_eq!(rig.statuses(alice), [(20, Status::Filled)]);
+}

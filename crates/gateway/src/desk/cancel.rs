@@ -92,6 +92,11 @@ impl Blotter {
         Ok(ticket)
     }
 
+    /// The order of a chain of replacements whose terms are in force: the one that may fill, has filled, or ended last.
+    pub(crate) fn in_force(line: &Line, ticket: &Ticket) -> Result<Ticket, Problem> {
+        Self::in_place_of(line, ticket.replaces.as_ref().unwrap_or(&ticket.id))
+    }
+
     /// Cancels the order that is [in the place](Self::in_place_of) of this one, and any that waits to replace that.
     pub(crate) fn cancel(&mut self, line: &mut Line, id: &str, user: &str) -> Result<Ticket, Problem> {
         let mut ticket = Self::in_place_of(line, id)?;
@@ -152,8 +157,12 @@ impl Blotter {
             Code::TooLate.because(format!("it is too late to replace {id}, which {why}. Nothing was changed"))
         };
         let Some(at) = self.open.iter().position(|open| open.ticket.id == id && open.ticket.state.is_working()) else {
-            let has_filled = Self::find(line, id)?.state == OrderState::Filled;
-            return Err(too_late(if has_filled { "has filled" } else { "has ended" }));
+            let last = Self::in_place_of(line, id)?;
+            return Err(match last.state {
+                _ if last.id != id => too_late(&format!("has been replaced by {}", last.id)),
+                OrderState::Filled => too_late("has filled"),
+                _ => too_late("has ended"),
+            });
         };
         let Open { claim, sending, ticket, .. } = &self.open[at];
         match sending {
@@ -176,9 +185,11 @@ impl Blotter {
     pub(super) fn follow_replaced(&mut self, line: &mut Line, index: usize) {
         let (older, [open, ..]) = self.open.split_at_mut(index) else { return };
         let Some(sending) = &mut open.sending else { return };
-        match older.iter().find(|older| Some(older.claim.number) == sending.follows).map(|older| older.ticket.state) {
-            Some(OrderState::Unfilled) => sending.follows = None,
-            Some(state) if !state.is_working() => open.stop(line, self.trader),
+        match older.iter().find(|older| Some(older.claim.number) == sending.follows).map(|older| &older.ticket) {
+            Some(old) if old.state == OrderState::Unfilled => {
+                (sending.follows, open.ticket.placed_before) = (None, old.was_placed())
+            }
+            Some(old) if !old.state.is_working() => open.stop(line, self.trader),
             _ => {}
         }
     }

@@ -1,9 +1,9 @@
 //! Which slots are an order's, and what their verdicts say of it. Nothing here knows a clock, or what was sent.
 //!
 //! A packet holds an order's terms, and only a short label for its id. So an order **claims** a run of slots when it is
-//! taken, and a packet with its terms and label in one of them is that order, unless an older order with the same terms
-//! claims the slot too. A claim never grows, and shrinks only by certified facts, taken in order of slot. So every copy
-//! of the records that has the order, however old, comes to the same ending.
+//! taken, and a packet with its terms and label in one of them is that order. The claim of a **twin**, which has the same
+//! terms and label, begins where the older one ends. A claim never grows, and shrinks only by certified facts, taken in order
+//! of slot. So every copy of the records that has the order, however old, comes to the same ending.
 //!
 //! An order that tries again claims room for the turns of other orders, and has a [`Window`] in which it does try.
 //!
@@ -20,9 +20,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{OrderState, Proof, Reason};
 
-/// An order ends once none of its tries has been served for this long, which is longer than any wait for its turn. So one
-/// that was stopped, or cut short by a restart, keeps others with its terms waiting for no longer than this.
-const LAPSE_SLOTS: u64 = 48;
+/// An order ends once none of its tries has been served for this long, not counting other orders' turns.
+pub const LAPSE_SLOTS: u64 = 48;
+/// The most slots that an order which tries again gets back for those that other orders have had.
+const TURN_SLOTS: u64 = 128;
 
 /// What one slot's verdict says of the order in it.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub struct Fact {
     pub slot: Slot,
     /// `None` if the outcome cannot be read.
     pub order: Option<Order>,
-    /// `None` if the client remembered the order, and so did not read it.
+    /// `None` if neither the client nor the desk has it.
     pub label: Option<Label>,
     /// `None` for a fill.
     pub reason: Option<Reason>,
@@ -106,8 +107,8 @@ impl Fact {
     }
 }
 
-/// The part of a claim that its order may be sent in. Each slot of it that is shown to have served an order with other terms
-/// makes it a slot longer. Once all its slots have been heard of, the claim ends with it.
+/// A part of a claim that its order must be sent in. Each slot of it that is shown to have served another order makes it a
+/// slot longer. Once all its slots have been heard of, the claim ends with it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Window {
     /// The first slot that counts. An archive may supply an earlier one at any time, and another copy would have let that go.
@@ -115,6 +116,27 @@ struct Window {
     end: Slot,
     /// Such slots, until they are counted.
     yielded: BTreeSet<Slot>,
+}
+
+impl Window {
+    fn new(slots: Range<Slot>) -> Self {
+        Self { start: slots.start, end: slots.end, yielded: BTreeSet::new() }
+    }
+
+    /// Begins again at a try that was served.
+    fn renew(&mut self, slots: Range<Slot>) {
+        *self = Self { yielded: self.yielded.split_off(&slots.start), ..Self::new(slots) };
+    }
+
+    /// Counts the turns before `doubt`, until it ends at `most`.
+    fn grow(&mut self, doubt: Slot, most: Slot) -> u64 {
+        let before = self.end;
+        while self.end < most && self.yielded.first().is_some_and(|&slot| slot < self.end.min(doubt)) {
+            self.yielded.pop_first();
+            self.end = self.end.next();
+        }
+        self.end.0 - before.0
+    }
 }
 
 /// See the module.
@@ -136,6 +158,9 @@ pub struct Claim {
     /// `None` if it is the whole claim, as in all records of format 1.
     #[serde(default)]
     window: Option<Window>,
+    /// The slots for its next try to be served in, which grow up to `lapse`. Records of formats 1 and 2 have none.
+    #[serde(default)]
+    patience: Option<Window>,
     /// How many tries have had their verdicts.
     pub tries: u32,
     /// How it ends, if no other slot holds it.
@@ -155,13 +180,27 @@ impl Claim {
     ) -> Self {
         let (ending, lapse) = (Fact::missed(slot, Some(order)), Slot(slot.0 + LAPSE_SLOTS));
         let Range { start: next, end } = slots;
-        Self { number, order, label, retry_slots, taken, next, end, lapse, window: None, tries: 0, ending }
+        Self {
+            number,
+            order,
+            label,
+            retry_slots,
+            taken,
+            next,
+            end,
+            lapse,
+            window: None,
+            patience: None,
+            tries: 0,
+            ending,
+        }
     }
 
-    /// Makes the slots of a new claim its window, and claims those up to `end` for the window to grow into.
-    pub fn with_room_until(self, end: Slot) -> Self {
-        let window = (end > self.end).then(|| Window { start: self.taken, end: self.end, yielded: BTreeSet::new() });
-        Self { end: end.max(self.end), window, ..self }
+    /// Makes the slots of a new claim its window, and claims more for the turns of other orders.
+    pub fn with_room_for_turns(self) -> Self {
+        let [window, patience] = [self.end, self.lapse].map(|end| Some(Window::new(self.taken..end)));
+        let [end, lapse] = [self.end, self.lapse].map(|end| Slot(end.0 + TURN_SLOTS));
+        Self { end, lapse, window, patience, ..self }
     }
 
     /// For an order that the records lacked.
@@ -175,6 +214,11 @@ impl Claim {
         fact.order.is_none_or(|held| held == self.order) && fact.label.is_none_or(|held| held == self.label)
     }
 
+    /// What tells its packets from those of any order but a twin.
+    pub fn key(&self) -> (Order, Label) {
+        (self.order, self.label)
+    }
+
     /// Those that it may yet turn out to be in.
     pub fn slots(&self) -> Range<Slot> {
         self.next..self.end
@@ -182,31 +226,33 @@ impl Claim {
 
     /// The first slot that it may not be sent in, by what has been heard so far.
     pub fn window_end(&self) -> Slot {
-        self.window.as_ref().map_or(self.end, |window| window.end.min(self.end))
+        self.window.iter().chain(&self.patience).map(|window| window.end).fold(self.end, Slot::min)
+    }
+
+    /// The first slot by which it will have gone unserved for too long, by what has been heard so far.
+    pub fn lapses_at(&self) -> Slot {
+        self.patience.as_ref().map_or(self.lapse, |patience| patience.end)
     }
 
     /// Notes a slot that was another order's turn.
     pub fn note_turn(&mut self, fact: &Fact) {
-        let is_anothers = fact.is_served() && fact.order.is_some_and(|held| held != self.order);
-        if let Some(window) = self.window.as_mut().filter(|window| (window.start..self.end).contains(&fact.slot)) {
-            window.yielded.extend(is_anothers.then_some(fact.slot));
+        if fact.is_served() && !self.fits(fact) && fact.slot < self.end {
+            for window in self.window.iter_mut().chain(&mut self.patience).filter(|it| it.start <= fact.slot) {
+                window.yielded.insert(fact.slot);
+            }
         }
     }
 
     /// Counts the turns of others before `doubt`, which is the first slot that may still hold the order, and says by how many
     /// slots the window grew. `is_heard` says whether all of some slots have been heard of.
     pub fn count_turns(&mut self, doubt: Slot, is_heard: impl Fn(Range<Slot>) -> bool) -> u64 {
-        let Some(window) = &mut self.window else { return 0 };
-        let before = window.end;
-        while window.end < self.end && window.yielded.first().is_some_and(|&slot| slot < window.end.min(doubt)) {
-            window.yielded.pop_first();
-            window.end = window.end.next();
+        let turns = self.window.as_mut().map_or(0, |window| window.grow(doubt, self.end));
+        self.patience.iter_mut().for_each(|patience| _ = patience.grow(doubt, self.lapse));
+        let end = self.window_end();
+        if end < self.end && end <= doubt && is_heard(self.taken..end) {
+            (self.end, self.lapse, self.window, self.patience) = (end, self.lapses_at(), None, None);
         }
-        let end = window.end;
-        if end <= doubt && is_heard(self.taken..end.min(self.end)) {
-            (self.end, self.window) = (self.end.min(end), None);
-        }
-        end.0 - before.0
+        turns
     }
 
     /// Whether its next try can be in this slot, if its window comes to have it.
@@ -249,12 +295,14 @@ impl Claim {
             let end = if may_pass { self.tries_end(fact.slot) } else { fact.slot.next() };
             match self.window.as_mut().filter(|_| end > fact.slot.next()) {
                 Some(_) if self.ending.is_served() => {}
-                Some(window) => {
-                    *window = Window { start: fact.slot, end, yielded: window.yielded.split_off(&fact.slot) }
-                }
+                Some(window) => window.renew(fact.slot..end),
                 None => (self.end, self.window) = (self.end.min(end), None),
             }
             (self.ending, self.lapse) = (fact, Slot(fact.slot.0 + LAPSE_SLOTS));
+            if let Some(patience) = &mut self.patience {
+                patience.renew(fact.slot..self.lapse);
+                self.lapse = Slot(self.lapse.0 + TURN_SLOTS);
+            }
         } else if self.ending.reason == Some(Reason::Missed) && fact.reason != Some(Reason::Missed) {
             self.ending = fact;
         }

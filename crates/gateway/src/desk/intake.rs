@@ -16,12 +16,10 @@ use crate::{Blotter, Code, OrderRequest, Problem, Ticket};
 pub(super) const MAX_WORKING: usize = 32;
 /// An order's claim has this many more slots than it has tries, in case it comes just too late for its first.
 const SPARE_SLOTS: u64 = 1;
-/// The most slots that an order which tries again gets back for those that other orders have had.
-const TURN_SLOTS: u64 = 128;
 /// An order has this many more slots if it must hear of a verdict before it goes, as that may be late.
 const VERDICT_SLOTS: u64 = 4;
-/// The most that orders with the same terms may lengthen an order's claim.
-const MAX_WAIT_SLOTS: u64 = MAX_WORKING as u64 * (1 + SPARE_SLOTS);
+/// An order whose first try would not be within this many slots is refused.
+pub(super) const MAX_WAIT_SLOTS: u64 = 48;
 const UNREAD: &str = "the records have no order with that id, but they may be a backup, and the daemon has yet to read slots from \
     before its start. If it was sent before, it may have filled: do not replace it, and ask again";
 
@@ -120,33 +118,24 @@ impl Blotter {
         let slots_left = last.map_or(MAX_RETRY_SLOTS, |last| (last.0 + 1 - first.0) as u32);
         let asked_slots = if rests_until_it_expires { slots_left } else { request.retry_slots };
         request.retry_slots = asked_slots.min(slots_left);
-        let slot = self.free_slot(index, first.max(self.windows_end(index, order)));
-        let usual_last = self.free_slot(index, first).0 + u64::from(request.retry_slots);
-        if slot.0 > usual_last + MAX_WAIT_SLOTS {
-            return Err(Code::TooMany.because(format!(
-                "an earlier order with these very terms has the slots before {slot}, and their fills could not be told \
-                 apart: change the size or the limit. Nothing was sent"
-            )));
+        let start = first.max(self.twins_end((order, label)));
+        let slot = self.free_slot(index, start);
+        if slot.0 >= first.0 + MAX_WAIT_SLOTS {
+            return Err(Code::TooMany.because(
+                "an earlier order has these very terms, and an id that a packet cannot tell from this one, as happens to \
+                 one id in 4,096: give this order another id. Nothing was sent",
+            ));
         }
-        // Its claim would only keep later orders with its terms waiting.
         if last.is_some_and(|last| slot > last) {
             let advice =
                 format!("other orders have the slots before {slot}, and it ends before that. Nothing was sent");
             return Err(Code::TooMany.because(advice));
         }
-        // A window that no order is trying in ends only once its last slot has been heard of.
-        let is_idle = |older: &Open| older.sending.as_ref().is_none_or(|sending| sending.is_stopped);
-        let awaits_verdict =
-            self.alike(index, order).any(|older| is_idle(older) && older.claim.window_end() < older.claim.slots().end);
-        let spare = SPARE_SLOTS + if awaits_verdict || replaced.is_some() { VERDICT_SLOTS } else { 0 };
-        let end = Slot(usual_last.max(slot.0) + spare + 1);
-        let turns = if request.retry_slots > 0 { TURN_SLOTS } else { 0 };
-        let room = Slot((end.0 + turns).max(self.claimed_until(index, order).0 + SPARE_SLOTS + 1));
+        let spare = SPARE_SLOTS + if replaced.is_some() { VERDICT_SLOTS } else { 0 };
+        let end = Slot(slot.0 + u64::from(request.retry_slots) + spare + 1);
         let taken = line.mark.next.unwrap_or_default();
-        let claim =
-            Claim::new(line.number(), order, label, request.retry_slots, taken, first..end, slot).with_room_until(room);
-        // Its retries follow its wait for the orders with its terms. Only others' turns put this end off.
-        let end = Slot(slot.0 + u64::from(request.retry_slots) + spare + 1).min(claim.slots().end);
+        let claim = Claim::new(line.number(), order, label, request.retry_slots, taken, start..end, slot);
+        let claim = if request.retry_slots > 0 { claim.with_room_for_turns() } else { claim };
         let deadline = line.uptime + line.span(end.0 - first.0 + line.reach_slots);
         let follows = replaced.map(|at| self.open[at].claim.number);
         let forebears = replaced.map(|at| self.open[at].lineage()).unwrap_or_default();
@@ -155,8 +144,7 @@ impl Blotter {
         let expires_ms = expires.map(|time| time.0 / 1000);
         let last_slot = last.map_or(ticket.last_slot, |last| last.0.min(ticket.last_slot));
         let arrival = arrival.unwrap_or(line.reference(order.asset)).map(|price| line.listing.cash(price.0));
-        let why = self.why_waiting(index, order, first);
-        let ticket = Ticket { why, last_slot, user, session, replaces, expires_ms, parent, arrival, ..ticket };
+        let ticket = Ticket { last_slot, user, session, replaces, expires_ms, parent, arrival, ..ticket };
         line.changes.extend(notes);
         if let Some(at) = replaced {
             self.open[at].ticket.replaced_by = Some(ticket.id.clone());

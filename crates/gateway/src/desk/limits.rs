@@ -110,20 +110,22 @@ pub fn count_fill(line: &mut Line, slot: Slot, value: u64) {
     let Traded(days) = &mut line.mark.traded;
     let sum = days.entry(close.0 / DAY_US).or_default();
     *sum = sum.saturating_add(value);
-    if days.len() > KEPT_DAYS {
+    while days.len() > KEPT_DAYS {
         days.pop_first();
     }
 }
 
 /// Format 1 kept no sums, and has the fills.
 pub fn count_history(line: &mut Line) -> Result<(), StoreError> {
-    if line.mark.traded.0.is_empty() {
+    if line.mark.traded.0.is_empty() && line.mark.entries > 0 {
         for ticket in line.store.snapshot()? {
             let Ticket { slot, size, price, .. } = ticket?;
             if let Some(Price(price)) = price.and_then(|price| line.listing.price(&price).ok()) {
                 count_fill(line, Slot(slot), u64::from(price) * u64::from(size));
             }
         }
+        // Records that have no fill would otherwise be read whole at every start.
+        line.mark.traded.0.entry(0).or_default();
     }
     Ok(())
 }
@@ -361,6 +363,7 @@ impl Blotter {
             Exposure { line, slot: line.mark.next.unwrap_or_default(), orders: self.committed(line, None, None) };
         let view = |(&(asset, kind), &bound): (&(Option<Asset>, Kind), &u64)| {
             let used = match (kind, asset) {
+                _ if !line.knows_its_balances() => None,
                 (Kind::DayValue, _) => exposure.day_value(&self.limits.stated).ok(),
                 (Kind::MaxPosition, Some(asset)) => exposure.position(asset, Side::Buy).ok(),
                 (Kind::MinPosition, Some(asset)) => exposure.position(asset, Side::Sell).ok(),

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use qm_client::Command;
 use qm_market::{Lots, Order, Slot, TraderId};
-use qm_primitives::Time;
+use qm_primitives::{SMALL_CREW, Time};
 use qm_protocol::Refusal;
 
-use super::claim::{Claim, Fact};
+use super::claim::{Claim, Fact, LAPSE_SLOTS};
 use crate::line::Line;
 use crate::store::Entry;
 use crate::{Cancel, Event, OrderState, Proof, Reason, Ticket};
@@ -120,13 +120,41 @@ impl Open {
         }
     }
 
+    /// Why an order that nobody cancelled ends unfilled with tries left, if it does.
+    fn why_cut_short(&self, line: &Line) -> Option<String> {
+        let Self { claim, ticket, .. } = self;
+        let has_tries_left = claim.tries <= ticket.retry_slots && claim.ending.slot.0 < ticket.last_slot;
+        if ticket.retry_slots == 0 || matches!(claim.ending.reason, Some(Reason::Unfunded | Reason::Invalid)) {
+            return None;
+        }
+        match &self.sending {
+            None => has_tries_left.then(|| "a restart of the daemon ended it".into()),
+            Some(_) if ticket.timed_out || claim.tries > ticket.retry_slots => None,
+            Some(_) if line.mark.void_from.is_some() => Some("the venue's halt ended it".into()),
+            Some(sending) if sending.is_stopped => Some(match line.hold.why() {
+                Some(_) => "the daemon's hold ended it".into(),
+                None => "its slots went by while nothing was heard of them".into(),
+            }),
+            Some(sending) => (claim.lapses_at() <= sending.end)
+                .then(|| format!("no try of it reached the market for {LAPSE_SLOTS} slots")),
+        }
+    }
+
+    /// Whether it is an earlier life's, which alone knew if it was sent, placed or called back in a slot that did not serve it.
+    fn is_reason_forgotten(&self, line: &Line) -> bool {
+        let Fact { slot, receipts, .. } = self.claim.ending;
+        let is_shown = self.claim.ending.is_served() || usize::from(receipts) >= SMALL_CREW || line.is_void(slot);
+        self.sending.is_none() && !is_shown
+    }
+
     /// `slot` is the last whose verdict the ending rests on.
     pub fn end(&mut self, line: &mut Line, slot: Slot) {
+        let (cut_short, is_forgotten) = (self.why_cut_short(line), self.is_reason_forgotten(line));
         let (why, ticket, mut ending) = (self.why_unfilled(), &mut self.ticket, self.claim.ending);
         let was_called_back = ticket.stopped && self.claim.tries < ticket.tries;
         let was_held = self.sending.as_ref().is_some_and(|sending| sending.follows.is_some());
-        let bar = line.bar.why_missed(ending.slot);
-        ticket.why = match why.filter(|_| ending.state() == OrderState::Unfilled) {
+        let (state, bar) = (ending.state(), line.bar.why_missed(ending.slot));
+        ticket.why = match why.filter(|_| state == OrderState::Unfilled) {
             Some(_) if was_held && !ticket.stopped => {
                 ending.reason = Some(Reason::Cancelled);
                 Some("it was never sent, as the order that it replaces was not cancelled in time".into())
@@ -139,13 +167,21 @@ impl Open {
             Some(_) if bar.is_some() && matches!(ending.reason, Some(Reason::Missed | Reason::Expired)) => {
                 bar.map(str::to_owned)
             }
-            why => why,
+            Some(_) if is_forgotten => {
+                ending.reason = None;
+                Some("no try of it had reached the market when a restart of the daemon ended it".into())
+            }
+            Some(why) => Some(match cut_short {
+                Some(cause) => format!("{cause}, after a try in which {why}"),
+                None => why,
+            }),
+            None => None,
         };
         if self.sending.take().is_none() && ending.price.is_some() {
             line.changes.push(super::unlisted::LATE_FILLS.put("", ticket.number, &ending.slot));
         }
         self.claim.close();
-        (ticket.state, ticket.try_slot, ticket.tries) = (ending.state(), ending.slot.0, self.claim.tries.max(1));
+        (ticket.state, ticket.try_slot, ticket.tries) = (state, ending.slot.0, self.claim.tries.max(1));
         (ticket.slot, ticket.reason, ticket.receipts) = (slot.0, ending.reason, ending.receipts);
         [ticket.price, ticket.reference] = [ending.price, ending.reference].map(|it| Some(line.listing.cash(it?.0)));
         note_spread(line, ticket);
@@ -189,6 +225,7 @@ pub fn new_ticket(line: &Line, now: Time, id: String, claim: &Claim, retry_slots
         last_slot: claim.slots().end.0 - 1,
         tries: 1,
         receipts: 0,
+        placed_before: false,
         reason: None,
         why: None,
         stopped: false,

@@ -107,7 +107,11 @@ pub struct Ticket {
     pub tries: u32,
     /// How many nodes' receipts the daemon holds for the latest try.
     pub receipts: u8,
-    /// Why it did not fill. While it is trying again, why the try before did not.
+    /// Whether a try before the latest was placed, or an order whose place it has taken.
+    #[serde(default)]
+    pub placed_before: bool,
+    /// Why it did not fill. While it is trying again, why the try before did not. After a restart it is null for an order
+    /// that never reached the market, unless the records show why.
     pub reason: Option<Reason>,
     /// In words: why it did not fill, or what it waits for.
     #[serde(default)]
@@ -147,6 +151,14 @@ pub struct Ticket {
     pub revision: u32,
     /// Whether it will never change again, unless the venue is halted.
     pub done: bool,
+}
+
+impl Ticket {
+    /// Whether three or more nodes are known to have had any try of it, or of an order whose place it has taken.
+    pub(crate) fn was_placed(&self) -> bool {
+        let was_served = self.price.is_some() || self.reason.is_some_and(Reason::is_served);
+        self.placed_before || was_served || usize::from(self.receipts) >= qm_primitives::SMALL_CREW
+    }
 }
 
 /// Where an order has got to.

@@ -7,7 +7,7 @@ use super::tag::{self, kind};
 use super::turn::Turn;
 use super::wire::Message;
 use crate::desk::unlisted::{self, REJECTIONS};
-use crate::{Code, OrderState, Problem, StoreError, Ticket};
+use crate::{Blotter, Code, OrderState, Problem, Ticket};
 
 /// The values of CxlRejResponseTo (434).
 #[derive(Clone, Copy)]
@@ -40,21 +40,23 @@ impl Amendment {
     }
 
     /// The same, for an order that has ended.
-    pub fn too_late(self, id: &str, ticket: &Ticket) -> Message {
-        let advice =
-            if ticket.state == OrderState::Filled { "too late: it has filled" } else { "too late: it has ended" };
-        about(self.reject(id, &ticket.id, Obstacle::TooLate, advice), ticket)
+    pub fn too_late(self, turn: &Turn, id: &str, ticket: &Ticket) -> Result<Message, Problem> {
+        let has_filled = Blotter::in_force(turn.line, ticket)?.state == OrderState::Filled;
+        let advice = if has_filled { "too late: it has filled" } else { "too late: it has ended" };
+        about(turn, self.reject(id, &ticket.id, Obstacle::TooLate, advice), ticket)
     }
 }
 
-pub fn about(reject: Message, ticket: &Ticket) -> Message {
-    reject.set(tag::ORDER_ID, order_id(ticket)).set(tag::ORD_STATUS, standing(ticket))
+/// Has a reject say how an order stands, with all that it replaces or is replaced by.
+pub fn about(turn: &Turn, reject: Message, ticket: &Ticket) -> Result<Message, Problem> {
+    let in_force = Blotter::in_force(turn.line, ticket)?;
+    Ok(reject.set(tag::ORDER_ID, order_id(&in_force)).set(tag::ORD_STATUS, standing(&in_force)))
 }
 
 /// Has a reject say how its order stands. One that the records lack is called unknown only if it cannot have traded.
 fn with_standing(turn: &Turn, reject: Message, order: &str) -> Result<Message, Problem> {
-    match crate::Blotter::find(turn.line, order) {
-        Ok(ticket) => Ok(about(reject, &ticket)),
+    match Blotter::find(turn.line, order) {
+        Ok(ticket) => about(turn, reject, &ticket),
         Err(problem) if problem.code == Code::Stopped => Err(problem),
         Err(problem) if matches!(problem.code, Code::NotFound | Code::Malformed) => Ok(reject),
         Err(problem)
@@ -98,10 +100,10 @@ pub fn answering(report: Message, id: &str, ticket: &Ticket) -> Message {
 }
 
 /// Has the last reports of an order answer the request to cancel it.
-pub fn conclude(turn: &Turn, reports: &mut Vec<Message>, id: &str, ticket: &Ticket) -> Result<(), StoreError> {
+pub fn conclude(turn: &Turn, reports: &mut Vec<Message>, id: &str, ticket: &Ticket) -> Result<(), Problem> {
     match reports.iter_mut().find(|report| report.get(tag::EXEC_TYPE) == Some(&CANCELED.to_string())) {
         Some(ending) => *ending = answering(ending.clone(), id, ticket),
-        None => reports.push(Amendment::Cancel.too_late(id, ticket).with_all(turn.subject(ticket)?.notes.route)),
+        None => reports.push(Amendment::Cancel.too_late(turn, id, ticket)?.with_all(turn.subject(ticket)?.notes.route)),
     }
     Ok(())
 }

@@ -21,14 +21,14 @@ use super::dealer::{Dealer, Visitor};
 use super::profile::Profile;
 use super::reports;
 use super::session::{Logon, Output, Session};
-use super::tables::{COPIES, KEPT_NUMBERS, MAX_COPIES, MAX_SESSIONS, Progress, PutOff, SENT, SESSIONS};
+use super::tables::{COPIES, KEPT_NUMBERS, MAX_COPIES, MAX_SESSIONS, Progress, PutOff, SENT, SESSIONS, TRADERS};
 use super::tag;
 use super::turn::Turn;
 use super::wire::{Decoder, Garbled, Message};
 use crate::http::Token;
 use crate::line::Line;
 use crate::store::Change;
-use crate::{Blotter, Code, Problem, Role, StoreError, Users};
+use crate::{Blotter, Code, Problem, Role, StoreError, Ticket, Users};
 
 const MESSAGES_A_SECOND: u32 = 200;
 /// Rejections come in runs, and are given again to whoever asks. So those of this long share a TestRequest.
@@ -56,7 +56,7 @@ impl FixSettings {
             "Password (554) must be the contents of the file `token` in the daemon's folder, or a token that may read or trade",
         )?;
         self.users.check(&user).map_err(|problem| problem.message)?;
-        Ok((logon, Visitor { user, profile: self.profile.clone() }))
+        Ok((logon, Visitor { user, profile: self.profile.clone(), users: self.users.clone() }))
     }
 }
 
@@ -75,6 +75,8 @@ pub enum Next {
 /// See the module.
 pub struct Conversation {
     name: String,
+    /// The name of its token.
+    user: String,
     session: Session,
     dealer: Dealer,
     decoder: Decoder,
@@ -101,28 +103,13 @@ impl Conversation {
     pub fn open(line: &Line, mut logon: Logon, visitor: Visitor, decoder: Decoder, now: Time) -> Result<Self, Problem> {
         logon.name = visitor.session(&logon.client);
         let (name, resets) = (logon.name.clone(), logon.resets);
-        let (stored, copies) = (SESSIONS.get(&line.store, &name, 0)?, COPIES.count(&line.store)?);
-        let (is_full, room) = if visitor.is_copy() {
-            (
-                COPIES.has_at_least(&line.store, &visitor.user.name, MAX_COPIES)?,
-                format!("{MAX_COPIES} drop copies for a token"),
-            )
-        } else {
-            (SESSIONS.count(&line.store)?.saturating_sub(copies) >= MAX_SESSIONS, format!("{MAX_SESSIONS} sessions"))
-        };
-        let changes = Vec::from_iter(
-            (stored.is_none() && visitor.is_copy()).then(|| COPIES.put(&visitor.user.name, PutOff::key(&name), &())),
-        );
-        let stored = match stored {
-            None if is_full => {
-                return Err(
-                    Code::TooMany.because(format!("the daemon keeps {room}: use a SenderCompID (49) that it knows"))
-                );
-            }
+        let stored = match SESSIONS.get(&line.store, &name, 0)? {
             Some(stored) => stored,
             None => Progress { owed: Dealer::owed_at_first(line, &visitor, now)?, ..Progress::default() },
         };
+        let changes = enrol(line, &visitor, &name, &stored)?;
         let mut conversation = Self {
+            user: visitor.user.name.clone(),
             dealer: Dealer::new(&logon, visitor, line.uptime, stored.owed.clone()),
             session: Session::open(logon, stored.numbers, now),
             name,
@@ -302,7 +289,13 @@ impl Conversation {
     fn record(&mut self, line: &mut Line) {
         self.unread_from = self.unread_from.max(self.session.read_before());
         let (numbers, owed) = (self.session.numbers(), self.dealer.owed(&self.session).clone());
-        let progress = Progress { numbers, unread_from: self.unread_from, owed, was_slow: self.was_slow };
+        let progress = Progress {
+            numbers,
+            unread_from: self.unread_from,
+            owed,
+            was_slow: self.was_slow,
+            user: Some(self.user.clone()),
+        };
         if progress != self.stored {
             self.changes.push(SENT.clear(&self.name, 0..numbers.next_out.saturating_sub(KEPT_NUMBERS)));
             self.changes.push(SESSIONS.put(&self.name, 0, &progress));
@@ -332,4 +325,25 @@ impl Conversation {
             }
         })
     }
+}
+
+/// The changes that make a session one of this visitor's, if it is not yet and may be.
+fn enrol(line: &Line, visitor: &Visitor, name: &str, stored: &Progress) -> Result<Vec<Change>, Problem> {
+    let (user, key) = (&visitor.user.name, PutOff::key(name));
+    let (shelf, most) = if visitor.is_copy() { (COPIES, MAX_COPIES) } else { (TRADERS, MAX_SESSIONS) };
+    if shelf.get(&line.store, user, key)?.is_some() {
+        return Ok(Vec::new());
+    }
+    let mut last_user = stored.user.clone();
+    // Older records show whose a session is only by the orders that it sent.
+    for id in stored.owed.watched.keys() {
+        let ticket = line.store.named::<Ticket>(id)?;
+        let own = ticket.filter(|ticket| ticket.session.as_deref() == Some(name) && ticket.replaces.is_none());
+        last_user = last_user.or(own.and_then(|ticket| ticket.user));
+    }
+    last_user.iter().try_for_each(|last| visitor.check_succeeds(name, last))?;
+    if shelf.has_at_least(&line.store, user, most)? {
+        return Err(Code::TooMany.because(format!("this token has {most} sessions: use the SenderCompID (49) of one")));
+    }
+    Ok(last_user.iter().map(|last| shelf.clear(last, key..key + 1)).chain([shelf.put(user, key, &())]).collect())
 }

@@ -20,14 +20,14 @@ use super::profile::Profile;
 use super::reports::{self, Refusal, Subject, Told};
 use super::request::{Expiry, Request, end_of_day};
 use super::session::{CLOCK_TOLERANCE, Logon, Session};
-use super::tables::{FILLS, Fill, NOTES, Owed, PUT_OFF, PutOff};
+use super::tables::{CANCELS, FILLS, Fill, MASS_CANCELS, NOTES, Owed, PUT_OFF, PutOff};
 use super::tag;
 use super::turn::Turn;
 use super::wire::Message;
 use crate::desk::Origin;
 use crate::desk::unlisted::{self, FINDS, LATE_FILLS};
 use crate::line::Line;
-use crate::{Blotter, Code, OrderRequest, OrderState, Problem, Role, Selection, StoreError, Ticket, User};
+use crate::{Blotter, Code, OrderRequest, OrderState, Problem, Role, Selection, StoreError, Ticket, User, Users};
 
 /// An engine resends every order that a backup lacks, which may be thousands. A turn looks at so many of them.
 const PUT_OFF_AT_ONCE: usize = 64;
@@ -48,12 +48,14 @@ const COARSEST_TIME: Duration = Duration::from_secs(1);
 pub struct Visitor {
     pub user: User,
     pub profile: Arc<Profile>,
+    /// All the named tokens.
+    pub users: Users,
 }
 
 #[cfg(test)]
 impl Default for Visitor {
     fn default() -> Self {
-        Self { user: User::owner(), profile: Arc::default() }
+        Self { user: User::owner(), profile: Arc::default(), users: Users::default() }
     }
 }
 
@@ -68,6 +70,21 @@ impl Visitor {
     pub fn session(&self, client: &str) -> String {
         if self.is_copy() { format!("{}\x01{client}", self.user.name) } else { client.into() }
     }
+
+    /// Fails unless it may have the session of this name that was `last` a user's. A token's sessions are its own until it is
+    /// revoked. The owner cannot be, and hands one over by naming a token after it.
+    pub fn check_succeeds(&self, name: &str, last: &str) -> Result<(), Problem> {
+        let advice = if last == self.user.name {
+            return Ok(());
+        } else if last == User::owner().name && self.user.name != name {
+            "use another, or a token whose name is that SenderCompID"
+        } else if self.users.list().iter().any(|grant| grant.name == last && grant.role == Role::Trade) {
+            "use another, or have that token revoked"
+        } else {
+            return Ok(());
+        };
+        Err(Code::Forbidden.because(format!("that SenderCompID (49) is {last}'s: {advice}")))
+    }
 }
 
 /// See the module.
@@ -80,10 +97,11 @@ pub struct Dealer {
     put_off_from: u64,
     /// The first void slot that this connection has been told of, and the first order that may yet turn out void.
     halt: Option<(Slot, u64)>,
-    /// An order that is sent again within this long of its first sending was first sent in this life of the daemon. It is
-    /// fixed at the Logon, as a later message may have waited in the socket for any time.
+    /// What was first sent within this long before the Logon was answered was first sent in this life of the daemon.
     lived: Duration,
-    /// So was one that was first sent from this time on, by the client's clock.
+    /// By the client's clock, when it had that answer at the latest, once it has shown that.
+    answered: Option<Time>,
+    /// When the Logon was sent, by the client's clock.
     logged_on: Time,
     /// When the Logon was read, by the daemon's clock.
     admitted: Time,
@@ -101,6 +119,7 @@ impl Dealer {
             put_off_from: 0,
             halt: None,
             lived: uptime.saturating_sub(COARSEST_TIME),
+            answered: None,
             logged_on: logon.sent,
             admitted: logon.heard,
         }
@@ -131,6 +150,7 @@ impl Dealer {
     }
 
     pub fn owed(&mut self, session: &Session) -> &Owed {
+        self.answered = self.answered.or(session.answered());
         let until = &mut self.owed.forgotten_until_us;
         *until = session.forgotten_until().map_or(*until, |time| time.0);
         &self.owed
@@ -229,13 +249,13 @@ impl Dealer {
         let now = turn.now;
         match Request::read(message, &turn.line.listing, &self.visitor.profile) {
             Err(flaw) => turn.session.reject(message, &flaw, now),
-            Ok(Request::Order { .. } | Request::BadOrder { .. } | Request::Cancel { .. } | Request::CancelAll(_))
-                if self.is_copy() =>
-            {
+            Ok(
+                Request::Order { .. } | Request::BadOrder { .. } | Request::Cancel { .. } | Request::CancelAll { .. },
+            ) if self.is_copy() => {
                 turn.send(reports::not_authorized(message));
             }
             Ok(Request::Cancel { id, order }) => self.cancel(turn, id, &order)?,
-            Ok(Request::CancelAll(which)) => self.cancel_all(turn, message, which),
+            Ok(Request::CancelAll { which, resent_from }) => self.cancel_all(turn, message, which, resent_from)?,
             Ok(Request::Securities) => {
                 turn.send(market::security_list(message, &turn.line.listing, &self.visitor.profile, now))
             }
@@ -250,7 +270,7 @@ impl Dealer {
             Ok(Request::Status(id)) => {
                 let unknown = reports::rejection(message, Refusal::UnknownOrder, "no order has that ClOrdID", now);
                 let unknown = reports::echo(unknown, message, &[tag::ORD_STATUS_REQ_ID]);
-                match turn.line.store.named(&id)? {
+                match turn.line.store.named(&orders_id(turn, &id)?)? {
                     Some(ticket) => self.show(turn, &ticket, message)?,
                     None => refuse(turn, PutOff::new(&id, None, unknown))?,
                 }
@@ -300,13 +320,17 @@ impl Dealer {
             parent: None,
         };
         let replaced = origin.replaces.as_ref().map_or(Ok(None), |old| turn.line.store.named::<Ticket>(old))?;
+        let old = replaced.as_ref().map(|old| turn.subject(old)).transpose()?;
         match (turn.blotter.take(turn.line, now, request, origin), known) {
             // The order is on the line, so nothing after this may fail.
             (Ok((ticket, true)), _) => {
                 let notes = Notes::of(message);
                 let subject = Subject { ticket: &ticket, account: None, traded: now, notes, is_old: false };
                 turn.changes.push(NOTES.put(&id, 0, &subject.notes));
-                turn.send(reports::taken(&subject, now));
+                turn.send(match &old {
+                    Some(old) => reports::pending_replace(old, &ticket, now),
+                    None => reports::taken(&subject, now),
+                });
                 self.owed.watched.insert(id, Told::Taken);
                 replaced.iter().for_each(|old| self.watch(old));
             }
@@ -322,9 +346,12 @@ impl Dealer {
     }
 
     fn cancel(&mut self, turn: &mut Turn, id: String, order: &str) -> Result<(), Problem> {
-        let answer = match Blotter::in_place_of(turn.line, order) {
+        let order = &orders_id(turn, order)?;
+        let found = Blotter::in_place_of(turn.line, order);
+        turn.changes.extend(found.iter().map(|ticket| CANCELS.put(turn.session.name(), PutOff::key(&id), &ticket.id)));
+        let answer = match found {
             Err(problem) => amend::unfound(turn, &id, order, &problem)?,
-            Ok(ticket) if !ticket.state.is_working() => Amendment::Cancel.too_late(&id, &ticket),
+            Ok(ticket) if !ticket.state.is_working() => Amendment::Cancel.too_late(turn, &id, &ticket)?,
             Ok(ticket)
                 if ticket.replaced_by.is_some()
                     || self.owed.cancels.get(&ticket.id).is_some_and(|other| *other != id) =>
@@ -333,10 +360,11 @@ impl Dealer {
                     Some(new) => format!("a replace of it is pending already: to stop both, cancel {new}"),
                     None => "a cancel of it is pending already".into(),
                 };
-                amend::about(Amendment::Cancel.reject(&id, &ticket.id, Obstacle::Pending, &advice), &ticket)
+                amend::about(turn, Amendment::Cancel.reject(&id, &ticket.id, Obstacle::Pending, &advice), &ticket)?
             }
             Ok(ticket) => {
-                let pending = reports::pending_cancel(&turn.subject(&ticket)?, turn.now);
+                let in_force = Blotter::in_force(turn.line, &ticket)?;
+                let pending = reports::pending_cancel(&turn.subject(&in_force)?, &ticket, turn.now);
                 let answer = amend::answering(pending, &id, &ticket);
                 turn.blotter.cancel(turn.line, order, &self.visitor.user.name)?;
                 self.watch(&ticket);
@@ -350,16 +378,44 @@ impl Dealer {
         Ok(())
     }
 
-    fn cancel_all(&self, turn: &mut Turn, message: &Message, which: Result<Selection, Problem>) {
+    fn cancel_all(
+        &mut self,
+        turn: &mut Turn,
+        message: &Message,
+        which: Result<Selection, Problem>,
+        resent_from: Option<Time>,
+    ) -> Result<(), Problem> {
+        // A request that reuses a ClOrdID, and is not marked as a resend of this very one, must still stop the orders.
+        let asked = [
+            tag::CL_ORD_ID,
+            tag::TRANSACT_TIME,
+            tag::MASS_CANCEL_REQUEST_TYPE,
+            tag::SYMBOL,
+            tag::SECURITY_ID,
+            tag::SIDE,
+        ];
+        let key = PutOff::key(&asked.map(|tag| message.get(tag).unwrap_or_default()).join("\x01"));
+        let user = self.visitor.user.name.clone();
+        if resent_from.is_some()
+            && let Some(answer) = MASS_CANCELS.get(&turn.line.store, &user, key)?
+        {
+            turn.send(reports::perhaps_again(answer));
+            return Ok(());
+        }
         // After a restore an engine resends all that it ever sent, and today's orders were never meant.
-        let first_sent = message.time(tag::ORIG_SENDING_TIME).ok();
-        let stopped = if first_sent.is_some_and(|time| self.may_precede_this_life(message, time)) {
+        let stopped = if resent_from.is_some_and(|time| self.may_precede_this_life(message, time)) {
             Err(Code::Malformed
                 .because("it was first sent before the daemon started, which stopped every order. Send it afresh"))
         } else {
-            which.and_then(|which| turn.blotter.cancel_all(turn.line, &which, &self.visitor.user.name))
+            which.and_then(|which| turn.blotter.cancel_all(turn.line, &which, &user))
         };
-        turn.send(amend::mass_report(message, stopped.map(|ids| ids.len()), turn.now));
+        let answer = amend::mass_report(message, stopped.clone().map(|ids| ids.len()), turn.now);
+        if let Ok(ids) = stopped {
+            turn.blotter.working().iter().filter(|ticket| ids.contains(&ticket.id)).for_each(|it| self.watch(it));
+            turn.changes.push(MASS_CANCELS.put(&user, key, &answer));
+        }
+        turn.send(answer);
+        Ok(())
     }
 
     /// Why an order that the records lack must not be taken. They may be a backup, which lacks one that an earlier life
@@ -390,7 +446,7 @@ impl Dealer {
     }
 
     fn may_precede_this_life(&self, message: &Message, time: Time) -> bool {
-        time < self.logged_on && waited(message, time) > self.lived
+        time < self.logged_on && self.answered.map_or(waited(message, time), |then| then.since(time)) > self.lived
     }
 
     /// Has the session hear of an order from how it stands now, unless it does already.
@@ -398,20 +454,25 @@ impl Dealer {
         self.owed.watched.entry(ticket.id.clone()).or_insert(Told::all_of(ticket));
     }
 
-    /// Gives an order's status. From then on the session hears what becomes of it, whoever sent it.
-    fn show(&mut self, turn: &mut Turn, ticket: &Ticket, asked: &Message) -> Result<(), StoreError> {
-        let subject = turn.subject(ticket)?;
+    /// Gives an order's status, by any ClOrdID that it has had. From then on the session hears what becomes of it, whoever sent it.
+    fn show(&mut self, turn: &mut Turn, named: &Ticket, asked: &Message) -> Result<(), Problem> {
+        let ticket = Blotter::in_force(turn.line, named)?;
+        let subject = turn.subject(&ticket)?;
         // A request for the status names an order without making it the session's own.
-        if !ticket.done && !reports::is_about_status(asked) {
-            self.watch(ticket);
+        if !reports::is_about_status(asked) {
+            [named, &ticket].into_iter().filter(|ticket| !ticket.done).for_each(|ticket| self.watch(ticket));
         }
         turn.follow_fill(&subject)?;
-        turn.send(reports::echo(reports::status(&subject, turn.now), asked, &[tag::ORD_STATUS_REQ_ID]));
+        let status = reports::echo(reports::status(&subject, turn.now), asked, &[tag::ORD_STATUS_REQ_ID]);
+        turn.send(match asked.get(tag::CL_ORD_ID) {
+            Some(id) if id != ticket.id => amend::answering(status, id, &ticket),
+            _ => status,
+        });
         Ok(())
     }
 
     /// Sends whatever reports are due on a watched order.
-    fn tell(&mut self, turn: &mut Turn, subject: &Subject) -> Result<(), StoreError> {
+    fn tell(&mut self, turn: &mut Turn, subject: &Subject) -> Result<(), Problem> {
         let ticket = subject.ticket;
         let told = self.owed.watched.remove(&ticket.id).unwrap_or(Told::Nothing);
         let mut due = Vec::new();
@@ -423,10 +484,13 @@ impl Dealer {
                 self.owed.watched.insert(ticket.id.clone(), told);
             }
             Some(old) if old.state == OrderState::Unfilled => {
-                due.push(reports::replaced(subject, turn.now));
-                due.extend(self.follow(turn, subject, Told::Placed)?);
+                let was_placed = old.was_placed();
+                due.push(reports::replaced(subject, was_placed, turn.now));
+                due.extend(self.follow(turn, subject, if was_placed { Told::Placed } else { Told::Replaced })?);
             }
-            Some(old) => due.push(Amendment::Replace.too_late(&ticket.id, &old).with_all(subject.notes.route.clone())),
+            Some(old) => {
+                due.push(Amendment::Replace.too_late(turn, &ticket.id, &old)?.with_all(subject.notes.route.clone()))
+            }
         }
         if self.owed.watched.get(&ticket.id).is_none_or(|&told| told >= Told::Outcome)
             && let Some(id) = self.owed.cancels.remove(&ticket.id)
@@ -439,7 +503,7 @@ impl Dealer {
 
     /// The order whose place this one is to take, until the session has been told whether it did.
     fn replaced_by(&self, turn: &Turn, ticket: &Ticket, told: Told) -> Result<Option<Ticket>, StoreError> {
-        ticket.replaces.as_ref().filter(|_| told < Told::Placed).map_or(Ok(None), |id| turn.line.store.named(id))
+        ticket.replaces.as_ref().filter(|_| told < Told::Replaced).map_or(Ok(None), |id| turn.line.store.named(id))
     }
 
     /// Gives the reports on an order's own progress, and goes on watching it until it is done.
@@ -504,8 +568,17 @@ impl Dealer {
     }
 }
 
+/// The ClOrdID of the order that this one names, which may be that of a request to cancel it.
+fn orders_id(turn: &Turn, id: &str) -> Result<String, StoreError> {
+    if turn.line.store.named::<Ticket>(id)?.is_some() {
+        return Ok(id.into());
+    }
+    Ok(CANCELS.get(&turn.line.store, turn.session.name(), PutOff::key(id))?.unwrap_or_else(|| id.into()))
+}
+
 fn refuse_duplicate(turn: &mut Turn, message: &Message, other: &Ticket) -> Result<(), Problem> {
-    let answer = reports::duplicate(message, &turn.subject(other)?, turn.now);
+    let in_force = Blotter::in_force(turn.line, other)?;
+    let answer = reports::duplicate(message, &turn.subject(&in_force)?, turn.now).set(tag::CL_ORD_ID, &other.id);
     turn.send(amend::in_kind(turn, reports::echo(answer, message, &[tag::ORIG_CL_ORD_ID]))?);
     Ok(())
 }

@@ -107,8 +107,13 @@ fn move_session(line: &Line, journal: &Database, client: &str, mark: OldMark) ->
     for (id, (terms, rejection)) in put_off {
         changes.push(PUT_OFF.put(client, PutOff::key(&id), &PutOff::new(&id, terms, rejection)));
     }
-    let progress =
-        Progress { numbers, unread_from: numbers.next_out, owed: Owed { watched, ..Owed::default() }, was_slow };
+    let progress = Progress {
+        numbers,
+        unread_from: numbers.next_out,
+        owed: Owed { watched, ..Owed::default() },
+        was_slow,
+        user: None,
+    };
     changes.push(SESSIONS.put(client, 0, &progress));
     line.store.commit(&line.mark, &[], &changes)
 }

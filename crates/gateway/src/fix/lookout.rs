@@ -96,7 +96,10 @@ fn brake(message: &Message, listing: &Listing, profile: &Profile) -> Option<Brak
     }
     match Request::read(message, listing, profile).ok()? {
         Request::Cancel { order, .. } => Some(Brake::Named(Name::order(&order))),
-        Request::CancelAll(Ok(which)) => Brake::books(listing, which.symbol.as_deref(), which.side).ok(),
+        // A resend may have been carried out already, and must then stop no later order.
+        Request::CancelAll { which: Ok(which), resent_from: None } => {
+            Brake::books(listing, which.symbol.as_deref(), which.side).ok()
+        }
         _ => None,
     }
 }

@@ -34,6 +34,8 @@ const VOID: &str = "void: its fill was undone when the venue was halted";
 pub enum Told {
     Nothing,
     Taken,
+    /// It has taken the place of an order that was never placed.
+    Replaced,
     Placed,
     Late,
     Outcome,
@@ -43,7 +45,7 @@ pub enum Told {
 impl Told {
     pub fn all_of(ticket: &Ticket) -> Self {
         match ticket.state {
-            OrderState::Queued if ticket.tries == 1 => Self::Taken,
+            OrderState::Queued if !ticket.was_placed() => Self::Taken,
             OrderState::Queued | OrderState::Placed => Self::Placed,
             OrderState::Unknown => Self::Late,
             OrderState::Filled | OrderState::Unfilled | OrderState::Lost => Self::Outcome,
@@ -124,22 +126,26 @@ fn exec_id(ticket: &Ticket, event: &str) -> String {
 
 /// An order's first report.
 pub fn taken(subject: &Subject, now: Time) -> Message {
-    let replaces = subject.ticket.replaces.as_ref();
-    let status = if replaces.is_some() { PENDING_REPLACE } else { PENDING_NEW };
-    report(subject, exec_id(subject.ticket, "taken"), status, status, now).with_any(tag::ORIG_CL_ORD_ID, replaces)
+    report(subject, exec_id(subject.ticket, "taken"), PENDING_NEW, PENDING_NEW, now)
 }
 
-/// Says that an order has taken another's place. That is the other's ending.
-pub fn replaced(subject: &Subject, now: Time) -> Message {
+/// A replacement's first report. It has the terms of the `old` order, which may still fill.
+pub fn pending_replace(old: &Subject, new: &Ticket, now: Time) -> Message {
+    let report = report(old, exec_id(new, "taken"), PENDING_REPLACE, PENDING_REPLACE, now);
+    report.set(tag::CL_ORD_ID, &new.id).with(tag::ORIG_CL_ORD_ID, &old.ticket.id)
+}
+
+/// Says that an order has taken another's place, and whether either has been placed. That is the other's ending.
+pub fn replaced(subject: &Subject, was_placed: bool, now: Time) -> Message {
     let ticket = subject.ticket;
-    report(subject, exec_id(ticket, "replaced"), REPLACED, NEW, now)
+    report(subject, exec_id(ticket, "replaced"), REPLACED, if was_placed { NEW } else { PENDING_NEW }, now)
         .with_any(tag::ORIG_CL_ORD_ID, ticket.replaces.as_ref())
         .set(tag::TEXT, format!("slot {}: replaced", ticket.slot))
 }
 
-/// The first answer to a request to cancel.
-pub fn pending_cancel(subject: &Subject, now: Time) -> Message {
-    report(subject, exec_id(subject.ticket, "cancel"), PENDING_CANCEL, PENDING_CANCEL, now)
+/// The first answer to a request to cancel an order. It has the terms that are `in_force`, which may still fill.
+pub fn pending_cancel(in_force: &Subject, ticket: &Ticket, now: Time) -> Message {
+    report(in_force, exec_id(ticket, "cancel"), PENDING_CANCEL, PENDING_CANCEL, now)
 }
 
 /// The reports that take a client from what it has been told to how the order stands, but for a [`trade_cancel`].
@@ -147,8 +153,7 @@ pub fn due(told: Told, subject: &Subject, now: Time) -> Vec<Message> {
     let (ticket, stage) = (subject.ticket, Told::all_of(subject.ticket));
     let event = |name: &str, status| report(subject, exec_id(ticket, name), status, status, now);
     let mut reports = Vec::from_iter((told < Told::Taken).then(|| taken(subject, now)));
-    let was_placed = stage == Told::Placed || ticket.state == OrderState::Filled || ticket.receipts >= 3;
-    if told < Told::Placed && was_placed && stage != Told::Void {
+    if told < Told::Placed && ticket.was_placed() && stage != Told::Void {
         let placed = event("placed", NEW);
         reports.push(if ticket.cancel.is_some() { placed.set(tag::ORD_STATUS, pending(ticket)) } else { placed });
     }
@@ -248,7 +253,7 @@ fn pending(ticket: &Ticket) -> char {
 pub fn standing(ticket: &Ticket) -> char {
     match (ticket.state, ticket.reason) {
         _ if ticket.cancel == Some(Cancel::Pending) => pending(ticket),
-        (OrderState::Queued | OrderState::Unknown, _) if ticket.receipts < 3 && ticket.tries == 1 => PENDING_NEW,
+        (OrderState::Queued | OrderState::Unknown, _) if !ticket.was_placed() => PENDING_NEW,
         (OrderState::Queued | OrderState::Placed | OrderState::Unknown, _) => NEW,
         (OrderState::Filled, _) => FILLED,
         (OrderState::Unfilled, Some(Reason::Unfunded | Reason::Invalid)) => REJECTED,
@@ -292,10 +297,11 @@ fn explain(ticket: &Ticket, status: char) -> String {
         _ if ticket.state == OrderState::Void => VOID.into(),
         (PENDING_NEW, _) => "queued".into(),
         (PENDING_CANCEL | PENDING_REPLACE, _) => "a try that has gone may still fill".into(),
+        (NEW, _) if ticket.state == OrderState::Queued => "queued, after a try that was placed".into(),
         (NEW, _) => "placed".into(),
         (SUSPENDED, _) => "its outcome cannot be read: three or more nodes are corrupt. It may have filled".into(),
-        (FILLED, _) | (_, None) => format!("filled{proof}"),
-        (_, Some(reason)) => format!("{}{proof}", ticket.why.as_ref().unwrap_or(&reason.to_string())),
+        (FILLED, _) => format!("filled{proof}"),
+        (_, reason) => format!("{}{proof}", ticket.why.clone().or(reason.map(|it| it.to_string())).unwrap_or_default()),
     }
 }
 

@@ -44,8 +44,13 @@ pub enum Request {
         /// The order's.
         order: String,
     },
-    /// An OrderMassCancelRequest, with the orders that it is for, or why those cannot be told.
-    CancelAll(Result<Selection, Problem>),
+    /// An OrderMassCancelRequest.
+    CancelAll {
+        /// The orders that it is for, or why those cannot be told.
+        which: Result<Selection, Problem>,
+        /// If it is marked as a resend, when it was first sent.
+        resent_from: Option<Time>,
+    },
     /// A SecurityListRequest.
     Securities,
     /// An OrderStatusRequest, with its ClOrdID.
@@ -160,7 +165,10 @@ fn mass_cancel(message: &Message, profile: &Profile) -> Result<Request, Flaw> {
         "7" => Ok(None),
         _ => Err(Code::Malformed.because("MassCancelRequestType (530) must be 1 for a security, or 7 for all orders")),
     };
-    Ok(Request::CancelAll(symbol.and_then(|symbol| Ok(Selection { symbol, side: side? }))))
+    let which = symbol.and_then(|symbol| Ok(Selection { symbol, side: side? }));
+    // One whose age cannot be told is carried out as a new one.
+    let is_resent = message.flag(tag::POSS_RESEND) || message.flag(tag::POSS_DUP_FLAG);
+    Ok(Request::CancelAll { which, resent_from: first_sent(message).ok().filter(|_| is_resent) })
 }
 
 fn quote(message: &Message, listing: &Listing, profile: &Profile) -> Result<Request, Flaw> {

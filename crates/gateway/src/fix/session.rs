@@ -21,6 +21,8 @@ pub(super) const CLOCK_TOLERANCE: Duration = Duration::from_secs(120);
 const HEARTBEAT_SECONDS: RangeInclusive<u64> = 1..=600;
 const LONGEST_NAME: usize = 64;
 const MAX_EARLY: usize = 256;
+/// How long the answer to a Logout waits for the messages that it shows to be missing.
+const LOGOUT_WAIT: Duration = Duration::from_secs(2);
 const MAX_GARBLED_IN_A_ROW: u32 = 3;
 
 /// The next sequence number in each direction.
@@ -156,6 +158,10 @@ pub struct Session {
     /// See [`Self::forgotten_until`].
     has_skipped: bool,
     garbled: u32,
+    /// See [`Self::answered`].
+    answered: Option<Time>,
+    /// A Logout has shown a gap, and is answered once that is filled.
+    is_leaving: bool,
     is_confirmed: bool,
     is_over: bool,
 }
@@ -181,6 +187,8 @@ impl Session {
             read_before: 0,
             has_skipped: false,
             garbled: 0,
+            answered: None,
+            is_leaving: false,
             is_confirmed: false,
             is_over: false,
         };
@@ -237,6 +245,11 @@ impl Session {
     /// The time of the Logon, unless the numbers show that the client has had no message that the records lack.
     pub(super) fn forgotten_until(&self) -> Option<Time> {
         (self.has_skipped || self.logon.resets).then_some(self.logon.sent)
+    }
+
+    /// By the client's clock, when it first sent something that answers a message of this connection's.
+    pub(super) fn answered(&self) -> Option<Time> {
+        self.answered
     }
 
     /// Takes note of a message that is about to be heard.
@@ -314,16 +327,27 @@ impl Session {
         (self.heard, self.is_testing, self.garbled) = (now, false, 0);
         self.confirm(&message);
         let is_ours = self.sequence(&message, number, now).map_err(|flaw| self.reject(&message, &flaw, now));
-        self.narrow_gap();
+        if self.answered.is_none() && (self.read_before > 0 || message.flag(tag::POSS_DUP_FLAG)) {
+            self.answered = message.time(tag::SENDING_TIME).ok();
+        }
+        self.mind_gap(now);
         is_ours.unwrap_or(false).then_some(message)
     }
 
-    fn narrow_gap(&mut self) {
+    /// Closes the gap if it is filled, and asks for any that an early message shows.
+    fn mind_gap(&mut self, now: Time) {
         self.early = self.early.split_off(&self.numbers.next_in);
         while let Some(None) = self.early.get(&self.numbers.next_in) {
             self.numbers.next_in += 1;
         }
         self.gap = self.gap.filter(|&(end, _)| self.numbers.next_in <= end);
+        let next = self.early.range(self.numbers.next_in..).next().map(|(&number, _)| number);
+        if let Some(end) = next.filter(|&number| number > self.numbers.next_in)
+            && self.gap.is_none()
+            && !self.is_over
+        {
+            self.ask_again(end, now);
+        }
     }
 
     /// Counts a message that will never be readable, as all later ones would wait for it.
@@ -333,7 +357,7 @@ impl Session {
             self.numbers.next_in += 1;
             let reject = Message::new(kind::REJECT).with(tag::REF_SEQ_NUM, number);
             self.send(reject.with(tag::SESSION_REJECT_REASON, Why::Other as u8).with(tag::TEXT, why), now);
-            self.narrow_gap();
+            self.mind_gap(now);
         } else if number > self.numbers.next_in && self.gap.is_none() {
             self.ask_again(number, now);
         }
@@ -364,25 +388,24 @@ impl Session {
         if number == expected && !is_reset {
             self.numbers.next_in += 1;
         }
-        check_header(message, &self.logon.client, &self.logon.own_name, now)?;
+        // These are never sent again, and if both sides have gaps each must serve the other first.
+        let is_urgent = matches!(&*message.kind, kind::RESEND_REQUEST | kind::LOGOUT);
+        let header = check_header(message, &self.logon.client, &self.logon.own_name, now);
+        if number > expected && !is_reset && self.early.len() < MAX_EARLY {
+            self.early.insert(number, (!is_urgent && header.is_ok()).then(|| message.clone()));
+        }
+        header?;
         if number == expected || is_reset {
             dictionary::check(message)?;
             return self.act(message, now);
         }
         if number < expected && !message.flag(tag::POSS_DUP_FLAG) {
             self.too_low(number, now);
-        } else if number > expected {
-            // These are never sent again, and if both sides have gaps each must serve the other first.
-            let is_urgent = matches!(&*message.kind, kind::RESEND_REQUEST | kind::LOGOUT);
-            if is_urgent {
-                self.act(message, now)?;
-            }
-            if self.early.len() < MAX_EARLY {
-                self.early.insert(number, (!is_urgent).then(|| message.clone()));
-            }
-            if self.gap.is_none() && !self.is_over {
-                self.ask_again(number, now);
-            }
+        } else if number > expected && message.kind == kind::LOGOUT && expected_in(message).is_none() {
+            // A client that refuses our numbers would not read a request to resend. Any other may have lost a cancel.
+            self.is_leaving = true;
+        } else if number > expected && is_urgent {
+            self.act(message, now)?;
         }
         Ok(false)
     }
@@ -459,7 +482,9 @@ impl Session {
         if self.is_over {
             return;
         }
-        if self.is_testing && silence >= 2 * patience {
+        if self.is_leaving && self.gap.is_none_or(|(_, asked)| now.since(asked) >= LOGOUT_WAIT) {
+            self.log_out("goodbye", now);
+        } else if self.is_testing && silence >= 2 * patience {
             let advice = "send a whole message within each HeartBtInt (108), and answer a TestRequest";
             self.log_out(&format!("no message has come for {} s: {advice}", silence.as_secs()), now);
         } else if !self.is_testing && silence >= patience {

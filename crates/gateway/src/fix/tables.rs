@@ -16,19 +16,25 @@ use crate::store::Shelf;
 pub const SESSIONS: Shelf<Progress> = Shelf::new("fix sessions");
 /// Those of them that are drop copies, with their token's name, and by the [key](PutOff::key) of their own.
 pub const COPIES: Shelf<()> = Shelf::new("fix drop copies");
+/// Likewise, those that trade.
+pub const TRADERS: Shelf<()> = Shelf::new("fix trading sessions");
 /// By MsgSeqNum, the messages that may be asked for again.
 pub const SENT: Shelf<Sent> = Shelf::new("fix sent");
 /// By slot, as an account has one order in each.
 pub const FILLS: Shelf<Fill> = Shelf::new("fix fills");
 /// By the [key](PutOff::key) of a ClOrdID.
 pub const PUT_OFF: Shelf<PutOff> = Shelf::new("fix put off");
+/// By the [key](PutOff::key) of a cancel's ClOrdID, that of its order.
+pub const CANCELS: Shelf<String> = Shelf::new("fix cancels");
+/// With a token's name, and by the key of what it asked, the answer to each mass cancel that was carried out.
+pub const MASS_CANCELS: Shelf<Message> = Shelf::new("fix mass cancels");
 /// With a ClOrdID for its name, and under the number 0.
 pub const NOTES: Shelf<Notes> = Shelf::new("fix notes");
 /// With no name, and under the number 0: how many orders format 1 took. Their fills keep the ExecIDs that it gave.
 pub const FORMAT_1_ORDERS: Shelf<u64> = Shelf::new("fix format 1");
 
-/// Of those that trade.
-pub const MAX_SESSIONS: u64 = 64;
+/// For each token that may trade.
+pub const MAX_SESSIONS: usize = 64;
 /// For each token that may only read.
 pub const MAX_COPIES: usize = 8;
 /// Numbers are used only while the client is connected and reading, so it misses at most what a socket holds.
@@ -43,6 +49,8 @@ pub struct Progress {
     pub owed: Owed,
     /// The last connection was dropped because the client did not read, so it could not be told why.
     pub was_slow: bool,
+    /// The name of the token whose session it is. Records of formats 1 and 2 have none until its next Logon.
+    pub user: Option<String>,
 }
 
 /// What a session has yet to be told.

@@ -6,7 +6,7 @@ use axum::{Json, Router, routing::get, routing::post};
 use futures_util::TryFutureExt;
 use utoipa::OpenApi;
 
-use super::extract::{Body, Nothing, Options, parse};
+use super::extract::{Body, parse};
 use crate::{Cancellation, Desk, Limit, OrderRequest, Problem, Role, Selection, Status, User};
 
 #[derive(OpenApi)]
@@ -63,7 +63,6 @@ async fn replace(
 async fn cancel_all(
     State(desk): State<Desk>,
     Extension(user): Extension<User>,
-    _: Options<Nothing>,
     body: Bytes,
 ) -> Result<Json<Vec<Cancellation>>, Problem> {
     let which: Option<Selection> = if body.trim_ascii().is_empty() { None } else { parse(&body)? };

@@ -31,7 +31,7 @@ pub async fn read_first(request: Request, next: Next) -> Result<Response, Proble
     Ok(next.run(Request::from_parts(head, read(body).await?.into())).await)
 }
 
-async fn read(body: axum::body::Body) -> Result<Bytes, Problem> {
+pub async fn read(body: axum::body::Body) -> Result<Bytes, Problem> {
     let slow =
         |_| Code::TooSlow.because(format!("the body did not come within {PATIENCE:?}: check its Content-Length"));
     let large = |_| Code::Malformed.because(format!("the body must come whole, and be under {LARGEST_BODY} bytes"));
@@ -69,11 +69,6 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
             .map_err(|error| Code::Malformed.because(error.body_text()))
     }
 }
-
-/// The query of a path that takes none, and would do more than was meant if it overlooked one.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Nothing {}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

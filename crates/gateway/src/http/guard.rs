@@ -221,7 +221,13 @@ pub(super) async fn check_token(
     user.check(roles(request.method(), request.uri().path()))?;
     let request = if is_lasting { check_caller(guard.users(), &user, request).await? } else { request };
     let mut request = spare_brakes(request, guard.pace(&user)).await?;
-    request.extensions_mut().insert(user);
-    request.extensions_mut().insert(guard);
-    Ok(next.run(request).await)
+    request.extensions_mut().insert(user.clone());
+    request.extensions_mut().insert(guard.clone());
+    let only_reads = request.method() == Method::GET;
+    let response = next.run(request).await;
+    // It may have waited for news, and its token have been revoked meanwhile.
+    if only_reads {
+        guard.users().check(&user)?;
+    }
+    Ok(response)
 }

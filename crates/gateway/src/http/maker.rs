@@ -67,6 +67,10 @@ async fn pull(
     let mut quoting = maker.pull_only(scope).await?;
     if user.role == Role::Halt {
         (quoting.rules, quoting.not_live, quoting.trimmed) = Default::default();
+        // A cap's halt shows what has traded.
+        if !std::mem::take(&mut quoting.halted_only).is_empty() {
+            quoting.halted = None;
+        }
     }
     Ok(Json(quoting))
 }
@@ -76,12 +80,7 @@ async fn pull(
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn unpull(
-    State(maker): State<Maker>,
-    Options(scope): Options<Scope>,
-    body: Bytes,
-) -> Result<Json<Quoting>, Problem> {
-    refuse_body("unpull", &body)?;
+async fn unpull(State(maker): State<Maker>, Options(scope): Options<Scope>) -> Result<Json<Quoting>, Problem> {
     maker.unpull(scope).await.map(Json)
 }
 
@@ -100,12 +99,7 @@ struct ResetOnly {
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn reset(
-    State(maker): State<Maker>,
-    Options(only): Options<ResetOnly>,
-    body: Bytes,
-) -> Result<Json<Quoting>, Problem> {
-    refuse_body("reset", &body)?;
+async fn reset(State(maker): State<Maker>, Options(only): Options<ResetOnly>) -> Result<Json<Quoting>, Problem> {
     let reset = match (only.symbol, only.cap) {
         (None, None) => Reset::Halts,
         (Some(symbol), None) => Reset::Jump(symbol),
@@ -113,14 +107,6 @@ async fn reset(
         (Some(_), Some(_)) => return Err(Code::Malformed.because("give `symbol` or `cap`, and not both")),
     };
     maker.reset(reset).await.map(Json)
-}
-
-/// A symbol that was overlooked there would end every pull.
-fn refuse_body(path: &str, body: &[u8]) -> Result<(), Problem> {
-    if body.trim_ascii() != b"null" && body.iter().any(u8::is_ascii_alphanumeric) {
-        return Err(Code::Malformed.because(format!("this takes no body: name an asset as in /v1/{path}?symbol=ACME")));
-    }
-    Ok(())
 }
 
 /// For each asset since the daemon started: in how many slots its quotes were live, and why not in the others.

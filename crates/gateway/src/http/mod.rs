@@ -17,8 +17,10 @@ mod guard;
 mod maker;
 pub(crate) mod pages;
 mod parents;
+mod revisions;
 mod serve;
 mod stream;
+mod strict;
 #[cfg(test)]
 mod tests;
 mod tokens;
@@ -67,6 +69,10 @@ fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, a
     let guard = guard::Guard::new(access);
     private
         .merge(tokens::routes())
+        .route_layer(middleware::from_fn_with_state(
+            std::sync::Arc::new(api.paths.paths.clone()),
+            strict::refuse_extras,
+        ))
         .route_layer(middleware::from_fn_with_state(guard.clone(), guard::check_token))
         .merge(pages)
         .route("/openapi.json", get(async || Json(api)))

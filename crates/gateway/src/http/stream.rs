@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::extract::{LARGEST_BODY, parse};
 use super::guard::{Guard, only_stops};
+use super::revisions::Revisions;
 use super::serve::PATIENCE;
 use crate::{
     Blotter, Code, Event, Keeper, Office, OrderRequest, ParentRequest, Problem, Quoter, Role, Selection, User,
@@ -272,6 +273,7 @@ impl<K: Streamed> Subscriber<K> {
     ) -> Option<Problem> {
         let events = unfold(events, |mut events| async move { Some((self.next_event(&mut events).await, events)) });
         let (mut events, mut answers, mut prompt_answers) = (pin!(events), pin!(answers), pin!(prompt_answers));
+        let mut told = Revisions::default();
         loop {
             let event = tokio::select! {
                 biased;
@@ -288,6 +290,7 @@ impl<K: Streamed> Subscriber<K> {
             }
             match event {
                 Event::Error { problem, .. } if problem.code == Code::Stopped => return Some(problem),
+                event if !told.admit(&event) => {}
                 event => match timeout(PATIENCE, outward.send(in_json(&event)?)).await {
                     Ok(sent) => sent.ok()?,
                     Err(_) => return Some(too_slow()),

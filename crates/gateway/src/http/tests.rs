@@ -9,6 +9,8 @@ use qm_market::TraderId;
 use serde_json::Value;
 use tungstenite::{ClientRequestBuilder, Message};
 
+mod strict;
+
 use super::*;
 use crate::Setup;
 use crate::testing::first_trader;

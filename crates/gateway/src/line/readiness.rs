@@ -126,9 +126,14 @@ impl Line {
         }
     }
 
+    /// Whether the tally has every fill that an earlier life can have told of, as the records may be an old copy. A halt takes
+    /// the balances back to before some trades and transfers, and no statement follows it.
+    pub(crate) fn knows_its_balances(&self) -> bool {
+        self.mark.void_from.is_none() && self.alone_from().is_some_and(|from| self.mark.next >= Some(from))
+    }
+
     pub(crate) fn holdings(&self) -> Holdings {
-        // A halt takes the balances back to before some trades and transfers, and no statement follows it.
-        let held = |holding| self.tally.get(holding).filter(|_| self.mark.void_from.is_none());
+        let held = |holding| self.tally.get(holding).filter(|_| self.knows_its_balances());
         let lots = |asset| (self.listing.symbol(asset).to_owned(), held(Holding::Lots(asset)));
         let cash = held(Holding::Cash).map(|units| self.listing.cash(units));
         Holdings { cash, lots: self.listing.assets().map(lots).collect() }

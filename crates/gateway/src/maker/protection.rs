@@ -81,6 +81,9 @@ pub struct Stops {
     pub(super) forgiven_in: BTreeMap<u8, u64>,
     /// The slots in which the daemon ran on these records, or that it has read since, or that a reset has answered for.
     pub(super) accounted_for: Gaps,
+    /// The slots that were skipped while it had a cap, and that no reset has answered for.
+    #[serde(default)]
+    pub(super) skipped: Gaps,
     /// The latest editions, oldest first. New records have edition zero.
     editions: VecDeque<Range<u32>>,
     /// The file that these records were written beside.

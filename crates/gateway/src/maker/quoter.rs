@@ -193,7 +193,8 @@ impl Quoter {
     pub(crate) fn reset(&mut self, line: &mut Line, now: Time, reset: &Reset) -> Result<Quoting, Problem> {
         // Only the slots before this life can show that the records were put back over their own folder.
         let has_read_them = self.first_sent.is_some() && self.first_sent <= line.mark.next;
-        let is_restored = line.mark.stops.is_unsure || line.first_in_doubt().is_some() || !has_read_them;
+        let is_restored =
+            line.mark.stops.is_unsure || line.first_in_doubt().is_some() || !has_read_them || lacks_fills(line);
         let stops = &mut line.mark.stops;
         match reset {
             Reset::Jump(symbol) => stops.accept_reference(line.listing.asset(symbol)?),
@@ -212,6 +213,7 @@ impl Quoter {
                     self.counted.clear();
                 }
                 stops.accounted_for.insert(Slot(0)..self.first_sent.unwrap_or_default());
+                stops.skipped = Default::default();
                 line.waive_doubts();
             }
         }
@@ -329,6 +331,11 @@ impl Quoter {
             line.first_in_doubt().is_none(),
             "the daemon lacks slots from before its start, which may show a pull, a cap or a stop that it has lost. It waits \
              for one of those in `archives`, or for `quillmark rule reset`",
+        )?;
+        require(
+            !lacks_fills(line),
+            "the daemon lacks slots in which it may have traded, so no cap can be kept. It waits for one of those in `archives`, \
+             or for `quillmark rule reset`",
         )?;
         line.too_soon(slot).map_or(Ok(()), Err)?;
         let announced = self.announced.get(&slot).ok_or(UNANNOUNCED)?;
@@ -468,6 +475,12 @@ impl Quoter {
             self.positions[traded.book.asset.index()].exposure.fill(settled.slot, traded.book.side, traded.lots.0);
         }
         if !line.is_latest(settled.slot) {
+            // Caps are judged in order of slot.
+            if line.mark.stops.skipped.contains(slot) && !own.report.lines.is_empty() {
+                line.mark
+                    .stops
+                    .halt_unsure(format!("its fills of slot {slot} were read late, and may have reached a cap"));
+            }
             return;
         }
         line.tally.add_maker(settled, own);
@@ -505,12 +518,7 @@ impl Keeper for Quoter {
                 if line.mark.next.is_some_and(|next| next < slots.end)
                     && (self.has_cap() || line.mark.stops.has_had_cap) =>
             {
-                let why = format!(
-                    "the fills of slots {} to {} are unknown, so no cap can be kept",
-                    slots.start,
-                    slots.end.0 - 1
-                );
-                line.mark.stops.halt_unsure(why);
+                line.mark.stops.skipped.insert(slots.clone());
             }
             Report::Cleared(_) | Report::Trouble(_) | Report::Mismatch(..) => {}
             Report::Link(..) | Report::Silent(_) | Report::Halted(_) => {}
@@ -543,6 +551,11 @@ impl Keeper for Quoter {
         }
         line.prompt_commands.push(Command::Edition(self.maker, mirror(line.stored().stops.edition())));
     }
+}
+
+/// Whether slots that were skipped while the maker had a cap have yet to be read.
+fn lacks_fills(line: &Line) -> bool {
+    line.mark.stops.skipped.ranges().iter().any(|slots| line.mark.gaps.meets(slots))
 }
 
 /// A book is named by the trader's side, and a fill by the maker's.

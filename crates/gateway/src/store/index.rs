@@ -6,7 +6,7 @@
 use std::ops::{Bound, RangeBounds};
 use std::path::{Path, PathBuf};
 
-use redb::{Database, Durability, ReadableDatabase, ReadableTableMetadata, TableDefinition, TableHandle};
+use redb::{Database, Durability, ReadableDatabase, TableDefinition, TableHandle};
 
 use super::{Change, Edit, StoreError, disk, read_table};
 
@@ -83,8 +83,10 @@ impl Index {
         self.view(shelf)?.get(key)
     }
 
+    #[cfg(test)]
     pub fn count(&self, shelf: &str) -> Result<u64, StoreError> {
-        read_table(&self.database, table(shelf))?.map_or(Ok(0), |table| table.len().map_err(disk))
+        read_table(&self.database, table(shelf))?
+            .map_or(Ok(0), |table| redb::ReadableTableMetadata::len(&table).map_err(disk))
     }
 
     pub fn shelves(&self) -> Result<Vec<String>, StoreError> {

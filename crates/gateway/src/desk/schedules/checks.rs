@@ -8,6 +8,7 @@ use qm_protocol::Schedule;
 
 use super::daemon::Daemon;
 use super::rig::Rig;
+use crate::desk::intake::MAX_WAIT_SLOTS;
 use crate::{Listing, OrderState, Proof, Reason, Ticket};
 
 /// The tries of one order that the nodes served.
@@ -50,10 +51,17 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
         require!(tries_of(&stopped.id).iter().all(|(slot, _)| slot.0 <= last), "{} went after its stop", stopped.id);
     }
     let mut by_id = BTreeMap::<&str, Vec<_>>::new();
-    for (at, ticket) in words.tickets.iter().filter(|(_, it)| !it.id.starts_with("found:")) {
+    for (nth, (at, ticket)) in words.tickets.iter().enumerate().filter(|(_, (_, it))| !it.id.starts_with("found:")) {
         by_id.entry(&ticket.id).or_default().push((*at, ticket));
         let (id, tries) = (&ticket.id, tries_of(&ticket.id));
-        require!(is_true(&line.listing, ticket, tries), "{} is false. It was in {:?}", show(ticket), slots(tries));
+        let first = words.tickets.iter().position(|(_, it)| it.id == *id).unwrap();
+        let is_inherited = words.starts.iter().any(|&start| first < start && start <= nth);
+        require!(
+            is_true(&line.listing, ticket, tries, is_inherited),
+            "{} is false. It was in {:?}",
+            show(ticket),
+            slots(tries)
+        );
         if ticket.state == OrderState::Placed {
             let is_refused = backstage.verdict(Slot(ticket.slot)).is_some_and(|it| it.refusal().is_some());
             require!(is_refused || slots(tries).contains(&ticket.slot), "{id} was placed, and not in the slot");
@@ -61,13 +69,12 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
     }
     for (id, told) in by_id {
         let (taken, first) = told[0];
-        let is_alike = |it: &Ticket| (it.size, &it.limit) == (first.size, &first.limit);
-        let follows_its_like = words.tickets.iter().any(|(at, it)| *at <= taken && it.id != id && is_alike(it));
         let unheard = words.unheard.get(id).copied().unwrap_or_default();
-        let turns =
-            served.iter().filter(|(other, _)| words.tickets.iter().any(|(_, it)| it.id == **other && !is_alike(it)));
+        let turns = served.iter().filter(|(other, _)| **other != id);
         let turns = turns.flat_map(|(_, tries)| slots(tries)).filter(|&slot| slot >= unheard.0);
-        let last_slot = last_slot(first, follows_its_like || first.replaces.is_some(), turns.collect());
+        let wait = words.next.get(id).map_or(0, |next| first.try_slot - next.0);
+        require!(wait < MAX_WAIT_SLOTS, "{id} was taken for a slot {wait} after the next");
+        let last_slot = last_slot(first, turns.collect());
         require!(slots(tries_of(id)).iter().all(|&slot| slot <= last_slot), "{id} went after slot {last_slot}");
         // The slot that was next when it was taken is not shown, so allow for its whole wait in the queue.
         let left = last_slot.saturating_sub(schedule.open_slot(taken).0).min(super::LONGEST_SPAN);
@@ -95,16 +102,17 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
 }
 
 /// The last that an order may be sent in: after its first come its retries, a spare one, four more if it may have to wait for a
-/// verdict on an order with its terms, and one for each of those that was the turn of an order with other terms.
-fn last_slot(first: &Ticket, follows_its_like: bool, turns: BTreeSet<u64>) -> u64 {
-    let own = first.try_slot + u64::from(first.retry_slots) + 1 + 4 * u64::from(follows_its_like);
+/// verdict on the order that it replaces, and one for each of those that was the turn of another order.
+fn last_slot(first: &Ticket, turns: BTreeSet<u64>) -> u64 {
+    let own = first.try_slot + u64::from(first.retry_slots) + 1 + 4 * u64::from(first.replaces.is_some());
     turns.into_iter().fold(own, |last, turn| last + u64::from(turn <= last)).min(first.last_slot)
 }
 
 /// An order ends as its last try did that was served, and no try comes after that.
-fn is_true(listing: &Listing, ticket: &Ticket, tries: &[(Slot, Outcome)]) -> bool {
+fn is_true(listing: &Listing, ticket: &Ticket, tries: &[(Slot, Outcome)], is_inherited: bool) -> bool {
     let Some(&(slot, outcome)) = tries.last() else {
         let was_unserved = matches!(ticket.reason, Some(Reason::Missed | Reason::Refused))
+            || (ticket.reason.is_none() && is_inherited)
             || (ticket.reason == Some(Reason::Cancelled) && (ticket.stopped || ticket.replaces.is_some()));
         return ticket.state.is_working() || (ticket.state == OrderState::Unfilled && was_unserved);
     };

@@ -1,6 +1,6 @@
 //! One trader's daemon as the office runs it, but with its disk's delays and its clocks on virtual time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use qm_client::{Command, Config, Report};
@@ -11,6 +11,7 @@ use qm_sim::world::MachineId;
 use tempfile::TempDir;
 
 use super::fix::Connection;
+use super::questions::{self, Answer};
 use super::rig::Rig;
 use crate::desk::Origin;
 use crate::line::Line;
@@ -40,6 +41,8 @@ pub struct Backup(Vec<u8>, MemoryDisk);
 pub struct Words {
     pub tickets: Vec<(Time, Ticket)>,
     pub parents: Vec<Parent>,
+    /// How many of `tickets` had been told at each start.
+    pub starts: Vec<usize>,
     /// The answers to stops.
     pub stops: Vec<Ticket>,
     /// The ids of which it said that nothing was done.
@@ -50,11 +53,15 @@ pub struct Words {
     pub denied: Vec<String>,
     /// By id, the first slot that it had not heard of when it took the order.
     pub unheard: BTreeMap<String, Slot>,
+    /// Likewise, the first that it could still send for.
+    pub next: BTreeMap<String, Slot>,
     pub given: Vec<(Slot, Order, String)>,
     /// The desk has said that it is halted, and not since that it is not.
     pub is_halted: bool,
     /// The ids that were given meanwhile.
     pub given_in_a_halt: Vec<String>,
+    /// For a daemon that is questioned: its answers, each with how much of `given` was from earlier lives.
+    pub answers: Option<BTreeSet<(usize, Answer)>>,
     /// Why orders were refused.
     pub refusals: Vec<Code>,
     /// The endings that came after one of a later slot, and not from an archive, each with that slot.
@@ -121,6 +128,7 @@ impl Daemon {
 
     pub fn start(&mut self, rig: &mut Rig, archives: Vec<Endpoint>) {
         self.kill(rig);
+        self.words.starts.push(self.words.tickets.len());
         let records = self.folder.path().join("records");
         let mut line = Line::open(&rig.venue, Account::Trader(self.trader), &records).unwrap();
         let mut blotter = Blotter::load(self.trader, &mut line).unwrap();
@@ -220,6 +228,10 @@ impl Daemon {
                 }
             };
             if rounds == 0 {
+                if let Some(answers) = &mut self.words.answers {
+                    let given = questions::ask(&mut office.blotter, &mut office.line, clock, &self.words.unheard);
+                    answers.extend(given.into_iter().map(|answer| (office.first_given, answer)));
+                }
                 continue;
             }
             office.blotter.tick(&mut office.line, clock).unwrap();
@@ -251,6 +263,7 @@ impl Office {
     fn take(&mut self, clock: Time, request: OrderRequest, replaces: Option<String>, words: &mut Words) {
         let id = request.id.clone();
         words.unheard.insert(id.clone(), self.line.mark.next.unwrap_or_default());
+        words.next.insert(id.clone(), self.line.first_open(clock));
         if let Err(problem) =
             self.blotter.take(&mut self.line, clock, request, Origin { replaces, ..Origin::default() })
         {
@@ -264,6 +277,10 @@ impl Office {
         let (blotter, line) = (&mut self.blotter, &mut self.line);
         if let Some(Input::Repeat(OrderRequest { id, .. })) = self.inputs.front() {
             words.denied.extend(Blotter::find(line, id).is_err_and(|it| it.code == Code::NotFound).then(|| id.clone()));
+        }
+        // The slot of a try that the client has given back may go to another order with the same terms.
+        if let Some(Input::Report(Report::Cancelled(_, slot))) = self.inputs.front() {
+            words.given.extract_if(self.first_given.., |(given, ..)| given == slot).for_each(drop);
         }
         match self.inputs.pop_front() {
             Some(Input::Report(report)) => line.take_in(blotter, clock, &report),

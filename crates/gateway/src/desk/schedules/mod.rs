@@ -11,6 +11,7 @@ mod controls;
 mod daemon;
 mod fix;
 mod parents;
+mod questions;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
 #[path = "../../../../client/tests/client/rig/mod.rs"]
 mod rig;

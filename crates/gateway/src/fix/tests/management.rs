@@ -16,7 +16,7 @@ const STATES: &[u32] = &[11, 41, 150, 39, 434, 102];
 pub fn visitor(role: Role) -> Visitor {
     let users = Users::default();
     let user = users.identify(&users.issue(Grant { name: "oms".into(), role, uid: None }).unwrap().token, &[]).unwrap();
-    Visitor { user, profile: Profile::from_toml(PROFILE, &Listing::example()).unwrap().into() }
+    Visitor { user, profile: Profile::from_toml(PROFILE, &Listing::example()).unwrap().into(), users }
 }
 
 pub fn call(desk: &mut Desk, name: &str, visitor: fn() -> Visitor) -> Caller {

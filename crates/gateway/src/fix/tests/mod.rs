@@ -1,8 +1,10 @@
 //! The codec and the session layer, on virtual time. The program's own tests run them against another engine.
 
+mod chains;
 mod conversations;
 mod management;
 mod restores;
+mod sessions;
 mod upgrade;
 
 use std::time::Duration;
@@ -345,6 +347,7 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
         last_slot: 1,
         tries: 1,
         receipts,
+        placed_before: false,
         reason,
         why: None,
         stopped: false,

@@ -100,3 +100,19 @@ fn restored_records_hold_a_maker_just_if_a_standby_has_run_since() {
         assert_eq!(rig.line.status().held.is_some(), has_standby);
     }
 }
+
+#[test]
+fn a_maker_with_a_cap_quotes_again_by_itself_once_an_archive_has_shown_that_it_missed_no_fill() {
+    for is_restarted in [true, false] {
+        let mut rig = rig(with("cap = { window_slots = 10, lots = 100000 }"));
+        if is_restarted {
+            rig = rig.crash(20);
+        }
+        rig.hear(Report::Missing(Slot(9)..Slot(20)));
+        rig.sent(20);
+        rig.report(20, &[], &[]);
+        assert!(!rig.play(21, 10_000) && rig.withheld().contains("archives"), "{}", rig.withheld());
+        (9..20).for_each(|slot| rig.report_absent(slot));
+        assert!(rig.play(22, 10_000), "{}", rig.withheld());
+    }
+}

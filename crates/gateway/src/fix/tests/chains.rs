@@ -1,0 +1,89 @@
+//! How an order stands, by each ClOrdID that it has had.
+
+use qm_client::{Placed, Report};
+use qm_market::Slot;
+
+use super::conversations::{Caller, ME, brief, desk, order, request, settle};
+use super::management::{no_quote, replace, resting};
+use super::*;
+use crate::fix::engine::Habit;
+
+fn status(id: &str) -> String {
+    format!("H|11={id}|55=ACME|54=1")
+}
+
+#[test]
+fn an_order_is_not_new_until_a_try_of_it_or_of_one_that_it_replaces_was_placed() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    let mut told = caller.ask(&mut desk, &[&order("a", 1).replace("59=4", "59=0")]);
+    desk.sent(10);
+    settle(&mut desk, 10, None);
+    told.extend(caller.ask(&mut desk, &[&status("a"), &replace("b", "a", 2)]));
+    desk.sent(11);
+    settle(&mut desk, 11, None);
+    told.extend(caller.ask(&mut desk, &[&status("b")]));
+    desk.hear(Report::Queued(ME, Slot(12)));
+    desk.hear(Report::Placed(Slot(12), vec![Placed { trader: ME, receipts: 3 }]));
+    told.extend(caller.hear(&mut desk));
+    let expected = ["A|39=A", "I|39=A", "E|39=E", "5|39=A", "I|39=A", "0|39=0"];
+    assert_eq!(brief(&told, &[150, 39]), expected.map(|it| format!("8|150={it}")));
+}
+
+#[test]
+fn every_id_of_an_order_has_the_status_of_the_terms_that_are_in_force() {
+    let (mut desk, mut caller) = resting();
+    let told = caller.ask(&mut desk, &[&replace("b", "a", 2), &status("a"), &status("b")]);
+    assert_eq!(brief(&told, &[11, 39, 38, 151]), ["b", "a", "b"].map(|id| format!("8|11={id}|39=E|38=1|151=1")));
+    no_quote(&mut desk, 10);
+    let told = caller.ask(&mut desk, &[&status("a"), &status("b"), &replace("c", "a", 3)]);
+    assert_eq!(
+        brief(&told, &[11, 39, 38]),
+        ["8|11=b|39=0|38=2", "8|11=a|39=0|38=2", "8|11=b|39=0|38=2", "9|11=c|39=0"]
+    );
+    assert!(told[3].get(58).unwrap().contains("replaced by b"));
+    let told = caller.ask(&mut desk, &["F|11=x|41=b", &status("x")]);
+    assert_eq!(brief(&told, &[11, 41, 39]), ["8|11=x|41=b|39=6"; 2]);
+    desk.hear(Report::Cancelled(ME, Slot(11)));
+    let mut desk = desk.crash(11);
+    caller.log_on(&mut desk);
+    assert_eq!(brief(&caller.ask(&mut desk, &[&status("a"), &status("b"), &status("x")]), &[39]), ["8|39=4"; 3]);
+}
+
+#[test]
+fn a_replacement_that_came_too_late_has_the_status_of_the_order_that_filled() {
+    let (mut desk, mut caller) = resting();
+    let told = caller.ask(&mut desk, &[&replace("b", "a", 2), "F|11=x|41=b"]);
+    assert_eq!(brief(&told, &[150, 151]), ["8|150=E|151=1", "8|150=6|151=1"]);
+    settle(&mut desk, 10, Some(("a", 1)));
+    let told = caller.ask(&mut desk, &[&status("b"), &status("x")]);
+    let expected = ["8|11=a|39=2|14=1", "9|11=b|39=2", "9|11=x|39=2", "8|11=b|39=2|14=1", "8|11=x|39=2|14=1"];
+    assert_eq!(brief(&told, &[11, 39, 14]), expected);
+}
+
+#[test]
+fn a_mass_cancel_hears_the_endings_of_other_doors_orders_and_its_resend_stops_no_later_one() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    desk.keeper.submit(&mut desk.line, desk.now, request("http", 2)).unwrap();
+    desk.commit();
+    let cancel = format!("q|11=m|530=7|60={}", timestamp(desk.now));
+    caller.ask(&mut desk, &[&cancel]);
+    desk.hear(Report::Cancelled(ME, Slot(10)));
+    assert_eq!(brief(&caller.hear(&mut desk), &[11, 150]), ["8|11=http|150=4"]);
+    let told = caller.ask(&mut desk, &[&order("a", 1), &format!("{cancel}|97=Y"), &status("a"), &cancel, &status("a")]);
+    assert_eq!(brief(&told, &[39, 533, 97]), ["8|39=A", "r|533=1|97=Y", "8|39=A", "r|533=1", "8|39=6"]);
+}
+
+#[test]
+fn an_order_that_was_made_after_the_start_and_before_a_reset_is_taken_however_long_it_was_staged() {
+    let mut desk = desk().crash(30);
+    (10..=30).for_each(|slot| settle(&mut desk, slot, None));
+    desk.line.uptime = Duration::from_secs(10);
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+    let [after, before] = [5, 11].map(|seconds| timestamp(desk.now - Duration::from_secs(seconds)).to_string());
+    desk.sent(60);
+    settle(&mut desk, 60, None);
+    let told = caller.ask(&mut desk, &[&(order("a", 1) + "|60=" + &after), &(order("b", 1) + "|60=" + &before)]);
+    assert_eq!(brief(&told, &[11, 39]), ["8|11=a|39=A", "8|11=b|39=8"]);
+}
