@@ -4,7 +4,7 @@
     scripts/succession/lived_in.py target/dist/quillmark-2 target/release/quillmark
 
 Balances, bonds, transfers, the books, daemons' records, brakes and backups, a FIX session and the archive's history must all
-come through, and verify. It takes about three minutes on four cores, and 99 ports.
+come through, and verify. It takes about four minutes on four cores, and 99 ports.
 """
 
 import argparse
@@ -52,6 +52,7 @@ class Venue:
         # Format 1 has no exports, limits, halts or pulls by name.
         self.has_desk = self.format() > 1
         self.fix_fills: list[str] = []
+        self.last_blocks = ""
 
     def format(self) -> int:
         return int(json.loads(self.site.read("genesis.json")).get("format", 1))
@@ -119,7 +120,7 @@ class Venue:
         self.transfers = site.run("custodian custodian transfers")
         say(f"a venue of format {self.format()} has traded, admitted, fined and owes")
 
-    def stop(self) -> None:
+    def stop(self, loses_archive: bool = False) -> None:
         site = self.site
         site.stop(*RELAYS)
         decided = site.json("status")["slots_decided"]
@@ -132,13 +133,21 @@ class Venue:
         height = self.status["height"]
         until("the auditor", lambda: site.json("audit show custodian/audit")["blocks"][-1][1] >= height)
         site.stop(*NODES)
+        if loses_archive:
+            site.stop("archive")
+            site.run("custodian custodian --no-wait new-epoch")
+            self.status, self.last_blocks = site.json("status"), "--ledger validator0/data"
         site.stop(*VALIDATORS)
         site.stop(*site.running)
 
-    def upgrade(self, program: Path) -> None:
+    def upgrade(self, program: Path, has_started: bool = True) -> None:
         site, old = self.site, self.site.program
         os.environ[f"QUILLMARK_{self.format()}"] = str(old)
-        copies = site.write_estate(VALIDATORS[:3])
+        # Release f41fdff8 does not call the older program for an estate.
+        site.program = old if self.format() == 1 else program.resolve()
+        copies = site.write_estate(VALIDATORS[:3]) if has_started else ""
+        if not has_started:
+            site.run("estate genesis.json --never-started")
         site.program = program.resolve()
         site.write("next.toml", 'predecessor = "estate.json"\n' + site.read("venue.toml").split("[[traders]]")[0])
         (site.root / "next.json").unlink(missing_ok=True)
@@ -148,7 +157,10 @@ class Venue:
         at_once(lambda name: site.write(f"{name}.says", site.run(f"succeed {name} --genesis next.json {copies}")), VALIDATORS)
         at_once(self.move, others)
         shutil.copy(site.root / "next.json", site.root / "genesis.json")
-        self.start(*VALIDATORS, *(name for name in others if name != "custodian"), "auditor")
+
+    def open(self) -> None:
+        site = self.site
+        self.start(*VALIDATORS, *NODES, *RELAYS, "archive", "prices", *DAEMONS, "auditor")
         first = json.loads(site.read("estate.json"))["end"]["next_seal"]
         until("the first slot", lambda: site.json("status").get("slots_decided", 0) > first)
         say(f"its successor of format {self.format()} has opened")
@@ -191,13 +203,16 @@ class Venue:
 
     def check_backups(self) -> None:
         site = self.site
-        site.stop("dave", "maker")
+        site.stop("dave", "maker", "auditor")
+        shutil.rmtree(site.root / "custodian/audit")
+        shutil.copytree(site.root / "custodians-backup/audit", site.root / "custodian/audit")
+        shutil.copy(site.root / "custodians-backup/books.jsonl", site.root / "custodian")
         shutil.rmtree(site.root / "dave/data")
         shutil.copytree(site.root / "daves-backup", site.root / "dave/data")
         shutil.rmtree(site.root / "maker/data")
         shutil.copytree(site.root / "makers-backup", site.root / "maker/data")
-        at_once(self.move, ["dave", "maker"])
-        self.start("dave", "maker")
+        at_once(self.move, ["dave", "maker", "custodian"])
+        self.start("dave", "maker", "auditor")
         until("the maker's reset, which follows any restore", lambda: site.attempt("rule reset --daemon maker").returncode == 0)
         self.lineage.check("bob-3")
         say("backups of the first venue restore")
@@ -212,12 +227,11 @@ class Venue:
         until("a healthy archive", self.is_archive_healthy)
         changed = [path for path, _ in history.items() - self.history().items()]
         assert not changed, changed
-        self.lineage.audit([])
+        self.lineage.audit([], self.last_blocks)
         site.run(f"verify {next((site.root / 'archive/data/evidence').iterdir())} --genesis first.json")
         site.run("viewing-key alice.key --daemon alice --archive archive")
-        site.run("audit archive --genesis genesis.json --viewing-key alice.key --csv alice.csv")
+        site.run(f"audit archive --viewing-key alice.key --csv alice.csv {self.last_blocks}")
         assert ",buy,250," in site.read("alice.csv"), site.read("alice.csv")
-        site.run("audit archive")
         say("the archive is healthy, its old objects are untouched, and evidence and a viewing key read them")
 
 
@@ -226,24 +240,28 @@ def main() -> None:
     parser.add_argument("founder", type=Path, help="the program that the venue is lived in with")
     parser.add_argument("later", type=Path, nargs="+", help="those of its successors")
     parser.add_argument("--port", type=int, default=23000, help="the first to use")
+    parser.add_argument("--mishaps", action="store_true", help="the archive misses the last blocks, and only the last successor starts")
     args = parser.parse_args()
     site = Site(args.founder, Path(tempfile.mkdtemp(prefix="quillmark-lived-in-")), args.port)
     say(f"the folders and logs are in {site.root}, and stay there if a check fails")
     try:
         venue = Venue(site)
         venue.live()
-        venue.stop()
+        venue.stop(loses_archive=args.mishaps)
+        shutil.copytree(site.root / "custodian", site.root / "custodians-backup")
         restore(site, "bob")
         shutil.copytree(site.root / "maker/data", site.root / "makers-backup")
         history = venue.history()
-        for program in args.later[:-1]:
-            venue.upgrade(program)
-            venue.stop()
-        venue.upgrade(args.later[-1])
+        for nth, program in enumerate(args.later):
+            if nth and not args.mishaps:
+                venue.open()
+                venue.stop()
+            venue.upgrade(program, has_started=not (nth and args.mishaps))
+        venue.open()
         venue.check_ledger()
         venue.check_desks()
-        venue.lineage.pay()
         venue.check_backups()
+        venue.lineage.pay()
         venue.check_history(history)
     finally:
         site.stop(*site.running, kill=True)

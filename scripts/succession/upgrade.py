@@ -198,6 +198,8 @@ class Lineage:
         self.description = site.read("venue.toml").split("[[traders]]")[0].replace('"BOLT"]', '"BOLT", "CORK"]')
         for term, value in {"traders": 260, "slot_ms": 2000, "stock_slots": 5, "tolerance_slots": 10}.items():
             self.description = re.sub(rf"(?m)^{term} = \d+", f"{term} = {value}", self.description)
+        # The floor was raised only to stop trading.
+        self.description = 'accept_weaker = ["floor_traders"]\n' + self.description
         self.nodes, self.validators = re.findall(r'"(node\d)/', self.description), list(VALIDATORS)
 
     def succeed(self, old_program: Path, kills: bool = False) -> None:
@@ -264,16 +266,18 @@ class Lineage:
         assert "Pay instruction 6 once" in told[0] and ["told this before" in it for it in told] == [False, True], told
         say("the withdrawal that was owed is paid once")
 
-    def audit(self, unproved: list[int]) -> None:
+    def audit(self, unproved: list[int], flags: str = "") -> None:
         """Only the results that a successor's founders accepted may be left uncovered."""
         self.site.stop(*DAEMONS)
         until("the last proofs", lambda: self.site.json("status")["backlog"] == 0)
-        report, uncovered, venues = self.site.json("audit archive --genesis genesis.json"), set[int](), 0
+        report, uncovered, venues = self.site.json(f"audit archive --genesis genesis.json {flags}"), set[int](), 0
         assert report["passes"] or unproved, report
         while report:
             assert {finding["kind"] for finding in report["findings"]} <= {"unproved", "unreleased", "proof_missing", "gap"}, report
             uncovered |= {slot for first, last in report["uncovered"] for slot in range(first, last + 1)}
             earlier, venues = report.get("predecessor"), venues + 1
+            while earlier and str(earlier["estate"]).endswith("never started"):
+                earlier = earlier["predecessor"]
             assert not earlier or (earlier["estate"] and earlier["audit"]), earlier
             report = earlier and earlier["audit"]
         assert uncovered == set(unproved), (uncovered, unproved)

@@ -284,7 +284,12 @@ impl Folder {
 
     /// The stamps in `data/`.
     pub fn stamps(&self) -> Result<Vec<String>> {
-        Ok(if self.data().exists() { FolderDisk::inspect(&self.data())?.list(STAMP)? } else { Vec::new() })
+        Self::stamps_in(&self.data())
+    }
+
+    /// The same of any data folder.
+    pub fn stamps_in(data: &Path) -> Result<Vec<String>> {
+        Ok(if data.exists() { FolderDisk::inspect(data)?.list(STAMP)? } else { Vec::new() })
     }
 
     /// Marks a new validator's folder.

@@ -50,22 +50,27 @@ fn every_promise_holds_in_blackbox_py_under_the_faults_that_are_tolerated() {
 }
 
 /// CI builds the programs of earlier formats, and names them in `QUILLMARK_1` and `QUILLMARK_2`.
-fn carry_over(formats: &[u32]) {
+fn carry_over(formats: &[u32], flags: &[&str]) {
     let named = formats.iter().map(|format| std::env::var_os(format!("QUILLMARK_{format}")));
     let Some(older) = named.collect::<Option<Vec<_>>>() else {
         return eprintln!("not run: it needs QUILLMARK_N to name what `scripts/dist --format-N` builds");
     };
     let (ports, mut lived_in) = (Ports::claim().unwrap(), script("succession/lived_in.py"));
-    lived_in.args(older).arg(shipped()).arg(format!("--port={}", ports.port(0)));
+    lived_in.args(older).arg(shipped()).args(flags).arg(format!("--port={}", ports.port(0)));
     assert!(lived_in.status().unwrap().success());
 }
 
 #[test]
 fn a_lived_in_venue_of_format_2_comes_through_whole() {
-    carry_over(&[2]);
+    carry_over(&[2], &[]);
 }
 
 #[test]
 fn a_lived_in_venue_of_format_1_comes_through_whole() {
-    carry_over(&[1]);
+    carry_over(&[1], &[]);
+}
+
+#[test]
+fn a_lived_in_venue_comes_through_an_archive_that_missed_its_end_and_a_successor_that_never_started() {
+    carry_over(&[2, 2], &["--mishaps"]);
 }

@@ -94,7 +94,7 @@ pub struct Acceptance {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BooksError {
-    #[error("it holds another venue's books")]
+    #[error("it holds another venue's books. If they are from before a succession, repeat `quillmark succeed`")]
     OtherVenue,
     #[error("the estate is too old: it lacks an instruction, a verdict or a payment that these books have")]
     OldEstate,

@@ -33,7 +33,8 @@ pub(crate) use days::DAY_US;
 pub(crate) use hold::{Edition, Hold};
 
 pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start, in which an id may have traded. Until one of those \
-    in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N";
+    in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N. \
+    Slots from before a succession come only by `quillmark succeed --ledger`";
 
 /// See the module.
 pub struct Line {
@@ -122,7 +123,9 @@ pub struct Line {
 
 impl Line {
     pub(crate) fn open(venue: &Venue, account: Account, file: &Path) -> Result<Self, StoreError> {
-        let (store, mark) = Store::open(file, crate::succession::owner(account, venue.id))?;
+        let (store, mut mark) = Store::open(file, crate::succession::owner(account, venue.id))?;
+        // Records that were begun at a successor would date its predecessor's slots by its own schedule.
+        venue.predecessor().into_iter().for_each(|estate| Earlier::of(estate).add_to(&mut mark.earlier));
         slot_log::take_over_file(&file.with_file_name("slots"), &store, &mark)?;
         let earlier_key = standing::read_earlier_key(&file.with_file_name(EARLIER_KEY_FILE), venue.id);
         let listing = Listing::of(&venue.genesis);

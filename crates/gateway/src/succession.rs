@@ -13,13 +13,14 @@ use qm_client::Gaps;
 use qm_market::{Account, Slot};
 use qm_primitives::{Digest, Time};
 use qm_protocol::estate::Estate;
-use qm_protocol::{SetBack, Venue};
+use qm_protocol::{SetBack, Succession};
 use serde::{Deserialize, Serialize};
 
 pub use self::missed::{Missed, MissedResult, take_in_missed};
-use crate::StoreError;
 use crate::line::Calendar;
-use crate::store::{Mark, Store};
+use crate::slot_log::{self, SLOTS};
+use crate::store::{Change, Mark, Store};
+use crate::{Proof, StoreError};
 
 /// Why records cannot go to a successor.
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +72,7 @@ impl Earlier {
     }
 
     /// Puts it among some venues, oldest first, unless it is there. They are heard of newest first.
-    fn add_to(self, venues: &mut Vec<Self>) {
+    pub(crate) fn add_to(self, venues: &mut Vec<Self>) {
         if venues.iter().all(|known| known.venue != self.venue) {
             venues.insert(venues.partition_point(|known| known.end < self.end), self);
         }
@@ -92,34 +93,56 @@ pub fn check_records(folder: &Path, estate: &Estate, account: Account) -> Result
     if file.exists() { check(&Store::read_mark(&file, owner(account, estate.venue.id))?, estate) } else { Ok(()) }
 }
 
-/// Makes them the successor's, unless they are already, and gives the earlier slots that they lack. `are_latest` is a
-/// person's word that the account has sent no order that they know nothing of.
+/// Takes them through those of these successions that they have not been through, and gives the earlier slots that they lack.
+/// `are_latest` is a person's word that the account has sent no order that they know nothing of.
 pub fn carry_records(
     folder: &Path,
-    venue: &Venue,
+    successions: &[Succession],
     account: Account,
     are_latest: bool,
 ) -> Result<Gaps, SuccessionError> {
-    let (file, estate) = (folder.join("records"), venue.predecessor().ok_or(StoreError::Foreign)?);
-    let (store, mut mark) = match Store::open(&file, owner(account, estate.venue.id)) {
-        Err(StoreError::Foreign) => Store::open(&file, owner(account, venue.id))?,
-        opened => {
-            let (store, mark) = opened?;
-            check(&mark, estate)?;
-            (store, Mark { owner: owner(account, venue.id), ..carried(mark, estate) })
+    let (file, last) = (folder.join("records"), successions.last().ok_or(StoreError::Foreign)?);
+    let (first_slot, mut made) = (last.estate.end.next_seal, successions.len());
+    let (store, mut mark) = loop {
+        let venue = successions.get(made).map_or(last.successor, |next| next.estate.venue.id);
+        match Store::open(&file, owner(account, venue)) {
+            Err(StoreError::Foreign) if made > 0 => made -= 1,
+            opened => break opened?,
         }
     };
+    // Records that have heard of no slot lack all of them.
+    if mark.next.is_none() {
+        (made, mark.earlier, mark.calendar) = Default::default();
+    }
+    slot_log::take_over_file(&folder.join("slots"), &store, &mark)?;
+    let changes = if made < successions.len() { give_up_proofs(&store, &mark)? } else { Vec::new() };
+    for Succession { estate, successor } in &successions[made..] {
+        check(&mark, estate)?;
+        mark = Mark { owner: owner(account, *successor), ..carried(mark, estate) };
+    }
     // A maker's records do not say in which slots it had quotes.
     if are_latest && matches!(account, Account::Trader(_)) {
-        let lacked = mark.gaps.remove(&(Slot(0)..venue.first_slot()));
+        let lacked = mark.gaps.remove(&(Slot(0)..first_slot));
         for (gap, claim) in lacked.iter().flat_map(|gap| mark.orders.claimed().map(move |claim| (gap, claim))) {
             mark.gaps.insert(gap.start.max(claim.start)..gap.end.min(claim.end));
         }
-        mark.doubts.remove(&(Slot(0)..venue.first_slot()));
+        mark.doubts.remove(&(Slot(0)..first_slot));
     }
-    store.commit(&mark, &[], &[])?;
-    mark.gaps.remove(&(venue.first_slot()..Slot(u64::MAX)));
+    store.commit(&mark, &[], &changes)?;
+    mark.gaps.remove(&(first_slot..Slot(u64::MAX)));
     Ok(mark.gaps)
+}
+
+/// No proof comes once a venue has ended.
+fn give_up_proofs(store: &Store, mark: &Mark) -> Result<Vec<Change>, StoreError> {
+    let (unproved, mut changes) = (mark.unproved.iter().map(|&slot| slot..slot.next()), Vec::new());
+    for slots in unproved.chain(mark.unchecked.ranges().iter().cloned()) {
+        for (slot, mut kept) in SLOTS.range(store, "", slots.start.0..=slots.end.0 - 1, usize::MAX)? {
+            kept.proof.get_or_insert(Proof::Unchecked);
+            changes.push(SLOTS.put("", slot, &kept));
+        }
+    }
+    Ok(changes)
 }
 
 fn check(mark: &Mark, Estate { end, .. }: &Estate) -> Result<(), SuccessionError> {
@@ -138,9 +161,11 @@ fn carried(mut mark: Mark, estate: &Estate) -> Mark {
     if !unread.is_empty() || end.void_from.is_some() {
         mark.balances = None;
     }
-    mark.gaps.remove(&(estate.traded_until()..Slot(u64::MAX)));
+    // A void slot is lacked as any other, as an earlier life may have told of a fill in it. But no order traded there.
+    mark.gaps.insert(unread.start..end.next_verdict);
+    let first_slot = mark.earlier.last().map_or(Slot(0), |venue| venue.end);
+    estate.slots_without_results(first_slot).iter().for_each(|slots| _ = mark.gaps.remove(slots));
     mark.doubts.remove(&(estate.traded_until()..Slot(u64::MAX)));
-    mark.gaps.insert(unread.clone());
     mark.doubts.insert(unread);
     mark.orders.outlive(end.void_from);
     mark.earlier.push(Earlier::with(std::mem::take(&mut mark.calendar), estate));

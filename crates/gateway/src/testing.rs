@@ -46,9 +46,10 @@ impl<K: Keeper> Rig<K> {
     pub fn succeed(self, estate: Estate, are_latest: bool) -> Self {
         drop(self.line);
         let genesis = Stage::new(|it| it.terms.slot_ms = 2000).venue.genesis.clone();
-        let venue = Arc::new(Venue::new(genesis.succeeding(estate)).unwrap());
+        let venue = Arc::new(Venue::new(genesis.succeeding(estate.clone())).unwrap());
+        let successions = [qm_protocol::Succession { estate, successor: venue.id }];
         for _ in 0..2 {
-            crate::carry_records(self.folder.path(), &venue, self.account, are_latest).unwrap();
+            crate::carry_records(self.folder.path(), &successions, self.account, are_latest).unwrap();
         }
         Self::open(self.folder, venue.clone(), self.account, self.make, venue.first_slot().0)
     }

@@ -358,7 +358,7 @@ impl Admission {
             accounts: ACCOUNT_BYTES * parties,
             openings: openings.iter().sum(),
             state: state_bytes(venue, parties, table + outcomes),
-            masked_state: size_of::<Word>() * venue.matching.state_len(),
+            masked_state: size_of::<Word>() * venue.longest_state_len(),
             job: if recipient == Recipient::Node { job_bytes(venue) } else { 0 },
         };
         Self(Some((recipient, sizes)))

@@ -5,12 +5,13 @@
 //! the old one's, but on a tape for the [first circuit](qm_matching::Matching::first_circuit).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Balances, Slot};
 use qm_matching::{Inheritance, Matching};
 use qm_mpc::{Collector, JobId, PairKeys, PartyKeys, Purpose, Reveal, Reveals};
-use qm_primitives::{NodeId, SMALL_CREW, Word};
+use qm_primitives::{Digest, NodeId, SMALL_CREW, Word};
 use serde::{Deserialize, Serialize};
 
 use crate::estate::{Estate, InheritedState, Keys, LastBalances, MaskedState, Unfinished, Unreleased};
@@ -26,6 +27,15 @@ pub struct Conclusion {
     /// The release keys of those that were never released.
     #[serde(with = "json::hex")]
     pub nonces: BTreeMap<Slot, Reveals>,
+}
+
+/// One step from a venue to the next.
+#[derive(Clone, Debug)]
+pub struct Succession {
+    /// The old venue's.
+    pub estate: Estate,
+    /// The new venue's id.
+    pub successor: Digest,
 }
 
 impl Conclusion {
@@ -199,6 +209,15 @@ impl Estate {
         self.masked().map_or(Slot(0), |state| state.slot.next())
     }
 
+    /// The later slots, from its own first on, that had no result, not even a void one. Nobody was told of a fill in them.
+    pub fn slots_without_results(&self, first_slot: Slot) -> [Range<Slot>; 2] {
+        let end = &self.end;
+        [
+            self.traded_until().max(first_slot)..end.void_from.unwrap_or(end.next_verdict),
+            end.next_verdict..Slot(u64::MAX),
+        ]
+    }
+
     /// Its last state, with the format and the shape of the venue that left it.
     pub fn inherited_state(&self) -> Option<InheritedState> {
         if let LastBalances::Inherited(inherited) = &self.balances {
@@ -229,6 +248,12 @@ impl Venue {
     /// The first epoch whose keys it makes.
     pub fn first_epoch(&self) -> Epoch {
         self.genesis.first_epoch()
+    }
+
+    /// The number of words in the longest masked state that it has to do with: its own, or the one that it inherits.
+    pub fn longest_state_len(&self) -> usize {
+        let inherited = self.predecessor().and_then(Estate::inheritance).map_or(0, |state| state.state_len());
+        self.matching.state_len().max(inherited)
     }
 
     /// Whether a tape is the predecessor's, so that the state under its masks is the inherited one.

@@ -196,7 +196,7 @@ impl States {
         let ScarceState { slot, tape, digest, .. } = *state;
         let has_file = self.files.contains(&(slot, tape));
         out.extend(has_file.then(|| Action::Tell(KEEPER, Errand::Check((slot, tape), digest).into())));
-        let fetching = Fetching::new(now, digest, ledger.venue().matching.state_len());
+        let fetching = Fetching::new(now, digest, ledger.venue().longest_state_len());
         Wanted { digest, fetching: Some(fetching), checking: has_file.into(), keepers: BTreeMap::new(), tell_at: now }
     }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use copying::Copying;
 pub(crate) use copying::answer;
+use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::estate::{End, FORMAT};
 use qm_protocol::{Action, ArchiveId, Core, Event, Genesis, Venue};
@@ -99,7 +100,9 @@ impl Predecessor {
         let promised = manifest.as_ref().map_or(0, |manifest| manifest.proofs_through_height);
         let last = stored.max(noted).max(promised).max(1).min(self.end.height);
 
-        let hole = record.holes(1..last + 1, self.end.next_seal)?.last().map(|hole| Loss::of_blocks(record, hole));
+        // No block of its has anything of its successor's first slot.
+        let last_slot = Slot(self.end.next_seal.0.saturating_sub(1));
+        let hole = record.holes(1..last + 1, last_slot)?.last().map(|hole| Loss::of_blocks(record, hole));
         // A venue that never started has no record, but only its genesis file leads to any earlier history.
         let lacks_genesis = genesis.is_none() && (last > 0 || self.end.seals > 0);
         let label = if lacks_genesis { Some(GENESIS) } else { (manifest.is_none() && last > 0).then_some(MANIFEST) };

@@ -22,7 +22,7 @@ use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_net::{FolderDisk, Meter, write_atomically};
 use qm_primitives::{Digest, Time, encode};
-use qm_protocol::{Disk, Venue};
+use qm_protocol::{Disk, Succession, Venue};
 use qm_record::Record;
 
 use super::running::{STALL, live_source, run_to_end};
@@ -68,18 +68,29 @@ impl AuditFolder {
         self.report_of(venue.id)
     }
 
-    /// The report that a successor starts from.
-    pub fn inherited_report(&self, venue: &Venue) -> Result<Report> {
-        let Some((estate, Ok(mut report))) = venue.predecessor().map(|it| (it, self.report_of(it.venue.id))) else {
-            return self.report(venue);
-        };
-        report.succeed(estate).map_err(|why| anyhow!("the estate is too old: {why}"))?;
+    /// Whether it holds nothing of another venue.
+    pub fn is_fit_for(&self, venue: &Venue) -> bool {
+        let has_genesis = self.0.join("genesis.json").exists();
+        self.report(venue).is_ok() && (!has_genesis || self.venue().is_ok_and(|own| own.id == venue.id))
+    }
+
+    /// The report that a successor starts from. The one on disk may be from before any of these successions.
+    pub fn inherited_report(&self, venue: &Venue, successions: &[Succession]) -> Result<Report> {
+        let mut steps = successions.iter().enumerate().rev();
+        let found = steps.find_map(|(at, step)| Some((at, self.report_of(step.estate.venue.id).ok()?)));
+        let Some((at, mut report)) = found else { return self.report(venue) };
+        for step in &successions[at..] {
+            report.succeed(&step.estate).map_err(|why| anyhow!("the estate is too old: {why}"))?;
+        }
         Ok(report)
     }
 
-    /// Makes it a successor's. The caller has its [`Tenancy`].
-    pub fn succeed(&self, venue: &Venue) -> Result<()> {
-        let report = self.inherited_report(venue)?;
+    /// Makes it a successor's, unless it is. The caller has its [`Tenancy`].
+    pub fn succeed(&self, venue: &Venue, successions: &[Succession]) -> Result<()> {
+        if self.0.join("genesis.json").exists() && self.is_fit_for(venue) {
+            return Ok(());
+        }
+        let report = self.inherited_report(venue, successions)?;
         if self.0.join("place").exists() {
             fs::remove_file(self.0.join("place"))?;
         }
@@ -96,7 +107,11 @@ impl AuditFolder {
         let Some(bytes) = self.read("report.json")? else { return Ok(Report::default()) };
         let (id, report): (String, Report) =
             checked::read_document(&bytes).with_context(|| self.damaged("report.json"))?;
-        ensure!(id == venue.to_string(), "{} holds the audit of another venue", self.0.display());
+        ensure!(
+            id == venue.to_string(),
+            "{} holds the audit of another venue. If it is from before a succession, repeat `quillmark succeed`",
+            self.0.display()
+        );
         Ok(Report { accepted: self.accepted()?, ..report })
     }
 

@@ -43,7 +43,7 @@ pub struct Row {
 
 /// A viewer for each account that these files hold keys of, and the keys that can only be for a predecessor. A file has a
 /// line for each venue.
-pub fn read_viewers(venue: &Venue, files: &[PathBuf]) -> Result<(Vec<Viewer>, Vec<String>)> {
+pub fn read_viewers(venue: &Venue, files: &[PathBuf]) -> Result<(Vec<Viewer>, Vec<ViewingKeys>)> {
     let (mut by_account, mut earlier) = (BTreeMap::<Account, Vec<_>>::new(), Vec::new());
     for file in files {
         let lines: Option<Vec<_>> = read_text(file)?.split_whitespace().map(ViewingKeys::from_text).collect();
@@ -53,7 +53,7 @@ pub fn read_viewers(venue: &Venue, files: &[PathBuf]) -> Result<(Vec<Viewer>, Ve
                 by_account.entry(keys.account).or_default().extend(keys.keys);
             } else {
                 ensure!(venue.predecessor().is_some(), "{} is a viewing key for another venue", file.display());
-                earlier.push(keys.to_text());
+                earlier.push(keys);
             }
         }
     }

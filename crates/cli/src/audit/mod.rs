@@ -34,6 +34,7 @@ use crate::folder::{read_text, read_venue_for};
 use crate::older::hand_over_if_older;
 use crate::operate::wording;
 use crate::output::{self, tell};
+use crate::succeed::Sources;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -166,12 +167,13 @@ impl Audit {
 
         let (report, viewers) = (auditor.report(), auditor.viewers());
         let lists_entries = csv.is_none();
+        let mut sources = Sources::of(&self.ledger, None);
+        sources.archives.splice(..0, self.predecessors.iter().chain(&self.folder).chain(&self.archive).cloned());
         // It comes second, as a running venue's servers would prune meanwhile.
         let earlier = Question {
             from: self.from,
             to: self.to,
-            locations: self.predecessors.iter().chain(&self.folder).chain(&self.archive).collect(),
-            copies: &self.ledger,
+            sources,
             viewing_keys: earlier_keys,
             wants_csv: csv.is_some(),
             wants_json: self.json,

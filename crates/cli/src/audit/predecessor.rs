@@ -1,53 +1,44 @@
-//! The history from before a succession. The program of the predecessor's format reads it, and does the same for any
-//! venue before that one.
+//! The audit of the history from before a succession. The program of each venue's format audits that venue's own slots.
 
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
+use std::ops::RangeInclusive;
+use std::process::Output;
 
 use anyhow::{Context, Result, ensure};
+use qm_market::Slot;
 use qm_protocol::estate::{Estate, InheritedState, LastBalances, MaskedState};
-use qm_protocol::{Genesis, Venue};
+use qm_protocol::{Genesis, Venue, ViewingKeys};
 use qm_record::Record;
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 use crate::folder::read_text;
-use crate::older::program_or_own;
-
-/// A stopped venue's record, and the estate that its successor starts from.
-pub struct Predecessor {
-    pub estate: Estate,
-    /// Its own folder in a store, which the program of any format can open.
-    pub location: String,
-    /// Only its owner can read it. It has a copy of the genesis file, so that every step goes by the same one.
-    scratch: TempDir,
-}
+use crate::older::{run, succeeded};
+use crate::succeed::{Lineage, Predecessor, Sources};
 
 /// What is asked of the slots before a succession.
-pub struct Question<'a> {
+pub struct Question {
     pub from: u64,
     pub to: Option<u64>,
-    /// The stores to look in.
-    pub locations: Vec<&'a String>,
-    /// More copies of the predecessor's ledger.
-    pub copies: &'a [PathBuf],
-    /// The text of each viewing key that is for an earlier venue.
-    pub viewing_keys: Vec<String>,
+    pub sources: Sources,
+    /// Those that are for earlier venues.
+    pub viewing_keys: Vec<ViewingKeys>,
     pub wants_csv: bool,
     pub wants_json: bool,
 }
 
-/// What came of that.
+/// What came of that, at one venue and those before it.
 #[derive(Default)]
 pub struct Answer {
-    /// The predecessor's report, in words or as JSON.
+    /// The venue's report on the slots that stand, in words or as JSON.
     report: String,
-    /// Its accounts' histories, with no header.
-    pub csv_rows: String,
+    /// If it was halted, the first void slot, and its report on those.
+    halt: Option<(Slot, String)>,
     /// How the end of its history compares with the estate, if it agrees.
     agreement: Option<String>,
-    /// Why it does not pass.
+    earlier: Option<Box<Self>>,
+    /// The accounts' histories at all those venues, with no header.
+    pub csv_rows: String,
+    /// Why one of them does not pass.
     pub failure: Option<String>,
 }
 
@@ -62,90 +53,6 @@ pub fn latest_genesis(store: &Record) -> Result<String> {
     };
     let successors = store.successors()?.iter().map(numbered).collect::<Result<Vec<_>>>()?;
     successors.into_iter().max().map_or_else(|| text(store), |(_, text)| Ok(text))
-}
-
-impl Predecessor {
-    /// Takes the first of these stores that has its record.
-    pub fn find(estate: Estate, locations: &[&String]) -> Result<Option<Self>> {
-        for &location in locations {
-            let record = Record::open(location)?.place_of(estate.venue.id)?;
-            if let Some(genesis) = record.genesis()? {
-                let location = record.to_string();
-                let found = Self { estate, location, scratch: tempfile::tempdir()? };
-                qm_net::make_private_folder(found.folder())?;
-                fs::write(found.file("genesis.json"), genesis)?;
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
-    }
-
-    pub fn folder(&self) -> &Path {
-        self.scratch.path()
-    }
-
-    pub fn file(&self, name: &str) -> PathBuf {
-        self.folder().join(name)
-    }
-
-    /// One of its program's commands.
-    pub fn command(&self, name: &str) -> Result<Command> {
-        let mut command = program_or_own(self.estate.format)?;
-        command.arg(name).stdin(Stdio::null());
-        Ok(command)
-    }
-
-    /// The estate that its own history ends in.
-    fn own_estate(&self, copies: &[PathBuf]) -> Result<Estate> {
-        let mut command = self.command("estate")?;
-        command.arg(self.file("genesis.json")).arg("--out").arg(self.file("estate.json"));
-        command.args(["--no-other-copy", "--ledger", &self.location]);
-        command.args(copies.iter().flat_map(|copy| ["--ledger".as_ref(), copy.as_os_str()]));
-        succeeded(&run(&mut command)?)?;
-        Ok(Estate::from_json(&read_text(&self.file("estate.json"))?)?)
-    }
-
-    fn audit(&self, question: &Question<'_>, answer: &mut Answer) -> Result<()> {
-        let own = self.own_estate(question.copies)?;
-        answer.agreement = Some(compare(&own, &self.estate)?);
-        // No slot after those has a result that stands.
-        let last = own.end.void_from.unwrap_or(own.end.next_verdict).0.checked_sub(1);
-        let Some(last) = last.filter(|&last| question.from <= last) else { return Ok(()) };
-
-        let mut command = self.command("audit")?;
-        command.arg(&self.location).arg("--genesis").arg(self.file("genesis.json"));
-        command.args([format!("--from={}", question.from), format!("--to={}", question.to.unwrap_or(last).min(last))]);
-        if self.estate.format > 1 {
-            command.args(question.locations.iter().map(|location| format!("--predecessor={location}")));
-        }
-        for (nth, key) in question.viewing_keys.iter().enumerate() {
-            let file = self.file(&format!("viewing-key-{nth}"));
-            fs::write(&file, key)?;
-            command.arg("--viewing-key").arg(file);
-        }
-        let csv = Some(self.file("history.csv")).filter(|_| question.wants_csv && !question.viewing_keys.is_empty());
-        command.args(csv.iter().flat_map(|file| ["--csv".as_ref(), file.as_os_str()]));
-        let done = run(command.args(question.wants_json.then_some("--json")))?;
-        answer.report = String::from_utf8_lossy(&done.stdout).into();
-        if let Some(table) = csv.filter(|file| file.exists()) {
-            answer.csv_rows = read_text(&table)?.split_once('\n').unwrap_or_default().1.into();
-        }
-        succeeded(&done)
-    }
-}
-
-pub fn run(command: &mut Command) -> Result<Output> {
-    command.output().with_context(|| format!("cannot run {}", command.get_program().display()))
-}
-
-pub fn succeeded(done: &Output) -> Result<()> {
-    let said = String::from_utf8_lossy(&done.stderr);
-    ensure!(
-        done.status.success(),
-        "the predecessor's program says: {}",
-        said.trim().lines().last().unwrap_or_default()
-    );
-    Ok(())
 }
 
 /// A record can lack a venue's last moments, or have some that its founders did not. Those must have changed nothing
@@ -183,25 +90,111 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
     Ok(format!("{} has the balances, accounts, transfers and bonds that it should. {heights}", named.id()))
 }
 
-impl Question<'_> {
+impl Question {
     /// `None` unless it reaches back before this venue's first slot.
-    pub fn ask(&self, venue: &Venue) -> Option<Answer> {
-        let estate = venue.genesis.estate().filter(|_| self.from < venue.first_slot().0.max(1))?;
+    pub fn ask(mut self, venue: &Venue) -> Option<Answer> {
+        venue.predecessor()?;
+        self.ask_before(venue.first_slot(), &mut Lineage::of(venue, self.sources.clone()))
+    }
+
+    fn ask_before(&mut self, first: Slot, lineage: &mut Lineage) -> Option<Answer> {
+        let id = lineage.next_estate().filter(|_| self.from < first.0.max(1))?.venue.id;
         let absent = format!(
-            "no archive that was given has the history of {}. Name one with --predecessor, or leave it out with --from {}",
-            estate.venue.id,
-            venue.first_slot()
+            "no archive that was given has the history of {id}. Name one with --predecessor, or leave it out with --from {first}"
         );
         let mut answer = Answer::default();
-        let done =
-            Predecessor::find(estate, &self.locations).and_then(|it| it.context(absent)?.audit(self, &mut answer));
-        Some(Answer { failure: done.err().map(|error| format!("{error:#}")), ..answer })
+        let done = lineage.step_back().and_then(|found| {
+            let venue = found.filter(|venue| !venue.has_started() || !venue.records.is_empty()).context(absent)?;
+            let done = self.audit(&venue, &mut answer);
+            self.viewing_keys.retain(|keys| keys.venue != id);
+            // A venue whose first slot is 0 has no slot to leave out, so its own program has gone on to its predecessor.
+            if venue.first_slot > Slot(0) || answer.report.is_empty() {
+                answer.earlier = self.ask_before(venue.first_slot, lineage).map(Box::new);
+            }
+            done?;
+            ensure!(
+                self.viewing_keys.is_empty() || lineage.next_estate().is_some(),
+                "a viewing key is for another venue"
+            );
+            Ok(())
+        });
+        answer.failure = done.err().map(|error| format!("{error:#}"));
+        if let Some(earlier) = &answer.earlier {
+            answer.csv_rows.insert_str(0, &earlier.csv_rows);
+            answer.failure = answer.failure.or(earlier.failure.clone());
+        }
+        Some(answer)
+    }
+
+    fn audit(&self, venue: &Predecessor, answer: &mut Answer) -> Result<()> {
+        let (named, end) = (&venue.estate, &venue.estate.end);
+        if !venue.has_started() {
+            answer.agreement = Some(compare(&venue.estate_from(&[])?, named)? + ". That venue never started");
+            return Ok(());
+        }
+        let archived = venue.estate_from(&venue.copies()[..1])?;
+        let whole = if venue.data.is_empty() { None } else { Some(venue.estate_from(&venue.copies())?) };
+        answer.agreement = Some(compare(whole.as_ref().unwrap_or(&archived), named)?);
+
+        let asked = |first: Slot, until: Slot| {
+            Some(self.from.max(first.0)..=self.to.unwrap_or(u64::MAX).min(until.0.checked_sub(1)?))
+                .filter(|slots| !slots.is_empty())
+        };
+        // The archive need not have the last slots, if the estate shows that they had no result.
+        let until = archived.end.next_verdict.max(named.traded_until()).min(end.void_from.unwrap_or(end.next_verdict));
+        let mut verdict = Ok(());
+        if let Some(slots) = asked(venue.first_slot, until) {
+            let done = self.audit_slots(venue, slots, answer)?;
+            (answer.report, verdict) = (String::from_utf8_lossy(&done.stdout).into(), succeeded(&done));
+        }
+        if let Some(void_from) = end.void_from {
+            answer.halt = Some((void_from, String::new()));
+            if let Some(slots) = asked(void_from, archived.end.next_verdict) {
+                // Void slots never verify, and nothing rests on them.
+                let done = self.audit_slots(venue, slots, answer)?;
+                if done.stdout.is_empty() {
+                    succeeded(&done)?;
+                }
+                answer.halt = Some((void_from, String::from_utf8_lossy(&done.stdout).into()));
+            }
+        }
+        verdict
+    }
+
+    /// Adds any rows to the answer's table.
+    fn audit_slots(&self, venue: &Predecessor, slots: RangeInclusive<u64>, answer: &mut Answer) -> Result<Output> {
+        let (mut command, first) = (venue.command("audit")?, slots.start());
+        command.arg(&venue.records[0]).arg("--genesis").arg(venue.genesis_file());
+        command.args([format!("--from={first}"), format!("--to={}", slots.end())]);
+        if venue.estate.format > 1 {
+            command.args(self.sources.archives.iter().map(|archive| format!("--predecessor={archive}")));
+        }
+        let own_keys = self.viewing_keys.iter().filter(|keys| keys.venue == venue.estate.venue.id);
+        let csv = venue.folder().join(format!("history-{first}.csv"));
+        for (nth, keys) in own_keys.enumerate() {
+            let file = venue.folder().join(format!("viewing-key-{nth}"));
+            fs::write(&file, keys.to_text())?;
+            command.arg("--viewing-key").arg(file);
+            if nth == 0 && self.wants_csv {
+                command.arg("--csv").arg(&csv);
+            }
+        }
+        let done = run(command.args(self.wants_json.then_some("--json")))?;
+        if csv.exists() {
+            answer.csv_rows += read_text(&csv)?.split_once('\n').unwrap_or_default().1;
+        }
+        Ok(done)
     }
 }
 
 impl Answer {
     pub fn in_words(&self) -> Vec<String> {
-        let mut lines = Vec::from_iter(self.report.lines().map(String::from));
+        let mut lines = self.earlier.as_ref().map(|earlier| earlier.in_words()).unwrap_or_default();
+        lines.extend(self.report.lines().map(String::from));
+        if let Some((void_from, report)) = &self.halt {
+            lines.push(format!("HALTED     every result from slot {void_from} until the succession is void"));
+            lines.extend(report.lines().map(|line| format!("  {line}")));
+        }
         lines.extend(self.agreement.iter().map(|agreement| format!("estate     {agreement}")));
         lines.extend(self.failure.iter().map(|why| format!("UNVERIFIED the slots before the succession: {why}")));
         lines.push(String::new());
@@ -209,8 +202,17 @@ impl Answer {
     }
 
     pub fn as_json(&self) -> Value {
-        let audit = serde_json::from_str(&self.report).unwrap_or(Value::Null);
-        json!({ "passes": self.failure.is_none(), "failure": self.failure, "estate": self.agreement, "audit": audit })
+        let read = |report: &str| serde_json::from_str(report).unwrap_or(Value::Null);
+        let halt =
+            self.halt.as_ref().map(|(void_from, report)| json!({ "void_from": void_from, "audit": read(report) }));
+        let (passes, audit) = (self.failure.is_none(), read(&self.report));
+        let mut answer = json!({ "passes": passes, "failure": self.failure, "estate": self.agreement, "audit": audit, "halt": halt });
+        if let Some(earlier) = &self.earlier {
+            let holder = if audit.is_object() { &mut answer["audit"] } else { &mut answer };
+            holder["passes"] = (holder["passes"] == true && earlier.failure.is_none()).into();
+            holder["predecessor"] = earlier.as_json();
+        }
+        answer
     }
 }
 

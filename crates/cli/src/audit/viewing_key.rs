@@ -13,17 +13,17 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use qm_ledger::Ledger;
 use qm_primitives::VerifyingKey;
-use qm_protocol::{Bulletin, Committee, Epoch, Venue, ViewingKeys};
+use qm_protocol::{Bulletin, Certificate, Committee, Epoch, Venue, ViewingKeys};
 use qm_record::Record;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::predecessor::{Predecessor, run, succeeded};
 use super::{parse_range, timestamp};
 use crate::folder::{Config, Folder, read_text};
-use crate::older::hand_over_if_older;
-use crate::output::{self, tell};
+use crate::older::{hand_over_if_older, run, succeeded};
+use crate::output::{self, remark, tell};
 use crate::reader::Reader;
+use crate::succeed::{Lineage, Predecessor, Sources};
 
 #[derive(clap::Args)]
 pub struct MakeViewingKey {
@@ -74,7 +74,7 @@ impl MakeViewingKey {
         };
         ensure!(since <= *epochs.start() && *epochs.end() < until, "{account} had another key in some of those epochs");
         let first_own = u64::from(venue.first_epoch().0);
-        let mut parts = Vec::from_iter(self.earlier_part(&venue, &secrets.identity.public(), &epochs)?);
+        let mut parts = self.earlier_parts(&venue, &secrets.identity.public(), &epochs)?;
         if first_own <= *epochs.end() {
             let committees = committees(&ledger, archive.as_ref(), &(first_own.max(*epochs.start())..=*epochs.end()))?;
             let (first, last) = (&committees[0], &committees[committees.len() - 1]);
@@ -110,33 +110,60 @@ impl MakeViewingKey {
         Ok(())
     }
 
-    /// The keys for those of these epochs that came before a succession. The predecessor's program makes them.
-    fn earlier_part(&self, venue: &Venue, own: &VerifyingKey, epochs: &RangeInclusive<u64>) -> Result<Option<Part>> {
-        let first_own = u64::from(venue.first_epoch().0);
-        let was_there = venue.genesis.accounts().any(|(_, (keys, _))| keys.identity == *own);
-        let Some(estate) = venue.genesis.estate().filter(|_| was_there && *epochs.start() < first_own) else {
+    /// The keys for those of these epochs that came before a succession, oldest first.
+    fn earlier_parts(&self, venue: &Venue, own: &VerifyingKey, epochs: &RangeInclusive<u64>) -> Result<Vec<Part>> {
+        let archives = self.predecessor.iter().chain(&self.archive).cloned().collect();
+        let mut lineage = Lineage::of(venue, Sources { archives, ..Sources::of(&[], Some(&self.daemon)) });
+        let (mut parts, mut until) = (Vec::new(), u64::from(venue.first_epoch().0));
+        while *epochs.start() < until
+            && let Some(estate) = lineage.next_estate()
+            && estate.traders.iter().chain(&estate.makers).any(|keys| keys.identity == *own)
+        {
+            let absent = format!(
+                "the epochs before {until} are a predecessor's: give an archive that has its history, as --archive or \
+                 --predecessor, or give later --epochs"
+            );
+            let earlier = lineage.step_back()?.context(absent.clone())?;
+            until = earlier.first_epoch.0.into();
+            if earlier.has_started() && until <= *epochs.end() {
+                let record = earlier.records.first().context(absent)?;
+                parts.splice(..0, self.earlier_part(&earlier, record, until.max(*epochs.start()), *epochs.end())?);
+            }
+        }
+        Ok(parts)
+    }
+
+    /// One venue's part, which the program of its format makes.
+    fn earlier_part(&self, earlier: &Predecessor, record: &str, first: u64, last: u64) -> Result<Option<Part>> {
+        // The archive may lack the venue's last blocks, and with them an epoch that served no order.
+        let archived = earlier.estate_from(&[record.into()])?;
+        let announced =
+            archived.epochs.iter().filter(|keys| keys.first_slot.is_some()).map(|keys| u64::from(keys.epoch)).max();
+        let needed = earlier.estate.masked().map(|state| last.min(state.epoch.into())).filter(|&epoch| first <= epoch);
+        ensure!(needed <= announced, "{record} lacks the last epochs of its venue: give another archive");
+        let Some(last) = announced.map(|announced| last.min(announced)).filter(|&last| first <= last) else {
             return Ok(None);
         };
-        let earlier = Predecessor::find(estate, &Vec::from_iter(self.predecessor.iter().chain(&self.archive)))?;
-        let earlier = earlier.with_context(|| {
-            format!(
-                "the epochs before {first_own} are a predecessor's: give an archive that has its history, as --archive or \
-                 --predecessor, or give later --epochs"
-            )
-        })?;
-        std::os::unix::fs::symlink(self.daemon.join("key").canonicalize()?, earlier.file("key"))?;
-        Folder(earlier.folder().into()).configure(&Config { genesis: "genesis.json".into(), ..Config::default() })?;
-        let (mut command, file) = (earlier.command("viewing-key")?, earlier.file("viewing-key"));
-        command.arg(&file).arg("--daemon").arg(earlier.folder()).args(["--json", "--archive", &earlier.location]);
-        if earlier.estate.format > 1 {
-            command.args(self.predecessor.as_ref().or(self.archive.as_ref()).map(|it| format!("--predecessor={it}")));
-        }
-        let done = run(command.arg(format!("--epochs={}-{}", epochs.start(), epochs.end().min(&(first_own - 1)))))?;
+
+        let (folder, mut command) = (earlier.folder(), earlier.command("viewing-key")?);
+        std::os::unix::fs::symlink(self.daemon.join("key").canonicalize()?, folder.join("key"))?;
+        Folder(folder.into()).configure(&Config { genesis: earlier.genesis_file(), ..Config::default() })?;
+        let file = folder.join("viewing-key");
+        command.arg(&file).arg("--daemon").arg(folder).args(["--json", "--archive", record]);
+        let done = run(command.arg(format!("--epochs={first}-{last}")))?;
         succeeded(&done)?;
-        // It trusted the archive's own genesis file.
+        // Only that program can check a genesis file of format 1.
         let text = read_text(&file)?;
-        let made_for = text.lines().last().and_then(ViewingKeys::from_text).map(|keys| keys.venue);
-        ensure!(made_for == Some(earlier.estate.venue.id), "{} has a false genesis file", earlier.location);
+        let keys = ViewingKeys::from_text(&text).filter(|keys| keys.venue == earlier.estate.venue.id);
+        let keys = keys.with_context(|| format!("{record} has a false genesis file"))?.keys;
+        // The programs of formats 1 and 2 pass over an epoch whose committee the archive has lost.
+        for epoch in (first..=last).filter(|&epoch| keys.iter().all(|(own, _)| u64::from(own.0) != epoch)) {
+            if earlier.estate.format <= 2 {
+                remark!(
+                    "WARNING: it has no key for epoch {epoch}. Unless that never served, {record} lacks its committee."
+                );
+            }
+        }
         Ok(Some(Part { text, ..serde_json::from_slice(&done.stdout)? }))
     }
 }
@@ -174,13 +201,37 @@ fn committees(ledger: &Ledger, archive: Option<&Record>, epochs: &RangeInclusive
     Ok(committees)
 }
 
+/// `None` if the epoch never served. An archive files nothing for such a one, but it may also have lost what it filed, so
+/// then its blocks must show which it is.
 fn archived_committee(venue: &Venue, archive: &Record, epoch: Epoch) -> Result<Option<Arc<Committee>>> {
-    let Some(certificate) = archive.committee(epoch)? else { return Ok(None) };
-    let header = certificate.verify(venue).with_context(|| format!("{archive} has a false epoch {}", epoch.0))?;
-    Ok(header.bulletins.iter().find_map(|bulletin| match bulletin {
-        Bulletin::Committee(committee) if committee.epoch == epoch => Some(committee.clone()),
-        _ => None,
-    }))
+    let announced = |certificate: &Certificate| {
+        let header = certificate.verify(venue).with_context(|| format!("{archive} has a false epoch {}", epoch.0))?;
+        anyhow::Ok(header.bulletins.iter().find_map(|bulletin| match bulletin {
+            Bulletin::Committee(committee) if committee.epoch >= epoch => Some(committee.clone()),
+            _ => None,
+        }))
+    };
+    let filed = archive.committee(epoch)?.map(|certificate| announced(&certificate)).transpose()?.flatten();
+    if let Some(committee) = filed.filter(|committee| committee.epoch == epoch) {
+        return Ok(Some(committee));
+    }
+    let before = (0..epoch.0).rev().find_map(|earlier| archive.committee(Epoch(earlier)).ok()?);
+    let mut height = before.map_or(0, |certificate| certificate.header.height);
+    for block in archive.blocks_from(height + 1)? {
+        let certificate = block?.certificate;
+        if certificate.header.height != height + 1 {
+            break;
+        }
+        height += 1;
+        if let Some(committee) = announced(&certificate)? {
+            return Ok((committee.epoch == epoch).then_some(committee));
+        }
+    }
+    bail!(
+        "{archive} lacks the committee of epoch {}, and block {}: give another archive, or other --epochs",
+        epoch.0,
+        height + 1
+    )
 }
 
 fn latest_ledger(venue: &Arc<Venue>, archive: &Record) -> Result<Ledger> {
@@ -194,4 +245,25 @@ fn latest_ledger(venue: &Arc<Venue>, archive: &Record) -> Result<Ledger> {
         ensure!(is_next, "block {} in {archive} does not verify", block.certificate.header.height);
     }
     Ok(ledger)
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use qm_market::Slot;
+    use qm_record::Segment;
+
+    use super::*;
+
+    #[test]
+    fn an_epoch_whose_committee_an_archive_has_lost_is_found_in_its_blocks_or_named() {
+        let mut stage = Stage::opened();
+        stage.slots(2);
+        let archive = Record::in_memory(&stage.venue).unwrap();
+        let refusal = archived_committee(&stage.venue, &archive, Epoch(0)).expect_err("it is left out in silence");
+        assert!(refusal.to_string().contains("lacks the committee of epoch 0"), "{refusal}");
+        archive.put_segment(Slot(0), &Segment { blocks: stage.blocks.clone(), ..Segment::default() }).unwrap();
+        let found = archived_committee(&stage.venue, &archive, Epoch(0)).unwrap();
+        assert!(found.is_some() && found == stage.ledger.epoch(Epoch(0)).unwrap().committee);
+    }
 }

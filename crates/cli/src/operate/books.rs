@@ -69,12 +69,13 @@ pub fn open(folder: &Path, venue: &Venue) -> Result<Books> {
     read(folder, venue.id)
 }
 
-/// A successor's, which may still be its predecessor's on disk.
-pub fn inherited(folder: &Path, venue: &Venue) -> Result<Books> {
+/// A successor's, which on disk may still be from before any of these successions.
+pub fn inherited(folder: &Path, venue: &Venue, successions: &[qm_protocol::Succession]) -> Result<Books> {
     open(folder, venue).or_else(|error| {
-        let estate = venue.predecessor().ok_or(error)?;
-        let mut books = read(folder, estate.venue.id)?;
-        books.succeed(estate, venue.id)?;
+        let mut steps = successions.iter().enumerate();
+        let found = steps.find_map(|(at, step)| Some((at, read(folder, step.estate.venue.id).ok()?)));
+        let (at, mut books) = found.ok_or(error)?;
+        successions[at..].iter().try_for_each(|step| books.succeed(&step.estate, step.successor))?;
         Ok(books)
     })
 }

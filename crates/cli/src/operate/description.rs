@@ -19,7 +19,7 @@ use super::estate::read_estate;
 use crate::folder::{read_text, read_venue};
 use crate::output::tell;
 use crate::status_line::with_progress;
-use crate::succeed::gather_releases;
+use crate::succeed::{Change, Effect, Founding, changes, check_accepted, gather_releases};
 
 #[derive(clap::Args)]
 pub struct MakeGenesis {
@@ -36,6 +36,14 @@ struct Description {
     name: String,
     /// The estate of the venue that this one takes over.
     predecessor: Option<PathBuf>,
+    /// That venue's genesis file, if it is not `genesis.json`.
+    predecessor_genesis: Option<PathBuf>,
+    // Lets a successor protect less than its predecessor. Empty by default, as a description that is out of date would
+    // undo what has been decided since. List a term only if every party is to lose by it knowingly: each is warned. See
+    // journal/a-successor-accounts-for-everything.md.
+    /// The names of the terms that may be weaker than they were.
+    #[serde(default)]
+    accept_weaker: Vec<String>,
     // Restarts a venue that died with a backlog, which would otherwise need the last resort. Empty by default, as three
     // corrupt nodes could have changed balances unseen in those slots. List them only if the venue cannot be started
     // again. See journal/succession.md.
@@ -88,7 +96,7 @@ impl MakeGenesis {
     pub async fn run(self) -> Result<()> {
         let (path, out) = (self.description.clone(), self.out.display());
         let venue = with_progress("checking the keys, and sizing the proofs", move || assemble(&path)).await;
-        let venue = venue.with_context(|| format!("cannot use {}", self.description.display()))?;
+        let (venue, changes) = venue.with_context(|| format!("cannot use {}", self.description.display()))?;
         if self.out.exists() {
             let other = read_venue(&self.out)?.id;
             ensure!(
@@ -124,6 +132,9 @@ impl MakeGenesis {
         if let Some(estate) = venue.genesis.estate() {
             tell!("  succeeds  {}, from slot {}", estate.venue.name, venue.first_slot());
             tell!("  estate    {}", estate.id());
+            for change in &changes {
+                tell!("  {:9} {change}", if change.effect == Effect::Harmless { "changes" } else { "WEAKENS" });
+            }
             for result in estate.unfinished.iter().filter(|result| !result.is_proved) {
                 tell!("  UNPROVED  slot {}, which is taken on its signers' word", result.slot);
             }
@@ -140,13 +151,28 @@ impl MakeGenesis {
     }
 }
 
-fn assemble(path: &Path) -> Result<Venue> {
-    let description: Description = toml::from_str(&read_text(path)?)?;
-    let venue = qm_selftest::record(description.genesis(path.parent().unwrap_or(Path::new(".")))?)?;
+/// Also gives what a successor changes.
+fn assemble(path: &Path) -> Result<(Venue, Vec<Change>)> {
+    let mut description: Description = qm_gateway::read_toml(&read_text(path)?).map_err(anyhow::Error::msg)?;
+    let (folder, accepted) = (path.parent().unwrap_or(Path::new(".")), std::mem::take(&mut description.accept_weaker));
+    let old_file = folder.join(description.predecessor_genesis.as_deref().unwrap_or(Path::new("genesis.json")));
+    let (genesis, mut changed) = (description.genesis(folder)?, Vec::new());
+    if let Some(estate) = &genesis.predecessor {
+        let founding = read_text(&old_file).and_then(|text| Founding::read(&text, estate)).with_context(|| {
+            format!(
+                "predecessor_genesis: name the genesis file of {}, in place of {}",
+                estate.venue.id,
+                old_file.display()
+            )
+        })?;
+        changed = changes(&founding, &genesis)?;
+        check_accepted(&changed, &accepted)?;
+    }
+    let venue = qm_selftest::record(genesis)?;
     check_ports(&venue.genesis)?;
     venue.check_secure()?;
     venue.check_accounts()?;
-    Ok(venue)
+    Ok((venue, changed))
 }
 
 /// Reads the card at `$path`, which must be of this variant.
@@ -198,6 +224,13 @@ impl Description {
             |symbol: &String| symbol != "cash" && symbol.bytes().all(|it| it.is_ascii_graphic() && it != b',');
         ensure!(self.symbols.iter().all(is_plain), "symbols: use ASCII with no space or comma, and not \"cash\"");
         let estate = self.predecessor.as_ref().map(|path| read_estate(&folder.join(path))).transpose()?;
+        // A predecessor's must stay, however they are spelt.
+        for symbol in self.symbols.iter().skip(estate.as_ref().map_or(0, |estate| estate.venue.symbols.len())) {
+            ensure!(
+                !symbol.contains([';', '"']) && !symbol.starts_with(['#', '-']) && !matches!(&**symbol, "." | ".."),
+                "symbols: no price file, list or command could name {symbol:?}. Use no ; or \", and begin with a letter or digit"
+            );
+        }
         ensure!(
             estate.is_none() || (self.traders.is_empty() && self.makers.is_empty()),
             "a successor has just its predecessor's accounts: take out [[traders]] and [[makers]], and admit any new one later"
@@ -313,7 +346,9 @@ fn terms(chosen: toml::Table, traders: u32) -> Result<Terms> {
     let floor_traders = Terms::usual_floor(traders).max(usual.floor_traders);
     let mut terms = toml::Table::try_from(Terms { opening_stock_slots: stock_slots, floor_traders, ..usual })?;
     terms.extend(chosen);
-    Ok(terms.try_into()?)
+    let terms: Terms = terms.try_into()?;
+    ensure!(terms.reference_life_slots >= 3, "reference_life_slots: at least 3, as a fresh price is two slots old");
+    Ok(terms)
 }
 
 /// Checks that all that the venue must send fits in its messages, and gives its proofs' parameters. A successor keeps
@@ -424,6 +459,20 @@ mod tests {
         (description.capacity, description.ladder) = (capacity, LadderTable::default());
         description.terms.insert("slot_ms".into(), 10_000.into());
         format!("{:#}", description.genesis(Path::new("/nowhere")).err().unwrap()).contains(words)
+    }
+
+    #[test]
+    fn a_symbol_that_nothing_could_name_and_a_life_that_no_reference_could_meet_are_turned_down() {
+        let refusal = |symbol: &str, life: u32| {
+            let mut description: Description = toml::from_str(include_str!("../../../../deploy/venue.toml")).unwrap();
+            description.symbols.push(symbol.into());
+            description.terms.insert("reference_life_slots".into(), life.into());
+            format!("{:#}", description.genesis(Path::new("/nowhere")).err().unwrap())
+        };
+        for symbol in ["A;B", "A\"", "#A", "-A", ".", ".."] {
+            assert!(refusal(symbol, 3).starts_with("symbols"), "{symbol}");
+        }
+        assert!(refusal("BRK.B-1", 2).contains("reference_life_slots") && refusal("BRK.B-1", 3).contains("/nowhere"));
     }
 
     fn market(traders: u32, makers: u16, peak: u32) -> Matching {

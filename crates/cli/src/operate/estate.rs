@@ -22,12 +22,12 @@ pub struct WriteEstate {
     /// The file to write
     #[arg(long, default_value = "estate.json")]
     out: PathBuf,
-    // Lets a successor with a mistake in its description be succeeded in its turn. Off by default, as it reads no
-    // ledger. Use it when the validators never made a block: one that has will not endorse the estate. See
-    // journal/succession.md.
-    /// The venue never made a block, so there is no ledger to read
-    #[arg(long, conflicts_with = "ledger")]
-    never_started: bool,
+    // Lets a venue be succeeded whose validators died while they judged one. Off by default, as the accused then keeps its
+    // bond, and a false result would stand. Use it only if the validators cannot be started again. See
+    // journal/a-successor-accounts-for-everything.md.
+    /// Go on though the validators had yet to judge an accusation
+    #[arg(long)]
+    drop_accusations: bool,
     #[command(flatten)]
     copies: Copies,
 }
@@ -44,14 +44,12 @@ impl WriteEstate {
             Some(folder) => (folder.venue()?, folder.config()?.via),
             None => (read_venue(&self.own)?, Via::default()),
         };
-        let ledger = if self.never_started { Ledger::new(venue) } else { self.copies.read(&venue, via).await? };
+        let ledger = self.copies.read(&venue, via).await?;
+        check_accusations(&ledger, self.drop_accusations)?;
         let estate = ledger.estate()?;
         folder.iter().try_for_each(|folder| check_against_owner(&ledger, &estate, folder))?;
         write_atomically(&self.out, &[estate.to_json().as_bytes()])?;
         describe(&estate);
-        if ledger.next_accusation().is_some() {
-            remark!("WARNING: the validators had yet to judge an accusation. If it is true, a result may be false.");
-        }
         Ok(crate::output::print(&format!("{}\n", hex::encode(estate.id().0)))?)
     }
 }
@@ -65,22 +63,24 @@ pub async fn estate_from(format: u32, genesis: &Path, copies: Vec<PathBuf>) -> R
         } else {
             Copies::only(copies).read(&venue, Via::default()).await?
         };
+        check_accusations(&ledger, true)?;
         return Ok(ledger.estate()?);
     }
-    ensure!(format > 1 || !copies.is_empty(), "there is no ledger here to check the estate against: add --ledger");
-    let (mut program, place) = (crate::older::program(format)?, tempfile::tempdir()?);
-    let out = place.path().join("estate.json");
-    let extent = if copies.is_empty() { "--never-started" } else { "--no-other-copy" };
-    program.args(["estate", extent, "--out"]).arg(&out).arg(genesis);
-    program.args(copies.iter().flat_map(|copy| ["--ledger".as_ref(), copy.as_os_str()]));
-    let name = program.get_program().display().to_string();
-    let done = program.output().with_context(|| format!("cannot run {name}"))?;
-    ensure!(done.status.success(), "{name} says: {}", String::from_utf8_lossy(&done.stderr).trim());
-    read_estate(&out)
+    crate::older::estate_from(format, genesis, &copies)
 }
 
 pub fn read_estate(path: &Path) -> Result<Estate> {
     Estate::from_json(&read_text(path)?).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// No successor can judge one, as it is about the old venue's circuit and keys.
+fn check_accusations(ledger: &Ledger, may_drop: bool) -> Result<()> {
+    if ledger.next_accusation().is_some() {
+        let open = "the validators had yet to judge an accusation. If it is true, a liar keeps its bond, and a result may be false";
+        ensure!(may_drop, "{open}. Start them again until they have, or else add --drop-accusations");
+        remark!("WARNING: {open}.");
+    }
+    Ok(())
 }
 
 fn check_against_owner(ledger: &Ledger, estate: &Estate, folder: &Folder) -> Result<()> {
@@ -127,5 +127,24 @@ fn describe(estate: &Estate) {
     }
     if end.next_verdict < end.next_seal {
         remark!("Slots from {} on have no verdict, and traded nothing.", end.next_verdict);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use qm_market::Slot;
+    use qm_protocol::Accusation;
+
+    use super::*;
+
+    #[test]
+    fn no_estate_is_written_while_an_accusation_is_open_unless_it_is_dropped_by_name() {
+        let mut stage = Stage::opened();
+        let accusation = Accusation::FalseProof(stage.false_proofs(Slot(0)).remove(0)).into();
+        assert!(check_accusations(&stage.ledger, false).is_ok());
+        stage.block(vec![stage.finding(3, &accusation, true)]);
+        assert!(check_accusations(&stage.ledger, false).unwrap_err().to_string().contains("--drop-accusations"));
+        assert!(check_accusations(&stage.ledger, true).is_ok());
     }
 }

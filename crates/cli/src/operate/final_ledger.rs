@@ -36,12 +36,18 @@ pub struct Copies {
     /// at all, ask the validators
     #[arg(long, global = true)]
     no_other_copy: bool,
+    // Lets a successor with a mistake in its description be succeeded in its turn, or wound up. Off by default, as it reads
+    // no ledger. Use it when the validators never made a block: a party that has seen a result refuses. See
+    // journal/succession.md.
+    /// The venue never made a block, so there is no ledger to read
+    #[arg(long, global = true, conflicts_with_all = ["ledger", "archive"])]
+    never_started: bool,
 }
 
 impl Copies {
     /// Just these, however few they are.
     pub fn only(ledger: Vec<PathBuf>) -> Self {
-        Self { ledger, archive: None, no_other_copy: true }
+        Self { ledger, no_other_copy: true, ..Self::default() }
     }
 
     /// The folders and archives that were named.
@@ -53,6 +59,9 @@ impl Copies {
 
     /// Fails unless the ledger has every result that there has been, or `--no-other-copy` takes that on trust.
     pub async fn read(&self, venue: &Arc<Venue>, via: Via) -> Result<Ledger> {
+        if self.never_started {
+            return Ok(Ledger::new(venue.clone()));
+        }
         let disks = self.disks(venue)?;
         let start = if self.ledger.is_empty() {
             Reader::open(venue, via, &Disks::default()).await?.ledger
@@ -167,8 +176,7 @@ mod tests {
             record.to_string()
         });
         for (ledger, archive) in [(&old, &new), (&new, &old)] {
-            let mut copies =
-                Copies { ledger: vec![ledger.into()], archive: Some(archive.clone()), no_other_copy: true };
+            let mut copies = Copies { archive: Some(archive.clone()), ..Copies::only(vec![ledger.into()]) };
             assert_eq!(copies.read(&stage.venue, Via::new()).await.unwrap().head(), stage.ledger.head());
             copies.no_other_copy = false;
             assert!(copies.read(&stage.venue, Via::new()).await.is_err(), "an archive may lack the last blocks");

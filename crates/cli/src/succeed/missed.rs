@@ -1,5 +1,5 @@
 //! The slots that a daemon missed at earlier venues. The program of each venue's format reads its copies of the ledger with
-//! the account's key, as `quillmark missed`, and asks in the same way about the venue before.
+//! the account's key, as `quillmark missed`.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,7 +17,7 @@ use qm_protocol::Venue;
 use qm_record::Record;
 use serde::{Deserialize, Serialize};
 
-use super::moving::{GENESIS, kept};
+use super::{Lineage, Predecessor, Sources};
 use crate::folder::{Folder, read_text, read_venue};
 use crate::output;
 use crate::reader::{Disks, Past};
@@ -37,6 +37,7 @@ struct Request {
     /// The folder with the account's key.
     folder: PathBuf,
     account: Account,
+    /// They are all that venue's own.
     slots: Gaps,
     /// Archives, and validators' data folders.
     copies: Vec<PathBuf>,
@@ -59,45 +60,59 @@ impl Lack<'_> {
         venue: &Venue,
         mut take: impl FnMut(&mut dyn Iterator<Item = Missed>) -> Result<()>,
     ) -> Result<()> {
-        let Some(estate) = venue.predecessor().filter(|_| self.slots.count() > 0) else { return Ok(()) };
-        let was_there = venue.genesis.accounts().any(|(account, _)| account == self.account);
-        let idle = self.slots.remove(&(if was_there { estate.traded_until() } else { Slot(0) }..venue.first_slot()));
-        take(&mut [Missed::Venue(Earlier::of(estate))].into_iter().chain(idle.into_iter().map(Missed::Refused)))?;
-        if self.slots.count() == 0 {
-            return Ok(());
-        }
-
-        let (id, scratch) = (estate.venue.id, tempfile::tempdir()?);
-        let (mut genesis, mut copies) = (fs::read_to_string(kept(self.folder, id).join(GENESIS)).ok(), Vec::new());
-        for place in self.copies {
-            if let Some(archive) = archive_at(place) {
-                let record = Record::open(archive)?.place_of(id)?;
-                let found = record.genesis()?;
-                copies.extend(
-                    found.is_some().then(|| if estate.format == 1 { record.to_string().into() } else { place.clone() }),
-                );
-                genesis = genesis.or(found);
-            } else {
-                copies.push(Some(kept(place, id)).filter(|set_aside| set_aside.is_dir()).unwrap_or(place.clone()));
+        let mut lineage = Lineage::of(venue, Sources::of(self.copies, Some(self.folder)));
+        while self.slots.count() > 0
+            && let Some(estate) = lineage.next_estate()
+        {
+            let was_there = match self.account {
+                Account::Trader(trader) => (trader.0 as usize) < estate.traders.len(),
+                Account::Maker(maker) => usize::from(maker.0) < estate.makers.len(),
+            };
+            let predecessor = lineage.step_back()?;
+            let mut idle = estate.slots_without_results(predecessor.as_ref().map_or(Slot(0), |venue| venue.first_slot));
+            if !was_there {
+                idle[0] = Slot(0)..estate.end.next_seal;
+            }
+            let idle = Vec::from_iter(idle.iter().flat_map(|slots| self.slots.remove(slots)).map(Missed::Refused));
+            take(&mut [Missed::Venue(Earlier::of(&estate))].into_iter().chain(idle))?;
+            if self.slots.count() == 0 {
+                break;
+            }
+            let absent = format!("add --ledger for an archive of the venue {}", estate.venue.id);
+            let (predecessor, mut own) = (predecessor.context(absent.clone())?, Gaps::default());
+            self.slots
+                .remove(&(predecessor.first_slot..Slot(u64::MAX)))
+                .into_iter()
+                .for_each(|slots| own.insert(slots));
+            if own.count() > 0 {
+                ensure!(!predecessor.copies().is_empty(), absent);
+                self.read(&predecessor, own, &mut take)?;
             }
         }
-        let genesis = genesis.filter(|_| !copies.is_empty());
-        let [request_file, genesis_file] = ["request", GENESIS].map(|name| scratch.path().join(name));
-        fs::write(&genesis_file, genesis.with_context(|| format!("add --ledger for an archive of the venue {id}"))?)?;
+        Ok(())
+    }
+
+    fn read(
+        &self,
+        venue: &Predecessor,
+        slots: Gaps,
+        take: impl FnOnce(&mut dyn Iterator<Item = Missed>) -> Result<()>,
+    ) -> Result<()> {
+        let (id, request_file) = (venue.estate.venue.id, venue.folder().join("request"));
         let request = Request {
             venue: id.to_string(),
-            genesis: genesis_file,
+            genesis: venue.genesis_file(),
             folder: self.folder.into(),
             account: self.account,
-            slots: self.slots,
-            copies,
-            releases: hex::encode(encode(&venue.genesis.conclusion.nonces)),
+            slots,
+            copies: venue.copies(),
+            releases: hex::encode(encode(&venue.releases)),
         };
         fs::write(&request_file, serde_json::to_vec(&request)?)?;
 
-        let mut command = crate::older::program_or_own(estate.format)?;
+        let mut command = venue.command("missed")?;
         let name = command.get_program().display().to_string();
-        command.arg("missed").arg(request_file).stdin(Stdio::null()).stdout(Stdio::piped());
+        command.arg(request_file).stdout(Stdio::piped());
         let mut reader = command.spawn().with_context(|| format!("cannot run {name}"))?;
         let (printed, mut unreadable) = (BufReader::new(reader.stdout.take().expect("it is piped")), Ok(()));
         let pieces = serde_json::Deserializer::from_reader(printed).into_iter();
@@ -110,19 +125,13 @@ impl Lack<'_> {
     }
 }
 
-fn archive_at(place: &Path) -> Option<&str> {
-    place.to_str().filter(|place| Record::is_at(place))
-}
-
 impl ReadMissed {
     pub fn run(self) -> Result<()> {
-        let Request { venue: id, genesis, folder, account, mut slots, copies, releases } =
+        let Request { venue: id, genesis, folder, account, slots, copies, releases } =
             serde_json::from_str(&read_text(&self.request)?)?;
-        let (venue, secrets) = (read_venue(&genesis)?, Folder(folder.clone()).secrets()?);
+        let (venue, secrets) = (read_venue(&genesis)?, Folder(folder).secrets()?);
         ensure!(venue.id.to_string() == id, "the genesis file that was found is not that of the venue {id}");
         let releases: BTreeMap<Slot, Reveals> = borsh::from_slice(&hex::decode(releases)?)?;
-        let mut earlier = Gaps::default();
-        slots.remove(&(Slot(0)..venue.first_slot())).into_iter().for_each(|slots| earlier.insert(slots));
 
         let disks = Disks::open(&venue, &copies)?;
         let ((last, _), key) = (disks.read(qm_ledger::Ledger::new(venue.clone()))?, secrets.identity.public());
@@ -144,11 +153,7 @@ impl ReadMissed {
                 read.map_or(Ok(()), |recalled| print(&Missed::of(&recalled, &venue.genesis.limits)))
             }
             Past::Result(..) => Ok(()),
-        })?;
-
-        let archives = Vec::from_iter(copies.into_iter().filter(|place| archive_at(place).is_some()));
-        let lack = Lack { folder: &folder, account, slots: earlier, copies: &archives };
-        lack.fill(&venue, |mut pieces| Iterator::try_for_each(&mut pieces, |piece| print(&piece)))
+        })
     }
 }
 

@@ -3,7 +3,9 @@
 //! It first checks everything, and changes nothing if any check fails. The [`Move`] then takes steps that can each be
 //! repeated, so a command that was killed is simply given again.
 
+mod changes;
 mod endorsement;
+mod lineage;
 mod missed;
 mod moving;
 mod release;
@@ -12,11 +14,13 @@ mod roles;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use borsh::BorshDeserialize;
 use qm_protocol::estate::Estate;
-use qm_protocol::{Secrets, Venue};
+use qm_protocol::{Secrets, Succession, Venue};
 
+pub use self::changes::{Change, Effect, Founding, changes, check_accepted};
+pub use self::lineage::{Lineage, Predecessor, Sources};
 pub use self::missed::ReadMissed;
 use self::moving::Move;
 pub use self::moving::has_left;
@@ -66,14 +70,18 @@ struct Party<'a> {
     secrets: Secrets,
     venue: &'a Arc<Venue>,
     estate: &'a Estate,
+    /// This one is the last. A backup may be from before any of them.
+    successions: &'a [Succession],
 }
 
 impl Succeed {
     pub async fn run(self) -> Result<()> {
+        crate::older::hand_over_if_older(&read_text(&self.genesis)?)?;
         let (folder, venue) = (Folder(self.folder.clone()), read_venue(&self.genesis)?);
-        let estate = venue.genesis.estate();
-        let estate = estate.with_context(|| format!("{} names no predecessor", self.genesis.display()))?;
-        let party = Party { options: &self, secrets: folder.secrets()?, folder, venue: &venue, estate: &estate };
+        let successions = &lineage::successions(&venue, &folder.0)?;
+        let last = successions.last().with_context(|| format!("{} names no predecessor", self.genesis.display()))?;
+        let (secrets, estate) = (folder.secrets()?, &last.estate);
+        let party = Party { options: &self, secrets, folder, venue: &venue, estate, successions };
         let (moving, role) = (Move::plan(&party)?, Role::of(&party)?);
         if role != Role::Validator && !self.check && !moving.has_begun() {
             endorsement::check(&party)?;
@@ -81,6 +89,13 @@ impl Succeed {
         // Another validator's data may have moved since, and a process that has its new genesis file has seen later blocks.
         let _stopped = role.keep_stopped(&party, &moving)?;
         if !moving.is_fenced() {
+            for change in changes(&moving.founding, &venue.genesis)? {
+                match change.effect {
+                    Effect::Harmless => remark!("The successor changes {change}."),
+                    Effect::Weakens => remark!("WARNING: the successor weakens {change}."),
+                    Effect::Breaks => bail!("`quillmark genesis` makes no such successor. {change}"),
+                }
+            }
             role.check(&party, &moving).await?;
         }
         let (shown, name) = (self.folder.display(), &venue.genesis.name);

@@ -16,27 +16,23 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use qm_net::{FolderDisk, make_private_file, make_private_folder, write_atomically};
 use qm_primitives::Digest;
-use qm_protocol::{Disk, Endpoint};
+use qm_protocol::Disk;
 
-use super::Party;
+use super::{Founding, Party};
 use crate::folder::{Config, Folder, read_text, stamp};
 
-const PREDECESSORS: &str = "predecessors";
+pub(super) const PREDECESSORS: &str = "predecessors";
 pub(super) const GENESIS: &str = "genesis.json";
 const SUCCESSOR: &str = "successor";
-
-/// What every format's genesis file has.
-#[derive(serde::Deserialize)]
-struct Known {
-    name: String,
-    validators: Vec<Endpoint>,
-}
 
 /// A folder's move, and how far it had got when this command began.
 pub struct Move<'a> {
     party: &'a Party<'a>,
     /// The old venue's genesis file, where it is now.
     pub old_genesis: PathBuf,
+    pub founding: Founding,
+    /// Whose `data/` is: the old venue's, unless it is a backup from further back.
+    data_of: Digest,
     has_begun: bool,
     has_new_genesis: bool,
     has_old_stamp: bool,
@@ -70,17 +66,23 @@ impl<'a> Move<'a> {
         let old_genesis = if has_begun { kept.join(GENESIS) } else { current };
         let old_text = read_text(&old_genesis)?;
         ensure!(has_new_genesis || current_text == old_text, "{shown} has gone on to yet another venue");
-        let known: Known =
-            serde_json::from_str(&old_text).with_context(|| format!("cannot use {}", old_genesis.display()))?;
-        let stamps = folder.stamps()?;
-        let [has_old_stamp, has_new_stamp] = [old.id, venue.id].map(|id| stamps.contains(&stamp(id)));
-        ensure!(
-            (&known.name, &known.validators) == (&old.name, &old.validators)
-                && stamps.len() == usize::from(has_old_stamp) + usize::from(has_new_stamp),
+        let stranger = format!(
             "{shown} does not belong to the venue that this one succeeds, {}. If it has missed a succession, make that one first",
             old.id
         );
-        Ok(Self { party, old_genesis, has_begun, has_new_genesis, has_old_stamp, has_new_stamp })
+        let founding = Founding::read(&old_text, party.estate).context(stranger.clone())?;
+        let stamps = folder.stamps()?;
+        let earlier = party.successions.iter().map(|step| step.estate.venue.id);
+        let stamped = Vec::from_iter(earlier.filter(|&id| stamps.contains(&stamp(id))));
+        let (has_old_stamp, has_new_stamp) = (!stamped.is_empty(), stamps.contains(&stamp(venue.id)));
+        ensure!(stamps.len() == stamped.len() + usize::from(has_new_stamp), stranger);
+        let data_of = stamped.first().copied().unwrap_or(old.id);
+        Ok(Self { party, old_genesis, founding, data_of, has_begun, has_new_genesis, has_old_stamp, has_new_stamp })
+    }
+
+    /// Whether `data/` is from before the old venue, and so has seen nothing of it.
+    pub fn has_older_data(&self) -> bool {
+        self.data_of != self.party.estate.venue.id
     }
 
     /// Whether an earlier command has passed every check.
@@ -111,18 +113,18 @@ impl<'a> Move<'a> {
 
     /// Keeps every program off `data/`, until the move is finished.
     pub fn fence(&self) -> Result<()> {
-        let Party { folder, venue, estate, .. } = self.party;
+        let Party { folder, venue, .. } = self.party;
         // A folder that holds only stamps would be stamped anew.
-        make_private_folder(&kept(&folder.data(), estate.venue.id))?;
+        make_private_folder(&kept(&folder.data(), self.data_of))?;
         let disk = FolderDisk::inspect(&folder.data())?;
-        Ok([estate.venue.id, venue.id].into_iter().try_for_each(|id| disk.write(&stamp(id), &[]))?)
+        Ok([self.data_of, venue.id].into_iter().try_for_each(|id| disk.write(&stamp(id), &[]))?)
     }
 
     /// Sets aside all that is in `data/`, but for what `stays`.
     pub fn set_aside(&self, stays: impl Fn(&str) -> bool) -> Result<()> {
-        let Party { folder, venue, estate, .. } = self.party;
-        let (data, aside) = (folder.data(), kept(&folder.data(), estate.venue.id));
-        let own = [PREDECESSORS.into(), "lost+found".into(), stamp(estate.venue.id), stamp(venue.id)];
+        let Party { folder, venue, .. } = self.party;
+        let (data, aside) = (folder.data(), kept(&folder.data(), self.data_of));
+        let own = [PREDECESSORS.into(), "lost+found".into(), stamp(self.data_of), stamp(venue.id)];
         for entry in Vec::from_iter(fs::read_dir(&data)?) {
             let name = entry?.file_name();
             if !name.to_str().is_some_and(|name| stays(name) || own.iter().any(|it| it == name)) {
@@ -140,7 +142,7 @@ impl<'a> Move<'a> {
     }
 
     pub fn finish(&self) -> Result<()> {
-        let Party { folder, venue, estate, .. } = self.party;
+        let Party { folder, venue, .. } = self.party;
         if !self.has_new_genesis {
             let config = folder.config()?;
             // A file that is elsewhere may be other folders' too.
@@ -151,8 +153,8 @@ impl<'a> Move<'a> {
                 folder.configure(&Config { genesis, ..config })?;
             }
         }
-        if folder.stamps()?.contains(&stamp(estate.venue.id)) {
-            FolderDisk::inspect(&folder.data())?.remove(&stamp(estate.venue.id))?;
+        if folder.stamps()?.contains(&stamp(self.data_of)) {
+            FolderDisk::inspect(&folder.data())?.remove(&stamp(self.data_of))?;
             File::open(folder.data())?.sync_all()?;
             folder.claim_data(venue)?;
         }

@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::io::ErrorKind;
 use std::net::TcpListener;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_ledger::Ledger;
@@ -14,7 +13,8 @@ use qm_record::Record;
 use qm_selftest::Extent;
 
 use super::missed::Lack;
-use super::{Move, Party};
+use super::moving::{GENESIS, kept};
+use super::{Move, Party, Sources};
 use crate::audit::AuditFolder;
 use crate::operate::{Card, LATER_COPY, books, estate_from, wording};
 use crate::output::remark;
@@ -57,7 +57,7 @@ impl Role {
     pub fn keep_stopped(self, party: &Party, moving: &Move) -> Result<Box<dyn Any>> {
         let (Party { folder, estate, .. }, key) = (party, party.secrets.identity.public());
         Ok(match self {
-            _ if moving.is_over() => Box::new(()),
+            _ if moving.is_over() && !self.has_old_books(party) => Box::new(()),
             Self::Daemon(_) | Self::Signer => Box::new(()),
             Self::Custodian => {
                 let locks = books::Turn::take(&folder.0)?.zip(AuditFolder::of_custodian(folder).take()?);
@@ -77,17 +77,25 @@ impl Role {
         })
     }
 
+    /// Whether the custodian's books or its auditor's report are not the successor's, as after a restore.
+    fn has_old_books(self, Party { folder, venue, .. }: &Party) -> bool {
+        self == Self::Custodian
+            && (books::open(&folder.0, venue).is_err() || !AuditFolder::of_custodian(folder).is_fit_for(venue))
+    }
+
     /// Fails if the party has seen more of the old venue than the estate has, or could not serve the new one.
     pub async fn check(self, party: &Party<'_>, moving: &Move<'_>) -> Result<()> {
         let Party { folder, venue, .. } = party;
         match self {
-            Self::Validator => check_validator(party, &moving.old_genesis).await,
+            Self::Node | Self::Daemon(_) if moving.has_older_data() => Ok(()),
+            Self::Validator => check_validator(party, moving).await,
             Self::Node => check_node(party),
             Self::Archive => check_archive(party),
             Self::Daemon(account) => Ok(qm_gateway::check_records(&folder.data(), party.estate, account)?),
             Self::Custodian => {
-                AuditFolder::of_custodian(folder).inherited_report(venue)?;
-                let (books, ledger) = (books::inherited(&folder.0, venue)?, Ledger::new((*venue).clone()));
+                AuditFolder::of_custodian(folder).inherited_report(venue, party.successions)?;
+                let (books, ledger) =
+                    (books::inherited(&folder.0, venue, party.successions)?, Ledger::new((*venue).clone()));
                 if books.lacking(&ledger) > 0 {
                     remark!(
                         "WARNING: the books lack old verdicts, which the successor cannot read back. Before you move this \
@@ -121,8 +129,18 @@ impl Role {
             find_state(party)?;
         }
         match self {
-            // A backup of its records may come later.
-            Self::Daemon(account) => _ = qm_gateway::carry_records(&folder.data(), venue, account, false)?,
+            // A backup of these may come later.
+            Self::Daemon(account) => {
+                if moving.is_over() {
+                    folder.claim_data(venue)?;
+                }
+                qm_gateway::carry_records(&folder.data(), party.successions, account, false)?;
+            }
+            Self::Custodian if !moving.is_over() || self.has_old_books(party) => {
+                books::write(&folder.0, &mut books::inherited(&folder.0, venue, party.successions)?)?;
+                AuditFolder::of_custodian(folder).succeed(venue, party.successions)?;
+            }
+            Self::Archive => file_genesis_files(party)?,
             _ if moving.is_over() => {}
             Self::Validator => {
                 moving.set_aside(|_| false)?;
@@ -134,27 +152,36 @@ impl Role {
                 heirlooms.erase_other_keys(&disk)?;
                 moving.set_aside(|name| heirlooms.contains(name))?;
             }
-            Self::Custodian => {
-                books::write(&folder.0, &mut books::inherited(&folder.0, venue)?)?;
-                AuditFolder::of_custodian(folder).succeed(venue)?;
-            }
-            Self::Relay | Self::Archive | Self::Signer => {}
+            Self::Custodian | Self::Relay | Self::Signer => {}
         }
         Ok(())
     }
 }
 
 /// Fills what it can of the gaps in a daemon's records, which have been carried over, and names the rest.
-pub fn complete_records(Party { folder, venue, options, .. }: &Party, account: Account) -> Result<()> {
-    let lacked = |are_latest| qm_gateway::carry_records(&folder.data(), venue, account, are_latest);
+pub fn complete_records(Party { folder, venue, options, successions, .. }: &Party, account: Account) -> Result<()> {
+    let lacked = |are_latest| qm_gateway::carry_records(&folder.data(), successions, account, are_latest);
     if !options.ledger.is_empty() {
         let lack = Lack { folder: &folder.0, account, slots: lacked(false)?, copies: &options.ledger };
         lack.fill(venue, |missed| Ok(qm_gateway::take_in_missed(&folder.data(), venue, account, missed)?))?;
     }
-    for slots in lacked(options.latest_records)?.ranges() {
+    let mut lacked = lacked(options.latest_records)?;
+    if !options.ledger.is_empty() {
+        // A void result that was never released is in no copy.
+        for end in successions.iter().map(|step| &step.estate.end) {
+            for slots in lacked.remove(&(end.void_from.unwrap_or(end.next_seal)..end.next_seal)) {
+                remark!(
+                    "Slots {} to {} are void, and could not be read. Nothing traded in them.",
+                    slots.start,
+                    slots.end.0 - 1
+                );
+            }
+        }
+    }
+    for slots in lacked.ranges() {
         remark!(
             "WARNING: the records lack slots {} to {}, and any fill in them. Repeat this command with --ledger for an \
-             archive or a validator's data that has them.",
+             archive or a validator's data that has them. The slots of an earlier key stay in that key's folder.",
             slots.start,
             slots.end.0 - 1
         );
@@ -163,15 +190,16 @@ pub fn complete_records(Party { folder, venue, options, .. }: &Party, account: A
 }
 
 /// An endorsement vouches for every word of the estate, so the validator works that out again, with its own data too.
-async fn check_validator(Party { folder, estate, options, .. }: &Party<'_>, old_genesis: &Path) -> Result<()> {
-    let has_data = qm_validator_process::read_certified_height(&folder.data()).is_ok_and(|height| height > 0);
+async fn check_validator(Party { folder, estate, options, .. }: &Party<'_>, moving: &Move<'_>) -> Result<()> {
+    let has_data = !moving.has_older_data()
+        && qm_validator_process::read_certified_height(&folder.data()).is_ok_and(|height| height > 0);
     ensure!(
         has_data || folder.is_founding() || options.lost_validators,
         "this validator has lost its data, and cannot tell which blocks it has signed. Let the other validators endorse \
          first, and then add --lost-validators"
     );
     let copies = Vec::from_iter(options.ledger.iter().cloned().chain(has_data.then(|| folder.data())));
-    let own = estate_from(estate.format, old_genesis, copies).await?;
+    let own = estate_from(estate.format, &moving.old_genesis, copies).await?;
     check_block(estate.end.height, own.end.height, "this validator")?;
     ensure!(
         own.end.height == estate.end.height,
@@ -208,13 +236,13 @@ fn check_node(Party { folder, secrets, venue, estate, .. }: &Party) -> Result<()
 }
 
 /// A triple leaves its state with the validators, and in format 1 with the archives.
-fn find_state(Party { folder, venue, estate, options, .. }: &Party) -> Result<()> {
-    let (heirlooms, mut disks) = (Heirlooms::of(venue), Disks::default());
-    for place in &options.ledger {
-        match place.to_str().filter(|place| Record::is_at(place)) {
-            Some(archive) => disks.archives.push(Record::open(archive)?.place_of(estate.venue.id)?),
-            None => disks.folders.push(place.clone()),
-        }
+fn find_state(Party { folder, venue, successions, options, .. }: &Party) -> Result<()> {
+    let (heirlooms, sources) = (Heirlooms::of(venue), Sources::of(&options.ledger, None));
+    let mut disks = Disks::default();
+    // A venue with no result has only handed the state on.
+    for step in successions.iter().rev() {
+        disks.folders.extend(sources.data_of(step.estate.venue.id, step.successor == venue.id));
+        disks.archives.extend(sources.records(&step.estate)?);
     }
     for words in disks.states(heirlooms.state()) {
         heirlooms.offer_state(&FolderDisk::inspect(&folder.data())?, &words)?;
@@ -227,8 +255,25 @@ fn check_archive(Party { folder, estate, .. }: &Party) -> Result<()> {
     if !Record::is_at(&location) {
         return Ok(());
     }
-    let height = Record::open(&location).and_then(|store| store.place_of(estate.venue.id)?.last_height());
+    let height =
+        Record::open(&location).and_then(|store| store.predecessor(estate.venue.id, estate.format)?.last_height());
     check_block(estate.end.height, height.with_context(|| format!("cannot read {location}"))?, "this archive")
+}
+
+/// Each leads to the history before it, so the store must have even that of a venue at which the archive never ran.
+fn file_genesis_files(Party { folder, successions, .. }: &Party) -> Result<()> {
+    let location = crate::archive::store_of(folder, &folder.config()?);
+    if !Record::is_at(&location) {
+        return Ok(());
+    }
+    for estate in successions.iter().map(|step| &step.estate) {
+        let record = Record::open(&location)?.predecessor(estate.venue.id, estate.format)?;
+        let own = kept(&folder.0, estate.venue.id).join(GENESIS);
+        if own.exists() && record.object(GENESIS)?.is_none() {
+            record.put_object(GENESIS, crate::folder::read_text(&own)?.into())?;
+        }
+    }
+    Ok(())
 }
 
 /// A later block may hold a result, an instruction or a payment.

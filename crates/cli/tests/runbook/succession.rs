@@ -23,9 +23,13 @@ const OTHERS: [(&str, &str); 6] = [
 /// Every folder is as the specimen left it, at this site's addresses. Only validator3 is new, as the old one is lost for
 /// good. `genesis.json` is the successor's, which has more room and a third asset.
 fn stopped_specimen() -> (Site, Estate) {
-    let (site, specimen) = (Site::described(""), Path::new(SPECIMEN));
+    let (site, specimen) = (Site::described("rotation_slots = 100000"), Path::new(SPECIMEN));
     let estate = Estate::from_json(&fs::read_to_string(specimen.join("estate.json")).unwrap()).unwrap();
     let old = &estate.venue;
+    let terms: Value = serde_json::from_slice(&fs::read(specimen.join("terms.json")).unwrap()).unwrap();
+    let genesis =
+        json!({"name": old.name, "validators": old.validators, "relays": old.relays, "terms": terms, "build": {}});
+    site.write("old.json", &genesis.to_string());
     let parties = servers().chain(OTHERS.map(|(role, name)| (role, name.to_owned())));
     for (role, name) in parties.filter(|(_, name)| name != "validator3") {
         let (folder, data) = (site.path(&name), site.path(&name).join("data"));
@@ -43,7 +47,6 @@ fn stopped_specimen() -> (Site, Estate) {
         if !["archive", "custodian", "prices"].contains(&role) {
             fs::write(data.join(format!("venue-{}", old.id)), "").unwrap();
         }
-        let genesis = json!({"name": old.name, "validators": old.validators, "build": {}});
         site.write(&format!("{name}/genesis.json"), &genesis.to_string());
 
         let secrets = Secrets::from_seed(&hex::FromHex::from_hex(site.read(&format!("{name}/key")).trim()).unwrap());
@@ -58,9 +61,12 @@ fn stopped_specimen() -> (Site, Estate) {
     let described =
         site.read("venue.toml").replace("\"BOLT\"]", "\"BOLT\", \"CORK\"]").replace("traders = 8", "traders = 210");
     site.write("estate.json", &estate.to_json());
+    let described = format!("predecessor = \"estate.json\"\n{}", described.split_once("\n[[traders]]").unwrap().0);
+    site.write("venue.toml", &format!("predecessor_genesis = \"old.json\"\n{described}"));
+    site.refuses("genesis venue.toml", "rotation_slots: from 86400 s to");
     site.write(
         "venue.toml",
-        &format!("predecessor = \"estate.json\"\n{}", described.split_once("\n[[traders]]").unwrap().0),
+        &format!("accept_weaker = [\"rotation_slots\", \"tolerance_slots\"]\n{}", site.read("venue.toml")),
     );
     site.ok("genesis venue.toml");
     (site, estate)
@@ -83,14 +89,21 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
     }
     for command in site.names() {
         let (has_moved, said) = site.finish(&command);
-        assert!(has_moved, "{said}");
+        assert!(has_moved && said.contains("WARNING: the successor weakens rotation_slots"), "{said}");
         site.stop(&command);
     }
     site.hand_genesis_to("validator3");
-    // The specimen's archive has no blocks.
-    let accepted = format!("accept_losses_before_slot = {}\n", estate.end.next_seal.next());
-    site.write("archive/config.toml", &(accepted + &site.read("archive/config.toml")));
-    site.open();
+    // The specimen's archive has no blocks. That is all that it may lack.
+    servers().for_each(|(role, name)| site.start_unit(role, &name));
+    site.start_unit("archive", "archive");
+    let accepted = format!("accept_losses_before_slot = {}", estate.end.next_seal);
+    let loss = format!("archive/data lacks blocks 1 to {}:", estate.end.height.min(1705));
+    site.until("the archive to name its loss", || site.monitor("archive", "/health").contains(&loss));
+    let health = site.monitor("archive", "/health");
+    assert!(health.contains(&format!("`{accepted}`")), "{health}");
+    site.write("archive/config.toml", &format!("{accepted}\n{}", site.read("archive/config.toml")));
+    site.start_unit("archive", "archive");
+    site.start_clients();
 
     site.ok("rule reset --daemon maker");
     assert!(site.run("prices prices", "ACME 100.00\nBOLT 25.00\n").0);
@@ -169,13 +182,17 @@ fn no_folder_goes_to_a_rival_or_to_an_estate_that_is_too_old_and_a_move_that_was
     assert_eq!(disk.read(&name).unwrap(), Some(state), "a validator's copy of the state is not taken");
 
     site.ok("estate genesis.json --never-started");
+    site.refuses("genesis venue.toml --out mended.json", "predecessor_genesis");
+    site.write("venue.toml", &site.read("venue.toml").replace("old.json", "genesis.json"));
     site.ok("genesis venue.toml --out mended.json");
     site.ok("succeed validator0 --genesis mended.json");
     site.refuses("succeed validator0 --genesis genesis.json", "yet another venue");
 
     // Whoever writes an estate could name validators of its own in it.
     endorse(&site, "validator2");
-    site.write("bob/genesis.json", &json!({"name": estate.venue.name, "validators": estate.venue.relays}).to_string());
+    let mut known: Value = serde_json::from_str(&site.read("old.json")).unwrap();
+    known["validators"] = json!(estate.venue.relays);
+    site.write("bob/genesis.json", &known.to_string());
     site.refuses(&format!("succeed bob {ENDORSED}"), "does not belong to the venue that this one succeeds");
 }
 
@@ -200,4 +217,45 @@ fn no_folder_lacks_its_old_fills_once_the_pinned_program_has_read_them_though_it
     assert!(warning("").contains("lack slots 0 to 13"));
     assert!(!warning("--ledger copy").contains("lack"));
     assert_eq!(fills(), as_they_were);
+}
+
+#[test]
+fn no_folder_is_stranded_by_a_backup_from_two_venues_ago_or_by_a_venue_that_never_started() {
+    let (site, estate) = stopped_specimen();
+    let backed_up = ["custodian/books.jsonl", "custodian/audit/report.json", "alice/data/records"];
+    let backups = backed_up.map(|file| fs::read(site.path(file)).unwrap());
+    let move_all = |genesis: &str, copies: &str| {
+        for name in ["validator0", "validator1", "validator2"] {
+            site.write(&format!("{name}.says"), &site.ok(&format!("succeed {name} --genesis {genesis} {copies}")));
+        }
+        for name in ["node0", "node1", "node2", "custodian", "alice"] {
+            site.ok(&format!("succeed {name} {}", ENDORSED.replace("genesis.json", genesis)));
+        }
+    };
+    move_all("genesis.json", "--ledger copy");
+    site.ok("estate genesis.json --never-started");
+    site.write("venue.toml", &site.read("venue.toml").replace("old.json", "genesis.json"));
+    site.ok("genesis venue.toml --out third.json");
+    move_all("third.json", "");
+
+    let wind_up = || {
+        site.write("request", &site.ok("last-resort request custodian --never-started"));
+        for name in ["node0", "node1", "node2"] {
+            site.ok(&format!("last-resort share {name} request --out {name}.share --never-started"));
+        }
+        site.ok("last-resort balances custodian node0.share node1.share node2.share --never-started")
+    };
+    let fills = || site.run("fills --date 2027-01-08 --csv --daemon alice", "").1;
+    let before = (wind_up(), fills());
+    assert!(before.0.contains("trader0,ACME,200") && before.1.lines().count() == 3, "{before:?}");
+
+    fs::remove_dir_all(site.path("alice/data")).unwrap();
+    assert!(site.run("succeed alice --genesis third.json", "").2.contains("lack slots 0 to 13"));
+    fs::remove_dir_all(site.path("alice/data")).unwrap();
+    fs::create_dir(site.path("alice/data")).unwrap();
+    site.write(&format!("alice/data/venue-{}", estate.venue.id), "");
+    backed_up.iter().zip(backups).for_each(|(file, bytes)| fs::write(site.path(file), bytes).unwrap());
+    site.refuses("last-resort request custodian --never-started", "repeat `quillmark succeed`");
+    ["custodian", "alice"].iter().for_each(|name| _ = site.ok(&format!("succeed {name} --genesis third.json")));
+    assert_eq!((wind_up(), fills()), before);
 }

@@ -544,7 +544,7 @@ impl Dealer {
     /// Records that were put back do not know who was told of an earlier life's fill, so every session gets its Trade Cancel.
     /// One that is never read can only be told of by its slot.
     fn tell_of_a_halt(&mut self, turn: &mut Turn) -> Result<(), StoreError> {
-        let Some(void_from) = turn.line.mark.void_from else { return Ok(()) };
+        let Some(void_from) = turn.line.voids().last().map(|slots| slots.start) else { return Ok(()) };
         let looked_until = self.halt.filter(|&(from, _)| from == void_from).map(|(_, number)| number);
         let (mut void, mut unended) = (Vec::new(), turn.line.mark.entries + 1);
         for number in looked_until.unwrap_or(1)..=turn.line.mark.entries {
@@ -560,7 +560,7 @@ impl Dealer {
         for ticket in &void {
             turn.follow_fill(&turn.subject(ticket)?)?;
         }
-        if looked_until.is_none() {
+        if looked_until.is_none() && turn.line.mark.void_from.is_some() {
             let news = format!("the venue is halted, and every fill of slot {void_from} or later is void");
             turn.session.notify(&news, turn.now);
         }

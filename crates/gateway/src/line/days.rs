@@ -33,7 +33,8 @@ impl Line {
             }
             end = venue.calendar.first_sure_to_close_from(time, venue.slot_ms).unwrap_or_default().min(venue.end);
         }
-        Some(end)
+        // The oldest venue that the records know may have had a predecessor, which can have opened at any time.
+        Some(if self.mark.earlier.is_empty() { end } else { end.max(Slot(1)) })
     }
 
     /// Those of these slots that may hold a fill which the records lack. An earlier key's are among them, and so are a

@@ -60,7 +60,8 @@ impl Line {
 
     /// Why a trader that sends for this slot must not put an order in it.
     fn bars_orders(&self, slot: Slot) -> Option<&'static str> {
-        let has_just_skipped = self.mark.gaps.ranges().last().is_some_and(|gap| Some(gap.end) == self.mark.next);
+        let own_gap = self.mark.gaps.ranges().last().filter(|gap| self.earlier_venue(Slot(gap.end.0 - 1)).is_none());
+        let has_just_skipped = own_gap.is_some_and(|gap| Some(gap.end) == self.mark.next);
         if self.is_behind || has_just_skipped {
             Some("the daemon has earlier slots to hear of first")
         } else if slot >= self.reach() {

@@ -267,3 +267,19 @@ fn a_predecessor_with_a_result_that_is_unproved_or_unreleased_is_refused() {
         assert!(refusal.contains("never proved or never released"), "{refusal}");
     }
 }
+
+#[test]
+fn a_successors_validators_take_the_state_that_they_ask_for_though_its_peak_is_lower() {
+    use qm_protocol::{Admission, Kind, Peer, Recipient};
+
+    let shaped = |peak| Stage::new(|it| it.shape = Shape::for_peak(2000, 2, 2, peak).unwrap());
+    let mut old = shaped(1000).open();
+    old.slots(2);
+    old.until(|ledger| ledger.backlog() == 0);
+    let genesis = shaped(100).venue.genesis.clone().succeeding(old.ledger.estate().unwrap());
+    let new = successor_with(&old, genesis).open();
+    assert_eq!(new.ledger.scarce_states().next().unwrap().digest, old.ledger.hidden_state().digest);
+    let taken = Admission::new(&new.venue, Recipient::Validator).longest(Peer::Node(node(0)), Kind::Fetched);
+    let sent = 4 * old.venue.matching.state_len();
+    assert!(sent <= taken, "the state has {sent} bytes, and a validator takes {taken}");
+}

@@ -127,3 +127,56 @@ fn a_maker_gets_the_fills_that_it_missed_at_a_predecessor_once_and_stops_if_they
         assert_eq!((new.line.first_in_doubt(), new.line.mark.stops.halted.is_some()), (None, has_had_cap));
     }
 }
+
+#[test]
+fn an_order_that_may_have_filled_in_a_void_slot_is_void_at_every_successor_whether_or_not_that_is_read() {
+    for (successions, is_read) in [(1, false), (1, true), (2, false), (2, true)] {
+        let (mut rig, mut ended) = (rig(), estate(9, 15));
+        rig.submit(request("a", 0)).unwrap();
+        ended.end.void_from = Some(Slot(10));
+        for _ in 0..successions {
+            rig = rig.succeed(ended.clone(), false);
+            (ended.venue.id, ended.end.void_from) = (rig.venue.id, None);
+        }
+        if is_read {
+            rig = rig.take_in(&[refused(9..10), filled(10, "a"), refused(11..15)]);
+        }
+        rig.line.uptime += std::time::Duration::from_hours(1);
+        rig.commit();
+        let ticket = rig.ticket("a");
+        assert_eq!((ticket.state, ticket.price.is_some()), (OrderState::Void, is_read), "after {successions}");
+    }
+}
+
+#[test]
+fn records_that_were_begun_at_a_successor_export_no_earlier_day_as_whole() {
+    let mut ended = estate(12, 15);
+    ended.end.first_close_us = Some(crate::line::DAY_US + 1);
+    let (venue, folder) = (rig().succeed(ended, false).venue, tempfile::tempdir().unwrap());
+    let mut line = Line::open(&venue, Account::Trader(ME), &folder.path().join("records")).unwrap();
+    let now = Time(9 * crate::line::DAY_US);
+    line.mark.calendar.follow(now, qm_protocol::SetBack(0), None);
+    line.mark.next = Some(Slot(15));
+    line.mark.gaps.insert(Slot(0)..Slot(15));
+    // The first is before the predecessor, which may have had one of its own. On the last, no venue was open.
+    let is_whole =
+        ["01", "02", "03"].map(|day| crate::trades::prepare(&line, &format!("1970-01-{day}"), false, now).is_ok());
+    assert_eq!(is_whole, [false, false, true]);
+}
+
+#[test]
+fn a_backup_from_two_venues_ago_goes_through_both_successions() {
+    let first = with_a_fill();
+    let (backup, mut steps, mut rig) = (first.backup(), Vec::new(), first);
+    for mut estate in [estate(12, 15), estate(20, 22)] {
+        estate.venue.id = rig.venue.id;
+        rig = rig.succeed(estate.clone(), false);
+        steps.push(qm_protocol::Succession { estate, successor: rig.venue.id });
+    }
+    drop(rig.line);
+    crate::store::restore(rig.folder.path(), &backup);
+    let mut lacked = crate::carry_records(rig.folder.path(), &steps, Account::Trader(ME), false).unwrap();
+    assert_eq!(lacked.remove(&(Slot(10)..Slot(99))), [Slot(11)..Slot(13), Slot(15)..Slot(21)]);
+    let (fills, _) = crate::read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), "1970-01-01").unwrap();
+    assert_eq!(Vec::from_iter(fills.iter().map(|fill| fill.slot)), [10]);
+}

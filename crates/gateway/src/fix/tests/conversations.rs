@@ -356,6 +356,24 @@ fn a_fill_that_a_backup_lacks_gets_a_trade_cancel_whenever_the_halt_is_heard_of(
 }
 
 #[test]
+fn a_void_fill_that_a_backup_lacks_gets_one_trade_cancel_at_the_successor() {
+    for (has_the_order, is_read) in [(true, false), (true, true), (false, true)] {
+        let ((desk, mut caller, name), mut halted) =
+            (restore_behind_a_fill(Habit::Asks, has_the_order), crate::testing::estate(8, 13));
+        halted.end.void_from = Some(Slot(9));
+        let mut desk = desk.succeed(halted, false);
+        if is_read {
+            let order = request("a", 1).order(&desk.line.listing).unwrap();
+            let fill = crate::testing::missed(10, "trader", serde_json::json!((order, Label::of("a"), FILLED)));
+            desk = desk.take_in(&[serde_json::json!({"refused": 9..10}), fill, serde_json::json!({"refused": 11..13})]);
+        }
+        let told = [caller.log_on(&mut desk), caller.hear(&mut desk)].concat();
+        let cancels = told.iter().filter(|report| report.get(150) == Some("H") && report.get(19) == Some(&name));
+        assert_eq!(cancels.count(), 1, "{has_the_order}, {is_read}");
+    }
+}
+
+#[test]
 fn a_fill_that_a_backup_lacks_is_told_under_the_exec_id_that_it_had() {
     let (mut desk, mut caller, name) = restore_behind_a_fill(Habit::Asks, false);
     let mut told = caller.log_on(&mut desk);

@@ -336,7 +336,6 @@ fn a_pull_of_one_side_covers_the_assets_that_are_not_listed_yet_and_so_does_its_
 }
 
 #[test]
-#[should_panic(expected = "it has no proof state")]
 fn a_makers_fill_whose_proof_never_came_is_exported_as_unchecked_at_the_successor() {
     let mut rig = rig(with(""));
     rig.reach_the_cap_in_slot_10();

@@ -1,0 +1,362 @@
+//! What a successor changes of the terms that were in force.
+//!
+//! The genesis file and the estate are taken apart with no `..`, so a new field does not compile until its fate is decided.
+
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use qm_protocol::estate::{Charter, End, Estate, SinceFormat1};
+use qm_protocol::{Endpoint, Genesis, Measures, Terms, Trustee};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+/// What every format's genesis file has, or does not mind lacking.
+#[derive(Deserialize)]
+pub struct Founding {
+    name: String,
+    validators: Vec<Endpoint>,
+    relays: Vec<Endpoint>,
+    terms: Map<String, Value>,
+    trustee: Option<Trustee>,
+}
+
+impl Founding {
+    /// Fails unless this is the text of the genesis file that the estate names.
+    pub fn read(text: &str, estate: &Estate) -> Result<Self> {
+        let (founding, old): (Self, _) = (serde_json::from_str(text).context("it is no genesis file")?, &estate.venue);
+        // This program cannot hash one of format 1. And whoever writes an estate could name validators of its own in it.
+        let has_its_hash = Genesis::from_json(text).map_or(estate.format == 1, |genesis| genesis.id() == old.id);
+        let is_its = has_its_hash && (&founding.name, &founding.validators) == (&old.name, &old.validators);
+        ensure!(is_its, "it is another venue's genesis file");
+        Ok(founding)
+    }
+
+    /// A term that its format did not have is taken to be the successor's.
+    fn terms(&self, successors: &Terms) -> Result<Terms> {
+        let mut terms: Map<_, _> = serde_json::from_value(serde_json::to_value(successors)?)?;
+        terms.extend(self.terms.clone());
+        Ok(serde_json::from_value(terms.into())?)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Harmless,
+    /// Somebody is less well protected, so the founders must name it.
+    Weakens,
+    /// The ledger could not keep one of its promises.
+    Breaks,
+}
+
+pub struct Change {
+    /// As the description has it.
+    pub name: &'static str,
+    pub effect: Effect,
+    how: String,
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.name, self.how)
+    }
+}
+
+#[derive(Default)]
+struct Changes(Vec<Change>);
+
+impl Changes {
+    fn add(&mut self, name: &'static str, effect: Effect, how: impl Into<String>) {
+        self.0.push(Change { name, effect, how: how.into() });
+    }
+
+    fn compare<T: PartialEq>(&mut self, name: &'static str, old: T, new: T) {
+        if old != new {
+            self.add(name, Effect::Harmless, "not as before");
+        }
+    }
+
+    fn count<T: PartialEq + fmt::Display>(&mut self, name: &'static str, old: T, new: T, is_weaker: bool) {
+        if old != new {
+            self.add(name, if is_weaker { Effect::Weakens } else { Effect::Harmless }, format!("from {old} to {new}"));
+        }
+    }
+
+    /// `had` tells whether the predecessor's format had a term.
+    fn of_terms(&mut self, old: &Terms, new: &Terms, had: impl Fn(&str) -> bool) {
+        let &Terms {
+            slot_ms,
+            deadline_slots,
+            tolerance_slots,
+            reference_life_slots,
+            backlog_slots,
+            keep_proofs_slots,
+            challenge_slots,
+            // It bears only on the opening.
+            opening_stock_slots: _,
+            stock_slots,
+            // The estate has the one that was in force.
+            floor_traders: _,
+            floor_notice_slots,
+            rekey_notice_slots,
+            rotation_slots,
+            bond,
+        } = new;
+        self.count("slot_ms", old.slot_ms, slot_ms, false);
+        self.count("deadline_slots", old.deadline_slots, deadline_slots, deadline_slots > old.deadline_slots);
+        self.count("stock_slots", old.stock_slots, stock_slots, stock_slots < old.stock_slots);
+
+        // These protect by the time that they last. Each says whether it is weaker when shorter, and when longer.
+        let spans = [
+            ("keep_proofs_slots", old.keep_proofs_slots, keep_proofs_slots, (true, false)),
+            ("challenge_slots", old.challenge_slots, challenge_slots, (true, false)),
+            ("floor_notice_slots", old.floor_notice_slots, floor_notice_slots, (true, false)),
+            ("rekey_notice_slots", old.rekey_notice_slots, rekey_notice_slots, (true, false)),
+            ("reference_life_slots", old.reference_life_slots, reference_life_slots, (false, true)),
+            ("backlog_slots", old.backlog_slots, backlog_slots, (false, true)),
+            ("rotation_slots", old.rotation_slots, rotation_slots, (false, true)),
+            // An honest operator is fined sooner, or a silent one later.
+            ("tolerance_slots", old.tolerance_slots, tolerance_slots, (true, true)),
+        ];
+        // The same time in slots of another length is rounded.
+        let rounding = old.span(1).max(new.span(1));
+        for (name, old_slots, new_slots, (if_shorter, if_longer)) in spans {
+            let (before, after) = (old.span(old_slots), new.span(new_slots));
+            if had(name) && before.abs_diff(after) >= rounding {
+                let [from, to] = [before, after].map(|span| format!("{} s", span.as_secs_f64()));
+                self.count(name, from, to, if after < before { if_shorter } else { if_longer });
+            }
+        }
+        if bond != old.bond {
+            let why = "as fines are reckoned from it, and the operators who stay post nothing anew";
+            self.add("bond", Effect::Breaks, format!("keep the predecessor's {}, {why}", old.bond));
+        }
+    }
+
+    fn of_end(&mut self, end: &End, terms: &Terms) {
+        let &End {
+            floor,
+            coming_floor,
+            // A successor has blocks and a schedule of its own.
+            height: _,
+            head: _,
+            time_us: _,
+            set_back_us: _,
+            first_close_us: _,
+            // It numbers on from these.
+            next_verdict: _,
+            next_seal: _,
+            seals: _,
+            jobs: _,
+            next_instruction: _,
+            // Daemons, the books and audits keep those slots void.
+            void_from: _,
+        } = end;
+        // One that is to fall has not had its notice, and one that is to rise has been found necessary.
+        let floor = coming_floor.map_or(floor, |(_, coming)| coming.max(floor));
+        self.count("floor_traders", floor, terms.floor_traders, terms.floor_traders < floor);
+    }
+
+    fn of_measures(&mut self, since_format_1: &SinceFormat1, old_slot_ms: u32, terms: &Terms) {
+        // The ledger takes all of these over as they are.
+        let SinceFormat1 { measures, spare_keys: _, left_keys: _, payments: _, revoked: _ } = since_format_1;
+        let Measures { notices, halted: _, frozen: _, rekeyed: _ } = measures;
+        if let Some(account) = notices.keys().next()
+            && terms.slot_ms < old_slot_ms
+        {
+            let why = format!("or {account} has less time to veto the new key that it has notice of");
+            self.add("slot_ms", Effect::Breaks, format!("keep at least {old_slot_ms}, {why}"));
+        }
+    }
+}
+
+/// How a successor differs from the venue that was founded so, as that stood at its end.
+pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> {
+    let Genesis {
+        name,
+        symbols,
+        limits,
+        ladder,
+        shape,
+        terms,
+        nodes,
+        validators,
+        relays,
+        custodian,
+        price_source,
+        trustee,
+        predecessor,
+        // No venue is made with others than its predecessor's.
+        cash_decimals: _,
+        proof: _,
+        traders: _,
+        makers: _,
+        // The description names each of these slots.
+        conclusion: _,
+        // The program's own.
+        format: _,
+        build: _,
+    } = successor;
+    let Estate {
+        venue: old,
+        end,
+        epochs,
+        since_format_1,
+        // The ledger takes these over as they are.
+        format: _,
+        balances: _,
+        unfinished: _,
+        money: _,
+        bonds: _,
+        penalties: _,
+        traders: _,
+        makers: _,
+    } = predecessor.as_deref().context("it names no predecessor")?;
+    let Charter {
+        name: old_name,
+        symbols: old_symbols,
+        limits: old_limits,
+        ladder: old_ladder,
+        shape: old_shape,
+        slot_ms: old_slot_ms,
+        validators: old_validators,
+        relays: old_relays,
+        custodian: old_custodian,
+        price_source: old_price_source,
+        id: _,
+        cash_decimals: _,
+        proof: _,
+    } = old;
+
+    let mut changes = Changes::default();
+    changes.compare("name", old_name, name);
+    changes.compare("symbols", old_symbols, symbols);
+    changes.compare("bands", old_limits.bands, limits.bands);
+    let steps = ladder.steps.iter().copied().take(old_ladder.steps.len()).collect();
+    changes.compare("ladder", old_ladder, &qm_market::Ladder { steps, ..ladder.clone() });
+    let [old_capacity, capacity] = [old_shape, shape].map(|shape| (shape.traders, shape.makers, shape.admits));
+    changes.compare("capacity", old_capacity, capacity);
+    changes.compare("nodes", epochs.last().map(|latest| &latest.nodes), Some(nodes));
+    changes.compare("custodian", old_custodian, custodian);
+    changes.compare("prices", old_price_source, price_source);
+    for (name, old, new) in [("validators", old_validators, validators), ("relays", old_relays, relays)] {
+        if new.len() < old.len() {
+            changes.count(name, old.len(), new.len(), true);
+        } else {
+            changes.compare(name, old, new);
+        }
+    }
+    for relay in relays.iter().filter(|relay| founding.relays.contains(relay) && !old_relays.contains(relay)) {
+        changes.add("relays", Effect::Weakens, format!("a decree had moved one away from {}", relay.address));
+    }
+    match (founding.trustee, *trustee) {
+        (None, Some(_)) => changes.add("trustee", Effect::Harmless, "there was none"),
+        (Some(_), None) => changes.add("trustee", Effect::Weakens, "there is none, to replace a stolen key"),
+        (old, new) if old != new => changes.add("trustee", Effect::Weakens, "its powers go to another key"),
+        _ => {}
+    }
+    changes.of_terms(&founding.terms(terms)?, terms, |name| founding.terms.contains_key(name));
+    changes.of_end(end, terms);
+    changes.of_measures(since_format_1, *old_slot_ms, terms);
+    Ok(changes.0)
+}
+
+/// Fails if a change breaks a promise, or weakens a term that is not among the `accepted`.
+pub fn check_accepted(changes: &[Change], accepted: &[String]) -> Result<()> {
+    let list = |changes: &[&Change]| Vec::from_iter(changes.iter().map(ToString::to_string)).join("; ");
+    let broken = Vec::from_iter(changes.iter().filter(|change| change.effect == Effect::Breaks));
+    ensure!(broken.is_empty(), "{}", list(&broken));
+    let weaker = changes.iter().filter(|change| change.effect == Effect::Weakens);
+    let unnamed = Vec::from_iter(weaker.clone().filter(|change| !accepted.iter().any(|name| name == change.name)));
+    ensure!(
+        unnamed.is_empty(),
+        "it protects less than its predecessor did at its end. {}. Keep what was in force, or put at the top of the \
+         description: accept_weaker = {:?}",
+        list(&unnamed),
+        Vec::from_iter(weaker.map(|change| change.name))
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use qm_market::{Account, Slot, TraderId};
+    use qm_primitives::VerifyingKey;
+    use qm_protocol::NewKey;
+
+    use super::*;
+
+    /// What `genesis` says against a successor that is made from the old description, and then changed so.
+    fn refusal(accepted: &[&str], change: impl FnOnce(&mut Genesis, &mut Estate)) -> Option<String> {
+        let stage = Stage::new(|_| {});
+        let trustee = Some(Trustee(VerifyingKey([1; 32])));
+        let mut genesis = Genesis { terms: Terms::new(1000), trustee, ..stage.venue.genesis.clone() };
+        let mut estate = stage.ledger.estate().unwrap();
+        (estate.venue.id, estate.venue.slot_ms, estate.end.floor) = (genesis.id(), 1000, genesis.terms.floor_traders);
+        let founding = Founding::read(&genesis.to_json(), &estate).unwrap();
+        change(&mut genesis, &mut estate);
+        let changes = changes(&founding, &genesis.succeeding(estate)).unwrap();
+        let accepted = Vec::from_iter(accepted.iter().map(ToString::to_string));
+        check_accepted(&changes, &accepted).err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_weaker_term_is_refused_unless_the_description_names_it() {
+        type Edit = fn(&mut Genesis, &mut Estate);
+        let edits: [(&str, Edit); 17] = [
+            ("floor_traders", |_, old| old.end.floor = 4),
+            ("floor_traders", |_, old| old.end.coming_floor = Some((Slot(99), 4))),
+            ("floor_traders", |_, old| (old.end.floor, old.end.coming_floor) = (4, Some((Slot(99), 2)))),
+            ("relays", |_, old| old.venue.relays[0].address = "elsewhere:1".into()),
+            ("validators", |_, old| old.venue.validators.push(old.venue.relays[0].clone())),
+            ("trustee", |new, _| new.trustee = None),
+            ("trustee", |new, _| new.trustee = Some(Trustee(VerifyingKey([2; 32])))),
+            ("deadline_slots", |new, _| new.terms.deadline_slots += 1),
+            ("stock_slots", |new, _| new.terms.stock_slots -= 1),
+            ("keep_proofs_slots", |new, _| new.terms.keep_proofs_slots -= 1),
+            ("challenge_slots", |new, _| new.terms.challenge_slots -= 1),
+            ("floor_notice_slots", |new, _| new.terms.floor_notice_slots -= 1),
+            ("reference_life_slots", |new, _| new.terms.reference_life_slots += 1),
+            ("backlog_slots", |new, _| new.terms.backlog_slots += 1),
+            ("rotation_slots", |new, _| new.terms.rotation_slots += 1),
+            ("tolerance_slots", |new, _| new.terms.tolerance_slots += 1),
+            ("rekey_notice_slots", |new, _| {
+                new.terms = Terms { rekey_notice_slots: new.terms.rekey_notice_slots, ..Terms::new(500) }
+            }),
+        ];
+        for (name, edit) in edits {
+            let said = refusal(&["name"], edit).unwrap_or_else(|| panic!("{name} is weakened in silence"));
+            assert!(said.ends_with(&format!("accept_weaker = [\"{name}\"]")), "{said}");
+            assert_eq!(refusal(&[name], edit), None);
+        }
+    }
+
+    #[test]
+    fn the_same_protection_or_more_needs_no_naming() {
+        assert_eq!(refusal(&[], |_, _| {}), None);
+        assert_eq!(refusal(&[], |new, _| new.terms = Terms::new(700)), None);
+        assert_eq!(refusal(&[], |new, old| (new.terms.floor_traders, old.end.floor) = (5, 4)), None);
+    }
+
+    #[test]
+    fn another_bond_and_shorter_slots_during_a_notice_are_refused_even_if_named() {
+        for bond in [500_000, 2_000_000] {
+            assert!(refusal(&["bond"], |new, _| new.terms.bond = bond).unwrap().starts_with("bond: keep"));
+        }
+        let hurried = refusal(&["slot_ms"], |new, old| {
+            let notice = (Slot(99), NewKey { sequence: 0, keys: old.traders[1].clone() });
+            old.since_format_1.measures.notices.insert(Account::Trader(TraderId(0)), notice);
+            new.terms = Terms::new(500);
+        });
+        assert!(hurried.unwrap().contains("less time to veto"));
+    }
+
+    #[test]
+    fn terms_are_compared_only_with_the_genesis_file_that_the_estate_names() {
+        let stage = Stage::new(|_| {});
+        let (mut genesis, estate) = (stage.venue.genesis.clone(), stage.ledger.estate().unwrap());
+        assert!(Founding::read(&genesis.to_json(), &estate).is_ok());
+        genesis.terms.challenge_slots += 1;
+        assert!(Founding::read(&genesis.to_json(), &estate).is_err());
+    }
+}
