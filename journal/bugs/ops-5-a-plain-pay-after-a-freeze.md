@@ -17,3 +17,5 @@
 **Cost.** A payment across a stall of over two seconds comes with one more line.
 
 **Test.** `a_command_that_was_frozen_after_it_sent_its_payment_says_so`.
+
+One rerun of its script showed a second fault: a command that was paused for 17 s said that the ledger had stalled. A reader now counts its own waits, and not the time that has passed. That has no test.

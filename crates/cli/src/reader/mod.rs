@@ -147,16 +147,18 @@ impl Reader {
         &mut self,
         mut known: impl FnMut(&Ledger, Option<Option<Rejection>>) -> Result<T, String>,
     ) -> Result<Option<T>> {
-        let (mut status, mut heard, mut answer) = (StatusLine::default(), Instant::now(), None);
+        // Silence is counted in waits, so that a pause of this process is not taken for one of the ledger.
+        let (mut status, mut silence, mut answer) = (StatusLine::default(), Duration::ZERO, None);
         loop {
             match known(&self.ledger, answer.take()) {
                 Ok(it) => return Ok(Some(it)),
                 Err(awaited) => status.show(&awaited),
             }
+            silence += SHOW_EVERY;
             if let Ok(ended) = tokio::time::timeout(SHOW_EVERY, self.step()).await {
-                (heard, answer) = (Instant::now(), ended?.map(|(_, rejection)| rejection));
+                (silence, answer) = (Duration::ZERO, ended?.map(|(_, rejection)| rejection));
             }
-            self.is_stalled = self.observer.is_none() || heard.elapsed() > STALL;
+            self.is_stalled = self.observer.is_none() || silence > STALL;
             if self.is_stalled {
                 return Ok(None);
             }
