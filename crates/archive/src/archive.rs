@@ -132,6 +132,10 @@ impl Archive {
     }
 
     fn current_holdings(&self) -> Holdings {
+        // Servers delete on this word, and its store may be a copy that lacks something.
+        if !self.findings.has_checked_recent {
+            return Holdings::default();
+        }
         let blocks = Watermark { height: self.copier.stored.0, time: self.copier.stored.1 };
         let (mut holes, listed) = (self.findings.holes.clone(), self.findings.listed);
         if listed.height < self.copier.jumped_to {
@@ -289,5 +293,28 @@ impl Core for ProofWriter {
 
     fn name(&self) -> &'static str {
         "proofs"
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_record::Segment;
+
+    use super::*;
+
+    #[test]
+    fn it_lets_no_server_delete_what_it_has_listed_and_has_yet_to_check() {
+        let stage = qm_ledger::testing::Stage::opened();
+        let (record, height) = (Record::in_memory(&stage.venue).unwrap(), stage.ledger.height());
+        let segment = Segment { blocks: stage.blocks.clone(), ..Segment::default() };
+        record.put_segment(qm_market::Slot(0), &segment).unwrap();
+        let config = Config { keep_proofs: Duration::from_hours(200), peers: Vec::new() };
+        let mut archive = Archive::new(stage.venue.clone(), record, config).unwrap();
+        for has_checked_recent in [false, true] {
+            let listed = Tip { height, ..Tip::default() };
+            archive.take_findings(Findings { listed, has_checked_recent, ..Findings::default() });
+            let told = qm_protocol::Archived { holdings: vec![archive.current_holdings()], ..Default::default() };
+            assert_eq!(told.has_blocks(&(1..=height), told.room), has_checked_recent);
+        }
     }
 }
