@@ -26,3 +26,12 @@ Books whose verdict differs from the ledger's are refused, which also covers lin
 **Cost.** 25 bytes a line. The older program cannot read books that this one has added to.
 
 The report's script looks for `"taken":0}`. It was run from a copy that looks for `"taken":0,`, as the sum now follows.
+
+Commands, in seconds: the median and range of five, on three cores shared with the venue, on a busy host, with these crates at opt-level 1. The differences are within the noise.
+
+| lines in the books | command | before | after |
+| --- | --- | --- | --- |
+| about 10 | `transfers` | 1.08 (0.67 to 2.77) | 1.26 (1.11 to 1.61) |
+| | `deposit --no-wait` | 1.98 (1.27 to 4.48) | 1.51 (1.34 to 1.89) |
+| 100,000 | `transfers` | 2.19 (1.86 to 3.33) | 2.49 (1.73 to 3.96) |
+| | `deposit --no-wait` | 3.01 (2.50 to 5.45) | 3.49 (2.40 to 4.46) |
