@@ -11,3 +11,5 @@
 **Test.** `a_service_does_not_wait_for_a_log_that_nobody_reads` and `nothing_trades_while_the_doors_are_stalled`.
 
 **Cost.** Lines beyond 16,384 unread ones are dropped, and counted. SIGKILL can lose the last few.
+
+The outside script ran twice, and the pull took 0.1 s or less in both. One run passed. The other, on saturated cores, counted one fill as late. The script counts from the last result that a trader had, and results may have been late, but that run did not record it.

@@ -329,7 +329,9 @@ pub enum Declined {
     Uncleared(Slot),
     #[error("slot {0} carried cover, because this machine's clock is seconds ahead of the ledger's: check the clock")]
     Early(Slot),
-    #[error("slot {0} carried cover, because the ledger was not known to have got near it: try a later slot")]
+    #[error(
+        "slot {0} carried cover, because the ledger was not known to have got near it, or to name a new edition: try a later slot"
+    )]
     Stalled(Slot),
     #[error("slot {0} carried cover, because another process has sent with this account's key: stop one of the two")]
     Displaced(Slot),

@@ -25,6 +25,7 @@
 mod api;
 mod clearance;
 mod client;
+mod edition;
 mod feed;
 mod fence;
 mod gaps;

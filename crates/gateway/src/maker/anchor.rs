@@ -54,7 +54,7 @@ impl Anchor {
         let own = found.iter().position(|(_, identity)| stops.anchor == Some(*identity)).map(|at| found.remove(at));
         found.iter().try_for_each(|(other, _)| fs::remove_file(other.path()))?;
         if let Some((anchor, _)) = own {
-            return Ok(anchor);
+            return anchor.touch().map(|()| anchor);
         }
         let anchor = Self { folder: folder.into(), edition: stops.edition() };
         File::options().write(true).create_new(true).mode(0o600).open(anchor.path())?.sync_all()?;
@@ -69,9 +69,20 @@ impl Anchor {
             let old = self.path();
             self.edition = stored.edition();
             fs::rename(old, self.path())?;
+            self.touch()?;
             File::open(&self.folder)?.sync_all()?;
         }
         Ok(())
+    }
+
+    /// Gives it one time of modification and of change.
+    fn touch(&self) -> io::Result<()> {
+        File::options().write(true).truncate(true).open(self.path()).map(drop)
+    }
+
+    /// Whether those differ, as after a copy over it that keeps times. A change of its owner does the same, so this halts nothing.
+    pub(super) fn may_be_overwritten(&self) -> bool {
+        fs::metadata(self.path()).is_ok_and(|it| (it.mtime(), it.mtime_nsec()) != (it.ctime(), it.ctime_nsec()))
     }
 
     pub(super) fn path(&self) -> PathBuf {

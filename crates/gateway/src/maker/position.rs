@@ -1,5 +1,8 @@
 //! All that is kept for one asset: which rule stands for it, and what is left of that rule's quotes after pulls and caps.
 
+use std::collections::VecDeque;
+use std::ops::Range;
+
 use qm_market::{Asset, Holding, Quote, ReferencePrices, Side, Slot};
 
 use super::activity::Intent;
@@ -9,14 +12,19 @@ use super::rule::{Cut, Rule};
 use super::spec::{Cap, OnLapse, Sides};
 use crate::line::Line;
 
+/// Each is for a slot or more, and no report is so late.
+const FORMER_CAPS: usize = 64;
+
 pub(super) struct Position {
     pub asset: Asset,
     /// The file's.
     pub own: Option<Rule>,
     /// With the first slot that it is not for. One that has stopped the asset stays, and never lapses.
     pub streamed: Option<(Rule, Slot)>,
-    /// The cap of the last streamed rule to lapse, and the first slot that it was not for.
-    lapsed_cap: Option<(Cap, Slot)>,
+    /// The caps of streamed rules that have lapsed or been replaced, and the slots that each was for.
+    former_caps: VecDeque<(Cap, Range<Slot>)>,
+    /// The first slot for which the streamed cap, or the lack of one, was the same as now.
+    cap_since: Slot,
     /// The first slot for which the standing rule was the same as now.
     pub since: Slot,
     pub in_force: bool,
@@ -29,7 +37,8 @@ pub(super) struct Position {
 impl Position {
     pub fn new(asset: Asset, own: Option<Rule>) -> Self {
         let (streamed, since, in_force, withheld, cuts, exposure) = Default::default();
-        Self { asset, own, streamed, lapsed_cap: None, since, in_force, withheld, cuts, exposure }
+        let (former_caps, cap_since) = Default::default();
+        Self { asset, own, streamed, former_caps, cap_since, since, in_force, withheld, cuts, exposure }
     }
 
     pub fn rule(&self) -> Option<&Rule> {
@@ -54,6 +63,12 @@ impl Position {
 
     pub fn set_streamed(&mut self, streamed: Option<(Rule, Slot)>, from: Slot) {
         let before = self.rule().map(|rule| rule.spec.clone());
+        let [old_cap, new_cap] = [&self.streamed, &streamed].map(|it| it.as_ref().and_then(|(rule, _)| rule.spec.cap));
+        if old_cap != new_cap {
+            let slots = std::mem::replace(&mut self.cap_since, from)..from;
+            self.former_caps.extend(old_cap.filter(|_| !slots.is_empty()).map(|cap| (cap, slots)));
+            self.former_caps.drain(..self.former_caps.len().saturating_sub(FORMER_CAPS));
+        }
         self.streamed = streamed;
         if self.rule().map(|rule| &rule.spec) != before.as_ref() {
             (self.since, self.in_force) = (from, false);
@@ -64,10 +79,7 @@ impl Position {
     pub fn lapse(&mut self, slot: Slot) {
         match self.streamed.as_mut().filter(|(_, lapses)| *lapses <= slot) {
             Some((rule, lapses)) if rule.on_lapse == OnLapse::Stop => *lapses = NEVER,
-            Some((rule, lapses)) => {
-                self.lapsed_cap = rule.spec.cap.map(|cap| (cap, *lapses));
-                self.set_streamed(None, slot);
-            }
+            Some(_) => self.set_streamed(None, slot),
             None => {}
         }
     }
@@ -134,13 +146,13 @@ impl Position {
     }
 
     /// Halts the asset if the fills up to this slot have reached a cap, and ends a halt whose pause is over if they have not.
-    /// The rule that the slot's `quotes` were made by may have lapsed since, or have been lost in a restart.
+    /// The rule that the slot's `quotes` were made by may have lapsed or been replaced since, or have been lost in a restart.
     pub fn judge_caps(&self, line: &mut Line, slot: Slot, quotes: &[Quote]) {
         let all_books = Side::BOTH.into_iter().flat_map(|side| books(self.asset, side));
         let quoted = all_books.filter(|book| quotes.get(book.index()).is_some_and(|quote| quote.fills > 0));
         let least_quoted = quoted.map(|book| u64::from(line.listing.limits.sizes(book).1.0)).min();
-        let lapsed = self.lapsed_cap.filter(|&(_, lapses)| slot < lapses && self.streamed.is_none());
-        let caps = self.caps().map(|(cap, rule)| (cap, Some(rule))).chain(lapsed.map(|(cap, _)| (cap, None)));
+        let former = self.former_caps.iter().filter(|(_, slots)| slots.contains(&slot));
+        let caps = self.caps().map(|(cap, rule)| (cap, Some(rule))).chain(former.map(|&(cap, _)| (cap, None)));
         let reached = caps.filter_map(|(cap, rule)| {
             let least = self.rule().into_iter().chain(rule).map(|rule| rule.smallest_fill(&line.listing));
             // A rule with no fills is there only for its bounds.

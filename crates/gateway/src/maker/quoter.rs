@@ -62,6 +62,8 @@ pub struct Quoter {
     strays: u32,
     /// At this run's start, the records were known to be a copy, or to lack slots.
     is_on_a_copy: bool,
+    /// Its files look copied over, so its first reset may be the one that a restore calls for.
+    may_be_restored: bool,
     /// A reset in this run has answered for all of those.
     was_reset: bool,
     /// The edition of the stops that the client has been given, and whether this life has made one.
@@ -108,6 +110,7 @@ impl Quoter {
             first_sent,
             strays,
             is_on_a_copy: false,
+            may_be_restored: false,
             was_reset: false,
             edition,
             packet,
@@ -122,7 +125,9 @@ impl Quoter {
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
         line.hold.stops().add_to(&mut line.mark.stops);
         line.hold.keep_stops(&line.mark.stops).map_err(disk)?;
-        if Anchor::belie(&Anchor::find(&line.folder).map_err(disk)?, &line.mark.stops) {
+        let anchors = Anchor::find(&line.folder).map_err(disk)?;
+        quoter.may_be_restored = anchors.iter().any(|(anchor, _)| anchor.may_be_overwritten());
+        if Anchor::belie(&anchors, &line.mark.stops) {
             line.mark.stops.halt_unsure(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
             // The halt is on disk before its grounds are taken away.
             quoter.tick(line, Time(0))?;
@@ -206,7 +211,7 @@ impl Quoter {
             }
             Reset::Halts => {
                 (stops.halted, stops.is_unsure, self.was_reset) = (None, false, true);
-                if !is_restored {
+                if !std::mem::take(&mut self.may_be_restored) && !is_restored {
                     (stops.has_had_cap, stops.forgiven) = (false, line.mark.entries);
                     stops.capped.clear();
                     self.positions.iter_mut().for_each(|position| position.exposure.forgive());

@@ -178,11 +178,13 @@ impl Rule {
 
     /// The same rule, with each of `file`'s bounds that is tighter than its own.
     pub fn bounded_by(self, file: &Self) -> Self {
+        // A file with its own prices lets those do without a fresh reference, and no others.
+        let files_age = if self.has_own_prices() { file.max_age } else { file.spec.max_reference_age_slots };
         Self {
             floor: self.floor.max(file.floor),
             ceiling: self.ceiling.into_iter().chain(file.ceiling).min(),
             max_jump: self.max_jump.into_iter().chain(file.max_jump).min(),
-            max_age: self.max_age.min(file.max_age),
+            max_age: self.max_age.min(files_age),
             on_lapse: self.on_lapse.max(file.on_lapse),
             ..self
         }

@@ -101,3 +101,22 @@ fn a_cap_that_fills_have_used_is_not_said_to_wait_for_reports() {
     rig.announce(11, 10_000, 2);
     assert!(rig.withheld().contains("no room left"), "{}", rig.withheld());
 }
+
+#[test]
+fn a_file_with_its_own_prices_still_bounds_the_age_of_a_streamed_spreads_reference() {
+    let mut rig = rig(with("fair = '100'"));
+    rig.stream_rules(&with("max_reference_age_slots = 3600"));
+    rig.announce(10, 10_000, 15);
+    assert_eq!(rig.packet(10)[0].fills, 0);
+}
+
+#[test]
+fn a_streamed_cap_halts_its_asset_though_its_rule_is_replaced_before_the_report() {
+    let mut rig = rig(RuleSet::default());
+    rig.report(9, &[], &[]);
+    rig.stream_rules(&with("cap = { lots = 300, window_slots = 4 }"));
+    assert!(rig.play(10, 10_000));
+    rig.stream_rules(&rules("[8, 4", "[0, 0"));
+    rig.report(10, &[(book(Side::Buy, 0), 290)], &[]);
+    assert!(rig.line.mark.stops.capped.contains_key(&ACME.0));
+}

@@ -116,3 +116,20 @@ fn a_maker_with_a_cap_quotes_again_by_itself_once_an_archive_has_shown_that_it_m
         assert!(rig.play(22, 10_000), "{}", rig.withheld());
     }
 }
+
+#[test]
+fn the_reset_after_the_latest_backup_is_copied_over_its_folder_leaves_a_used_cap_used() {
+    for is_copied in [true, false] {
+        let mut rig = at_home(with("cap = { lots = 300, window_slots = 100 }"));
+        rig.report(9, &[], &[]);
+        assert!(rig.play(10, 10_000));
+        rig.report(10, &[(book(Side::Buy, 0), 290)], &[]);
+        if is_copied {
+            fs::File::open(rig.anchor()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+        let mut rig = rig.crash(11);
+        rig.report_absent(11);
+        rig.is_reset();
+        assert_eq!(rig.play(12, 10_000), !is_copied, "{}", rig.withheld());
+    }
+}
