@@ -60,6 +60,8 @@ struct State<B> {
     /// How many blocks the core had at this validator's last vote to finalise.
     voted_at: Option<u64>,
     slowdown: u32,
+    /// Whether this run of consensus has found where it may vote.
+    has_entered: bool,
 }
 
 impl<B> State<B> {
@@ -101,6 +103,7 @@ impl<B: Payload> Desk<B> {
             stored: 0,
             voted_at: None,
             slowdown: 1,
+            has_entered: false,
         })))
     }
 
@@ -155,6 +158,15 @@ impl<B: Payload> Desk<B> {
         state.unstored.clear();
         state.finalized.clear();
         (state.tip, state.tip_view, state.delivered, state.voted_at) = (None, 0, 0, None);
+        state.has_entered = false;
+    }
+
+    pub(super) fn note_entrance(&self) {
+        self.0.lock().has_entered = true;
+    }
+
+    pub(super) fn has_entered(&self) -> bool {
+        self.0.lock().has_entered
     }
 
     /// Of the blocks with finalizations of their own that have not been delivered, the last up to `height`, and the next.

@@ -53,7 +53,9 @@ fn landing(
     validators: usize,
 ) -> Result<Proposal<Hash>, &'static str> {
     if others.len() + 1 < validators {
-        return Err("it needs every validator to be running with `recover = true`");
+        return Err(
+            "it needs every validator to be running with `recover = true`. If that line is left over, take it out",
+        );
     }
     let all = || others.values().chain([own]);
     let anchors = || all().filter_map(Remains::anchor);
@@ -105,7 +107,7 @@ pub(super) async fn leap<E: Runtime>(
             }
         }
     };
-    tracing::warn!(view = %finalization.view(), "the ledger is recovered: take `recover` out of config.toml");
+    tracing::info!(view = %finalization.view(), "all agree where to go on from: restart no validator while they catch up");
     context.spawn(move |context| async move {
         for _ in 0..REPEATS {
             own.send(&mut channel);

@@ -173,7 +173,7 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
         let entrance = if config.recover {
             recover(context, &scheme, &mut rejoin, leap, journal).boxed()
         } else {
-            let word = Word { founding: config.founding, vouched: config.vouched };
+            let word = Word { founding: config.founding, vouched: config.vouched, recover: false };
             rejoin.find_entrance(context.child("rejoin"), journal, word).boxed()
         };
         match select(entrance, &mut network).await {
@@ -181,8 +181,13 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
             Either::Right((stopped, _)) => return Ok(stopped),
         }
     };
+    desk.note_entrance();
     entrance.floor.iter().for_each(|finalization| witness.told(finalization.clone()));
     let answering = context.child("witness").spawn(|_| rejoin.answer_forever());
+    if config.recover {
+        let (witness, desk) = (witness.clone(), desk.clone());
+        context.child("recovery").spawn(|context| announce_recovery(context, witness, desk));
+    }
     // The blocks that it keeps end at an old tip, which it must not take for the ledger's.
     let mut least_view = 0;
     if config.damaged {
@@ -258,9 +263,19 @@ async fn recover<E: Runtime>(
     journal: Option<Vec<Artifact<Scheme, Hash>>>,
 ) -> Entrance {
     let leapt = leap::leap(context.child("leap"), scheme.clone(), channel, journal.as_deref().unwrap_or_default());
-    let overtaken = rejoin.find_entrance(context.child("rejoin"), None, Word::default()).map(|entrance| entrance.floor);
+    let word = Word { recover: true, ..Word::default() };
+    let overtaken = rejoin.find_entrance(context.child("rejoin"), journal.clone(), word).map(|entrance| entrance.floor);
     let floor = select(leapt.map(Some).boxed(), overtaken.boxed()).await.factor_first().0;
     Entrance { floor, afresh: journal.is_none() }
+}
+
+/// Tells the operator once a restart needs no `recover`: the journal has a vote, and a block has become final since it entered.
+async fn announce_recovery<B: Payload>(context: impl Runtime, witness: Witness, desk: Desk<B>) {
+    let view = witness.testify(None).finalized_view();
+    while !desk.standing().is_voting || witness.testify(None).finalized_view() == view {
+        context.sleep(Duration::from_millis(10)).await;
+    }
+    tracing::warn!(view, "the ledger is recovered: take `recover` out of config.toml");
 }
 
 fn signer(config: &Config) -> Result<(ed25519::PrivateKey, Scheme), Stopped> {

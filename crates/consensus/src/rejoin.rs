@@ -53,6 +53,7 @@ const LONG_PATIENCE: Duration = Duration::from_millis(2500);
 pub(super) struct Word {
     pub founding: bool,
     pub vouched: bool,
+    pub recover: bool,
 }
 
 /// Where a validator enters consensus.
@@ -80,7 +81,7 @@ impl<E: Runtime> Rejoin<E> {
         &mut self,
         mut context: impl Runtime,
         journal: Option<Vec<Artifact<Scheme, Hash>>>,
-        Word { founding, vouched }: Word,
+        Word { founding, vouched, recover }: Word,
     ) -> Entrance {
         let validators = self.scheme.participants().len();
         let faulty = (validators - 1) / 3;
@@ -131,11 +132,13 @@ impl<E: Runtime> Rejoin<E> {
                 let is_accounted_for = !journal.is_empty() || is_new || witnesses >= peers_needed;
                 is_accounted_for && open.all(|vote| holds(journal, vote))
             });
-            if afresh || (needed && trusted && (vouched || !is_unconfirmed)) {
+            // A leap needs every validator, so none deserts it unless it makes a quorum with peers that are voting.
+            let may_go_on = if recover { witnesses >= peers_needed } else { vouched || !is_unconfirmed };
+            if afresh || (needed && trusted && may_go_on) {
                 tracing::info!(view = latest.finalized_view(), afresh, "entering consensus");
                 return Entrance { floor: latest.finalization, afresh };
             }
-            if needed && context.current() >= next_alarm {
+            if needed && !recover && context.current() >= next_alarm {
                 next_alarm = context.current() + ALARM_EVERY;
                 if trusted {
                     tracing::error!(

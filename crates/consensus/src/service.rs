@@ -2,14 +2,13 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fs, io};
 
-use commonware_runtime::{Runner, tokio};
+use commonware_runtime::{Clock, Runner, tokio};
 use futures::channel::oneshot;
-use futures::future::{Either, select};
+use futures::future::{FutureExt, select_all};
 use qm_protocol::Block;
 
 use super::clock::Steady;
@@ -20,6 +19,11 @@ const THREADS: usize = 3;
 /// A link that has missed six pings is ended, and dialled again. Left open, it would stay dead long after a partition
 /// had healed, as TCP waits twice as long before each retry.
 const SILENT_LINK: Duration = Duration::from_secs(3);
+/// Files that have taken more blocks than this since they last failed were not damaged.
+const SOUND_BLOCKS: u64 = 8;
+/// How long it waits to enter without its files, before it tries them again. That doubles, as slow links need longer.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(80);
 
 /// Consensus, running on threads of its own. Dropping this stops it.
 pub struct Service {
@@ -67,37 +71,76 @@ impl Drop for Service {
     }
 }
 
-/// If storage fails although the disk takes writes, the files are damaged. It then starts once more, without them.
+/// Runs consensus, and starts it again after each failure of its storage.
+///
+/// commonware does not say whether the disk failed for a moment, or the files are damaged. So they are taken for damaged only
+/// if they fail twice with no blocks in between, though the disk takes writes. Even then they are kept until the others
+/// have gone on without them, and are tried again for as long as the others do not.
 fn serve<B: Payload>(
     mut config: Config,
     folder: &Path,
     desk: &Desk<B>,
     mut stop_asked: oneshot::Receiver<()>,
 ) -> Option<Stopped> {
+    let (mut failed_at, mut patience) = (None, FIRST_PATIENCE);
     loop {
-        let runtime = tokio::Config::new()
-            .with_worker_threads(THREADS)
-            .with_catch_panics(true)
-            .with_read_write_timeout(SILENT_LINK)
-            .with_storage_directory(folder);
-        let stopped = tokio::Runner::new(runtime).start(|context| async {
-            match select(pin!(run(Steady::monotonic(context), config.clone(), desk.clone())), &mut stop_asked).await {
-                Either::Left((stopped, _)) => Some(stopped),
-                Either::Right(_) => None,
+        let stopped = match live(&config, folder, desk, patience, &mut stop_asked) {
+            End::Asked => return None,
+            End::NotEntered => {
+                tracing::warn!("the others do not go on without it: trying the files in {} again", folder.display());
+                (config.damaged, patience) = (false, LONGEST_PATIENCE.min(2 * patience));
+                continue;
             }
-        })?;
-        let Stopped::Storage(_) = stopped else { return Some(stopped) };
+            End::Stopped(stopped @ Stopped::Storage(_)) => stopped,
+            End::Stopped(stopped) => return Some(stopped),
+        };
         if let Err(error) = try_writing(folder) {
             return Some(Stopped::Storage(format!(
                 "cannot write to {}: {error}. Check its owner, and the room on its disk",
                 folder.display()
             )));
         }
-        if std::mem::replace(&mut config.damaged, true) {
+        let (delivered, _) = desk.heights();
+        let is_repeat = failed_at.is_some_and(|height| delivered <= height + SOUND_BLOCKS);
+        if is_repeat && config.damaged {
             return Some(stopped);
         }
-        tracing::error!(%stopped, "starting again, without the files in {}", folder.display());
+        (config.damaged, failed_at) = (is_repeat, failed_at.max(Some(delivered)));
+        let how = if config.damaged { "without" } else { "with" };
+        tracing::error!(%stopped, "starting again, {how} the files in {}", folder.display());
     }
+}
+
+/// How one start of consensus ends.
+enum End {
+    Asked,
+    /// It was without its files, and the others did not go on in time.
+    NotEntered,
+    Stopped(Stopped),
+}
+
+fn live<B: Payload>(
+    config: &Config,
+    folder: &Path,
+    desk: &Desk<B>,
+    patience: Duration,
+    stop_asked: &mut oneshot::Receiver<()>,
+) -> End {
+    let runtime = tokio::Config::new()
+        .with_worker_threads(THREADS)
+        .with_catch_panics(true)
+        .with_read_write_timeout(SILENT_LINK)
+        .with_storage_directory(folder);
+    tokio::Runner::new(runtime).start(|context| async {
+        let waited = context.sleep(patience);
+        let not_entered = async {
+            waited.await;
+            if config.damaged && !desk.has_entered() { End::NotEntered } else { std::future::pending().await }
+        };
+        let stopped = run(Steady::monotonic(context), config.clone(), desk.clone()).map(End::Stopped);
+        let asked = stop_asked.map(|_| End::Asked);
+        select_all([stopped.boxed_local(), asked.boxed_local(), not_entered.boxed_local()]).await.0
+    })
 }
 
 fn try_writing(folder: &Path) -> io::Result<()> {

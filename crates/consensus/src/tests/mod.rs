@@ -16,6 +16,7 @@ use super::blocks::KEPT_BLOCKS;
 use super::*;
 
 mod hostility;
+mod recovery;
 
 const SECOND: Duration = Duration::from_secs(1);
 
