@@ -13,6 +13,7 @@ with Venue(*sys.argv[1:3]) as venue:
         shutil.copytree(venue.data(name), venue.folder / name / "backup")
     for name in ("validator0", "validator1", "validator3"):
         (venue.folder / name / "vouched").touch()
+        (venue.folder / name / "few-nodes").touch()
     venue.start("validator0", "validator1", "validator3")
     assert venue.until(lambda: venue.gauge("relay0", "height") > 300)
     venue.kill("validator0", "validator1", "validator3")

@@ -24,12 +24,16 @@ const STAMPED: &str = "stamped";
 // the old keys. See journal/bugs/V5-validators-start-another-history.md.
 /// The file beside `data/` without which a validator never helps to make a first block.
 const FOUNDING: &str = "founding";
-// A switch: with it, validators that have restarted go on while a colleague is down, where they would wait for it. Off
-// by default, as they cannot tell their disks from backups, and old disks would start another history. Make the file,
+// A switch: with it, validators that have restarted go on while a colleague is down, though the nodes stopped too early
+// to bear their disks out. Off by default, as backups would then start another history. Make the file,
 // for one start, when a colleague cannot be started and this disk is sure to be the latest: never for a backup. See
 // journal/bugs/V5-validators-start-another-history.md.
 /// The file beside `data/` that is a validator's operator's word that `data/` is its own and the latest.
 const VOUCHED: &str = "vouched";
+// A switch: with it, `vouched` needs only three nodes. Off by default, as the others may have released results that
+// this disk lacks. Make it, for one start, when five cannot be started. See journal/durable-marks.md.
+/// The file beside `vouched` that is the operator's word that five nodes cannot be started.
+const FEW_NODES: &str = "few-nodes";
 /// The file beside `data/` that names the program and the genesis file that last passed the self-test here.
 const TESTED: &str = "tested";
 /// The same for daemons and commands. Their test is shorter, and one that runs in a node's folder must leave the node's note.
@@ -313,8 +317,14 @@ impl Folder {
         self.0.join(VOUCHED).exists()
     }
 
-    /// That word was for one start.
+    /// Whether it may do so before five nodes have shown what they have seen.
+    pub fn has_few_nodes(&self) -> bool {
+        self.0.join(FEW_NODES).exists()
+    }
+
+    /// Those words were for one start.
     pub fn end_vouching(&self) -> Result<()> {
+        self.remove_word(FEW_NODES)?;
         self.remove_word(VOUCHED)
     }
 

@@ -211,7 +211,8 @@ impl Server {
     pub async fn run_validator(mut self) -> Result<()> {
         // The word was for this start, even if it fails or ends without a vote. The next may be from a backup.
         let (venue, vouched) = (self.venue.clone(), self.folder.is_vouched_for());
-        if vouched {
+        let few_nodes = self.folder.has_few_nodes();
+        if vouched || few_nodes {
             self.folder.end_vouching()?;
         }
         self.take_place(Recipient::Validator, venue.genesis.validators.iter())?;
@@ -232,6 +233,7 @@ impl Server {
             recover: self.config.recover,
             founding: self.folder.is_founding(),
             vouched,
+            few_nodes,
         };
         let mut is_founding = config.founding;
         let mut process =
@@ -244,7 +246,7 @@ impl Server {
                 self.folder.end_founding()?;
             }
             // Also a word that was given since the start and never needed.
-            if standing.is_voting && self.folder.is_vouched_for() {
+            if standing.is_voting && (self.folder.is_vouched_for() || self.folder.has_few_nodes()) {
                 self.folder.end_vouching()?;
             }
             let readings = [

@@ -16,7 +16,7 @@ use commonware_utils::acknowledgement::Exact;
 use commonware_utils::channel::oneshot;
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
-use qm_protocol::ordering::{Reply, Request};
+use qm_protocol::ordering::{Reply, Request, Witnesses};
 
 use super::{Entry, Hash, Payload, Runtime, Scheme, VIEW_TIMEOUT};
 
@@ -62,6 +62,7 @@ struct State<B> {
     slowdown: u32,
     /// Whether this run of consensus has found where it may vote.
     has_entered: bool,
+    witnesses: Witnesses,
 }
 
 impl<B> State<B> {
@@ -104,6 +105,7 @@ impl<B: Payload> Desk<B> {
             voted_at: None,
             slowdown: 1,
             has_entered: false,
+            witnesses: Witnesses::default(),
         })))
     }
 
@@ -120,6 +122,15 @@ impl<B: Payload> Desk<B> {
                 state.acknowledge_stored();
             }
         }
+    }
+
+    /// Takes the core's word of what the nodes have shown it.
+    pub fn note_witnesses(&self, witnesses: Witnesses) {
+        self.0.lock().witnesses = witnesses;
+    }
+
+    pub(super) fn witnesses(&self) -> Witnesses {
+        self.0.lock().witnesses
     }
 
     /// How this validator is doing.

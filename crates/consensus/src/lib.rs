@@ -174,7 +174,7 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
             recover(context, &scheme, &mut rejoin, leap, journal).boxed()
         } else {
             let word = Word { founding: config.founding, vouched: config.vouched, recover: false };
-            rejoin.find_entrance(context.child("rejoin"), journal, word).boxed()
+            rejoin.find_entrance(context.child("rejoin"), journal, word, || desk.witnesses()).boxed()
         };
         match select(entrance, &mut network).await {
             Either::Left((entrance, _)) => entrance,
@@ -193,7 +193,6 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
     if config.damaged {
         partitions.wipe(context).await?;
     } else if entrance.afresh {
-        partitions.forget_votes(context).await?;
         least_view = entrance.floor.as_ref().map_or(0, |floor| floor.view().get());
     }
 
@@ -243,6 +242,12 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
             }
             context.sleep(Duration::from_millis(10)).await;
         }
+        // Only now, as an empty journal needs more peers to start from than an old one.
+        if entrance.afresh
+            && let Err(stopped) = partitions.forget_votes(&context).await
+        {
+            return tracing::error!(%stopped, "the old votes cannot be removed");
+        }
         tracing::info!("caught up, and voting");
         let engine = simplex::Engine::new(context.child("simplex"), engine);
         let _ = engine.start(votes, certificates, missing_certificates).await;
@@ -264,7 +269,9 @@ async fn recover<E: Runtime>(
 ) -> Entrance {
     let leapt = leap::leap(context.child("leap"), scheme.clone(), channel, journal.as_deref().unwrap_or_default());
     let word = Word { recover: true, ..Word::default() };
-    let overtaken = rejoin.find_entrance(context.child("rejoin"), journal.clone(), word).map(|entrance| entrance.floor);
+    let overtaken = rejoin
+        .find_entrance(context.child("rejoin"), journal.clone(), word, Default::default)
+        .map(|entrance| entrance.floor);
     let floor = select(leapt.map(Some).boxed(), overtaken.boxed()).await.factor_first().0;
     Entrance { floor, afresh: journal.is_none() }
 }

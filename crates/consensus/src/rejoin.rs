@@ -4,6 +4,7 @@
 //! needs answers from enough of them to make a quorum with itself. Say that `c` is the highest view for which one of
 //! them has a certificate. To vote in view `v` the validator must have seen a certificate for `v - 1`, and whoever
 //! signed that had one for `v - 2` on disk. One of those signers has answered, so it has never voted above `c + 2`.
+//! That signer may be a liar, or the validator itself. So if it has lost its journal it needs a whole quorum of its peers.
 //!
 //! **Afresh.** If the others go on to finalise view `c + 2` or a later one, every vote that it ever cast is in the
 //! past. It throws its journal away, and starts from that finalization. This takes a few blocks.
@@ -16,7 +17,8 @@
 //!
 //! **The disks of a quorum may all be old,** and to those validators that looks just like a power cut. So the second way
 //! also needs an answer from every peer, or from more that have been running all along than can be corrupt. Without
-//! that it takes its operator's word that its disk is its own and the latest.
+//! that it goes by the nodes, as [`Witnesses`]. If those only know no better, it also takes its operator's word that its
+//! disk is its own and the latest. Even when every peer answers, it gives the nodes time to call.
 //!
 //! **At the founding** no journal holds anything, which is also how it looks when a quorum has lost its disks. So a
 //! validator takes part in the first views only if it is told, from outside its data, that it has never had a block.
@@ -35,6 +37,7 @@ use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use commonware_utils::ordered::Quorum;
 use futures::future::{Either, select};
+use qm_protocol::ordering::Witnesses;
 
 use super::links::Channel;
 use super::witness::{Testimony, Witness, signer};
@@ -82,6 +85,7 @@ impl<E: Runtime> Rejoin<E> {
         mut context: impl Runtime,
         journal: Option<Vec<Artifact<Scheme, Hash>>>,
         Word { founding, vouched, recover }: Word,
+        nodes: impl Fn() -> Witnesses,
     ) -> Entrance {
         let validators = self.scheme.participants().len();
         let faulty = (validators - 1) / 3;
@@ -119,21 +123,28 @@ impl<E: Runtime> Rejoin<E> {
                 continue;
             }
 
-            let afresh = latest.finalized_view() >= last_possible_vote;
+            let has_votes = journal.as_ref().is_some_and(|journal| !journal.is_empty());
+            let knows_its_last_vote = has_votes || founding || vouched || answers.len() > peers_needed;
+            let afresh = knows_its_last_vote && latest.finalized_view() >= last_possible_vote;
             let witnesses = answers.values().filter(|answer| answer.watched).count();
             // The disks of all who have answered may be old together.
-            let is_unconfirmed = witnesses <= faulty && answers.len() + 1 < validators;
-            let patience = if journal_view + 1 < latest.view() || is_unconfirmed { LONG_PATIENCE } else { PATIENCE };
+            let is_cold = witnesses <= faulty;
+            let is_unconfirmed = is_cold && answers.len() + 1 < validators;
+            let nodes = nodes();
+            let is_borne_out = nodes == Witnesses::Confirming || (vouched && nodes == Witnesses::Unopposed);
+            let may_be_old =
+                journal_view + 1 < latest.view() || is_unconfirmed || (is_cold && nodes == Witnesses::Wanting);
+            let patience = if may_be_old { LONG_PATIENCE } else { PATIENCE };
             let needed = context.current() >= still_since + patience;
             let trusted = journal.as_deref().is_some_and(|journal| {
                 let open = answers.values().flat_map(|answer| &answer.vote);
                 let mut open = open.filter(|vote| vote.view().get() > latest.finalized_view());
                 let is_new = founding && latest.finalized_view() == 0;
-                let is_accounted_for = !journal.is_empty() || is_new || witnesses >= peers_needed;
+                let is_accounted_for = has_votes || is_new || (knows_its_last_vote && witnesses >= peers_needed);
                 is_accounted_for && open.all(|vote| holds(journal, vote))
             });
             // A leap needs every validator, so none deserts it unless it makes a quorum with peers that are voting.
-            let may_go_on = if recover { witnesses >= peers_needed } else { vouched || !is_unconfirmed };
+            let may_go_on = if recover { witnesses >= peers_needed } else { is_borne_out || !is_unconfirmed };
             if afresh || (needed && trusted && may_go_on) {
                 tracing::info!(view = latest.finalized_view(), afresh, "entering consensus");
                 return Entrance { floor: latest.finalization, afresh };
@@ -143,8 +154,9 @@ impl<E: Runtime> Rejoin<E> {
                 if trusted {
                     tracing::error!(
                         "the ledger is stalled, and a validator that does not answer may have more of it. Start every \
-                         one. If that cannot be done, and this one's data is its own and no backup, make a file \
-                         `vouched` in its folder and restart it"
+                         validator, and every node. If that is not enough, and this one's data is its own and no \
+                         backup, make a file `vouched` in its folder and restart it. If no five nodes can be started, \
+                         also make `few-nodes`"
                     );
                 } else if latest.finalized_view() == 0 && !founding {
                     tracing::error!(

@@ -35,6 +35,8 @@ pub struct BalanceShare {
     pub masks: Option<MaskShare>,
     /// The last result that its node saw as final. A ledger that lacks it is too old to give the final balances.
     pub last_result: Option<Slot>,
+    /// Whether all that it saw beyond the ledger is one block without a certificate.
+    pub is_ahead_by_a_pledge: bool,
     /// The masked state, which is no secret. Five nodes, or a triple and the validators, had it before it was final.
     state: Option<Words>,
     /// The release keys of final results whose transfers still have no verdict.
@@ -90,7 +92,9 @@ impl BalanceShare {
                 .ok_or(BalancesError::NoKeys(epoch))
         };
         let last_result = crate::seen::last_result(disk)?;
-        let mut share = Self { seat, masks: None, last_result, state: None, releases: BTreeMap::new() };
+        let is_ahead_by_a_pledge = crate::seen::has_only_a_pledge_after(disk, ledger.height(), ledger.head())?;
+        let mut share =
+            Self { seat, masks: None, last_result, is_ahead_by_a_pledge, state: None, releases: BTreeMap::new() };
         let hidden = ledger.hidden_state();
         if let Some(((epoch, tape), label)) = hidden.tape.zip(Label::of_state(hidden)) {
             share.masks = Some(MaskShare::new(&Meaning::of(ledger)?.setting(ledger), &keys(epoch)?.prss(tape)));

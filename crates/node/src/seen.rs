@@ -8,6 +8,9 @@
 //! block before it is asked for any, and one that has another in its place objects. The node halts once an honest one
 //! must have. It deletes nothing from before the jump until an honest one must have served it instead.
 //!
+//! A result's nonces leave only once the mark on the disk has that result, and it takes three nodes' to read an outcome.
+//! So of any five marks, one shows each result that anybody can have acted on.
+//!
 //! An old, empty or damaged disk has an earlier mark or none. That costs only this protection.
 
 use std::collections::BTreeSet;
@@ -58,8 +61,19 @@ pub(crate) struct Seen {
     /// Which of the files has the later mark.
     file: usize,
     /// How far that one had come.
-    written: (u64, Slot, bool),
+    written: Progress,
     writing: Option<Later<()>>,
+    /// The last result of the last mark whose write has ended.
+    kept_result: Option<Slot>,
+}
+
+/// What is worth a write when it changes. A node signs only for seals and jobs, but a block's certificate comes after it.
+#[derive(Default, PartialEq)]
+struct Progress {
+    milestones: u64,
+    next_seal: Slot,
+    last_result: Option<Slot>,
+    is_certified: bool,
 }
 
 impl Mark {
@@ -72,10 +86,14 @@ impl Mark {
         Ok(read.filter(|(mark, checksum)| mark.checksum() == *checksum).unwrap_or_default().0)
     }
 
-    /// A node signs only for seals and jobs, so other blocks are not worth a write. But a seal's certificate comes after it.
-    fn progress(&self) -> (u64, Slot, bool) {
+    fn progress(&self) -> Progress {
         let is_certified = self.certificate.as_ref().is_none_or(|it| it.header.height >= self.height);
-        (self.lineage.count(), self.next_seal, is_certified)
+        Progress {
+            milestones: self.lineage.count(),
+            next_seal: self.next_seal,
+            last_result: self.last_result,
+            is_certified,
+        }
     }
 }
 
@@ -87,7 +105,7 @@ impl Seen {
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         let (first, second) = (Mark::read(disk, FILES[0])?, Mark::read(disk, FILES[1])?);
         let (file, mark) = if second.height > first.height { (1, second) } else { (0, first) };
-        Ok(Self { written: mark.progress(), mark, file, ..Self::default() })
+        Ok(Self { written: mark.progress(), kept_result: mark.last_result, mark, file, ..Self::default() })
     }
 
     pub fn certificate(&self) -> Option<Certificate> {
@@ -193,19 +211,34 @@ impl Seen {
 
     /// Brings the mark on the disk up to date.
     pub fn pass(&mut self, cx: &mut Context) {
-        let is_writing = self.writing.as_ref().is_some_and(|write| write.get().is_none());
-        if !is_writing && self.written != self.mark.progress() {
+        if self.writing.take_if(|write| write.get().is_some()).is_some() {
+            self.kept_result = self.written.last_result;
+        }
+        if self.writing.is_none() && self.written != self.mark.progress() {
             (self.written, self.file) = (self.mark.progress(), 1 - self.file);
             let (disk, name) = (cx.own.disk.clone(), FILES[self.file]);
             let bytes = encode(&(&self.mark, self.mark.checksum()));
-            self.writing = Some(cx.disk_chore(Urgency::Background, move || disk.write(name, &bytes)));
+            self.writing = Some(cx.disk_chore(Urgency::Now, move || disk.write(name, &bytes)));
         }
+    }
+
+    /// Whether the disk shows this slot's final result, or the last that a halt has left.
+    pub fn has_kept(&self, slot: Slot) -> bool {
+        self.kept_result >= self.mark.last_result.min(Some(slot))
     }
 }
 
 /// The slot of the last final result that the node with this disk has seen.
 pub fn last_result(disk: &dyn Disk) -> io::Result<Option<Slot>> {
     Ok(Seen::open(disk)?.mark.last_result)
+}
+
+/// Whether it has noted just one block after this one, and no certificate of that. The validators may have stopped between
+/// pledging it and storing it. No client acts on such a block.
+pub fn has_only_a_pledge_after(disk: &dyn Disk, height: u64, head: Digest) -> io::Result<bool> {
+    let mark = Seen::open(disk)?.mark;
+    let is_no_later = |it: Certificate| it.header.height < height || it.header.digest() == head;
+    Ok(mark.height == height + 1 && mark.certificate.is_some_and(is_no_later))
 }
 
 /// The height and the hash of the last block that it has noted. Every format's mark begins with those.

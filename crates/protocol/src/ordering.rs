@@ -11,6 +11,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_primitives::{NODES, SMALL_CREW};
+
 /// How many blocks that it has not stored the core may be given, and so may have signed.
 pub const UNSTORED_BLOCKS: u64 = 256;
 
@@ -79,4 +81,21 @@ pub enum Reply<B> {
     },
     /// The blocks up to this height are certified and on the core's disk, so it will not need them again.
     Stored(u64),
+}
+
+/// What the nodes have shown a validator's core since it started. Its own disk, and its colleagues', may be backups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Witnesses {
+    /// Too few have answered, or one has a block that is far beyond the disk.
+    #[default]
+    Wanting,
+    /// Enough have answered, and know no better. But they may have stopped long before the ledger did.
+    Unopposed,
+    /// Enough have shown certificates, and three of them followed the ledger to where the disk ends.
+    Confirming,
+}
+
+impl Witnesses {
+    /// So many nodes include one of any three that have released a result.
+    pub const NEEDED: usize = NODES - SMALL_CREW + 1;
 }

@@ -139,6 +139,7 @@ impl Process {
                 }
                 Either::Left((Ok(Note::Reply(reply)), _)) => self.desk.reply(reply),
                 Either::Left((Ok(Note::Jumped(height)), _)) => self.jumped = height,
+                Either::Left((Ok(Note::Witnesses(witnesses)), _)) => self.desk.note_witnesses(witnesses),
                 Either::Left((Ok(_), _)) => {}
                 Either::Left((Err(halted), _)) => return Err(halted.into()),
                 Either::Right((Ok(stopped), _)) => return Err(stopped.into()),

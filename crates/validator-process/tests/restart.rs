@@ -126,7 +126,8 @@ async fn three_honest_validators_go_on_after_one_has_restarted_beside_a_hostile_
     let start_with = |index: usize, vouched: bool| {
         let (secrets, folder) = (stage.keyring.validator(index), folder.path().join(index.to_string()));
         let settings = Settings::new(secrets.identity.clone(), &stage.venue, Recipient::Validator);
-        let config = Config { founding: certified.load(Relaxed) == 0, vouched, ..Config::default() };
+        let config =
+            Config { founding: certified.load(Relaxed) == 0, vouched, few_nodes: vouched, ..Config::default() };
         let mut process = Process::start(stage.venue.clone(), &secrets, &folder, config, settings).unwrap();
         let certified = certified.clone();
         tokio::spawn(async move {

@@ -26,6 +26,7 @@ mod history;
 mod intake;
 mod judging;
 mod leading;
+mod marks;
 mod pool;
 mod reading;
 mod sealing;

@@ -8,7 +8,10 @@ use qm_audit::{Kind, Report};
 use qm_custody::{Books, is_void};
 use qm_ledger::Ledger;
 use qm_market::Slot;
+use qm_node::BalanceShare;
+use qm_primitives::NodeSet;
 use qm_protocol::Venue;
+use qm_protocol::ordering::Witnesses;
 
 use crate::folder::Via;
 use crate::reader::{Disks, Reader, most_behind};
@@ -59,8 +62,14 @@ impl Copies {
 
     /// Fails unless the ledger has every result that there has been, or `--no-other-copy` takes that on trust.
     pub async fn read(&self, venue: &Arc<Venue>, via: Via) -> Result<Ledger> {
+        Ok(self.read_on_basis(venue, via).await?.0)
+    }
+
+    /// The same, and which of the two it is.
+    pub async fn read_on_basis(&self, venue: &Arc<Venue>, via: Via) -> Result<(Ledger, Basis)> {
         if self.never_started {
-            return Ok(Ledger::new(venue.clone()));
+            // By that word there is no block to lack.
+            return Ok((Ledger::new(venue.clone()), Basis::EnoughCopies));
         }
         let disks = self.disks(venue)?;
         let start = if self.ledger.is_empty() {
@@ -77,7 +86,37 @@ impl Copies {
             "this ledger may be too old: it takes the data of {needed} validators, all of it, to be sure of its last \
              result, and this is from {whole_copies}. {LATER_COPY}. If fewer are left, add --no-other-copy"
         );
-        Ok(ledger)
+        Ok((ledger, if whole_copies >= needed { Basis::EnoughCopies } else { Basis::TooFewCopies }))
+    }
+}
+
+/// What a ledger was read from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Basis {
+    /// So many validators' data that it has every block with a certificate.
+    EnoughCopies,
+    TooFewCopies,
+}
+
+impl Basis {
+    /// Fails if the share's node saw a result that the ledger lacks, and that a client may have acted on.
+    pub fn check_share(self, ledger: &Ledger, share: &BalanceShare, by: &str) -> Result<()> {
+        if self == Self::EnoughCopies && share.is_ahead_by_a_pledge {
+            return Ok(());
+        }
+        check_not_older(ledger, share.last_result, by)
+    }
+
+    /// Fails if a result may have passed both the copies and these nodes by. Three nodes have noted each that was released.
+    pub fn check_witnesses(self, nodes: NodeSet) -> Result<()> {
+        ensure!(
+            self == Self::EnoughCopies || nodes.len() >= Witnesses::NEEDED,
+            "there is no telling whether this ledger has the last result: with so few validators' data, that takes the \
+             shares of {} operators, and these are from {}. If no more can be had, add --no-other-share",
+            Witnesses::NEEDED,
+            nodes.len()
+        );
+        Ok(())
     }
 }
 
@@ -106,7 +145,7 @@ mod tests {
     use qm_ledger::testing::{BLOCK_TIME, Stage};
     use qm_net::{Settings, Shell};
     use qm_primitives::Time;
-    use qm_protocol::{Action, Core, Event, FinalBlock, LedgerMessage, Message, Peer};
+    use qm_protocol::{Action, Core, Event, FinalBlock, LedgerMessage, MemoryDisk, Message, Peer};
     use qm_record::{Record, Segment};
     use tempfile::TempDir;
 
@@ -210,19 +249,47 @@ mod tests {
         }
     }
 
+    fn share(stage: &Stage, last_result: Option<Slot>, is_ahead_by_a_pledge: bool) -> BalanceShare {
+        let unopened = Ledger::new(stage.venue.clone());
+        let mut share = BalanceShare::new(&unopened, &stage.keyring.node(0), &MemoryDisk::default()).unwrap();
+        (share.last_result, share.is_ahead_by_a_pledge) = (last_result, is_ahead_by_a_pledge);
+        share
+    }
+
     /// The one disk that is left is of the validator that had not signed for the last result. A trader has seen that
-    /// result, and the nodes died before they had noted it.
+    /// result, so three nodes had noted it. The others died before they had.
     #[test]
-    #[should_panic(expected = "the last result is lost")]
     fn the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result() {
         let mut stage = Stage::opened();
         stage.slots(2);
-        let (copy, noted) = (stage.ledger.clone(), stage.ledger.hidden_state().slot);
+        let copy = stage.ledger.clone();
         stage.slots(1);
-        assert!(check_not_older(&copy, stage.ledger.hidden_state().slot, "a trader").is_err());
-        let books = Books::default();
-        let checked =
-            check_against_custodian(&copy, &books, &Report::default()).and(check_not_older(&copy, noted, "a node"));
-        assert!(checked.is_err(), "the last result is lost");
+        assert!(check_against_custodian(&copy, &Books::default(), &Report::default()).is_ok());
+        let [behind, ahead] = [&copy, &stage.ledger].map(|seen| share(&stage, seen.hidden_state().slot, false));
+        let check = |givers: NodeSet, releasers: NodeSet| {
+            let mut shares = givers.iter().map(|seat| if releasers.contains(seat) { &ahead } else { &behind });
+            shares.try_for_each(|share| Basis::TooFewCopies.check_share(&copy, share, "a node"))?;
+            Basis::TooFewCopies.check_witnesses(givers)
+        };
+        for givers in (3..=7).flat_map(|count| NodeSet::ALL.subsets(count)) {
+            assert!(
+                NodeSet::ALL.subsets(3).all(|releasers| check(givers, releasers).is_err()),
+                "the last result is lost"
+            );
+            assert_eq!(check(givers, NodeSet::EMPTY).is_ok(), givers.len() >= 5);
+        }
+    }
+
+    #[test]
+    fn a_result_that_was_only_pledged_is_passed_over_if_the_copies_show_that_it_has_no_certificate() {
+        let mut stage = Stage::opened();
+        stage.slots(2);
+        let is_taken = |basis: Basis, is_pledge| {
+            basis
+                .check_share(&stage.ledger, &share(&stage, Some(stage.ledger.next_verdict()), is_pledge), "a node")
+                .is_ok()
+        };
+        assert!(is_taken(Basis::EnoughCopies, true), "the balances are locked");
+        assert!(!is_taken(Basis::EnoughCopies, false) && !is_taken(Basis::TooFewCopies, true));
     }
 }

@@ -21,7 +21,7 @@ use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
 use qm_protocol::Secrets;
 use zeroize::Zeroizing;
 
-use super::final_ledger::{Copies, LATER_COPY, check_against_custodian, check_not_older};
+use super::final_ledger::{Basis, Copies, LATER_COPY, check_against_custodian};
 use super::post::Post;
 use super::{books, wording};
 use crate::audit::AuditFolder;
@@ -60,6 +60,11 @@ enum Step {
         folder: PathBuf,
         /// What the operators' `last-resort share` wrote
         shares: Vec<PathBuf>,
+        // Gives balances where the command would refuse. Off by default, as the nodes that gave no share may have released
+        // a later result. Use it only when no five operators can give one. See journal/bugs/M4-a-ledger-that-is-too-old.md.
+        /// With --no-other-copy: go on with fewer than five shares, though the last results may then be missing unnoticed
+        #[arg(long)]
+        no_other_share: bool,
     },
 }
 
@@ -96,7 +101,7 @@ impl LastResort {
             _ => Post::Custodian.check(&folder, secrets.identity.public(), &venue, ledger),
         };
         check_key(None)?;
-        let ledger = self.copies.read(&venue, folder.config()?.via).await?;
+        let (ledger, basis) = self.copies.read_on_basis(&venue, folder.config()?.via).await?;
         check_key(Some(&ledger))?;
         match ledger.hidden_state().slot {
             Some(slot) => remark!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
@@ -108,8 +113,8 @@ impl LastResort {
                 check_against_custodian(&ledger, &books::open(&folder.0, &venue)?, &report)?;
                 request(&ledger, &secrets)
             }
-            Step::Share { request, out, .. } => share(&ledger, &folder, &secrets, request, out),
-            Step::Balances { shares, .. } => {
+            Step::Share { request, out, .. } => share(&ledger, basis, &folder, &secrets, request, out),
+            Step::Balances { shares, no_other_share, .. } => {
                 let report = AuditFolder::of_custodian(&folder).report(&venue)?;
                 let mut books = books::open(&folder.0, &venue)?;
                 check_against_custodian(&ledger, &books, &report)?;
@@ -118,7 +123,11 @@ impl LastResort {
                     books = books::filled_from(books, archive, &ledger).await?;
                 }
                 let review = Review::new(&ledger, &books, &report, Course::Over);
-                balances(&review, &secrets, shares, &disks)
+                let shares = read_shares(&ledger, basis, &secrets, shares)?;
+                if !no_other_share {
+                    basis.check_witnesses(shares.iter().map(|share| share.seat).collect())?;
+                }
+                balances(&review, &shares, &disks)
             }
         }
     }
@@ -136,7 +145,7 @@ fn request(ledger: &Ledger, custodian: &Secrets) -> Result<()> {
     Ok(crate::output::print(&(hex::encode(encode(&signed)) + "\n"))?)
 }
 
-fn share(ledger: &Ledger, folder: &Folder, operator: &Secrets, request: &Path, out: &Path) -> Result<()> {
+fn share(ledger: &Ledger, basis: Basis, folder: &Folder, operator: &Secrets, request: &Path, out: &Path) -> Result<()> {
     let (venue, state) = (ledger.venue(), ledger.hidden_state().digest);
     let signed = hex::decode(read_text(request)?.trim()).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
     let signed: Signed<Request> = signed.with_context(|| format!("{} is not a request", request.display()))?;
@@ -147,7 +156,7 @@ fn share(ledger: &Ledger, folder: &Folder, operator: &Secrets, request: &Path, o
          Otherwise, use the same copies of the ledger as the custodian"
     );
     let share = BalanceShare::new(ledger, operator, &FolderDisk::inspect(&folder.data())?)?;
-    check_not_older(ledger, share.last_result, "this node")?;
+    basis.check_share(ledger, &share, "this node")?;
     let encrypted = Ciphertext::new(&request.key, &Zeroizing::new(encode(&share)), &rand::random())?;
     let answer = operator.identity.sign(&venue.id, Answer { state, seat: share.seat, share: encrypted });
     write_atomically(out, &[&encode(&answer)])?;
@@ -184,8 +193,7 @@ fn put_together(ledger: &Ledger, shares: &[BalanceShare], disks: &Disks) -> Resu
     }
 }
 
-fn balances(review: &Review<'_>, custodian: &Secrets, paths: &[PathBuf], disks: &Disks) -> Result<()> {
-    let Review { ledger, books, .. } = *review;
+fn read_shares(ledger: &Ledger, basis: Basis, custodian: &Secrets, paths: &[PathBuf]) -> Result<Vec<BalanceShare>> {
     let mut shares = Vec::new();
     for path in paths {
         match read_share(ledger, custodian, path) {
@@ -194,9 +202,14 @@ fn balances(review: &Review<'_>, custodian: &Secrets, paths: &[PathBuf], disks: 
         }
     }
     for share in &shares {
-        check_not_older(ledger, share.last_result, &share.seat.to_string())?;
+        basis.check_share(ledger, share, &share.seat.to_string())?;
     }
-    let read = put_together(ledger, &shares, disks)?;
+    Ok(shares)
+}
+
+fn balances(review: &Review<'_>, shares: &[BalanceShare], disks: &Disks) -> Result<()> {
+    let Review { ledger, books, .. } = *review;
+    let read = put_together(ledger, shares, disks)?;
     read.wrong.iter().for_each(|seat| remark!("WARNING: the share of {seat} is wrong, and is left out."));
 
     let wound_up = WindingUp::new(review, &read.balances, &read.late_verdicts);

@@ -212,14 +212,18 @@ async fn check_validator(Party { folder, estate, options, .. }: &Party<'_>, movi
     Ok(())
 }
 
-fn check_node(Party { folder, secrets, venue, estate, .. }: &Party) -> Result<()> {
+fn check_node(Party { folder, secrets, venue, estate, options, .. }: &Party) -> Result<()> {
     qm_selftest::check(venue, Extent::WithNode)?;
     if !folder.data().is_dir() {
         remark!("WARNING: this node has no data. It will ask the others for its keys.");
         return Ok(());
     }
     let disk = FolderDisk::inspect(&folder.data())?;
-    let (height, head) = qm_node::last_block(&disk)?;
+    // If a quorum endorses the estate, no later block has a certificate.
+    let is_only_pledged =
+        !options.lost_validators && qm_node::has_only_a_pledge_after(&disk, estate.end.height, estate.end.head)?;
+    let (height, head) =
+        if is_only_pledged { (estate.end.height, estate.end.head) } else { qm_node::last_block(&disk)? };
     check_block(estate.end.height, height, "this node")?;
     ensure!(
         height == 0 || height < estate.end.height || head == estate.end.head,

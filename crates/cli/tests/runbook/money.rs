@@ -33,8 +33,10 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
 
     stop_once_the_archive_has_all_that_was_seen(&mut site);
     a_ledger_that_is_too_old_is_refused(&site);
-    assert!(wind_up(&site, "--ledger archive --no-other-copy").contains(SUM));
-    let said = wind_up(&site, LEDGER);
+    let archive_alone = "--ledger archive --no-other-copy";
+    assert!(wind_up(&site, archive_alone, &format!("{BALANCES} --no-other-share")).contains(SUM));
+    site.refuses(&format!("{BALANCES} {archive_alone}"), "the shares of 5 operators");
+    let said = wind_up(&site, LEDGER, BALANCES);
     for fate in ["60000.00 cash from trader 0: OWED", "100.00 cash from trader 1: PAID", "trader 1: NOT COVERED"] {
         assert!(said.contains(fate), "{said}");
     }
@@ -48,7 +50,7 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("No command here has said to pay it"));
     site.refuses(&format!("custodian custodian {DEPOSIT} {LEDGER}"), "nothing was sent");
     site.refuses(&format!("{UNPAID} {LEDGER}"), "LEDGER STALLED");
-    assert!(!site.read("out").contains("Pay instruction") && wind_up(&site, LEDGER).contains(SUM));
+    assert!(!site.read("out").contains("Pay instruction") && wind_up(&site, LEDGER, BALANCES).contains(SUM));
 
     // With the books lost, the same is owed, once a person has answered for the deposits.
     fs::remove_file(site.path("custodian/books.jsonl")).unwrap();
@@ -56,7 +58,7 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     assert!(!site.read("errors").contains("OWED"));
     site.ok(&format!("custodian custodian accept 0-{} --by dana --reason banked {LEDGER}", deposits - 1));
     assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("THESE BOOKS MAY BE BEHIND"));
-    assert!(wind_up(&site, LEDGER).contains(SUM));
+    assert!(wind_up(&site, LEDGER, BALANCES).contains(SUM));
 }
 
 #[test]
@@ -185,12 +187,12 @@ fn a_ledger_that_is_too_old_is_refused(site: &Site) {
 }
 
 /// Gives what the last resort says beside its table.
-fn wind_up(site: &Site, ledger: &str) -> String {
+fn wind_up(site: &Site, ledger: &str, balances: &str) -> String {
     site.write("request", &site.ok(&format!("last-resort request custodian {ledger}")));
     for node in ["node0", "node3", "node6"] {
         site.ok(&format!("last-resort share {node} request --out {node}.share {ledger}"));
     }
-    let table = site.ok(&format!("{BALANCES} {ledger}"));
+    let table = site.ok(&format!("{balances} {ledger}"));
     assert!(table.contains("trader0,cash,40000.00\n"), "{table}");
     site.read("errors")
 }

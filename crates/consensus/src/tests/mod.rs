@@ -10,7 +10,7 @@ use commonware_runtime::{Blob, Handle, Listener, Runner as _, Sink, Stream, Supe
 use commonware_storage::archive::{Archive as _, Identifier};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
-use qm_protocol::ordering::{Reply, Request};
+use qm_protocol::ordering::{Reply, Request, Witnesses};
 
 use super::blocks::KEPT_BLOCKS;
 use super::*;
@@ -67,6 +67,8 @@ struct Venue {
     recover: bool,
     /// Their operators vouch for their disks.
     vouched: bool,
+    /// What their cores say of the nodes.
+    nodes: Witnesses,
     /// If it is set, those that are booted are called through a proxy, which holds all back for so many milliseconds.
     delay_ms: Option<Arc<AtomicU64>>,
     /// The host at which one validator looks for another, if that is not the usual one.
@@ -86,6 +88,7 @@ impl Venue {
             boots: 0,
             recover: false,
             vouched: false,
+            nodes: Witnesses::Unopposed,
             delay_ms: None,
             routes: BTreeMap::new(),
             desks: Default::default(),
@@ -138,6 +141,7 @@ impl Venue {
         let life = self.context.child("validator").with_attribute("index", index);
         let (requests, inbox) = futures::channel::mpsc::unbounded();
         let desk = Desk::new(move |request| drop(requests.unbounded_send(request)));
+        desk.note_witnesses(self.nodes);
         self.desks[index] = Some(desk.clone());
         life.spawn(move |context| async move {
             let core = desk.clone();
@@ -686,18 +690,67 @@ fn validators_with_empty_disks_never_found_the_chain_again() {
     });
 }
 
-/// To these three it looks just like a power cut after which the fourth stays down. These cores propose at once, as real
-/// ones do before the venue opens, or once three nodes are linked that know no better.
+/// To these three it looks just like a power cut after which the fourth stays down. The nodes know no better.
 #[test]
 fn a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up() {
-    assert_old_disks_wait(false);
+    assert_old_disks_wait(false, Witnesses::Unopposed);
+}
+
+/// Fewer than five nodes answer, or else one of them has a later block.
+#[test]
+fn a_quorum_with_old_disks_waits_though_its_operators_vouch_for_backups() {
+    assert_old_disks_wait(true, Witnesses::Wanting);
 }
 
 /// A known issue. Nothing that they can read or hear contradicts that word.
 #[test]
 #[should_panic(expected = "a quorum went on from old disks")]
-fn a_quorum_with_old_disks_waits_though_its_operators_vouch_for_backups() {
-    assert_old_disks_wait(true);
+fn a_quorum_with_old_disks_waits_though_it_is_vouched_for_and_five_nodes_know_no_better() {
+    assert_old_disks_wait(true, Witnesses::Unopposed);
+}
+
+#[test]
+fn validators_that_restart_while_one_is_down_need_no_word_if_the_nodes_bear_their_disks_out() {
+    for restarted in [1..3, 0..3] {
+        with_venue(|mut venue| {
+            let restarted = restarted.clone();
+            async move {
+                venue.kill(3).await;
+                venue.nodes = Witnesses::Confirming;
+                for index in restarted.clone() {
+                    venue.kill(index).await;
+                }
+                restarted.for_each(|index| venue.boot(index, "first"));
+                venue.blocks_in(5 * SECOND).await;
+                venue.assert_takes_part(1).await;
+            }
+        });
+    }
+}
+
+/// Of the two that answer, one might lie, and feed the other old certificates as if they were news.
+#[test]
+fn a_validator_with_no_journal_does_not_vote_until_every_peer_has_answered() {
+    runner(1).start(|context| async move {
+        let mut venue = Venue::start(context, Arc::default(), &[]);
+        venue.routes = [((0, 3), "to3"), ((3, 0), "to0")].into();
+        let route =
+            |venue: &Venue, host, last: u8| venue.context.resolver_register(host, Some(vec![[10, 0, 0, last].into()]));
+        route(&venue, "to0", 1);
+        route(&venue, "to3", 4);
+        (0..4).for_each(|index| venue.boot(index, "first"));
+        assert!(venue.blocks_in(4 * SECOND).await >= 20);
+        venue.kill(3).await;
+        route(&venue, "to0", 99);
+        venue.boot(3, "empty");
+        assert!(venue.blocks_in(10 * SECOND).await >= 100);
+        assert!(!venue.standing(3).is_voting, "it took its last vote from two peers");
+
+        route(&venue, "to0", 1);
+        route(&venue, "to3", 5);
+        venue.blocks_in(5 * SECOND).await;
+        venue.assert_takes_part(3).await;
+    });
 }
 
 /// To these three it looks just like the first start, with the fourth still to come.
@@ -731,7 +784,7 @@ fn assert_not_founded_again(restored: usize) {
     });
 }
 
-fn assert_old_disks_wait(vouched: bool) {
+fn assert_old_disks_wait(vouched: bool, nodes: Witnesses) {
     with_venue(|mut venue| async move {
         for index in 0..3 {
             venue.kill(index).await;
@@ -742,7 +795,7 @@ fn assert_old_disks_wait(vouched: bool) {
             venue.kill(index).await;
         }
         let asked = venue.record.lock().asked;
-        venue.vouched = vouched;
+        (venue.vouched, venue.nodes) = (vouched, nodes);
         (0..3).for_each(|index| venue.boot(index, "first"));
         venue.blocks_in(10 * SECOND).await;
         assert_eq!(venue.record.lock().asked, asked, "a quorum went on from old disks");

@@ -20,6 +20,8 @@ pub struct Bench {
     pub disk: MemoryDisk,
     /// All that the node has sent, in all its lives.
     pub sent: Vec<(Vec<Peer>, Message)>,
+    /// The slots whose nonces it has released, and the last result that its disk then showed.
+    pub releases: Vec<(Slot, Option<Slot>)>,
     pub halted: Option<String>,
     /// What its clock says, given the true time.
     pub clock: fn(Time) -> Time,
@@ -61,6 +63,7 @@ impl Bench {
             stage,
             disk,
             sent,
+            releases: Vec::new(),
             halted: None,
             clock,
             is_paused: false,
@@ -128,10 +131,15 @@ impl Bench {
         while let Some(event) = events.pop_front().filter(|_| self.halted.is_none()) {
             let mut actions = Vec::new();
             self.node.handle(now, event, &mut actions);
+            // A message is on its way before any worker that was started with it has run.
+            actions.sort_by_key(|action| matches!(action, Action::Spawn(..)));
             for action in actions {
                 match action {
                     Action::Send(_, Message::Ledger(LedgerMessage::Submit(it))) if self.submitted.contains(&it) => {}
                     Action::Send(to, message) => {
+                        if let Message::Release(slot, _) = message {
+                            self.releases.push((slot, qm_node::last_result(&self.disk).unwrap()));
+                        }
                         if let Message::Ledger(LedgerMessage::Submit(transaction)) = &message {
                             self.submitted.push(transaction.clone());
                         }

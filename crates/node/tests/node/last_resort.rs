@@ -54,3 +54,28 @@ fn a_node_that_joins_the_last_tape_with_a_false_commitment_cannot_change_the_fin
     assert!(matches!(open([0, 1, 6]), BalancesError::NoState), "an honest newcomer's share is turned down");
     assert!(matches!(open([0, 1, CHEAT]), BalancesError::WrongShares(_)), "the cheat's masks are taken as true");
 }
+
+/// The validators stop for good just after three of them have voted to finalise a seal. No copy of theirs has that block.
+#[test]
+fn a_node_does_not_hold_an_estate_to_a_block_that_was_only_pledged() {
+    use qm_protocol::{Event, LedgerMessage, Message, Peer, Pledge, ValidatorId};
+
+    for is_certified in [false, true] {
+        let mut bench = crate::bench::Bench::idle();
+        while bench.receipt(qm_market::Slot(2)).is_none() || bench.stage.ledger.next_seal().0 < 3 {
+            bench.step();
+        }
+        // The node has been given every block but the last, which has the seal.
+        let [earlier, before, last] = bench.stage.blocks.last_chunk().unwrap().clone();
+        let pledge = Pledge::of(7, last.certificate.header.parent, &last.block).unwrap();
+        let message = if is_certified { LedgerMessage::Block(last.clone()) } else { LedgerMessage::Pledge(pledge) };
+        for id in 0..3 {
+            bench.give(Event::Message(Peer::Validator(ValidatorId(id)), Message::Ledger(message.clone())));
+        }
+        let [earlier, before, last] = [earlier, before, last].map(|block| block.certificate.header);
+        assert_eq!(qm_node::last_block(&bench.disk).unwrap().0, last.height);
+        let may_end_at = |height, head| qm_node::has_only_a_pledge_after(&bench.disk, height, head).unwrap();
+        assert_eq!(may_end_at(before.height, before.digest()), !is_certified);
+        assert!(!may_end_at(earlier.height, earlier.digest()) && !may_end_at(before.height, earlier.digest()));
+    }
+}

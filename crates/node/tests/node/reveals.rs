@@ -44,6 +44,13 @@ fn nonces_wait_for_the_result() {
 }
 
 #[test]
+fn nonces_wait_until_the_disk_shows_their_result() {
+    let mut bench = Bench::on(Stage::opened(), MemoryDisk::default());
+    bench.run_to(bench.close(5));
+    assert_eq!(bench.releases, Vec::from_iter((0..5).map(|slot| (Slot(slot), Some(Slot(slot))))));
+}
+
+#[test]
 fn the_nonces_of_a_refused_slot_are_never_released() {
     let mut bench = Bench::on(Stage::opened(), MemoryDisk::default());
     bench.stage.hold = |job| matches!(job.task, Task::Run(_));

@@ -356,6 +356,40 @@ fn a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_no
     }
 }
 
+#[test]
+fn a_disk_is_borne_out_by_five_nodes_marks_if_three_are_recent_and_none_is_far_beyond_it() {
+    use qm_protocol::ordering::Witnesses::{Confirming, Unopposed, Wanting};
+
+    let mut stage = Stage::opened();
+    let latest = |stage: &Stage| LedgerMessage::Seen(stage.blocks.last().unwrap().certificate.clone());
+    let old = latest(&stage);
+    stage.slots(30);
+    let mut bench = Bench::new(&stage, Config::default());
+    bench.run(SECOND);
+    (1..4).for_each(|index| bench.kill(index));
+    bench.nodes = qm_primitives::NodeSet::EMPTY;
+    let (new, none) = (latest(&stage), LedgerMessage::SeenNothing);
+    (0..2 * UNSTORED_BLOCKS).for_each(|_| _ = stage.block(Vec::new()));
+    let lost = latest(&stage);
+    for (few_nodes, shown, expected) in [
+        (false, &[&new, &new, &new, &new][..], Wanting),
+        (false, &[&new, &new, &new, &old, &old], Confirming),
+        (false, &[&new, &new, &old, &old, &old], Unopposed),
+        (false, &[&new, &new, &new, &new, &none], Unopposed),
+        (false, &[&new, &new, &new, &new, &new, &lost], Wanting),
+        (true, &[&new, &new, &new], Unopposed),
+        (true, &[&new, &new, &lost], Wanting),
+    ] {
+        bench.kill(0);
+        bench.config.few_nodes = few_nodes;
+        bench.start(0);
+        for (seat, &message) in shown.iter().enumerate() {
+            bench.send(Peer::Node(qm_ledger::testing::node(seat)), [0], Message::Ledger(message.clone()));
+        }
+        assert_eq!(bench.seats[0].witnesses, expected, "with {} nodes", shown.len());
+    }
+}
+
 /// A node's certificate comes a little after its link is up.
 #[test]
 fn a_quorum_whose_disks_may_be_old_waits_for_what_three_nodes_have_to_show() {
