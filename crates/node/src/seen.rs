@@ -7,6 +7,8 @@
 //! After a jump past the mark, the state alone may not show a difference. The validators can: each is shown the mark's
 //! block before it is asked for any, and one that has another in its place objects. The node halts once an honest one
 //! must have. It deletes nothing from before the jump until an honest one must have served it instead.
+//! If the state has forgotten some of this node's lives since the mark, it does nothing until an honest one must have said
+//! that it has the mark's block.
 //!
 //! A result's nonces leave only once the mark on the disk has that result, and it takes three nodes' to read an outcome.
 //! So of any five marks, one shows each result that anybody can have acted on.
@@ -15,11 +17,12 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::{Follower, Ledger, Lineage};
 use qm_market::Slot;
-use qm_primitives::{Digest, NodeId, encode};
+use qm_primitives::{Digest, NodeId, Time, encode};
 use qm_protocol::{Action, Certificate, Disk, Epoch, LedgerMessage, Message, Peer, Urgency, Venue};
 
 use crate::chore::Later;
@@ -28,6 +31,8 @@ use crate::note::Note;
 
 /// They are written in turn, so that one bad sector leaves a mark.
 const FILES: [&str; 2] = ["seen-0", "seen-1"];
+/// Validators bear a mark out before they serve the node, so this is only for its other links to come up.
+const WORD_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Mark {
@@ -58,6 +63,10 @@ pub(crate) struct Seen {
     /// The validators that have sent it blocks from beyond its doubt, and those that say that they have another history.
     serving: BTreeSet<Peer>,
     objecting: BTreeSet<Peer>,
+    /// Those that say that they have the mark's block.
+    agreeing: BTreeSet<Peer>,
+    /// While it can go on only on their word: when it is to give up.
+    awaited: Option<Option<Time>>,
     /// Which of the files has the later mark.
     file: usize,
     /// How far that one had come.
@@ -124,9 +133,11 @@ impl Seen {
 
     /// Tells a validator that it has just called whatever the follower does not.
     pub fn on_link(&self, follower: &Follower, validator: Peer, out: &mut Vec<Action<Note>>) {
-        let message = match (follower.seen(), &self.mark.doubt) {
+        let doubted = self.mark.doubt.as_ref().map(|doubt| &doubt.certificate);
+        let earlier = if self.awaited.is_some() { self.mark.certificate.as_ref() } else { doubted };
+        let message = match (follower.seen(), earlier) {
             (None, _) => LedgerMessage::SeenNothing,
-            (Some(seen), Some(doubt)) if *seen != doubt.certificate => LedgerMessage::Seen(doubt.certificate.clone()),
+            (Some(seen), Some(earlier)) if seen != earlier => LedgerMessage::Seen(earlier.clone()),
             _ => return,
         };
         out.push(Action::Send(vec![validator], Message::Ledger(message)));
@@ -150,6 +161,27 @@ impl Seen {
         }
     }
 
+    pub fn on_agreement(&mut self, validator: Peer, height: u64) {
+        if self.mark.certificate.as_ref().is_some_and(|it| it.header.height == height) {
+            self.agreeing.insert(validator);
+        }
+    }
+
+    /// Whether the node must do nothing until validators have borne its mark out. It halts if they do not.
+    pub fn awaits_word(&mut self, cx: &mut Context) -> bool {
+        let Some(timer) = &mut self.awaited else { return false };
+        let was_waiting = timer.is_some();
+        if cx.repeat(timer, WORD_PATIENCE) && was_waiting {
+            cx.out.push(Action::Halt(format!(
+                "this node has been started so often since block {}, where this disk ends, that it cannot tell whether \
+                 the validators show another history, and too few of them know that block. It has signed and deleted \
+                 nothing. If this is only an old backup, delete `data/seen-*`",
+                self.mark.height
+            )));
+        }
+        true
+    }
+
     /// Looks at the ledger after a jump.
     pub fn observe_jump(&mut self, follower: &Follower, out: &mut Vec<Action<Note>>) {
         if let Mark { doubt: doubt @ None, certificate: Some(certificate), height, epochs_in_use, .. } = &mut self.mark
@@ -171,15 +203,13 @@ impl Seen {
         if is_other_block || !ledger.lineage().descends_from(&self.mark.lineage) {
             return self.refuse(out);
         }
-        if self.mark.seat.is_some_and(|seat| !ledger.lineage().reaches_back_to(&self.mark.lineage, seat)) {
-            self.has_forked = true;
-            return out.push(Action::Halt(format!(
-                "this node has been started so often since block {}, where this disk ends, that it cannot tell whether \
-                 the validators show another history. It has signed and deleted nothing. If this is only an old backup, \
-                 delete `data/seen-*`",
-                self.mark.height
-            )));
+        let is_forgotten =
+            self.mark.seat.is_some_and(|seat| !ledger.lineage().reaches_back_to(&self.mark.lineage, seat));
+        if is_forgotten && !has_honest(&self.agreeing, ledger.venue()) {
+            self.awaited.get_or_insert_default();
+            return;
         }
+        (self.awaited, self.agreeing) = (None, BTreeSet::new());
         self.mark = Mark {
             height: ledger.height(),
             head: ledger.head(),

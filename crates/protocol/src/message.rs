@@ -151,6 +151,8 @@ pub enum LedgerMessage {
     Pledge(crate::Pledge),
     /// From a validator to the relays, as soon as it has signed for a result: the block, with its own signature alone.
     Signed(Abridged),
+    /// From a validator to a node that has [shown](LedgerMessage::Seen) an old block: it has the same at this height.
+    SameHistory(u64),
 }
 
 impl Message {

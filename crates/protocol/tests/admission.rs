@@ -137,6 +137,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Relay, VALIDATOR, reached.clone()),
         (Reader, RELAY, reached),
         (Node, VALIDATOR, Message::Ledger(LedgerMessage::OtherHistory)),
+        (Node, VALIDATOR, Message::Ledger(LedgerMessage::SameHistory(u64::MAX))),
         (Validator, Peer::Node(node), Message::Ledger(LedgerMessage::SeenNothing)),
         (Validator, Peer::Guest(1), Message::Ledger(LedgerMessage::Latest)),
         (Archive, ARCHIVE, block),

@@ -288,10 +288,12 @@ impl History {
 
     /// Does whatever is due.
     pub fn advance(&mut self, now: Time, out: &mut Out) {
-        for peer in self.trail.compare(self.height) {
-            tracing::warn!(%peer, "a node says that it has seen another history, and is given nothing of this one");
-            self.forget(peer);
-            out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::OtherHistory)));
+        for (peer, answer) in self.trail.compare(self.height) {
+            if answer == LedgerMessage::OtherHistory {
+                tracing::warn!(%peer, "a node says that it has seen another history, and is given nothing of this one");
+                self.forget(peer);
+            }
+            out.push(Action::Send(vec![peer], Message::Ledger(answer)));
         }
         if self.write_at.is_some_and(|at| at <= now) {
             self.write_blocks(out);

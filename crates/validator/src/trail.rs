@@ -2,7 +2,8 @@
 //!
 //! A node that jumps to a checkpoint cannot always tell whether that descends from the block that it last saw, as a
 //! state of bounded size cannot bear out every block of the past. But the node shows that block to each validator that
-//! it calls. One that has certified another at that height says so, and gives it nothing of the ledger.
+//! it calls. One that has certified another at that height says so, and gives it nothing of the ledger. One that has
+//! the same says that too, if the block is so old that the state may have forgotten the node's lives since.
 //!
 //! A validator knows only the blocks that it has executed. A quorum has executed each, so none fetches what it jumped over.
 
@@ -11,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use qm_primitives::encode;
-use qm_protocol::{Disk, Header, Peer};
+use qm_protocol::{Disk, Header, LedgerMessage, Peer};
 
 const PREFIX: &str = "trail-";
 const PAGE_BLOCKS: u64 = 1 << 14;
@@ -19,6 +20,8 @@ const PAGE_BLOCKS: u64 = 1 << 14;
 const SHARE: u64 = 16;
 /// A node shows its latest block, and the last before a jump. Each can cost a read.
 const SHOWN_PER_LINK: usize = 2;
+/// The state remembers more of a node's lives than fit in so many blocks.
+const OLD_BLOCKS: u64 = 128;
 
 /// Fingerprints by height, and zero for a block that was jumped over. Each page is a file.
 type Page = Vec<u64>;
@@ -102,24 +105,29 @@ impl Trail {
         }
     }
 
-    /// Compares what has been shown, up to this height, and gives the nodes that turn out to have seen another history.
-    pub fn compare(&mut self, certified: u64) -> Vec<Peer> {
-        let is_other = |&(height, shown): &(u64, u64)| {
+    /// Compares what has been shown, up to this height, and gives what the nodes are to be told.
+    pub fn compare(&mut self, certified: u64) -> Vec<(Peer, LedgerMessage)> {
+        let own = |height: u64| {
             let (number, at) = (height / PAGE_BLOCKS, (height % PAGE_BLOCKS) as usize);
             let own = match self.pages.get(&number) {
                 Some(page) => page.get(at).copied(),
                 None => read(&*self.disk, number).get(at).copied(),
             };
-            own.is_some_and(|own| own != 0 && own != shown)
+            own.filter(|&own| own != 0)
         };
-        let mut parted = Vec::new();
+        let mut answers = Vec::new();
         for (&peer, link) in &mut self.links {
-            if link.waiting.extract_if(.., |&mut (height, _)| height <= certified).any(|shown| is_other(&shown)) {
-                link.has_parted = true;
-                parted.push(peer);
+            for (height, shown) in link.waiting.extract_if(.., |&mut (height, _)| height <= certified) {
+                let Some(own) = own(height).filter(|_| !link.has_parted) else { continue };
+                if own != shown {
+                    link.has_parted = true;
+                    answers.push((peer, LedgerMessage::OtherHistory));
+                } else if height + OLD_BLOCKS <= certified {
+                    answers.push((peer, LedgerMessage::SameHistory(height)));
+                }
             }
         }
-        parted
+        answers
     }
 
     pub fn has_parted(&self, peer: Peer) -> bool {
@@ -159,7 +167,7 @@ mod tests {
             trail.forget(peer);
             trail.show(peer, &header(height, history));
             assert_eq!(trail.compare(height - 1), []);
-            trail.compare(end) == [peer] && trail.has_parted(peer)
+            trail.compare(end) == [(peer, LedgerMessage::OtherHistory)] && trail.has_parted(peer)
         };
         for height in [PAGE_BLOCKS, 2 * PAGE_BLOCKS - 1, jumped.start - 1, jumped.end, end - 1] {
             assert!(objects(height, 1) && !objects(height, 0), "at {height}");

@@ -167,6 +167,39 @@ fn a_node_takes_no_part_in_a_fork_though_its_own_seat_has_traded_on_it_however_o
     }
 }
 
+/// The state has then forgotten the first of those lives.
+fn restart_often(stage: &mut Stage) {
+    for life in 1..=150 {
+        stage.block(vec![stage.away(seat(), stage.now.0 + life)]);
+        stage.slots(2);
+    }
+}
+
+#[test]
+fn a_backup_from_before_many_restarts_goes_on_once_two_validators_know_its_last_block() {
+    for validators in [1, 2] {
+        let mut bench = stopped();
+        restart_often(&mut bench.stage);
+        let (receipts, disk) = (bench.all_receipts().len(), pruned_disk(&bench.stage));
+        bench.restart();
+        bench.jump();
+        (1..=validators).for_each(|validator| call(&mut bench, validator, &disk));
+        bench.run(5000);
+        assert_eq!(bench.halted.is_none(), validators == 2, "{:?}", bench.halted);
+        assert_eq!(bench.all_receipts().len() > receipts, validators == 2);
+    }
+}
+
+#[test]
+fn a_node_takes_no_part_in_a_fork_with_many_of_its_restarts_whatever_the_validators_have_kept() {
+    for disk in [pruned_disk, new_disk] {
+        let (bench, mut other) = running_through_the_backups();
+        restart_often(&mut other);
+        other.slots(400);
+        takes_no_part_beside(bench, other, disk);
+    }
+}
+
 /// No node was restarted: a copy of each running machine has gone on signing, for the other history.
 #[test]
 fn a_node_takes_no_part_in_a_fork_though_every_node_has_signed_for_both_histories_in_one_life() {
