@@ -230,6 +230,7 @@ impl Server {
             keep_slots,
             keep_bytes,
             no_archive: self.config.no_archive,
+            nonce: rand::random(),
             recover: self.config.recover,
             founding: self.folder.is_founding(),
             vouched,

@@ -46,6 +46,8 @@ pub enum Transaction {
     Decree(Signed<crate::Decree>),
     /// Signed by an account that has notice of a new key.
     Veto(Signed<crate::Veto>),
+    /// A validator's nonce, by which it knows a block from after its start. The ledger skips it.
+    Nonce(u128),
 }
 
 impl Transaction {

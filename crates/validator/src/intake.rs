@@ -99,6 +99,7 @@ impl Validator {
             _ if self.pool.contains(&id) => return None,
             // A seal from outside would go round the rules for what a seal must hold.
             Transaction::Seal(_) | Transaction::Result(_) => Err(invalid("only validators make seals and results")),
+            Transaction::Nonce(_) if matches!(peer, Peer::Validator(_)) => Ok(()),
             _ if weight(&transaction) > QUEUE_BYTES => Err(invalid("it is too long for a block")),
             Transaction::LateReceipt(receipt) if self.is_current(receipt) => {
                 self.hear_receipt(receipt);

@@ -16,7 +16,7 @@ use qm_ledger::Charge;
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::{ClockStep, Digest, NODES, SMALL_CREW, Time};
-use qm_protocol::{Action, Block, Message, Seal, SlotResult, Step, Transaction};
+use qm_protocol::{Action, Block, LedgerMessage, Message, Seal, SlotResult, Step, Transaction};
 
 use crate::intake::{pooled, pooled_ids};
 use crate::pool::{QUEUE_BYTES, weight};
@@ -120,8 +120,11 @@ impl Validator {
         out.push(Action::Report(Note::Reply(Reply::Proposed { ticket: turn.ticket, block })));
     }
 
-    pub(crate) fn begin_vetting(&mut self, now: Time, ticket: u64, block: Arc<Block>) {
+    pub(crate) fn begin_vetting(&mut self, now: Time, ticket: u64, block: Arc<Block>, out: &mut Out) {
         self.catch_up.note_proposal();
+        if let Some(nonce) = self.last_life.note_vetted() {
+            out.push(Action::Send(self.colleagues(), Message::Ledger(LedgerMessage::Submit(nonce))));
+        }
         if self.proposals.len() == OPEN_PROPOSALS {
             self.proposals.remove(0);
         }

@@ -481,9 +481,8 @@ fn after_a_restart_it_says_nothing_until_it_has_all_that_it_may_have_signed() {
     assert_eq!(how_far(&mut bench), Some(signed as u64 + 5), "one of those five was its own");
 }
 
-/// V6e, a known issue. With a colleague down as well, no command gets its three answers, though the ledger moves.
+/// With a colleague down as well, no command would get its three answers otherwise, though the ledger moves.
 #[test]
-#[should_panic(expected = "it never says how far it has signed")]
 fn a_validator_whose_own_blocks_all_come_too_late_says_how_far_it_has_signed() {
     let mut bench = bench(None);
     bench.run(SECOND);
@@ -495,6 +494,14 @@ fn a_validator_whose_own_blocks_all_come_too_late_says_how_far_it_has_signed() {
     bench.run(30 * SECOND);
     assert!(bench.chain.len() > height + 50 && bench.core(0).ledger().height() == bench.chain.len() as u64);
     assert!(how_far(&mut bench).is_some(), "it never says how far it has signed");
+
+    // Its last life's nonce does not count.
+    bench.kill(0);
+    bench.seats[0].stored = 0;
+    bench.seats[0].disk = Default::default();
+    bench.start(0);
+    assert_eq!(bench.core(0).ledger().height(), bench.chain.len() as u64);
+    assert_eq!(how_far(&mut bench), None);
 }
 
 /// It starts with an empty disk, and is given old blocks, more than it can have signed without storing them.
