@@ -1,7 +1,8 @@
 //! Asking for proofs.
 //!
-//! In a **round** a proof is asked of each node, then of each other archive, and last of the relays, which would only ask
-//! the nodes. A source has one request open at a time, and one that does not answer is left out for a while. The wait
+//! In a **round** a proof is asked of each node, then of each other archive, then of the validators, which keep a lone
+//! triple's, and last of the relays, which would only ask the nodes.
+//! A source has one request open at a time, and one that does not answer is left out for a while. The wait
 //! between rounds doubles, and they go on for as long as the proof is sought.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -108,7 +109,7 @@ impl Fetching {
     }
 
     pub fn connected(&mut self, peer: Peer) {
-        if matches!(peer, Peer::Node(_) | Peer::Archive(_) | Peer::Relay(_)) {
+        if matches!(peer, Peer::Node(_) | Peer::Archive(_) | Peer::Validator(_) | Peer::Relay(_)) {
             self.sources.insert(peer, Time(0));
         }
     }
@@ -201,7 +202,8 @@ impl Round {
         let rank = |peer: &Peer| match peer {
             Peer::Node(_) => Some(0),
             Peer::Archive(_) => Some(1),
-            _ => (self.need == Need::Awaited).then_some(2),
+            Peer::Validator(_) => (self.need != Need::Stock).then_some(2),
+            _ => (self.need == Need::Awaited).then_some(3),
         };
         let unasked = sources.difference(&self.asked);
         let Some(best) = unasked.clone().filter_map(rank).min() else { return Vec::new() };

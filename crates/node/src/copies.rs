@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use qm_market::Slot;
 use qm_primitives::{NODES, NodeId, NodeSet, Time};
-use qm_protocol::{Bulletin, Header};
+use qm_protocol::{Bulletin, Header, Message};
 
 use crate::context::Context;
 use crate::store::{Kind, Label, Store};
@@ -40,6 +40,18 @@ struct Offer {
 pub(crate) fn recipients(prover: NodeId, provers: NodeSet) -> NodeSet {
     let senders = (NodeSet::ALL - provers).iter().zip(provers.iter().cycle());
     senders.filter(|&(_, sender)| sender == prover).map(|(recipient, _)| recipient).collect()
+}
+
+/// A triple that has run the slot itself may be alone. So each of the three also sends its proof to enough validators to
+/// include an honest one.
+pub(crate) fn leave_with_validators(cx: &mut Context, provers: NodeSet, slot: Slot, proof: &Arc<Vec<u8>>) {
+    if slot >= cx.ledger.next_verdict() && !cx.own.config.no_archive {
+        let validators = Vec::from_iter(cx.validators());
+        let share = validators.len() - cx.own.venue.quorum() + 1;
+        let place = provers.iter().take_while(|&prover| prover != cx.seat).count();
+        let keepers = validators.into_iter().cycle().skip(place * share + slot.0 as usize % share).take(share);
+        cx.send(keepers, Message::Proof(slot, proof.clone()));
+    }
 }
 
 impl Copies {

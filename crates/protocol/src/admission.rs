@@ -255,7 +255,7 @@ impl Recipient {
             (Self::Node, Peer::Guest(_)) => kind == Fetch,
 
             (Self::Validator, Peer::Node(_)) => {
-                is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote | Fetch | Fetched)
+                is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote | Proof | Fetch | Fetched)
             }
             (Self::Validator, Peer::Validator(_)) => {
                 is_for_validators || matches!(kind, Receipt | Attest | Block | Snapshot | Fetch | Fetched | Kept)
@@ -273,7 +273,7 @@ impl Recipient {
             }
 
             (Self::Archive | Self::Reader, Peer::Node(_)) => kind == Fetched,
-            (Self::Archive, Peer::Validator(_)) => is_for_followers,
+            (Self::Archive, Peer::Validator(_)) => is_for_followers || kind == Fetched,
             // A node calls as one of these while it takes its test.
             (Self::Reader, Peer::Validator(_)) => is_for_followers || matches!(kind, PastNotice | Reached),
             (Self::Archive | Self::Reader, Peer::Relay(_)) => {

@@ -11,7 +11,7 @@
 //! 4. `history` sends it to followers, and `archive` puts it on disk. `trail` keeps its fingerprint for far longer.
 //!
 //! Beside these, `judging` checks the evidence that is too slow for a block, and `states` keeps the masked
-//! balances that would be on only three nodes' disks.
+//! balances that would be on only three nodes' disks. `proofs` does the same for their proofs.
 //!
 //! `docs/ledger.md` says what this guarantees.
 
@@ -28,6 +28,7 @@ mod judging;
 mod leading;
 mod marks;
 mod pool;
+mod proofs;
 mod reading;
 mod sealing;
 mod states;
@@ -38,6 +39,7 @@ mod trail;
 mod validator;
 
 pub use archive::ArchiveNote;
+pub use proofs::ProofNote;
 use qm_protocol::ordering;
 pub use qm_protocol::ordering::{Reply, Request};
 pub use reading::{StoredHistory, certified_height, certified_ledger};

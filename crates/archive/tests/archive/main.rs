@@ -27,6 +27,8 @@ struct Held {
     /// By validator: it has no block up to this height.
     pruned: [u64; 4],
     proofs: BTreeMap<Digest, Vec<u8>>,
+    /// Those that validator 2 has.
+    triples_proofs: BTreeMap<Digest, Vec<u8>>,
     /// Unlike at first.
     node_1_answers: bool,
 }
@@ -54,6 +56,10 @@ impl Core for Server {
             {
                 let proof = held.proofs.get(&digest).filter(|_| node.index() == 6).cloned();
                 let proof = proof.or((node.index() == 0).then(|| b"false".to_vec()));
+                out.push(Action::Send(vec![peer], Message::Fetched(digest, proof.map(Arc::new))));
+            }
+            (Peer::Validator(id), Event::Message(peer, Message::Fetch(digest))) => {
+                let proof = held.triples_proofs.get(&digest).filter(|_| id.0 == 2).cloned();
                 out.push(Action::Send(vec![peer], Message::Fetched(digest, proof.map(Arc::new))));
             }
             (Peer::Validator(id), Event::Tick) => {
@@ -122,6 +128,7 @@ impl Scene {
             snapshots: stage.snapshots.clone(),
             pruned: [0; 4],
             proofs,
+            triples_proofs: BTreeMap::new(),
             node_1_answers: false,
         };
         let (held, mut world) = (Arc::new(Mutex::new(held)), World::new(1, stage.blocks[0].block.time, Weather::FAIR));
@@ -301,6 +308,18 @@ fn a_proof_that_has_expired_since_it_was_wanted_is_not_missing() {
     scene.run_for(2 * 3_600_000);
     let Some(Note::Status(status)) = scene.notes.last() else { panic!("no status") };
     assert_eq!((status.proofs_wanted, status.proofs_missing), (0, 1));
+}
+
+#[test]
+fn a_proof_that_only_a_validator_has_is_fetched_from_there() {
+    let mut scene = Scene::new();
+    let digest = scene.results[&Slot(10)].1[0];
+    let proof = scene.held.lock().unwrap().proofs.remove(&digest).unwrap();
+    scene.held.lock().unwrap().triples_proofs.insert(digest, proof);
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &scene.config());
+    scene.run_past_the_end();
+    assert!(record.has_proof(&digest).unwrap(), "the proof is lost");
 }
 
 /// Denies each proof after four seconds, as a relay does that waits for a node that is down.
