@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | the best archive is behind by a quarter of what the server keeps | raises the alarm |
 //! | the disk is down to twice its reserve | takes one archive's word for all |
-//! | the best is behind by all of that, and the disk is down to its reserve | asks for slots to be refused |
+//! | the best is behind by that quarter or by two minutes, and the disk is down to its reserve | asks for slots to be refused |
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -33,6 +33,8 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 const REMEMBER_EVERY: Duration = Duration::from_secs(60);
 /// An archive that has been silent for this long may have lost its store.
 const WORD_LASTS: Duration = Duration::from_secs(60);
+/// Archives that are this far behind will make no room in time.
+const OVERDUE: Duration = Duration::from_secs(120);
 /// A disk's reserve is an eighth of it, or this if that is less. The ledger goes on into it while slots are refused.
 const MOST_RESERVE_BYTES: u64 = 4 << 30;
 /// These files in `data/` hold [`Standing::archived`] and [`Standing::lacks`], so that a restart silences no alarm.
@@ -86,11 +88,11 @@ impl Standing {
         self.seat.map_or(holdings.blocks, |seat| holdings.proofs[seat.index()])
     }
 
-    /// What the core is told. An old word counts only once room is tight.
+    /// What the core is told. An old word counts for nothing, however little room there is.
     fn for_core(&self, now: Instant) -> Archived {
         let mut archived = self.told.clone();
         for (&archive, &heard) in &self.heard {
-            if archived.room == Room::Ample && now - heard > WORD_LASTS {
+            if now - heard > WORD_LASTS {
                 archived.holdings[archive] = Holdings::default();
             }
         }
@@ -206,7 +208,8 @@ impl Watch {
         let unarchived = now.since(archived);
         let lasts = self.budget.as_ref().and_then(|budget| budget_lasts(budget, archived, unarchived));
         let keep = lasts.map_or(self.keep, |lasts| lasts.min(self.keep));
-        let room = free_and_total(&self.data).map_or(Room::Ample, |(free, total)| room(free, total, unarchived > keep));
+        let is_overdue = unarchived > (keep / 4).min(OVERDUE);
+        let room = free_and_total(&self.data).map_or(Room::Ample, |(free, total)| room(free, total, is_overdue));
         watching.change(true, |it| (it.archived, it.is_behind, it.told.room) = (archived, unarchived > keep / 4, room));
         if let Some(gauges) = &watching.gauges {
             gauges.add(&[
@@ -233,7 +236,7 @@ fn free_and_total(folder: &Path) -> Option<(u64, u64)> {
     Some((disk.f_bavail.saturating_mul(disk.f_frsize), disk.f_blocks.saturating_mul(disk.f_frsize)))
 }
 
-/// Until history `is_overdue`, the server holds no more than it would with its archives at work.
+/// Until history `is_overdue`, the archives keep up, so refusing slots would mend nothing.
 fn room(free: u64, total: u64, is_overdue: bool) -> Room {
     let reserve = MOST_RESERVE_BYTES.min(total / 8);
     if is_overdue && free < reserve {
@@ -354,7 +357,7 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_deleted_on_the_word_of_an_archive_that_has_fallen_silent_until_room_is_tight() {
+    fn nothing_is_deleted_on_the_word_of_an_archive_that_has_fallen_silent() {
         let holdings = Holdings { blocks: Watermark { height: 9, time: Time(0) }, ..Holdings::default() };
         let heard = Instant::now();
         let may_delete = |silence, room| {
@@ -362,8 +365,10 @@ mod tests {
             let standing = Standing { told, heard: [(0, heard)].into(), ..Standing::default() };
             standing.for_core(heard + silence).has_blocks(&(1..=9), room)
         };
-        assert!(may_delete(ASK_EVERY, Room::Ample) && may_delete(2 * WORD_LASTS, Room::Tight));
-        assert!(!may_delete(2 * WORD_LASTS, Room::Ample));
+        for room in [Room::Ample, Room::Tight, Room::Short] {
+            assert!(may_delete(ASK_EVERY, room));
+            assert!(!may_delete(2 * WORD_LASTS, room), "the only copy is deleted");
+        }
     }
 
     #[test]
