@@ -21,13 +21,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qm_ledger::{AwayMark, Bond};
+use qm_market::Slot;
 use qm_primitives::{NodeId, Signed, SigningKey, Time};
 use qm_protocol::{Action, Epoch, LedgerMessage, Message, Notice, Peer, Says, Transaction, ValidatorId, Venue};
 
 use crate::context::Context;
 
-/// A life that has lost the seat claims it again once it has been unheard for so many beats, or for a tolerance.
-const VACANT_BEATS: u32 = 3;
+/// A life that has lost the seat claims it again once that owes so many receipts, or a tolerance of them.
+const VACANT_SLOTS: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Life {
@@ -41,6 +42,8 @@ pub(crate) struct Life {
     holds_seat: bool,
     /// The height of the ledger when it last looked, and the node's notices there.
     observed: (u64, BTreeSet<(Time, [u8; 16])>),
+    /// The next seal and the height of the seat's last notice, and since when by the ledger's time.
+    quiet: ((Slot, Option<u64>), Time),
     /// When it last signed an excuse, and its date.
     knocked: Option<(Time, Time)>,
     /// Just after the latest of its past notices that it has been shown.
@@ -127,16 +130,29 @@ impl Life {
         }
     }
 
+    /// Whether nobody seems to be in the seat. Beats cannot tell, as there are none while under three nodes sign. Where no
+    /// slots are sealed, as before the opening, only time can.
+    fn is_vacant(&mut self, cx: &Context) -> bool {
+        let Some(bond) = cx.ledger.bond(&cx.own.secrets.identity.public()) else { return false };
+        let (next_seal, tolerance) = (cx.ledger.next_seal(), cx.own.venue.genesis.terms.tolerance_slots);
+        let (signs, now) = ((next_seal, bond.away.map(|mark| mark.height)), cx.ledger.steady_time());
+        if self.quiet.0 != signs {
+            self.quiet = (signs, now);
+        }
+        let owed = cx.ledger.schedule().map_or(0, |_| next_seal.0.saturating_sub(bond.owes_from().0));
+        owed >= VACANT_SLOTS.min(tolerance).into() || now.since(self.quiet.1) > cx.slots(VACANT_SLOTS.max(tolerance))
+    }
+
     /// Where this life's right to sign begins, while it holds the seat.
     pub fn mark(&mut self, cx: &mut Context) -> Option<AwayMark> {
         self.observe(cx);
+        let is_vacant = self.is_vacant(cx);
         let (nonce, date) = self.notice.get_or_insert_with(|| {
             let random = cx.random();
             (std::array::from_fn(|i| random[i]), cx.now)
         });
         let bond = cx.ledger.bond(&cx.own.secrets.identity.public())?;
         let tolerance = cx.own.venue.genesis.terms.tolerance_slots;
-        let is_vacant = bond.missed_beats() >= VACANT_BEATS.min(tolerance) as usize;
         if cx.serves(cx.ledger.latest_epoch()) {
             if self.holds_seat {
                 if !std::mem::replace(&mut self.is_on_ledger, true) {

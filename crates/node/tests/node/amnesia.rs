@@ -57,6 +57,19 @@ fn a_node_whose_blocks_are_held_up_is_heard_on_true_certificates_alone() {
     bench.run(3000);
     bench.assert_clean_record();
     assert!(bench.all_receipts().iter().all(|receipt| receipt.slot < slot));
+
+    bench.wake();
+    bench.is_paused = true;
+    let mut forged = bench.stage.blocks.last().unwrap().certificate.clone();
+    forged.header.height += 1000;
+    for from in [VALIDATOR, qm_protocol::Peer::Node(qm_ledger::testing::node(0))] {
+        bench.give(Event::Message(from, Message::Missed(forged.clone())));
+    }
+    for _ in 0..8 {
+        bench.run(1000);
+        bench.give(Event::Tick);
+        assert_eq!(bench.intercept_away_notices(), [], "it excuses itself on a forged certificate");
+    }
 }
 
 #[test]

@@ -1,7 +1,11 @@
 //! Another process has the node's key.
 
+use std::time::Duration;
+
+use qm_ledger::testing::Stage;
 use qm_market::Slot;
-use qm_protocol::{Epoch, Event, Message, Says};
+use qm_primitives::NodeSet;
+use qm_protocol::{Epoch, Event, MemoryDisk, Message, Says};
 
 use crate::bench::{Bench, VALIDATOR, seat};
 
@@ -38,4 +42,24 @@ fn nor_if_certificates_overtake_the_block_with_its_notice() {
     }
     assert!(bench.all_receipts().iter().all(|receipt| receipt.slot < first));
     bench.assert_clean_record();
+}
+
+/// As when every node's last life has left a notice in a validator's pool.
+#[test]
+fn a_node_takes_the_seat_back_though_no_other_signs_or_the_venue_has_not_opened() {
+    for stage in [Stage::opened(), Stage::new(|_| {})] {
+        let mut bench = Bench::on(stage, MemoryDisk::default());
+        (0..5).for_each(|_| bench.block_without_seal());
+        start_another(&mut bench);
+        let (lost_at, until) = (bench.stage.ledger.height(), bench.stage.now + Duration::from_secs(12));
+        while bench.stage.now < until {
+            bench.block_without_seal();
+            let (slot, stage) = (bench.stage.ledger.next_seal(), &mut bench.stage);
+            if stage.ledger.schedule().is_some_and(|schedule| schedule.close(slot) <= stage.now) {
+                stage.block(vec![stage.seal(slot, NodeSet::EMPTY)]);
+            }
+        }
+        let mark = bench.stage.ledger.bond_of(Epoch(0), seat()).unwrap().away.unwrap();
+        assert!(mark.height > lost_at, "the seat stays empty");
+    }
 }
