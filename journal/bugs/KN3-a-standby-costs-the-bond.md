@@ -7,7 +7,7 @@ Under two seconds after the first came back, the seat was ejected for equivocati
 
 **Fix.** No rule of the ledger has changed.
 - After each block a node compares its bond's notices with those before. It holds the seat only while the last block with a claim has its nonce and no other. Else it stops signing, and fails `/health`.
-- It claims the seat again once that is unheard for three beats. So neither a dead standby nor an old notice that lands late keeps it out.
+- It claims the seat again once that is unheard for three slots. So neither a dead standby nor an old notice that lands late keeps it out.
 - A jump over any notice gives the seat up, as a checkpoint does not show their order.
 - It signs no receipt ahead of the blocks. If those are half a tolerance behind a certificate, it signs an excuse: an away notice whose nonce fits 64 bits, which claims no seat. A node's notices during its self-test were of that kind already.
 
@@ -17,7 +17,7 @@ Under two seconds after the first came back, the seat was ejected for equivocati
 `a_node_signs_nothing_of_a_later_lifes_and_takes_the_seat_back_when_that_is_silent` and `nor_if_certificates_overtake_the_block_with_its_notice` on one node.
 On real processes the bond was whole after both had run for 40 s (one run).
 
-**Cost.** An earlier life's notice that lands late keeps a node out for three more beats. A node whose blocks are half a tolerance late now has absences, which cost nothing.
+**Cost.** An earlier life's notice that lands late keeps a node out for three more slots. A node whose blocks are half a tolerance late now has absences, which cost nothing.
 Two processes take each other's links: in the real run the standby, which nobody could call, had joined under half of the stock after those 40 s.
 
 **What is left.** Both processes must have this fix. Two daemons with one key still use the same pads, and two validators still count as a corrupt one. An overlap during a key ceremony was not tried.

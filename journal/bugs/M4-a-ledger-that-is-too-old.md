@@ -37,3 +37,9 @@ would not tell them apart: three nodes release enough, and three others may give
 Nor would the states that nodes write before they vote, which are there in both. And in the first venue the result's block is gone, so nothing could give the right balances.
 
 With three validators' disks or all four, and three operators by turns, 51 kills that came just after a fill lost none (`scripts/durability/last_fill.py`).
+
+## Five shares
+The argument above holds for three shares, and not for five. A node now [notes a result before it releases it](../durable-marks.md), and with too few copies `balances` asks for five operators' shares, or for `--no-other-share`. A share from a node that saw a later result is refused, with the slot.
+The expected failure is a plain test, over every three releasers and every set of givers. On real processes, with one old copy and the four nodes that had been down, `balances` refused (one run).
+
+A block that is on no disk still cannot be rebuilt. Three old backups that are given as the validators' latest data still need only three shares.

@@ -94,3 +94,7 @@ A validator takes from a colleague only that colleague's own word, so a corrupt 
 At the main job's prices a triple lost no slot with hops of consensus of 130 ms and writes of 240 ms, nor with writes of a second. So the losses at 60 ms a sync were **not reproduced**, and their cause is still a guess.
 With writes of 2.5 s it finished nothing: its members called the first proof stalled, by nobody, and the ledger ended it.
 `validators_that_take_a_slot_to_write_each_state_cost_a_triple_no_slot` passes, and `three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_write_each_state` is expected to fail. No cure was tried.
+
+**A cure was then tried, and taken out** ([the patch](R1b-attempt.patch)). A member did not call a proof stalled while it waited only for the validators, and a validator wrote no state of an attempt that had failed.
+With writes of 2.5 s the triple's first slot got its result, where none had. The next six were still refused: each state waited behind an older one that was already too late, and after two such failures the triple had to rest.
+That one slot would have passed the test, and would not have mended the bug. A cure needs the scheduler to refuse some slots at once while states are slow. The losses at 60 ms a sync were not traced.

@@ -51,3 +51,9 @@ A hostile validator showed a restarted one its latest certificates, also those o
 A new message, `Seen`. A cold start with one validator down takes 1.75 s longer. A validator must be able to write in its own folder, once.
 After a cold start with one validator down, there is no block, and so no refusal, until three nodes are up. A node's mark has a new format, and is up to 4 KB longer.
 Whoever has a certificate from a second history that is longer than the true one can hold up the validators that it is shown to, until they restart. A node that followed that history does so until its mark is deleted.
+
+## Five nodes' marks
+The "no fix" above counted only what validators know. `vouched` now also waits for [five nodes](../durable-marks.md), unless the operator makes `few-nodes` too.
+`a_quorum_with_old_disks_waits_though_its_operators_vouch_for_backups` passes, with fewer than five. On real processes three nodes traded alone, and three validators were then put back and vouched for, beside the other four nodes. They made no block, and the venue traded again once the rest were up (one run).
+
+`a_quorum_with_old_disks_waits_though_it_is_vouched_for_and_five_nodes_know_no_better` is expected to fail, and so is the founding by four old folders, which now gives the nodes 2.5 s to object.

@@ -1,0 +1,15 @@
+# R1a: a lone triple's proofs were on only three disks
+
+**Who found it.** It was what [R1](R1-a-state-on-three-disks.md) left. If the three lost their disks before an archive came, those results could never be verified.
+
+**Cause.** Provers send copies only to the other four nodes, which are down.
+
+**Fix.** Each prover of a candidate also sends the proof to two validators of four, before it reports. A validator writes the one that the ledger then names, and keeps it until the archives have it. An archive asks the validators for a proof that no node or archive gives.
+
+**Not chosen.** Holding the report until a quorum has the proof on disk. That wait would come after the permit, so slow validators would spend openings, and a few such failures stop a triple for good.
+
+**Tests.** `the_proof_that_the_ledger_names_is_kept_over_a_restart_and_served_until_the_archives_have_it` and `a_proof_that_only_a_validator_has_is_fetched_from_there`. The simulator runs with `no_archive`, so no test there has the node's part.
+
+**Cost,** reckoned for 40,000 traders, and only while a triple runs slots: 11 MB a slot from each member, and 5.4 MB a slot on each validator's disk until ten minutes after it is archived.
+
+**What is left.** The verdict does not wait for the copies. Three disks that are lost while a proof is on its way still take it with them.

@@ -1,0 +1,18 @@
+# Nodes as witnesses of the ledger's end
+
+**The problem.** Validators on backups see just what they would after a power cut. So a quorum that restarted while a colleague was down waited for its operators' word ([KN15](bugs/KN15-restarts-that-needed-a-person.md)), and a wrong word started a second history ([V5](bugs/V5-validators-start-another-history.md)).
+The last resort could not tell that its only copy lacked a result ([M4](bugs/M4-a-ledger-that-is-too-old.md)). Both had been called unfixable, because three nodes release a result and three others may be the ones who are asked.
+
+**The decision.** A node releases a result's nonces only once the mark on its disk has that result. Reading an outcome takes three nodes' nonces, and any five of seven include one of those three. So five marks are asked for, by validators at a cold start and by the last resort.
+
+| option | what came of it |
+| --- | --- |
+| sync the mark at the seal, off the path | not built. It serves the validators nearly as well, but the last resort's case is a copy that lacks only the last moment |
+| hold a validator to a mark's pledged block | not built: that has no certificate, so one corrupt node could stop every cold start. A backup from exactly one block before the end thus goes unnoticed |
+| let consensus start only once the core has every block that a node has shown | not built. After a power cut those are in consensus's own files, so it would never start. The core allows 256 blocks there, and neither leads nor votes until it has them |
+| take any five marks in place of the word | not built. Nodes that stopped an hour before the ledger say nothing of that hour's instructions. Three of the five must reach to within a tolerance of the validator's last block |
+| always wait for five nodes, even if all four validators agree | not built. Three nodes must trade after an outage, and a halted venue pays with none. They wait 2.5 s for the nodes' calls, where it was 0.75 |
+
+**Cost.** One small write before each release. Marks are now urgent work, so a node whose mark takes three slots to write counts as stuck. Under five nodes, a cold start takes 1.75 s longer, and with a validator down it takes a second file, `few-nodes`.
+
+**What is left.** If every node that saw the lost blocks is put back too, or lies, nothing differs from a venue that stopped earlier. That now needs no word: three validators and five nodes on backups of one moment go on by themselves, as all four validators always did.
