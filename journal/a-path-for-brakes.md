@@ -18,6 +18,11 @@ The first version was taken back out for two faults of its own.
 - A stream sent a call's events before its answer. Events now wait, for up to two slots, for the answer to a message that came alone. Holding them for every answer would have starved them under a backlog.
 - Reading ahead was bounded in messages, so one stream could hold over 100 MB. Each of its two queues now holds 4 MiB.
 
+Outside testing of the second version read three more, each now with a test in `gateway/src/brakes/tests.rs`.
+- A FIX cancel that had been read was lost if its session ended first. It is now made at the desk.
+- A cancel of a replacement that was still unread did not stop the old order.
+- Serving half-closed callers kept the places of all who had left a long wait. Only a POST now outlasts its caller.
+
 ## FIX
 A message needs a number, and numbers went to disk first. A News is never resent, so it can take the next number unsaved: after a crash the records are one behind, as a backup's are.
 It cannot go while that session's own messages have numbers and wait for the disk. If it took a report's number, and the daemon then crashed, the engine would never ask for that report. So in that case the cancel acts, and its answer waits.

@@ -6,8 +6,8 @@
 
 **Cause.** hyper drops a request at the end of its input, unless `half_close` is set.
 
-**Fix.** It is set. A FIX connection also carries out the cancels that it has read.
+**Fix.** The end of the input is kept from it while a POST is under way. A FIX connection also carries out the cancels that it has read.
 
 **Test.** The second door of `try_doors`, in `gateway/src/brakes/tests.rs`.
 
-**Cost.** A call whose caller has closed its socket is now carried out, and keeps its connection until then.
+**Cost.** A POST whose caller has closed its socket is now carried out, and keeps its connection until then.

@@ -322,6 +322,12 @@ impl Store {
         self.writer.lock().unwrap_or_else(PoisonError::into_inner).commit(&self.index, mark, &changes)
     }
 
+    /// Makes the next commit wait for ever.
+    #[cfg(test)]
+    pub fn hang(&self) {
+        std::mem::forget(self.writer.lock());
+    }
+
     /// Makes every later commit that changes this shelf fail.
     #[cfg(test)]
     pub fn spoil<T>(&self, shelf: &Shelf<T>) -> Result<(), StoreError> {

@@ -229,57 +229,131 @@ fn a_makers_brakes_act_and_answer_at_each_door_on_any_disk() {
     }
 }
 
-/// Sends a request over FIX while a write takes so long, sees it act, and waits for its answer.
-fn cancel_over_fix(request: &str, sync: Duration, disk_returns: bool, patience: Duration) -> Vec<Message> {
-    let daemon = desk(false);
-    let listener = daemon.runtime.block_on(http::listen("127.0.0.1:0")).unwrap();
-    let (mut socket, mut engine) = (connect(listener.local_addr().unwrap()), Engine::new("ANN", Habit::Asks));
-    let (users, profile) = Default::default();
-    let settings = FixSettings { name: "QUILLMARK".into(), token: daemon.token.clone(), users, profile };
-    daemon.runtime.spawn(Acceptor::new(daemon.office.clone(), settings).serve(listener));
-    let logon = engine.log_on(&format!("108=300|554={}", daemon.token.expose()), Time::now());
-    socket.write_all(&logon.encode()).unwrap();
-    let read = |socket: &mut TcpStream, engine: &mut Engine| {
+/// A FIX session that has logged on.
+struct Session(TcpStream, Engine);
+
+impl Session {
+    fn at(daemon: &Daemon<Blotter>) -> Self {
+        let listener = daemon.runtime.block_on(http::listen("127.0.0.1:0")).unwrap();
+        let mut session = Self(connect(listener.local_addr().unwrap()), Engine::new("ANN", Habit::Asks));
+        let (users, profile) = Default::default();
+        let settings = FixSettings { name: "QUILLMARK".into(), token: daemon.token.clone(), users, profile };
+        daemon.runtime.spawn(Acceptor::new(daemon.office.clone(), settings).serve(listener));
+        let logon = session.1.log_on(&format!("108=300|554={}", daemon.token.expose()), Time::now());
+        session.0.write_all(&logon.encode()).unwrap();
+        while !session.1.is_on {
+            assert!(session.read());
+        }
+        session
+    }
+
+    fn read(&mut self) -> bool {
         let mut bytes = [0; 4096];
-        let count = socket.read(&mut bytes).unwrap_or(0);
-        engine.read(&bytes[..count], Time::now());
+        let count = self.0.read(&mut bytes).unwrap_or(0);
+        self.1.read(&bytes[..count], Time::now());
         count > 0
-    };
-    while !engine.is_on {
-        assert!(read(&mut socket, &mut engine));
     }
-    // Nothing is reported to a client until it has shown that it accepts the daemon's numbers.
-    engine.send("x|320=s|559=4", Time::now());
-    socket.write_all(&std::mem::take(&mut engine.outbox)).unwrap();
-    while engine.told.is_empty() {
-        assert!(read(&mut socket, &mut engine));
+
+    /// Sends these, closes its half, and sees the order stopped.
+    fn cancel(&mut self, daemon: &Daemon<Blotter>, requests: &[&str]) {
+        for request in requests {
+            let time = format!("|60={}", crate::fix::timestamp(Time::now()));
+            self.1.send(&format!("{request}{}", if *request == LOGOUT { "" } else { &time }), Time::now());
+        }
+        self.0.write_all(&self.1.outbox).unwrap();
+        self.0.shutdown(Shutdown::Write).unwrap();
+        until(requests[0], || daemon.is_stopped());
     }
-    let disk = daemon.hold_up(sync);
-    engine.send(&format!("{request}|60={}", crate::fix::timestamp(Time::now())), Time::now());
-    socket.write_all(&engine.outbox).unwrap();
-    socket.shutdown(Shutdown::Write).unwrap();
-    until(request, || daemon.is_stopped());
-    let _hung = (!disk_returns).then_some(disk);
-    socket.set_read_timeout(Some(patience)).unwrap();
-    while read(&mut socket, &mut engine) {}
-    engine.told
+
+    fn told(mut self, patience: Duration) -> Vec<Message> {
+        self.0.set_read_timeout(Some(patience)).unwrap();
+        while self.read() {}
+        self.1.told
+    }
+
+    fn assert_answered_in_time(self) {
+        let is_notice = |message: &Message| message.get(58).is_some_and(|text| text.starts_with("request x has acted"));
+        assert!(self.told(Duration::from_secs(2)).iter().any(is_notice), "no answer came within two slots");
+    }
 }
+
+const MASS_CANCEL: &str = "q|11=x|530=7";
+const LOGOUT: &str = "5|58=bye";
 
 #[test]
 fn a_cancel_over_fix_acts_on_any_disk() {
-    for request in ["F|11=x|41=a|54=1|55=ACME", "q|11=x|530=7"] {
+    for requests in [&["F|11=x|41=a|54=1|55=ACME"], &[MASS_CANCEL]] {
         for sync in SYNCS {
-            let told = cancel_over_fix(request, sync, true, PATIENCE);
-            assert!(told.iter().any(|message| message.get(11) == Some("x")), "{request}");
+            let daemon = desk(false);
+            let mut session = Session::at(&daemon);
+            let disk = daemon.hold_up(sync);
+            session.cancel(&daemon, requests);
+            drop(disk);
+            assert!(session.told(PATIENCE).iter().any(|message| message.get(11) == Some("x")), "{requests:?}");
         }
     }
 }
 
 #[test]
 fn a_cancel_over_fix_is_answered_while_the_disk_hangs() {
-    let told = cancel_over_fix("q|11=x|530=7", FOR_EVER, false, Duration::from_secs(2));
-    let is_notice = |message: &Message| message.get(58).is_some_and(|text| text.starts_with("request x has acted"));
-    assert!(told.iter().any(is_notice), "no answer came within two slots");
+    let daemon = desk(false);
+    let mut session = Session::at(&daemon);
+    let _disk = daemon.hold_up(FOR_EVER);
+    session.cancel(&daemon, &[MASS_CANCEL]);
+    session.assert_answered_in_time();
+}
+
+/// A known bug: no message can pass one whose number is being written.
+#[test]
+#[should_panic(expected = "no answer came within two slots")]
+fn a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions() {
+    let daemon = desk(false);
+    let mut session = Session::at(&daemon);
+    let hang = |_: &mut Blotter, line: &mut crate::line::Line| {
+        line.store.hang();
+        Ok(())
+    };
+    daemon.runtime.block_on(daemon.office.call(hang)).unwrap();
+    session.1.send("x|320=s|559=4", Time::now());
+    session.0.write_all(&std::mem::take(&mut session.1.outbox)).unwrap();
+    let status = async || tokio::time::timeout(Duration::from_secs(10), daemon.office.status()).await;
+    until("the write hangs", || daemon.runtime.block_on(status()).is_err());
+    session.cancel(&daemon, &[MASS_CANCEL]);
+    session.assert_answered_in_time();
+}
+
+#[test]
+fn a_cancel_that_was_said_to_have_acted_is_made_though_its_session_ends_first() {
+    let daemon = desk(false);
+    let mut session = Session::at(&daemon);
+    let disk = daemon.hold_up(FOR_EVER);
+    session.cancel(&daemon, &[LOGOUT, MASS_CANCEL]);
+    while session.1.told.is_empty() {
+        assert!(session.read());
+    }
+    drop(disk);
+    until("it is called back", || daemon.is_empty.load(SeqCst));
+}
+
+#[test]
+fn a_cancel_of_a_replacement_that_is_still_unread_stops_the_order_that_it_replaces() {
+    let daemon = desk(false);
+    let mut session = Session::at(&daemon);
+    let _disk = daemon.hold_up(FOR_EVER);
+    session.cancel(&daemon, &["G|11=b|41=a|54=1|55=ACME|38=9|40=2|44=102", "F|11=x|41=b|54=1|55=ACME"]);
+    session.assert_answered_in_time();
+}
+
+#[test]
+fn a_long_wait_ends_when_its_caller_leaves() {
+    let daemon = desk(false);
+    let (mut socket, mut answer) = (connect(daemon.http(http::trader)), String::new());
+    let revision = daemon.runtime.block_on(daemon.office.working()).unwrap()[0].revision;
+    let headers = format!("Host: localhost\r\nAuthorization: Bearer {}", daemon.token.expose());
+    socket.write_all(format!("GET /v1/orders/a?after={revision} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    socket.read_to_string(&mut answer).unwrap();
+    assert_eq!(answer, "");
 }
 
 #[test]

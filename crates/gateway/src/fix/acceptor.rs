@@ -73,8 +73,10 @@ impl Acceptor {
         _ = socket.set_nodelay(true);
         match self.admit(&mut socket).await {
             Ok((_seat, user, conversation)) => {
-                let lookout = Lookout::new(&self.desk, &self.settings, &user, conversation.unread());
-                if let Err(problem) = self.hold(&mut socket, &user, conversation, lookout).await {
+                let mut lookout = Lookout::new(&self.desk, &self.settings, &user, conversation.unread());
+                let ended = self.hold(&mut socket, &user, conversation, &mut lookout).await;
+                lookout.finish(ended.is_err());
+                if let Err(problem) = ended {
                     warn!(%problem, "a FIX connection is dropped");
                 }
             }
@@ -113,7 +115,7 @@ impl Acceptor {
         socket: &mut TcpStream,
         user: &User,
         conversation: Conversation,
-        lookout: Lookout<'_>,
+        lookout: &mut Lookout<'_>,
     ) -> Result<(), Problem> {
         let (reader, mut writer) = socket.split();
         let mut inward = Inward { reader, lookout, has_ended: false };
@@ -160,7 +162,7 @@ impl Acceptor {
     async fn turn(
         &self,
         shared: &Arc<Mutex<Shared>>,
-        (inward, writer): (&mut Inward<'_>, &mut WriteHalf<'_>),
+        (inward, writer): (&mut Inward<'_, '_>, &mut WriteHalf<'_>),
         overdue: Instant,
     ) -> Result<(Vec<u8>, Next), Problem> {
         let lent = shared.clone();
@@ -205,13 +207,13 @@ struct Shared {
 }
 
 /// What comes from a client that has logged on.
-struct Inward<'a> {
+struct Inward<'a, 'b> {
     reader: ReadHalf<'a>,
-    lookout: Lookout<'a>,
+    lookout: &'a mut Lookout<'b>,
     has_ended: bool,
 }
 
-impl Inward<'_> {
+impl Inward<'_, '_> {
     /// Returns once bytes have come, or their end. It is safe to cancel.
     async fn read(&mut self) {
         if self.has_ended || !self.lookout.has_room() {

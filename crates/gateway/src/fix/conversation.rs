@@ -143,7 +143,7 @@ impl Conversation {
     /// Gives a News for each of these, to be written between turns. It takes none while other messages wait to be written.
     /// Their numbers reach the disk only with the next turn, so a crash can leave the records behind, as a backup is.
     pub fn interject(&mut self, notices: impl Iterator<Item = String>, now: Time) -> Vec<u8> {
-        if !self.session.is_confirmed() || self.session.has_outputs() || !self.outbox.is_empty() {
+        if self.session.is_over() || self.session.has_outputs() || !self.outbox.is_empty() {
             return Vec::new();
         }
         notices.for_each(|text| self.session.notify(&text, now));

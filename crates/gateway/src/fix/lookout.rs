@@ -1,15 +1,18 @@
 //! Reads ahead of a conversation, and presses the [brake](crate::brakes) of each request to cancel as soon as it comes.
 //!
-//! The conversation gets the same bytes later, at its own pace, and alone decides what is done and answered.
+//! The conversation gets the same bytes later, at its own pace, and gives the answers. If it ends before then, or refuses a
+//! request that the client has had notice of, the cancel is made at the desk all the same.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use futures_util::FutureExt;
+
+use super::FixSettings;
 use super::request::Request;
 use super::tag::{self, kind};
 use super::wire::{Decoder, Message};
-use super::{FixSettings, Profile};
 use crate::brakes::{Brake, Name, Pressed};
-use crate::{Desk, Listing, Role, User};
+use crate::{Desk, Role, Selection, User};
 
 /// The rest of a flood waits in the socket.
 const MOST_BYTES: usize = 1 << 20;
@@ -24,15 +27,31 @@ pub struct Lookout<'a> {
     bytes: VecDeque<u8>,
     /// How many it has been given.
     given: usize,
-    /// Each with how many bytes had come by then, and its ClOrdID until the client has had notice.
-    pressed: VecDeque<(usize, Pressed, Option<String>)>,
+    pressed: VecDeque<Cancel>,
+    /// By the ClOrdID of each replacement that the desk may not have yet, that of the first order in its chain.
+    replaced: BTreeMap<String, String>,
+}
+
+/// One that has been read.
+struct Cancel {
+    /// How many bytes had come by then.
+    end: usize,
+    /// Its ClOrdID, until the client has had notice.
+    unnoticed: Option<String>,
+    target: Target,
+    brakes: Vec<Pressed>,
+}
+
+enum Target {
+    Orders(Vec<String>),
+    All(Selection),
 }
 
 impl<'a> Lookout<'a> {
     /// `decoder` is a copy of the conversation's.
     pub fn new(desk: &'a Desk, settings: &'a FixSettings, user: &'a User, decoder: Decoder) -> Self {
-        let (bytes, given, pressed) = Default::default();
-        let mut lookout = Self { desk, settings, user, decoder, bytes, given, pressed };
+        let (bytes, given, pressed, replaced) = Default::default();
+        let mut lookout = Self { desk, settings, user, decoder, bytes, given, pressed, replaced };
         lookout.feed(&[]);
         lookout
     }
@@ -53,20 +72,42 @@ impl<'a> Lookout<'a> {
     pub fn feed(&mut self, bytes: &[u8]) {
         self.bytes.extend(bytes);
         self.decoder.feed(bytes);
-        for found in self.decoder.by_ref() {
-            if let Ok(message) = found
-                && let Some(brake) = brake(&message, self.desk.listing(), &self.settings.profile)
-                && self.settings.users.check(self.user).and(self.user.check(&[Role::Trade])).is_ok()
-            {
-                let id = message.get(tag::CL_ORD_ID).map(str::to_owned);
-                self.pressed.push_back((self.given + self.bytes.len(), self.desk.press(brake), id));
-            }
+        for message in Vec::from_iter(self.decoder.by_ref().flatten()) {
+            let cancel = self.press(&message);
+            self.pressed.extend(cancel);
         }
+    }
+
+    fn press(&mut self, message: &Message) -> Option<Cancel> {
+        let id = message.get(tag::CL_ORD_ID)?.to_owned();
+        if message.kind == kind::ORDER_REPLACE_REQUEST {
+            let old = message.get(tag::ORIG_CL_ORD_ID)?;
+            self.replaced.insert(id.clone(), self.replaced.get(old).map_or(old, |first| first).into());
+        }
+        if ![kind::ORDER_CANCEL_REQUEST, kind::MASS_CANCEL_REQUEST].contains(&&*message.kind) {
+            return None;
+        }
+        self.settings.users.check(self.user).and(self.user.check(&[Role::Trade])).ok()?;
+        let (brakes, target): (Vec<_>, _) = match Request::read(message, self.desk.listing(), &self.settings.profile)
+            .ok()?
+        {
+            Request::Cancel { order, .. } => {
+                let ids = Vec::from_iter(self.replaced.get(&order).cloned().into_iter().chain([order]));
+                (ids.iter().map(|id| Brake::Named(Name::order(id))).collect(), Target::Orders(ids))
+            }
+            // A resend may have been carried out already, and must then stop no later order.
+            Request::CancelAll { which: Ok(which), resent_from: None } => {
+                (vec![Brake::books(self.desk.listing(), which.symbol.as_deref(), which.side).ok()?], Target::All(which))
+            }
+            _ => return None,
+        };
+        let brakes = brakes.into_iter().map(|brake| self.desk.press(brake)).collect();
+        Some(Cancel { end: self.given + self.bytes.len(), unnoticed: Some(id), target, brakes })
     }
 
     /// What the client can be told while the disk holds its answers up. Each is given once.
     pub fn notices(&mut self) -> impl Iterator<Item = String> {
-        self.pressed.iter_mut().filter_map(|(.., id)| id.take()).map(|id| {
+        self.pressed.iter_mut().filter_map(|cancel| cancel.unnoticed.take()).map(|id| {
             format!(
                 "request {id} has acted, and what it cancels gets no further try. The disk is slow, so it may not be saved yet, \
                  and its reports wait for that"
@@ -83,23 +124,31 @@ impl<'a> Lookout<'a> {
 
     /// The conversation has acted on all that it has been given.
     pub fn catch_up(&mut self) {
-        let count = self.pressed.partition_point(|&(end, ..)| end <= self.given);
-        if count > 0 {
-            self.desk.let_go(self.pressed.drain(..count).map(|(_, pressed, _)| pressed).collect());
+        while let Some(cancel) = self.pressed.pop_front_if(|cancel| cancel.end <= self.given) {
+            // A mass cancel is never refused, and to repeat one would stop the orders that came after it.
+            let is_owed = cancel.unnoticed.is_none() && matches!(cancel.target, Target::Orders(_));
+            self.let_go(cancel, is_owed);
+        }
+        if self.bytes.is_empty() {
+            self.replaced.clear();
         }
     }
-}
 
-fn brake(message: &Message, listing: &Listing, profile: &Profile) -> Option<Brake> {
-    if ![kind::ORDER_CANCEL_REQUEST, kind::MASS_CANCEL_REQUEST].contains(&&*message.kind) {
-        return None;
-    }
-    match Request::read(message, listing, profile).ok()? {
-        Request::Cancel { order, .. } => Some(Brake::Named(Name::order(&order))),
-        // A resend may have been carried out already, and must then stop no later order.
-        Request::CancelAll { which: Ok(which), resent_from: None } => {
-            Brake::books(listing, which.symbol.as_deref(), which.side).ok()
+    /// The conversation is over. Unless it `has_failed`, it ended on the last bytes that it was given.
+    pub fn finish(mut self, has_failed: bool) {
+        for cancel in std::mem::take(&mut self.pressed) {
+            let is_owed = has_failed || cancel.end > self.given || cancel.unnoticed.is_none();
+            self.let_go(cancel, is_owed);
         }
-        _ => None,
+    }
+
+    fn let_go(&self, cancel: Cancel, is_owed: bool) {
+        // A call is queued when it is first polled, and is carried out though its caller leaves.
+        match cancel.target {
+            _ if !is_owed => {}
+            Target::Orders(ids) => ids.into_iter().for_each(|id| _ = self.desk.cancel(id, self.user).now_or_never()),
+            Target::All(which) => _ = self.desk.cancel_all(which, self.user).now_or_never(),
+        }
+        self.desk.let_go(cancel.brakes);
     }
 }

@@ -14,6 +14,7 @@ mod account;
 mod controls;
 mod extract;
 mod guard;
+mod half_close;
 mod maker;
 pub(crate) mod pages;
 mod parents;

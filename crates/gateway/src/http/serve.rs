@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use axum::middleware::{Next, from_fn};
 use axum::{Router, extract::Request, response::Response};
+use futures_util::FutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -22,6 +23,7 @@ use tracing::warn;
 
 use super::extract::read_first;
 use super::guard::spare_brakes;
+use super::half_close::{Posting, Reader};
 use crate::caller::Caller;
 use crate::sockets::is_one_too_many;
 use crate::{Code, Problem};
@@ -99,12 +101,14 @@ async fn converse(socket: TcpStream, routes: Router, keep_alive: bool) {
     _ = socket.set_nodelay(true);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10).keep_alive(keep_alive);
-    // A caller that has closed its sending half still has its request carried out, and answered.
-    http.half_close(true);
     let (caller, routes) = (Caller::of(&socket), TowerToHyperService::new(routes));
+    let ((reader, writer), posting) = (socket.into_split(), Arc::<Posting>::default());
+    let socket = tokio::io::join(Reader(reader, posting.clone()), writer);
     let routes = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(caller.clone());
-        routes.call(request)
+        let posting = posting.clone();
+        posting.set(request.method() == hyper::Method::POST);
+        routes.call(request).inspect(move |_| posting.set(false))
     });
     let mut connection = pin!(http.serve_connection(TokioIo::new(socket), routes).with_upgrades());
     if timeout(LIFE, connection.as_mut()).await.is_err() {
