@@ -9,7 +9,7 @@
 //! | that the file does not have the inode and the time of birth that it names | a copy, in the folder's place or over it |
 //! | that the records name another folder's file, or a later edition | `data/` on another machine |
 //! | that the records name none, though a token has been revoked here | a folder of format 2 that is copied over this one |
-//! | an edition that the file does not know, in an earlier life's packet | a snapshot that was rolled back, or a return from a standby |
+//! | an edition that the file does not know, in another life's packet | a snapshot that was rolled back, or a return from a standby |
 //! | any packet from before the folder's first | a new folder for an old key |
 //!
 //! A daemon that holds sends only cover, and refuses named tokens. The owner's word ends that, and nothing else.
@@ -230,7 +230,9 @@ impl Line {
                 || settled.makers.iter().filter_map(|own| own.edition).any(|named| !is_own(named))
                 || settled.cover_editions.iter().any(|named| *named != 0 && !kept.numbers.contains(named))
         });
-        if is_anothers && self.is_unconfirmed(settled.slot) {
+        // A standby may have run while this life was only paused, or cut off.
+        let is_in_this_life = self.alone_from().is_some_and(|first| first <= settled.slot);
+        if is_anothers && (is_in_this_life || self.is_unconfirmed(settled.slot)) {
             self.begin_hold(&format!(
                 "it ran in slot {} from another folder, or a later state of this one",
                 settled.slot

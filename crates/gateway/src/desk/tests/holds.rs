@@ -204,6 +204,16 @@ fn a_halt_is_called_kept_only_once_a_result_has_held_cover_from_after_it() {
     assert!(rig.line.status().brakes_kept);
 }
 
+#[test]
+fn a_desk_that_was_only_paused_while_its_standby_ran_is_held() {
+    let mut rig = at_home();
+    let own = rig.cover_edition();
+    rig.shows(20, own);
+    assert_eq!(rig.line.status().held, None);
+    rig.shows(21, own % 100 + 1);
+    assert!(rig.line.status().held.is_some());
+}
+
 /// M15, a known issue. No result holds a packet from after the halt, so nothing tells this from a crash just before it.
 #[test]
 #[should_panic(expected = "it trades again")]
