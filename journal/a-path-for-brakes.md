@@ -18,8 +18,8 @@ The first version was taken back out for two faults of its own.
 - A stream sent a call's events before its answer. Events now wait, for up to two slots, for the answer to a message that came alone. Holding them for every answer would have starved them under a backlog.
 - Reading ahead was bounded in messages, so one stream could hold over 100 MB. Each of its two queues now holds 4 MiB.
 
-Outside testing of the second version read three more, each now with a test in `gateway/src/brakes/tests.rs`.
-- A FIX cancel that had been read was lost if its session ended first. It is now made at the desk.
+Outside testing of the second version found three more, each now with a test in `gateway/src/brakes/tests.rs`.
+- A FIX cancel that had been read was lost if its session ended first, and nine orders filled. A long write was enough, as the engine was then taken for silent. Messages now count from their arrival, and such a cancel is made at the desk.
 - A cancel of a replacement that was still unread did not stop the old order.
 - Serving half-closed callers kept the places of all who had left a long wait. Only a POST now outlasts its caller.
 

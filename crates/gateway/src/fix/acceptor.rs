@@ -123,6 +123,7 @@ impl Acceptor {
         loop {
             self.settings.users.check(user)?;
             let mut events = self.desk.subscribe();
+            inward.lookout.arrival.take().inspect(|&at| lock(&shared).conversation.note_arrival(at));
             let began = Instant::now();
             let overdue = if is_slow { began } else { began + self.desk.long_turn() };
             let (written, next) = self.turn(&shared, (&mut inward, &mut writer), overdue).await?;

@@ -140,6 +140,11 @@ impl Conversation {
         self.decoder.feed(bytes);
     }
 
+    /// Keeps a client whose messages wait for the disk from being taken for silent.
+    pub fn note_arrival(&mut self, at: Time) {
+        self.session.note_arrival(at);
+    }
+
     /// Gives a News for each of these, to be written between turns. It takes none while other messages wait to be written.
     /// Their numbers reach the disk only with the next turn, so a crash can leave the records behind, as a backup is.
     pub fn interject(&mut self, notices: impl Iterator<Item = String>, now: Time) -> Vec<u8> {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures_util::FutureExt;
+use qm_primitives::Time;
 
 use super::FixSettings;
 use super::request::Request;
@@ -30,6 +31,8 @@ pub struct Lookout<'a> {
     pressed: VecDeque<Cancel>,
     /// By the ClOrdID of each replacement that the desk may not have yet, that of the first order in its chain.
     replaced: BTreeMap<String, String>,
+    /// When the last whole message came, until that is taken.
+    pub arrival: Option<Time>,
 }
 
 /// One that has been read.
@@ -50,8 +53,8 @@ enum Target {
 impl<'a> Lookout<'a> {
     /// `decoder` is a copy of the conversation's.
     pub fn new(desk: &'a Desk, settings: &'a FixSettings, user: &'a User, decoder: Decoder) -> Self {
-        let (bytes, given, pressed, replaced) = Default::default();
-        let mut lookout = Self { desk, settings, user, decoder, bytes, given, pressed, replaced };
+        let (bytes, given, pressed, replaced, arrival) = Default::default();
+        let mut lookout = Self { desk, settings, user, decoder, bytes, given, pressed, replaced, arrival };
         lookout.feed(&[]);
         lookout
     }
@@ -73,6 +76,7 @@ impl<'a> Lookout<'a> {
         self.bytes.extend(bytes);
         self.decoder.feed(bytes);
         for message in Vec::from_iter(self.decoder.by_ref().flatten()) {
+            self.arrival = Some(Time::now());
             let cancel = self.press(&message);
             self.pressed.extend(cancel);
         }

@@ -252,6 +252,11 @@ impl Session {
         self.answered
     }
 
+    /// A message came at this time, though it may still wait its turn.
+    pub(super) fn note_arrival(&mut self, at: Time) {
+        self.heard = self.heard.max(at);
+    }
+
     /// Takes note of a message that is about to be heard.
     pub(super) fn confirm(&mut self, message: &Message) {
         self.is_confirmed |= message.kind != kind::LOGOUT;
