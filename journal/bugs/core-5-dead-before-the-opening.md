@@ -7,6 +7,8 @@
 **Fix.** When one member says that it is held up, every live one says whom it waits for. Before the first seal, one that has said nothing eight slots later is taken for dead, and its jobs end. Any notice brings it back, and a node that finds itself taken for dead sends one.
 Regular notices would show a death sooner, but old ones could be replayed, and they would be one more mechanism for a minute of a venue's life.
 
+**Wrong guess.** That `status` went by the scheduler. It goes by the receipts that are owed, so the script still failed after the first fix, though the opening went on. It now asks both.
+
 **Test.** `a_node_that_dies_before_the_opening_is_not_waited_for_again_until_it_speaks`.
 
 **Cost.** A change of the ledger's rules.

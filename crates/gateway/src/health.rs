@@ -90,7 +90,7 @@ pub fn seat_state(ledger: &Ledger, seat: NodeId) -> &'static str {
     match ledger.bond_of(latest.epoch, seat) {
         _ if latest.out.contains(seat) => "ejected",
         Some(bond) if is_new && bond.away.is_some() => "joining",
-        Some(bond) if is_heard(bond) => "answering",
+        Some(bond) if is_heard(bond) && !ledger.is_given_up(seat) => "answering",
         _ => "silent",
     }
 }
