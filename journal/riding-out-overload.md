@@ -28,14 +28,19 @@
 | 33911c61, 15 | never | 100 | 0 | 0, 0 | 20, 4 | 5.8 | 15 s |
 | the first draft, 10 | slots 20 to 80 | 220 | 45 | 21, 9 | 0 for any three, 14 | 9.2 | 226 s |
 | the second draft, 10 | slots 20 to 80 | 220 | 28: slot 32, 89 to 114, and 212 | 0, 0 | 18, 13 | 8.1 | 5 s |
+| f41fdff8, none | never | 240 | 6, from slot 207 | 78, 23 | 0, 29 | 11.8 | 11 s |
+| 48010a1a, 10, next on that machine | never | 240 | 12: slots 204 to 215 | 0, 0 | 21, 3 | 7.8 | 230 s |
 
 The second draft added the ledger's patience, the putting off of replays, and the forgiving of disputes. Its stock and proofs were whole at slot 120, 40 slots after the cores.
+We did not find why it refused slots 32 and 212, which had stock.
+
+The last two runs cannot be compared, as the host withheld twenty times as much from the second. f41fdff8 kept up with ease for 160 slots, and never came back from two failed jobs. 48010a1a fell behind with proofs from slot 40, and was whole again twelve slots after its first refusal. Its `audit` passes, and `check.py` objects only to the refusals. So **no three runs in a row have refused nothing,** and it is not ruled out that a slot costs more than at f41fdff8.
 
 ## What needs a cheaper slot
-From slot 120 that run wasted nothing, and its unproved results still grew by one in ten slots, with 7 to 9% of the cores idle. So that machine is about 3% too slow for 500 orders a second, and no scheduler could keep it from refusing some.
+From slot 120 that run wasted nothing, and its unproved results still grew by one in ten slots, with 7 to 9% of the cores idle. Proofs are about a third of the work, so by reckoning that machine is about 3% too slow for 500 orders a second. No run with more jobs at once left less of it idle.
 
 ## What it costs
 - A node needs 2 GB more at least, to hold five tapes and three proofs.
 - A venue that catches up refuses up to 25 slots that it could have served late.
 - While three nodes are busy, a member that holds jobs up is found after 18 slots, and not 3. But held jobs take no cores, so that ends the nodes' being busy.
-- A making that only stalled is replayed at once only by a node with room for 24 jobs, which is 19 GB at full size, and only if nodes are not busy. Otherwise it waits for a lull, which widens K9d.
+- A making that only stalled is not replayed while nodes are busy, which widens K9d. In the runs above a node with under 19 GB did not replay it at once either. A review found that this would let a liar off, so that part was taken out.

@@ -18,4 +18,6 @@ That still had every slot refused, and a second round of outside testing found t
 We had meant to have the ledger mark a stall whenever a run ran out of time. That takes five slots, and would hand slow machines' slots to a triple, which is slower still.
 
 **Tests.** `a_node_that_keeps_only_its_votes_back_among_five_or_four_costs_two_slots_at_most` and `a_hung_disk_among_four_nodes_costs_two_slots_at_most`. The script for a hung disk among four, which had cost eight slots, already passed with the first fix.
-The simulator had stood a slow disk in for a hung one, and its writes then slowed each other until 40 slots after the fault. It now has a disk that hangs until the fault ends.
+The simulator had stood a slow disk in for a hung one, and its writes then slowed each other until 40 slots after the fault. It now has a disk on which each hangs for a fixed time.
+
+With a slow disk among five, and with a hung one among four, the scripts now fill every order. The slow disk cost 27 of 30 tapes in 24 slots, on cores with 17% to spare. So a slow disk that lasts can still use the stock up, and its `/health` does not name it.

@@ -129,8 +129,8 @@ pub enum Harm {
     CutFrom(Role),
     /// It takes this many milliseconds longer to read or write a state or a tape.
     SlowDisk(u64),
-    /// No such read or write ends until the fault does.
-    HungDisk,
+    /// Each such read or write hangs for just this many milliseconds, however many others are under way.
+    HungDisk(u64),
     /// All its work takes this many times as long, in a plan with costs.
     SlowCores(u32),
     /// All that it sends arrives this many milliseconds late.
@@ -173,7 +173,7 @@ impl Harm {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
             Self::SplitFromNodes(_) | Self::Lag(_) | Self::Skew(_) | Self::Tamper(_) => false,
-            Self::CutFrom(_) | Self::SlowDisk(_) | Self::HungDisk | Self::SlowCores(_) | Self::Overlap => false,
+            Self::CutFrom(_) | Self::SlowDisk(_) | Self::HungDisk(_) | Self::SlowCores(_) | Self::Overlap => false,
             Self::Misbehave(how) => {
                 matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk | Misbehaviour::Quit)
             }

@@ -276,7 +276,7 @@ impl Run {
         self.cast.start(&mut self.world, &self.record.plan, role, resume);
     }
 
-    fn strike(&mut self, &Fault { role, harm, ref ms }: &Fault) {
+    fn strike(&mut self, &Fault { role, harm, .. }: &Fault) {
         tracing::info!(?role, ?harm, "a fault starts");
         let machine = self.cast.machine(role);
         match harm {
@@ -287,10 +287,7 @@ impl Run {
             Harm::SplitFromNodes(side) => self.world.set_clique(machine, side),
             Harm::CutFrom(other) => self.world.set_cut(machine, self.cast.machine(other), true),
             Harm::SlowDisk(ms) => _ = self.world.load.slow_disks.insert(machine, Duration::from_millis(ms)),
-            Harm::HungDisk => {
-                let until = self.world.now() + Duration::from_millis(ms.end - ms.start);
-                self.world.load.hung_disks.insert(machine, until);
-            }
+            Harm::HungDisk(ms) => _ = self.world.load.hung_disks.insert(machine, Duration::from_millis(ms)),
             Harm::SlowCores(times) => _ = self.world.load.slow_cores.insert(machine, times),
             Harm::Lag(ms) => self.world.set_lag(machine, Duration::from_millis(ms)),
             Harm::Skew(ms) => self.world.set_skew(machine, ms * 1000),
@@ -318,7 +315,7 @@ impl Run {
             Harm::SplitFromNodes(_) => self.world.set_clique(machine, 0),
             Harm::CutFrom(other) => self.world.set_cut(machine, self.cast.machine(other), false),
             Harm::SlowDisk(_) => _ = self.world.load.slow_disks.remove(&machine),
-            Harm::HungDisk => _ = self.world.load.hung_disks.remove(&machine),
+            Harm::HungDisk(_) => _ = self.world.load.hung_disks.remove(&machine),
             Harm::SlowCores(_) => _ = self.world.load.slow_cores.remove(&machine),
             Harm::Lag(_) => self.world.set_lag(machine, Duration::ZERO),
             Harm::Skew(_) => self.world.set_skew(machine, 0),

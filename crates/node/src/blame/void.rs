@@ -4,12 +4,12 @@
 //! making that the ledger has voided. With them a maker replays the honest making against what the crew signed.
 //!
 //! Most makings fail because a node has gone, which is just when the others have least time. So one that is not suspect
-//! waits until the venue has got over that. Where cores or memory are short, so does any but one that a member says was
-//! spoilt. Its replay would hold up the next makings, which would then be void too.
+//! waits until the venue has got over that. While nodes are short of cores, so does any but one that a member says was
+//! spoilt. Where memory is short, only such a one goes before other background work.
 
 use std::collections::BTreeMap;
 
-use qm_ledger::{AMPLE_ROOM, FailedJob};
+use qm_ledger::FailedJob;
 use qm_mpc::{Collector, JobId, PairSet, Purpose, Reveal, VoidTape};
 use qm_primitives::{ClockStep, NodeId, NodeSet, Time};
 use qm_proof::replay_tape;
@@ -19,7 +19,7 @@ use crate::chore::Later;
 use crate::context::Context;
 use crate::jobs::Jobs;
 use crate::keys::Keys;
-use crate::memory::{self, Budget, Scale, Weight};
+use crate::memory::{Budget, Scale, Weight};
 
 #[derive(Default)]
 pub(crate) struct VoidTapes {
@@ -90,7 +90,7 @@ impl VoidTapes {
         void.sort_by_key(|failed| (!failed.is_suspect(), is_claimed && !failed.is_spoilt()));
         let has_lull = !void.is_empty() && has_lull(cx);
         let tolerance = cx.slots(cx.own.venue.genesis.terms.tolerance_slots);
-        let can_spare = !ledger.is_busy() && memory::room(&cx.own.scale, cx.own.config.memory_bytes) >= AMPLE_ROOM;
+        let can_spare = !ledger.is_busy();
         for failed in void {
             let (id, is_suspect) = (failed.work.job.id, failed.is_spoilt() || failed.is_suspect() && can_spare);
             let is_timely = is_suspect || has_lull && ledger.time().since(failed.ended) >= tolerance;

@@ -28,8 +28,8 @@ pub struct Load {
     pub chores: Vec<(&'static str, Duration)>,
     /// What the workers that read and write states and tapes cost on top, by machine.
     pub slow_disks: BTreeMap<MachineId, Duration>,
-    /// Until when those workers hang, by machine.
-    pub hung_disks: BTreeMap<MachineId, Time>,
+    /// For how long those workers hang, by machine.
+    pub hung_disks: BTreeMap<MachineId, Duration>,
     /// How many times as long all work takes, by machine.
     pub slow_cores: BTreeMap<MachineId, u32>,
     paid: BTreeMap<(MachineId, JobId), BTreeSet<u32>>,
@@ -51,7 +51,7 @@ impl Load {
     ) -> Option<Time> {
         let chore = self.chores.iter().find(|(it, _)| *it == name && !effects.is_empty()).map(|&(_, cost)| cost);
         let is_on_disk = matches!(name, "disk" | "states") && !effects.is_empty();
-        if let Some(&until) = self.hung_disks.get(&machine).filter(|&&until| is_on_disk && until > now) {
+        if let Some(until) = self.hung_disks.get(&machine).filter(|_| is_on_disk).map(|&hang| now + hang) {
             self.busy.insert((machine, worker), (urgency, until));
             return Some(until);
         }

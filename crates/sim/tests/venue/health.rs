@@ -68,7 +68,7 @@ fn no_node_of_a_calm_venue_falls_short_of_its_files_even_in_a_rotation() {
 #[test]
 fn a_node_whose_disk_hangs_says_so_and_leaves_the_slots_to_the_four_that_are_sound() {
     let plan = Plan { stock_slots: 24, ..Plan::calm(1, 24) }.with(500..22_000, Role::nodes(5..7), KILL);
-    let record = simulate(&plan.with(3500..20_000, Role::nodes([4]), Harm::HungDisk));
+    let record = simulate(&plan.with(3500..20_000, Role::nodes([4]), Harm::HungDisk(16_000)));
     assert!(record.refused().len() <= 2, "{}", record.timeline());
     assert_a_triple_traded(&record);
     assert!(said(&record, 4).any(|(ms, it)| ms < 8000 && it.contains(&Shortfall::Disk)));
@@ -79,7 +79,7 @@ fn a_node_whose_disk_hangs_says_so_and_leaves_the_slots_to_the_four_that_are_sou
 fn a_hung_disk_among_four_nodes_costs_two_slots_at_most() {
     for seat in [0, 2] {
         let plan = Plan { stock_slots: 24, ..Plan::calm(1, 16) }.with(500..15_000, Role::nodes(4..7), KILL);
-        let record = keeps_its_promises(&plan.with(4500..15_000, Role::nodes([seat]), Harm::HungDisk));
+        let record = keeps_its_promises(&plan.with(4500..15_000, Role::nodes([seat]), Harm::HungDisk(11_000)));
         assert!(record.refused().len() <= 2, "{}", record.timeline());
     }
 }

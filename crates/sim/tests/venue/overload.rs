@@ -36,23 +36,21 @@ fn most_bytes(record: &Record) -> u64 {
 fn slow_nodes_put_work_off_to_keep_within_their_memory_and_trade_again_once_they_are_quick() {
     // Slow cores alone do not have the ledger open more than fits.
     let drag = Harm::Misbehave(Misbehaviour::Drag(Tactic::InMakings, 8000));
-    let dragged = slowed(BACK_AT).with(2000..BACK_AT * 1000, Role::nodes([1, 4]), drag);
-    let (plan, unbounded) = (with_least_memory(slowed(50)), simulate(&dragged));
+    let dragged = |slots| slowed(slots).with(2000..BACK_AT * 1000, Role::nodes([1, 4]), drag);
+    let (plan, unbounded) = (with_least_memory(dragged(50)), simulate(&dragged(BACK_AT)));
     assert_arose(&unbounded, most_bytes(&unbounded) > plan.node_memory, "the ledger opens more than fits");
-    let bounded = simulate(&with_least_memory(dragged));
-    assert!(most_bytes(&bounded) <= plan.node_memory && most_jobs(&bounded) < most_jobs(&unbounded));
-    let record = simulate(&plan);
-    println!(
-        "{} jobs, and {} bytes of {}: {}",
-        most_jobs(&record),
-        most_bytes(&record),
-        plan.node_memory,
-        record.strip()
-    );
-    assert!(most_bytes(&record) <= plan.node_memory && most_jobs(&record) < most_jobs(&unbounded));
+    assert!(most_jobs(&keeps_its_bound_and_trades_again(&plan)) < most_jobs(&unbounded));
+    keeps_its_bound_and_trades_again(&with_least_memory(slowed(50)));
+}
+
+#[track_caller]
+fn keeps_its_bound_and_trades_again(plan: &Plan) -> Record {
+    let record = simulate(plan);
+    assert!(most_bytes(&record) <= plan.node_memory, "{} bytes of {}", most_bytes(&record), plan.node_memory);
     assert!(record.refused().iter().all(|slot| slot.0 < BACK_AT + 15), "{}", record.strip());
     let broken = Vec::from_iter(record.broken_promises().into_iter().filter(|broken| broken.promise != NEEDLESS));
     assert!(broken.is_empty(), "{broken:?}");
+    record
 }
 
 #[test]
