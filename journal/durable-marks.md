@@ -11,8 +11,9 @@ The last resort could not tell that its only copy lacked a result ([M4](bugs/M4-
 | hold a validator to a mark's pledged block | not built: that has no certificate, so one corrupt node could stop every cold start. A backup from exactly one block before the end thus goes unnoticed |
 | let consensus start only once the core has every block that a node has shown | not built. After a power cut those are in consensus's own files, so it would never start. The core allows 256 blocks there, and neither leads nor votes until it has them |
 | take any five marks in place of the word | not built. Nodes that stopped an hour before the ledger say nothing of that hour's instructions. Three of the five must reach to within a tolerance of the validator's last block |
+| take five marks from disk, three of them recent, in place of the word | built, and taken out. Outside testing put three validators and five nodes back from one backup, with the rest out of reach, and they went on where f41fdff8 had waited. That is a power cut in every way. Three of the five must now have kept running |
 | always wait for five nodes, even if all four validators agree | not built. Three nodes must trade after an outage, and a halted venue pays with none. They wait 2.5 s for the nodes' calls, where it was 0.75 |
 
 **Cost.** One small write before each release. Marks are now urgent work, so a node whose mark takes three slots to write counts as stuck. Under five nodes, a cold start takes 1.75 s longer, and with a validator down it takes a second file, `few-nodes`.
 
-**What is left.** If every node that saw the lost blocks is put back too, or lies, nothing differs from a venue that stopped earlier. That now needs no word: three validators and five nodes on backups of one moment go on by themselves, as all four validators always did.
+**What is left.** If every node that saw the lost blocks is put back too, or lies, nothing differs from a venue that stopped earlier. That takes a wrong word, or all four validators' backups.

@@ -1,5 +1,5 @@
 """lone_colleague.py PROGRAM FOLDER: three validators are put back from backups that are older than any block that the fourth has kept.
-They must wait for it, and catch up from it. Then it dies for good, and the three must go on once the nodes bear their disks out."""
+They must wait for it, and catch up from it. Then it dies for good, and the three must go on only once their operators vouch."""
 import shutil
 import sys
 import time
@@ -30,12 +30,14 @@ with Venue(*sys.argv[1:3], terms="stock_slots = 5\nslot_ms = 2000") as venue:
     assert venue.until(lambda: all(venue.gauge(name, "height") > height + 100 for name in VALIDATORS), 60), "they never caught up"
     say(f"with the fourth, all are at block {venue.height()}")
 
-    venue.start(*NODES, *RELAYS)
-    assert venue.until(lambda: all(venue.health(name) == "ok" for name in NODES), 90)
     venue.kill(*venue.running)
-    venue.start(*RELAYS, *three)
+    venue.start(*NODES, *RELAYS, *three)
     time.sleep(5)
-    assert venue.blocks_in(5) == 0 and all("`vouched`" in venue.log(name) for name in three), "they did not wait for the nodes"
-    venue.start(*NODES)
+    assert venue.blocks_in(5) == 0 and all("`vouched`" in venue.log(name) for name in three), "they did not wait for a word"
+    for name in three:
+        (venue.folder / name / "vouched").touch()
+        venue.kill(name)
+        venue.start(name)
     assert venue.until(lambda: all(venue.health(name) == "ok" for name in NODES + three), 90), "they did not go on"
-    say(f"with no word, three are at block {venue.height()}, and every node follows them")
+    assert not any((venue.folder / name / "vouched").exists() for name in three), "the word outlasts its start"
+    say(f"vouched for, three are at block {venue.height()}, and every node follows them")

@@ -51,6 +51,8 @@ pub struct Follower {
     checkpoint: Option<Arc<Snapshot>>,
     /// The latest certificate that is short enough to show to a validator, whose disk may be an old one.
     seen: Option<Certificate>,
+    /// Whether its owner knows it to have been up to date, since it started.
+    has_watched: bool,
     sources: Vec<Source>,
     /// Where in `sources` to look next for a replacement.
     turn: usize,
@@ -141,6 +143,7 @@ impl Follower {
             ledger,
             checkpoint: None,
             seen: None,
+            has_watched: false,
             sources,
             turn: 0,
             silence: SILENCE,
@@ -182,6 +185,11 @@ impl Follower {
     /// Shows the validators a certificate from its owner's last life, until it has a later one.
     pub fn showing(self, seen: Option<Certificate>) -> Self {
         Self { seen, ..self }
+    }
+
+    /// Its owner has read a block that is newer than its start. It tells validators so from now on.
+    pub fn note_up_to_date(&mut self) {
+        self.has_watched = true;
     }
 
     /// The certificate that it shows.
@@ -240,7 +248,8 @@ impl Follower {
         self.teller.hurry();
         self.tell_time(now, out);
         if let (Peer::Validator(_), Some(seen)) = (peer, &self.seen) {
-            send(vec![peer], LedgerMessage::Seen(seen.clone()), out);
+            let show = if self.has_watched { LedgerMessage::Watched } else { LedgerMessage::Seen };
+            send(vec![peer], show(seen.clone()), out);
         }
         self.pending.iter().for_each(|it| send(vec![peer], LedgerMessage::Submit(it.transaction.clone()), out));
         self.ask(now, out);

@@ -125,7 +125,7 @@ impl Kind {
             [10, 7, ..] => Self::Rewind,
             [10, 8, ..] => Self::Accuse,
             [10, 9, ..] => Self::Clock,
-            [10, 10 | 12 | 14, ..] => Self::Seen,
+            [10, 10 | 12 | 14 | 20, ..] => Self::Seen,
             [10, 11 | 13 | 19, ..] => Self::PastNotice,
             [10, 15, ..] => Self::HowFar,
             [10, 16, ..] => Self::Reached,
@@ -207,7 +207,9 @@ impl Message {
             Self::Ledger(LedgerMessage::Rewind(_)) => Kind::Rewind,
             Self::Ledger(LedgerMessage::Accuse(_)) => Kind::Accuse,
             Self::Ledger(LedgerMessage::Clock(_)) => Kind::Clock,
-            Self::Ledger(LedgerMessage::Seen(_) | LedgerMessage::SeenNothing | LedgerMessage::Latest) => Kind::Seen,
+            Self::Ledger(
+                LedgerMessage::Seen(_) | LedgerMessage::Watched(_) | LedgerMessage::SeenNothing | LedgerMessage::Latest,
+            ) => Kind::Seen,
             Self::Ledger(
                 LedgerMessage::PastNotice(_) | LedgerMessage::OtherHistory | LedgerMessage::SameHistory(_),
             ) => Kind::PastNotice,

@@ -153,6 +153,8 @@ pub enum LedgerMessage {
     Signed(Abridged),
     /// From a validator to a node that has [shown](LedgerMessage::Seen) an old block: it has the same at this height.
     SameHistory(u64),
+    /// In place of [`LedgerMessage::Seen`], from a node that has been up to date since it started. So it is from no backup.
+    Watched(crate::Certificate),
 }
 
 impl Message {

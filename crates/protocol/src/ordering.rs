@@ -89,9 +89,9 @@ pub enum Witnesses {
     /// Too few have answered, or one has a block that is far beyond the disk.
     #[default]
     Wanting,
-    /// Enough have answered, and know no better. But they may have stopped long before the ledger did.
+    /// Enough have answered, and know no better. But they may be on backups too, or have stopped before the ledger did.
     Unopposed,
-    /// Enough have shown certificates, and three of them followed the ledger to where the disk ends.
+    /// Enough have shown certificates, and three of them followed the ledger to where the disk ends, and have run since.
     Confirming,
 }
 

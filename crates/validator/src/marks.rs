@@ -2,7 +2,8 @@
 //!
 //! To a quorum whose disks are backups, all looks as it would after a power cut. But a node has a mark of the ledger on
 //! its disk before it releases a result, and shows that mark's certificate to each validator that it calls. So nodes can
-//! speak for a colleague that is down.
+//! speak for a colleague that is down. Their disks may be backups of the same night, so only nodes that have kept running
+//! can speak for the operator too.
 
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Time};
 use qm_protocol::Header;
@@ -28,11 +29,15 @@ impl Marks {
     /// Takes the last header that a node has, if any. It needs no proof, as a liar could show an old one anyway.
     pub fn hear(&mut self, node: NodeId, last: Option<&Header>) {
         self.answered.insert(node);
-        if let Some(header) = last {
+        if last.is_some() {
             self.shown.insert(node);
-            if header.time >= self.recent_from {
-                self.recent.insert(node);
-            }
+        }
+    }
+
+    /// The node has not stopped since it read that header.
+    pub fn note_watched(&mut self, node: NodeId, last: &Header) {
+        if last.time >= self.recent_from {
+            self.recent.insert(node);
         }
     }
 

@@ -79,6 +79,20 @@ fn a_node_that_has_restarted_shows_validators_with_old_disks_a_block_that_they_l
 }
 
 #[test]
+fn only_a_node_that_has_kept_running_says_that_it_watched_the_ledger_stop() {
+    for is_restarted in [false, true] {
+        let mut bench = stopped();
+        if is_restarted {
+            bench.restart();
+        }
+        bench.wake();
+        bench.give(Event::Connected { peer: VALIDATOR, key: bench.stage.venue.genesis.validators[0].key });
+        let says_so = bench.sent.iter().any(|(_, it)| matches!(it, Message::Ledger(LedgerMessage::Watched(_))));
+        assert_eq!(says_so, !is_restarted);
+    }
+}
+
+#[test]
 fn a_node_with_an_empty_disk_tells_the_validators_that_it_has_nothing_to_show() {
     let bench = Bench::on(backed_up(), MemoryDisk::default());
     assert!(bench.sent.contains(&(vec![VALIDATOR], Message::Ledger(LedgerMessage::SeenNothing))));

@@ -357,17 +357,18 @@ fn a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_no
 }
 
 #[test]
-fn a_disk_is_borne_out_by_five_nodes_marks_if_three_are_recent_and_none_is_far_beyond_it() {
+fn a_disk_is_borne_out_by_five_nodes_marks_if_three_have_kept_running_and_none_is_far_beyond_it() {
     use qm_protocol::ordering::Witnesses::{Confirming, Unopposed, Wanting};
 
     let mut stage = Stage::opened();
-    let latest = |stage: &Stage| LedgerMessage::Seen(stage.blocks.last().unwrap().certificate.clone());
+    let latest = |stage: &Stage| LedgerMessage::Watched(stage.blocks.last().unwrap().certificate.clone());
     let old = latest(&stage);
     stage.slots(30);
     let mut bench = Bench::new(&stage, Config::default());
     bench.run(SECOND);
     (1..4).for_each(|index| bench.kill(index));
     bench.nodes = qm_primitives::NodeSet::EMPTY;
+    let restarted = LedgerMessage::Seen(stage.blocks.last().unwrap().certificate.clone());
     let (new, none) = (latest(&stage), LedgerMessage::SeenNothing);
     (0..2 * UNSTORED_BLOCKS).for_each(|_| _ = stage.block(Vec::new()));
     let lost = latest(&stage);
@@ -377,6 +378,8 @@ fn a_disk_is_borne_out_by_five_nodes_marks_if_three_are_recent_and_none_is_far_b
         (false, &[&new, &new, &old, &old, &old], Unopposed),
         (false, &[&new, &new, &new, &new, &none], Unopposed),
         (false, &[&new, &new, &new, &new, &new, &lost], Wanting),
+        (false, &[&new, &new, &new, &restarted, &restarted], Confirming),
+        (false, &[&new, &new, &restarted, &restarted, &restarted, &restarted, &restarted], Unopposed),
         (true, &[&new, &new, &new], Unopposed),
         (true, &[&new, &new, &lost], Wanting),
     ] {
