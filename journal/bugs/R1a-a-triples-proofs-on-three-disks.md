@@ -4,7 +4,7 @@
 
 **Cause.** Provers send copies only to the other four nodes, which are down.
 
-**Fix.** Each prover of a candidate also sends the proof to two validators of four, before it reports. A validator writes the one that the ledger then names, and keeps it until the archives have it. An archive asks the validators for a proof that no node or archive gives.
+**Fix.** Each prover of a candidate, or one with under five nodes in reach, also sends the proof to two validators of four, before it reports. A validator writes the one that the ledger then names, and keeps it until the archives have it. An archive asks the validators for a proof that no node or archive gives.
 
 **Not chosen.** Holding the report until a quorum has the proof on disk. That wait would come after the permit, so slow validators would spend openings, and a few such failures stop a triple for good.
 
