@@ -64,10 +64,9 @@ fn stopped_specimen() -> (Site, Estate) {
     let described = format!("predecessor = \"estate.json\"\n{}", described.split_once("\n[[traders]]").unwrap().0);
     site.write("venue.toml", &format!("predecessor_genesis = \"old.json\"\n{described}"));
     site.refuses("genesis venue.toml", "rotation_slots: from 86400 s to");
-    site.write(
-        "venue.toml",
-        &format!("accept_weaker = [\"rotation_slots\", \"tolerance_slots\"]\n{}", site.read("venue.toml")),
-    );
+    // Which of the last two is weaker depends on the length of this machine's slots.
+    let accepted = r#"accept_weaker = ["rotation_slots", "floor_notice_slots", "tolerance_slots"]"#;
+    site.write("venue.toml", &format!("{accepted}\n{}", site.read("venue.toml")));
     site.ok("genesis venue.toml");
     (site, estate)
 }
