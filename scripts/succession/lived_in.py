@@ -95,10 +95,13 @@ class Venue:
         files = (self.site.root / "archive/data").rglob("*")
         return {path: path.read_bytes() for path in files if path.is_file() and "#" not in path.name}
 
-    def live(self) -> None:
+    def live(self, loses_archive: bool) -> None:
         site = self.site
         self.start(*NODES, *VALIDATORS, *RELAYS, "archive", "prices", "alice", "bob", "maker")
         until("the first slot", lambda: site.json("status").get("slots_decided"))
+        if loses_archive:
+            until("an archived block", lambda: (site.root / "archive/data/blocks").exists())
+            site.stop("archive", kill=True)
         site.stop(SILENT, kill=True)
         orders = trade(site)
         site.stop("dave")
@@ -169,7 +172,7 @@ class Venue:
         command = f"succeed {name} --genesis next.json --endorsement " + " ".join(f"{it}.says" for it in VALIDATORS[:3])
         done = self.site.attempt(command)
         if "lack slots" in done.stderr:
-            done = self.site.attempt(f"{command} --ledger archive")
+            done = self.site.attempt(f"{command} --ledger archive --ledger validator0/data")
         assert done.returncode == 0 and "lack slots" not in done.stderr, done
 
     def check_ledger(self) -> None:
@@ -217,14 +220,29 @@ class Venue:
         self.lineage.check("bob-3")
         say("backups of the first venue restore")
 
-    def is_archive_healthy(self) -> bool:
+    def archives_health(self) -> str:
         link = HTTPConnection("127.0.0.1", self.archive_port, timeout=10)
-        link.request("GET", "/health")
-        return link.getresponse().status == 200
+        try:
+            link.request("GET", "/health")
+            return link.getresponse().read().decode().strip()
+        except OSError as error:
+            return str(error)
+
+    def mend_archive(self) -> None:
+        site = self.site
+        until("the archive to miss the last results", lambda: "--proofs" in self.archives_health())
+        site.stop("archive")
+        command = "succeed archive --genesis next.json --ledger validator0/data"
+        assert "WARNING" in site.attempt(command).stderr, "it has no proofs"
+        done = site.attempt(f"{command} --evidence custodian/audit/evidence" + "".join(f" --proofs {name}/data" for name in NODES))
+        assert done.returncode == 0 and "WARNING" not in done.stderr, done
+        at_once(lambda name: shutil.rmtree(site.root / name / "data/predecessors"), NODES)
+        self.start("archive")
+        say("the archive was unhealthy, and has taken the last blocks and proofs from the servers' disks")
 
     def check_history(self, history: dict[Path, bytes]) -> None:
         site = self.site
-        until("a healthy archive", self.is_archive_healthy)
+        until("a healthy archive", lambda: self.archives_health() == "ok")
         changed = [path for path, _ in history.items() - self.history().items()]
         assert not changed, changed
         self.lineage.audit([], self.last_blocks)
@@ -241,12 +259,13 @@ def main() -> None:
     parser.add_argument("later", type=Path, nargs="+", help="those of its successors")
     parser.add_argument("--port", type=int, default=23000, help="the first to use")
     parser.add_argument("--mishaps", action="store_true", help="the archive misses the last blocks, and only the last successor starts")
+    parser.add_argument("--archive-away", action="store_true", help="the archive misses the first venue's results and its fine")
     args = parser.parse_args()
     site = Site(args.founder, Path(tempfile.mkdtemp(prefix="quillmark-lived-in-")), args.port)
     say(f"the folders and logs are in {site.root}, and stay there if a check fails")
     try:
         venue = Venue(site)
-        venue.live()
+        venue.live(loses_archive=args.archive_away)
         venue.stop(loses_archive=args.mishaps)
         shutil.copytree(site.root / "custodian", site.root / "custodians-backup")
         restore(site, "bob")
@@ -258,6 +277,8 @@ def main() -> None:
                 venue.stop()
             venue.upgrade(program, has_started=not (nth and args.mishaps))
         venue.open()
+        if args.archive_away:
+            venue.mend_archive()
         venue.check_ledger()
         venue.check_desks()
         venue.check_backups()

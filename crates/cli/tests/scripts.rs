@@ -74,3 +74,8 @@ fn a_lived_in_venue_of_format_1_comes_through_whole() {
 fn a_lived_in_venue_comes_through_an_archive_that_missed_its_end_and_a_successor_that_never_started() {
     carry_over(&[2, 2], &["--mishaps"]);
 }
+
+#[test]
+fn a_lived_in_venue_loses_no_history_though_its_archive_was_away_for_its_last_results() {
+    carry_over(&[2], &["--archive-away"]);
+}

@@ -34,6 +34,6 @@ mod writer;
 pub use expired::Expired;
 pub use index::Entry;
 pub use manifest::Manifest;
-pub use objects::{GENESIS, MANIFEST, if_sound};
+pub use objects::{GENESIS, MANIFEST, UNFINISHED, if_sound};
 pub use record::{Record, Segment, Wanted};
 pub use writer::{Writer, expiring_with, proofs_of, proved_in};

@@ -8,6 +8,8 @@ use crate::{Entry, Record};
 pub const MANIFEST: &str = "manifest.json";
 /// The name of the copy of the genesis file.
 pub const GENESIS: &str = "genesis.json";
+/// The name of an empty object, which says that a stopped venue's record lacks its last results or their proofs.
+pub const UNFINISHED: &str = "unfinished";
 
 /// The error for an object that is not what its name says. Unlike a failure to read it, that will not pass.
 pub(crate) fn damaged(name: &str, why: impl fmt::Display) -> io::Error {
@@ -31,6 +33,17 @@ impl Record {
     /// Writes an object, in place of any that has its name.
     pub fn put_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         self.store.put(name, bytes)
+    }
+
+    /// Deletes an object.
+    pub fn remove_object(&self, name: &str) -> io::Result<()> {
+        self.store.remove(name)
+    }
+
+    /// Adds a [segment](crate::Segment) with which nothing expires, from the encoding of a list of blocks.
+    pub fn put_encoded_blocks(&self, entry: Entry, mut blocks: Vec<u8>) -> io::Result<()> {
+        blocks.extend(qm_primitives::encode(&Vec::<qm_primitives::Digest>::new()));
+        self.store.put(&self.segment_name(entry), blocks)
     }
 
     /// The objects and folders directly in `folder`, in order, and without its name.

@@ -17,7 +17,7 @@ use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::estate::{End, FORMAT};
 use qm_protocol::{Action, ArchiveId, Core, Event, Genesis, Venue};
-use qm_record::{Expired, GENESIS, MANIFEST, Manifest, Record, if_sound};
+use qm_record::{Expired, GENESIS, MANIFEST, Manifest, Record, UNFINISHED, if_sound};
 use serde_json::Value;
 use sums::Summing;
 
@@ -91,7 +91,8 @@ impl Predecessor {
             set_aside(record, MANIFEST)?;
         }
         let manifest = if_sound(record.manifest())?;
-        // An archive seldom has a venue's very last blocks, so it owes only those that it has had.
+        // An archive seldom has a venue's very last blocks, so it owes only those that it has had. `succeed` marks a record
+        // that lacks any which matter.
         let stored = record.last_segment()?.map_or(0, |entry| entry.last);
         let noted = record.list(ENDS)?.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0);
         if stored > noted {
@@ -106,7 +107,10 @@ impl Predecessor {
         // A venue that never started has no record, but only its genesis file leads to any earlier history.
         let lacks_genesis = genesis.is_none() && (last > 0 || self.end.seals > 0);
         let label = if lacks_genesis { Some(GENESIS) } else { (manifest.is_none() && last > 0).then_some(MANIFEST) };
-        let loss = hole.max(label.map(|name| self.lacks(name)));
+        let last_results =
+            "its venue's last results or proofs, which `quillmark succeed` takes from --ledger and --proofs";
+        let unfinished = record.object(UNFINISHED)?.map(|_| self.lacks(last_results));
+        let loss = hole.max(label.map(|name| self.lacks(name))).max(unfinished);
         let check = match venue {
             Some(venue) => Check::Walk(Walk::new(venue.into(), record.clone(), 1, last)?.into()),
             None if self.format == FORMAT => Check::Sums(Summing::default()),

@@ -3,6 +3,7 @@
 //! It first checks everything, and changes nothing if any check fails. The [`Move`] then takes steps that can each be
 //! repeated, so a command that was killed is simply given again.
 
+mod archive;
 mod changes;
 mod endorsement;
 mod lineage;
@@ -41,9 +42,15 @@ pub struct Succeed {
     endorsements: Vec<PathBuf>,
     /// For a validator: the copies of the ledger that the estate was made from. For a node: validators' data folders
     /// or archives in which to look for the last state, if no node has it. For a trader or a maker: the same, from which
-    /// to read the slots that its daemon missed
+    /// to read the slots that its daemon missed. For an archive: validators' data folders with the blocks that it lacks
     #[arg(long, value_name = "DATA")]
     ledger: Vec<PathBuf>,
+    /// For an archive that lacks the last proofs: a folder with copies of a node's `proof-*` files. Give one for each node
+    #[arg(long, value_name = "FOLDER")]
+    proofs: Vec<PathBuf>,
+    /// For the same: the `evidence` folder of an auditor that followed the old venue
+    #[arg(long, value_name = "FOLDER")]
+    evidence: Vec<PathBuf>,
     // Finds an estate that is too old while another can still be made. Off by default, as the command then moves
     // nothing. Every party uses it before any validator endorses. See journal/succession.md.
     /// Only check that this folder can be moved. It needs no endorsements

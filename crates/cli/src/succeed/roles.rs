@@ -9,11 +9,9 @@ use qm_ledger::Ledger;
 use qm_market::Account;
 use qm_net::FolderDisk;
 use qm_node::{BalanceShare, BalancesError, Heirlooms};
-use qm_record::Record;
 use qm_selftest::Extent;
 
 use super::missed::Lack;
-use super::moving::{GENESIS, kept};
 use super::{Move, Party, Sources};
 use crate::audit::AuditFolder;
 use crate::operate::{Card, LATER_COPY, books, estate_from, wording};
@@ -90,7 +88,7 @@ impl Role {
             Self::Node | Self::Daemon(_) if moving.has_older_data() => Ok(()),
             Self::Validator => check_validator(party, moving).await,
             Self::Node => check_node(party),
-            Self::Archive => check_archive(party),
+            Self::Archive => super::archive::check(party),
             Self::Daemon(account) => Ok(qm_gateway::check_records(&folder.data(), party.estate, account)?),
             Self::Custodian => {
                 AuditFolder::of_custodian(folder).inherited_report(venue, party.successions)?;
@@ -140,7 +138,7 @@ impl Role {
                 books::write(&folder.0, &mut books::inherited(&folder.0, venue, party.successions)?)?;
                 AuditFolder::of_custodian(folder).succeed(venue, party.successions)?;
             }
-            Self::Archive => file_genesis_files(party)?,
+            Self::Archive => super::archive::carry_over(party)?,
             _ if moving.is_over() => {}
             Self::Validator => {
                 moving.set_aside(|_| false)?;
@@ -254,34 +252,8 @@ fn find_state(Party { folder, venue, successions, options, .. }: &Party) -> Resu
     Ok(())
 }
 
-fn check_archive(Party { folder, estate, .. }: &Party) -> Result<()> {
-    let location = crate::archive::store_of(folder, &folder.config()?);
-    if !Record::is_at(&location) {
-        return Ok(());
-    }
-    let height =
-        Record::open(&location).and_then(|store| store.predecessor(estate.venue.id, estate.format)?.last_height());
-    check_block(estate.end.height, height.with_context(|| format!("cannot read {location}"))?, "this archive")
-}
-
-/// Each leads to the history before it, so the store must have even that of a venue at which the archive never ran.
-fn file_genesis_files(Party { folder, successions, .. }: &Party) -> Result<()> {
-    let location = crate::archive::store_of(folder, &folder.config()?);
-    if !Record::is_at(&location) {
-        return Ok(());
-    }
-    for estate in successions.iter().map(|step| &step.estate) {
-        let record = Record::open(&location)?.predecessor(estate.venue.id, estate.format)?;
-        let own = kept(&folder.0, estate.venue.id).join(GENESIS);
-        if own.exists() && record.object(GENESIS)?.is_none() {
-            record.put_object(GENESIS, crate::folder::read_text(&own)?.into())?;
-        }
-    }
-    Ok(())
-}
-
 /// A later block may hold a result, an instruction or a payment.
-fn check_block(last: u64, seen: u64, by: &str) -> Result<()> {
+pub fn check_block(last: u64, seen: u64, by: &str) -> Result<()> {
     ensure!(
         seen <= last,
         "the estate is too old: it ends at block {last}, and {by} has seen block {seen}. {LATER_COPY}"
