@@ -29,3 +29,4 @@ It cannot go while that session's own messages have numbers and wait for the dis
 
 ## Not done
 The tests hold up the office's thread, and only the outside scripts slow real syncs. The desk's drawn schedules still give it one report for each tick.
+Calls and starts were not timed before and after, and the capture test has not been run since.

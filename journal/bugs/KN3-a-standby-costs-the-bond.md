@@ -20,4 +20,4 @@ On real processes the bond was whole after both had run for 40 s (one run).
 **Cost.** An earlier life's notice that lands late keeps a node out for three more slots. A node whose blocks are half a tolerance late now has absences, which cost nothing.
 Two processes take each other's links: in the real run the standby, which nobody could call, had joined under half of the stock after those 40 s.
 
-**What is left.** Both processes must have this fix. Two daemons with one key still use the same pads, and two validators still count as a corrupt one. An overlap during a key ceremony was not tried.
+**What is left.** Both processes must have this fix. Two validators still count as a corrupt one. An overlap during a key ceremony was not tried.

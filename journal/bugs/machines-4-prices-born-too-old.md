@@ -7,3 +7,5 @@
 **Fix.** `health::is_too_old` goes by makers' default age, for `ReferenceStale` and the source's `/health`. The runbook says every three slots.
 
 **Test.** `prices_that_are_born_too_old_for_makers_raise_the_alarm`. **Cost.** A slower feed raises the alarm even where every maker allows older prices. Trading still stops until the clock is put right.
+
+The outside script now passes: `ReferenceStale` fires, and the source is unhealthy. One run before that had no result, on saturated cores.

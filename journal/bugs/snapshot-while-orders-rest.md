@@ -11,3 +11,5 @@
 **Test.** `a_new_edition_reaches_a_result_though_every_slot_has_an_order`.
 
 **Cost.** An order in that slot takes its next, or is missed if it has none.
+
+In the outside script the daemon was held. The script then exits with 2, as it wants no packet to be cover.

@@ -13,3 +13,5 @@
 **Cost.** The 33rd at once gets `too_many`. An export stands still for 8% of each slot.
 
 **What is left.** Each still reads the whole history. By reckoning `quillmark fills` passes its 30 s at about 17 million rows.
+
+The outside script was not run again.

@@ -13,3 +13,5 @@
 **Cost.** Up to 250 ms at a usual start, and up to three times the opening at a slow one.
 
 **What is left.** A history that takes over 250 ms to open still shows, to within a factor of four. No fixed wait hides every history. Starting the client before the records would, but it must know their gaps, and that was not tried.
+
+On saturated cores, with a less optimized build, 10,000 orders took that long in 10 of 15 starts, and an empty folder in none. The outside script passed, at 82% against its bound of 85%, but a relay could have told. It was not run on a quiet machine.
