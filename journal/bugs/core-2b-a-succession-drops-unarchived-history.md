@@ -13,3 +13,5 @@
 **Cost.** An archive's `succeed` needs the old format's program, and works out an estate. Mending a small venue of 65 slots took 7 s, on a loaded machine. The blocks that it takes bring no committee files to a record of an earlier format. An archive that is later filled only from a marked one is not marked.
 
 **Options and wrong guesses.** Owing every block would make each archive unhealthy after a clean stop. Refusing to move would help only before the endorsements. It first seemed that this program could not add to an older format's record. But a validator's file is a list of blocks, and a segment is that list and one more, so no block need be read. The first version took no evidence, and its test failed when a fine fell in the missed blocks.
+
+**Still owed.** The script that showed it has not been run again, and the new tests were not run without the fix.

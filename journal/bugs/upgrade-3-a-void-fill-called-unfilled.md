@@ -13,3 +13,5 @@
 **Cost.** After any halt, each FIX connection goes through the history once, as it did at the halted venue.
 
 **Options and wrong guesses.** The first draft took all slots after the last result for idle unless that venue was halted. A successor that never started would then have erased its predecessor's void slots. Each venue now speaks only for its own.
+
+**Rerun.** On a saturated machine, the order was `void`, the engine got its Trade Cancel, and the audit named the halt. The script still exited with 1. It wants one `void` row, and a refused try had added a row, both before the succession and after. An earlier run had no result.

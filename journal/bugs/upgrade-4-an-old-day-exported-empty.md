@@ -11,3 +11,5 @@
 **Test.** `records_that_were_begun_at_a_successor_export_no_earlier_day_as_whole`.
 
 **Cost.** Such records also refuse a day from before the first venue, until `succeed --ledger` has filled them.
+
+**Still owed.** The script that showed it has not been run again, and the new tests were not run without the fix.

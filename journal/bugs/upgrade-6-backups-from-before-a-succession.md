@@ -11,3 +11,5 @@
 **Test.** `no_folder_is_stranded_by_a_backup_from_two_venues_ago_or_by_a_venue_that_never_started`, `a_backup_from_two_venues_ago_goes_through_both_successions`, and `scripts/succession/lived_in.py`.
 
 **Cost.** `succeed` reads each earlier genesis file.
+
+**Still owed.** The script that showed it has not been run again, and the new tests were not run without the fix.

@@ -13,3 +13,5 @@
 **Cost.** A viewing key, and an audit with `--ledger`, work out each predecessor's estate once more.
 
 **Options and wrong guesses.** The report would have had the archive take the last blocks. It cannot write an earlier format's. Two cases are left in `quillmark-2`. It passes over a lost committee, of which this program warns. And it audits its own predecessor if its first slot is 0, which fails if that never started.
+
+**Still owed.** The script that showed it has not been run again, and the new tests were not run without the fix.
