@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qm_gateway::{Keeper, Office};
+use qm_ledger::Ledger;
 use qm_protocol::Venue;
 use tracing::warn;
 
 use crate::folder::Via;
-use crate::reader::Reader;
+use crate::reader::Search;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// For a daemon that has had no link since its start.
@@ -50,11 +51,12 @@ pub async fn seek<K: Keeper>(office: Office<K>, venue: Arc<Venue>, via: Via) -> 
         tokio::time::sleep(LOOK_EVERY).await;
         let is_unlinked = office.status().await.is_ok_and(|status| status.relays == 0);
         if patience.has_run_out(!is_unlinked) {
-            match Reader::connect_even_if_stalled(&venue, via.clone()).await {
-                Ok(reader) => _ = office.follow_relays(reader.ledger.posts().relays.clone()).await,
-                Err(error) => {
-                    warn!(%error, "no relay answers, and the validators have not said whether there are new ones")
-                }
+            let mut search = Search::of_validators(Ledger::new(venue.clone()), &via);
+            search.finish().await;
+            // A reading that was cut short does no harm, as the client takes only later relays than it has.
+            match search.end() {
+                Ok(end) => _ = office.follow_relays(end.ledger.posts().relays.clone()).await,
+                Err(error) => warn!(%error, "no relay answers, and the ledger cannot be read for new ones"),
             }
         }
     }

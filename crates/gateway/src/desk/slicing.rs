@@ -312,6 +312,13 @@ impl Blotter {
         }
     }
 
+    /// Gives a parent a new revision, once a halt has undone fills of it.
+    pub(super) fn retell_parent(&mut self, line: &mut Line, id: &str) -> Result<(), StoreError> {
+        let mut stored = PLANS.get(&line.store, id, 0)?;
+        let plan = self.plans.iter_mut().find(|plan| plan.request.id == id).or(stored.as_mut());
+        plan.map_or(Ok(()), |plan| plan.publish(line).map(drop))
+    }
+
     pub(crate) fn working_parents(&self, line: &Line) -> Result<Vec<Parent>, StoreError> {
         self.plans.iter().map(|plan| plan.view(line)).collect()
     }

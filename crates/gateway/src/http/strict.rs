@@ -12,8 +12,8 @@ use utoipa::openapi::{PathItem, RefOr};
 use super::extract::read;
 use crate::{Code, Problem};
 
-/// It takes its scope in either place, and no body keeps it from acting.
-const PULL: &str = "/v1/pull";
+/// No body keeps these from acting, as none can stop less than was meant. A pull takes its scope from one.
+const BRAKES: [&str; 5] = ["/halt", "/pull", "/cancel", "/stop", "/revoke"];
 
 /// Goes by the daemon's own description of its paths. One that takes a query or a body refuses unknown fields by itself.
 pub async fn refuse_extras(
@@ -33,7 +33,8 @@ pub async fn refuse_extras(
         RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(&parameter.name),
         _ => None,
     });
-    let takes_body = path == PULL || operation.is_some_and(|operation| operation.request_body.is_some());
+    let is_brake = head.method == Method::POST && BRAKES.iter().any(|brake| path.ends_with(brake));
+    let takes_body = is_brake || operation.is_some_and(|operation| operation.request_body.is_some());
     let body = read(body).await?;
     let has_body = body.trim_ascii() != b"null" && body.iter().any(u8::is_ascii_alphanumeric);
     let query = head.uri.query().unwrap_or_default();

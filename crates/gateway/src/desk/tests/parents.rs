@@ -185,3 +185,21 @@ fn a_list_is_the_same_however_its_limits_are_written() {
     });
     assert_eq!(answers, [Ok(true), Ok(false), Err(Code::IdInUse)]);
 }
+
+#[test]
+fn a_halt_that_undoes_a_filled_block_tells_of_it() {
+    let mut rig = limited("collar_bps = 50");
+    rig.work(block()).unwrap();
+    rig.serve(10..15, 100);
+    let filled = Blotter::find_parent(&rig.line, "block").unwrap();
+    rig.events.clear();
+    rig.hear(Report::Halted(qm_protocol::Halt { void_from: Slot(11) }));
+    let told = rig
+        .events
+        .iter()
+        .filter_map(|it| if let Event::Parent(it) = it { Some((it.state, it.revision)) } else { None });
+    assert_eq!(
+        (filled.state, Vec::from_iter(told)),
+        (ParentState::Filled, vec![(ParentState::Stopped, filled.revision + 1)])
+    );
+}
