@@ -265,11 +265,14 @@ impl Claim {
         self.taken.next()..slot
     }
 
-    /// Leaves their slots to the orders of a life that began after it was taken.
-    pub fn give_way(&mut self, life: &Life) {
-        if life.began >= self.taken {
-            self.end = self.end.min(life.cleared_from);
+    /// Leaves their slots to the orders of a life that began after it was taken, and says whether this one did. It keeps those
+    /// before `kept`, for a try that is out.
+    pub fn give_way(&mut self, life: &Life, kept: Slot) -> bool {
+        let is_later = life.began >= self.taken;
+        if is_later {
+            self.end = self.end.min(life.cleared_from.max(kept));
         }
+        is_later
     }
 
     /// It has had its last try, and that has been taken in.

@@ -44,3 +44,33 @@ fn a_desk_with_no_fill_reads_its_old_orders_at_no_later_start() {
     rig.commit();
     assert!(crate::desk::limits::count_history(&mut rig.line).is_ok());
 }
+
+#[test]
+fn a_paused_desk_sends_no_resting_order_again_before_it_has_heard_whether_a_standby_ran() {
+    for has_standby in [true, false] {
+        let mut rig = rig();
+        rig.submit(request("a", 600)).unwrap();
+        rig.sent(18);
+        rig.hear(Report::Declined(Account::Trader(ME), Declined::TooLate(Slot(10))));
+        rig.idles(9..13);
+        if has_standby {
+            rig.hear(life(11, 15));
+        }
+        rig.idles(13..18);
+        let expected = if has_standby { (OrderState::Unfilled, vec![10]) } else { (OrderState::Queued, vec![10, 19]) };
+        assert_eq!((rig.ticket("a").state, rig.slots_ordered()), expected);
+    }
+}
+
+#[test]
+fn a_try_that_is_out_when_a_standby_is_shown_is_called_back_and_has_its_ending() {
+    let mut rig = rig();
+    rig.idles(9..10);
+    (10..16).for_each(|slot| rig.sent(slot));
+    rig.submit(request("a", 600)).unwrap();
+    rig.hear(life(10, 14));
+    assert!(matches!(rig.commands[1..], [Command::Cancel(ME, Slot(16))]));
+    rig.idles(10..16);
+    rig.ends(16, the_order(), FILLED);
+    assert_eq!(rig.ticket("a").state, OrderState::Filled);
+}
