@@ -15,5 +15,6 @@ The last resort could not tell that its only copy lacked a result ([M4](bugs/M4-
 | always wait for five nodes, even if all four validators agree | not built. Three nodes must trade after an outage, and a halted venue pays with none. They wait 2.5 s for the nodes' calls, where it was 0.75 |
 
 **Cost.** One small write before each release. Marks are now urgent work, so a node whose mark takes three slots to write counts as stuck. Under five nodes, a cold start takes 1.75 s longer, and with a validator down it takes a second file, `few-nodes`.
+A venue of two traders was timed from a close to the relay's result, once, on saturated cores, over eight slots. The median was 700 ms before and 601 after with disks in memory, and 1,114 and 1,066 at 20 ms a sync. The noise hides the cost, and full size was not timed.
 
 **What is left.** If every node that saw the lost blocks is put back too, or lies, nothing differs from a venue that stopped earlier. That takes a wrong word, or all four validators' backups.

@@ -9,6 +9,6 @@ In another run the only archive was away, and all nodes halted on full disks bef
 
 **Tried, and taken out.** Noting for each proof when the ledger last named it, so that an absent archive's last word would cover it. That deleted more on just the word that cannot be trusted.
 
-**Test.** `nothing_is_deleted_on_the_word_of_an_archive_that_has_fallen_silent`, which had asserted the loss. No test has the two minutes.
+**Test.** `nothing_is_deleted_on_the_word_of_an_archive_that_has_fallen_silent`, which had asserted the loss. No test has the two minutes, and neither case was run again on real processes.
 
 **Cost.** On a small disk, slots are refused sooner while the archives are away.

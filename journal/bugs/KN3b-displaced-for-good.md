@@ -6,6 +6,7 @@
 
 **Fix.** It goes by the receipts that the seat owes, or by the ledger's time while no slot is sealed.
 
-**Test.** `a_node_takes_the_seat_back_though_no_other_signs_or_the_venue_has_not_opened`.
+**Test.** `a_node_takes_the_seat_back_though_no_other_signs_or_the_venue_has_not_opened`. The case that showed it, with a paused validator, passed (one run).
+In another run a liar and an equivocator lost their bonds, a dead node a tenth, and nobody else anything.
 
 **Cost.** Before the opening, two processes with one key take the seat from each other once in a tolerance.

@@ -10,6 +10,8 @@
 
 **Tests.** `the_proof_that_the_ledger_names_is_kept_over_a_restart_and_served_until_the_archives_have_it` and `a_proof_that_only_a_validator_has_is_fetched_from_there`. The simulator runs with `no_archive`, so no test there has the node's part.
 
+**On real processes** three nodes traded while the archive was away, and lost their disks. The first version sent only candidates' proofs, and two results stayed unverified (2 runs of 2). With every proof sent while under five are in reach, the whole record verified (one run).
+
 **Cost,** reckoned for 40,000 traders, and only while a triple runs slots: 11 MB a slot from each member, and 5.4 MB a slot on each validator's disk until ten minutes after it is archived.
 
 **What is left.** The verdict does not wait for the copies. Three disks that are lost while a proof is on its way still take it with them.

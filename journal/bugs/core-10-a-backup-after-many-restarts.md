@@ -10,5 +10,6 @@ The first version showed the mark only while the node doubted its jump, which tw
 **Not chosen.** Going on unless validators object. One that has lost its fingerprints objects to nothing.
 
 **Tests.** `a_backup_from_before_many_restarts_goes_on_once_two_validators_know_its_last_block` and `a_node_takes_no_part_in_a_fork_with_many_of_its_restarts_whatever_the_validators_have_kept`.
+The case was not run again on real processes.
 
 **Cost.** A new message.

@@ -8,6 +8,6 @@
 
 **Not chosen.** Telling the two apart by the error: commonware reports both as panics, in words. To exit instead would need a person after real damage.
 
-**Test.** `two_validators_whose_writes_fail_for_a_moment_go_on_from_their_journals`, on a real disk.
+**Test.** `two_validators_whose_writes_fail_for_a_moment_go_on_from_their_journals`, on a real disk. The case that showed it passed (one run of six tries).
 
 **What is left.** Two such failures in a row still cost a sound `consensus/` if the others go on meanwhile.

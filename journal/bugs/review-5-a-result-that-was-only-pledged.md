@@ -8,6 +8,6 @@
 
 **Not chosen.** Rebuilding the finalization from three vote journals. An older venue's estate is written by its own program, which cannot.
 
-**Tests.** `a_node_does_not_hold_an_estate_to_a_block_that_was_only_pledged` and `a_result_that_was_only_pledged_is_passed_over_if_the_copies_show_that_it_has_no_certificate`. `succeed` was not run on such a mark.
+**Tests.** `a_node_does_not_hold_an_estate_to_a_block_that_was_only_pledged` and `a_result_that_was_only_pledged_is_passed_over_if_the_copies_show_that_it_has_no_certificate`. In the case that showed it, all seven now gave shares (one run). `succeed` was not run on such a mark.
 
 **What is left.** With `--no-other-copy` or `--lost-validators` it is still refused, as a lost validator may have completed the certificate.
