@@ -1,5 +1,8 @@
 //! The authenticated links between validators' consensus engines.
 
+mod queues;
+mod requests;
+
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -15,21 +18,28 @@ use commonware_p2p::{
     Address, AddressableManager, AddressableTrackedPeers, CheckedSender, Ingress, LimitedSender, Message, Receiver,
     Recipients,
 };
-use commonware_runtime::{Handle, IoBufs, Quota};
+use commonware_runtime::{Handle, IoBufs, Quota, Supervisor};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::{Map, Set};
 use commonware_utils::{Hostname, NZU32, NZUsize};
 use qm_net::Meter;
 
+use self::queues::{Inbox, Outbox};
+use self::requests::{Answering, Requests};
 use super::clock::Steady;
 use super::door::Passes;
 use super::{Config, MAX_BLOCK_BYTES, Runtime, Stopped, namespace, public_key};
 
 /// Room for the certificate and framing that travel with a block.
 const ENVELOPE_BYTES: usize = 64 << 10;
+const LONGEST_MESSAGE: usize = MAX_BLOCK_BYTES + ENVELOPE_BYTES;
+/// What one peer may have waiting in a channel for blocks, each way, and in any other channel.
+const BLOCK_QUEUE_BYTES: usize = 2 * LONGEST_MESSAGE;
+const QUEUE_BYTES: usize = 4 << 20;
 
-pub(super) type Channel<E> = (Switched<lookup::Sender<PublicKey, E>>, Switched<lookup::Receiver<PublicKey>>);
+type Sender<E> = Switched<lookup::Sender<PublicKey, E>>;
+pub(super) type Channel<E> = (Sender<E>, Inbox);
 
 pub(super) struct Links<E: Runtime> {
     pub oracle: lookup::Oracle<PublicKey>,
@@ -45,8 +55,8 @@ pub(super) struct BlockLinks<E: Runtime> {
     pub me: PublicKey,
     pub peers: StaticProvider<PublicKey>,
     pub oracle: lookup::Oracle<PublicKey>,
-    pub proposed: Channel<E>,
-    pub missing: Channel<E>,
+    pub proposed: (Outbox<Sender<E>>, Inbox),
+    pub missing: (Answering<Outbox<Sender<E>>>, Requests<E>),
 }
 
 impl<E: Runtime> Links<Steady<E, Arc<Passes>>> {
@@ -86,30 +96,34 @@ impl<E: Runtime> Links<Steady<E, Arc<Passes>>> {
             )
         };
         let context = Steady::new(context.child("network")).with_calls(Passes::new(config));
+        let queues = context.child("queues");
         let (mut network, mut oracle) = lookup::Network::new(context, settings);
         // Each calls only those listed before it. While a call is being made, the peer's own is turned away, so on a slow
         // link two that called each other would never meet.
         let callers = addresses.split_off(addresses.iter().take_while(|(key, _)| *key != me).count() + 1);
         oracle.track(0, AddressableTrackedPeers::new(Map::from_iter_dedup(addresses), Map::from_iter_dedup(callers)));
 
-        // The burst is also how many of a peer's messages may wait, so it is small where they are long.
-        let mut channel = |number, burst: NonZeroU32| {
-            let (sender, receiver) = network.register(number, Quota::per_second(NZU32!(4096)).allow_burst(burst));
-            (Switched::new(sender, config), Switched::new(receiver, config))
+        let mut channel = |number, burst: NonZeroU32, bytes| {
+            let (sender, mailbox) = network.register(number, Quota::per_second(NZU32!(4096)).allow_burst(burst));
+            (Switched::new(sender, config), Inbox::new(queues.child("inbox"), Switched::new(mailbox, config), bytes))
         };
+        let for_blocks = |(sender, inbox)| (Outbox::new(sender, BLOCK_QUEUE_BYTES), inbox);
         let links = Self {
-            votes: channel(0, NZU32!(256)),
-            certificates: channel(1, NZU32!(256)),
-            missing_certificates: channel(2, NZU32!(64)),
+            votes: channel(0, NZU32!(256), QUEUE_BYTES),
+            certificates: channel(1, NZU32!(256), QUEUE_BYTES),
+            missing_certificates: channel(2, NZU32!(64), QUEUE_BYTES),
             blocks: BlockLinks {
                 me,
                 peers: StaticProvider::new(0, everybody),
                 oracle: oracle.clone(),
-                proposed: channel(3, NZU32!(16)),
-                missing: channel(4, NZU32!(32)),
+                proposed: for_blocks(channel(3, NZU32!(16), BLOCK_QUEUE_BYTES)),
+                missing: requests::ration(
+                    queues.child("requests"),
+                    for_blocks(channel(4, NZU32!(32), BLOCK_QUEUE_BYTES)),
+                ),
             },
-            status: channel(5, NZU32!(16)),
-            leap: channel(6, NZU32!(16)),
+            status: channel(5, NZU32!(16), QUEUE_BYTES),
+            leap: channel(6, NZU32!(16), QUEUE_BYTES),
             oracle,
         };
         Ok((links, network.start()))

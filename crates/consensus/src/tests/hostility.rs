@@ -3,7 +3,7 @@
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{Nullify, Vote};
 use commonware_consensus::types::{Height, Round, View};
-use commonware_p2p::{Recipients, Sender};
+use commonware_p2p::{Receiver, Recipients, Sender};
 
 use super::super::hostile::Withheld;
 use super::*;
@@ -184,15 +184,96 @@ fn a_validator_that_floods_is_outlasted() {
                 links.status.0.send(Recipients::All, bytes::Bytes::new(), true);
                 if nth % 1000 == 999 {
                     let Links { certificates, missing_certificates, status, leap, blocks, .. } = &mut links;
-                    for (sender, _) in [certificates, missing_certificates, status, leap, &mut blocks.missing] {
+                    for (sender, _) in [certificates, missing_certificates, status, leap] {
                         sender.send(Recipients::All, vec![0xa5; 1 << 20], true);
                     }
+                    blocks.missing.0.send(Recipients::All, vec![0xa5; 1 << 20], true);
                 }
                 context.sleep(Duration::from_millis(5)).await;
             }
             unreachable!()
         }));
         outlast(venue, "first").await;
+    });
+}
+
+const MEGABYTE: usize = 1 << 20;
+
+/// The others cache its block unvetted, and each answer is a new copy.
+#[test]
+fn a_validator_that_keeps_asking_for_a_long_block_is_answered_at_a_bounded_rate() {
+    with_venue(|mut venue| async move {
+        venue.kill(1).await;
+        let victim = venue.place(1, "host1", "first");
+        let meter = victim.meter.clone();
+        venue.running[1] = Some(venue.launch(1, victim));
+        venue.blocks_in(2 * SECOND).await;
+        venue.kill(0).await;
+        let mut links = bare_links(&mut venue, 0).0;
+        venue.blocks_in(2 * SECOND).await;
+
+        // The payload of an entry at height 0 is not decoded.
+        let parent = Entry::<u64>::genesis(&Digest::default()).digest();
+        let long = (Height::zero(), parent, bytes::Bytes::from(vec![0; MEGABYTE])).encode();
+        let digest = Entry::<u64>::decode(long.clone()).unwrap().digest();
+        links.blocks.proposed.0.send(only(1), long, true);
+        venue.blocks_in(SECOND / 10).await;
+        let before = meter.sent_bytes();
+        for id in 0..300u64 {
+            links.blocks.missing.0.send(only(1), (id, [0u8; 2], digest).encode(), true);
+            venue.context.sleep(SECOND / 300).await;
+        }
+        let megabytes = (meter.sent_bytes() - before) as usize / MEGABYTE;
+        assert!((20..60).contains(&megabytes), "{megabytes} MB were sent in a second");
+        venue.assert_takes_part(1).await;
+    });
+}
+
+/// A validator's links, with nothing that reads them, and their meter.
+fn bare_links(venue: &mut Venue, index: usize) -> (Links<impl Runtime + use<>>, qm_net::Meter) {
+    let config = venue.place(index, &format!("host{index}"), "bare");
+    let context = venue.context.child("bare").with_attribute("index", index);
+    (Links::start(&context, &config, signer(&config).unwrap().0).unwrap().0, config.meter)
+}
+
+fn only(index: u8) -> Recipients<ed25519::PublicKey> {
+    Recipients::One(public_key(&Secrets::from_seed(&[index; 32]).identity.public()).unwrap())
+}
+
+/// Nobody reads votes while a validator catches up.
+#[test]
+fn a_channel_that_is_not_read_holds_few_bytes_of_one_validator_and_has_room_for_the_others() {
+    runner(1).start(|context| async move {
+        let mut venue = Venue::start(context, Arc::default(), &[]);
+        let [mut hostile, mut victim, mut honest] = [0, 1, 2].map(|index| bare_links(&mut venue, index).0);
+        venue.context.sleep(SECOND).await;
+        for length in [[MEGABYTE; 64].as_slice(), &[1; 2000]].concat() {
+            hostile.votes.0.send(only(1), vec![0; length], true);
+            venue.context.sleep(SECOND / 1000).await;
+        }
+        honest.votes.0.send(only(1), vec![1], true);
+        venue.context.sleep(SECOND).await;
+        let held = Vec::from_iter(std::iter::from_fn(|| Some(victim.votes.1.recv().now_or_never()?.unwrap().1)));
+        let bytes: usize = held.iter().map(|message| message.len()).sum();
+        assert!((MEGABYTE..5 * MEGABYTE).contains(&bytes), "{bytes} bytes were held");
+        assert!(held.iter().any(|message| message.as_ref() == [1]), "the honest vote is lost");
+    });
+}
+
+/// No time passes between the sends, so the link carries nothing meanwhile.
+#[test]
+fn blocks_that_a_link_has_yet_to_carry_are_bounded_in_bytes_for_each_validator() {
+    runner(1).start(|context| async move {
+        let mut venue = Venue::start(context, Arc::default(), &[]);
+        let [(mut links, meter), _slow, _other] = [0, 1, 2].map(|index| bare_links(&mut venue, index));
+        let block = bytes::Bytes::from(vec![0; 8 * MEGABYTE]);
+        for _ in 0..2 {
+            venue.context.sleep(2 * SECOND).await;
+            let before = meter.sent_bytes();
+            (0..14).for_each(|_| drop(links.blocks.proposed.0.send(only(1), block.clone(), false)));
+            assert_eq!((meter.sent_bytes() - before) as usize / MEGABYTE, 64);
+        }
+        assert_eq!(links.blocks.proposed.0.send(only(2), block, false).len(), 1);
     });
 }
 
