@@ -10,6 +10,7 @@ use qm_primitives::VerifyingKey;
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Grievance, MAKERS_PER_MESSAGE, Message, Peer, Position, ToClient};
 
 use crate::Out;
+use crate::unchecked::{Claims, Unchecked};
 
 /// A link is cut off at this many grievances in one slot. One with many accounts sends many messages, and may earn
 /// more for each.
@@ -22,13 +23,14 @@ pub(crate) const BUNCHED_SLOTS: u32 = 16;
 pub(crate) struct Guests {
     links: BTreeMap<u64, Guest>,
     carriers: BTreeMap<Account, u64>,
+    pub unchecked: Unchecked,
 }
 
 pub(crate) struct Guest {
     pub key: VerifyingKey,
     /// In order.
     pub accounts: Vec<Account>,
-    /// How many of its mandates are with the worker.
+    /// How many of its mandates wait for the worker, or are with it.
     pub checking: usize,
     /// The latest that it sent.
     pub position: Option<Position>,
@@ -83,6 +85,7 @@ impl Guests {
     }
 
     pub fn disconnect(&mut self, link: u64) {
+        self.unchecked.forget(link);
         for account in self.links.remove(&link).into_iter().flat_map(|guest| guest.accounts) {
             self.carriers.remove(&account);
         }
@@ -113,6 +116,27 @@ impl Guests {
 
     pub fn carries(&self, link: u64, account: Account) -> bool {
         self.carriers.get(&account) == Some(&link)
+    }
+
+    /// Keeps mandates for the worker, of which the `sponsor`'s has been checked. One link may have as many waiting as the
+    /// venue has `accounts`, and all together twice as many.
+    pub fn await_check(
+        &mut self,
+        link: u64,
+        sponsor: Account,
+        claims: Claims,
+        accounts: usize,
+        out: &mut Out,
+    ) -> Result<(), Grievance> {
+        if let Some(earlier) = self.unchecked.link_of(sponsor).filter(|&earlier| earlier != link) {
+            self.hang_up(earlier, out);
+        }
+        let guest = self.links.get_mut(&link).ok_or(Grievance::Unexpected)?;
+        if guest.checking + claims.len() > accounts || self.unchecked.count() + claims.len() > 2 * accounts {
+            return Err(Grievance::TooMuch);
+        }
+        guest.checking += self.unchecked.add(link, sponsor, claims);
+        Ok(())
     }
 
     /// Lets a link carry accounts whose mandates have been checked.

@@ -3,7 +3,7 @@
 //! It keeps nothing on disk either: after a restart it reads the ledger again, from as far back as it keeps slots, and
 //! the ledger has every packet, outcome and nonce.
 //!
-//! - `guests`, `mandates` and `serving` deal with clients, and `intake` takes their packets to the nodes.
+//! - `guests`, `mandates`, `unchecked` and `serving` deal with clients, and `intake` takes their packets to the nodes.
 //! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out.
 //! - `proofs` and `passing` pass on proofs, transactions and blocks.
 //!
@@ -21,6 +21,7 @@ mod relay;
 mod serving;
 mod signatures;
 mod transits;
+mod unchecked;
 
 pub use mandates::Mandates;
 pub use relay::Relay;

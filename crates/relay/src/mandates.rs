@@ -2,14 +2,17 @@
 //!
 //! A message's first mandate is checked at once, and a link that fails it is cut off. So a stranger costs the relay one
 //! signature for each connection. The rest go to a worker, where thousands of them hold up nobody's outcome.
+//! It has one batch at a time, and the others [wait](crate::unchecked) only for as long as their links last.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qm_market::Account;
-use qm_primitives::{Signature, Time, VerifyingKey};
+use qm_primitives::{Signature, Time};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Event, Grievance, Mandate, Venue, WorkerId};
 use rayon::prelude::*;
 
+use crate::unchecked::Claims;
 use crate::{Note, Out, Relay};
 
 pub(crate) const CHECKER: WorkerId = WorkerId(0);
@@ -19,7 +22,7 @@ pub(crate) const CHECKER: WorkerId = WorkerId(0);
 pub struct Mandates {
     link: u64,
     mandate: Mandate,
-    claims: Vec<(Account, VerifyingKey, Signature)>,
+    claims: Claims,
     valid: bool,
 }
 
@@ -30,9 +33,9 @@ impl Core for Checker {
 
     fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
         if let Event::Note(Note::Internal(mut mandates)) = event {
-            let signed =
-                |(_, key, signature): &(_, VerifyingKey, _)| key.verify(&self.0.id, &mandates.mandate, signature);
-            mandates.valid = mandates.claims.par_iter().try_for_each(signed).is_ok();
+            let Mandates { mandate, claims, .. } = &mandates;
+            mandates.valid =
+                claims.par_iter().all(|(_, (key, signature))| key.verify(&self.0.id, mandate, signature).is_ok());
             out.push(Action::Report(Note::Internal(mandates)));
         }
     }
@@ -47,36 +50,47 @@ impl Relay {
         if named.len() > ACCOUNTS_PER_MESSAGE {
             return Err(Grievance::TooLong);
         }
-        let (ledger, mut claims, mut unknown) = (self.follower.ledger(), Vec::new(), None);
+        let (ledger, mut claims, mut unknown) = (self.follower.ledger(), BTreeMap::new(), None);
         for &(account, signature) in named.iter().filter(|(account, _)| !self.guests.carries(link, *account)) {
             match ledger.account_in(account, ledger.epoch_of(ledger.next_verdict()).epoch) {
-                Some(keys) => claims.push((account, keys.identity, signature)),
+                Some(keys) => _ = claims.insert(account, (keys.identity, signature)),
                 None => unknown = Some(Grievance::UnknownAccount(account)),
             }
         }
-        let Some(guest) = self.guests.get_mut(link) else { return Ok(()) };
-        if guest.checking + claims.len() > self.venue.trader_capacity() + usize::from(self.venue.genesis.shape.makers) {
-            return Err(Grievance::TooMuch);
-        }
-        if let Some(&(_, key, signature)) = claims.first() {
-            let mandate = Mandate(guest.key);
-            let valid = key.verify(&self.venue.id, &mandate, &signature).is_ok();
-            guest.checking += claims.len();
-            let mandates = Mandates { link, mandate, claims, valid };
-            if valid && mandates.claims.len() > 1 {
-                out.push(Action::Tell(CHECKER, Note::Internal(mandates)));
+        let Some(mandate) = self.guests.get(link).map(|guest| Mandate(guest.key)) else { return Ok(()) };
+        let accounts = self.venue.trader_capacity() + usize::from(self.venue.genesis.shape.makers);
+        if let Some((&first, (key, signature))) = claims.first_key_value() {
+            let valid = key.verify(&self.venue.id, &mandate, signature).is_ok();
+            if valid && claims.len() > 1 {
+                self.guests.await_check(link, first, claims, accounts, out)?;
+                self.start_check(out);
             } else {
-                self.checked(mandates, out);
+                self.conclude(Mandates { link, mandate, claims, valid }, out);
             }
         }
         unknown.map_or(Ok(()), Err)
     }
 
-    pub(crate) fn checked(&mut self, Mandates { link, claims, valid, .. }: Mandates, out: &mut Out) {
-        let Some(guest) = self.guests.get_mut(link) else { return };
-        guest.checking -= claims.len();
+    fn start_check(&mut self, out: &mut Out) {
+        if let Some((link, claims)) = self.guests.unchecked.next_batch() {
+            let mandate = Mandate(self.guests.get(link).expect("a link's mandates end with it").key);
+            out.push(Action::Tell(CHECKER, Note::Internal(Mandates { link, mandate, claims, valid: false })));
+        }
+    }
+
+    /// Takes the worker's answer.
+    pub(crate) fn checked(&mut self, mandates: Mandates, out: &mut Out) {
+        self.guests.unchecked.is_worker_busy = false;
+        if let Some(guest) = self.guests.get_mut(mandates.link) {
+            guest.checking -= mandates.claims.len();
+            self.conclude(mandates, out);
+        }
+        self.start_check(out);
+    }
+
+    fn conclude(&mut self, Mandates { link, claims, valid, .. }: Mandates, out: &mut Out) {
         if valid {
-            self.guests.grant(link, claims.into_iter().map(|(account, ..)| account).collect(), out);
+            self.guests.grant(link, claims.into_keys().collect(), out);
             self.sync(link, out);
         } else {
             self.guests.complain(link, Grievance::Mandate, out);
@@ -84,3 +98,6 @@ impl Relay {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
