@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use qm_primitives::{Digest, Time, encode};
 use qm_protocol::{Endpoint, Peer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -165,7 +166,24 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
 /// A connection to the holder of the endpoint's key, and to nobody else.
 async fn call(links: &Links, endpoint: &Endpoint) -> io::Result<Stream> {
     let address = links.via.get(&endpoint.address).unwrap_or(&endpoint.address);
-    let addresses: Vec<_> = within(PATIENCE, tokio::net::lookup_host(address)).await?.collect();
+    call_at(links, endpoint, || async { Ok(tokio::net::lookup_host(address).await?.collect()) }).await
+}
+
+/// The name is looked up again for as long as the call lasts, as a server that gives no answer may have moved.
+async fn call_at<F>(links: &Links, endpoint: &Endpoint, look_up: impl Fn() -> F) -> io::Result<Stream>
+where
+    F: Future<Output = io::Result<Vec<SocketAddr>>>,
+{
+    let addresses = Mutex::new(within(PATIENCE, look_up()).await?);
+    // It runs beside the attempts, so a slow or failing resolver holds up none of them.
+    let follow_name = async {
+        loop {
+            sleep(SYN_HEDGE).await;
+            if let Ok(found) = look_up().await {
+                *addresses.lock() = found;
+            }
+        }
+    };
     let pass_key = links.pass_key(&endpoint.key, &links.key);
     let handshake = || async {
         let mut socket = reach(&links.cable, &addresses).await?;
@@ -174,17 +192,21 @@ async fn call(links: &Links, endpoint: &Endpoint) -> io::Result<Stream> {
         }
         links.tls.connect(socket).await
     };
-    match within(PATIENCE, hedged(HANDSHAKE_HEDGE, handshake)).await? {
+    let answer = tokio::select! {
+        answer = within(PATIENCE, hedged(HANDSHAKE_HEDGE, handshake)) => answer?,
+        never = follow_name => never,
+    };
+    match answer {
         (stream, key) if key == endpoint.key => Ok(stream),
         (_, key) => Err(io::Error::other(format!("it proved the key {key:?}, and not {:?}", endpoint.key))),
     }
 }
 
 /// Each attempt starts at the next of a name's addresses, as one that drops packets would hide those after it.
-async fn reach(cable: &Cable, addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+async fn reach(cable: &Cable, addresses: &Mutex<Vec<SocketAddr>>) -> io::Result<TcpStream> {
     let attempts = AtomicUsize::new(0);
     let attempt = || async {
-        let mut addresses = addresses.to_vec();
+        let mut addresses = addresses.lock().clone();
         let first = attempts.fetch_add(1, Relaxed).checked_rem(addresses.len()).unwrap_or(0);
         addresses.rotate_left(first);
         cable.connect(&addresses).await
@@ -224,18 +246,43 @@ pub(crate) async fn within<T>(limit: Duration, step: impl Future<Output = io::Re
 mod tests {
     use super::*;
 
-    /// A listener whose backlog is full answers no SYN.
-    #[tokio::test]
-    async fn a_name_is_reached_though_its_first_address_drops_packets() {
+    /// A listener whose backlog is full answers no SYN. Gives its address, and the sockets that keep it so.
+    async fn deaf_listener() -> (SocketAddr, impl Sized) {
         let deaf = TcpSocket::new_v4().unwrap();
         deaf.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let (deaf, sound) = (deaf.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let addresses = [&deaf, &sound].map(|listener| listener.local_addr().unwrap());
+        let (address, deaf) = (deaf.local_addr().unwrap(), deaf.listen(0).unwrap());
         let mut backlog = Vec::new();
-        while let Ok(socket) = timeout(SYN_HEDGE, TcpStream::connect(addresses[0])).await {
+        while let Ok(socket) = timeout(SYN_HEDGE, TcpStream::connect(address)).await {
             backlog.push(socket.unwrap());
         }
-        let socket = within(PATIENCE, reach(&Cable::default(), &addresses)).await.unwrap();
+        (address, (deaf, backlog))
+    }
+
+    #[tokio::test]
+    async fn a_server_that_moves_during_a_call_is_reached_by_that_call_though_a_look_up_fails() {
+        let ((old, _sockets), new) = (deaf_listener().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let key = qm_primitives::SigningKey::from_seed(&[1; 32]);
+        let endpoint = Endpoint { key: key.public(), address: String::new() };
+        let links = Links::new(crate::Settings::taking_everything(key, Digest::default()), drop).unwrap();
+        let look_ups = AtomicUsize::new(0);
+        let look_up = || async {
+            match look_ups.fetch_add(1, Relaxed) {
+                0 => Ok(vec![old]),
+                1 => Err(io::Error::other("no such name")),
+                _ => Ok(vec![new.local_addr()?]),
+            }
+        };
+        tokio::select! {
+            ended = call_at(&links, &endpoint, look_up) => panic!("the new address was never called: {:?}", ended.err()),
+            call = new.accept() => drop(call.unwrap()),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_name_is_reached_though_its_first_address_drops_packets() {
+        let ((deaf, _sockets), sound) = (deaf_listener().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let addresses = [deaf, sound.local_addr().unwrap()];
+        let socket = within(PATIENCE, reach(&Cable::default(), &Mutex::new(addresses.into()))).await.unwrap();
         assert_eq!(socket.peer_addr().unwrap(), addresses[1]);
     }
 
