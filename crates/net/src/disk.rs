@@ -1,7 +1,7 @@
 //! A [`Disk`] that is a folder, and the ways in which files are written so that they are whole, and private.
 
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -159,6 +159,17 @@ fn finish(draft: io::Result<Draft>, path: &Path, parts: &[&[u8]]) -> io::Result<
     })
 }
 
+/// Puts zeros where a file lies, if it is there. A failure must not keep the file from being removed, so it is only logged.
+fn overwrite(name: &str, file: io::Result<File>) {
+    let overwritten = file.and_then(|mut file| {
+        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+        file.sync_data()
+    });
+    if let Some(error) = overwritten.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+        tracing::warn!(name, %error, "a secret cannot be overwritten, and may stay on the disk");
+    }
+}
+
 impl Disk for FolderDisk {
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let (path, sum) = (self.path(name)?, checksum(name, bytes));
@@ -204,6 +215,17 @@ impl Disk for FolderDisk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other,
         }
+    }
+
+    fn erase(&self, name: &str) -> io::Result<()> {
+        // A file that outlasts a cut between the two is erased again.
+        overwrite(name, File::options().write(true).open(self.path(name)?));
+        self.remove(name)
+    }
+
+    fn replace_secret(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let old = File::options().write(true).open(self.path(name)?);
+        self.write(name, bytes).map(|()| overwrite(name, old))
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -252,6 +274,26 @@ mod tests {
             disk.write("long", bytes).unwrap();
             assert!(disk.read("long").unwrap().unwrap() == bytes);
         }
+    }
+
+    /// An open file stands for the blocks that a thief of the disk could still read.
+    #[test]
+    fn a_secret_that_is_erased_or_replaced_is_overwritten_where_it_lay() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FolderDisk::open(folder.path()).unwrap();
+        let open = || File::open(folder.path().join("keys-0")).unwrap();
+        let is_blank = |file: File| {
+            let mut bytes = Vec::new();
+            io::copy(&mut &file, &mut bytes).unwrap();
+            bytes == [0; 6 + blake3::OUT_LEN]
+        };
+        disk.replace_secret("keys-0", b"secret").unwrap();
+        let first = open();
+        disk.replace_secret("keys-0", b"second").unwrap();
+        assert!(is_blank(first) && disk.read("keys-0").unwrap().unwrap() == b"second");
+        let second = open();
+        (0..2).for_each(|_| disk.erase("keys-0").unwrap());
+        assert!(is_blank(second) && disk.list("").unwrap().is_empty());
     }
 
     fn mode(path: &Path) -> u32 {

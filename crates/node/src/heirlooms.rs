@@ -39,7 +39,7 @@ impl Heirlooms {
 
     /// Other epochs' keys would only open old orders, so they are not even set aside.
     pub fn erase_other_keys(&self, disk: &dyn Disk) -> io::Result<()> {
-        disk.list(KEYS_PREFIX)?.iter().filter(|name| !self.contains(name)).try_for_each(|name| disk.remove(name))
+        disk.list(KEYS_PREFIX)?.iter().filter(|name| !self.contains(name)).try_for_each(|name| disk.erase(name))
     }
 
     /// Files these words, if they are the state.

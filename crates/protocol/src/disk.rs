@@ -18,6 +18,14 @@ pub trait Disk: Send + Sync + 'static {
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
     /// Removes a file, if it is there.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// The same for a secret, which a real disk overwrites first.
+    fn erase(&self, name: &str) -> io::Result<()> {
+        self.remove(name)
+    }
+    /// As [`Disk::write`], for a secret. A real disk then overwrites the file that was replaced.
+    fn replace_secret(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.write(name, bytes)
+    }
     /// The names that start with `prefix`, in order.
     fn list(&self, prefix: &str) -> io::Result<Vec<String>>;
 }

@@ -50,7 +50,10 @@ impl KeyFile {
     pub fn keep(disk: &dyn Disk, keys: &NodeKeys, seed: &[u8; 32]) -> io::Result<()> {
         let handover = Handover::new(keys, keys.node(), &ExchangeSecret::from_seed(seed).public(), seed);
         let handover = encode(&handover.map_err(io::Error::other)?);
-        disk.write(&file_name(Epoch(keys.public().scope.epoch)), &Zeroizing::new([&seed[..], &handover].concat()))
+        disk.replace_secret(
+            &file_name(Epoch(keys.public().scope.epoch)),
+            &Zeroizing::new([&seed[..], &handover].concat()),
+        )
     }
 
     /// As many of a seat's 15 secrets as the file holds, or opens from the dealings on the ledger.
@@ -72,5 +75,5 @@ impl KeyFile {
 pub(super) fn erase(disk: &dyn Disk, in_use: &BTreeSet<Epoch>, latest: Epoch) -> io::Result<()> {
     let is_over = |epoch| Epoch(epoch) < latest && !in_use.contains(&Epoch(epoch));
     let names = disk.list(KEYS_PREFIX)?;
-    names.iter().filter(|name| name[KEYS_PREFIX.len()..].parse().is_ok_and(is_over)).try_for_each(|it| disk.remove(it))
+    names.iter().filter(|name| name[KEYS_PREFIX.len()..].parse().is_ok_and(is_over)).try_for_each(|it| disk.erase(it))
 }

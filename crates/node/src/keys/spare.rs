@@ -75,7 +75,7 @@ impl Spare {
         if !due.is_empty() {
             self.erased.extend(due.clone());
             let disk = cx.own.disk.clone();
-            cx.disk_chore(Urgency::Background, move || due.iter().try_for_each(|name| disk.remove(name)));
+            cx.disk_chore(Urgency::Background, move || due.iter().try_for_each(|name| disk.erase(name)));
         }
     }
 
