@@ -2,6 +2,7 @@
 
 mod queues;
 mod requests;
+mod unanswered;
 
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -37,6 +38,9 @@ const LONGEST_MESSAGE: usize = MAX_BLOCK_BYTES + ENVELOPE_BYTES;
 /// What one peer may have waiting in a channel for blocks, each way, and in any other channel.
 const BLOCK_QUEUE_BYTES: usize = 2 * LONGEST_MESSAGE;
 const QUEUE_BYTES: usize = 4 << 20;
+/// The channels that carry requests and their answers.
+const MISSING_CERTIFICATES: u64 = 2;
+const MISSING_BLOCKS: u64 = 4;
 
 type Sender<E> = Switched<lookup::Sender<PublicKey, E>>;
 pub(super) type Channel<E> = (Sender<E>, Inbox);
@@ -105,13 +109,18 @@ impl<E: Runtime> Links<Steady<E, Arc<Passes>>> {
 
         let mut channel = |number, burst: NonZeroU32, bytes| {
             let (sender, mailbox) = network.register(number, Quota::per_second(NZU32!(4096)).allow_burst(burst));
-            (Switched::new(sender, config), Inbox::new(queues.child("inbox"), Switched::new(mailbox, config), bytes))
+            let (sender, mailbox) = (Switched::new(sender, config), Switched::new(mailbox, config));
+            let mut refuser = [MISSING_CERTIFICATES, MISSING_BLOCKS].contains(&number).then(|| sender.clone());
+            let stand_in = move |peer: &PublicKey, message: &[u8]| {
+                refuser.as_mut().is_some_and(|refuser| requests::refuse(refuser, peer, message))
+            };
+            (sender, Inbox::new(queues.child("inbox"), mailbox, bytes, stand_in))
         };
         let for_blocks = |(sender, inbox)| (Outbox::new(sender, BLOCK_QUEUE_BYTES), inbox);
         let links = Self {
             votes: channel(0, NZU32!(256), QUEUE_BYTES),
             certificates: channel(1, NZU32!(256), QUEUE_BYTES),
-            missing_certificates: channel(2, NZU32!(64), QUEUE_BYTES),
+            missing_certificates: channel(MISSING_CERTIFICATES, NZU32!(64), QUEUE_BYTES),
             blocks: BlockLinks {
                 me,
                 peers: StaticProvider::new(0, everybody),
@@ -119,7 +128,7 @@ impl<E: Runtime> Links<Steady<E, Arc<Passes>>> {
                 proposed: for_blocks(channel(3, NZU32!(16), BLOCK_QUEUE_BYTES)),
                 missing: requests::ration(
                     queues.child("requests"),
-                    for_blocks(channel(4, NZU32!(32), BLOCK_QUEUE_BYTES)),
+                    for_blocks(channel(MISSING_BLOCKS, NZU32!(32), BLOCK_QUEUE_BYTES)),
                 ),
             },
             status: channel(5, NZU32!(16), QUEUE_BYTES),

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -69,22 +70,34 @@ impl Drop for Place {
 pub(crate) struct Inbox {
     waiting: mpsc::UnboundedReceiver<(Message<PublicKey>, Place)>,
     capacity: NonZeroUsize,
+    has_reader: Arc<AtomicBool>,
 }
 
 impl Inbox {
-    /// Each peer may have so many bytes waiting. Once this is dropped, nothing is kept.
-    pub fn new(context: impl Spawner, mut mailbox: impl Receiver<PublicKey = PublicKey>, bytes: usize) -> Self {
+    /// Each peer may have so many bytes waiting. Once this is dropped, nothing is kept. Until it is first read, a message is
+    /// kept only if `stand_in` has not dealt with it.
+    pub fn new(
+        context: impl Spawner,
+        mut mailbox: impl Receiver<PublicKey = PublicKey>,
+        bytes: usize,
+        mut stand_in: impl FnMut(&PublicKey, &[u8]) -> bool + Send + 'static,
+    ) -> Self {
         let capacity = mailbox.capacity();
         let room = Room::new(capacity.get(), bytes);
         let (keep, waiting) = mpsc::unbounded();
+        let inbox = Self { waiting, capacity, has_reader: Arc::default() };
+        let has_reader = inbox.has_reader.clone();
         context.spawn(move |_| async move {
             while let Ok((peer, message)) = mailbox.recv().await {
+                if !has_reader.load(Relaxed) && stand_in(&peer, message.as_ref()) {
+                    continue;
+                }
                 if let Some(place) = room.take(&peer, message.len()) {
                     let _ = keep.unbounded_send(((peer, message), place));
                 }
             }
         });
-        Self { waiting, capacity }
+        inbox
     }
 }
 
@@ -93,6 +106,7 @@ impl Receiver for Inbox {
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> io::Result<Message<PublicKey>> {
+        self.has_reader.store(true, Relaxed);
         let (message, _place) = self.waiting.next().await.ok_or(io::ErrorKind::NetworkDown)?;
         Ok(message)
     }

@@ -797,8 +797,11 @@ fn assert_old_disks_wait(vouched: bool, nodes: Witnesses) {
         let asked = venue.record.lock().asked;
         (venue.vouched, venue.nodes) = (vouched, nodes);
         (0..3).for_each(|index| venue.boot(index, "first"));
-        venue.blocks_in(10 * SECOND).await;
-        assert_eq!(venue.record.lock().asked, asked, "a quorum went on from old disks");
+        // It looks often, so as to see a quorum go on before the cores see the second history that follows.
+        for _ in 0..1000 {
+            venue.blocks_in(SECOND / 100).await;
+            assert_eq!(venue.record.lock().asked, asked, "a quorum went on from old disks");
+        }
     });
 }
 
