@@ -14,6 +14,8 @@ groups:
       - alert: Slashed
         # Against its last reading of ten minutes ago or more, as a node is often fined while it is down.
         expr: quillmark_bond < last_over_time(quillmark_bond[30d] offset 10m)
+      - alert: KeysHandedOver
+        expr: increase(quillmark_keys_handed_over[1h]) > 0
       - alert: AuditGap
         expr: quillmark_audit_gaps > 0
       - alert: AuditFalsehood

@@ -24,6 +24,9 @@ which waits for nobody (`net/src/door.rs`). A guest's second connection was not 
 
 It cost 25 bytes a call, two threads in each server, and a second use of the identity keys, for X25519. A build without passes cannot take a call that has one.
 
+**Named archives.** An archive was a guest, so strangers could keep it from the history that it is there to save. It already called with its own key and a pass. A node or validator now lists the archives that its `config.toml` names, so those passes are good
+(`strangers_in_every_guests_place_keep_no_named_archive_out`). Accounts and the custodian still have none. A pass names nobody, and is tried against each listed key, which would take 40,000 hashes for each call to a relay.
+
 **What is left.** Strangers at a guest's own address, or at as many addresses as there are places, can keep it out. A guest proves only a key that it has just made up, so a stranger can do all that it does. Dropping guests that have said nothing
 would only make them say something, and giving every newcomer a place would let a flood end the links that are up. A relay could favour the links that carry accounts. That was not tried. `strangers_who_say_nothing_cannot_take_every_guests_place` is expected to fail.
 

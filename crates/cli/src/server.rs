@@ -178,6 +178,11 @@ impl Server {
                     ("jobs", "Jobs that this node is working on", status.jobs as u64),
                     ("memory_bound_bytes", "The bound on this node's memory", memory_bytes),
                     ("memory_reckoned_bytes", "The most that all that it holds may come to", status.reckoned_bytes),
+                    (
+                        "keys_handed_over",
+                        "How often this process has handed keys to a node that asked",
+                        status.keys_handed_over,
+                    ),
                     ("bond", "What is left of this node's bond", status.bond),
                     ("absences", "Recent slots from which this node was absent", status.absences as u64),
                 ];
@@ -263,7 +268,8 @@ impl Server {
     }
 
     /// Says for how many slots the server keeps its part of the history, and starts to watch that an archive has it.
-    fn keep(&self, gauges: &Gauges, budget: Option<(PathBuf, u64)>) -> Result<(u64, Watching)> {
+    /// Those archives' calls get places of their own.
+    fn keep(&mut self, gauges: &Gauges, budget: Option<(PathBuf, u64)>) -> Result<(u64, Watching)> {
         let minutes = self.config.keep_minutes.unwrap_or(KEEP_MINUTES);
         ensure!(minutes > 0, "keep_minutes: at least 1");
         let keep = Duration::from_secs(60 * u64::from(minutes));
@@ -273,7 +279,8 @@ impl Server {
             ensure!(self.config.archives.is_empty(), "config.toml has both `no_archive` and `archives`: take one out");
             return Ok((slots, Watching::default()));
         }
-        let watch = Watch { keep, budget, archives: self.folder.archives()?, data: self.folder.data() };
+        self.settings.archives = self.folder.archives()?;
+        let watch = Watch { keep, budget, archives: self.settings.archives.clone(), data: self.folder.data() };
         Ok((slots, watch.start(&self.venue, &self.settings, gauges.clone())?))
     }
 

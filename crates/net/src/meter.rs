@@ -74,7 +74,7 @@ impl Meter {
     pub fn register(&self, registry: &mut Registry) {
         registry.register("sent_bytes", "Bytes of frames sent", self.sent_bytes.clone());
         registry.register("received_bytes", "Bytes of frames received", self.received_bytes.clone());
-        registry.register("peers", "Links up to nodes, relays and validators", self.peers.clone());
+        registry.register("peers", "Links up to nodes, relays, validators and named archives", self.peers.clone());
         registry.register("guests", "Links up to other callers", self.guests.clone());
         registry.register("links_lost", "Links that have ended", self.links_lost.clone());
         registry.register("callers_refused", "Calls that did not become links", self.callers_refused.clone());

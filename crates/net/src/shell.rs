@@ -5,7 +5,9 @@ use std::io;
 use std::sync::{Arc, mpsc::channel};
 
 use qm_primitives::{Digest, SigningKey};
-use qm_protocol::{Admission, Core, Event, FalseProof, LONGEST_MESSAGE_BYTES, Recipient, Venue};
+use qm_protocol::{
+    Admission, ArchiveId, Core, Endpoint, Event, FalseProof, LONGEST_MESSAGE_BYTES, Peer, Recipient, Venue,
+};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -88,6 +90,8 @@ pub struct Settings {
     pub is_listed: bool,
     /// For some peers' listed addresses, what to dial instead, such as a proxy. The peer must still prove its key.
     pub via: BTreeMap<String, String>,
+    /// The archives that its operator names. Their calls have passes and places, as those of the peers that its core lists do.
+    pub archives: Vec<Endpoint>,
     /// Which messages it takes from whom.
     pub admission: Admission,
     /// Its limits.
@@ -115,6 +119,7 @@ impl Settings {
             listen: None,
             is_listed: false,
             via: BTreeMap::new(),
+            archives: Vec::new(),
             admission: Admission::EVERYTHING,
             bounds: Bounds::default(),
             burst_bytes: 0,
@@ -177,7 +182,9 @@ impl<Note: Send + 'static> Shell<Note> {
 
     fn new(settings: Settings, main: Mailbox<Note>) -> io::Result<Self> {
         let (arrivals, (reporter, reports)) = (main.clone(), mpsc::channel(WAITING_NOTES));
+        let archives = (0..=u8::MAX).map(ArchiveId).zip(settings.archives.clone());
         let links = Links::new(settings, move |arrival| arrivals(letter(arrival)))?;
+        archives.for_each(|(id, endpoint)| links.know(Peer::Archive(id), endpoint, false));
         let room = Arc::new(Semaphore::new(WAITING_NOTES));
         let notes = Notes { main: main.clone(), room, stopped: links.stopped.clone() };
         let driver = Driver { links, main, reports: reporter, workers: Default::default(), halted: Default::default() };

@@ -61,6 +61,8 @@ pub struct Status {
     pub jobs: usize,
     /// The most memory that those, and all else that it holds, may come to.
     pub reckoned_bytes: u64,
+    /// How often it has handed keys to a node that said it lacked them, in this life.
+    pub keys_handed_over: u64,
     /// What is left of its bond.
     pub bond: u64,
     /// Its recent absences.

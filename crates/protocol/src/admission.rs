@@ -254,7 +254,7 @@ impl Recipient {
                     || matches!(kind, Abridged | Forerunner | Missed | Wanted | PastNotice | Fetch | Fetched | Kept)
             }
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
-            (Self::Node, Peer::Guest(_)) => kind == Fetch,
+            (Self::Node, Peer::Guest(_) | Peer::Archive(_)) => kind == Fetch,
 
             (Self::Validator, Peer::Node(_)) => {
                 is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote | Proof | Fetch | Fetched)
@@ -263,6 +263,7 @@ impl Recipient {
                 is_for_validators || matches!(kind, Receipt | Attest | Block | Snapshot | Fetch | Fetched | Kept)
             }
             (Self::Validator, Peer::Relay(_)) => is_for_validators,
+            (Self::Validator, Peer::Archive(_)) => is_for_validators || kind == Fetch,
             // An operator that has been replaced goes on as a guest.
             (Self::Validator, Peer::Guest(_)) => is_for_validators || matches!(kind, Receipt | Vote | Fetch),
 

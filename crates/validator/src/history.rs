@@ -2,8 +2,8 @@
 //!
 //! A follower at the tip gets each block the moment that it is certified: abridged if it is a relay, or a node that is
 //! in the last seal. One that is behind is fed whole blocks at a fixed rate, which all guests share, so no number of
-//! requests can crowd out the live blocks. One that cannot keep up with even that loses its link to the shell's bound
-//! on its queue.
+//! requests can crowd out the live blocks. Guests at the tip share a rate too, the oldest link first: see [`Feeds`]. One that
+//! cannot keep up with what it is sent loses its link to the shell's bound on its queue.
 //!
 //! A node that misses a seal may lack a body, and may be on a slow link. Were it left to ask for the whole block, its
 //! next receipt would be late by twice the link's delay. So it is sent whole blocks unasked, from its last seal on.
@@ -16,11 +16,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::BorshSerialize;
 use qm_primitives::{ClockStep, NodeSet, Time};
 use qm_protocol::{Abridged, Action, Bulletin, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
 
 use crate::archive::{Errand, is_result, slots_between};
-use crate::pool::account;
+use crate::feeds::Feeds;
 use crate::trail::Trail;
 use crate::{Note, Out, Reply};
 
@@ -34,11 +35,8 @@ const FILE_BYTES: usize = 4 << 20;
 const MAX_WRITES_WAITING: usize = 64;
 const RECENT_BYTES: usize = 32 << 20;
 const LATEST_BLOCKS: usize = 8;
-/// What a block is counted as, at least, for the work of checking it.
+/// What a block is counted as, at least, in memory and in a file.
 const LEAST_BLOCK_BYTES: usize = 16 << 10;
-const CATCH_UP_BYTES_PER_MS: u64 = 100_000;
-/// How far a follower's feed may run ahead of that rate.
-const BURST: Duration = Duration::from_millis(20);
 /// The budget for sending a node or relay what it has been sent before, and how much of it may be saved or owed.
 const REPEAT_BYTES_PER_MS: u64 = 250;
 const REPEAT_CREDIT: Duration = Duration::from_secs(4);
@@ -48,7 +46,7 @@ pub(crate) const SNAPSHOT_SAVES_BLOCKS: u64 = 256;
 pub(crate) struct History {
     /// The last certified block.
     height: u64,
-    /// The blocks up to `height`, and what each is counted as.
+    /// The blocks up to `height`, and their lengths.
     recent: VecDeque<(FinalBlock, usize)>,
     recent_bytes: usize,
     snapshot: Option<Arc<Snapshot>>,
@@ -63,15 +61,14 @@ pub(crate) struct History {
     asked_for: BTreeMap<Peer, u64>,
     /// The height of the last seal, and the nodes in it.
     last_seal: (u64, NodeSet),
-    /// When each may next be fed. Guests share an entry.
-    paced_until: BTreeMap<Peer, Time>,
+    feeds: Feeds,
+    /// Those that have been shown the latest certificate on their links.
+    shown: BTreeSet<Peer>,
 }
 
 #[derive(Default)]
 struct Follower {
     next: u64,
-    /// The archive is looking for its blocks.
-    reading: bool,
     /// It has no use for blocks that a snapshot can stand in for.
     wants_state: bool,
     /// It needs only so many of the latest results, and has not been told where they start.
@@ -95,8 +92,8 @@ impl Follower {
     }
 }
 
-fn weight(block: &FinalBlock) -> usize {
-    borsh::object_length(block).unwrap_or_default().max(LEAST_BLOCK_BYTES)
+fn length(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).unwrap_or_default()
 }
 
 impl History {
@@ -116,7 +113,8 @@ impl History {
             followers: BTreeMap::new(),
             asked_for: BTreeMap::new(),
             last_seal: (height + 1, NodeSet::ALL),
-            paced_until: BTreeMap::new(),
+            feeds: Feeds::default(),
+            shown: BTreeSet::new(),
         }
     }
 
@@ -143,8 +141,10 @@ impl History {
                 );
             }
         }
+        let bytes = length(&block);
         let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.next == self.height);
         let mut at_tip: Vec<Peer> = at_tip
+            .filter(|(peer, _)| self.feeds.afford_at_tip(now, **peer, bytes))
             .map(|(&peer, follower)| {
                 follower.note_sent(self.height);
                 follower.rewind = None;
@@ -167,8 +167,8 @@ impl History {
             out.push(Action::Send(at_tip, Message::Ledger(LedgerMessage::Block(block.clone()))));
         }
 
-        let bytes = weight(&block);
         self.recent.push_back((block.clone(), bytes));
+        let bytes = bytes.max(LEAST_BLOCK_BYTES);
         self.recent_bytes += bytes;
         let has_result = block.certificate.header.bulletins.iter().any(is_result);
         self.unwritten.push(block);
@@ -180,7 +180,7 @@ impl History {
         while self.recent_bytes > RECENT_BYTES
             && let Some((_, bytes)) = self.recent.pop_front()
         {
-            self.recent_bytes -= bytes;
+            self.recent_bytes -= bytes.max(LEAST_BLOCK_BYTES);
         }
     }
 
@@ -217,7 +217,7 @@ impl History {
             return;
         }
         // A guest asks again while it has no block. What it asked for is on its way, and a checkpoint can be long.
-        if matches!(peer, Peer::Guest(_)) && from == 0 && follower.wants_state {
+        if matches!(peer, Peer::Guest(_) | Peer::Archive(_)) && from == 0 && follower.wants_state {
             return;
         }
         (follower.next, follower.rewind) = (from.max(1), None);
@@ -231,16 +231,18 @@ impl History {
         self.followers.entry(peer).and_modify(|follower| follower.rewind = Some(results));
     }
 
-    /// Sends the latest certificate that is short enough, of the last few.
-    pub fn show_latest(&self, peer: Peer, out: &mut Out) {
+    /// Sends the latest certificate that is short enough, of the last few. That is far longer than the question, so a link
+    /// gets one answer.
+    pub fn show_latest(&mut self, peer: Peer, out: &mut Out) {
         let mut latest = self.recent.iter().rev().take(LATEST_BLOCKS).map(|(block, _)| &block.certificate);
-        let fits = latest.find(|it| it.is_short());
+        let fits = latest.find(|it| it.is_short()).filter(|_| self.shown.insert(peer));
         out.extend(fits.map(|it| Action::Send(vec![peer], Message::Ledger(LedgerMessage::Seen(it.clone())))));
     }
 
     pub fn forget(&mut self, peer: Peer) {
         self.followers.remove(&peer);
         self.asked_for.remove(&peer);
+        self.shown.remove(&peer);
     }
 
     /// Takes the archive's answer.
@@ -250,20 +252,22 @@ impl History {
                 self.writes_waiting -= 1;
                 out.push(Action::Report(Note::Reply(Reply::Stored(height))));
             }
-            Errand::Found(peer, height, blocks) if self.is_awaited(now, peer, height) => {
-                blocks.into_iter().for_each(|block| self.send_block(now, peer, weight(&block), block, out));
+            Errand::Found(peer, height, blocks) if self.end_read(now, peer, height, &blocks) => {
+                blocks.into_iter().for_each(|block| self.send_block(now, peer, length(&block), block, out));
             }
-            Errand::Instead(peer, height, oldest) if self.is_awaited(now, peer, height) => {
+            Errand::Instead(peer, height, oldest) if self.end_read(now, peer, height, &oldest) => {
                 let wants_state = self.followers.get(&peer).is_some_and(|follower| follower.wants_state);
                 if !self.send_snapshot(now, peer, if wants_state { self.snapshot.clone() } else { oldest }, 0, out) {
                     // A file is damaged. The follower will turn to another validator.
-                    self.charge(now, peer, FILE_BYTES);
+                    self.feeds.charge(now, peer, FILE_BYTES);
                     self.forget(peer);
                 }
             }
-            Errand::Offer(peer, height, snapshot, beyond) if self.is_awaited(now, peer, height) => {
+            Errand::Offer(peer, height, snapshot, beyond)
+                if self.end_read(now, peer, height, &(&snapshot, &beyond)) =>
+            {
                 if let Some(block) = beyond {
-                    self.charge(now, peer, weight(&block));
+                    self.feeds.charge(now, peer, length(&block));
                     out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Block(block))));
                 }
                 if !self.send_snapshot(now, peer, Some(snapshot), 0, out) {
@@ -274,14 +278,13 @@ impl History {
         }
     }
 
-    /// Ends a follower's read, and says whether it still wants what was read.
-    fn is_awaited(&mut self, now: Time, peer: Peer, height: u64) -> bool {
-        let Some(follower) = self.followers.get_mut(&peer) else { return false };
-        follower.reading = false;
-        let is_awaited = follower.next == height && follower.rewind.is_none();
+    /// Says whether a follower still wants what was `found`. One that has left, or has asked for something else, pays all the same.
+    fn end_read(&mut self, now: Time, peer: Peer, height: u64, found: &impl BorshSerialize) -> bool {
+        self.feeds.end_read(peer);
+        let is_awaited =
+            self.followers.get(&peer).is_some_and(|follower| follower.next == height && follower.rewind.is_none());
         if !is_awaited {
-            // It has asked for something else meanwhile, and pays for both.
-            self.charge(now, peer, FILE_BYTES);
+            self.feeds.charge(now, peer, length(found));
         }
         is_awaited
     }
@@ -299,15 +302,21 @@ impl History {
             self.write_blocks(out);
         }
         // Of the guests, the one that is least behind goes first, so that a greedy one starves only its like.
-        while let Some((peer, next, _)) = self.hungry().filter(|&(.., at)| at <= now).max_by_key(|&(_, next, _)| next) {
-            self.feed(now, peer, next, out);
+        let checkpoint = self.snapshot.as_ref().map_or(0, |snapshot| snapshot.certificate.header.height);
+        let rank =
+            |follower: &Follower| if follower.wants_state { follower.next.max(checkpoint) } else { follower.next };
+        while let Some((peer, follower, _)) =
+            self.hungry().filter(|&(.., at)| at <= now).max_by_key(|(_, follower, _)| rank(follower))
+        {
+            self.feed(now, peer, follower.next, out);
         }
         // A validator gets new blocks from consensus, so it is fed only up to the tip.
         self.followers.retain(|peer, follower| !matches!(peer, Peer::Validator(_)) || follower.next <= self.height);
     }
 
     pub fn clock_set(&mut self, step: ClockStep) {
-        step.shift(self.paced_until.values_mut().chain(&mut self.write_at));
+        self.feeds.clock_set(step);
+        step.shift(&mut self.write_at);
         step.shift(self.followers.values_mut().map(|follower| &mut follower.repeats_until));
     }
 
@@ -315,12 +324,10 @@ impl History {
         self.hungry().map(|(.., at)| at).chain(self.write_at).min()
     }
 
-    /// The followers that are behind, what each needs, and when it may have it.
-    fn hungry(&self) -> impl Iterator<Item = (Peer, u64, Time)> {
-        let behind = self.followers.iter().filter(|(_, follower)| follower.next <= self.height && !follower.reading);
-        behind.map(|(&peer, follower)| {
-            (peer, follower.next, self.paced_until.get(&account(peer)).copied().unwrap_or_default())
-        })
+    /// The followers that are behind, and when each may be fed.
+    fn hungry(&self) -> impl Iterator<Item = (Peer, &Follower, Time)> {
+        let behind = self.followers.iter().filter(|(_, follower)| follower.next <= self.height);
+        behind.filter_map(|(&peer, follower)| Some((peer, follower, self.feeds.next_turn(peer)?)))
     }
 
     fn feed(&mut self, now: Time, peer: Peer, next: u64, out: &mut Out) {
@@ -332,8 +339,7 @@ impl History {
         }
         let Some(follower) = self.followers.get_mut(&peer) else { return };
         if is_colleague && std::mem::take(&mut follower.wants_state) && self.height - next >= SNAPSHOT_SAVES_BLOCKS {
-            follower.reading = true;
-            self.charge(now, peer, FILE_BYTES / 16);
+            self.feeds.begin_read(now, peer);
             return out.push(Action::Tell(ARCHIVE, Errand::Skip(peer, next, self.height).into()));
         }
         let index = self.recent.len().checked_sub((self.height - next) as usize + 1);
@@ -344,8 +350,7 @@ impl History {
         ) {
             (None, Some((block, bytes))) => self.send_block(now, peer, bytes, block, out),
             (rewind, _) => {
-                follower.reading = true;
-                self.charge(now, peer, FILE_BYTES / 16);
+                self.feeds.begin_read(now, peer);
                 let errand = rewind.map_or(Errand::Read(peer, next), |results| Errand::Rewind(peer, results));
                 out.push(Action::Tell(ARCHIVE, errand.into()));
             }
@@ -369,7 +374,7 @@ impl History {
         let height = snapshot.certificate.header.height;
         let helps = height >= follower.next + saving;
         if helps {
-            let bytes = snapshot.state.len().max(LEAST_BLOCK_BYTES);
+            let bytes = snapshot.state.len();
             self.send(now, peer, height, bytes, LedgerMessage::Snapshot(snapshot), out);
         }
         helps
@@ -385,13 +390,8 @@ impl History {
             }
             follower.note_sent(height);
         }
-        self.charge(now, peer, bytes);
+        self.feeds.charge(now, peer, bytes);
         out.push(Action::Send(vec![peer], Message::Ledger(message)));
-    }
-
-    fn charge(&mut self, now: Time, peer: Peer, bytes: usize) {
-        let until = self.paced_until.entry(account(peer)).or_default();
-        *until = (*until).max(now - BURST) + Duration::from_micros(bytes as u64 * 1000 / CATCH_UP_BYTES_PER_MS);
     }
 
     fn write_blocks(&mut self, out: &mut Out) {

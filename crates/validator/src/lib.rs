@@ -21,6 +21,7 @@ mod chain;
 mod clearway;
 mod clock;
 mod conflicts;
+mod feeds;
 mod forerunners;
 mod history;
 mod intake;

@@ -49,11 +49,6 @@ pub(crate) fn weight(transaction: &Transaction) -> usize {
     if is_excused { bytes.min(QUEUE_BYTES / 2 + 1) } else { bytes }
 }
 
-/// Whose bounds a peer counts against. Anybody can make more guests, so they all share.
-pub(crate) fn account(peer: Peer) -> Peer {
-    if let Peer::Guest(_) = peer { Peer::Guest(0) } else { peer }
-}
-
 impl Pool {
     pub fn contains(&self, id: &Digest) -> bool {
         self.ids.contains(id)
@@ -61,7 +56,7 @@ impl Pool {
 
     /// Does nothing if it is there already, or if its sender's queue is full. Senders try again.
     pub fn add(&mut self, peer: Peer, id: Digest, transaction: Transaction) {
-        let (queue, bytes) = (self.queues.entry(account(peer)).or_default(), weight(&transaction));
+        let (queue, bytes) = (self.queues.entry(peer.payer()).or_default(), weight(&transaction));
         if bytes <= QUEUE_BYTES - queue.bytes && self.ids.insert(id) {
             if is_urgent(&transaction) {
                 self.urgent.insert(id);

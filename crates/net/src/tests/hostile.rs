@@ -166,6 +166,20 @@ async fn strangers_who_say_nothing_cannot_take_every_guests_place() {
     assert!(newcomer.is_ok(), "idle strangers keep a newcomer out");
 }
 
+#[tokio::test]
+async fn strangers_in_every_guests_place_keep_no_named_archive_out() {
+    let (mut host, archive) = (Party::new(1), SigningKey::from_seed(&[9; 32]));
+    host.settings.bounds.guests = 4;
+    host.settings.archives = vec![qm_protocol::Endpoint { key: archive.public(), address: "127.0.0.1:1".into() }];
+    let (mut shell, mut strangers) = (host.start(&[]), Vec::new());
+    for _ in 0..4 {
+        strangers.push(host.raw_call().await.unwrap());
+        connected(&mut shell).await;
+    }
+    let _link = host.raw_call_as(archive).await.expect("strangers keep the archive out");
+    assert_eq!(connected(&mut shell).await, Peer::Archive(qm_protocol::ArchiveId(0)));
+}
+
 /// `cli/tests/hostile` allows a stranger's frame 16 times its length.
 #[test]
 fn a_certificate_that_is_taken_needs_little_more_memory_than_its_length() {

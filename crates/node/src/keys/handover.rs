@@ -77,17 +77,17 @@ impl Asking {
 pub(super) struct Giving([Option<Time>; NODES]);
 
 impl Giving {
-    /// The link's word for who is asking is not enough: the seat may have a new operator.
+    /// Says whether it has given any. The link's word for who is asking is not enough: the seat may have a new operator.
     pub fn answer<'a>(
         &mut self,
         cx: &mut Context,
         held: impl IntoIterator<Item = (&'a Pair, &'a PairSecret)>,
         node: NodeId,
         wanted: &Signed<KeysWanted>,
-    ) {
+    ) -> bool {
         let (last, KeysWanted { epoch, key }) = (&mut self.0[node.index()], wanted.body.clone());
         if last.is_some_and(|at| (at..at + ANSWER_AGAIN).contains(&cx.now)) {
-            return;
+            return false;
         }
         *last = Some(cx.now);
         if cx.ledger.key_holder(epoch, node).is_some_and(|holder| wanted.verify(&cx.own.venue.id, holder).is_ok())
@@ -95,6 +95,8 @@ impl Giving {
         {
             tracing::warn!(%node, epoch = epoch.0, "handing keys to a node that says it lacks them");
             cx.send_to_nodes(node.into(), Message::Handover(epoch, handover));
+            return true;
         }
+        false
     }
 }

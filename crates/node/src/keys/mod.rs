@@ -38,6 +38,8 @@ pub(crate) struct Keys {
     /// Whether it keeps keys for a ledger that may yet turn out to be the true one.
     is_in_doubt: bool,
     spare: Spare,
+    /// A thief of a node's identity key asks just as that node would, so operators are told of each answer.
+    pub handed_over: u64,
 }
 
 /// The keys that accounts tag their packets with, in the order of their numbers.
@@ -129,12 +131,13 @@ impl Keys {
     }
 
     pub fn on_keys_wanted(&mut self, cx: &mut Context, node: NodeId, wanted: &Signed<KeysWanted>) {
-        match self.epochs.get_mut(&wanted.body.epoch) {
+        let is_answered = match self.epochs.get_mut(&wanted.body.epoch) {
             Some(EpochKeys { node: Some(keys), giving, .. }) => giving.answer(cx, keys.held(), node, wanted),
             // A corrupt dealer can leave every honest node short of some key, and they must not wait for each other.
             Some(EpochKeys { asking: Some(asking), giving, .. }) => giving.answer(cx, &asking.held, node, wanted),
-            _ => {}
-        }
+            _ => false,
+        };
+        self.handed_over += u64::from(is_answered);
     }
 
     pub fn on_handover(&mut self, cx: &Context, epoch: Epoch, handover: &Handover) {

@@ -53,6 +53,7 @@ pub(crate) struct Store {
 impl Store {
     pub fn clock_set(&mut self, step: ClockStep) {
         self.searches.values_mut().for_each(|search| search.fetching.clock_set(step));
+        self.serving.clock_set(step);
     }
 
     /// Takes stock of the disk.

@@ -1,9 +1,13 @@
 //! Answering fetches. Proofs go to anyone, states to validators too, and everything else only to nodes.
+//!
+//! A fetch is short and its answer long, so all but nodes are answered at a bounded rate.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use qm_primitives::Digest;
-use qm_protocol::{Message, Peer, Urgency};
+use qm_primitives::{ClockStep, Digest};
+use qm_protocol::{Message, Peer, Rate, Urgency};
 
 use super::{Kind, Label, Store};
 use crate::chore::Later;
@@ -12,10 +16,16 @@ use crate::context::Context;
 const ANSWERS_PER_PEER: usize = 4;
 /// Guests cost nothing to make, so they share one allowance, and cannot use up a node's.
 const ANSWERS_FOR_GUESTS: usize = 8;
+/// For each relay, validator and named archive, and for all guests together.
+const ANSWERS: Rate = Rate::new(50, Duration::from_secs(1));
 
-/// The answers that are being read or encoded.
 #[derive(Default)]
-pub(super) struct Serving(Vec<Answer>);
+pub(super) struct Serving {
+    /// Those that are being read or encoded, or that wait for their rate.
+    answers: Vec<Answer>,
+    /// By payer.
+    rates: BTreeMap<Peer, Rate>,
+}
 
 struct Answer {
     to: Peer,
@@ -24,12 +34,13 @@ struct Answer {
 }
 
 impl Serving {
+    pub fn clock_set(&mut self, step: ClockStep) {
+        self.rates.values_mut().for_each(|rate| rate.clock_set(step));
+    }
+
     fn has_room_for(&self, peer: Peer) -> bool {
-        let count = |shares: &dyn Fn(Peer) -> bool| self.0.iter().filter(|answer| shares(answer.to)).count();
-        match peer {
-            Peer::Guest(_) => count(&|to| matches!(to, Peer::Guest(_))) < ANSWERS_FOR_GUESTS,
-            _ => count(&|to| to == peer) < ANSWERS_PER_PEER,
-        }
+        let most = if matches!(peer, Peer::Guest(_)) { ANSWERS_FOR_GUESTS } else { ANSWERS_PER_PEER };
+        self.answers.iter().filter(|answer| answer.to.payer() == peer.payer()).count() < most
     }
 }
 
@@ -53,14 +64,24 @@ impl Store {
                 // No caller can halt the node by what it asks for.
                 None => Ok(disk.read(&label.file_name()).unwrap_or_default().map(Arc::new)),
             });
-            self.serving.0.push(Answer { to: from, digest, bytes });
+            self.serving.answers.push(Answer { to: from, digest, bytes });
         }
     }
 
-    /// Sends the answers that are ready.
+    /// Sends the answers that are ready, as their rates allow.
     pub fn serve(&mut self, cx: &mut Context) {
-        for answer in self.serving.0.extract_if(.., |answer| answer.bytes.get().is_some()) {
-            cx.send([answer.to], Message::Fetched(answer.digest, answer.bytes.get().cloned().flatten()));
-        }
+        let Serving { answers, rates } = &mut self.serving;
+        answers.retain(|answer| {
+            let Some(bytes) = answer.bytes.get() else { return true };
+            if !matches!(answer.to, Peer::Node(_)) {
+                let rate = rates.entry(answer.to.payer()).or_insert(ANSWERS);
+                if !cx.is_due(rate.paid_at()) {
+                    return true;
+                }
+                rate.charge(cx.now, bytes.as_ref().map_or(0, |bytes| bytes.len()));
+            }
+            cx.send([answer.to], Message::Fetched(answer.digest, bytes.clone()));
+            false
+        });
     }
 }

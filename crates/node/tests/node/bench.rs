@@ -23,6 +23,8 @@ pub struct Bench {
     /// The slots whose nonces it has released, and the last result that its disk then showed.
     pub releases: Vec<(Slot, Option<Slot>)>,
     pub halted: Option<String>,
+    /// By its latest status.
+    pub keys_handed_over: u64,
     /// What its clock says, given the true time.
     pub clock: fn(Time) -> Time,
     pub is_paused: bool,
@@ -65,6 +67,7 @@ impl Bench {
             sent,
             releases: Vec::new(),
             halted: None,
+            keys_handed_over: 0,
             clock,
             is_paused: false,
             node,
@@ -152,6 +155,7 @@ impl Bench {
                             |action| if let Action::Report(note) = action { Some(Event::Note(note)) } else { None };
                         events.extend(actions.into_iter().filter_map(note));
                     }
+                    Action::Report(Note::Status(status)) => self.keys_handed_over = status.keys_handed_over,
                     Action::Halt(reason) => self.halted = Some(reason),
                     _ => {}
                 }

@@ -87,6 +87,20 @@ fn a_node_that_lacks_one_key_still_gives_the_others_to_a_node_that_asks() {
     assert_eq!(Vec::from_iter(given.map(|(pair, _)| pair)), Vec::from_iter(common));
 }
 
+/// The asker may be a thief of that node's identity key.
+#[test]
+fn each_handing_over_of_keys_shows_in_the_status_and_a_refusal_does_not() {
+    let mut bench = Bench::idle();
+    bench.run(2000);
+    for (signer, count) in [(1, 0), (0, 1), (0, 2)] {
+        let wanted = KeysWanted { epoch: Epoch(0), key: ExchangeSecret::from_seed(&[5; 32]).public() };
+        let wanted = bench.stage.keyring.node(signer).identity.sign(&bench.stage.venue.id, wanted);
+        bench.give(Event::Message(Peer::Node(node(0)), Message::KeysWanted(wanted)));
+        bench.run(1000);
+        assert_eq!(bench.keys_handed_over, count);
+    }
+}
+
 #[test]
 fn keys_are_handed_back_only_to_the_operator_that_was_dealt_them() {
     let mut bench = Bench::idle();
