@@ -22,7 +22,18 @@ and the test asks for a run from a parent in each mode. It fails with two. It to
 Their stock is two slots, where it was four, and that pays for most of it: `node --self-test` takes 2.0 s of a core, against 1.8 s, in five runs of each side by side. `the_nodes_go_through_a_change_of_epoch` was expected to fail, and now also asks which epoch ran and proved each slot.
 The `node` answer has changed. It now follows from the nodes' own dealings, so a release that draws those otherwise is refused, though it is harmless.
 
-**What is left.** A test shows only what it runs. These nodes salvage no proof, replay no making and take in no new operator, and the handover is a full crew's. Those were not tried.
-No slashing can be undone: by the evidence alone, a node on a bad release is one that computes wrongly. `the_nodes_replay_a_making` is expected to fail.
+**Nor did they salvage a proof, replay a making or take in a new operator,** and the handover was always a full crew's. The outside list of known bugs counted that as a broken promise. Now there are two scenes.
+In the first, a tape and a sheet are also said to be spoilt, so one is replayed from its seeds and the other is played again, and triples run both of the new epoch's slots.
+In the second, the first seat gets a new operator. A proof fails twice, so it is guarded and then salvaged, and the newcomer is in the full crew of the handover.
+Sealing the first three nodes gave no triple, as the mishaps had put them in dispute. So each triple is tried on a copy of the ledger. No triple with the newcomer in it could run the handover, which is why it has the full crew's.
 
-**Tests.** `the_known_answers_run_the_nodes_own_code`, `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone` and `the_nodes_do_every_kind_of_job`.
+**Six of the nine kinds of evidence were never judged,** among them a validator's replay of a tape. A release that was wrong there could have convicted an honest node. An eleventh answer, `evidence`, now finds and judges the four kinds that take computation, against a liar and against honest makers.
+Validators and auditors work it out too. The ledger's recorded run has the other five. No honest prover can be made to break a pledge, so that charge is a fixed sample.
+
+The answers have changed, as part of format 3.
+
+**What is left.** A test shows only what it runs. These nodes salvage no join, play no run again in an inquiry, and run no slot on a spare sheet. A false column is judged only in an ordinary proof, and not after a salvage.
+No slashing can be undone: by the evidence alone, a node on a bad release is one that computes wrongly.
+
+**Tests.** `the_known_answers_run_the_nodes_own_code`, `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone`, `every_kind_of_evidence_convicts_here_or_in_the_recorded_run`, and those in `selftest/src/node.rs`.
+Of those, `the_nodes_replay_a_making` was expected to fail.

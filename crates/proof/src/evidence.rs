@@ -10,12 +10,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeCharacteristicRing;
 use qm_mpc::{Committee, Excerpt, Header, JobId, Unproven, after_terms, hash_words};
-use qm_primitives::{Digest, NodeId, Signed, Statement, Word, Words};
+use qm_primitives::{Digest, NodeId, Signed, SigningKey, Statement, Word, Words};
 
 use crate::Params;
-use crate::commitment::{Opening, Shape, evaluate};
+use crate::commitment::{Block, Opening, Shape, evaluate};
 use crate::showing::FalseOpening;
-use crate::vector::{DEGREE, Ext, View, elements};
+use crate::vector::{DEGREE, Ext, View, elements, flatten};
 
 /// What a prover says of its own share of the response.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,6 +82,28 @@ impl Statement for Pledge {
 }
 
 impl Evidence {
+    /// A charge against a pledge for one fixed row, for known-answer tests: no honest prover can be made to break one.
+    pub fn sample_pledge(params: &Params, venue: &Digest, (author, key): (NodeId, &SigningKey), is_kept: bool) -> Self {
+        const COLUMN: u32 = 5;
+        let mut row = qm_mpc::Shares::zeros(params.width());
+        row.iter_mut().zip(1..).for_each(|(word, value)| *word = Word::new(value));
+        // The row has the weight 1, so the true response is the row itself, in the first plane.
+        let mut response = vec![Word::ZERO; DEGREE * params.row()];
+        response[params.padding()..][..row.len()].copy_from_slice(&row);
+        response[0] = Word::from_bool(!is_kept);
+        let response = Words::from(response);
+        let (row_weights, committed) = (Words::from(flatten([Ext::ONE])), Block::public(row).commit(params));
+        let pledge = Pledge {
+            job: JobId(0),
+            author,
+            blocks: vec![(Shape::public(params, params.width()), committed.root())],
+            row_weights: hash_words(&row_weights),
+            response: hash_words(&response),
+        };
+        let (pledge, openings) = (key.sign(venue, pledge), vec![committed.open(params, &[COLUMN as usize])]);
+        Self::Response(Box::new(BrokenPledge { pledge, row_weights, response, column: COLUMN, openings }))
+    }
+
     /// The job in which the node lied.
     pub fn job(&self) -> JobId {
         match self {

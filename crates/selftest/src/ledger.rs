@@ -42,6 +42,9 @@ impl LedgerRun {
         let venue = Arc::new(Venue::new(self.genesis.clone()).ok()?);
         let (mut ledger, mut sample) = (Ledger::new(venue.clone()), None);
         for block in &self.blocks {
+            // The ledger takes only the first evidence against a node, so the rest is judged here.
+            answers
+                .add("ledger", &Vec::from_iter(block.transactions.iter().filter_map(|each| convicts(&ledger, each))));
             let applied = ledger.apply(block);
             let rejected = Vec::from_iter(applied.rejected.iter().map(|&(at, _)| at as u64));
             // Trying each transaction again tests the rules against replays, and adds nothing to the genesis file.
@@ -72,6 +75,13 @@ impl LedgerRun {
         answers.add("messages", &(Message::Fetch(qm_protocol::proof_digest(&[])), Message::Wanted(Digest::default())));
         sample
     }
+}
+
+/// If this is evidence, whether it holds.
+pub(crate) fn convicts(ledger: &Ledger, transaction: &Transaction) -> Option<bool> {
+    let Transaction::Evidence(epoch, evidence) = transaction else { return None };
+    let record = ledger.epoch(*epoch)?;
+    Some(evidence.verify(ledger.venue(), &record.nodes, record.keys.as_ref()).is_ok())
 }
 
 fn answer_for_message(transaction: &Transaction, answers: &mut Answers) {

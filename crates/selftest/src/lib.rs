@@ -16,13 +16,15 @@
 //! | proof | the proofs of those, which must also verify | `engine` |
 //! | circuit | every gate of the small venue's circuit, on random wires | `circuit` |
 //! | circuit at full size | the same for the venue's own, in a process that uses it | `circuit` |
-//! | node | all that seven real nodes make as they open the small venue, run four slots and change epoch, in a node | `node` |
+//! | evidence | what is found against a maker who lies, and the verdicts on it and on honest makers, in such a process | `evidence` |
+//! | node | all that seven real nodes make in two short lives of the small venue, with every kind of job, in a node | `node` |
 //!
 //! The ledger's run is recorded in the genesis file, so `script`, which only the founder runs, may change freely. The
 //! other inputs are fixed here, and to change one is to change the protocol.
 
 mod circuit;
 mod engine;
+mod evidence;
 mod ledger;
 mod lockstep;
 mod node;
@@ -49,7 +51,7 @@ const FULL_SIZE: &str = "circuit at full size";
 pub enum Extent {
     /// Neither the node's own code nor the venue's own circuit, which takes a second at full size. For those who never build it.
     Protocol,
-    /// The circuit too. For whoever runs slots or checks proofs.
+    /// The circuit too, and the judging of makings. For whoever runs slots or checks proofs.
     WithCircuit,
     /// And the node's own code. For whoever has a bond.
     WithNode,
@@ -103,6 +105,7 @@ impl Answers {
             circuit::answer(&sample, &mut answers);
             if extent >= Extent::WithCircuit {
                 circuit::answer_at_full_size(venue, &sample, &mut answers);
+                evidence::answer(&sample.venue, &mut answers);
             }
             if extent >= Extent::WithNode {
                 node::answer(run?, &mut answers);
@@ -148,7 +151,9 @@ pub fn read(text: &str) -> Result<Arc<Venue>, Refused> {
 pub fn check(venue: &Arc<Venue>, extent: Extent) -> Result<(), Incompatible> {
     let known = &venue.genesis.build;
     let mut own = Answers::of(LedgerRun::from_text(&known.ledger_run).as_ref(), venue, extent);
-    for (name, from) in [(FULL_SIZE, Extent::WithCircuit), (node::NAME, Extent::WithNode)] {
+    for (name, from) in
+        [(FULL_SIZE, Extent::WithCircuit), (evidence::NAME, Extent::WithCircuit), (node::NAME, Extent::WithNode)]
+    {
         own.extend(known.answers.get(name).filter(|_| extent < from).map(|answer| (name.to_owned(), answer.clone())));
     }
     let differing = known.answers.iter().filter(|&(name, answer)| own.get(name) != Some(answer));

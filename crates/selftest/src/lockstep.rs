@@ -11,7 +11,7 @@ use qm_ledger::Ledger;
 use qm_ledger::testing::Stage;
 use qm_market::{MakerId, Slot, TraderId};
 use qm_node::{Config, Node, Note};
-use qm_primitives::{Digest, NODES, NodeId, Time, encode};
+use qm_primitives::{Digest, NODES, NodeId, SMALL_CREW, Time, encode};
 use qm_protocol::*;
 
 const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
@@ -42,20 +42,28 @@ impl Lockstep {
     pub fn new(venue: Arc<Venue>, nodes: impl IntoIterator<Item = (NodeId, Secrets, MemoryDisk)>) -> Option<Self> {
         let mut stage = Stage::new(|_| {});
         (stage.ledger, stage.venue) = (Ledger::new(venue.clone()), venue.clone());
-        let (mut cores, mut events) = (BTreeMap::<_, Box<dyn Core<Note = Note>>>::new(), VecDeque::new());
-        for (seat, secrets, disk) in nodes {
-            // Nothing that a node draws by itself is in what a crew makes.
-            let entropy = Box::new(|seed: &mut [u8; 32]| seed.fill(1));
-            let node = Node::new(venue.clone(), secrets, Arc::new(disk), Config::default(), entropy).ok()?;
-            cores.insert((seat, None), Box::new(node));
-            let peers = NodeId::all().filter(|&peer| peer != seat);
-            let peers = peers.map(|peer| (Peer::Node(peer), venue.genesis.nodes[peer.index()].endpoint.key));
-            let links = peers.chain([(VALIDATOR, venue.genesis.validators.first()?.key)]);
-            let links = links.map(|(peer, key)| Event::Connected { peer, key });
-            events.extend([Event::Start].into_iter().chain(links).map(|event| ((seat, None), event)));
-        }
-        let (senders, (rekeyed, notices, receipts, votes)) = (stage.ledger.roster(), Default::default());
-        Some(Self { stage, senders, rekeyed, notices, cores, events, receipts, votes })
+        let (senders, (rekeyed, notices, cores, events, receipts, votes)) = (stage.ledger.roster(), Default::default());
+        let mut lockstep = Self { stage, senders, rekeyed, notices, cores, events, receipts, votes };
+        nodes.into_iter().try_for_each(|(seat, secrets, disk)| lockstep.seat(seat, secrets, disk))?;
+        Some(lockstep)
+    }
+
+    /// Starts a node in place of any that has the seat, and gives it the blocks so far.
+    pub fn seat(&mut self, seat: NodeId, secrets: Secrets, disk: MemoryDisk) -> Option<()> {
+        let Stage { venue, blocks, .. } = &self.stage;
+        // Nothing that a node draws by itself is in what a crew makes.
+        let entropy = Box::new(|seed: &mut [u8; 32]| seed.fill(1));
+        let node = Node::new(venue.clone(), secrets, Arc::new(disk), Config::default(), entropy).ok()?;
+        self.cores.retain(|&(other, _), _| other != seat);
+        self.events.retain(|&((other, _), _)| other != seat);
+        self.cores.insert((seat, None), Box::new(node));
+        let peers = NodeId::all().filter(|&peer| peer != seat);
+        let peers = peers.map(|peer| (Peer::Node(peer), venue.genesis.nodes[peer.index()].endpoint.key));
+        let links = peers.chain([(VALIDATOR, venue.genesis.validators.first()?.key)]);
+        let links = links.map(|(peer, key)| Event::Connected { peer, key });
+        let events = [Event::Start].into_iter().chain(links).chain(blocks.iter().map(from_validator));
+        self.events.extend(events.map(|event| ((seat, None), event)));
+        Some(())
     }
 
     /// The first traders and makers send something for the open slot. Any words will do, as they are under a pad.
@@ -67,7 +75,7 @@ impl Lockstep {
             return Some(());
         }
         let epoch = ledger.epoch_of(slot).epoch;
-        for (seat, operator) in NodeId::all().zip(&venue.genesis.nodes) {
+        for (seat, operator) in NodeId::all().zip(&ledger.epoch_of(slot).nodes) {
             let packet = |index: usize| {
                 let (trader, words) = (TraderId(index as u32), [index as u32 + 1; _]);
                 let secrets = self.rekeyed.get(&trader).cloned().unwrap_or_else(|| keyring.trader(index));
@@ -155,7 +163,7 @@ impl Lockstep {
     }
 
     /// A block of all that the nodes have said, with `more` after their notices. A slot's seal takes the receipts of only
-    /// the first `sealed` of them.
+    /// `sealed` of them: the first, or if they are three, the first that can run it.
     pub fn next_block(&mut self, more: Vec<Transaction>, sealed: impl Fn(Slot) -> Option<usize>) -> Arc<Block> {
         let mut transactions = Vec::from_iter(std::mem::take(&mut self.notices).into_values().chain(more));
         let votes = Vec::from_iter(std::mem::take(&mut self.votes).into_values());
@@ -166,8 +174,11 @@ impl Lockstep {
         let receipts = Vec::from_iter(std::mem::take(&mut self.receipts).into_values());
         if let Some(first) = receipts.first() {
             let slot = first.receipt.body.slot;
-            let taken = receipts.iter().take(sealed(slot).unwrap_or(NODES));
-            transactions.push(Transaction::Seal(Seal::new(slot, self.stage.venue.table_layout(), taken)));
+            let seal = match sealed(slot).unwrap_or(NODES) {
+                SMALL_CREW => self.seal_for_a_triple(slot, &receipts, &transactions),
+                count => Some(self.seal(slot, receipts.iter().take(count))),
+            };
+            transactions.extend(seal);
         }
         let time: Time = self.stage.now;
         self.stage.block(transactions);
@@ -175,6 +186,21 @@ impl Lockstep {
         let block = self.stage.blocks.last().expect("one has just been made");
         self.events.extend(NodeId::all().map(|seat| ((seat, None), from_validator(block))));
         block.block.clone()
+    }
+
+    fn seal<'a>(&self, slot: Slot, receipts: impl IntoIterator<Item = &'a FullReceipt>) -> Transaction {
+        Transaction::Seal(Seal::new(slot, self.stage.venue.table_layout(), receipts))
+    }
+
+    /// Which three can run a slot depends on their disputes and their stock, so each is tried on a copy of the ledger.
+    fn seal_for_a_triple(&self, slot: Slot, receipts: &[FullReceipt], before: &[Transaction]) -> Option<Transaction> {
+        let triples = (0..1u32 << receipts.len()).filter(|bits| bits.count_ones() as usize == SMALL_CREW);
+        let chosen = |bits: u32| (0..receipts.len()).filter(move |nth| bits >> nth & 1 == 1).map(|nth| &receipts[nth]);
+        triples.map(|bits| self.seal(slot, chosen(bits))).find(|seal| {
+            let mut ledger = self.stage.ledger.clone();
+            ledger.apply(&Block { time: self.stage.now, transactions: before.iter().chain([seal]).cloned().collect() });
+            ledger.jobs().any(|work| work.job.task == Task::Run(slot))
+        })
     }
 }
 

@@ -157,7 +157,28 @@ fn lie(stage: &mut Stage) {
         let evidence = Evidence::Engine(Box::new(qm_mpc::Evidence::WrongShare(Box::new(wrong))));
         stage.block(vec![Transaction::Evidence(FIRST, evidence)]);
     }
+    contradict(stage);
     stage.slots(1);
+}
+
+/// The other ways in which a node's signature convicts it, each beside a case in which it does not.
+fn contradict(stage: &mut Stage) -> Option<()> {
+    let right = stage.ledger.slots().find_map(|record| record.result.as_ref())?.claim.clone();
+    let sign = |seat, claim: &Claim| stage.operator(FIRST, node(seat)).identity.signature(&stage.venue.id, claim);
+    let mut cases = Vec::new();
+    for (share, other) in [(7, right.clone()), (8, Claim { state: Digest::default(), ..right.clone() })] {
+        let headers = [7, share].map(|share| header(stage, JobId(0), 5, Kind::Shares, share));
+        let claims = [&right, &other].map(|claim| (claim.clone(), sign(5, claim)));
+        let witnesses = std::array::from_fn(|seat| (node(seat), sign(seat, &right)));
+        let result = WrongResult { accused: (node(5), sign(5, &other)), wrong: other, witnesses, right: right.clone() };
+        cases.extend([
+            Evidence::Engine(Box::new(qm_mpc::Evidence::TwoHeaders(Box::new(headers)))),
+            Evidence::TwoClaims(node(5), Box::new(claims)),
+            Evidence::WrongResult(Box::new(result)),
+        ]);
+    }
+    stage.block(cases.into_iter().map(|evidence| Transaction::Evidence(FIRST, evidence)).collect());
+    Some(())
 }
 
 /// Three validators give these findings.

@@ -22,7 +22,7 @@ fn differences(venue: Venue, extent: Extent) -> Vec<String> {
 #[test]
 fn a_build_passes_its_own_test_and_founds_the_same_venue_every_time() {
     let genesis = founded();
-    assert!(genesis == founded() && genesis.build.answers.len() == 10);
+    assert!(genesis == founded() && genesis.build.answers.len() == 11);
     assert!(genesis.build.ledger_run.len() < 1_300_000, "{} bytes", genesis.build.ledger_run.len());
     let venue = Venue::new(Genesis::from_json(&genesis.to_json()).unwrap()).unwrap();
     assert_eq!(differences(venue, Extent::WithNode), [""; 0]);
@@ -42,7 +42,7 @@ fn a_circuit_that_differs_in_one_constant_is_caught_by_those_who_use_it() {
 fn a_build_that_cannot_read_the_run_has_no_answers() {
     let mut genesis = founded();
     genesis.build.ledger_run.truncate(1000);
-    assert_eq!(differences(Venue::new(genesis).unwrap(), Extent::WithNode).len(), 10);
+    assert_eq!(differences(Venue::new(genesis).unwrap(), Extent::WithNode).len(), 11);
 }
 
 #[test]
