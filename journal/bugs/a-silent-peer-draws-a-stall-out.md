@@ -1,7 +1,7 @@
 # A validator that answered no request for a block could draw a stall out
 
 **Who found it, and how it showed.** An old fault test, `a_disk_that_is_lost_while_one_withholds_its_votes_stalls_the_ledger_only_for_that_long`, failed once [review 2's fix](review-2-a-validators-queues.md) had changed the order of its tasks.
-It then failed with two seeds of four, its own among them. Eight seconds after the stall's cause had gone, no block had become final.
+It then failed with two seeds of four, its own among them, where the code before passed with six of six. Why the odds changed was not found. Eight seconds after the stall's cause had gone, no block had become final.
 
 **Cause.** A trace showed one validator lacking a block that the next proposal built on. It asked the hostile one, which says nothing. The wait for an answer is as long as a view, so the view failed, and that doubled both waits.
 
