@@ -10,4 +10,6 @@
 
 **Test.** `a_server_that_moves_during_a_call_is_reached_by_that_call_though_a_look_up_fails`.
 
+**Rerun.** The script that showed it passes: the longest time without a fill was 2.3 s, with slots of 2 s.
+
 **Cost.** One more look-up in each 0.7 s of a call that is waiting.
