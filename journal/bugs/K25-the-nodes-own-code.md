@@ -30,7 +30,7 @@ Sealing the first three nodes gave no triple, as the mishaps had put them in dis
 **Six of the nine kinds of evidence were never judged,** among them a validator's replay of a tape. A release that was wrong there could have convicted an honest node. An eleventh answer, `evidence`, now finds and judges the four kinds that take computation, against a liar and against honest makers.
 Validators and auditors work it out too. The ledger's recorded run has the other five. No honest prover can be made to break a pledge, so that charge is a fixed sample.
 
-The answers have changed, as part of format 3.
+The answers have changed, as part of format 3. A node's self-test, and `genesis`, play two scenes where they played one, so they take roughly twice as long. That was not timed.
 
 **What is left.** A test shows only what it runs. These nodes salvage no join, play no run again in an inquiry, and run no slot on a spare sheet. A false column is judged only in an ordinary proof, and not after a salvage.
 No slashing can be undone: by the evidence alone, a node on a bad release is one that computes wrongly.
