@@ -19,6 +19,8 @@
 | refuse a slot whenever the stock is low | not built. It would refuse slots in dips that the stock is there for |
 | **refuse slots in a run, once one is lost** | chosen. An empty stock makes every slot wait, and a late proof must expand its tape again |
 
+**Wrong guess.** We first took any laboured job of over nine slots for overload. On slow machines, three proofs that two nodes held up then kept the sound crew to two makings for 25 slots, and the stock ran out. `five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must` found that. Only jobs with no complaint count now. That alone did not pass it, so a job with an early complaint is no longer laboured at all. Nor did that: with the stock kept up, slot 58 missed its deadline, as we take it because other work slowed the runs. So busy nodes are now given nothing that can wait while runs near their deadlines. No run at full size has these three changes.
+
 ## Every run at full size
 40,000 traders, 500 orders, a stock of 24, on 32 virtual cores of an AMD EPYC of family 25 with 128 GB that ran nothing else. Each has a new seed. "Kept waiting" is how long the host withheld its processors.
 
@@ -30,11 +32,14 @@
 | the second draft, 10 | slots 20 to 80 | 220 | 28: slot 32, 89 to 114, and 212 | 0, 0 | 18, 13 | 8.1 | 5 s |
 | f41fdff8, none | never | 240 | 6, from slot 207 | 78, 23 | 0, 29 | 11.8 | 11 s |
 | 48010a1a, 10, next on that machine | never | 240 | 12: slots 204 to 215 | 0, 0 | 21, 3 | 7.8 | 230 s |
+| 8a9104b8, at 250 orders | slots 20 to 80, and then the host took up to a third | 210 | 50: slots 72 to 100, and 166 to 186 | not printed | 19, 3 at slot 200 | 7.0 | 1,531 s |
 
 The second draft added the ledger's patience, the putting off of replays, and the forgiving of disputes. Its stock and proofs were whole at slot 120, 40 slots after the cores.
 We did not find why it refused slots 32 and 212, which had stock.
 
-The last two runs cannot be compared, as the host withheld twenty times as much from the second. f41fdff8 kept up with ease for 160 slots, and never came back from two failed jobs. 48010a1a fell behind with proofs from slot 40, and was whole again twelve slots after its first refusal. Its `audit` passes, and `check.py` objects only to the refusals. So **no three runs in a row have refused nothing,** and it is not ruled out that a slot costs more than at f41fdff8.
+In the last run the stock came back twice, and all seven nodes were healthy at each reading. Our time limit ended the script before its verdict.
+
+The two runs of 240 slots cannot be compared, as the host withheld twenty times as much from the second. f41fdff8 kept up with ease for 160 slots, and never came back from two failed jobs. 48010a1a fell behind with proofs from slot 40, and was whole again twelve slots after its first refusal. Its `audit` passes, and `check.py` objects only to the refusals. So **no three runs in a row have refused nothing,** and it is not ruled out that a slot costs more than at f41fdff8.
 
 ## What needs a cheaper slot
 From slot 120 that run wasted nothing, and its unproved results still grew by one in ten slots, with 7 to 9% of the cores idle. Proofs are about a third of the work, so by reckoning that machine is about 3% too slow for 500 orders a second. No run with more jobs at once left less of it idle.
@@ -42,5 +47,5 @@ From slot 120 that run wasted nothing, and its unproved results still grew by on
 ## What it costs
 - A node needs 2 GB more at least, to hold five tapes and three proofs.
 - A venue that catches up refuses up to 25 slots that it could have served late.
-- While three nodes are busy, a member that holds jobs up is found after 18 slots, and not 3. But held jobs take no cores, so that ends the nodes' being busy.
+- While three nodes are busy, a member that holds jobs up only late in their work is found after 18 slots, and not 3. A proof that it holds up stays open for 36. The stock of 112 has not been reckoned again for such machines.
 - A making that only stalled is not replayed while nodes are busy, which widens K9d. In the runs above a node with under 19 GB did not replay it at once either. A review found that this would let a liar off, so that part was taken out.

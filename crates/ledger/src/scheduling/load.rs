@@ -16,11 +16,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::JobId;
 use qm_primitives::{MAX_CORRUPT, NODES, NodeId, Time};
-use qm_protocol::{Epoch, Job, Refusal, Task};
+use qm_protocol::{Epoch, Refusal, Task};
 
 use super::View;
 use super::background::{LEAST_MAKINGS, MAX_MAKING, MAX_PROVING, USUAL_BACKLOG};
-use crate::Ledger;
+use crate::{Ledger, OpenJob};
 
 /// Every node must have room for so many jobs that work on a whole tape or run.
 pub const LEAST_ROOM: u8 = (LEAST_MAKINGS + MAX_PROVING / 2) as u8;
@@ -72,13 +72,21 @@ impl View<'_> {
         if room >= AMPLE_ROOM.into() { (usize::MAX, usize::MAX) } else { (room * 2 / 3, room.div_ceil(3)) }
     }
 
-    /// The opening stock has time enough as it is.
-    pub(super) fn is_laboured(self, job: &Job) -> bool {
-        self.cx.registry.schedule().is_some() && self.own.load.was_busy_since(job.opened)
+    /// The opening stock has time enough as it is. And a member that complains in the first half of the usual life has
+    /// hardly computed, or its allowance would have grown, so that job is held up.
+    pub(super) fn is_laboured(self, work: &OpenJob) -> bool {
+        let is_held_up = work.first_complaint.is_some_and(|at| at.since(work.job.opened) < self.life() / 2);
+        !is_held_up && self.cx.registry.schedule().is_some() && self.own.load.was_busy_since(work.job.opened)
     }
 
     pub(super) fn is_busy(self) -> bool {
         self.own.load.was_busy_since(self.cx.time - self.life())
+    }
+
+    /// Whether a job has needed more than the usual life for its work alone. One with a complaint may only be held up, and
+    /// must not cost a sound crew its room.
+    pub(super) fn has_outlived(self, work: &OpenJob) -> bool {
+        work.gave_up.is_empty() && self.is_laboured(work) && self.cx.since(work.job.opened) >= self.life()
     }
 
     /// Whether jobs take longer than their usual life, or run out of time while slots are refused.
@@ -86,8 +94,16 @@ impl View<'_> {
         let (cx, safety, life) = (self.cx, self.safety, self.life());
         let has_run_out = safety.failed_jobs().any(|failed| failed.ended.since(failed.work.job.opened) >= life);
         self.own.load.outlived.is_some_and(|at| cx.since(at) < life / 3)
-            || safety.jobs().any(|work| self.is_laboured(&work.job) && cx.since(work.job.opened) >= life)
+            || safety.jobs().any(|work| self.has_outlived(work))
             || has_run_out && safety.slots().any(|record| record.refusal.is_some())
+    }
+
+    /// Whether other work has slowed the runs until they near their deadlines, while there is stock to spend in its place.
+    pub(super) fn are_runs_crowded_out(self) -> bool {
+        let safety = self.safety;
+        self.is_busy()
+            && safety.undecided().count() + 1 >= (self.cx.terms().deadline_slots as usize).max(3)
+            && safety.tapes(self.sealing_epoch()).count() > safety.waiting().count()
     }
 
     /// Whether a slot has lately been lost, and more soon would be, for want of cores.
