@@ -44,7 +44,7 @@ class Daemon:
         self.records, self.posted, self.answers, self.sockets, self.cash = [], [], [], [], 0
         self.status = dict.fromkeys(Status.model_fields) | {"venue": "", "account": "", "ready": True, "settled": 7}
         self.status |= {"relays": 1, "slot_ms": 1, "missing_slots": 0, "restrictions": [], "symbols": [], "decimals": 2}
-        self.status |= {"earlier_halts": 0, "sent": 0}
+        self.status |= {"earlier_halts": 0, "sent": 0, "brakes_kept": True}
         self.paths = []
 
     async def handle(self, request):
