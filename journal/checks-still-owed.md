@@ -1,21 +1,39 @@
-# The checks that the first fixes to f41fdff8 still lack
+# The checks that the fixes to f41fdff8 still lack
 
-A whole CI run of 02e97d8f, on a machine with a load of up to 540, failed one test: two of the archive's checksums were not listed as local. Its 23 venue tests passed.
+Nearly every script ran on two to four cores of a machine with a load of 200 to 640. An exit of 2 is no pass.
 
-| script | what it gave, on saturated cores |
+| script | what it gave |
 | --- | --- |
-| custody 10, files 4, clients 3, maker 3, 4 and 7 | exit 0 |
-| custody 1, desk 3, desk 4, core 2 | exit 2, which is no pass. Desk 4's showed a wait in `events()` that has since been bounded |
-| maker 2 | exit 1. Cases a to c were right. In d nothing was withheld, and the slot was refused |
-| maker 8 | a to d right. e is open |
-| custody 2 | exit 1, twice. The committees came back, and the daemon still lacked 27 and 21 slots |
-| machines 4, record 3, ops 2, core 6 and 8, desk 7 | not run |
+| custody 1, 5 to 8, 10, 11; ops 5 to 9; fix 2, 3, 5, 7, 8; desk 6, 9, 10; stress 1, 3, 5; maker 1, 2, 5; files 3, 4; machines 4; core 3, 5; runbook 2 to 4; record 4; review 5 | exit 0, some after an exit of 2 |
+| maker 3, 4, 7, 8a to 8d; clients 3 | exit 0 on earlier code |
+| stress 2 | exit 1 once, for one fill that counted as late, and then 0 |
+| stress 6 | exit 0, narrowly: 82% against a bar of 85% |
+| upgrade 3 | exit 1. The fill was void at every door, but a refused try added a row to the CSV |
+| clients 4 | exit 1, for a cancel by a chain's first ClOrdID |
+| a paused trader beside its standby | exit 1, before the second half of its fix |
+| custody 2 | exit 1 twice, and then 2. The committees came back, and the daemon still lacked 27 and 21 slots |
+| desk 3, desk 4, core 2, a snapshot while orders rest | exit 2 |
+| desk 1, 2, 5, 7, 8; fix 1, 4, 6; maker 6, 8e; runbook 5; stress 4; record 3; ops 2; core 6, 8; upgrade 1, 2, 4, 6 to 8; KN5; V6e; a dead archive's word; full disks while an archive is away; S8 | not run on this code |
 
-- The capture test was inconclusive at 240 slots, and a trader's cover has changed. Run it at full length.
-- The outside check, and `check.py` at full size, were not run. docs/promises.md is not yet revised.
-- Many new tests were not seen to fail without their fixes: the custodian's, the price source's, the store's, the archive's and those of a node's health.
-- Outside testing of the fixes did not run custody 1 and 10, core 1 and 2, the memory bound, predecessors or a maker's hold.
-- In one rolling upgrade from f41fdff8 the venue traded on, nobody was fined, and old backups opened. Three checks failed, and were not repeated: no fill within 40 s of a restore, one slot's proof missing at the end, and at least one of 100 archive objects changed.
-- A second reader found these checks weaker than before: `runbook/succession.rs` accepts all of a predecessor's losses, `runbook/money.rs` takes any of three alarms, the simulator runs only with `no_archive`, two tests in `node/src/store/proofs.rs` no longer assert removal, and `outside/users.py` renames refused ids without a bound.
-- Outside testing of the core also found, and these are open: a result that was only pledged blocks the last resort (2 of 2 runs), one hung disk among four nodes costs 8 slots (2 of 2), and a node's backup will not start after 128 restarts (2 of 3).
-- Outside testing of maker 4's fix had a dead price signed through `cp -p` and `mv`. A file of the same time and length is now passed over. Two old files in turn are still open.
+- The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic`, stock QuickFIX's acceptance set, or the outside check.
+- Nobody but its author has carried a whole venue to format 3. In one unfinished outside run, orders, fills, limits and pulls came through about 390 kills inside `succeed`.
+- The four `a_lived_in_venue_*` tests do nothing unless `QUILLMARK_1` and `QUILLMARK_2` are set. `.ci/run` sets them, except in a shallow clone.
+- Most new tests were not seen to fail without their fixes. Only the custodian's commands and a result's release were timed before and after.
+- No outside test has tried labels, the uid checks, the custodian's fixes, the scheduler's new rules or the bounds in consensus. The scheduler's last change has had no run at full size. [Those that were made](riding-out-overload.md) all refused some slots.
+- Review 2's queues made one fault test fail on two seeds of four. That is mended, but why its odds changed is not known.
+- A recorded load on 33911c61, with 100 faults and 1,072 orders, gave no wrong answer or loss. Both runs failed P67, on a low stock.
+- In one rolling upgrade from f41fdff8 to 33911c61, three checks failed and were not repeated: no fill within 40 s of a restore, one slot's proof missing, and a changed archive object. That upgrade is now a succession.
+
+## Checks that second readers found weaker
+- `scripts/durability/lone_colleague.py` now vouches, and no scene with running nodes replaces it.
+- `http/tests/strict.rs` exempts five paths, and only `/halt` has a test of its own.
+- `desk/schedules/checks.rs` allows a null reason after any restart.
+- `lived_in.py` gives an audit a validator's disk, so it no longer shows that the archive alone is enough.
+- The price file's test of a clock that is set back now sets the reader's back too.
+- `promises/wire.rs` never compares a standby's messages with the first machine's.
+- The simulator runs only with `no_archive`, and two tests in `node/src/store/proofs.rs` no longer assert removal.
+
+## Leads, only read
+- `consensus/src/links/unanswered.rs` gives a request up after a fixed time, which a full block on a slow link can exceed.
+- `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
+- Erasing a key file also zeroes any hard link to it.
