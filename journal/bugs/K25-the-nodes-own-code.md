@@ -37,3 +37,5 @@ No slashing can be undone: by the evidence alone, a node on a bad release is one
 
 **Tests.** `the_known_answers_run_the_nodes_own_code`, `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone`, `every_kind_of_evidence_convicts_here_or_in_the_recorded_run`, and those in `selftest/src/node.rs`.
 Of those, `the_nodes_replay_a_making` was expected to fail.
+
+The second scene made a build with other exchange keys panic, where it should name both versions. `a_build_with_any_one_label_changed_refuses_to_join_and_names_both_versions` found that. A panic in the scenes now counts as a different answer.

@@ -35,6 +35,7 @@ mod script;
 mod specimen;
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
@@ -108,7 +109,9 @@ impl Answers {
                 evidence::answer(&sample.venue, &mut answers);
             }
             if extent >= Extent::WithNode {
-                node::answer(run?, &mut answers);
+                // Its staging takes the recorded keys for this build's own. If they are not, it gives no answer.
+                let run = run?;
+                catch_unwind(AssertUnwindSafe(|| node::answer(run, &mut answers))).ok()?;
             }
             engine::answer(&sample, &mut answers)
         };
