@@ -37,3 +37,7 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 - `consensus/src/links/unanswered.rs` gives a request up after a fixed time, which a full block on a slow link can exceed.
 - `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
 - Erasing a key file also zeroes any hard link to it.
+
+## CI
+No whole run has passed on this code. That of 4a5fd725 failed three tests before its venues: the changed labels, which is mended, and the two of [K5f](bugs/K5f-a-pause-that-catches-two-runs.md). Each then passed alone, K5f's as expected failures.
+Among its venues, `blackbox.py` under tolerated faults refused 11 slots with no excuse, as the stock ran out. A sweep was running beside it, and the cores were 8% idle. It had passed on 08d72b57, before the scheduler's last change, so that change is not ruled out.
