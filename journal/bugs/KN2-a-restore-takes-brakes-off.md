@@ -27,6 +27,5 @@ On real processes, while cover still named a count, a trader was halted, had a t
 
 ## What is left
 - M15: a snapshot is not found out if no result holds a packet from after the brake. The status says when one has, in `brakes_kept`. Until a start has read those slots, a token that the snapshot brought back can read, though not trade.
-- A new folder with no `data/` looks like a first start until a slot shows the key's earlier life. After 300 slots away that takes an archive, and meanwhile it takes dated ids. The hold calls back those that are still working.
-- A backup of f41fdff8 names no edition. On a new machine it is held only once the slots show that the key ran on after it. Copied over an upgraded folder, it brings its limits back unnoticed, unless a token has been revoked there.
+- A backup of f41fdff8 names no edition. On a new machine it is held only if the slots show that the key ran on after it. Copied over an upgraded folder, it is held if a token has been revoked there, or if it brings other limits or rules, whose hashes `brakes` keeps. `records_of_format_2_are_held_just_if_other_limits_have_come_back_with_them` failed before that.
 - An order that was taken and cancelled after the backup, and never sent, can be sent again under its id.

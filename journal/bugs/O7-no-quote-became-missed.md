@@ -14,4 +14,4 @@ in both, so the restored daemon must say the same, and cannot say `expired` in t
 
 **It can say that it does not know,** and since f41fdff8 it does. An earlier life's order that no slot served has a null `reason`, unless the records hold its receipts or its slot is void. `why` says that it never reached the market.
 A new reason such as `not_served` was turned down, as the released Python client and command line would have failed to read it. The cost is that a plain crash gives null too, where it gave `missed` or `refused`.
-The test is `a_backup_gives_an_order_that_was_not_served_the_same_reason_or_none`.
+The test is `a_backup_gives_an_order_that_was_not_served_the_same_reason_or_none`. `a_backup_gives_an_order_that_was_not_served_the_reason_that_it_was_told` asks for the reason itself, and is expected to fail.

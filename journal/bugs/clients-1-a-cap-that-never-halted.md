@@ -10,6 +10,6 @@
 
 **Test.** `a_cap_halts_its_asset_though_the_streamed_rule_has_gone_before_the_report`.
 
-**Cost.** None.
+**A second half.** A cap that only a streamed rule had was still lost in a restart before the report. Those caps are now in the records, in the write that the rule already made. The test's fourth case failed before.
 
-**What is left.** By reading, a cap that only a streamed rule had is still lost in a restart before the report.
+**Cost.** No further write.

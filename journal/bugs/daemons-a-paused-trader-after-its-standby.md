@@ -12,4 +12,4 @@
 
 **Cost.** After a pause or a cut, resting orders wait for the daemon to catch up.
 
-**Left,** by reading: slots that no relay still has count as heard of, so a pause of over 300 slots is not covered.
+A pause of over 300 slots needed [another fix](an-absence-raised-no-doubt.md).

@@ -10,4 +10,6 @@
 
 **Test.** `a_desk_that_was_only_paused_while_its_standby_ran_is_held`.
 
-**Cost.** A standby can be held too, when the first daemon returns. One whose journal is not a copy raises the first daemon's alarm, and no hold.
+**Cost.** A standby can be held too, when the first daemon returns.
+
+**A standby with another journal** raised only the alarm, as the client read no edition in cover that had another salt. The account's key alone unveils that, so it now does. `the_edition_of_a_standby_with_another_journal_is_read_too` failed before.

@@ -104,13 +104,13 @@ class AsyncTrader(AsyncDaemon):
             now = Order.model_validate(await self._link.get(path("orders", now), after=now.revision))
         return now
 
-    async def working(self) -> list[Order]:
-        """Every order that may still fill, newest first."""
-        return each(Order, await self._link.get("working"))
+    async def working(self, *, partial: bool = False) -> list[Order]:
+        """Every order that may still fill, newest first. With `partial` the list may be short."""
+        return each(Order, await self._link.get("working", partial=str(partial).lower()))
 
-    async def history(self, count: int = 100, *, before: int | None = None) -> list[Order]:
-        """Up to 1,000 orders with numbers below `before`, newest first."""
-        return each(Order, await self._link.get("orders", count=count, before=before))
+    async def history(self, count: int = 100, *, before: int | None = None, partial: bool = False) -> list[Order]:
+        """Up to 1,000 orders with numbers below `before`, newest first. With `partial` the list may be short."""
+        return each(Order, await self._link.get("orders", count=count, before=before, partial=str(partial).lower()))
 
     async def cancel(self, order: str | Order) -> Cancellation:
         """Cancels an order, or the one that has replaced it."""
@@ -202,9 +202,9 @@ class AsyncMaker(AsyncDaemon):
         """Ends a whole pull and the caps' halts. With a symbol, it only accepts its `jump`, or ends its `cap`'s halt."""
         return Quoting.model_validate(await self._link.once("POST", "reset", symbol=jump, cap=cap))
 
-    async def fills(self, count: int = 100, *, before: int | None = None) -> list[Fill]:
-        """Up to 1,000 fills with numbers below `before`, newest first."""
-        return each(Fill, await self._link.get("fills", count=count, before=before))
+    async def fills(self, count: int = 100, *, before: int | None = None, partial: bool = False) -> list[Fill]:
+        """Up to 1,000 fills with numbers below `before`, newest first. With `partial` the list may be short."""
+        return each(Fill, await self._link.get("fills", count=count, before=before, partial=str(partial).lower()))
 
     async def activity(self) -> list[Activity]:
         """For each asset, since the daemon started."""

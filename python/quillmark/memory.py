@@ -37,7 +37,10 @@ class Memory(ABC):
         self._states: dict[str, Event] = {}
 
     async def catch_up(self, status: Row) -> list[Event]:
-        """What is new in the records. Call it once a stream is open. If it fails, nothing counts as told."""
+        """What is new in the records. Call it once a stream is open, which brings whatever they still lack.
+
+        If it fails, nothing counts as told.
+        """
         if self._is_new:
             self._begin(status)
         events = await self._read(
@@ -68,10 +71,10 @@ class Memory(ABC):
 
     async def _read_back(self, path: str, is_enough: Callable[[list[Row]], bool]) -> list[Row]:
         """The history from such a page on, oldest first."""
-        page: list[Row] = await self.link.get(path, count=PAGE)
+        page: list[Row] = await self.link.get(path, partial="true", count=PAGE)
         rows = list(page)
         while len(page) == PAGE and not self._is_new and not is_enough(page):
-            page = await self.link.get(path, count=PAGE, before=page[-1]["number"])
+            page = await self.link.get(path, partial="true", count=PAGE, before=page[-1]["number"])
             rows += page
         return rows[::-1]
 
@@ -104,9 +107,9 @@ class TradersMemory(Memory):
             known = [row["number"] for row in page if self._numbered.get(row["number"]) == identity(row)]
             return not may_be_void and bool(known) and all(known[-1] <= number for number in self._undone)
 
-        working = await self.link.get("working")
+        working = await self.link.get("working", partial="true")
         orders = {row["id"]: row for row in working[::-1] + await self._read_back("orders", is_enough)}
-        parents = {row["id"]: row for row in await self.link.get("parents")}
+        parents = {row["id"]: row for row in await self.link.get("parents", partial="true")}
         changed = {id for id, parent in self._parents.items() if parent.working}
         if not self._is_new:
             changed |= {row["parent"] for row in orders.values() if row["parent"] and self._is_news(row)}

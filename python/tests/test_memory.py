@@ -16,7 +16,7 @@ class Model:
         self.rng, self.is_maker = random.Random(seed), is_maker
         self.rows, self.backups, self.truth, self.stream, self.slot = [], [[]], [], [], 0
 
-    async def get(self, path, count=0, before=10**9):
+    async def get(self, path, count=0, before=10**9, partial=None):
         if path == "rules":
             lists = {it: [] for it in ("halted_only", "pulled", "rules", "not_live", "trimmed")}
             return {"slot": 1, "halted": None} | lists

@@ -148,7 +148,7 @@ def files(folder: Path) -> dict[Path, bytes]:
     """A daemon's own files have random bytes, and so has a note of when a folder was stamped."""
     paths = [path for path in folder.rglob("*") if not path.name.endswith(".unfinished")]
     is_daemon = (folder / "data/records").exists()
-    varies = {path for path in paths if path.is_dir() or path.name == "stamped" or (is_daemon and "data" in path.parts)}
+    varies = {path for path in paths if path.is_dir() or path.name in ("stamped", "brakes") or (is_daemon and "data" in path.parts)}
     return {path.relative_to(folder): b"" if path in varies else path.read_bytes() for path in paths}
 
 

@@ -299,7 +299,7 @@ def test_a_phone_lists_working_orders_oldest_first_with_legible_states_and_large
     newest, streams, lists = {"type": "order"} | trader.working()[0].model_dump(mode="json"), [], []
     blank.route_web_socket("**/v1/stream", lambda route: (route.connect_to_server(), streams.append(route)))
     blank.route(lambda url: "/v1/working" in url or "/v1/orders?" in url, lambda route: lists.append(route))
-    with blank.expect_request("**/v1/working"):
+    with blank.expect_request("**/v1/working*"):
         blank.goto(run(TRADER, "page").strip())
     streams[0].send(json.dumps(newest))
     for size in sizes:

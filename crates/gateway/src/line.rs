@@ -3,11 +3,13 @@
 //! Whoever keeps the account only leaves entries, commands and events here. [`Line::commit`] puts the entries on disk
 //! before it lets the events go, so nothing is ever told that a crash could make the daemon forget.
 
+mod absence;
 mod calendar;
 mod days;
 mod hearing;
 mod hold;
 mod kept;
+mod lists;
 mod readiness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,11 +30,12 @@ use crate::store::{Change, Entry, Mark, Store, disk};
 use crate::succession::Earlier;
 use crate::{Event, Holdings, Listing, Status, StoreError};
 
+pub(crate) use absence::AWAY_SLOTS;
 pub(crate) use calendar::Calendar;
 pub(crate) use days::DAY_US;
 pub(crate) use hold::{Edition, Hold};
 
-pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start, in which an id may have traded. Until one of those \
+pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start or from an absence, in which an id may have traded. Until one of those \
     in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N. \
     Slots from before a succession come only by `quillmark succeed --ledger`";
 
@@ -48,6 +51,8 @@ pub struct Line {
     pub(crate) readable_from: Slot,
     /// Where the records are.
     pub(crate) folder: PathBuf,
+    /// Where the brakes are.
+    pub(crate) home: PathBuf,
     /// Only a maker has one.
     pub(crate) anchor: Option<Anchor>,
     pub(crate) hold: Hold,
@@ -56,6 +61,7 @@ pub struct Line {
     /// What a trader's client has been given for its cover.
     cover_edition: u16,
     shown: kept::Shown,
+    absences: absence::Absences,
     pub(crate) mark: Mark,
     /// Those of the mark's `unproved` whose proofs have come since the last verdict. They leave it with the next one's write,
     /// which saves a write in each slot. An order's own writes must not take them out sooner: see [`Self::resume`].
@@ -159,12 +165,14 @@ impl Line {
             first_slot: venue.first_slot(),
             readable_from: earlier_key.unwrap_or(venue.first_slot()),
             folder: file.with_file_name("."),
+            home: file.with_file_name("."),
             slot_log: SlotLog::default(),
             anchor: None,
             hold: Hold::default(),
             is_hold_unsaved: false,
             cover_edition: 0,
             shown: Default::default(),
+            absences: Default::default(),
             just_proved: BTreeSet::new(),
             bar: Bar::default(),
             send_lead: None,
@@ -267,12 +275,6 @@ impl Line {
     /// The first slot that can hold nothing of an earlier life's, once that is known.
     pub(crate) fn alone_from(&self) -> Option<Slot> {
         Some(self.bound?.max(self.cleared_from?).max(self.first_sent?))
-    }
-
-    /// Whether a slot from `first` on may hold an earlier life's order, and is among these `gaps` or has yet to come.
-    pub(crate) fn may_lack_an_order(&self, first: Slot, gaps: &Gaps) -> bool {
-        let end = self.alone_from().into_iter().chain(self.mark.void_from).min();
-        end.is_none_or(|end| first < end && (self.mark.next < Some(end) || gaps.meets(&(first..end))))
     }
 
     /// Takes a person's word that nothing in those slots matters.

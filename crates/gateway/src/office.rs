@@ -9,6 +9,8 @@
 
 mod aside;
 mod clerk;
+#[cfg(test)]
+pub(crate) mod lent;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -27,7 +29,7 @@ use tokio::time::{Instant, timeout_at};
 use self::aside::Aside;
 pub(crate) use self::aside::GoOn;
 pub(crate) use self::clerk::HUSH_PART;
-use self::clerk::{Call, Clerk};
+use self::clerk::{Call, Clerk, Counter};
 use crate::brakes::{Brake, Brakes, Pressed, Try};
 use crate::line::{Hold, Line};
 use crate::{Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError, Traffic};
@@ -173,8 +175,16 @@ impl<K: Keeper> Office<K> {
         shell: Shell<Note>,
         brakes: Arc<Brakes>,
     ) -> Result<Self, SetupError> {
+        let (office, waiting) = Self::unstaffed(&line, brakes);
+        let clerk = Clerk::new(keeper, line, setup.meter, shell, &office);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        std::thread::Builder::new().name("office".into()).spawn(move || runtime.block_on(clerk.run(waiting)))?;
+        Ok(office)
+    }
+
+    /// A handle, and where its calls wait.
+    fn unstaffed(line: &Line, brakes: Arc<Brakes>) -> (Self, mpsc::Receiver<Call<K>>) {
         let (calls, waiting) = mpsc::channel(WAITING_HALTS);
-        let slot = line.span(1).clamp(DOORS_SLOT.0, DOORS_SLOT.1);
         let office = Self {
             calls,
             events: broadcast::channel(WAITING_EVENTS).0,
@@ -182,12 +192,9 @@ impl<K: Keeper> Office<K> {
             hold: line.hold.clone(),
             brakes,
             aside: Aside::default(),
-            slot,
+            slot: line.span(1).clamp(DOORS_SLOT.0, DOORS_SLOT.1),
         };
-        let clerk = Clerk::new(keeper, line, setup.meter, shell, &office);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        std::thread::Builder::new().name("office".into()).spawn(move || runtime.block_on(clerk.run(waiting)))?;
-        Ok(office)
+        (office, waiting)
     }
 
     /// It never waits, so calls keep the order in which they were made, and one whose caller leaves is carried out.
@@ -202,7 +209,7 @@ impl<K: Keeper> Office<K> {
 
     async fn ask<R: Send + 'static>(
         &self,
-        work: impl FnOnce(&mut Clerk<K>) -> Result<R, Problem> + Send + 'static,
+        work: impl FnOnce(Counter<K>) -> Result<R, Problem> + Send + 'static,
     ) -> Result<R, Problem> {
         let (answer, answered) = oneshot::channel();
         let call: Call<K> = Box::new(move |clerk| {
@@ -217,7 +224,7 @@ impl<K: Keeper> Office<K> {
         &self,
         work: impl FnOnce(&mut K, &mut Line) -> Result<R, Problem> + Send + 'static,
     ) -> Result<R, Problem> {
-        self.ask(|clerk| work(&mut clerk.keeper, &mut clerk.line)).await
+        self.ask(|clerk| work(clerk.keeper, clerk.line)).await
     }
 
     /// Does the work, and answers with how things stand once the client has taken the commands that it left. By then a
@@ -229,7 +236,7 @@ impl<K: Keeper> Office<K> {
     ) -> Result<R, Problem> {
         let (answer, answered) = oneshot::channel();
         let begun = self.ask(move |clerk| {
-            let done = work(&mut clerk.keeper, &mut clerk.line)?;
+            let done = work(clerk.keeper, clerk.line)?;
             clerk.sequels.push(Box::new(move |keeper, line| _ = answer.send(view(keeper, line, done))));
             Ok(())
         });
@@ -249,7 +256,7 @@ impl<K: Keeper> Office<K> {
         let (pressed, deadline) = (self.press(brake), self.brakes_deadline());
         let ((save, saved), (echo, echoed)) = (oneshot::channel(), oneshot::channel());
         let call: Call<K> = Box::new(move |clerk| {
-            let done = work(&mut clerk.keeper, &mut clerk.line);
+            let done = work(clerk.keeper, clerk.line);
             let same = done.clone();
             clerk.sequels.push(Box::new(move |keeper, line| {
                 drop(pressed);

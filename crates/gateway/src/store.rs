@@ -16,6 +16,7 @@ mod compaction;
 mod format2;
 mod index;
 mod log;
+mod scratch;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -33,9 +34,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::format2::OldRecords;
-pub use self::format2::{copy_if_old, open_database, read_table};
+pub use self::format2::{open_database, read_table};
 use self::index::Index;
 use self::log::Log;
+pub use self::scratch::scratch_copy;
 use self::writer::Writer;
 use crate::desk::Pending;
 use crate::maker::Stops;

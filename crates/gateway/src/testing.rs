@@ -56,10 +56,11 @@ impl<K: Keeper> Rig<K> {
 
     /// Stops, takes in what another program has printed of its predecessors' slots, and starts again.
     pub fn take_in(self, missed: &[serde_json::Value]) -> Self {
+        let home = self.line.home.clone();
         drop(self.line);
         for _ in 0..2 {
             let mut missed = missed.iter().map(|piece| serde_json::from_value(piece.clone()).unwrap());
-            crate::take_in_missed(self.folder.path(), &self.venue, self.account, &mut missed).unwrap();
+            crate::take_in_missed(&home, self.folder.path(), &self.venue, self.account, &mut missed).unwrap();
         }
         Self::open(self.folder, self.venue.clone(), self.account, self.make, self.venue.first_slot().0)
     }

@@ -235,12 +235,10 @@ pub fn read_trades(
     folder: &Path,
     date: &str,
 ) -> Result<(Vec<Trade>, Option<Problem>), Problem> {
-    let file = folder.join("records");
-    if !file.exists() {
+    if !folder.join("records").exists() {
         return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
     }
-    let copy = crate::store::copy_if_old(folder)?;
-    let file = copy.as_ref().map_or(file, |copy| copy.path().join("records"));
-    let (line, now) = (Line::open(venue, account, &file)?, Time::now());
+    let copy = crate::store::scratch_copy(folder)?;
+    let (line, now) = (Line::open(venue, account, &copy.path().join("records"))?, Time::now());
     Ok((prepare(&line, date, true, now)?(&|| true)?, prepare(&line, date, false, now).err()))
 }

@@ -172,7 +172,7 @@ function showFigures(quoting, { cash }, activity) {
 async function look() {
   if (!me.role) me = await call("me");
   const began = answers;
-  const paths = me.role === "halt" ? ["status"] : ["status", "rules", "balances", "activity", `fills?count=${SHOWN_FILLS}`];
+  const paths = me.role === "halt" ? ["status"] : ["status", "rules", "balances", "activity", `fills?count=${SHOWN_FILLS}&partial=true`];
   const [status, quoting, balances, activity, fills] = await Promise.all(paths.map((path) => call(path)));
   $("subtitle").textContent = [status.account, status.venue, me.role !== "owner" && me.name].filter(Boolean).join(" · ");
   $("controls").hidden = me.role === "read";

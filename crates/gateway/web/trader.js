@@ -409,8 +409,8 @@ async function follow() {
     parents.clear();
     $("parents").replaceChildren();
     call("quotes").then(takeQuotes, () => {});
-    const lists = Promise.all([call(`orders?count=${SHOWN_ORDERS}`), call("working")]).then((both) => showOrders(...both.flat()));
-    Promise.all([call("balances").then(showBalances), call("parents").then((all) => all.forEach(showParent)), lists]).catch(() => socket.close());
+    const lists = Promise.all([call(`orders?count=${SHOWN_ORDERS}&partial=true`), call("working?partial=true")]).then((both) => showOrders(...both.flat()));
+    Promise.all([call("balances").then(showBalances), call("parents?partial=true").then((all) => all.forEach(showParent)), lists]).catch(() => socket.close());
   };
   try {
     while (socket.readyState <= WebSocket.OPEN) {
@@ -434,7 +434,7 @@ for (;;) {
   if (problem?.error === "unauthorized") break;
   $("halt").hidden = me.role === "read";
   // No bound on calls applies to this one, nor to a cancel or a halt.
-  await call("working").then((all) => {
+  await call("working?partial=true").then((all) => {
     for (const order of orders.values()) if (isWorking(order)) orders.delete(order.number);
     showOrders(...all);
   }, () => {});

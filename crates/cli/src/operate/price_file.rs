@@ -108,4 +108,16 @@ mod tests {
     fn a_feed_goes_on_after_two_writes_at_one_time_and_after_its_clock_is_set_back() {
         assert_eq!(written_at(9, &[(50, 1), (50, 12), (7, 3), (8, 4), (9, 5)]), [50, 50, 8, 9]);
     }
+
+    /// Its files look just like old ones that are put back in turn.
+    #[test]
+    #[should_panic(expected = "its prices are not signed")]
+    fn a_feed_goes_on_though_its_clock_alone_is_set_back_to_a_wrong_time() {
+        assert_eq!(written(&[(50, 1), (50, 12), (7, 3), (8, 4), (9, 5)]), [50, 50, 8, 9], "its prices are not signed");
+    }
+
+    #[test]
+    fn a_feed_whose_clock_alone_is_set_back_goes_on_once_that_has_passed_its_latest_file() {
+        assert_eq!(written(&[(50, 1), (48, 12), (49, 23), (50, 34), (51, 45)]), [50, 51]);
+    }
 }

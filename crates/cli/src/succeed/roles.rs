@@ -161,7 +161,7 @@ pub fn complete_records(Party { folder, venue, options, successions, .. }: &Part
     let lacked = |are_latest| qm_gateway::carry_records(&folder.data(), successions, account, are_latest);
     if !options.ledger.is_empty() {
         let lack = Lack { folder: &folder.0, account, slots: lacked(false)?, copies: &options.ledger };
-        lack.fill(venue, |missed| Ok(qm_gateway::take_in_missed(&folder.data(), venue, account, missed)?))?;
+        lack.fill(venue, |missed| Ok(qm_gateway::take_in_missed(&folder.0, &folder.data(), venue, account, missed)?))?;
     }
     let mut lacked = lacked(options.latest_records)?;
     if !options.ledger.is_empty() {

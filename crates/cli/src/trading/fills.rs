@@ -2,18 +2,16 @@
 
 use anyhow::Result;
 use chrono::DateTime;
-use qm_gateway::{Code, Problem, Trade, read_trades};
+use qm_gateway::{Problem, Trade, read_trades};
 use qm_primitives::Time;
 
+use super::lists;
 use super::remote::Target;
 use super::show::table;
 use crate::folder::Folder;
-use crate::output::remark;
 
 const HEADER: &str = "time,slot,number,id,parent,user,symbol,side,lots,price,value,arrival,reference,arrival_cost_bps,cost_bps,\
     markout_1_bps,markout_10_bps,markout_60_bps,proof,void\n";
-
-const MAY_BE_SHORT: i32 = 3;
 
 #[derive(clap::Args)]
 pub struct Fills {
@@ -54,10 +52,7 @@ impl Fills {
         } else {
             self.target.print(&trades, |it| in_words(it))?;
         }
-        if let Some(lack) = lack {
-            remark!("This may not be the whole day, as {lack}.");
-            std::process::exit(MAY_BE_SHORT);
-        }
+        lists::exit_if_short("the whole day", lack);
         Ok(())
     }
 
@@ -65,14 +60,7 @@ impl Fills {
     fn ask(&self, date: &str) -> Result<(Vec<Trade>, Option<Problem>)> {
         let remote = self.target.connect()?;
         let get = |is_partial| remote.get(&format!("/v1/trades?date={date}&partial={is_partial}"));
-        match get(false) {
-            Err(error)
-                if self.partial && error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::NotReady) =>
-            {
-                Ok((get(true)?, error.downcast().ok()))
-            }
-            whole => Ok((whole?, None)),
-        }
+        if self.partial { lists::whole_or_part(get) } else { Ok((get(false)?, None)) }
     }
 }
 

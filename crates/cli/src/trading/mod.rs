@@ -3,6 +3,7 @@
 mod controls;
 mod fills;
 mod list;
+mod lists;
 mod order;
 mod parents;
 pub mod remote;
@@ -39,7 +40,7 @@ pub enum Trading {
         #[command(flatten)]
         target: Target,
     },
-    /// Show every order whose outcome is still to come, however old
+    /// Show every order whose outcome is still to come, however old. It exits with 3 if there may be more
     Working(Target),
     // An override: it gets a daemon taking undated ids again without an archive. It is never automatic, as an id that
     // traded in the missing slots would trade twice. Use it when the archives are down or there are none, and send only
@@ -61,7 +62,7 @@ pub enum Trading {
     ConfirmBrakes(Target),
     /// Show what a trader or maker holds
     Balances(Target),
-    /// Show a trader's orders, or a maker's fills
+    /// Show a trader's orders, or a maker's fills. It exits with 3 if the daemon may lack some
     History {
         /// How many
         #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=1000))]
@@ -104,10 +105,9 @@ impl Trading {
                     target.brake(remote::Owner::Trader, |remote| remote.post(&format!("/v1/orders/{id}/stop"), &()))?;
                 target.print_done(&ticket, |it| show::orders(std::slice::from_ref(it)))
             }
-            Self::Working(target) => target.print(
-                &target.brake(remote::Owner::Trader, |remote| remote.get::<Vec<Ticket>>("/v1/working"))?,
-                |it| show::orders(it),
-            ),
+            Self::Working(target) => lists::print(&target, show::orders, |is_partial| {
+                target.brake(remote::Owner::Trader, |remote| remote.get(&format!("/v1/working?partial={is_partial}")))
+            }),
             Self::Resume(target) => {
                 let status: Status = target.trader()?.post("/v1/resume", &())?;
                 target.print_done(&status, |_| "It cannot know the ids that traded in slots that it lacks, so send no id that you have used before.\n".into())
@@ -129,9 +129,13 @@ impl Trading {
                 let (remote, page) =
                     (target.connect()?, format!("count={count}&before={}", before.unwrap_or(u64::MAX)));
                 if remote.is_maker()? {
-                    target.print(&remote.get::<Vec<Fill>>(&format!("/v1/fills?{page}"))?, |it| show::fills(it))
+                    lists::print::<Fill>(&target, show::fills, |is_partial| {
+                        remote.get(&format!("/v1/fills?{page}&partial={is_partial}"))
+                    })
                 } else {
-                    target.print(&remote.get::<Vec<Ticket>>(&format!("/v1/orders?{page}"))?, |it| show::orders(it))
+                    lists::print(&target, show::orders, |is_partial| {
+                        remote.get(&format!("/v1/orders?{page}&partial={is_partial}"))
+                    })
                 }
             }
             Self::Quotes { symbol, target } => {

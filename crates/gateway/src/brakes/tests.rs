@@ -348,7 +348,7 @@ fn a_cancel_of_a_replacement_that_is_still_unread_stops_the_order_that_it_replac
 fn a_long_wait_ends_when_its_caller_leaves() {
     let daemon = desk(false);
     let (mut socket, mut answer) = (connect(daemon.http(http::trader)), String::new());
-    let revision = daemon.runtime.block_on(daemon.office.working()).unwrap()[0].revision;
+    let revision = daemon.runtime.block_on(daemon.office.working(true)).unwrap()[0].revision;
     let headers = format!("Host: localhost\r\nAuthorization: Bearer {}", daemon.token.expose());
     socket.write_all(format!("GET /v1/orders/a?after={revision} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
     socket.shutdown(Shutdown::Write).unwrap();

@@ -148,7 +148,7 @@ pub struct Claim {
     pub label: Label,
     retry_slots: u32,
     /// The slot before this had closed when it was taken, and its life had been cleared.
-    taken: Slot,
+    pub taken: Slot,
     /// Earlier slots have been taken in, or never held the order.
     next: Slot,
     /// The first slot that it can never be in.

@@ -21,7 +21,7 @@ const VERDICT_SLOTS: u64 = 4;
 /// An order whose first try would not be within this many slots is refused.
 pub(super) const MAX_WAIT_SLOTS: u64 = 48;
 const UNREAD: &str = "the records have no order with that id, but they may be a backup, and the daemon has yet to read slots from \
-    before its start. If it was sent before, it may have filled: do not replace it, and ask again";
+    before its start or from an absence. If it was sent before, it may have filled: do not replace it, and ask again";
 
 /// What a door knows of an order besides its request.
 #[derive(Clone, Default)]

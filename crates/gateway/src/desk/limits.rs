@@ -154,6 +154,13 @@ impl RiskLimits {
                 return Err(format!("{}'s min_position is above its max_position", listing.symbol(asset)));
             }
         }
+        // A number that has been parsed no longer shows how it was typed.
+        let settings = text.lines().filter_map(|line| line.split('#').next());
+        for word in settings.flat_map(|line| line.split([' ', '\t', '=', '+', ',', '}'])) {
+            if word.parse::<f64>().is_ok() {
+                crate::check_typed_amount(word, listing.decimals).map_err(|problem| problem.message)?;
+            }
+        }
         if limits.bounds.is_empty() { Err("it sets no limit: set one, or remove the file".into()) } else { Ok(limits) }
     }
 

@@ -139,8 +139,12 @@ impl Desk {
     }
 
     /// Those that are working, oldest first.
-    pub async fn working_parents(&self) -> Result<Vec<Parent>, Problem> {
-        self.call(|blotter, line| Ok(blotter.working_parents(line)?)).await
+    pub async fn working_parents(&self, is_partial: bool) -> Result<Vec<Parent>, Problem> {
+        self.call(move |blotter, line| {
+            line.check_working(is_partial)?;
+            Ok(blotter.working_parents(line)?)
+        })
+        .await
     }
 
     /// Makes no more slices of one, and cancels those that are out.
@@ -162,15 +166,15 @@ impl Desk {
         self.call(|blotter, line| {
             blotter.read_limits(line)?;
             let unsaved = |error| format!("they are in force, but a backup of the folder could undo that: {error}");
-            line.hold.renew().map_err(|error| crate::Code::NotSaved.because(unsaved(error)))?;
+            line.hold.renew_bounds(&line.home).map_err(|error| crate::Code::NotSaved.because(unsaved(error)))?;
             Ok(blotter.limits(line))
         })
         .await
     }
 
-    /// Every order whose outcome is still to come, newest first.
-    pub async fn working(&self) -> Result<Vec<Ticket>, Problem> {
-        self.call(|blotter, _| Ok(blotter.working())).await
+    /// Every order whose outcome is still to come, newest first. Each list fails if it may be short, unless it `is_partial`.
+    pub async fn working(&self, is_partial: bool) -> Result<Vec<Ticket>, Problem> {
+        self.call(move |blotter, line| line.check_working(is_partial).map(|()| blotter.working())).await
     }
 
     /// Takes any id though slots from before the start are missing. The caller gives its word that no id which it has used
@@ -190,8 +194,12 @@ impl Desk {
     }
 
     /// The last `most` orders whose numbers are below `before`, newest first.
-    pub async fn history(&self, before: Option<u64>, most: usize) -> Result<Vec<Ticket>, Problem> {
-        self.call(move |_, line| Ok(line.store.latest(before.unwrap_or(u64::MAX), most)?)).await
+    pub async fn history(&self, before: Option<u64>, most: usize, is_partial: bool) -> Result<Vec<Ticket>, Problem> {
+        self.call(move |_, line| {
+            line.check_history(is_partial)?;
+            Ok(line.store.latest(before.unwrap_or(u64::MAX), most)?)
+        })
+        .await
     }
 }
 

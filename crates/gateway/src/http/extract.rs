@@ -79,6 +79,18 @@ pub struct Page {
     /// How many: 100 unless this says otherwise, and 1000 at most.
     #[serde(default, deserialize_with = "at_most_a_page")]
     count: Option<usize>,
+    /// Answer with what there is, though the daemon has yet to read slots that may add to it.
+    #[serde(default)]
+    pub partial: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct List {
+    /// Answer with what there is, though the daemon has yet to read slots that may add to it.
+    #[serde(default)]
+    pub partial: bool,
 }
 
 /// A page that was cut short would pass for the last.

@@ -124,5 +124,5 @@ async fn activity(State(maker): State<Maker>) -> Result<Json<Vec<Activity>>, Pro
     (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn fills(State(maker): State<Maker>, Options(page): Options<Page>) -> Result<Json<Vec<Fill>>, Problem> {
-    maker.fills(page.before, page.count()).await.map(Json)
+    maker.fills(page.before, page.count(), page.partial).await.map(Json)
 }

@@ -15,6 +15,8 @@ mod controls;
 mod extract;
 mod guard;
 mod half_close;
+#[cfg(test)]
+pub(crate) mod lent;
 mod maker;
 pub(crate) mod pages;
 mod parents;

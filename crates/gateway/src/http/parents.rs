@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use axum::{Json, Router, routing::get, routing::post};
 use utoipa::OpenApi;
 
-use super::extract::{Body, Options};
+use super::extract::{Body, List, Options};
 use super::trader::{Wait, wait_for};
 use crate::{Desk, Event, Parent, ParentRequest, Preview, Problem, User};
 
@@ -37,12 +37,12 @@ async fn submit(
 }
 
 /// The blocks and lists that are `working` or `unknown`, oldest first.
-#[utoipa::path(get, path = "/v1/parents", operation_id = "working_parents", responses(
+#[utoipa::path(get, path = "/v1/parents", operation_id = "working_parents", params(List), responses(
     (status = 200, body = [Parent], description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn working(State(desk): State<Desk>) -> Result<Json<Vec<Parent>>, Problem> {
-    desk.working_parents().await.map(Json)
+async fn working(State(desk): State<Desk>, Options(list): Options<List>) -> Result<Json<Vec<Parent>>, Problem> {
+    desk.working_parents(list.partial).await.map(Json)
 }
 
 /// One block or list.

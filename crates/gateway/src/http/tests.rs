@@ -109,14 +109,17 @@ fn a_bad_order_is_told_what_to_change() {
     for (from, to, status, advice) in cases {
         daemon.expect(&daemon.request("POST /v1/orders", &ORDER.replace(from, to)), status, advice);
     }
-    daemon.expect(&daemon.request("GET /v1/orders", ""), 200, "\r\n[]");
+    for list in ["orders", "working", "parents"] {
+        daemon.expect(&daemon.request(&format!("GET /v1/{list}"), ""), 503, "partial=true");
+        daemon.expect(&daemon.request(&format!("GET /v1/{list}?partial=true"), ""), 200, "\r\n[]");
+    }
     daemon.expect(&daemon.request("GET /v1/orders?count=many", ""), 400, "count");
 }
 
 #[test]
 fn a_page_of_history_is_never_cut_short_in_silence() {
     let daemon = Daemon::start();
-    daemon.expect(&daemon.request("GET /v1/orders?count=1000", ""), 200, "[]");
+    daemon.expect(&daemon.request("GET /v1/orders?count=1000&partial=true", ""), 200, "[]");
     daemon.expect(&daemon.request("GET /v1/orders?count=1001", ""), 400, "1000 at most");
 }
 

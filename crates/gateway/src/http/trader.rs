@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
-use super::extract::{Body, Options, Page};
+use super::extract::{Body, List, Options, Page};
 use crate::{Desk, Event, OrderRequest, Problem, Status, Ticket, User};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
@@ -52,16 +52,16 @@ async fn submit(
     (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn history(State(desk): State<Desk>, Options(page): Options<Page>) -> Result<Json<Vec<Ticket>>, Problem> {
-    desk.history(page.before, page.count()).await.map(Json)
+    desk.history(page.before, page.count(), page.partial).await.map(Json)
 }
 
 /// Every order that is `queued`, `placed` or `unknown`, however old, newest first.
-#[utoipa::path(get, path = "/v1/working", responses(
+#[utoipa::path(get, path = "/v1/working", params(List), responses(
     (status = 200, body = [Ticket], description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn working(State(desk): State<Desk>) -> Result<Json<Vec<Ticket>>, Problem> {
-    desk.working().await.map(Json)
+async fn working(State(desk): State<Desk>, Options(list): Options<List>) -> Result<Json<Vec<Ticket>>, Problem> {
+    desk.working(list.partial).await.map(Json)
 }
 
 #[derive(Deserialize, IntoParams)]

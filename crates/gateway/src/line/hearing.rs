@@ -48,6 +48,7 @@ impl Line {
                 if !self.has_waiver {
                     self.mark.doubts.insert(start..self.alone_from().map_or(slots.end, |from| from.min(slots.end)));
                 }
+                self.doubt_absences(start..slots.end, now);
                 self.mark.next = Some(slots.end);
                 self.tally = Tally::new(&self.listing.limits, None);
             }
@@ -184,6 +185,9 @@ impl Line {
                 self.first_sent.get_or_insert(*slot);
                 self.status.sent = Some(slot.0);
                 self.mark.next.get_or_insert(*slot);
+                if !self.links.is_empty() {
+                    self.note_presence(*slot);
+                }
                 self.status.trouble.take_if(|_| !(self.trouble_at..=self.trouble_at + TROUBLE_SHOWN).contains(&now));
                 self.events.push(Event::Status(self.status()));
             }

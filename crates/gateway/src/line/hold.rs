@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | that the file does not have the inode and the time of birth that it names | a copy, in the folder's place or over it |
 //! | that the records name another folder's file, or a later edition | `data/` on another machine |
-//! | that the records name none, though a token has been revoked here | a folder of format 2 that is copied over this one |
+//! | that the records name none, though a token has been revoked here, or the limits or rules have changed | a folder of format 2 that is copied over this one |
 //! | an edition that the file does not know, in another life's packet | a snapshot that was rolled back, or a return from a standby |
 //! | any packet from before the folder's first | a new folder for an old key |
 //!
@@ -64,6 +64,19 @@ struct Kept {
     /// The latest [runs](Stops::runs) of a maker's editions, for the same reason. Oldest first.
     #[serde(default)]
     runs: VecDeque<u32>,
+    /// The editions with which its latest lives ended. No later life goes on with their runs.
+    #[serde(default)]
+    last_editions: VecDeque<u32>,
+    /// See [`bounds`]. They are as at the last start or reload.
+    #[serde(default)]
+    bounds: [Option<String>; 2],
+}
+
+impl Kept {
+    /// Whether a maker's packet from this folder can have named this.
+    fn has_named(&self, named: u32) -> bool {
+        self.runs.iter().chain(&[0]).any(|&first| Stops::is_in_run(first, &self.last_editions, named))
+    }
 }
 
 /// A folder's file. Clones share it. The default has none, and never holds.
@@ -83,12 +96,19 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// Hashes of the files of limits and of rules in this folder.
+fn bounds(home: &Path) -> [Option<String>; 2] {
+    ["limits.toml", "rules.toml"].map(|name| Some(blake3::hash(&fs::read(home.join(name)).ok()?).to_string()))
+}
+
 impl Hold {
     fn open(home: &Path, mark: &Mark, reach_slots: u64) -> io::Result<Self> {
         let path = home.join(FILE);
         let first_edition = Edition { folder: rand::random(), count: 0 };
-        // A folder of format 2 has no file either, and its daemon can have sent so far beyond its records.
-        let confirmed_before = mark.next.map_or(Slot(0), |next| Slot(next.0 + reach_slots));
+        // A folder of format 2 has no file either, and its daemon can have sent so far beyond its records. Those that
+        // were begun in a succession name a slot too, but have read none.
+        let are_blank = mark.entries == 0 && mark.doubts.contains(Slot(0));
+        let confirmed_before = mark.next.filter(|_| !are_blank).map_or(Slot(0), |next| Slot(next.0 + reach_slots));
         let new = Kept { edition: first_edition, confirmed_before, ..Kept::default() };
         let (found, doubt) = match fs::read(&path).map(|json| serde_json::from_slice::<Kept>(&json)) {
             Ok(Ok(kept)) if kept.file != identity(&path)? => {
@@ -106,8 +126,11 @@ impl Hold {
         let doubt = doubt.or(is_elsewhere.then_some("its `data/` was last used in another folder"));
         let mut kept = found.unwrap_or(new);
         // A backup of format 2 has no such file to put over this one.
-        let may_lack_a_revocation = mark.brakes.is_none() && mark.next.is_some() && kept.revocations > 0;
-        let doubt = doubt.or(may_lack_a_revocation.then_some("its records are an earlier release's"));
+        let has_other_bounds =
+            std::mem::replace(&mut kept.bounds, bounds(home)) != kept.bounds && kept.first_sent.is_some();
+        let may_lack_a_brake =
+            mark.brakes.is_none() && mark.next.is_some() && (kept.revocations > 0 || has_other_bounds);
+        let doubt = doubt.or(may_lack_a_brake.then_some("its records are an earlier release's"));
         kept.held = kept.held.or(doubt.map(str::to_owned));
         // The limits or the rules may have been changed while it was stopped.
         kept.edition.count += 1;
@@ -143,6 +166,12 @@ impl Hold {
         self.change(|_| {})
     }
 
+    /// The same, for limits that have been read again.
+    pub(crate) fn renew_bounds(&self, home: &Path) -> io::Result<()> {
+        let bounds = bounds(home);
+        self.change(|kept| kept.bounds.clone_from(&bounds))
+    }
+
     /// The same, for a token that has been revoked.
     pub(crate) fn count_revocation(&self) -> io::Result<()> {
         self.change(|kept| kept.revocations += 1)
@@ -174,6 +203,16 @@ impl Hold {
         })
     }
 
+    pub(crate) fn keep_last_edition(&self, last: u32) -> io::Result<()> {
+        if last == 0 || self.read(|kept| kept.last_editions.contains(&last)) {
+            return Ok(());
+        }
+        self.change(|kept| {
+            kept.last_editions.push_back(last);
+            kept.last_editions.drain(..kept.last_editions.len().saturating_sub(KEPT_NUMBERS));
+        })
+    }
+
     /// Why the daemon holds, and how to end that.
     pub(crate) fn why(&self) -> Option<String> {
         let grounds = self.read(|kept| kept.held.clone())?;
@@ -202,6 +241,7 @@ fn replace(path: &Path, kept: &mut Kept) -> io::Result<()> {
 impl Line {
     /// Takes up the file in the daemon's folder. Call it before the keeper is loaded.
     pub(crate) fn check_folder(&mut self, home: &Path) -> io::Result<()> {
+        self.home = home.into();
         self.hold = Hold::open(home, &self.mark, self.reach_slots)?;
         self.hold.why().iter().for_each(|why| error!("{why}"));
         Ok(())
@@ -221,13 +261,18 @@ impl Line {
         self.precedes_this_life(slot) && self.hold.read(|kept| kept.confirmed_before) <= slot
     }
 
+    /// Whether it lacks such a slot of its own key's, and so cannot tell yet whether it must hold.
+    pub(super) fn may_lack_a_brake(&self) -> bool {
+        let first = self.hold.read(|kept| Some(kept.confirmed_before.max(self.readable_from)));
+        first.is_some_and(|first| self.mark.doubts.meets(&(first..Slot(u64::MAX))))
+    }
+
     pub(super) fn look_for_another_folder(&mut self, settled: &Settled) {
         let has_packet = !settled.cover_editions.is_empty() || settled.makers.iter().any(|own| own.edition.is_some());
         let is_anothers = self.hold.read(|kept| {
             let is_too_early = has_packet && kept.first_sent.is_none_or(|first| settled.slot < first);
-            let is_own = |named| kept.runs.iter().chain(&[0]).any(|&first| Stops::is_in_run(first, named));
             is_too_early
-                || settled.makers.iter().filter_map(|own| own.edition).any(|named| !is_own(named))
+                || settled.makers.iter().filter_map(|own| own.edition).any(|named| !kept.has_named(named))
                 || settled.cover_editions.iter().any(|named| *named != 0 && !kept.numbers.contains(named))
         });
         // A standby may have run while this life was only paused, or cut off.
@@ -266,8 +311,8 @@ impl Line {
     /// Takes the owner's word that the brakes are as they should be.
     pub(crate) fn confirm_brakes(&mut self) -> Result<Status, Problem> {
         let unsent = || Code::NotReady.because("the daemon has not reached the venue yet: try again in a moment");
-        let first_sent = self.first_sent.ok_or_else(unsent)?;
-        let confirmed = self.hold.change(|kept| (kept.held, kept.confirmed_before) = (None, first_sent));
+        let end = self.first_sent.ok_or_else(unsent)?.max(self.mark.next.unwrap_or_default());
+        let confirmed = self.hold.change(|kept| (kept.held, kept.confirmed_before) = (None, end));
         confirmed.map_err(|error| Code::NotSaved.because(format!("the daemon is as it was: {error}")))?;
         self.events.push(Event::Status(self.status()));
         Ok(self.status())

@@ -12,6 +12,9 @@ use crate::{Code, Holdings, Problem, Quotes, Status};
 const MOST_UNSENT_SLOTS: u64 = 12;
 /// For this long after its start a trader does not call itself ready if it takes only some ids.
 const EXPECTANT_SLOTS: u64 = 20;
+const UNREAD_BRAKES: &str = "the daemon lacks slots from before its start or from an absence, which may show a halt, a limit or a \
+    revocation that it has lost. It waits for one of those in `archives`, or for its owner's `quillmark confirm-brakes` or \
+    `quillmark resume`";
 const UNOPENED: &str = "the venue has not opened yet, or the daemon has only just started";
 
 impl Line {
@@ -76,6 +79,8 @@ impl Line {
             self.bar.stated
         } else if !self.takes_part {
             Some("the account cannot take part yet: a new one waits until the venue's stock has turned over")
+        } else if self.may_lack_a_brake() {
+            Some(UNREAD_BRAKES)
         } else {
             self.why_starting(slot)
         }
@@ -121,7 +126,7 @@ impl Line {
             send_lead_ms: self.timetable.map(|timetable| timetable.lead.as_millis() as u64),
             missing_slots: self.lacked().count(),
             alarm: self.mark.alarm.clone(),
-            held: self.hold.why(),
+            held: self.hold.why().or((self.doubts_ids() && self.may_lack_a_brake()).then(|| UNREAD_BRAKES.into())),
             brakes_kept: self.are_brakes_kept(),
             ..self.status.clone()
         }

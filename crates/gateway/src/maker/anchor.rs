@@ -1,9 +1,10 @@
 //! How a maker's folder shows that its records have been put back, whatever the venue has seen.
 //!
-//! Beside the records lies an empty file, the **anchor**, which is renamed after each edition of the stops that reaches
-//! the disk. The records keep its inode and its time of birth, which a crash leaves as they are and a copy does not. So a
-//! backup that is copied over the folder finds an edition that it never had, and one that replaces it finds another file.
-//! Only a snapshot of the whole file system passes.
+//! Beside `data/` lies an empty file, the **anchor**, which is renamed after each edition of the stops that reaches the disk.
+//! Inside it lies another, `original`, which never changes, so a copy of `data/` misses no file. The records keep their inodes
+//! and times of birth, which a crash leaves as they are and a copy does not. So a backup that is copied over either folder
+//! finds an edition that it never had, and one that replaces it finds another file. Only a snapshot of the whole file system
+//! passes. Formats 1 and 2 kept the anchor inside `data/`.
 
 use std::fs::{self, File};
 use std::io;
@@ -12,8 +13,12 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use super::Stops;
+use crate::StoreError;
+use crate::line::Line;
+use crate::store::disk;
 
 const PREFIX: &str = "edition-";
+const ORIGINAL: &str = "original";
 
 /// A file's inode, and when it was made if the file system says.
 pub(crate) type Identity = (u64, Option<SystemTime>);
@@ -30,7 +35,7 @@ pub(crate) struct Anchor {
 
 impl Anchor {
     /// All that a folder has.
-    pub(super) fn find(folder: &Path) -> io::Result<Vec<(Self, Identity)>> {
+    fn find(folder: &Path) -> io::Result<Vec<(Self, Identity)>> {
         let mut found = Vec::new();
         for entry in fs::read_dir(folder)? {
             let edition = entry?.file_name().to_str().and_then(|name| name.strip_prefix(PREFIX)?.parse().ok());
@@ -42,25 +47,53 @@ impl Anchor {
         Ok(found)
     }
 
-    /// Whether these stops were not the last to be written beside what was found.
-    pub(super) fn belie(found: &[(Self, Identity)], stops: &Stops) -> bool {
-        let is_gone = stops.anchor.is_some_and(|own| found.iter().all(|(_, identity)| *identity != own));
-        is_gone || found.iter().any(|(anchor, _)| !stops.has_had(anchor.edition))
+    fn all(line: &Line) -> io::Result<Vec<(Self, Identity)>> {
+        let mut found = Self::find(&line.home)?;
+        if line.folder != line.home {
+            found.extend(Self::find(&line.folder)?);
+        }
+        Ok(found)
     }
 
-    /// Leaves the folder with one, and has the stops name it.
-    pub(super) fn settle(folder: &Path, stops: &mut Stops) -> io::Result<Self> {
-        let mut found = Self::find(folder)?;
-        let own = found.iter().position(|(_, identity)| stops.anchor == Some(*identity)).map(|at| found.remove(at));
-        found.iter().try_for_each(|(other, _)| fs::remove_file(other.path()))?;
-        if let Some((anchor, _)) = own {
-            return anchor.touch().map(|()| anchor);
+    /// Whether the records were not the last to be written here.
+    pub(super) fn belie(line: &Line) -> io::Result<bool> {
+        let (found, stops) = (Self::all(line)?, &line.mark.stops);
+        let is_gone = stops.anchor.is_some_and(|own| found.iter().all(|(_, identity)| *identity != own));
+        let is_copy = stops.original.is_some_and(|own| identity(&line.folder.join(ORIGINAL)).ok() != Some(own));
+        Ok(is_gone || is_copy || found.iter().any(|(anchor, _)| !stops.has_had(anchor.edition)))
+    }
+
+    /// Whether a file's times of modification and of change differ, as after a copy over it that keeps times. A change of its
+    /// owner does the same, so this halts nothing.
+    pub(super) fn may_be_overwritten(line: &Line) -> io::Result<bool> {
+        let files = Self::all(line)?.into_iter().map(|(anchor, _)| anchor.path()).chain([line.folder.join(ORIGINAL)]);
+        Ok(files.flat_map(fs::metadata).any(|it| (it.mtime(), it.mtime_nsec()) != (it.ctime(), it.ctime_nsec())))
+    }
+
+    /// Leaves just one. The records name it before any other is removed.
+    pub(super) fn settle(line: &mut Line) -> Result<(), StoreError> {
+        let (mut found, stops) = (Self::all(line).map_err(disk)?, &mut line.mark.stops);
+        for (Self { edition, .. }, _) in found.iter().filter(|(anchor, _)| anchor.folder == line.home) {
+            line.hold
+                .keep_last_edition(if stops.has_had(*edition) { stops.edition() } else { *edition })
+                .map_err(disk)?;
         }
-        let anchor = Self { folder: folder.into(), edition: stops.edition() };
-        File::options().write(true).create_new(true).mode(0o600).open(anchor.path())?.sync_all()?;
-        File::open(folder)?.sync_all()?;
-        stops.anchor = Some(identity(&anchor.path())?);
-        Ok(anchor)
+        let is_own = |(anchor, identity): &&(Self, _)| anchor.folder == line.home && stops.anchor == Some(*identity);
+        let edition = found.iter().find(is_own).map_or(stops.edition(), |(own, _)| own.edition);
+        let anchor = Self { folder: line.home.clone(), edition };
+        stops.anchor = Some(touch(&anchor.path()).map_err(disk)?);
+        stops.original = Some(touch(&line.folder.join(ORIGINAL)).map_err(disk)?);
+        found.retain(|(other, _)| other.path() != anchor.path());
+        line.anchor = Some(anchor);
+        if !found.is_empty() {
+            line.commit()?;
+        }
+        found.iter().try_for_each(|(other, _)| other.remove()).map_err(disk)
+    }
+
+    fn remove(&self) -> io::Result<()> {
+        fs::remove_file(self.path())?;
+        File::open(&self.folder)?.sync_all()
     }
 
     /// Names the edition of stops that are on disk.
@@ -69,23 +102,19 @@ impl Anchor {
             let old = self.path();
             self.edition = stored.edition();
             fs::rename(old, self.path())?;
-            self.touch()?;
-            File::open(&self.folder)?.sync_all()?;
+            touch(&self.path())?;
         }
         Ok(())
-    }
-
-    /// Gives it one time of modification and of change.
-    fn touch(&self) -> io::Result<()> {
-        File::options().write(true).truncate(true).open(self.path()).map(drop)
-    }
-
-    /// Whether those differ, as after a copy over it that keeps times. A change of its owner does the same, so this halts nothing.
-    pub(super) fn may_be_overwritten(&self) -> bool {
-        fs::metadata(self.path()).is_ok_and(|it| (it.mtime(), it.mtime_nsec()) != (it.ctime(), it.ctime_nsec()))
     }
 
     pub(super) fn path(&self) -> PathBuf {
         self.folder.join(format!("{PREFIX}{}", self.edition))
     }
+}
+
+/// Makes an empty file if there is none, gives it one time of modification and of change, and syncs its name.
+fn touch(file: &Path) -> io::Result<Identity> {
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(file)?;
+    File::open(file.with_file_name("."))?.sync_all()?;
+    identity(file)
 }

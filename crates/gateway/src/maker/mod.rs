@@ -108,9 +108,13 @@ impl Maker {
         self.call(|quoter, line| Ok(quoter.view(line))).await
     }
 
-    /// The last `most` fills whose numbers are below `before`, newest first.
-    pub async fn fills(&self, before: Option<u64>, most: usize) -> Result<Vec<Fill>, Problem> {
-        self.call(move |_, line| Ok(Quoter::fills(line, before.unwrap_or(u64::MAX), most)?)).await
+    /// The last `most` fills whose numbers are below `before`, newest first. It fails if it may lack one, unless it `is_partial`.
+    pub async fn fills(&self, before: Option<u64>, most: usize, is_partial: bool) -> Result<Vec<Fill>, Problem> {
+        self.call(move |_, line| {
+            line.check_history(is_partial)?;
+            Ok(Quoter::fills(line, before.unwrap_or(u64::MAX), most)?)
+        })
+        .await
     }
 }
 

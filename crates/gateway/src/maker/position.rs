@@ -1,8 +1,5 @@
 //! All that is kept for one asset: which rule stands for it, and what is left of that rule's quotes after pulls and caps.
 
-use std::collections::VecDeque;
-use std::ops::Range;
-
 use qm_market::{Asset, Holding, Quote, ReferencePrices, Side, Slot};
 
 use super::activity::Intent;
@@ -12,19 +9,12 @@ use super::rule::{Cut, Rule};
 use super::spec::{Cap, OnLapse, Sides};
 use crate::line::Line;
 
-/// Each is for a slot or more, and no report is so late.
-const FORMER_CAPS: usize = 64;
-
 pub(super) struct Position {
     pub asset: Asset,
     /// The file's.
     pub own: Option<Rule>,
     /// With the first slot that it is not for. One that has stopped the asset stays, and never lapses.
     pub streamed: Option<(Rule, Slot)>,
-    /// The caps of streamed rules that have lapsed or been replaced, and the slots that each was for.
-    former_caps: VecDeque<(Cap, Range<Slot>)>,
-    /// The first slot for which the streamed cap, or the lack of one, was the same as now.
-    cap_since: Slot,
     /// The first slot for which the standing rule was the same as now.
     pub since: Slot,
     pub in_force: bool,
@@ -37,8 +27,7 @@ pub(super) struct Position {
 impl Position {
     pub fn new(asset: Asset, own: Option<Rule>) -> Self {
         let (streamed, since, in_force, withheld, cuts, exposure) = Default::default();
-        let (former_caps, cap_since) = Default::default();
-        Self { asset, own, streamed, former_caps, cap_since, since, in_force, withheld, cuts, exposure }
+        Self { asset, own, streamed, since, in_force, withheld, cuts, exposure }
     }
 
     pub fn rule(&self) -> Option<&Rule> {
@@ -63,12 +52,6 @@ impl Position {
 
     pub fn set_streamed(&mut self, streamed: Option<(Rule, Slot)>, from: Slot) {
         let before = self.rule().map(|rule| rule.spec.clone());
-        let [old_cap, new_cap] = [&self.streamed, &streamed].map(|it| it.as_ref().and_then(|(rule, _)| rule.spec.cap));
-        if old_cap != new_cap {
-            let slots = std::mem::replace(&mut self.cap_since, from)..from;
-            self.former_caps.extend(old_cap.filter(|_| !slots.is_empty()).map(|cap| (cap, slots)));
-            self.former_caps.drain(..self.former_caps.len().saturating_sub(FORMER_CAPS));
-        }
         self.streamed = streamed;
         if self.rule().map(|rule| &rule.spec) != before.as_ref() {
             (self.since, self.in_force) = (from, false);
@@ -151,7 +134,14 @@ impl Position {
         let all_books = Side::BOTH.into_iter().flat_map(|side| books(self.asset, side));
         let quoted = all_books.filter(|book| quotes.get(book.index()).is_some_and(|quote| quote.fills > 0));
         let least_quoted = quoted.map(|book| u64::from(line.listing.limits.sizes(book).1.0)).min();
-        let former = self.former_caps.iter().filter(|(_, slots)| slots.contains(&slot));
+        let former = line
+            .mark
+            .stops
+            .streamed_caps
+            .get(&self.asset.0)
+            .into_iter()
+            .flatten()
+            .filter(|(_, slots)| slots.contains(&slot));
         let caps = self.caps().map(|(cap, rule)| (cap, Some(rule))).chain(former.map(|&(cap, _)| (cap, None)));
         let reached = caps.filter_map(|(cap, rule)| {
             let least = self.rule().into_iter().chain(rule).map(|rule| rule.smallest_fill(&line.listing));

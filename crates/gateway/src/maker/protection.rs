@@ -34,6 +34,8 @@ pub(super) const NEVER: Slot = Slot(u64::MAX);
 /// Editions are counted in runs of up to this many, each from a random start, and so many runs are kept.
 const RUN_EDITIONS: usize = 1024;
 const KEPT_RUNS: usize = 8;
+/// Each of an asset's streamed caps is for a slot or more, and no report is so late.
+const KEPT_CAPS: usize = 64;
 /// A packet can name any number below this.
 const EDITIONS: u32 = 1 << 30;
 
@@ -72,6 +74,9 @@ pub struct Stops {
     /// By asset, the first slot without the last streamed rule. The rule itself is not kept, and it may have been a
     /// stop or a cap, so a daemon that no longer has it quotes nothing in that asset before then.
     pub(super) streamed_until: BTreeMap<u8, Slot>,
+    /// By asset, the caps of streamed rules and the slots that each is for, until those have been reported.
+    #[serde(default)]
+    pub(super) streamed_caps: BTreeMap<u8, Vec<(Cap, Range<Slot>)>>,
     /// Whether any rule has had a cap since the last reset. One that has lapsed may be streamed again.
     pub(crate) has_had_cap: bool,
     /// The fills up to this number count towards no cap: they are too old, or from before the last reset.
@@ -88,12 +93,28 @@ pub struct Stops {
     editions: VecDeque<Range<u32>>,
     /// The file that these records were written beside.
     pub(super) anchor: Option<Identity>,
+    /// Likewise the one in their own folder. Formats 1 and 2 had none.
+    #[serde(default)]
+    pub(super) original: Option<Identity>,
 }
 
 impl Stops {
     pub(crate) fn halt_unsure(&mut self, why: String) {
         self.halted.get_or_insert(why);
         self.is_unsure = true;
+    }
+
+    /// Takes the cap of a rule that has been streamed for these slots, and forgets those that end by `unreported`.
+    pub(super) fn stream_cap(&mut self, asset: Asset, cap: Option<Cap>, slots: Range<Slot>, unreported: Slot) {
+        let mut caps = self.streamed_caps.remove(&asset.0).unwrap_or_default();
+        caps.iter_mut().for_each(|(_, earlier)| earlier.end = earlier.end.min(slots.start));
+        caps.retain(|(_, earlier)| earlier.start.max(unreported) < earlier.end);
+        if let Some(cap) = cap {
+            let same = caps.pop_if(|(last, earlier)| *last == cap && earlier.end == slots.start);
+            caps.push((cap, same.map_or(slots.start, |(_, earlier)| earlier.start)..slots.end));
+        }
+        caps.drain(..caps.len().saturating_sub(KEPT_CAPS));
+        self.streamed_caps.extend((!caps.is_empty()).then_some((asset.0, caps)));
     }
 
     pub(crate) fn edition(&self) -> u32 {
@@ -109,9 +130,11 @@ impl Stops {
         self.editions.iter().map(|run| run.start)
     }
 
-    /// Whether a packet can name this in the run that begins with `first`.
-    pub(crate) fn is_in_run(first: u32, named: u32) -> bool {
-        [named, mirror(named)].iter().any(|edition| (first..first + RUN_EDITIONS as u32).contains(edition))
+    /// Whether a packet can name this in the run that begins with `first`. It ends with any of `lasts` that it has.
+    pub(crate) fn is_in_run(first: u32, lasts: &VecDeque<u32>, named: u32) -> bool {
+        let longest = first..first + RUN_EDITIONS as u32;
+        let last = lasts.iter().copied().filter(|last| longest.contains(last)).max().unwrap_or(longest.end - 1);
+        [named, mirror(named)].iter().any(|edition| (first..=last).contains(edition))
     }
 
     /// Makes a new edition if these stop other things than `stored` do, and says whether it did. A life starts a run of its

@@ -125,16 +125,15 @@ impl Quoter {
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
         line.hold.stops().add_to(&mut line.mark.stops);
         line.hold.keep_stops(&line.mark.stops).map_err(disk)?;
-        let anchors = Anchor::find(&line.folder).map_err(disk)?;
-        quoter.may_be_restored = anchors.iter().any(|(anchor, _)| anchor.may_be_overwritten());
-        if Anchor::belie(&anchors, &line.mark.stops) {
+        quoter.may_be_restored = Anchor::may_be_overwritten(line).map_err(disk)?;
+        if Anchor::belie(line).map_err(disk)? {
             line.mark.stops.halt_unsure(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
             // The halt is on disk before its grounds are taken away.
             quoter.tick(line, Time(0))?;
             line.commit()?;
         }
         quoter.is_on_a_copy = line.mark.stops.is_unsure;
-        line.anchor = Some(Anchor::settle(&line.folder, &mut line.mark.stops).map_err(disk)?);
+        Anchor::settle(line)?;
         Ok(quoter)
     }
 
@@ -166,6 +165,8 @@ impl Quoter {
             let lapses = if rule.spec.has_fills() { Slot(slot.0 + life) } else { NEVER };
             let rule = position.own.iter().fold(rule, Rule::bounded_by);
             line.mark.stops.streamed_until.insert(asset.0, if rule.on_lapse == OnLapse::Stop { NEVER } else { lapses });
+            let (cap, unreported) = (rule.spec.cap.filter(|_| lapses != NEVER), line.mark.next.unwrap_or_default());
+            line.mark.stops.stream_cap(asset, cap, slot..lapses, unreported);
             position.set_streamed(Some((rule, lapses)), slot);
         }
         Ok(self.requote(line, now))
@@ -334,7 +335,7 @@ impl Quoter {
         )?;
         require(
             line.first_in_doubt().is_none(),
-            "the daemon lacks slots from before its start, which may show a pull, a cap or a stop that it has lost. It waits \
+            "the daemon lacks slots from before its start or from an absence, which may show a pull, a cap or a stop that it has lost. It waits \
              for one of those in `archives`, or for `quillmark rule reset`",
         )?;
         require(

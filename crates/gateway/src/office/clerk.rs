@@ -35,15 +35,23 @@ const CALLS_PART: u32 = 10;
 const BRISK_PART: u32 = 100;
 
 /// Does its work, and returns what answers the caller once that work is on disk.
-pub(super) type Call<K> = Box<dyn FnOnce(&mut Clerk<K>) -> Answer<K> + Send>;
+pub(super) type Call<K> = Box<dyn FnOnce(Counter<K>) -> Answer<K> + Send>;
 pub(super) type Answer<K> = Box<dyn FnOnce(&K, &Line) + Send>;
 
+/// The parts of a clerk that a call works on.
+pub(super) struct Counter<'a, K> {
+    pub keeper: &'a mut K,
+    pub line: &'a mut Line,
+    pub traffic: &'a BTreeMap<Slot, Traffic>,
+    pub sequels: &'a mut Vec<Answer<K>>,
+}
+
 pub(super) struct Clerk<K> {
-    pub keeper: K,
-    pub line: Line,
-    pub traffic: BTreeMap<Slot, Traffic>,
+    keeper: K,
+    line: Line,
+    traffic: BTreeMap<Slot, Traffic>,
     /// What this turn's calls have left to do once the client has taken their commands.
-    pub sequels: Vec<Answer<K>>,
+    sequels: Vec<Answer<K>>,
     /// Those of earlier turns, by the echo that they wait for.
     unechoed: VecDeque<Vec<Answer<K>>>,
     meter: Meter,
@@ -116,7 +124,8 @@ impl<K: Keeper> Clerk<K> {
     fn take_calls(&mut self, calls: impl Iterator<Item = Call<K>>, until: Instant) -> Vec<Answer<K>> {
         let mut answers = Vec::new();
         for call in calls.take(MOST_IN_A_TURN) {
-            answers.push(call(self));
+            let Self { keeper, line, traffic, sequels, .. } = self;
+            answers.push(call(Counter { keeper, line, traffic, sequels }));
             if self.line.has_rows_to_write() || Instant::now() >= until || !self.hush().is_zero() {
                 break;
             }

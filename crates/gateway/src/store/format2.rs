@@ -41,29 +41,6 @@ fn is_old(file: &Path) -> io::Result<bool> {
     Ok(start.is_empty() || start == MAGIC)
 }
 
-/// If a folder has such records, a copy of its files inside it. Opening that leaves them fit for the program that wrote them.
-pub fn copy_if_old(folder: &Path) -> Result<Option<tempfile::TempDir>, StoreError> {
-    let file = folder.join("records");
-    if !is_old(&file).map_err(disk)? {
-        return Ok(None);
-    }
-    let _locked = open_database(&file, CACHE_BYTES)?;
-    let copy = || -> io::Result<_> {
-        let copy = tempfile::tempdir_in(folder)?;
-        for entry in std::fs::read_dir(folder)? {
-            let entry = entry?;
-            // It can be a sparse file of hundreds of gigabytes, and is only read.
-            if entry.file_name() == "slots" {
-                std::os::unix::fs::symlink("../slots", copy.path().join("slots"))?;
-            } else if entry.path().is_file() {
-                std::fs::copy(entry.path(), copy.path().join(entry.file_name()))?;
-            }
-        }
-        Ok(copy)
-    };
-    copy().map(Some).map_err(disk)
-}
-
 pub struct OldRecords {
     database: Database,
     pub mark: Vec<u8>,

@@ -248,7 +248,7 @@ fn an_export_reads_old_records_from_a_copy_and_leaves_them_to_their_own_program(
     let folder = specimen();
     let old_mark = || OldRecords::open(&folder.path().join("records"), &Mark::default()).unwrap().unwrap().mark;
     let before = old_mark();
-    let copy = copy_if_old(folder.path()).unwrap().unwrap();
+    let copy = scratch_copy(folder.path()).unwrap();
     let (store, mark) = Store::open(&copy.path().join("records"), decode::<Mark>(&before).unwrap().owner).unwrap();
     crate::slot_log::take_over_file(&copy.path().join("slots"), &store, &mark).unwrap();
     assert!(crate::slot_log::SLOTS.get(&store, "", 6).unwrap().unwrap().proof.is_some());

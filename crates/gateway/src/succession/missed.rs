@@ -48,6 +48,8 @@ pub struct MissedResult {
     proof: Proof,
     /// If a trader's cover told of its life: when that began, and when it was cleared.
     life: Option<(Slot, Slot)>,
+    /// What that cover named of its folder's brakes. Formats 1 and 2 give none.
+    cover_edition: Option<u16>,
     /// A trader's packet and outcome, unless that was garbled.
     trader: Option<(Option<Order>, Option<Label>, Outcome)>,
     maker: Option<MakersPart>,
@@ -78,6 +80,7 @@ impl Missed {
                 _ => Proof::Mismatch,
             },
             life: lives.first().map(|life| (life.began, life.cleared_from)),
+            cover_edition: settled.cover_editions.first().copied(),
             trader: settled.traders.first().map(|own| (own.order, own.label, own.outcome)),
             maker: settled.makers.first().map(|own| MakersPart {
                 has_quotes: own.quotes.is_some(),
@@ -146,20 +149,23 @@ impl MissedResult {
             heard: Time(0),
             traders,
             makers,
-            cover_editions: Vec::new(),
+            cover_editions: Vec::from_iter(self.cover_edition),
         };
         Recalled { settled, lives, alarms: Vec::new(), proof }
     }
 }
 
 /// Adds to the records in this folder, which are `venue`'s, whatever of `missed` they lack. It can be cut short and repeated.
+/// If it shows that the brakes in `home` may be old, the daemon will hold.
 pub fn take_in_missed(
+    home: &Path,
     folder: &Path,
     venue: &Venue,
     account: Account,
     missed: &mut dyn Iterator<Item = Missed>,
 ) -> Result<(), StoreError> {
     let mut line = Line::open(venue, account, &folder.join("records"))?;
+    line.check_folder(home).map_err(crate::store::disk)?;
     match account {
         Account::Trader(trader) => {
             crate::fix::take_over_journal(&mut line)?;

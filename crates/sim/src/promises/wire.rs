@@ -52,6 +52,8 @@ impl Wire {
         if record.plan.is_corrupt(from) {
             return;
         }
+        // Two machines with one key are one signer.
+        let from = if let Role::Standby(seat) = from { Role::Node(seat) } else { from };
         match message {
             Message::ToRelay(ToRelay::Packets(packets)) => {
                 packets.iter().for_each(|packet| self.once(Place::Packet(packet.trader, packet.slot), &packet.words));
@@ -84,7 +86,7 @@ impl Wire {
             Message::Ledger(LedgerMessage::Submit(transaction)) if from.is_node() => match transaction {
                 Transaction::LateReceipt(receipt) => {
                     // A node also carries its peers' receipts. Each must agree with all else that its signer has said.
-                    let is_own = matches!(from, Role::Node(seat) | Role::Newcomer(seat) | Role::Standby(seat) if seat == receipt.body.node);
+                    let is_own = matches!(from, Role::Node(seat) | Role::Newcomer(seat) if seat == receipt.body.node);
                     let signer =
                         if is_own { from } else { super::bonds::holder(record, receipt.body.epoch, receipt.body.node) };
                     if !record.plan.is_corrupt(signer) {

@@ -54,10 +54,10 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
     for (nth, (at, ticket)) in words.tickets.iter().enumerate().filter(|(_, (_, it))| !it.id.starts_with("found:")) {
         by_id.entry(&ticket.id).or_default().push((*at, ticket));
         let (id, tries) = (&ticket.id, tries_of(&ticket.id));
-        let first = words.tickets.iter().position(|(_, it)| it.id == *id).unwrap();
-        let is_inherited = words.starts.iter().any(|&start| first < start && start <= nth);
+        let life = words.starts.partition_point(|&start| start <= nth) - 1;
+        let is_unexplained = words.unexplained[life].contains(id);
         require!(
-            is_true(&line.listing, ticket, tries, is_inherited),
+            is_true(&line.listing, ticket, tries, is_unexplained),
             "{} is false. It was in {:?}",
             show(ticket),
             slots(tries)
@@ -109,10 +109,10 @@ fn last_slot(first: &Ticket, turns: BTreeSet<u64>) -> u64 {
 }
 
 /// An order ends as its last try did that was served, and no try comes after that.
-fn is_true(listing: &Listing, ticket: &Ticket, tries: &[(Slot, Outcome)], is_inherited: bool) -> bool {
+fn is_true(listing: &Listing, ticket: &Ticket, tries: &[(Slot, Outcome)], is_unexplained: bool) -> bool {
     let Some(&(slot, outcome)) = tries.last() else {
         let was_unserved = matches!(ticket.reason, Some(Reason::Missed | Reason::Refused))
-            || (ticket.reason.is_none() && is_inherited)
+            || (ticket.reason.is_none() && is_unexplained)
             || (ticket.reason == Some(Reason::Cancelled) && (ticket.stopped || ticket.replaces.is_some()));
         return ticket.state.is_working() || (ticket.state == OrderState::Unfilled && was_unserved);
     };

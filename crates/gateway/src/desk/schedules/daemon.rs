@@ -14,9 +14,10 @@ use super::fix::Connection;
 use super::questions::{self, Answer};
 use super::rig::Rig;
 use crate::desk::Origin;
+use crate::http::lent::Door;
 use crate::line::Line;
 use crate::office::ROUNDS;
-use crate::{Blotter, Code, Event, Keeper, OrderRequest, Parent, ParentRequest, Ticket};
+use crate::{Blotter, Code, Event, Keeper, OrderRequest, OrderState, Parent, ParentRequest, Ticket};
 
 pub enum Input {
     Report(Report),
@@ -43,6 +44,8 @@ pub struct Words {
     pub parents: Vec<Parent>,
     /// How many of `tickets` had been told at each start.
     pub starts: Vec<usize>,
+    /// The ids whose reasons the records could not know at each start.
+    pub unexplained: Vec<BTreeSet<String>>,
     /// The answers to stops.
     pub stops: Vec<Ticket>,
     /// The ids of which it said that nothing was done.
@@ -92,6 +95,8 @@ pub struct Office {
     /// By SenderCompID.
     pub connections: BTreeMap<String, Connection>,
     blotter: Blotter,
+    /// Only once it has been questioned.
+    door: Option<Door<Blotter>>,
     started: Time,
     /// Where this life begins in [`Words::given`].
     first_given: usize,
@@ -142,6 +147,12 @@ impl Daemon {
         let (started, inputs) = (rig.world.now(), VecDeque::new());
         let (is_frozen, writing, stop) = (false, None, Vec::new());
         let tickets = line.store.latest::<Ticket>(u64::MAX, usize::MAX).unwrap();
+        let is_unexplained = |ticket: &&Ticket| match ticket.state {
+            OrderState::Unfilled => ticket.reason.is_none(),
+            OrderState::Placed => ticket.tries > 1,
+            state => state.is_working(),
+        };
+        self.words.unexplained.push(tickets.iter().filter(is_unexplained).map(|it| it.id.clone()).collect());
         let ended = tickets.iter().filter(|it| !it.state.is_working()).map(|it| (it.number, it.slot)).collect();
         self.office = Some(Office {
             line,
@@ -149,6 +160,7 @@ impl Daemon {
             is_frozen,
             connections: BTreeMap::new(),
             blotter,
+            door: None,
             started,
             first_given: self.words.given.len(),
             writing,
@@ -212,6 +224,11 @@ impl Daemon {
                         if let Event::Parent(parent) = &event {
                             self.words.parents.push(parent.clone());
                         }
+                        if let (Event::Balances(held), Some(answers)) = (&event, &mut self.words.answers) {
+                            answers.extend(
+                                questions::of_holdings(held, &office.line.listing).map(|it| (office.first_given, it)),
+                            );
+                        }
                         let Event::Order(ticket) = event else { continue };
                         office.note_ending(&ticket, &mut self.words);
                         self.words.tickets.push((now, ticket));
@@ -229,7 +246,8 @@ impl Daemon {
             };
             if rounds == 0 {
                 if let Some(answers) = &mut self.words.answers {
-                    let given = questions::ask(&mut office.blotter, &mut office.line, clock, &self.words.unheard);
+                    let door = office.door.get_or_insert_with(|| Door::of_trader(&office.line));
+                    let given = questions::ask(door, &mut office.blotter, &mut office.line, clock, &self.words.unheard);
                     answers.extend(given.into_iter().map(|answer| (office.first_given, answer)));
                 }
                 continue;

@@ -1,15 +1,17 @@
 //! The same faults, while each daemon is asked every question after each input. Each answer must be true by the ledger, or say
 //! that it is not known.
 //!
-//! HTTP, the stream, the command line, Python and the page all pass on the desk's own answers. FIX words its own, so it is asked too.
+//! The questions go through the real HTTP paths and a FIX session, and the stream's events count as answers too. The command
+//! line, Python and the page have no other source.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 use crate::fix::engine::{Engine, Habit};
 use crate::fix::{Conversation, Decoder, Logon, Next, Visitor};
+use crate::http::lent::Door;
 use crate::line::{DAY_US, Line};
-use crate::{Blotter, Code, OrderState, Ticket};
+use crate::{Blotter, Code, Holdings, Limit, OrderState, Ticket};
 
 /// A daemon is questioned for this many slots of each life, and whenever it lacks slots.
 const QUESTIONED_SLOTS: u64 = 10;
@@ -30,6 +32,10 @@ pub enum Answer {
     MostValue(u64),
     /// The slots of all the fills of that day until this time.
     Fills(Time, Vec<u64>),
+    /// The whole history: the slots of its fills, and the ids whose outcomes are still to come.
+    History(Vec<u64>, Vec<String>),
+    /// Only these ids can have an outcome in this slot or a later one.
+    Working(Slot, Vec<String>),
 }
 
 fn units(amount: &str) -> u64 {
@@ -44,25 +50,49 @@ fn of_ticket(ticket: Ticket) -> Answer {
     }
 }
 
+pub fn of_holdings(held: &Holdings, listing: &Listing) -> [Answer; 2] {
+    let cash = held.cash.as_ref().map_or(Answer::NotKnown("cash"), |cash| Answer::Cash(units(cash)));
+    [cash, held.lots[&listing.symbols[0]].map_or(Answer::NotKnown("lots"), Answer::Lots)]
+}
+
+fn working_ids(tickets: Vec<Ticket>) -> Vec<String> {
+    tickets.into_iter().filter(|ticket| ticket.state.is_working()).map(|ticket| ticket.id).collect()
+}
+
 /// `ids` has all that were ever sent.
-pub fn ask(blotter: &mut Blotter, line: &mut Line, clock: Time, ids: &BTreeMap<String, Slot>) -> Vec<Answer> {
+pub fn ask(
+    door: &mut Door<Blotter>,
+    blotter: &mut Blotter,
+    line: &mut Line,
+    clock: Time,
+    ids: &BTreeMap<String, Slot>,
+) -> Vec<Answer> {
     if line.uptime > line.span(QUESTIONED_SLOTS) && line.knows_its_balances() && line.mark.gaps.count() == 0 {
         return Vec::new();
     }
     let mut answers = ask_over_fix(blotter, line, clock, ids);
-    answers.extend(ids.keys().map(|id| match Blotter::find(line, id) {
+    answers.extend(ids.keys().map(|id| match door.get(blotter, line, &format!("orders/{id}")) {
         Ok(ticket) => of_ticket(ticket),
         Err(it) if it.code == Code::NotFound || it.message.contains("did not trade") => Answer::Unfilled(id.clone()),
         Err(_) => Answer::NotKnown("an id"),
     }));
-    let held = line.holdings();
-    answers.push(held.cash.map_or(Answer::NotKnown("cash"), |cash| Answer::Cash(units(&cash))));
-    answers.push(held.lots[&line.listing.symbols[0]].map_or(Answer::NotKnown("lots"), Answer::Lots));
-    answers.extend(blotter.limits(line).into_iter().map(|limit| match limit.used {
-        Some(used) if limit.name == "day_value" => Answer::MostValue(units(&used)),
-        Some(used) => Answer::MostLots(units(&used)),
-        None => Answer::NotKnown("a limit"),
-    }));
+    answers.push(door.get(blotter, line, "orders?count=1000").map_or(
+        Answer::NotKnown("the history"),
+        |all: Vec<Ticket>| {
+            let fills = all.iter().filter(|ticket| ticket.state == OrderState::Filled).map(|ticket| ticket.slot);
+            Answer::History(fills.collect(), working_ids(all))
+        },
+    ));
+    let (working, unheard) = (door.get(blotter, line, "working"), line.mark.next.unwrap_or_default());
+    answers.push(working.map_or(Answer::NotKnown("what is working"), |all| Answer::Working(unheard, working_ids(all))));
+    answers.extend(of_holdings(&door.get(blotter, line, "balances").unwrap(), &line.listing));
+    answers.extend(door.get::<Vec<Limit>>(blotter, line, "limits").unwrap().into_iter().map(
+        |limit| match limit.used {
+            Some(used) if limit.name == "day_value" => Answer::MostValue(units(&used)),
+            Some(used) => Answer::MostLots(units(&used)),
+            None => Answer::NotKnown("a limit"),
+        },
+    ));
     let date = chrono::DateTime::from_timestamp_micros(clock.0 as i64).unwrap().date_naive().to_string();
     answers.push(match crate::trades::prepare(line, &date, false, clock) {
         Ok(export) => Answer::Fills(clock, export(&|| true).unwrap().iter().map(|trade| trade.slot).collect()),
@@ -129,6 +159,7 @@ impl Trader {
         }
         for (earlier, answer) in words.answers.iter().flatten() {
             let since = &sums[fills.iter().rposition(|(at, ..)| at < earlier).map_or(0, |last| last + 1)..];
+            let mut inherited = fills.iter().filter(|(at, ..)| at < earlier);
             let is_true = match answer {
                 Answer::NotKnown(_) => true,
                 Answer::Filled(id) => fills.iter().any(|(.., filled)| *filled == id),
@@ -137,6 +168,11 @@ impl Trader {
                 Answer::Lots(held) => since.iter().any(|(lots, _)| lots == held),
                 Answer::MostLots(most) => since[0].0 <= *most,
                 Answer::MostValue(most) => since[0].1 <= *most,
+                Answer::History(slots, working) => {
+                    inherited.all(|(_, slot, id)| slots.contains(&slot.0) || working.contains(id))
+                        && slots.len() == fills.iter().filter(|(_, slot, _)| slots.contains(&slot.0)).count()
+                }
+                Answer::Working(from, ids) => inherited.all(|(_, slot, id)| slot < from || ids.contains(id)),
                 Answer::Fills(time, slots) => {
                     let day = Time(time.0 - time.0 % DAY_US)..=*time;
                     let mut due = fills.iter().filter(|(_, slot, _)| day.contains(&schedule.close(*slot)));
@@ -169,7 +205,7 @@ fn every_question_after_every_step_of_a_restore_gets_the_truth_or_not_known() {
             known => format!("{:?}", std::mem::discriminant(known)),
         }));
         println!("venue {seed}: {} distinct answers", answers.len());
-        broken.extend((kinds.len() < 14).then(|| format!("venue {seed} has only the answers {kinds:?}")));
+        broken.extend((kinds.len() < 18).then(|| format!("venue {seed} has only the answers {kinds:?}")));
         broken
     };
     let pool = rayon::ThreadPoolBuilder::new().build().unwrap();

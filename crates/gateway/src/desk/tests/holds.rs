@@ -192,6 +192,49 @@ fn a_backup_of_format_2_that_is_copied_over_the_folder_brings_no_token_back() {
 }
 
 #[test]
+fn records_of_format_2_are_held_just_if_other_limits_have_come_back_with_them() {
+    for is_whole_folder in [true, false] {
+        let (of_format_2, rig) = (rig().backup(), at_home());
+        let limits = rig.folder.path().join("home/limits.toml");
+        fs::write(&limits, "order_lots = 10").unwrap();
+        let rig = rig.crash(9);
+        if is_whole_folder {
+            fs::write(&limits, "order_lots = 900").unwrap();
+        }
+        assert_eq!(rig.restore(&of_format_2, 9).line.status().held.is_some(), is_whole_folder);
+    }
+}
+
+#[test]
+fn a_desk_that_lacks_slots_which_may_show_a_halt_takes_no_dated_id_until_it_has_them_or_its_owners_word() {
+    for (is_restarted, has_word) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut rig = if is_restarted { at_home().crash(20) } else { at_home() };
+        rig.sent(21);
+        rig.hear(Report::Missing(Slot(9)..Slot(18)));
+        rig.idles(18..21);
+        assert_eq!(rig.submit(request("after:20:a", 0)), Err(Code::NotReady));
+        if has_word {
+            rig.line.confirm_brakes().unwrap();
+            assert_eq!(rig.submit(request("undated", 0)), Err(Code::NotReady));
+        } else {
+            (9..18).for_each(|slot| rig.recover(slot, |_| {}));
+        }
+        assert_eq!(rig.submit(request("after:20:a", 0)), Ok(true));
+    }
+}
+
+#[test]
+fn a_standby_that_ran_at_a_predecessor_holds_the_desk_at_the_successor() {
+    for has_standby in [false, true] {
+        let rig = at_home();
+        let named = if has_standby { rig.cover_edition() % 100 + 1 } else { rig.cover_edition() };
+        let missed = crate::testing::missed(10, "cover_edition", named.into());
+        let rig = rig.succeed(crate::testing::estate(12, 15), false).take_in(&[missed]);
+        assert_eq!(rig.line.status().held.is_some(), has_standby);
+    }
+}
+
+#[test]
 fn a_halt_is_called_kept_only_once_a_result_has_held_cover_from_after_it() {
     let mut rig = at_home();
     rig.hear(Report::CoverEdition(rig.cover_edition()));
@@ -237,4 +280,28 @@ fn an_order_that_was_taken_and_cancelled_after_the_backup_stays_cancelled() {
     rig.keeper.cancel(&mut rig.line, "a", "owner").unwrap();
     rig.commit();
     assert!(rig.restore(&records, 9).submit(request("a", 0)) != Ok(true), "it is taken as new");
+}
+
+/// KN2, a known issue. Otherwise no named token could read or brake after any start, until the venue had been reached.
+#[test]
+#[should_panic(expected = "it is let in")]
+fn a_token_that_a_snapshot_brought_back_cannot_read_before_the_slots_have_come() {
+    let rig = at_home();
+    let [brakes, tokens, kept] = ["home/brakes", "home/tokens.json", "kept"].map(|name| rig.folder.path().join(name));
+    let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Read, uid: None }).unwrap().token;
+    let (records, as_they_were) = (rig.backup(), fs::read(&tokens).unwrap());
+    fs::hard_link(&brakes, &kept).unwrap();
+    rig.users().revoke("dana").unwrap();
+    fs::rename(kept, brakes).and_then(|()| fs::write(tokens, as_they_were)).unwrap();
+    let rig = rig.restore(&records, 20);
+    assert!(rig.users().check(&rig.users().identify(&token, &[]).unwrap()).is_err(), "it is let in");
+}
+
+/// KN2, a known issue. No archive can supply them, so every daemon that had stopped before the venue would need a person.
+#[test]
+#[should_panic(expected = "it trades")]
+fn a_desk_that_lacks_a_predecessors_slots_takes_no_order_as_they_may_show_a_halt() {
+    let mut rig = at_home().succeed(crate::testing::estate(12, 15), false);
+    rig.idles(15..18);
+    assert!(rig.submit(request("after:17:a", 0)).is_err(), "it trades");
 }

@@ -74,3 +74,58 @@ fn a_try_that_is_out_when_a_standby_is_shown_is_called_back_and_has_its_ending()
     rig.ends(16, the_order(), FILLED);
     assert_eq!(rig.ticket("a").state, OrderState::Filled);
 }
+
+/// It was paused from slot 10 to slot 29, and no relay still has those before 26.
+fn back_from_a_pause(mut rig: Rig<Blotter>) -> Rig<Blotter> {
+    rig.idles(9..10);
+    rig.now = rig.now + rig.line.span(21);
+    rig.hear(Report::Declined(Account::Trader(ME), Declined::TooLate(Slot(10))));
+    rig.hear(Report::Missing(Slot(10)..Slot(26)));
+    rig.sent(30);
+    rig.idles(26..31);
+    rig
+}
+
+fn recovers(rig: &mut Rig<Blotter>, slot: u64, filled: Option<&str>) {
+    let (order, label) = (filled.and(the_order()), filled.map(Label::of));
+    let outcome = if filled.is_some() { FILLED } else { Outcome::unfilled(Status::Cover) };
+    let own = TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None };
+    rig.recover(slot, |settled| settled.traders.push(own));
+}
+
+#[test]
+fn a_paused_desk_sends_no_resting_order_again_while_only_an_archive_can_show_a_standby() {
+    let mut rig = rig();
+    rig.submit(request("a", 600)).unwrap();
+    let mut rig = back_from_a_pause(rig);
+    for slot in 10..26 {
+        assert_eq!(rig.slots_ordered(), [10], "without slot {slot}");
+        recovers(&mut rig, slot, None);
+    }
+    assert_eq!(rig.slots_ordered(), [10, 31]);
+}
+
+#[test]
+fn a_paused_desk_neither_denies_nor_takes_an_id_that_a_standby_may_have_filled() {
+    let mut rig = back_from_a_pause(rig());
+    let answers =
+        |rig: &mut Rig<Blotter>, id| (Blotter::find(&rig.line, id).err().map(|it| it.code), rig.submit(request(id, 0)));
+    assert_eq!(answers(&mut rig, "a"), (Some(Code::NotReady), Err(Code::NotReady)));
+    assert_eq!(answers(&mut rig, "after:30:a"), (Some(Code::NotFound), Ok(true)));
+    assert_eq!(rig.slots_ordered(), [31]);
+    (10..26).for_each(|slot| recovers(&mut rig, slot, (slot == 20).then_some("a")));
+    assert_eq!(answers(&mut rig, "a"), (Some(Code::IdInUse), Err(Code::IdInUse)));
+    assert_eq!(answers(&mut rig, "b"), (Some(Code::NotFound), Ok(true)));
+}
+
+/// Its sender had no answer, and gave it to the standby too.
+#[test]
+fn an_order_that_waited_in_a_paused_desks_socket_is_not_sent_before_the_pause_has_been_heard_of() {
+    let mut rig = rig();
+    rig.idles(9..10);
+    rig.now = rig.now + rig.line.span(9);
+    rig.submit(request("a", 0)).unwrap();
+    assert_eq!(rig.slots_ordered(), [0; 0]);
+    rig.idles(10..17);
+    assert_eq!(rig.slots_ordered(), [19]);
+}

@@ -217,3 +217,21 @@ fn slots_are_missing_until_an_archive_has_shown_them_to_be_an_earlier_keys() {
     let rig = rig.crash(101);
     assert_eq!((rig.line.status().missing_slots, rig.line.client_config().gaps.count()), (40, 40));
 }
+
+/// So it can read a backup that cannot be written.
+#[test]
+fn an_export_from_a_stopped_daemons_folder_changes_no_byte_of_it() {
+    let mut rig = rig();
+    rig.submit(request("a", 0)).unwrap();
+    rig.ends(10, the_order(), FILLED);
+    let export = || crate::read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), "1970-01-01");
+    assert!(export().is_err_and(|problem| problem.message.contains("another daemon")));
+    drop(rig.line);
+    let contents = || {
+        let files = std::fs::read_dir(rig.folder.path()).unwrap().map(|entry| entry.unwrap().path());
+        std::collections::BTreeSet::from_iter(files.map(|file| (std::fs::read(&file).unwrap(), file)))
+    };
+    let before = contents();
+    assert_eq!(export().unwrap().0.len(), 1);
+    assert!(contents() == before, "it has written to the folder");
+}

@@ -104,6 +104,15 @@ fn a_limits_file_that_is_a_link_to_nothing_lifts_no_limit() {
     assert_eq!(rig.submit(request("a", 0)), Err(Code::OverLimit));
 }
 
+#[test]
+fn a_limit_whose_point_may_mark_thousands_is_refused_without_quotes_too() {
+    let mut rig = limited("order_lots = 1");
+    for file in ["day_value = 500.000", "day_value = 9\nunread = [{ first_slot = 1, last_slot = 2, value=25.000}]"] {
+        assert!(rig.set_limits(file).is_err(), "{file}");
+    }
+    assert!(rig.set_limits("day_value = 500.50 # It was 1.000").is_ok());
+}
+
 /// An order's packet bounds a sale's price only from below, and is prepared before its slot's quotes are.
 #[test]
 #[should_panic(expected = "it has passed the limit")]

@@ -294,7 +294,9 @@ fn a_stopped_asset_that_the_file_has_no_rule_for_is_shown_as_stopped_after_a_res
 #[test]
 fn a_cap_halts_its_asset_though_the_streamed_rule_has_gone_before_the_report() {
     let bounds = || rules("fills = [8, 4, 0, 0]", &format!("{CAP}\nfills = [0, 0, 0, 0]"));
-    for (own, streamed, crashes) in [(bounds(), "", false), (bounds(), "", true), (with(""), CAP, false)] {
+    for (own, streamed, crashes) in
+        [(bounds(), "", false), (bounds(), "", true), (with(""), CAP, false), (with(""), CAP, true)]
+    {
         let mut rig = rig(own);
         rig.report(9, &[], &[]);
         rig.call(|quoter, line, now| quoter.stream(line, now, &RuleSet { life_slots: 1, ..with(streamed) }));

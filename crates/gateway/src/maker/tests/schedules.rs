@@ -3,6 +3,8 @@
 //! Its owner streams bids and asks, pulls, unpulls and resets. It crashes and gets old backups, its reports come late, and
 //! traders take a random part of what is live. Each packet is held to a model of what the owner was told.
 
+mod questions;
+
 use std::collections::{BTreeSet, VecDeque};
 
 use p3_field::PrimeCharacteristicRing;
@@ -68,11 +70,15 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn run(seed: u64) -> BTreeMap<&'static str, u32> {
+    fn new(seed: u64) -> Self {
         let mut held = Balances { cash: 200_000_000, ..Balances::default() };
         held.lots[..2].fill(Lots(20_000));
         let (random, (model, unreported, counted, seen)) = (StdRng::seed_from_u64(seed), Default::default());
-        let mut it = Self { seed, random, model, held, unreported, counted, seen };
+        Self { seed, random, model, held, unreported, counted, seen }
+    }
+
+    fn run(seed: u64) -> BTreeMap<&'static str, u32> {
+        let mut it = Self::new(seed);
         let mut rig = rig(RuleSet::from_toml(OWN_RULES).unwrap());
         let mut backup = (rig.backup(), it.model.clone());
         for slot in SLOTS {

@@ -133,3 +133,73 @@ fn the_reset_after_the_latest_backup_is_copied_over_its_folder_leaves_a_used_cap
         assert_eq!(rig.play(12, 10_000), !is_copied, "{}", rig.withheld());
     }
 }
+
+/// Its folder is not that of its records.
+fn apart() -> Rig<Quoter> {
+    Rig::new(Account::Maker(ME), |line| {
+        let home = line.folder.join("home");
+        fs::create_dir_all(&home).and_then(|()| line.check_folder(&home)).unwrap();
+        Quoter::load(ME, BTreeMap::new(), line).unwrap()
+    })
+}
+
+fn files(rig: &Rig<Quoter>) -> Vec<PathBuf> {
+    let all = fs::read_dir(rig.folder.path()).unwrap().map(|entry| entry.unwrap().path());
+    all.filter(|path| path.is_file()).collect()
+}
+
+#[test]
+fn no_file_that_a_copy_of_the_records_has_listed_is_gone_after_a_streamed_rule_or_a_pull() {
+    let mut rig = apart();
+    let listed = files(&rig);
+    rig.call(|quoter, line, now| quoter.stream(line, now, &rules("", "")));
+    rig.call(|quoter, line, now| Ok(quoter.pull(line, now)));
+    assert!(listed.iter().all(|file| file.exists()), "{listed:?}");
+}
+
+#[test]
+fn the_very_latest_backup_halts_a_maker_if_it_takes_the_place_of_the_records() {
+    let rig = apart().crash(9);
+    assert_eq!(rig.line.mark.stops.halted, None);
+    for file in files(&rig) {
+        let copy = file.with_added_extension("copy");
+        fs::copy(&file, &copy).and_then(|_| fs::rename(copy, file)).unwrap();
+    }
+    let mut rig = rig.crash(9);
+    assert!(rig.line.mark.stops.halted.is_some());
+    rig.is_reset();
+    assert_eq!(rig.crash(9).line.mark.stops.halted, None);
+}
+
+#[test]
+fn the_anchor_of_format_2_leaves_the_records_folder_and_halts_nothing() {
+    let mut rig = apart();
+    rig.call(|quoter, line, now| quoter.stream(line, now, &rules("", "")));
+    let old = rig.folder.path().join(rig.anchor().file_name().unwrap());
+    fs::rename(rig.anchor(), &old).unwrap();
+    let rig = rig.crash(9).crash(9);
+    assert_eq!((rig.line.mark.stops.halted.clone(), old.exists()), (None, false));
+}
+
+#[test]
+fn a_snapshot_that_lacks_a_pull_is_held_though_it_is_reset_and_restarted_before_it_has_read_that() {
+    let (mut rig, scope) = (at_home(rules("", "")), Scope { symbol: Some("ACME".into()), side: None });
+    for is_pulled in [true, false] {
+        rig.call(|quoter, line, now| quoter.set_pulled(line, now, &scope, is_pulled));
+    }
+    let ([brakes, kept], snapshot) = (["brakes", "kept"].map(|name| rig.folder.path().join(name)), rig.snapshot());
+    fs::hard_link(&brakes, &kept).unwrap();
+    let before = rig.edition();
+    rig.call(|quoter, line, now| quoter.set_pulled(line, now, &scope, true));
+    let after = rig.edition();
+    fs::rename(kept, brakes).unwrap();
+
+    let mut rig = rig.roll_back(&snapshot, 14);
+    rig.call(|quoter, line, now| Ok(quoter.pull(line, now)));
+    rig.is_reset();
+    let mut rig = rig.crash(15);
+    rig.report_random(9, Some(before));
+    assert_eq!(rig.line.status().held, None);
+    rig.report_random(10, Some(after));
+    assert!(rig.line.status().held.is_some());
+}

@@ -1,0 +1,32 @@
+//! Whether a list from the records is whole. They may be an old copy, and a short list would pass for the truth.
+
+use qm_client::Gaps;
+use qm_market::{Account, Slot};
+
+use super::Line;
+use crate::{Code, Problem};
+
+impl Line {
+    /// Fails while an order that the records lack may be among those whose outcomes are still to come.
+    pub(crate) fn check_working(&self, is_partial: bool) -> Result<(), Problem> {
+        check(is_partial || !self.may_lack_an_order(self.readable_from, &Gaps::default()))
+    }
+
+    /// Fails while they may lack a trader's order that reached the market, or a maker's fill.
+    pub(crate) fn check_history(&self, is_partial: bool) -> Result<(), Problem> {
+        let gaps = &self.mark.gaps;
+        let lacks_a_fill = match self.account {
+            Account::Trader(_) => self.mark.orders.loose_fills().any(|(slot, _)| Some(slot) < self.alone_from()),
+            Account::Maker(_) => gaps.meets(&(self.readable_from..Slot(u64::MAX))),
+        };
+        let may_be_short =
+            lacks_a_fill || self.may_lack_an_order(self.readable_from, gaps) || self.first_in_doubt().is_some();
+        check(is_partial || !may_be_short)
+    }
+}
+
+fn check(is_enough: bool) -> Result<(), Problem> {
+    let short = "the daemon has yet to read slots that may add to this list, from its relays or an archive. Over HTTP, \
+        partial=true gives what there is";
+    if is_enough { Ok(()) } else { Err(Code::NotReady.because(short)) }
+}
