@@ -123,7 +123,7 @@ impl Signer {
             Transaction::Payment(payment) => self.sign(Some(&self.keyring.custodian().identity), payment),
             Transaction::Decree(decree) => self.sign(Some(&self.keyring.trustee().identity), decree),
             Transaction::Veto(veto) => self.sign(Some(&self.keyring.trader(0).identity), veto),
-            Transaction::SetBack | Transaction::Nonce(_) => {}
+            Transaction::SetBack | Transaction::Nonce(_) | Transaction::Audited(_) => {}
         }
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use qm_primitives::{ClockStep, Digest, NodeId, Time};
 use qm_protocol::{Action, Bulletin, Core, Endpoint, Epoch, Event, FinalBlock, LedgerMessage, Message, Peer};
-use qm_protocol::{Committee, FalseProof, RelayId, Snapshot, ValidatorId, Venue, proof_digest};
+use qm_protocol::{Committee, FalseProof, RelayId, Snapshot, Transaction, ValidatorId, Venue, proof_digest};
 
 use crate::{Accuser, Fetched, Next, Source};
 
@@ -67,6 +67,8 @@ struct Feed {
     /// The fetches of the last slot's length, oldest first.
     sent: VecDeque<(Time, Peer)>,
     accuser: Accuser,
+    /// What goes to the validators at the next event.
+    to_submit: Option<Transaction>,
 }
 
 #[derive(Debug)]
@@ -100,6 +102,7 @@ impl Live {
     pub fn new(venue: Arc<Venue>) -> Self {
         Self(Arc::new(Mutex::new(Feed {
             accuser: Accuser::new(venue.clone()),
+            to_submit: None,
             venue,
             now: Time::default(),
             connected: BTreeSet::new(),
@@ -159,6 +162,10 @@ impl Source for Live {
         self.feed().accuser.bring(false_proof);
     }
 
+    fn submit(&mut self, transaction: Transaction) {
+        self.feed().to_submit = Some(transaction);
+    }
+
     fn is_accusing(&self) -> bool {
         !self.feed().accuser.is_done()
     }
@@ -181,6 +188,7 @@ impl Core for Live {
             Event::Message(peer, Message::Fetched(digest, body)) => feed.take_proof(peer, digest, body),
             Event::Message(..) | Event::Tick | Event::Note(_) => {}
         }
+        feed.submit(out);
         feed.ask_for_blocks(out);
         feed.ask_for_proofs(out);
     }
@@ -214,6 +222,13 @@ impl Feed {
         out.extend((0..).zip(&genesis.relays).map(|(id, relay)| dial(Peer::Relay(RelayId(id)), relay)));
         out.extend((0..).zip(&genesis.validators).map(|(id, it)| dial(Peer::Validator(ValidatorId(id)), it)));
         out.extend(NodeId::all().zip(&genesis.nodes).map(|(id, node)| dial(Peer::Node(id), &node.endpoint)));
+    }
+
+    /// The relays pass it on, as the validators may be out of reach.
+    fn submit(&mut self, out: &mut Out) {
+        if let Some(transaction) = self.to_submit.take() {
+            out.push(Action::Send(self.streamers().collect(), Message::Ledger(LedgerMessage::Submit(transaction))));
+        }
     }
 
     /// The servers that have blocks, relays first.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{FalseProof, FinalBlock, Header, Snapshot, proof_digest};
+use qm_protocol::{FalseProof, FinalBlock, Header, Snapshot, Transaction, proof_digest};
 
 /// A venue's history. No call waits for the venue: what is not at hand is asked for again.
 pub trait Source {
@@ -46,6 +46,9 @@ pub trait Source {
 
     /// Starts to bring a false proof to the validators, if it is in touch with them.
     fn accuse(&mut self, _false_proof: FalseProof) {}
+
+    /// Sends a transaction once to each relay and validator that it is in touch with.
+    fn submit(&mut self, _transaction: Transaction) {}
 
     /// Whether the validators have yet to deal with one that it is bringing.
     fn is_accusing(&self) -> bool {
@@ -154,6 +157,10 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
 
     fn accuse(&mut self, false_proof: FalseProof) {
         self.live.accuse(false_proof);
+    }
+
+    fn submit(&mut self, transaction: Transaction) {
+        self.live.submit(transaction);
     }
 
     fn is_accusing(&self) -> bool {

@@ -115,6 +115,7 @@ impl Ledger {
             Transaction::Payment(payment) => registry.check_payment(cx.venue, payment),
             Transaction::Decree(decree) => registry.check_decree(cx.venue, decree),
             Transaction::Veto(veto) => registry.check_veto(cx.venue, veto),
+            Transaction::Audited(audited) => safety.check_audited(cx, audited),
             Transaction::SetBack => valid_if(false, "only a leader sets the time back, in a block of its own"),
             Transaction::Nonce(_) => valid_if(false, "a nonce is only for validators"),
         }
@@ -194,6 +195,7 @@ impl Ledger {
             Transaction::Payment(payment) => self.state.registry.record_payment(&payment.body),
             Transaction::Decree(decree) => self.state.registry.record_decree(&self.venue, &decree.body.appointment),
             Transaction::Veto(veto) => self.state.registry.record_veto(&veto.body),
+            Transaction::Audited(audited) => safety.record_audited(audited.body.before),
             Transaction::SetBack | Transaction::Nonce(_) => {}
         }
         self.dispatch();

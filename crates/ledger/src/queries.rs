@@ -390,6 +390,16 @@ impl Ledger {
         self.state.safety.keeps_state(tape)
     }
 
+    /// The first slot that the custodian's auditor has not vouched for, once it has spoken.
+    pub fn audited_before(&self) -> Option<Slot> {
+        self.state.safety.audited_before()
+    }
+
+    /// How many states are kept until it has.
+    pub fn unaudited(&self) -> usize {
+        self.state.safety.unaudited()
+    }
+
     /// What a slot's proofs are about. It is there after the block that announces the slot as proved.
     pub fn proved(&self, slot: Slot) -> Option<crate::ProvedResult> {
         self.state.safety.proved(self.cx(), slot)

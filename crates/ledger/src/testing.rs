@@ -296,6 +296,11 @@ impl Stage {
         Transaction::Finding(self.keyring.validator(validator.into()).identity.sign(&self.venue.id, finding))
     }
 
+    /// The word of the custodian's auditor that it has verified every slot before this one.
+    pub fn audited(&self, before: Slot) -> Transaction {
+        qm_protocol::AuditorKey::of(&self.keyring.custodian()).vouch(&self.venue.id, before)
+    }
+
     /// Takes steps until a slot is proved, and gives each proof that it stands on as a false one, which on this stage it
     /// is. The slot's own comes first.
     pub fn false_proofs(&mut self, slot: Slot) -> Vec<FalseProof> {

@@ -6,6 +6,7 @@
 
 mod admission;
 mod archive;
+mod auditing;
 mod block;
 mod bodies;
 mod disk;
@@ -43,6 +44,7 @@ mod viewing;
 
 pub use admission::*;
 pub use archive::*;
+pub use auditing::*;
 pub use block::*;
 pub use bodies::*;
 pub use disk::*;

@@ -48,6 +48,8 @@ pub enum Transaction {
     Veto(Signed<crate::Veto>),
     /// A validator's nonce, by which it knows a block from after its start. The ledger skips it.
     Nonce(u128),
+    /// Signed by the custodian's auditor.
+    Audited(Signed<crate::Audited>),
 }
 
 impl Transaction {

@@ -15,6 +15,7 @@ use crate::{Out, Relay};
 
 const REFERENCES_PER_SLOT: u32 = 64;
 const INSTRUCTIONS_PER_SLOT: u32 = 256;
+const AUDITS_PER_SLOT: u32 = 16;
 /// Of proofs, of evidence, of places to follow from, and of how far the validators have signed.
 const REQUESTS_PER_SLOT: u32 = 16;
 const MAX_FOLLOWERS: usize = 32;
@@ -28,6 +29,7 @@ const FEED_STEP: Duration = Duration::from_millis(40);
 enum Signer {
     PriceSource,
     Custodian,
+    Auditor,
 }
 
 #[derive(Default)]
@@ -76,6 +78,7 @@ fn signer_of(transaction: &Transaction) -> Option<(Signer, u32)> {
     match transaction {
         Transaction::References(_) => Some((Signer::PriceSource, REFERENCES_PER_SLOT)),
         Transaction::Instruction { .. } => Some((Signer::Custodian, INSTRUCTIONS_PER_SLOT)),
+        Transaction::Audited(_) => Some((Signer::Auditor, AUDITS_PER_SLOT)),
         _ => None,
     }
 }

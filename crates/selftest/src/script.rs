@@ -209,7 +209,7 @@ fn rotate(stage: &mut Stage) {
     stage.slots(8);
 }
 
-/// Measures, of which one new key is vetoed and one is given some slots later, and then decrees.
+/// Measures, of which one new key is vetoed and one is given some slots later, then the auditor's word, and decrees.
 fn intervene(stage: &mut Stage) {
     let (keyring, trader) = (stage.keyring.clone(), |id| Account::Trader(TraderId(id)));
     let veto = Veto { account: trader(1), sequence: stage.ledger.next_instruction() };
@@ -218,6 +218,7 @@ fn intervene(stage: &mut Stage) {
         stage.block(vec![stage.measure(measure)]);
     }
     stage.block(vec![Transaction::Veto(keyring.trader(1).identity.sign(&stage.venue.id, veto))]);
+    stage.block(vec![stage.audited(Slot(1)), stage.audited(stage.ledger.next_verdict())]);
     let relay = Appointment::Relay(RelayId(0), keyring.relay(2).endpoint("new:1"));
     for appointment in [relay, Appointment::PriceSource(keyring.trader(13).identity.public())] {
         stage.block(vec![stage.decree(appointment); 2]);

@@ -14,6 +14,7 @@ use tracing::{error, info, warn};
 
 use super::folder::{AuditFolder, Tenancy};
 use super::running::{BoxedSource, NAP, live_source, take_step};
+use super::vouching::{NO_KEY, Voucher};
 use crate::gauges::Gauges;
 
 /// An outage refuses all its slots at once. Up to this many get a line each in the log.
@@ -29,12 +30,16 @@ pub async fn follow(
     let meter = Meter::default();
     let gauges = Gauges::serve(&venue, &meter, monitor)?;
     let scope = Scope { from, needs_every_proof: true, ..Scope::default() };
+    let mut voucher = None;
     let (tenancy, auditor, via) = match folder {
         Some(folder) => {
             let tenancy = wait_for(&folder).await?;
             let via = folder.via()?;
             match folder.custodian()? {
-                Some(custodian) => info!(custodian = %custodian.0.display(), "comparing deposits with the books"),
+                Some(custodian) => {
+                    info!(custodian = %custodian.0.display(), "comparing deposits with the books");
+                    voucher = Some(Voucher::new(custodian));
+                }
                 None => info!("this is no custodian's `audit`, so no deposit is compared with any books"),
             }
             gauges.watch_disk(folder.0);
@@ -48,7 +53,7 @@ pub async fn follow(
     };
     let source = live_source(&venue, via, archive, &meter)?;
     info!(name = venue.genesis.name, venue = %venue.id, from = from.0, height = auditor.ledger().height(), "auditing");
-    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, &gauges)).await?
+    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, voucher, &gauges)).await?
 }
 
 /// A custodian's command has the folder for as long as it is checking a withdrawal.
@@ -62,14 +67,24 @@ async fn wait_for(folder: &AuditFolder) -> Result<Tenancy> {
     }
 }
 
-fn run(mut auditor: Auditor, mut source: BoxedSource, mut tenancy: Option<Tenancy>, gauges: &Gauges) -> Result<()> {
+fn run(
+    mut auditor: Auditor,
+    mut source: BoxedSource,
+    mut tenancy: Option<Tenancy>,
+    mut voucher: Option<Voucher>,
+    gauges: &Gauges,
+) -> Result<()> {
     auditor.use_every_thread();
     loop {
         let step = take_step(&mut auditor, &mut source);
         let events = auditor.take_events();
         tenancy.iter_mut().try_for_each(|tenancy| tenancy.keep(&mut auditor, &events))?;
         events.iter().for_each(|event| log(auditor.ledger().venue(), event));
-        show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), gauges);
+        if let Some(word) = voucher.as_mut().and_then(|voucher| voucher.word(auditor.ledger(), auditor.report())) {
+            source.submit(word);
+        }
+        let lacks_key = voucher.as_ref().is_some_and(|voucher| voucher.lacks_key);
+        show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), lacks_key, gauges);
         match step? {
             Step::Worked => {}
             Step::Waiting => std::thread::sleep(NAP),
@@ -94,7 +109,7 @@ fn log(venue: &Venue, event: &Event) {
     }
 }
 
-fn show(auditor: &Auditor, has_unaccepted: bool, gauges: &Gauges) {
+fn show(auditor: &Auditor, has_unaccepted: bool, lacks_key: bool, gauges: &Gauges) {
     let (report, ledger) = (auditor.report(), auditor.ledger());
     let (terms, lag) = (&ledger.venue().genesis.terms, Time::now().since(ledger.time()));
     let alarms = Vec::from_iter(report.alarms().map(|finding| finding.kind));
@@ -118,8 +133,10 @@ fn show(auditor: &Auditor, has_unaccepted: bool, gauges: &Gauges) {
         Some("the ledger has a deposit that the custodian's books lack: pay nothing, and see `quillmark audit show`")
     } else if !alarms.is_empty() {
         Some("some slots were not verified in time: see `quillmark audit show`, and then `quillmark audit accept`")
+    } else if lag > terms.span(terms.backlog_slots) {
+        Some("this auditor is far behind the venue")
     } else {
-        (lag > terms.span(terms.backlog_slots)).then_some("this auditor is far behind the venue")
+        lacks_key.then_some(NO_KEY)
     };
     gauges.set(ledger.height(), trouble, &readings);
 }

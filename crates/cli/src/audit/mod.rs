@@ -8,6 +8,7 @@ mod running;
 mod summary;
 mod tip;
 mod viewing_key;
+mod vouching;
 
 use std::fs;
 use std::ops::RangeInclusive;
@@ -30,6 +31,7 @@ use self::running::{BoxedSource, run_to_end};
 pub use self::running::{Watch, live_source};
 use self::tip::Tip;
 pub use self::viewing_key::MakeViewingKey;
+pub use self::vouching::issue_auditor_key;
 use crate::folder::{read_text, read_venue_for};
 use crate::older::hand_over_if_older;
 use crate::operate::wording;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use qm_audit::{Auditor, Backed, DeferredRecord, Event, Fetched, Impatient, Live, Next, Source, Step};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time, sharing_checks};
-use qm_protocol::{FalseProof, Recipient, Venue};
+use qm_protocol::{FalseProof, Recipient, Transaction, Venue};
 use tokio::sync::mpsc;
 
 use crate::folder::Via;
@@ -41,6 +41,10 @@ impl Source for Connected {
 
     fn accuse(&mut self, false_proof: FalseProof) {
         self.live.accuse(false_proof);
+    }
+
+    fn submit(&mut self, transaction: Transaction) {
+        self.live.submit(transaction);
     }
 
     fn is_accusing(&self) -> bool {

@@ -30,7 +30,7 @@ use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer, gather};
 use super::post::Post;
 use super::wording::{self, PAID_AND_VOID, how_to_repeat};
-use crate::audit::{AuditFolder, Decision, parse_range, timestamp};
+use crate::audit::{AuditFolder, Decision, issue_auditor_key, parse_range, timestamp};
 use crate::folder::Folder;
 use crate::output::{self, remark, tell};
 use crate::reader::{Disks, Reader};
@@ -140,6 +140,9 @@ impl Custodian {
         let folder = Folder(self.folder);
         let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
         Post::Custodian.check(&folder, key.public(), &venue, None)?;
+        if let Err(error) = issue_auditor_key(&folder) {
+            remark!("WARNING: {error:#}.");
+        }
         let mut reader = Reader::open(&venue, folder.config()?.via, &Disks::open(&venue, &self.ledger)?).await?;
         Post::Custodian.check(&folder, key.public(), &venue, Some(&reader.ledger))?;
         let turn =

@@ -53,6 +53,9 @@ impl Keygen {
         if matches!(self.role, Party::Validator) {
             folder.allow_founding()?;
         }
+        if matches!(self.role, Party::Custodian) {
+            crate::audit::issue_auditor_key(&folder)?;
+        }
         qm_net::write_atomically(&self.folder.join("public.json"), &[card.as_bytes()])?;
         output::print_done(&card);
         remark!("Hand over {shown}/public.json, and show {shown}/key to nobody. Put genesis.json beside them.");

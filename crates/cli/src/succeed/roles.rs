@@ -137,6 +137,7 @@ impl Role {
             Self::Custodian if !moving.is_over() || self.has_old_books(party) => {
                 books::write(&folder.0, &mut books::inherited(&folder.0, venue, party.successions)?)?;
                 AuditFolder::of_custodian(folder).succeed(venue, party.successions)?;
+                crate::audit::issue_auditor_key(folder)?;
             }
             Self::Archive => super::archive::carry_over(party)?,
             _ if moving.is_over() => {}

@@ -124,7 +124,7 @@ impl Accountability {
         out: &mut Vec<Effect>,
     ) {
         let charge = Charge::new(cx.venue, false_proof).expect("it was checked when it was opened");
-        safety.halt_at(cx, charge.attempt(), out);
+        safety.halt_at(cx, &charge.statement, out);
         let ground = Ground::Evidence(false_proof.id());
         for node in self.with_bonds(cx, &charge) {
             self.convict(cx, safety, (charge.accused.epoch, node), Offence::FalseProof, ground, out);

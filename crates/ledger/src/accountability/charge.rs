@@ -21,7 +21,7 @@ use crate::{Attempt, ProofError, ProvedResult, Rejection, Signers};
 /// A proof that the ledger did take, and that is said to be false.
 #[derive(Clone, Debug)]
 pub struct Charge {
-    statement: ProvedResult,
+    pub(super) statement: ProvedResult,
     job: JobId,
     proof: Arc<Vec<u8>>,
     nonces: Option<Revealed>,

@@ -155,10 +155,11 @@ impl Safety {
         })
     }
 
-    /// Whether one more result would leave too many without their proofs or nonces.
+    /// Whether one more result would leave too many without their proofs or nonces, or unverified by the custodian's auditor.
     pub fn is_backlogged(&self, cx: Context) -> bool {
         let robust_runs = self.chain().filter(|(_, attempt)| attempt.crew.mode == Mode::Vouched).count();
         self.backlog() + robust_runs > cx.terms().backlog_slots as usize
+            || self.unaudited() >= super::most_unaudited(cx.venue)
     }
 
     /// The nodes that could prove a candidate that needs this commitment. It cannot wait for a salvage, so it never

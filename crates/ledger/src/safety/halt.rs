@@ -8,8 +8,8 @@ use qm_mpc::JobId;
 use qm_protocol::{Bulletin, Halt, Refusal};
 
 use super::Safety;
-use crate::Attempt;
 use crate::context::{Context, Effect};
+use crate::{Attempt, ProvedResult};
 
 impl Safety {
     /// How the venue ended, if it has.
@@ -24,17 +24,25 @@ impl Safety {
 
     /// Whether nodes must keep the balances that were left under a tape, in case the venue goes back to them.
     pub fn keeps_state(&self, tape: JobId) -> bool {
-        self.stock_item(tape).is_some_and(|item| item.state_root.is_some()) || self.past().any(|item| item.id == tape)
+        self.unaudited_openings(tape).is_some()
+            || self.stock_item(tape).is_some_and(|item| item.state_root.is_some())
+            || self.past().any(|item| item.id == tape)
     }
 
-    /// No halt can go back to balances from before this slot: it is that of the oldest tape that is still known.
+    /// No halt can go back to balances from before this slot.
     pub fn undoable_from(&self) -> Slot {
-        self.stock().chain(self.past()).filter_map(|tape| tape.used_in).min().unwrap_or(self.next_verdict)
+        self.stock()
+            .chain(self.past())
+            .filter_map(|tape| tape.used_in)
+            .chain(self.audited_before())
+            .min()
+            .unwrap_or(self.next_verdict)
     }
 
     /// Declares an attempt's result void, with all after it. An earlier result that is still unproved or unreleased now
     /// always will be, so the void starts there.
-    pub fn halt_at(&mut self, cx: Context, disproved: &Attempt, out: &mut Vec<Effect>) {
+    pub fn halt_at(&mut self, cx: Context, statement: &ProvedResult, out: &mut Vec<Effect>) {
+        let disproved: &Attempt = statement.attempt();
         let unverified = self.slots().find(|record| record.is_in_backlog() && record.slot < disproved.slot);
         let first = unverified.and_then(|record| record.attempt.as_deref()).unwrap_or(disproved).clone();
         if self.is_void(first.slot) {
@@ -42,8 +50,12 @@ impl Safety {
         }
         let halt = Halt { void_from: first.slot };
         (self.halt, self.hidden) = (Some(halt), first.parent);
-        let tape = self.past().find(|item| self.hidden.tape.is_some_and(|(_, tape)| tape == item.id));
-        self.stock.extend(tape.map(|item| (item.id, item.clone())));
+        if let Some((_, id)) = self.hidden.tape.filter(|(_, id)| !self.stock.contains_key(id)) {
+            // A result that is in the backlog holds its parent's tape in the stock, so this is the disproved one's.
+            let recent = self.past().find(|tape| tape.id == id).cloned();
+            let tape = recent.or_else(|| statement.parent_tape(self.unaudited_openings(id)?));
+            self.stock.extend(tape.map(|tape| (id, tape)));
+        }
 
         let void = self.slots.range(halt.void_from..).filter_map(|(_, record)| record.attempt.as_ref());
         out.push(Effect::Voided(halt.void_from, void.flat_map(|attempt| attempt.transfers.clone()).collect()));

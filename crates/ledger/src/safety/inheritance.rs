@@ -4,8 +4,10 @@
 //! count the rest and link the first proof to its state. An attempt takes a first tape exactly when its parent is that
 //! state: the usual circuit would misread it, and the first circuit any other.
 
-use qm_mpc::Crew;
+use qm_market::Slot;
+use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, NodeSet};
+use qm_proof::Roots;
 use qm_protocol::{Epoch, Roster, Task, Venue};
 
 use super::Safety;
@@ -22,22 +24,34 @@ impl StockItem {
         let (estate, state) = (venue.predecessor()?, venue.predecessor()?.masked()?);
         // Only an estate of format 1 has joins among its roots.
         let first_roots = state.roots.first_of_format_1(estate.venue.id, state.tape);
-        Some(Self {
-            id: state.tape,
-            epoch: Epoch(state.epoch),
+        let roots = first_roots.unwrap_or_else(|| state.roots.clone());
+        Some(Self::spent((Epoch(state.epoch), state.tape), state.slot, roots, state.openings, state.state_root))
+    }
+
+    /// As much of a tape that served in `slot` as it takes to open the state under its masks.
+    pub(super) fn spent(
+        (epoch, id): (Epoch, JobId),
+        slot: Slot,
+        roots: Roots,
+        openings: u8,
+        state_root: Option<Digest>,
+    ) -> Self {
+        Self {
+            id,
+            epoch,
             pad: None,
             sheet_of: None,
             roster: Roster { traders: 0, makers: 0 },
             words: Digest::default(),
-            roots: first_roots.unwrap_or_else(|| state.roots.clone()),
+            roots,
             makings: Vec::new(),
-            openings: state.openings,
-            // Its own slot's proof was the predecessor's to make.
+            openings,
+            // Its own slot's proof is not this ledger's to make.
             served: 1,
-            assigned: Some(state.tape),
-            used_in: Some(state.slot),
-            state_root: state.state_root,
-        })
+            assigned: Some(id),
+            used_in: Some(slot),
+            state_root,
+        }
     }
 }
 

@@ -10,8 +10,9 @@
 //! 6. No order is served among fewer traders than the floor (`attempts.rs`).
 //! 7. Once a proof has been shown to be false, no job is opened and no slot is served (`halt.rs`).
 //! 8. A pad serves one slot. Two packets under it would reveal the difference of their orders (`reserve.rs`).
+//! 9. The balances before a result are kept until the custodian's auditor has verified it (`unaudited.rs`).
 //!
-//! Two things change this state: nodes' signed transactions, and [`Proposal`]s. It reads only the registry.
+//! Two things change this state: signed transactions, and [`Proposal`]s. It reads only the registry.
 
 mod attempts;
 mod failures;
@@ -27,6 +28,7 @@ mod results;
 mod slots;
 mod statements;
 mod stock;
+mod unaudited;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -46,6 +48,8 @@ pub use slots::SlotRecord;
 pub use statements::{ProofError, ProvedResult, Signers};
 pub(crate) use stock::RESERVED_OPENINGS;
 pub use stock::{Making, StockItem, StockLevel};
+use unaudited::Unaudited;
+pub use unaudited::most_unaudited;
 
 use crate::EpochRecord;
 use crate::context::{Context, Effect};
@@ -65,6 +69,8 @@ pub(crate) struct Safety {
     spares: BTreeMap<Slot, Spare>,
     /// The tapes of the latest proved states that have left the stock, in that order, with `seals` as it was then.
     past: VecDeque<(u64, StockItem)>,
+    /// `None` until the custodian's auditor has spoken.
+    unaudited: Option<Arc<Unaudited>>,
     /// How many slots have been sealed. Nobody can bring evidence in an outage, and this leaves those out.
     pub seals: u64,
     halt: Option<Halt>,
@@ -119,6 +125,7 @@ impl Safety {
             reserve: Arc::default(),
             spares: BTreeMap::new(),
             past: VecDeque::new(),
+            unaudited: None,
             seals,
             halt: None,
             jobs_opened,
@@ -162,7 +169,8 @@ impl Safety {
     pub fn epochs_in_use<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = &'a EpochRecord> + use<'a> {
         let of_stock = self.stock.values().chain(self.past()).map(|item| item.epoch);
         let of_jobs = self.jobs.values().chain(self.failed.values().map(|failed| &failed.work));
-        let needed = BTreeSet::from_iter(of_stock.chain(of_jobs.map(|work| work.job.epoch)));
+        let needed =
+            BTreeSet::from_iter(of_stock.chain(of_jobs.map(|work| work.job.epoch)).chain(self.unaudited_epochs()));
         let serving = cx.registry.epoch_of(self.next_verdict).epoch;
         let has_future = move |epoch| epoch >= serving && cx.registry.is_viable(epoch);
         cx.registry.epochs().iter().filter(move |record| needed.contains(&record.epoch) || has_future(record.epoch))

@@ -114,6 +114,7 @@ impl Safety {
     fn settle(&mut self, cx: Context, attempt: &Arc<Attempt>, claim: &Claim, out: &mut Vec<Effect>) {
         let Attempt { epoch, slot, tape, pad, roster, below_floor, .. } = **attempt;
         self.hidden = attempt.state(cx.venue, claim);
+        self.await_audit(attempt);
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);

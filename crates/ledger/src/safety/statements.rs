@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 use super::Safety;
 use crate::context::Context;
-use crate::{Attempt, Making, ProofInputs, ProofRecord};
+use crate::{Attempt, Making, ProofInputs, ProofRecord, StockItem};
 
 /// The nodes that gave the ledger a proof's hash, each over its own signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,6 +88,14 @@ impl ProvedResult {
     /// What was run.
     pub fn attempt(&self) -> &Arc<Attempt> {
         &self.attempt
+    }
+
+    /// The tape of the balances that it started from, which has been opened so many times.
+    pub(super) fn parent_tape(&self, openings: u8) -> Option<StockItem> {
+        let (tape, slot) = self.attempt.parent.tape.zip(self.attempt.parent.slot)?;
+        let making = self.stock.iter().find(|stock| stock.item == tape.1).map(|stock| &stock.making);
+        let first_roots = making.map(|making| &making.roots).or(self.proof.roots.parent.as_ref())?;
+        Some(StockItem::spent(tape, slot, first_roots.clone(), openings, self.proof.commitments.parent_state))
     }
 
     /// The job that made each of its proofs, the proof's hash, and its signers. The slot's own comes first.

@@ -356,7 +356,10 @@ impl Safety {
             return;
         }
         for id in spent {
-            self.past.extend(self.stock.remove(&id).filter(|it| it.state_root.is_some()).map(|it| (self.seals, it)));
+            if let Some(tape) = self.stock.remove(&id).filter(|it| it.state_root.is_some()) {
+                self.note_last_openings(&tape);
+                self.past.push_back((self.seals, tape));
+            }
         }
         // A venue that has few results must not keep old keys for the longer.
         let kept = cx.terms().challenge_slots;

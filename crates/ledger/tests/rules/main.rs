@@ -30,6 +30,7 @@ mod statements;
 mod stock;
 mod succession;
 mod trials;
+mod unaudited;
 
 use qm_ledger::testing::Stage;
 use qm_ledger::{OpenJob, Rejection};

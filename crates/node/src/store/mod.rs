@@ -24,7 +24,7 @@ use crate::chore::Later;
 use crate::context::Context;
 use crate::memory::Scale;
 
-/// The disk may have thousands of tapes and proofs, so those are looked through once in this many blocks.
+/// The disk may have thousands of tapes, proofs and unaudited states, so those are looked through once in this many blocks.
 const SIFTING_BLOCKS: u64 = 16;
 
 #[derive(Default)]
@@ -251,8 +251,10 @@ impl Store {
         let is_held =
             |digest: &Digest| wanted.contains(digest) || self.held.as_ref().is_some_and(|it| it.contains(digest));
         let sifts = cx.ledger.height().abs_diff(self.sifted) >= SIFTING_BLOCKS;
+        let has_many_states = cx.ledger.unaudited() > cx.own.venue.genesis.terms.challenge_slots as usize;
+        let is_plentiful = |kind| kind == Kind::Tape || (kind == Kind::State && has_many_states);
         let is_dead =
-            |digest: &Digest, it: &mut Label| (sifts || it.kind != Kind::Tape) && !is_held(digest) && !is_kept(it);
+            |digest: &Digest, it: &mut Label| (sifts || !is_plentiful(it.kind)) && !is_held(digest) && !is_kept(it);
         let mut dead = Vec::from_iter(self.on_disk.extract_if(.., is_dead).map(|(_, label)| label));
         if sifts {
             self.sifted = cx.ledger.height();
