@@ -6,12 +6,30 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{MakerId, Slot, TraderId};
 use qm_mpc::MacKey;
 pub use qm_mpc::Tag;
-use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, SigningKey, Statement};
+use qm_primitives::{Digest, MODULUS, NODES, NodeId, NodeSet, Signed, SigningKey, Statement};
 
 use crate::{Epoch, PacketTable, Pad, TableLayout};
 
-/// An order or cover, or one book's quote, plus the slot's pad. Each word is below the modulus.
+/// An order or cover, or one book's quote, plus the slot's pad. Each word is below the modulus, but for [`mark_idle`].
 pub type PacketWords = [u32; 3];
+
+/// It adds nothing in the field, so only the floor reads it. Tags and receipts cover it, as they do the words.
+const IDLE_MARK: PacketWords = [0, MODULUS, MODULUS];
+
+/// Marks a trader's cover as **idle**: its relays know that it could not have been an order, so it hides nobody.
+pub fn mark_idle(words: PacketWords) -> PacketWords {
+    std::array::from_fn(|at| words[at] + IDLE_MARK[at])
+}
+
+/// Whether a trader's packet has been [marked](mark_idle) so.
+pub fn is_idle(words: PacketWords) -> bool {
+    words.iter().zip(IDLE_MARK).all(|(word, mark)| word.wrapping_sub(mark) < MODULUS)
+}
+
+/// Whether these can be a trader's packet, or else a row of a maker's.
+pub fn is_row(words: PacketWords, of_trader: bool) -> bool {
+    words.iter().all(|&word| word < MODULUS) || (of_trader && is_idle(words))
+}
 
 /// What a trader hands to a relay in every slot: its packet for each of the seven nodes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{Digest, MODULUS, NodeId, NodeSet, SMALL_CREW, Signed};
+use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Signed};
 
 use crate::{FullReceipt, PacketTable, PacketWords, Receipt, Row, TableLayout};
 
@@ -88,9 +88,7 @@ impl Seal {
             return Err(SealError::Receipts);
         }
         for SealedReceipt { receipt, differences } in &self.receipts {
-            let in_range = |(row, packet): &(Row, Option<PacketWords>)| {
-                (row.0 as usize) < layout.rows() && packet.iter().flatten().all(|&word| word < MODULUS)
-            };
+            let in_range = |&(row, packet): &(Row, Option<PacketWords>)| layout.fits(row, packet);
             let well_formed = differences.is_sorted_by(|a, b| a.0 < b.0) && differences.iter().all(in_range);
             if !well_formed || self.packets.root_after(differences) != Some(receipt.body.root) {
                 return Err(SealError::Root(receipt.body.node));

@@ -9,9 +9,9 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, MakerId, TraderId};
-use qm_primitives::{Digest, MODULUS, Pages, Paging, merkle};
+use qm_primitives::{Digest, Pages, Paging, merkle};
 
-use crate::PacketWords;
+use crate::{PacketWords, is_row};
 
 /// Rows that share a leaf. Packets are masked, so it costs nothing to show a party its neighbours'.
 const ROWS_PER_LEAF: usize = 16;
@@ -59,6 +59,11 @@ impl TableLayout {
     /// How a table's [pages](PacketTable::pages) are cut.
     pub fn paging(self) -> Paging {
         Paging { page_bytes: LEAF_BYTES, total_bytes: self.entries() * size_of::<Entry>() }
+    }
+
+    /// Whether there is such a row, and it can hold this.
+    pub(crate) fn fits(self, row: Row, words: Option<PacketWords>) -> bool {
+        (row.0 as usize) < self.rows() && words.is_none_or(|words| is_row(words, row.0 < self.traders))
     }
 
     fn rows_of(self, account: Account) -> Option<Range<usize>> {
@@ -127,7 +132,7 @@ impl PacketTable {
         let entries = &mut self.entries[rows];
         let is_kept = entries.len() == words.len()
             && entries.iter().all(|entry| *entry == ABSENT)
-            && words.as_flattened().iter().all(|&word| word < MODULUS);
+            && words.iter().all(|&row| is_row(row, matches!(account, Account::Trader(_))));
         if is_kept {
             entries.iter_mut().zip(words).for_each(|(entry, &words)| *entry = write(Some(words)));
             self.pages.take();
@@ -142,10 +147,10 @@ impl PacketTable {
 
     /// Replaces or removes a row. False, and no change, if the row or a word is out of range.
     pub fn set(&mut self, row: impl Into<Row>, words: Option<PacketWords>) -> bool {
-        let row = row.into().0 as usize;
-        let is_sound = row < self.layout.rows() && words.iter().flatten().all(|&word| word < MODULUS);
+        let row = row.into();
+        let is_sound = self.layout.fits(row, words);
         if is_sound {
-            self.entries[row] = write(words);
+            self.entries[row.0 as usize] = write(words);
             self.pages.take();
         }
         is_sound
@@ -247,7 +252,7 @@ impl BorshDeserialize for PacketTable {
         if bytes.len() != layout.paging().total_bytes || entries[layout.rows()..].iter().any(|entry| *entry != ABSENT) {
             return Err(io::Error::other("a packet table does not have the rows of its layout"));
         }
-        if entries.iter().filter_map(read).flatten().any(|word| word >= MODULUS) {
+        if !(0..).zip(&entries[..layout.rows()]).all(|(row, entry)| layout.fits(Row(row), read(entry))) {
             return Err(io::Error::other("a packet's word is not below the modulus"));
         }
         Ok(Self { layout, entries: entries.to_vec(), pages: OnceLock::new() })
@@ -256,7 +261,7 @@ impl BorshDeserialize for PacketTable {
 
 #[cfg(test)]
 mod tests {
-    use qm_primitives::encode;
+    use qm_primitives::{MODULUS, encode};
 
     use super::*;
 
@@ -301,6 +306,19 @@ mod tests {
         assert_eq!((table.count(), table.packets().count(), table.get(TraderId(40))), (0, 0, None));
         assert!(table.set(Row(47), None));
         assert_eq!(table.quotes(MakerId(0)), None);
+    }
+
+    #[test]
+    fn only_a_traders_row_can_be_idle_and_the_root_shows_it() {
+        for words in [[0; 3], [MODULUS - 1; 3]] {
+            let (idle, mut table, mut plain) =
+                (crate::mark_idle(words), PacketTable::new(LAYOUT), PacketTable::new(LAYOUT));
+            assert!(crate::is_idle(idle) && !crate::is_idle(words));
+            assert!(table.insert(TraderId(39), idle) && plain.insert(TraderId(39), words));
+            assert!(!table.insert_quotes(MakerId(0), &[idle; 8]) && !table.set(Row(40), Some(idle)));
+            assert_ne!(table.root(), plain.root());
+            assert_eq!(borsh::from_slice::<PacketTable>(&encode(&table)).unwrap().get(TraderId(39)), Some(idle));
+        }
     }
 
     #[test]

@@ -3,9 +3,9 @@
 //! Every point sends every node a batch, even an empty one. So a relay's traffic depends only on who is connected.
 
 use qm_market::Slot;
-use qm_primitives::{ClockStep, MODULUS, NodeId, Time};
+use qm_primitives::{ClockStep, NodeId, Time};
 use qm_protocol::{
-    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, Schedule, Step, TableLayout,
+    Action, Grievance, Message, Packet, PacketBatch, Peer, QuotePacket, Schedule, Step, TableLayout, is_row,
 };
 
 use crate::Out;
@@ -39,7 +39,7 @@ impl Intake {
 
     /// Takes a packet from the link that carries its trader.
     pub fn take(&mut self, packet: Packet) -> Result<(), Grievance> {
-        self.admit(packet.slot, packet.trader.0 as usize, &[packet.words])?.waiting.push(packet);
+        self.admit(packet.slot, packet.trader.0 as usize, is_row(packet.words, true))?.waiting.push(packet);
         Ok(())
     }
 
@@ -49,15 +49,17 @@ impl Intake {
             return Err(Grievance::Words);
         }
         let sender = self.layout.traders as usize + usize::from(packet.maker.0);
-        self.admit(packet.slot, sender, &packet.words)?.waiting_quotes.push(packet);
+        self.admit(packet.slot, sender, packet.words.iter().all(|&row| is_row(row, false)))?
+            .waiting_quotes
+            .push(packet);
         Ok(())
     }
 
-    /// The tray for a sender's first packet of a slot.
-    fn admit(&mut self, slot: Slot, sender: usize, words: &[PacketWords]) -> Result<&mut Tray, Grievance> {
+    /// The tray for a sender's first packet of a slot, if that `has_rows` which a table can hold.
+    fn admit(&mut self, slot: Slot, sender: usize, has_rows: bool) -> Result<&mut Tray, Grievance> {
         let ahead = slot.0.checked_sub(self.slot.0).ok_or(Grievance::Late(slot))?;
         let tray = self.trays.get_mut(ahead as usize).ok_or(Grievance::Early(slot))?;
-        if words.as_flattened().iter().any(|&word| word >= MODULUS) {
+        if !has_rows {
             return Err(Grievance::Words);
         }
         let seen = tray.seen.get_mut(sender).filter(|seen| !**seen);

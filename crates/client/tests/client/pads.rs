@@ -390,11 +390,11 @@ fn a_lifes_cover_never_says_that_it_was_cleared_for_a_slot_that_an_earlier_one_h
     assert!(!later.is_empty() && later.iter().all(|it| it.cleared_from > last_order), "{later:?}, {last_order}");
 }
 
-/// C7, a known issue. The relays pass on every packet, and keep the ledger's progress from the trader for three slots.
+/// C7. The relays pass on every packet, and keep the ledger's progress from the trader for three slots.
 #[test]
-#[should_panic(expected = "it counts towards the floor")]
 fn a_trader_whose_orders_the_relays_have_stopped_does_not_count_towards_the_floor() {
-    let mut rig = Rig::new();
+    // One other trader sends, and the floor is two.
+    let mut rig = Rig::with(qm_matching::Shape::for_peak(4, 1, 1, 3).unwrap(), 3, qm_sim::world::Weather::FAIR);
     let (machine, is_starved) = (rig.machine(), Arc::new(Mutex::new(false)));
     for relay in 0..2 {
         let is_starved = is_starved.clone();
@@ -409,8 +409,10 @@ fn a_trader_whose_orders_the_relays_have_stopped_does_not_count_towards_the_floo
     rig.run_to(11, 400);
     *is_starved.lock().unwrap() = false;
     rig.run_to(16, 400);
-    let own = rig.settled(machine).into_iter().find(|it| it.slot == Slot(11)).unwrap().traders[0];
-    assert!(own.outcome.status != Status::Cover, "it counts towards the floor");
+    let settled = rig.settled(machine);
+    let status = |slot| settled.iter().find(|it| it.slot == Slot(slot)).unwrap().traders[0].outcome.status;
+    assert_eq!(status(11), Status::Refused, "it counts towards the floor");
+    assert_eq!([8, 15].map(status), [Status::Cover; 2]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
 use qm_protocol::estate::Estate;
-use qm_protocol::{Claim, Epoch, PacketTable, Pad, Roster, Task, Venue};
+use qm_protocol::{Claim, Epoch, PacketTable, PacketWords, Pad, Roster, Task, Venue, is_idle};
 
 use super::Safety;
 use crate::context::{Context, Effect};
@@ -122,6 +122,13 @@ impl Attempt {
     }
 }
 
+/// Idle packets hide nobody. But if all are idle there is no order to hide, as when a venue opens.
+fn is_below_floor(packets: impl Iterator<Item = PacketWords>, floor: usize) -> bool {
+    let mut sent = 0;
+    let could_ask = packets.inspect(|_| sent += 1).filter(|&words| !is_idle(words)).take(floor).count();
+    sent < floor || (1..floor).contains(&could_ask)
+}
+
 impl Safety {
     /// The balances that the last final result left.
     pub fn hidden_state(&self) -> &HiddenState {
@@ -184,7 +191,7 @@ impl Safety {
         let taking_part = packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
         let (floor, barred) = (cx.registry.floor_of(slot) as usize, cx.registry.barred(slot));
         let taking_part = taking_part.filter(|&(trader, _)| !barred.contains(&Account::Trader(trader)));
-        let below_floor = taking_part.take(floor).count() < floor;
+        let below_floor = is_below_floor(taking_part.map(|(_, words)| words), floor);
         valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
         valid_if(!self.is_backlogged(cx), "too many results lack their proofs")?;
         valid_if(self.may_follow(crew), "that crew may not follow the last attempt")?;
