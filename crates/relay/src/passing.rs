@@ -10,6 +10,7 @@ use qm_ledger::Rejection;
 use qm_primitives::{ClockStep, Digest, Signed, Time};
 use qm_protocol::{Action, FinalBlock, Grievance, LedgerMessage, Message, Peer, Reached, Transaction, ValidatorId};
 
+use crate::guests::Guests;
 use crate::relay::spend;
 use crate::{Out, Relay};
 
@@ -43,7 +44,11 @@ pub(crate) struct Passing {
     block_bytes: usize,
     /// The height that each following link needs next.
     followers: BTreeMap<u64, u64>,
-    /// The nonce with which each of those last asked how far the validators have signed, and who has answered.
+    /// The same for those that wait for a place.
+    waiting: BTreeMap<u64, u64>,
+    /// Those links, in their order.
+    turns: VecDeque<u64>,
+    /// The nonce with which each follower last asked how far the validators have signed, and who has answered.
     questions: BTreeMap<u64, (Digest, BTreeSet<Peer>)>,
     feed_at: Option<Time>,
     /// No feeding step comes sooner than this.
@@ -61,6 +66,34 @@ impl Passing {
 
     pub fn renew_allowances(&mut self) {
         self.passed.clear();
+    }
+
+    /// A relay cannot tell a stranger from an auditor, so while there are more followers than places they take turns.
+    pub fn rotate_followers(&mut self, guests: &Guests) {
+        if !self.waiting.is_empty() {
+            self.turns.extend(self.followers.keys());
+            self.waiting.append(&mut self.followers);
+            self.waiting.retain(|&link, _| guests.get(link).is_some());
+            self.turns.retain(|link| self.waiting.contains_key(link));
+            self.fill_places();
+        }
+    }
+
+    /// To ask again neither wins a link a place nor loses it its turn.
+    fn follow(&mut self, link: u64, height: u64, guests: &Guests) {
+        self.followers.retain(|&other, _| guests.get(other).is_some());
+        if let Some(next) = self.followers.get_mut(&link) {
+            *next = height;
+        } else if self.waiting.insert(link, height).is_none() {
+            self.turns.push_back(link);
+        }
+        self.fill_places();
+    }
+
+    fn fill_places(&mut self) {
+        let free = (MAX_FOLLOWERS - self.followers.len()).min(self.turns.len());
+        self.followers.extend(self.turns.drain(..free).filter_map(|link| self.waiting.remove_entry(&link)));
+        self.feed_at = Some(self.fed_until);
     }
 
     pub fn forget_blocks(&mut self) {
@@ -99,13 +132,7 @@ impl Relay {
             LedgerMessage::Submit(transaction) => self.submit(now, link, transaction, out),
             LedgerMessage::Follow(height) => {
                 self.request(link)?;
-                let followers = &mut self.passing.followers;
-                followers.retain(|&other, _| other != link && self.guests.get(other).is_some());
-                if followers.len() >= MAX_FOLLOWERS {
-                    return Err(Grievance::TooMuch);
-                }
-                followers.insert(link, height.max(1));
-                self.passing.feed_at = Some(self.passing.fed_until);
+                self.passing.follow(link, height.max(1), &self.guests);
                 Ok(())
             }
             LedgerMessage::HowFar(nonce) if self.passing.followers.contains_key(&link) => {
@@ -116,6 +143,7 @@ impl Relay {
                 out.push(self.tell_validators(message));
                 Ok(())
             }
+            LedgerMessage::HowFar(_) if self.passing.waiting.contains_key(&link) => self.request(link),
             _ => Err(Grievance::Unexpected),
         }
     }

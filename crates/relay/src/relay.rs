@@ -174,6 +174,7 @@ impl Relay {
         self.allowance = Allowance::new(&self.venue);
         self.guests.renew_allowances();
         self.passing.renew_allowances();
+        self.passing.rotate_followers(&self.guests);
 
         for (slot, certificate, pages) in self.proofs.harvest(self.archive.kept_from, out) {
             let Some(record) = self.archive.entry(slot) else { continue };

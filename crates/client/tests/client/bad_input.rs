@@ -207,3 +207,23 @@ fn a_guest_that_follows_the_ledger_is_told_how_far_each_validator_has_signed() {
     rig.run_for(100);
     assert_eq!(answers(&mut rig), [0, 1, 2, 3].map(|validator| (validator, nonce)));
 }
+
+#[test]
+fn strangers_who_keep_asking_for_every_place_do_not_keep_a_follower_from_the_ledger() {
+    let mut rig = Rig::new();
+    let strangers = Vec::from_iter((0..40).map(|_| guest(&mut rig)));
+    let auditor = guest(&mut rig);
+    let follow =
+        |rig: &mut Rig, link| rig.world.tell(link, Some(Message::Ledger(LedgerMessage::Follow(1))), Duration::ZERO);
+    for round in 0..16 {
+        strangers.iter().for_each(|&stranger| follow(&mut rig, stranger));
+        rig.run_for(250);
+        if round == 0 {
+            follow(&mut rig, auditor);
+        }
+    }
+    let heard = &rig.heard[&auditor];
+    let blocks = rig.backstage().blocks.clone().into_iter().map(|it| Some(Message::Ledger(LedgerMessage::Block(it))));
+    let blocks = Vec::from_iter(blocks);
+    assert!(blocks.starts_with(heard) && heard.len() > blocks.len() / 2, "{} of {}", heard.len(), blocks.len());
+}
