@@ -1,4 +1,4 @@
-//! `quillmark audit`, `viewing-key` and `verify`. An auditor holds no secret, and trusts only the genesis file.
+//! `quillmark audit`, `viewing-key` and `verify`. An audit takes no secret, and trusts only the genesis file.
 
 mod folder;
 mod follow;

@@ -10,9 +10,13 @@ use crate::withdraw;
 /// Bob has 500.00 of his own. This is covered only by what is minted, and is less than the venue holds.
 const LOOT: &str = "1000000.00 cash";
 
-/// It keeps its earlier balances for the usual two minutes. They are promised only if a false proof is brought in that time.
+/// Its `challenge_slots` is the usual two minutes.
 fn colluding_venue() -> Site {
-    let mut site = Site::founded_with("backlog_slots = 8");
+    colluding_venue_with("")
+}
+
+fn colluding_venue_with(terms: &str) -> Site {
+    let mut site = Site::founded_with(&format!("backlog_slots = 8\n{terms}"));
     for (role, name) in servers() {
         if role == "node" {
             site.start(&name, &format!("--log-json collude {name}"))
@@ -149,6 +153,22 @@ fn a_false_proof_halts_the_venue_though_its_nonces_are_kept_back() {
     mint(&site, CoverUp::KeepNoncesBack);
     site.until("the venue to halt", || site.status()["void_from"].is_u64());
     has_ended_before_the_false_proof(site, CoverUp::KeepNoncesBack);
+}
+
+/// KN4.
+#[test]
+fn the_balances_outlast_a_false_proof_that_is_found_long_after_challenge_slots() {
+    let mut site = colluding_venue_with("challenge_slots = 10");
+    site.until("the ledger to hear from the auditor", || site.gauge("auditor", "vouched_before") > 0);
+    site.stop("auditor");
+    mint(&site, CoverUp::None);
+    site.until("the false proof", || site.run("audit archive", "").1.contains("is false"));
+    let next_slot = || site.status()["slots_decided"].as_u64().unwrap();
+    let late = next_slot() + 30;
+    site.until("thirty more slots", || next_slot() >= late);
+    site.start_auditor();
+    site.until("the venue to halt", || site.status()["void_from"].is_u64());
+    has_ended_before_the_false_proof(site, CoverUp::None);
 }
 
 fn has_ended_before_the_false_proof(mut site: Site, cover_up: CoverUp) {

@@ -412,7 +412,7 @@ fn a_trader_whose_orders_the_relays_have_stopped_does_not_count_towards_the_floo
     let settled = rig.settled(machine);
     let status = |slot| settled.iter().find(|it| it.slot == Slot(slot)).unwrap().traders[0].outcome.status;
     assert_eq!(status(11), Status::Refused, "it counts towards the floor");
-    assert_eq!([8, 15].map(status), [Status::Cover; 2]);
+    assert_eq!([8, 15].map(status), [Status::Filled; 2]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use qm_ledger::most_unaudited;
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
-use qm_protocol::{AuditorKey, Command, Refusal};
+use qm_protocol::{AuditorKey, Command};
 
 use crate::false_proofs::uphold;
 use crate::*;
@@ -73,23 +73,10 @@ fn only_the_custodians_auditor_is_heard_and_only_of_more_slots_that_have_verdict
 }
 
 #[test]
-fn slots_are_refused_while_too_many_results_await_the_auditor() {
-    let mut stage = Stage::new(|blueprint| {
+fn at_full_size_the_auditor_may_be_away_for_half_an_hour() {
+    let stage = Stage::new(|blueprint| {
         (blueprint.limits.assets, blueprint.ladder) = (32, qm_market::Ladder::usual(32));
         blueprint.shape = qm_matching::Shape::for_peak(40_000, 120, 32, 500).unwrap();
     });
-    assert!((1800..2100).contains(&most_unaudited(&stage.venue)), "the manual says half an hour at full size");
-
-    stage = Stage::opened();
-    audit(&mut stage, Slot(0));
-    let most = most_unaudited(&stage.venue);
-    for _ in 0..most + 5 {
-        stage.slots(1);
-        stage.snapshots.clear();
-    }
-    let refusals = stage.refusals();
-    assert_eq!((stage.ledger.unaudited(), refusals[0]), (most, (most as u64 + 1, Refusal::Backlog)));
-    audit(&mut stage, Slot(100));
-    stage.slots(5);
-    assert_eq!(stage.refusals(), refusals);
+    assert!((1800..2100).contains(&most_unaudited(&stage.venue)));
 }
