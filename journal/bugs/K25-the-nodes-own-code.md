@@ -32,7 +32,11 @@ Validators and auditors work it out too. The ledger's recorded run has the other
 
 The answers have changed, as part of format 3. A node's self-test, and `genesis`, play two scenes where they played one, so they take roughly twice as long. That was not timed.
 
-**What is left.** A test shows only what it runs. These nodes salvage no join, play no run again in an inquiry, and run no slot on a spare sheet. A false column is judged only in an ordinary proof, and not after a salvage.
+**Nor did they salvage a join, play a run again or use a spare sheet.** A third scene has an outage, after which a triple runs a slot on a spare sheet. Its proof is said to be spoilt, so five play the run again, and then run and prove the slot.
+Other fives are then sealed in turn, until no three of those present can prove a result. That takes guarded joins, of which one fails and is salvaged. Three fives in turn never needed a join, as the scheduler found a tape that fitted.
+`the_nodes_salvage_a_join` was expected to fail. See also `the_nodes_play_a_run_again_and_prove_a_slot_on_a_spare_sheet`.
+
+**What is left.** A test shows only what it runs. A false column is judged only in an ordinary proof, and not after a salvage.
 No slashing can be undone: by the evidence alone, a node on a bad release is one that computes wrongly.
 
 **Tests.** `the_known_answers_run_the_nodes_own_code`, `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone`, `every_kind_of_evidence_convicts_here_or_in_the_recorded_run`, and those in `selftest/src/node.rs`.

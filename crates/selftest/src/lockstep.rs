@@ -11,7 +11,7 @@ use qm_ledger::Ledger;
 use qm_ledger::testing::Stage;
 use qm_market::{MakerId, Slot, TraderId};
 use qm_node::{Config, Node, Note};
-use qm_primitives::{Digest, NODES, NodeId, SMALL_CREW, Time, encode};
+use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Time, encode};
 use qm_protocol::*;
 
 const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
@@ -21,6 +21,18 @@ const MOST_EVENTS: usize = 1_000_000;
 
 /// A node's main core, or one of its workers.
 type Address = (NodeId, Option<WorkerId>);
+
+/// Whose receipts a seal takes.
+#[derive(Clone, Copy)]
+pub(crate) enum Sealed {
+    Nodes(NodeSet),
+    /// The first three that can run the slot.
+    Triple,
+}
+
+impl Sealed {
+    pub const ALL: Self = Self::Nodes(NodeSet::ALL);
+}
 
 pub(crate) struct Lockstep {
     /// It is only the validators here, and acts for no node. Its keyring has every party's secrets.
@@ -74,20 +86,20 @@ impl Lockstep {
         if schedule.close(slot) > *now + BLOCK_TIME * 2 {
             return Some(());
         }
-        let epoch = ledger.epoch_of(slot).epoch;
+        let (epoch, pad) = (ledger.epoch_of(slot).epoch, ledger.pad_of(slot));
         for (seat, operator) in NodeId::all().zip(&ledger.epoch_of(slot).nodes) {
             let packet = |index: usize| {
                 let (trader, words) = (TraderId(index as u32), [index as u32 + 1; _]);
                 let secrets = self.rekeyed.get(&trader).cloned().unwrap_or_else(|| keyring.trader(index));
                 let key = secrets.exchange.mac_key(&venue.id, &operator.exchange).ok()?;
-                Some((trader, words, key.tag(&Packet::tagged(epoch, slot.into(), trader, words))))
+                Some((trader, words, key.tag(&Packet::tagged(epoch, pad, trader, words))))
             };
             let packets = (0..self.senders.traders as usize).map(packet).collect::<Option<_>>()?;
             let quote = |index: usize| {
                 let (maker, rows) = (MakerId(index as u16), venue.table_layout().maker_rows);
                 let words = QuoteWords::from(vec![[index as u32 + 1; _]; rows.into()]);
                 let key = keyring.maker(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
-                let tag = key.tag(&QuotePacket::tagged(epoch, slot.into(), maker, &words));
+                let tag = key.tag(&QuotePacket::tagged(epoch, pad, maker, &words));
                 Some((maker, words, tag))
             };
             let quotes = (0..self.senders.makers.into()).map(quote).collect::<Option<_>>()?;
@@ -162,9 +174,9 @@ impl Lockstep {
         }
     }
 
-    /// A block of all that the nodes have said, with `more` after their notices. A slot's seal takes the receipts of only
-    /// `sealed` of them: the first, or if they are three, the first that can run it.
-    pub fn next_block(&mut self, more: Vec<Transaction>, sealed: impl Fn(Slot) -> Option<usize>) -> Arc<Block> {
+    /// A block of all that the nodes have said, with `more` after their notices. A slot's seal takes the receipts of those
+    /// that are `sealed`.
+    pub fn next_block(&mut self, more: Vec<Transaction>, sealed: impl Fn(Slot) -> Sealed) -> Arc<Block> {
         let mut transactions = Vec::from_iter(std::mem::take(&mut self.notices).into_values().chain(more));
         let votes = Vec::from_iter(std::mem::take(&mut self.votes).into_values());
         if let Some(first) = votes.first() {
@@ -174,9 +186,11 @@ impl Lockstep {
         let receipts = Vec::from_iter(std::mem::take(&mut self.receipts).into_values());
         if let Some(first) = receipts.first() {
             let slot = first.receipt.body.slot;
-            let seal = match sealed(slot).unwrap_or(NODES) {
-                SMALL_CREW => self.seal_for_a_triple(slot, &receipts, &transactions),
-                count => Some(self.seal(slot, receipts.iter().take(count))),
+            let seal = match sealed(slot) {
+                Sealed::Triple => self.seal_for_a_triple(slot, &receipts, &transactions),
+                Sealed::Nodes(nodes) => {
+                    Some(self.seal(slot, receipts.iter().filter(|it| nodes.contains(it.receipt.body.node))))
+                }
             };
             transactions.extend(seal);
         }

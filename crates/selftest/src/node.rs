@@ -1,29 +1,31 @@
 //! Seven real nodes open the small venue and trade in it, in lockstep. That runs what lies between the ledger and the
 //! engine: which accounts, keys, masks and inputs a node gives each job.
 //!
-//! Mishaps make them do every kind of job. There are two [scenes](Scene), as an epoch has only one first run. In each, the
-//! custodian asks for a new epoch as soon as the venue has opened, and it ends with a proof in that epoch.
+//! Mishaps make them do every kind of job. In two of the [scenes](Scene), as an epoch has only one first run, the
+//! custodian asks for a new epoch as soon as the venue has opened, and each ends with a proof in that epoch.
 //!
 //! The answer takes only what they tell the ledger that they have made.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use qm_ledger::testing::Stage;
+use qm_ledger::testing::{Stage, nodes};
 use qm_ledger::{Ledger, OpenJob};
 use qm_market::Slot;
 use qm_node::KEYS_PREFIX;
-use qm_primitives::{NODES, NodeId, NodeSet, SMALL_CREW, encode};
+use qm_primitives::{NODES, NodeId, NodeSet, encode};
 use qm_protocol::*;
 
 use crate::Answers;
 use crate::ledger::LedgerRun;
-use crate::lockstep::Lockstep;
+use crate::lockstep::{Lockstep, Sealed};
 
 pub(crate) const NAME: &str = "node";
 const LAST_EPOCH: Epoch = Epoch(1);
 /// Far more blocks than that takes.
 const MOST_BLOCKS: usize = 200;
+const OUTAGE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Scene {
@@ -31,6 +33,8 @@ enum Scene {
     Rotation,
     /// The first seat gets a new operator, who is in the full crew that brings the balances under the new keys.
     Replacement,
+    /// After an outage a triple runs a slot on a spare sheet. Then nodes come and go, until a proof has to wait for a join.
+    Outage,
 }
 
 /// The first job that fits is reported to have failed, when it has finished.
@@ -43,7 +47,7 @@ struct Mishap {
 const SPOILT: Failure = Failure::Spoilt(NodeSet::EMPTY);
 
 impl Scene {
-    const ALL: [Self; 2] = [Self::Rotation, Self::Replacement];
+    const ALL: [Self; 3] = [Self::Rotation, Self::Replacement, Self::Outage];
 
     fn mishaps(self) -> Vec<Mishap> {
         let is_proof = |work: &OpenJob| matches!(work.job.task, Task::Prove(_));
@@ -67,6 +71,21 @@ impl Scene {
                 Mishap { fits: is_proof, failures: [Failure::Unable; 2] },
                 Mishap {
                     fits: |work| work.guarded && matches!(work.job.task, Task::Prove(_)),
+                    failures: [Failure::Unable; 2],
+                },
+            ],
+            Self::Outage => vec![
+                // The triple's run fails with it, and is played again.
+                Mishap {
+                    fits: |work| {
+                        matches!(work.job.task, Task::Prove(_))
+                            && work.attempt.as_ref().is_some_and(|it| it.pad.is_spare())
+                    },
+                    failures: [SPOILT; 2],
+                },
+                // It is salvaged.
+                Mishap {
+                    fits: |work| work.guarded && matches!(work.job.task, Task::Join(_)),
                     failures: [Failure::Unable; 2],
                 },
             ],
@@ -109,7 +128,7 @@ impl Rehearsal {
         let mut genesis = run.genesis.clone();
         let terms = &mut genesis.terms;
         (terms.opening_stock_slots, terms.stock_slots, terms.tolerance_slots) = (2, 2, 2);
-        if scene == Scene::Replacement {
+        if scene != Scene::Rotation {
             // A tape then has a slack of one.
             genesis.proof.openings = 6;
         }
@@ -126,11 +145,19 @@ impl Rehearsal {
         for _ in 0..MOST_BLOCKS {
             let block = self.next_block()?;
             watch(&block, &self.nodes.stage.ledger);
-            if self.last_slot().is_some_and(|last| self.nodes.stage.ledger.proved(last).is_some()) {
+            if self.is_over() {
                 return Some(self.nodes.stage.ledger);
             }
         }
         None
+    }
+
+    fn is_over(&self) -> bool {
+        let ledger = &self.nodes.stage.ledger;
+        if self.scene == Scene::Outage {
+            return self.mishaps.is_empty() && ledger.backlog() == 0;
+        }
+        self.last_slot().is_some_and(|last| ledger.proved(last).is_some())
     }
 
     /// It is known once the new epoch has been announced.
@@ -170,6 +197,29 @@ impl Rehearsal {
     fn next_block(&mut self) -> Option<Arc<Block>> {
         self.nodes.send_packets()?;
         self.nodes.settle()?;
+        self.stage_mishaps();
+        if self.scene == Scene::Outage { Some(self.next_block_of_outage()) } else { self.next_block_of_rotation() }
+    }
+
+    /// The outage begins when the first slot is proved, and outlasts the sheets.
+    fn next_block_of_outage(&mut self) -> Arc<Block> {
+        self.nodes.notices.retain(|_, transaction| !matches!(transaction, Transaction::LateReceipt(_)));
+        let has_triple_failed = self.mishaps.len() < self.scene.mishaps().len();
+        // The fourth's slot has a sheet of the second's and a parent of the third's, and only one node is in all three.
+        let fives = [nodes(0..5), nodes(2..7), nodes(0..5), NodeSet::ALL - nodes(2..4)];
+        let block = self.nodes.next_block(Vec::new(), |slot| match slot {
+            Slot(0) => Sealed::ALL,
+            _ if has_triple_failed => Sealed::Nodes(fives[slot.0 as usize % fives.len()]),
+            _ => Sealed::Nodes(nodes(0..3)),
+        });
+        let Stage { ledger, now, .. } = &mut self.nodes.stage;
+        if ledger.next_seal() == Slot(1) && ledger.next_verdict() == Slot(1) && ledger.jobs().next().is_none() {
+            *now = *now + OUTAGE;
+        }
+        block
+    }
+
+    fn next_block_of_rotation(&mut self) -> Option<Arc<Block>> {
         let handover = self.nodes.stage.ledger.epoch(LAST_EPOCH).and_then(|record| record.first_slot());
         let first_triple = handover.filter(|_| self.scene == Scene::Rotation);
         let is_a_triples = |slot: Slot| first_triple.is_some_and(|first| slot >= first);
@@ -180,12 +230,13 @@ impl Rehearsal {
             Transaction::Notice(notice) => notice.body.epoch <= LAST_EPOCH,
             _ => true,
         });
-        self.stage_mishaps();
         let ledger = &self.nodes.stage.ledger;
         let is_due = ledger.schedule().is_some() && ledger.latest_epoch().epoch < LAST_EPOCH;
         let rotation = if is_due { vec![self.rotate()?] } else { Vec::new() };
         // The last node misses each seal, and must join what is made without it.
-        Some(self.nodes.next_block(rotation, |slot| Some(if is_a_triples(slot) { SMALL_CREW } else { NODES - 1 })))
+        Some(self.nodes.next_block(rotation, |slot| {
+            if is_a_triples(slot) { Sealed::Triple } else { Sealed::Nodes(nodes(0..NODES - 1)) }
+        }))
     }
 }
 
@@ -203,6 +254,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use qm_mpc::Mode;
+    use qm_primitives::SMALL_CREW;
 
     use super::*;
 
@@ -305,9 +357,24 @@ mod tests {
         }
     }
 
-    /// K25, what is left.
     #[test]
-    #[should_panic(expected = "a release that is wrong only there would pass")]
+    fn the_nodes_play_a_run_again_and_prove_a_slot_on_a_spare_sheet() {
+        let rehearsal = Rehearsal::new(&crate::script::act(), Scene::Outage).expect("it has keys");
+        let (mut replays, mut has_replayed, mut has_spare) = (BTreeSet::new(), false, false);
+        rehearsal.play(|block, ledger| {
+            has_replayed |= block.transactions.iter().any(|transaction| {
+                matches!(transaction, Transaction::Notice(it) if matches!(it.body.says, Says::Done(id, _) if replays.contains(&id)))
+            });
+            let is_run = |id| ledger.failed_job(id).is_some_and(|failed| matches!(failed.work.job.task, Task::Run(_)));
+            let inquiries = ledger.jobs().filter(|work| matches!(work.job.task, Task::Inquire(id) if is_run(id)));
+            replays.extend(inquiries.map(|work| work.job.id));
+            let mut proved = ledger.slots().filter(|record| record.proof.is_some()).flat_map(|record| &record.attempt);
+            has_spare |= proved.any(|attempt| attempt.pad.is_spare() && attempt.served_packets().count() == 6);
+        });
+        assert_eq!([has_replayed, has_spare], [true; 2], "a release that is wrong only there would pass");
+    }
+
+    #[test]
     fn the_nodes_salvage_a_join() {
         let is_salvage =
             |(job, product): (Job, _)| matches!((job.task, product), (Task::Inquire(_), Some(Product::Stock { .. })));

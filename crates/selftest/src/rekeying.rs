@@ -10,7 +10,7 @@ use qm_mpc::PartyKeys;
 use qm_primitives::NodeId;
 use qm_protocol::{Measure, MemoryDisk, Secrets};
 
-use crate::lockstep::Lockstep;
+use crate::lockstep::{Lockstep, Sealed};
 
 #[test]
 fn nodes_serve_an_accounts_old_key_then_neither_then_the_new_one_and_no_result_opens_to_both() {
@@ -28,7 +28,7 @@ fn nodes_serve_an_accounts_old_key_then_neither_then_the_new_one_and_no_result_o
     let mut seen = BTreeMap::new();
     for _ in 0..600 {
         nodes.send_packets().and_then(|()| nodes.settle()).unwrap();
-        nodes.next_block(std::mem::take(&mut notice), |_| None);
+        nodes.next_block(std::mem::take(&mut notice), |_| Sealed::ALL);
         let ledger = &nodes.stage.ledger;
         for (record, nonces) in ledger.slots().filter_map(|record| Some((record, ledger.nonces(record.slot)?))) {
             let masked = &record.result.as_ref().unwrap().outcomes[venue.matching.outcome_range(party)];

@@ -15,7 +15,7 @@ use qm_protocol::estate::Estate;
 use qm_protocol::{Blueprint, Disk, Genesis, MemoryDisk, Roster, Secrets, Venue, proof_digest};
 
 use crate::Extent;
-use crate::lockstep::Lockstep;
+use crate::lockstep::{Lockstep, Sealed};
 
 /// As the pinned program printed it.
 const ESTATE_ID: &str = "11be581bd2b2baed1d67e11cae98bb593f36e6748db03af6869913935fbe4937";
@@ -102,7 +102,7 @@ impl Successor {
         let before = self.ledger().hidden_state().slot;
         for _ in 0..1000 {
             self.nodes.settle().unwrap();
-            self.nodes.next_block(Vec::new(), |_| None);
+            self.nodes.next_block(Vec::new(), |_| Sealed::ALL);
             let (ledger, last) = (self.ledger(), self.ledger().hidden_state().slot);
             let Some(slot) = last.filter(|_| last != before && ledger.backlog() == 0) else { continue };
             let files = self.operators.iter().flat_map(|(_, disk)| {
