@@ -119,7 +119,11 @@ fn show(auditor: &Auditor, has_unaccepted: bool, lacks_key: bool, gauges: &Gauge
         ("slots_refused", "Slots that the ledger refused", report.refused),
         ("slashings", "Slashings whose evidence was checked", report.slashings.len() as u64),
         ("first_unverified", "The first slot that is not refused, verified or accepted", report.first_unverified().0),
-        ("vouched_before", "Nodes keep the balances for every result from this slot on", ledger.audited_before().map_or(0, |it| it.0)),
+        (
+            "vouched_before",
+            "Nodes keep the balances for every result from this slot on",
+            ledger.audited_before().map_or(0, |it| it.0),
+        ),
         ("audit_gaps", "Findings of something unchecked, which no person has cleared", (alarms.len() - wrong) as u64),
         ("audit_falsehoods", "Findings of something that was checked, and is false", wrong as u64),
         (

@@ -12,10 +12,11 @@
 //!
 //! Three shares always fit, so a member of a triple can lie and then stall, with nobody the wiser. The triples' runs that
 //! fail in silence are therefore played again too. There is a place for each tape in stock, so a liar cannot use them up first.
+//! So are the runs of just five whose votes may have fallen short.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{JobId, Mode};
-use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, Time};
+use qm_primitives::{FULL_CREW, MAX_CORRUPT, NODES, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Task};
 
 use super::Safety;
@@ -53,13 +54,23 @@ pub struct FailedJob {
     pub ended: Time,
     /// The members that say that it was spoilt, or that the proof of its result was.
     pub spoilt_for: NodeSet,
-    /// Whether it is a making or a triple's run that is to be replayed, though nobody is known to have seen a lie in it.
+    /// Whether it is a making or a run that is to be replayed, though nobody is known to have seen a lie in it.
     /// A spoilt sheet counts as one too: the witnesses that it lacks may never come, so it must not wait for ever.
     pub(crate) abandoned: bool,
     /// How many more inquiries into it may be opened. Its crew keeps the messages that it saw while this is not zero.
     pub inquiries_left: u8,
     /// When the latest was opened.
     pub(crate) last_inquiry: Option<Time>,
+}
+
+impl OpenJob {
+    /// Whether it is a run that a liar can have made fail with no alarm and too few witnesses.
+    fn may_hide_a_lie(&self) -> bool {
+        let crew = self.job.crew;
+        // Honest members who finish a run give nothing up, and two wrong votes leave only three against them.
+        let may_lack_votes = crew.members.len() == FULL_CREW && self.gave_up.len() <= MAX_CORRUPT && !self.follows();
+        matches!(self.job.task, Task::Run(_)) && (crew.mode == Mode::Whole || may_lack_votes)
+    }
 }
 
 impl FailedJob {
@@ -177,8 +188,7 @@ impl Safety {
     }
 
     pub fn remember_failure(&mut self, cx: Context, work: OpenJob) {
-        let abandoned =
-            matches!(work.job.task, Task::Run(_)) && work.job.crew.mode == Mode::Whole && self.has_place_for_run(cx);
+        let abandoned = work.may_hide_a_lie() && self.has_place_for_run(cx);
         let inquiries_left = if abandoned { ABANDONED_TRIES } else { work.guarded_permit().is_some().into() };
         let failed = FailedJob {
             work,

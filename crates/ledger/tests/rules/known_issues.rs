@@ -19,19 +19,6 @@ fn evidence_stands_though_one_of_its_witnesses_has_left_since() {
     assert_eq!(stage.ledger.check(&lie), Ok(()));
 }
 
-/// K9, what is left of a wrong result. Two of five vote wrongly, so the run ends with three true votes and no alarm.
-#[test]
-#[should_panic(expected = "a lie in it would go free")]
-fn a_run_of_five_whose_votes_fall_short_is_played_again() {
-    let mut stage = Stage::opened();
-    stage.up = nodes(0..5);
-    stage.slots(2);
-    stage.hold = |job| is_run(&job.task);
-    let job = next_job(&mut stage, is_run).job.id;
-    stage.propose(qm_ledger::Proposal::End(job)).unwrap();
-    assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
-}
-
 /// K9, what is left of a wrong share among just five. A tape's seeds give none of its shares after the first sumcheck.
 #[test]
 #[should_panic(expected = "a lie in it would go free")]

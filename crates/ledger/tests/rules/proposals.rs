@@ -606,3 +606,15 @@ fn the_venue_opens_only_with_both_its_tapes_and_its_sheets() {
         assert!(stage.ledger.stock().count() == 8 && stage.ledger.schedule().is_none());
     }
 }
+
+/// Two of five vote wrongly, so the run ends with three true votes and no alarm.
+#[test]
+fn a_run_of_five_whose_votes_fall_short_is_played_again() {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..5);
+    stage.slots(2);
+    stage.hold = |job| is_run(&job.task);
+    let job = next_job(&mut stage, is_run).job.id;
+    stage.propose(Proposal::End(job)).unwrap();
+    assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
+}
