@@ -6,17 +6,24 @@
 use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 
-use socket2::{Domain, Protocol, Socket, Type};
+use socket2::{Domain, Protocol, SockRef, Socket, Type};
 use tokio::net::TcpStream;
 
 const AF_NETLINK: i32 = 16;
+const NETLINK_ROUTE: i32 = 0;
+const RTM_GETROUTE: u16 = 26;
+const RTA_DST: u16 = 1;
+const RTN_LOCAL: u8 = 2;
 const NETLINK_SOCK_DIAG: i32 = 4;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const NLM_F_REQUEST: u16 = 1;
+const NLMSG_ERROR: u16 = 2;
 const TCP_LISTEN: u8 = 10;
-/// Of `nlmsghdr`, and of `inet_diag_req_v2`.
+/// Of `nlmsghdr`, and of `rtmsg`.
 const HEADER_BYTES: usize = 16;
-const REQUEST_BYTES: usize = 56;
+const ROUTE_BYTES: usize = 12;
+/// In `rtmsg`.
+const ROUTE_TYPE_AT: usize = 7;
 /// Where `inet_diag_msg` has these.
 const STATE_AT: usize = 1;
 const UID_AT: usize = 64;
@@ -38,27 +45,62 @@ impl Caller {
         let find = || {
             let [own, peer] = [socket.local_addr()?, socket.peer_addr()?]
                 .map(|address| SocketAddr::new(address.ip().to_canonical(), address.port()));
-            // Only an address of this machine can be bound.
-            if UdpSocket::bind((peer.ip(), 0)).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable) {
+            if is_remote(peer.ip())? {
                 return Ok(Self::Remote);
             }
-            owner(peer, own).map(Self::Local)
+            // A firewall may have redirected the call, and the caller's socket has the address that it dialled.
+            let socket = SockRef::from(socket);
+            let dialled = if own.is_ipv4() { socket.original_dst_v4() } else { socket.original_dst_v6() };
+            owner(peer, dialled.ok().and_then(|address| address.as_socket()).unwrap_or(own)).map(Self::Local)
         };
         find().unwrap_or_else(|error| Self::Unknown(error.to_string()))
     }
 }
 
-/// Whose the socket at `from` is, which is connected to `to`.
-fn owner(from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
-    let mut kernel = Socket::new(AF_NETLINK.into(), Type::DGRAM.nonblocking(), Some(NETLINK_SOCK_DIAG.into()))?;
-    kernel.send(&request(from, to))?;
+fn is_remote(ip: IpAddr) -> io::Result<bool> {
+    // Every address of this machine can be bound. With `ip_nonlocal_bind` so can any other, and only its route tells.
+    if UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable) {
+        return Ok(true);
+    }
+    let (address, mut route) = (octets(ip), [0; ROUTE_BYTES]);
+    (route[0], route[1]) = (family(ip), 8 * address.len() as u8);
+    let request = [&route[..], &(4 + address.len() as u16).to_ne_bytes(), &RTA_DST.to_ne_bytes(), &address].concat();
+    match ask_kernel(NETLINK_ROUTE, RTM_GETROUTE, &request) {
+        Err(error) if matches!(error.kind(), ErrorKind::NetworkUnreachable | ErrorKind::HostUnreachable) => Ok(true),
+        route => Ok(route?[ROUTE_TYPE_AT] != RTN_LOCAL),
+    }
+}
+
+/// Gives the body of the answer. See netlink(7).
+fn ask_kernel(protocol: i32, kind: u16, body: &[u8]) -> io::Result<Vec<u8>> {
+    let mut kernel = Socket::new(AF_NETLINK.into(), Type::DGRAM.nonblocking(), Some(protocol.into()))?;
+    let (length, sequence_and_sender) = (((HEADER_BYTES + body.len()) as u32).to_ne_bytes(), [0; 8]);
+    kernel
+        .send(&[&length[..], &kind.to_ne_bytes(), &NLM_F_REQUEST.to_ne_bytes(), &sequence_and_sender, body].concat())?;
     let mut answer = [0; 512];
     _ = kernel.read(&mut answer)?;
     let (header, body) = answer.split_at(HEADER_BYTES);
-    let word = |at: usize| u32::from_ne_bytes(body.as_chunks().0[at / 4]);
-    if header[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
-        return Err(io::Error::from_raw_os_error(-word(0).cast_signed()));
+    if header[4..6] == NLMSG_ERROR.to_ne_bytes() {
+        return Err(io::Error::from_raw_os_error(-i32::from_ne_bytes(body.as_chunks().0[0])));
     }
+    Ok(body.into())
+}
+
+fn family(ip: IpAddr) -> u8 {
+    i32::from(Domain::for_address((ip, 0).into())) as u8
+}
+
+fn octets(ip: IpAddr) -> Vec<u8> {
+    match ip {
+        IpAddr::V4(ip) => ip.octets().into(),
+        IpAddr::V6(ip) => ip.octets().into(),
+    }
+}
+
+/// Whose the socket at `from` is, which is connected to `to`.
+fn owner(from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
+    let body = ask_kernel(NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, &request(from, to))?;
+    let word = |at: usize| u32::from_ne_bytes(body.as_chunks().0[at / 4]);
     // A socket that has been closed is said to be root's. For one that is gone, a listener on its port would be given.
     if word(INODE_AT) == 0 || body[STATE_AT] == TCP_LISTEN {
         return Err(io::Error::other("the caller has closed its socket"));
@@ -67,18 +109,10 @@ fn owner(from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
 }
 
 fn request(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
-    let address = |end: SocketAddr| match end.ip() {
-        IpAddr::V4(ip) => [&ip.octets()[..], &[0; 12]].concat(),
-        IpAddr::V6(ip) => ip.octets().to_vec(),
-    };
-    let (family, protocol) = (i32::from(Domain::for_address(from)) as u8, i32::from(Protocol::TCP) as u8);
-    let (sequence_and_sender, any_state, any_interface, any_cookie) = ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let address = |end: SocketAddr| Vec::from_iter(octets(end.ip()).into_iter().chain([0; 12]).take(16));
+    let (any_state, any_interface, any_cookie) = ([0xff; 4], [0; 4], [0xff; 8]);
     [
-        &((HEADER_BYTES + REQUEST_BYTES) as u32).to_ne_bytes()[..],
-        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
-        &NLM_F_REQUEST.to_ne_bytes(),
-        &sequence_and_sender,
-        &[family, protocol, 0, 0],
+        &[family(from.ip()), i32::from(Protocol::TCP) as u8, 0, 0][..],
         &any_state,
         &from.port().to_be_bytes(),
         &to.port().to_be_bytes(),
@@ -93,6 +127,24 @@ fn request(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// It runs itself again in a network of its own, where it may make one. Nothing is sent.
+    #[test]
+    fn another_machine_is_remote_though_any_address_can_be_bound() {
+        assert!(is_remote([192, 0, 2, 1].into()).unwrap());
+        if std::env::var_os("HAS_OWN_NETWORK").is_some() {
+            return;
+        }
+        assert!(!is_remote([127, 0, 0, 2].into()).unwrap());
+        let inside = |words: &[&str]| {
+            let script = r#"echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind && HAS_OWN_NETWORK=1 "$@""#;
+            let status =
+                std::process::Command::new("unshare").args(["-rn", "sh", "-c", script, "-"]).args(words).status();
+            status.is_ok_and(|status| status.success())
+        };
+        let (program, test) = (std::env::current_exe().unwrap(), std::thread::current());
+        assert!(!inside(&["true"]) || inside(&[program.to_str().unwrap(), test.name().unwrap()]));
+    }
 
     #[tokio::test]
     async fn a_caller_is_known_for_as_long_as_it_holds_its_socket() {
