@@ -11,4 +11,4 @@ A `[via]` entry that is not HOST:PORT, `threads = 0`, a `--host-name` with a sch
 
 **Tests.** `every_path_refuses_a_parameter_that_it_does_not_list`, `a_setting_of_another_form_is_refused`.
 
-**Cost.** A program that adds a query of its own, as to defeat a cache, must stop. A `[via]` entry with a mistyped host is still passed over, as it may name a relay that is yet to come.
+**Cost.** A program that adds a query of its own, as to defeat a cache, must stop. A mistyped host in `[via]` was [mended later](files-settings-of-another-role.md).

@@ -41,6 +41,7 @@ pub fn store_of(folder: &Folder, config: &Config) -> String {
 pub async fn run_archive(folder: Folder) -> Result<()> {
     let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
     check_key_is_unused(&venue, &secrets)?;
+    crate::unused_settings::refuse(&folder, &config, Recipient::Archive, &venue)?;
     let location = store_of(&folder, &config);
     let address = config.listen.clone().context("config.toml needs `listen`: `quillmark keygen archive` writes it")?;
     let mut choices = qm_archive::Config { peers: folder.archives()?, ..qm_archive::Config::new(&venue) };

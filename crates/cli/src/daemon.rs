@@ -162,6 +162,7 @@ impl Premises {
         crate::server::allow_many_sockets();
         let folder = Folder(self.folder.clone());
         let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
+        crate::unused_settings::refuse(&folder, &config, qm_protocol::Recipient::Client, &venue)?;
         folder.claim_data(&venue)?;
         let address = self.listen.as_deref().or(config.listen.as_deref()).unwrap_or(usual_address);
         let listener = self.listen("--listen", address).await?;

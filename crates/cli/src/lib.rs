@@ -31,6 +31,7 @@ mod stored;
 mod succeed;
 mod trace;
 mod trading;
+mod unused_settings;
 mod watch;
 
 use std::path::PathBuf;

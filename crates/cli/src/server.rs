@@ -301,6 +301,7 @@ impl Server {
         let address = self.config.listen.clone().or(in_genesis).with_context(|| {
             format!("the genesis file lists no {role} with this folder's key: check the key, or set `listen` if it is to join later")
         })?;
+        crate::unused_settings::refuse(&self.folder, &self.config, recipient, &self.venue)?;
         self.folder.claim_data(&self.venue)?;
         info!(role, address, venue = %self.venue.id, "starting");
         self.settings.listen = Some(address);

@@ -54,6 +54,7 @@ impl Prices {
         let folder = Folder(self.folder);
         let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
         Post::PriceSource.check(&folder, key.public(), &venue, None)?;
+        crate::unused_settings::refuse(&folder, &folder.config()?, qm_protocol::Recipient::Reader, &venue)?;
         let meter = Meter::default();
         let gauges = Gauges::serve(&venue, &meter, folder.config()?.monitor.as_deref())?;
         let mut source = Source {

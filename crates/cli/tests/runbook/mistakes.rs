@@ -115,3 +115,26 @@ fn a_setting_of_another_form_is_refused() {
         site.refuses("trader alice", advice);
     }
 }
+
+#[test]
+fn another_roles_setting_and_a_detour_for_a_mistyped_host_are_refused() {
+    let site = Site::founded();
+    let mistyped = "[via]\n'127.0.0.l:7000' = '127.0.0.1:1'";
+    for (role, name, setting, advice) in [
+        ("trader", "alice", "guests = 5", "`guests` is only for"),
+        ("node", "node0", "recover = true", "`recover` is only for"),
+        ("validator", "validator0", "memory_gb = 9", "`memory_gb` is only for"),
+        ("relay", "relay0", "send_lead_ms = 300", "`send_lead_ms` is only for"),
+        ("archive", "archive", "keep_gb = 9", "`keep_gb` is only for"),
+        ("trader", "alice", mistyped, "\"127.0.0.l:7000\" is the address of no"),
+        ("node", "node0", mistyped, "\"127.0.0.l:7000\" is the address of no"),
+    ] {
+        site.write(&format!("{name}/config.toml"), &format!("genesis = 'genesis.json'\nlisten = 'none'\n{setting}"));
+        site.refuses(&format!("{role} {name}"), advice);
+    }
+    // With the entries that it asks for, it gets as far as its address.
+    let (_, _, advice) = site.run("trader alice", "");
+    let direct = advice.trim().rsplit_once(": ").unwrap().1.split(", ").map(|it| format!("\n'{it}' = '{it}'"));
+    site.write("alice/config.toml", &(site.read("alice/config.toml") + &String::from_iter(direct)));
+    site.refuses("trader alice", "none");
+}
