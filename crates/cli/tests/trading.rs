@@ -119,6 +119,15 @@ fn the_pages_act_on_what_was_aimed_at_in_a_real_browser() {
 }
 
 #[test]
+fn a_model_client_of_every_door_keeps_books_that_agree_with_the_ledger() {
+    if python().is_some() {
+        let folder = tempfile::tempdir().unwrap();
+        let _venue = open_venue(folder.path());
+        pytest(&folder.path().join("local"), &["-s", "crates/cli/tests/test_doors.py"]);
+    }
+}
+
+#[test]
 fn traders_and_makers_can_use_a_local_venue() {
     let folder = tempfile::tempdir().unwrap();
     let _venue = open_venue(folder.path());
