@@ -26,7 +26,6 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 
 ## Checks that second readers found weaker
 - `scripts/durability/lone_colleague.py` now vouches, and no scene with running nodes replaces it.
-- `http/tests/strict.rs` exempts five paths, and only `/halt` has a test of its own.
 - `lived_in.py` gives an audit a validator's disk, so it no longer shows that the archive alone is enough.
 - The simulator runs only with `no_archive`, and two tests in `node/src/store/proofs.rs` no longer assert removal.
 

@@ -107,14 +107,22 @@ fn in_words(trades: &[Trade]) -> String {
 mod tests {
     use super::*;
 
+    fn trade(id: &str) -> Trade {
+        let json = serde_json::json!({
+            "time": "", "slot": 1, "number": 1, "id": id, "symbol": "A", "side": "buy", "lots": 1, "price": "1", "value": "1", "void": false,
+        });
+        serde_json::from_value(json).unwrap()
+    }
+
+    /// A known bug: any mark that a spreadsheet heeds would change the id for programs.
+    #[test]
+    #[should_panic(expected = "0012")]
+    fn the_csv_has_no_id_that_a_spreadsheet_takes_for_a_number() {
+        assert!(!in_csv(vec![trade("0012")]).unwrap().contains(",0012,"));
+    }
+
     #[test]
     fn the_csv_has_a_trades_own_columns_and_no_id_that_is_a_formula() {
-        let trade = |id| {
-            let json = serde_json::json!({
-                "time": "", "slot": 1, "number": 1, "id": id, "symbol": "A", "side": "buy", "lots": 1, "price": "1", "value": "1", "void": false,
-            });
-            serde_json::from_value::<Trade>(json).unwrap()
-        };
         let mut plain = csv::Writer::from_writer(Vec::new());
         plain.serialize(trade("'-A1")).unwrap();
         assert_eq!(in_csv(vec![trade("-A1")]).unwrap().into_bytes(), plain.into_inner().unwrap());

@@ -229,6 +229,20 @@ fn a_makers_brakes_act_and_answer_at_each_door_on_any_disk() {
     }
 }
 
+#[test]
+fn no_body_keeps_a_brake_from_acting() {
+    fn try_one<K: Keeper>(daemon: Daemon<K>, routes: Routes<K>, path: &str, body: &str) {
+        let answer = daemon.post(routes, path, body, false);
+        until(&format!("{path}, {body}: {answer}"), || daemon.is_empty.load(SeqCst));
+    }
+    for body in [r#"{"reason": "risk"}"#, "not JSON"] {
+        for path in ["halt", "orders/a/cancel", "orders/a/stop", "parents/b/cancel"] {
+            try_one(desk(path.starts_with("parents")), http::trader, path, body);
+        }
+        try_one(maker(), http::maker, "pull", body);
+    }
+}
+
 /// A FIX session that has logged on.
 struct Session(TcpStream, Engine);
 
@@ -303,9 +317,7 @@ fn a_cancel_over_fix_is_answered_while_the_disk_hangs() {
     session.assert_answered_in_time();
 }
 
-/// A known bug: no message can pass one whose number is being written.
 #[test]
-#[should_panic(expected = "no answer came within two slots")]
 fn a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions() {
     let daemon = desk(false);
     let mut session = Session::at(&daemon);

@@ -13,7 +13,7 @@ use crate::line::{IN_DOUBT, Line};
 use crate::{Blotter, Code, OrderRequest, Problem, Ticket};
 
 /// A trader has one order in each slot, so this is also about the longest that one waits for its turn.
-pub(super) const MAX_WORKING: usize = 32;
+pub(crate) const MAX_WORKING: usize = 32;
 /// An order's claim has this many more slots than it has tries, in case it comes just too late for its first.
 const SPARE_SLOTS: u64 = 1;
 /// An order has this many more slots if it must hear of a verdict before it goes, as that may be late.

@@ -23,7 +23,7 @@ use tokio::time::timeout_at;
 pub use blotter::Blotter;
 pub(crate) use blotter::Pending;
 pub use cancel::{Cancel, Cancellation, Selection};
-pub(crate) use intake::Origin;
+pub(crate) use intake::{MAX_WORKING, Origin};
 pub use limits::Limit;
 pub(crate) use limits::Traded;
 pub use parent::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};

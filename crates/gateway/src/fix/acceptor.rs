@@ -1,13 +1,15 @@
 //! Takes connections, and carries bytes between each socket and its [`Conversation`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use qm_primitives::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, tcp::ReadHalf, tcp::WriteHalf};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -18,7 +20,7 @@ use super::wire::{Decoder, Message};
 use crate::caller::Caller;
 use crate::{Desk, Problem, User};
 
-/// More wait to be accepted. Those that do not log on make room within seconds.
+/// So many may be logged on. One that is not gives way once so many later ones are open.
 const MAX_CONNECTIONS: usize = 256;
 /// For a Logon to come, and for a client to take what is written.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -32,6 +34,9 @@ pub struct Acceptor {
     settings: FixSettings,
     logged_on: Mutex<BTreeSet<String>>,
 }
+
+/// A connection's place among the latest. It is closed when the connection has lost that.
+type Place = oneshot::Sender<()>;
 
 /// A session's one connection. Dropping it lets the next log on.
 struct Seat<'a>(&'a Acceptor, String);
@@ -52,14 +57,21 @@ impl Acceptor {
     /// Serves until it is dropped.
     pub async fn serve(self, listener: TcpListener) -> Infallible {
         let (acceptor, mut connections) = (Arc::new(self), JoinSet::new());
+        let mut latest = VecDeque::<oneshot::Receiver<()>>::new();
         loop {
             tokio::select! {
                 Some(_) = connections.join_next() => {}
-                accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                accepted = listener.accept() => match accepted {
                     Ok((socket, _)) if crate::sockets::is_one_too_many(&socket) => {
                         warn!("a FIX connection is refused: close others, or raise the limit on open files");
                     }
-                    Ok((socket, _)) => _ = connections.spawn(acceptor.clone().attend(socket)),
+                    Ok((socket, _)) => {
+                        latest.retain_mut(|place| place.try_recv() == Err(oneshot::error::TryRecvError::Empty));
+                        latest.truncate(MAX_CONNECTIONS - 1);
+                        let (place, kept) = oneshot::channel();
+                        latest.push_front(kept);
+                        connections.spawn(acceptor.clone().attend(socket, place));
+                    }
                     Err(error) => {
                         warn!(%error, "cannot take a FIX connection");
                         sleep(Duration::from_millis(100)).await;
@@ -69,9 +81,11 @@ impl Acceptor {
         }
     }
 
-    async fn attend(self: Arc<Self>, mut socket: TcpStream) {
+    async fn attend(self: Arc<Self>, mut socket: TcpStream, mut place: Place) {
         _ = socket.set_nodelay(true);
-        match self.admit(&mut socket).await {
+        let admitted = self.admit(&mut socket, &mut place).await;
+        let has_logged_on = admitted.is_ok();
+        match admitted {
             Ok((_seat, user, conversation)) => {
                 let mut lookout = Lookout::new(&self.desk, &self.settings, &user, conversation.unread());
                 let ended = self.hold(&mut socket, &user, conversation, &mut lookout).await;
@@ -88,23 +102,39 @@ impl Acceptor {
             socket.shutdown().await?;
             tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
         };
-        _ = timeout(PATIENCE, close).await;
+        tokio::select! {
+            biased;
+            _ = timeout(PATIENCE, close) => {}
+            () = place.closed(), if !has_logged_on => {}
+        }
     }
 
-    async fn admit(&self, socket: &mut TcpStream) -> Result<(Seat<'_>, User, Conversation), String> {
+    async fn admit(&self, socket: &mut TcpStream, place: &mut Place) -> Result<(Seat<'_>, User, Conversation), String> {
         let (mut decoder, caller) = (Decoder::default(), Caller::of(socket));
         let late = |_| Err(format!("send a whole Logon (35=A) within {} s of connecting", PATIENCE.as_secs()));
-        let first = timeout(PATIENCE, first_message(socket, &mut decoder)).await.unwrap_or_else(late)?;
+        let first = tokio::select! {
+            biased;
+            first = timeout(PATIENCE, first_message(socket, &mut decoder)) => first.unwrap_or_else(late)?,
+            () = place.closed() => return Err(format!("{MAX_CONNECTIONS} later connections came before its Logon")),
+        };
         let (logon, visitor) = self.settings.admit(&first, Time::now())?;
         self.settings.users.check_caller(&visitor.user, &caller).map_err(|problem| problem.message)?;
         let session = visitor.session(&logon.client);
-        if !self.logged_on().insert(session.clone()) {
-            return Err("that SenderCompID (49) is logged on: close its other connection, or use another name".into());
-        }
-        let seat = Seat(self, session);
+        let seat = self.seat(session)?;
         let user = visitor.user.clone();
         let opened = self.desk.call(|_, line| Conversation::open(line, logon, visitor, decoder, Time::now()));
         Ok((seat, user, opened.await.map_err(|problem| problem.message)?))
+    }
+
+    fn seat(&self, session: String) -> Result<Seat<'_>, String> {
+        let mut logged_on = self.logged_on();
+        if logged_on.len() >= MAX_CONNECTIONS {
+            return Err(format!("{MAX_CONNECTIONS} sessions are logged on: close one"));
+        }
+        if !logged_on.insert(session.clone()) {
+            return Err("that SenderCompID (49) is logged on: close its other connection, or use another name".into());
+        }
+        Ok(Seat(self, session))
     }
 
     /// Returns when the connection should be closed. The client misses nothing that it cannot ask for again.
@@ -120,7 +150,7 @@ impl Acceptor {
         let (reader, mut writer) = socket.split();
         let mut inward = Inward { reader, lookout, has_ended: false };
         let (shared, mut is_slow) = (Arc::new(Mutex::new(Shared { conversation, is_saving: false })), false);
-        loop {
+        let has_stopped_reading = loop {
             self.settings.users.check(user)?;
             let mut events = self.desk.subscribe();
             inward.lookout.arrival.take().inspect(|&at| lock(&shared).conversation.note_arrival(at));
@@ -129,19 +159,19 @@ impl Acceptor {
             let (written, next) = self.turn(&shared, (&mut inward, &mut writer), overdue).await?;
             is_slow = began.elapsed() >= self.desk.long_turn();
             match inward.read_during(timeout(PATIENCE, writer.write_all(&written))).await {
-                Ok(Err(_)) if !inward.lookout.is_pressing() => return Ok(()),
+                Ok(Err(_)) if !inward.lookout.is_pressing() => break false,
                 Ok(_) => {}
-                Err(_) => return self.desk.call(move |_, line| lock(&shared).conversation.cut_off(line)).await,
+                Err(_) => break true,
             }
             match next {
                 Next::Turn => continue,
-                Next::Close => return Ok(()),
+                Next::Close => break false,
                 Next::Read => inward.lookout.catch_up(),
                 Next::Pause => {}
             }
             if next == Next::Pause || inward.lookout.is_empty() {
                 if next == Next::Read && inward.has_ended {
-                    return Ok(());
+                    break false;
                 }
                 tokio::select! {
                     biased;
@@ -152,11 +182,17 @@ impl Acceptor {
             }
             if next == Next::Read {
                 if inward.has_ended && inward.lookout.is_empty() {
-                    return Ok(());
+                    break false;
                 }
                 lock(&shared).conversation.feed(&inward.lookout.take(READ_BYTES));
             }
-        }
+        };
+        let part = self.desk.call(move |_, line| {
+            lock(&shared).conversation.part(line, has_stopped_reading);
+            Ok(())
+        });
+        // Calls keep their order, so the session's next Logon comes after this one.
+        part.now_or_never().unwrap_or(Ok(()))
     }
 
     /// Gives the conversation a turn at the desk. Once that is `overdue`, the client is told of each cancel that has acted.
@@ -175,8 +211,9 @@ impl Acceptor {
         }));
         loop {
             let news = match shared.try_lock() {
-                Ok(mut shared) if !shared.is_saving && Instant::now() >= overdue => {
-                    shared.conversation.interject(inward.lookout.notices(), Time::now())
+                Ok(mut shared) if Instant::now() >= overdue => {
+                    let is_saving = shared.is_saving;
+                    shared.conversation.interject(inward.lookout.notices(), is_saving, Time::now())
                 }
                 _ => Vec::new(),
             };
@@ -185,8 +222,9 @@ impl Acceptor {
                 _ = writer.shutdown().await;
             }
             if let Ok(done) = inward.read_during(timeout(TICK, &mut turn)).await {
-                lock(shared).is_saving = false;
-                return done;
+                let ((written, next), mut shared) = (done?, lock(shared));
+                shared.is_saving = false;
+                return Ok((shared.conversation.renumber(Time::now()).unwrap_or(written), next));
             }
         }
     }
@@ -203,7 +241,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// What a connection shares with the office's thread.
 struct Shared {
     conversation: Conversation,
-    /// Messages have their numbers and wait for the disk, so no other can go.
+    /// Messages have their numbers and wait for the disk.
     is_saving: bool,
 }
 

@@ -24,8 +24,8 @@ use super::tables::{CANCELS, FILLS, Fill, MASS_CANCELS, NOTES, Owed, PUT_OFF, Pu
 use super::tag;
 use super::turn::Turn;
 use super::wire::Message;
-use crate::desk::Origin;
 use crate::desk::unlisted::{self, FINDS, LATE_FILLS};
+use crate::desk::{MAX_WORKING, Origin};
 use crate::line::Line;
 use crate::{Blotter, Code, OrderRequest, OrderState, Problem, Role, Selection, StoreError, Ticket, User, Users};
 
@@ -78,12 +78,25 @@ impl Visitor {
             return Ok(());
         } else if last == User::owner().name && self.user.name != name {
             "use another, or a token whose name is that SenderCompID"
-        } else if self.users.list().iter().any(|grant| grant.name == last && grant.role == Role::Trade) {
+        } else if self.may_trade(last) {
             "use another, or have that token revoked"
         } else {
             return Ok(());
         };
         Err(Code::Forbidden.because(format!("that SenderCompID (49) is {last}'s: {advice}")))
+    }
+
+    /// Fails unless it may begin a session of this name. The owner keeps one for an engine by naming its token after it.
+    pub fn check_begins(&self, name: &str) -> Result<(), Problem> {
+        if self.user.name == User::owner().name || !self.may_trade(name) {
+            Ok(())
+        } else {
+            self.check_succeeds(name, name)
+        }
+    }
+
+    fn may_trade(&self, user: &str) -> bool {
+        self.users.list().iter().any(|grant| grant.name == user && grant.role == Role::Trade)
     }
 }
 
@@ -167,7 +180,9 @@ impl Dealer {
             tickets.extend(turn.line.store.named::<Ticket>(id)?);
         }
         self.owed.watched.retain(|id, _| tickets.iter().any(|ticket| ticket.id == *id));
-        let finds = FINDS.range(&turn.line.store, "", self.owed.finds_from..=u64::MAX, FINDS_AT_ONCE)?;
+        let unwatched = self.owed.copy_from.filter(|&from| from <= turn.line.mark.entries);
+        let mut finds = FINDS.range(&turn.line.store, "", self.owed.finds_from..=u64::MAX, FINDS_AT_ONCE)?;
+        finds.retain(|&(number, _)| unwatched.is_none_or(|from| number < from));
         for &(number, _) in &finds {
             tickets.push(turn.line.store.entry(number)?);
             self.owed.finds_from = number + 1;
@@ -175,6 +190,9 @@ impl Dealer {
         // A halt rules on slots that have not come.
         let latest = turn.line.mark.next.unwrap_or_default().0.saturating_sub(1);
         tickets.sort_by_key(|ticket| (ticket.slot.min(latest), ticket.number));
+        if unwatched.is_some() {
+            hold_back_latest_fills(&mut tickets, &self.owed.watched);
+        }
         for ticket in &tickets {
             if self.owed.watched.contains_key(&ticket.id) {
                 self.tell(turn, &turn.subject(ticket)?)?;
@@ -347,7 +365,11 @@ impl Dealer {
 
     fn cancel(&mut self, turn: &mut Turn, id: String, order: &str) -> Result<(), Problem> {
         let order = &orders_id(turn, order)?;
-        let found = Blotter::in_place_of(turn.line, order);
+        let found = Blotter::in_place_of(turn.line, order).and_then(|ticket| {
+            // To cancel a replacement that is pending stops both orders.
+            let pending = ticket.replaced_by.as_deref().map(|new| Blotter::find(turn.line, new)).transpose()?;
+            Ok(pending.filter(|new| new.state.is_working() && ticket.state.is_working()).unwrap_or(ticket))
+        });
         turn.changes.extend(found.iter().map(|ticket| CANCELS.put(turn.session.name(), PutOff::key(&id), &ticket.id)));
         let answer = match found {
             Err(problem) => amend::unfound(turn, &id, order, &problem)?,
@@ -356,17 +378,14 @@ impl Dealer {
                 if ticket.replaced_by.is_some()
                     || self.owed.cancels.get(&ticket.id).is_some_and(|other| *other != id) =>
             {
-                let advice = match &ticket.replaced_by {
-                    Some(new) => format!("a replace of it is pending already: to stop both, cancel {new}"),
-                    None => "a cancel of it is pending already".into(),
-                };
-                amend::about(turn, Amendment::Cancel.reject(&id, &ticket.id, Obstacle::Pending, &advice), &ticket)?
+                let advice = "a cancel of it is pending already";
+                amend::about(turn, Amendment::Cancel.reject(&id, &ticket.id, Obstacle::Pending, advice), &ticket)?
             }
             Ok(ticket) => {
                 let in_force = Blotter::in_force(turn.line, &ticket)?;
                 let pending = reports::pending_cancel(&turn.subject(&in_force)?, &ticket, turn.now);
                 let answer = amend::answering(pending, &id, &ticket);
-                turn.blotter.cancel(turn.line, order, &self.visitor.user.name)?;
+                turn.blotter.cancel(turn.line, &ticket.id, &self.visitor.user.name)?;
                 self.watch(&ticket);
                 match self.owed.cancels.insert(ticket.id, id) {
                     Some(_) => reports::restate(answer),
@@ -566,6 +585,14 @@ impl Dealer {
         }
         Ok(())
     }
+}
+
+/// For a drop copy that has yet to read later orders. Only those that were working when the next was taken, a replacement among
+/// them, can have filled after one of these. `tickets` is in the order of their slots.
+fn hold_back_latest_fills(tickets: &mut Vec<Ticket>, watched: &BTreeMap<String, Told>) {
+    let fills = tickets.iter().filter(|it| it.state == OrderState::Filled && watched.contains_key(&it.id));
+    let latest = Vec::from_iter(fills.rev().take(MAX_WORKING + 1).map(|ticket| ticket.number));
+    tickets.retain(|ticket| !latest.contains(&ticket.number));
 }
 
 /// The ClOrdID of the order that this one names, which may be that of a request to cancel it.

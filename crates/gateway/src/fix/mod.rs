@@ -2,7 +2,7 @@
 //!
 //! | part | job |
 //! | --- | --- |
-//! | `wire` | finds messages in a stream |
+//! | `wire`, `text` | find messages in a stream |
 //! | `session` | numbers them, and keeps the heartbeat |
 //! | `dictionary` | holds them against the standard |
 //! | `request`, `profile` | read what a client asks |
@@ -39,6 +39,7 @@ mod tables;
 mod tag;
 #[cfg(test)]
 mod tests;
+mod text;
 mod turn;
 mod wire;
 

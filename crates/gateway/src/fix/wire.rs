@@ -8,7 +8,7 @@ use chrono::{DateTime, NaiveDateTime};
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 
-use super::tag;
+use super::{tag, text};
 
 const SEPARATOR: u8 = 1;
 const BEGINNING: &[u8] = b"8=FIX.4.4\x019=";
@@ -126,8 +126,8 @@ impl Message {
     /// With its length and checksum.
     pub fn encode(&self) -> Vec<u8> {
         let fields = self.fields.iter().map(|(tag, value)| format!("{tag}={value}\x01"));
-        let body = format!("35={}\x01{}", self.kind, String::from_iter(fields));
-        let mut bytes = [BEGINNING, format!("{}\x01{body}", body.len()).as_bytes()].concat();
+        let body = text::to_bytes(&format!("35={}\x01{}", self.kind, String::from_iter(fields)));
+        let mut bytes = [BEGINNING, format!("{}\x01", body.len()).as_bytes(), &body].concat();
         bytes.extend(trailer(&bytes).bytes());
         bytes
     }
@@ -299,7 +299,7 @@ fn parse(mut body: &[u8]) -> Option<Message> {
         };
         let (value, rest) = rest.split_at_checked(length)?;
         body = rest.strip_prefix(&[SEPARATOR])?;
-        fields.push((tag, String::from_utf8_lossy(value).into_owned()));
+        fields.push((tag, text::from_bytes(value)));
     }
     let mut fields = fields.into_iter();
     let (_, kind) = fields.next().filter(|(tag, kind)| *tag == 35 && !kind.is_empty())?;

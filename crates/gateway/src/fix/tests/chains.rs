@@ -87,3 +87,23 @@ fn an_order_that_was_made_after_the_start_and_before_a_reset_is_taken_however_lo
     let told = caller.ask(&mut desk, &[&(order("a", 1) + "|60=" + &after), &(order("b", 1) + "|60=" + &before)]);
     assert_eq!(brief(&told, &[11, 39]), ["8|11=a|39=A", "8|11=b|39=8"]);
 }
+
+#[test]
+fn a_cancel_by_the_first_id_stops_an_order_and_its_pending_replacement() {
+    let story = |id: &str, fills: bool| {
+        let (mut desk, mut caller) = resting();
+        let mut told = caller.ask(&mut desk, &[&replace("b", "a", 2), &format!("F|11=x|41={id}")]);
+        if fills {
+            settle(&mut desk, 10, Some(("a", 1)))
+        } else {
+            no_quote(&mut desk, 10)
+        }
+        (0..2).for_each(|_| told.extend(caller.hear(&mut desk)));
+        assert!(desk.keeper.working().is_empty());
+        brief(&told, &[11, 41, 150, 39, 102])
+    };
+    for (fills, last) in [(false, "8|11=x|41=b|150=4|39=4"), (true, "9|11=x|41=b|39=2|102=0")] {
+        assert_eq!(story("a", fills), story("b", fills));
+        assert_eq!(story("a", fills).last().unwrap(), last);
+    }
+}

@@ -227,6 +227,26 @@ fn a_drop_copy_hears_of_the_orders_of_every_door_even_while_it_is_away_and_can_c
 }
 
 #[test]
+fn a_drop_copy_that_is_far_behind_gets_the_fills_in_the_order_of_their_slots() {
+    let mut desk = desk();
+    let mut copy = call(&mut desk, "RISK", || visitor(Role::Read));
+    let patient = crate::OrderRequest { retry_slots: 9999, ..request("a", 1) };
+    desk.keeper.submit(&mut desk.line, desk.now, patient).unwrap();
+    let mut fills = Vec::from_iter((0..300).map(|nth| format!("o{nth}")));
+    for (slot, id) in (10..).step_by(2).zip(&fills) {
+        desk.keeper.submit(&mut desk.line, desk.now, request(id, 2)).unwrap();
+        desk.commit();
+        no_quote(&mut desk, slot);
+        settle(&mut desk, slot + 1, Some((id, 2)));
+    }
+    settle(&mut desk, 610, Some(("a", 1)));
+    fills.push("a".into());
+    let told = [copy.log_on(&mut desk), copy.hear(&mut desk)].concat();
+    let told = super::conversations::of_type(&told, "F");
+    assert_eq!(Vec::from_iter(told.iter().map(|fill| fill.get(11).unwrap())), fills);
+}
+
+#[test]
 fn a_drop_copy_takes_neither_a_trading_sessions_name_nor_its_reports() {
     let (mut desk, mut caller) = resting();
     let mut copies = ["FUND", "LATER"].map(|name| call(&mut desk, name, || visitor(Role::Read)));

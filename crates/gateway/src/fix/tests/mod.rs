@@ -2,7 +2,9 @@
 
 mod chains;
 mod conversations;
+mod crowds;
 mod management;
+mod overtaking;
 mod restores;
 mod sessions;
 mod upgrade;
@@ -147,6 +149,17 @@ fn raw_data_may_hold_a_separator_and_text_cannot_add_a_field() {
     assert!(decode(&raw.encode()) == [Ok(raw)]);
     let text = Message::new("3").with(58, "a\x0154=1");
     assert_eq!(decode(&text.encode()).remove(0).unwrap().get(54), None);
+}
+
+#[test]
+fn a_value_is_echoed_byte_for_byte_in_any_encoding_though_it_was_stored_meanwhile() {
+    for value in [b"M\xfcller", "Müller".as_bytes(), b"\x93\x8c\x8b\x9e\xc3", "\u{10fffc}".as_bytes()] {
+        let body = [b"35=D\x01448=", value, b"\x01"].concat();
+        let mut bytes = [format!("8=FIX.4.4\x019={}\x01", body.len()).into_bytes(), body].concat();
+        bytes.extend(format!("10={:03}\x01", bytes.iter().copied().fold(0, u8::wrapping_add)).bytes());
+        let stored = serde_json::to_vec(&decode(&bytes).remove(0).unwrap()).unwrap();
+        assert_eq!(serde_json::from_slice::<Message>(&stored).unwrap().encode(), bytes);
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::Role;
 use crate::fix::engine::Habit;
 
 /// A report is dropped only if it has PossResend, and its ExecID has been seen.
-fn booked(caller: &Caller) -> Vec<Message> {
+pub fn booked(caller: &Caller) -> Vec<Message> {
     let mut seen = BTreeSet::new();
     caller.engine.told.iter().filter(|report| seen.insert(report.get(17)) || !report.flag(97)).cloned().collect()
 }
@@ -171,8 +171,8 @@ fn a_drop_copy_whose_first_connection_is_cut_at_once_misses_no_fill() {
 #[test]
 fn a_cancel_by_the_new_id_stops_an_order_whose_replace_is_pending() {
     let (mut desk, mut caller) = resting();
-    let told = caller.ask(&mut desk, &[&management::replace("b", "a", 2), "F|11=x|41=a", "F|11=y|41=b"]);
-    assert!(told[1].get(102) == Some("3") && told[1].get(58).unwrap().contains("cancel b"));
+    let told = caller.ask(&mut desk, &[&management::replace("b", "a", 2), "F|11=y|41=b"]);
+    assert_eq!(told[1].get(150), Some("6"));
     no_quote(&mut desk, 10);
     // A replacement's reports may come a turn after the old order's.
     (0..2).for_each(|_| _ = caller.hear(&mut desk));

@@ -38,6 +38,23 @@ fn a_session_is_its_tokens_until_that_is_revoked() {
 }
 
 #[test]
+fn no_other_token_can_be_first_to_use_the_sender_comp_id_that_a_token_is_named_after() {
+    let (mut desk, users) = (desk(), Users::default());
+    let [engine, bob] = ["OMS", "bob"].map(|name| issue(&users, name));
+    assert_eq!([&bob, &engine].map(|user| log_on(&mut desk, &users, user, "OMS")), [Err(Code::Forbidden), Ok(())]);
+}
+
+/// A known bug: it looks just like a desk that has changed its token, and must not begin a new session in silence.
+#[test]
+#[should_panic(expected = "Forbidden")]
+fn an_engine_gets_its_sender_comp_id_though_its_token_has_another_name_and_came_second() {
+    let (mut desk, users) = (desk(), Users::default());
+    for user in ["bob", "ann"].map(|name| issue(&users, name)) {
+        log_on(&mut desk, &users, &user, "OMS").unwrap();
+    }
+}
+
+#[test]
 fn one_tokens_sessions_use_up_none_of_anothers() {
     let (mut desk, users) = (desk(), Users::default());
     let [ann, bob] = ["ann", "bob"].map(|name| issue(&users, name));

@@ -2,6 +2,16 @@
 
 use super::*;
 
+/// No body keeps these from acting. `brakes/tests.rs` shows that for all but the last.
+const BRAKES: [&str; 6] = [
+    "POST /v1/halt",
+    "POST /v1/pull",
+    "POST /v1/orders/id/cancel",
+    "POST /v1/orders/id/stop",
+    "POST /v1/parents/id/cancel",
+    "POST /v1/tokens/name/revoke",
+];
+
 #[test]
 fn every_path_refuses_a_parameter_that_it_does_not_list() {
     for daemon in [Daemon::start(), Daemon::start_maker()] {
@@ -10,7 +20,7 @@ fn every_path_refuses_a_parameter_that_it_does_not_list() {
                 let line = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
                 let body = if line == "POST /v1/orders" { ORDER } else { "" };
                 daemon.expect(&daemon.request(&format!("{line}?dry_run=true"), body), 400, "malformed");
-                if !["/halt", "/pull", "}/cancel", "/stop", "/revoke"].iter().any(|brake| path.ends_with(brake)) {
+                if !BRAKES.contains(&&*line) {
                     daemon.expect(&daemon.request(&line, r#"{"dry_run": true}"#), 400, "malformed");
                 }
             }
@@ -22,4 +32,12 @@ fn every_path_refuses_a_parameter_that_it_does_not_list() {
 fn a_halt_acts_whatever_its_body_is() {
     let daemon = Daemon::start();
     daemon.expect(&daemon.request("POST /v1/halt", r#"{"reason": "risk"}"#), 200, "[]");
+}
+
+#[test]
+fn a_revocation_acts_whatever_its_body_is() {
+    let daemon = Daemon::start();
+    daemon.expect(&daemon.request("POST /v1/tokens", r#"{"name": "ann", "role": "trade"}"#), 200, "token");
+    daemon.expect(&daemon.request("POST /v1/tokens/ann/revoke", r#"{"reason": "left"}"#), 200, "[]");
+    daemon.expect(&daemon.request("GET /v1/tokens", ""), 200, "\r\n[]");
 }

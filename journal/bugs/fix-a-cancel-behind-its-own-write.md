@@ -1,0 +1,20 @@
+# A FIX cancel had no answer while its own session's write hung
+
+**Found by** reading, when [brakes got their own path](../a-path-for-brakes.md#fix).
+
+**How it showed.** The cancel acted, and the engine heard nothing until the disk came back.
+
+**Cause.** The waiting messages had the next numbers, and an engine reads nothing beyond a gap.
+
+**Fix.** A gap fill takes those numbers, and the News follows it. Once the write is done the messages go at once, under new numbers, so a run of cancels cannot starve them.
+The hung write cannot know that it was overtaken. So each write marks its own messages as unsure, and the session's next write clears the mark. A Logon that finds it has them sent again, in order, with PossResend.
+
+Turned down by reasoning:
+- The News takes only the first waiting number. After a crash that report would come behind later ones, such as New after its fill.
+- A spare number before each batch. Every engine would see a filler before each report.
+- The reports go unsaved. Pending New promises that the order is on disk.
+
+**Tests.** `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions`, which failed without the fix. `reports_that_a_news_overtakes_are_booked_once_and_in_order_whatever_follows` crashes at each step, with three kinds of engine.
+
+**Cost.** One more write after a batch of reports, unless the next turn has one anyway. A crash or a backup before that repeats the batch, with PossResend.
+The answer still waits if the disk hangs in the middle of a Logon, a resend or a Logout.
