@@ -14,8 +14,6 @@ const HEADING: &str = "\
 ";
 /// Only machines whose runs take this long are known to fall behind.
 const SLOW_RUN_MS: u64 = 700;
-/// A known issue (K5f): this seed is expected to fail, with just this finding.
-const OPEN_BUG: (u64, &str) = (411, "slots [7, 9, 10], though three nodes could finish");
 
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise() {
@@ -71,10 +69,8 @@ fn listed() -> BTreeMap<u64, usize> {
 /// Some of them still refuse slots that they should not: see `docs/testing.md`.
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
-    let (found, mut others) = sort_out(explore(0..schedules(), Plan::drawn_with_costs));
+    let (found, others) = sort_out(explore(0..schedules(), Plan::drawn_with_costs));
     println!("seeds of the known class that refuse slots, and their findings: {found:?}");
-    let expected = others.extract_if(.., |(seed, it)| (*seed, &*it.how) == OPEN_BUG).count();
-    assert_eq!(expected, usize::from(OPEN_BUG.0 < schedules()), "K5f has changed: {others:?}");
     assert_none_broken(&others, "--costs ");
     let mut listed = listed();
     let not_run = listed.split_off(&schedules());

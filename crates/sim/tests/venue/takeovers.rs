@@ -178,19 +178,33 @@ fn the_ejection_of_a_triples_member_for_an_earlier_lie_costs_no_more_than_it_may
     assert_eq!(offences(&record), [(1, qm_protocol::Offence::WrongShare)]);
 }
 
-/// Two nodes pause while a third is out, and a member of the triple lies in its second proof.
-///
-/// A known issue (K5f): the pause catches two runs, and five slots are refused.
-#[test]
-#[should_panic(expected = "slots [7, 9, 10], though three nodes could finish")]
-fn a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another() {
+/// Two nodes pause while a third is out, and a member of the triple lies in a proof.
+fn pause_beside_a_liar(pause_ms: u64, liar: usize, lies_ms: u64) -> Record {
     let plan = Plan { new_epoch: Some((1, seats(&[0]))), openings: 7, ..stocked(411, 12, 12) }
-        .with(1939..7398, Role::nodes([6]), Harm::Misbehave(LieInProof))
-        .with(4079..10_366, Role::nodes([3, 5]), Harm::Pause)
+        .with(lies_ms..7398, Role::nodes([liar]), Harm::Misbehave(LieInProof))
+        .with(pause_ms..10_366, Role::nodes([3, 5]), Harm::Pause)
         .with(4003..6682, [Role::Validator(0)], Harm::Misbehave(Smuggle))
         .with(2209..3721, [Role::Relay(1)], Harm::Pause);
-    let record = keeps_its_promises(&priced(Costs::with_runs_of(500), plan));
-    let tried = Vec::from_iter(triples(&record).filter(|it| it.0 == Slot(5)).map(|(_, triple, _)| triple));
-    assert_arose(&record, tried.len() > 1, "a triple fails slot 5");
-    assert_ne!(tried[0], tried[1]);
+    keeps_its_promises(&priced(Costs::with_runs_of(500), plan))
+}
+
+fn triples_of(record: &Record, slot: u64) -> Vec<(NodeSet, u64)> {
+    triples(record).filter(|it| it.0 == Slot(slot)).map(|(_, triple, ms)| (triple, ms)).collect()
+}
+
+/// The next epoch has five nodes, three of which are the triple's.
+#[test]
+fn a_late_triple_is_not_slowed_by_the_next_epochs_tapes() {
+    let record = pause_beside_a_liar(4079, 6, 1939);
+    let is_late = triples_of(&record, 3).last().is_some_and(|&(_, ms)| ms > 2000);
+    assert_arose(&record, is_late, "a triple begins slot 3 over two seconds late");
+}
+
+/// The pause comes after slot 3's result, and the lie is in the triple's second proof.
+#[test]
+fn a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another() {
+    let record = pause_beside_a_liar(4120, 4, 4000);
+    let (first, tried) = (triples_of(&record, 4), triples_of(&record, 5));
+    assert_arose(&record, tried.len() > 1 && first[0].0 == tried[0].0, "the triple of slot 4 fails slot 5");
+    assert_ne!(tried[0].0, tried[1].0);
 }
