@@ -102,8 +102,12 @@ impl View<'_> {
     pub(super) fn are_runs_crowded_out(self) -> bool {
         let safety = self.safety;
         self.is_busy()
-            && safety.undecided().count() + 1 >= (self.cx.terms().deadline_slots as usize).max(3)
+            && self.is_near_deadline()
             && safety.tapes(self.sealing_epoch()).count() > safety.waiting().count()
+    }
+
+    pub(super) fn is_near_deadline(self) -> bool {
+        self.safety.undecided().count() + 1 >= (self.cx.terms().deadline_slots as usize).max(3)
     }
 
     /// Whether a slot has lately been lost, and more soon would be, for want of cores.
