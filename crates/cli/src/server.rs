@@ -255,12 +255,12 @@ impl Server {
             if standing.is_voting && (self.folder.is_vouched_for() || self.folder.has_few_nodes()) {
                 self.folder.end_vouching()?;
             }
+            let is_voting = gauges.has_lately_voted(standing.voted_at) && standing.is_voting;
             let readings = [
-                ("voting", "Whether this validator takes part in consensus", standing.is_voting.into()),
+                ("voting", "Whether this validator takes part in consensus", is_voting.into()),
                 ("slowdown", "How many times their shortest the timeouts of consensus are", standing.slowdown.into()),
             ];
-            let idle =
-                (!standing.is_voting).then_some("this validator is not voting: it is catching up, or see its log");
+            let idle = (!is_voting).then_some("this validator is not voting: it is catching up, or see its log");
             let slow =
                 (standing.slowdown >= TOO_SLOW).then_some("consensus is slow: check the validators' disks and links");
             gauges.set(height, idle.or(slow), &readings);

@@ -34,6 +34,8 @@ const MAX_BLOCKS_WITHOUT_A_VOTE: u64 = 128;
 pub struct Standing {
     /// Whether it has lately voted to finalise a block.
     pub is_voting: bool,
+    /// How many blocks it had at that vote.
+    pub voted_at: Option<u64>,
     /// How many times longer than the shortest its timeouts are.
     pub slowdown: u32,
 }
@@ -137,7 +139,7 @@ impl<B: Payload> Desk<B> {
     pub fn standing(&self) -> Standing {
         let state = self.0.lock();
         let is_voting = state.voted_at.is_some_and(|height| state.known() <= height + MAX_BLOCKS_WITHOUT_A_VOTE);
-        Standing { is_voting, slowdown: state.slowdown }
+        Standing { is_voting, voted_at: state.voted_at, slowdown: state.slowdown }
     }
 
     /// Takes this validator's own vote to finalise. The engine reports one only once it is on disk, and reports no peer's
