@@ -1,14 +1,24 @@
-# K5f: a pause that catches two runs, beside a liar, costs five slots (open)
+# K5f: four priced schedules refused slots needlessly
 
-**Found by** `a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another`, with format 3's changes. **That schedule refused no slot at 33911c61.** It now refuses 7, 9, 10, 13 and 14, and the first three break the bound of two. No answer is wrong.
+**Found by** the sweep with costs, after format 3's changes. Seeds 411, 194, 249 and 364 had no finding at 33911c61. No answer was wrong.
+We first marked all four as expected to fail, with no fix tried. A second reader objected, and their timelines then showed three flaws, each older than those changes. A seal 15 ms later was enough to meet the first.
 
-**Cause.** At 33911c61 slot 3 had its result at 4.078 s, a millisecond before two nodes pause. It is now sealed 15 ms later, so the pause catches its run and slot 4's. The liar's triple then fails slot 3, and the sound triple begins it 2.1 s after its seal, against 1.4 s for the slot that was failed before. Slot 7's proof misses the deadline, and takes the chain behind it along.
-We did not find which change moved the seal, nor whether the old code loses as much with an earlier pause. The scheduler's last change, 23c19a5e, is not the cause.
+1. **411: tapes that could end no stall.** Beside a late triple, one tape at a time may be made, so that a full crew that has stalled can take over. But the rule asked only that no robust run was possible. Here four nodes were present, and the next epoch had five, three of them the triple's. Five tapes were made in a row, and five slots were lost. The rule now asks for five nodes that reach each other, and none is lost.
+2. **249 and 364: proofs beside runs that were about to miss their deadlines.** Each run took about 1.1 s, so the queue grew until a slot was lost. Proofs waited for late runs only if three nodes had said that they were busy. With four slots undecided they now wait in any case, until a third of the backlog is used.
+3. **194: a slot refused on a guess.** A fifth node died in a run, with 3.0 s left. No triple had been timed, and the guess was 3.1 s. A slot with half its time left is now tried if the pace is only a guess.
 
-**No fix was tried.** The test has its plan and its checks as they were, and is marked as expected to fail with just those slots.
+Findings in four draws of each (`REDRAW=0` to 3):
 
-**Turned down.** A pause just after slot 3's result refuses nothing. A second reader judged that retiming to dodge the failure, and it no longer had a triple fail slot 5. So [K5e](K5e-two-seeds-that-got-worse.md)'s rule for seed 411 lacks this test until the bug is fixed.
+| | 194 | 249 | 364 |
+| --- | --- | --- | --- |
+| the first fix | 1, 1, 1, 1 | 1, 0, 1, 0 | 1, 3, 1, 1 |
+| and the second | 1, 1, 1, 2 | 0, 0, 0, 0 | 0, 1, 0, 1 |
+| and the third | 1, 1, 0, 2 | 0, 0, 0, 0 | not run |
+| proofs wait for two thirds of the backlog ([patch](../proofs-wait-longer.patch), turned down) | 1, 1, 0, **10** | 0, 0, 0, 0 | 0, 1, 0, 1 |
 
-The sweep with costs draws the same schedule as seed 411, and now expects just that finding of it.
+**What is left.** One of the 500 schedules has a finding. Seed 194 now serves slot 2, and so runs for longer, and loses slot 21 as its runs take over a slot each. That is [K5](K5-machines-with-no-slack.md). The second fix only puts such a loss off, if the machines never have time to spare.
 
-**Three more of its 500 schedules have got worse.** Seeds 194, 249 and 364, all on the slowest machines, have one finding each of needless refusals. `refusals.txt` was empty, and now lists them as expected. Their cause was not looked into, and no second reader has seen either change to the sweep.
+**Cost.** While four slots are undecided, up to ten results wait for their proofs. A triple's first try may burn a tape on a slot that it cannot finish.
+
+**Tests.** `a_late_triple_is_not_slowed_by_the_next_epochs_tapes` has seed 411's plan unchanged, which failed without the first fix. The sweep has the others.
+That plan no longer has a triple fail behind its own candidate, so `a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another` has a later pause and another liar. Without [K5e](K5e-two-seeds-that-got-worse.md)'s rule it loses three slots, and three more for want of stock, as it first did.
