@@ -7,6 +7,8 @@
 **Fix.** `line/absence.rs` keeps the runs of over three slots in which this life reached no relay. Unread, they count as slots from before the start do: for look-ups, new ids, tries, lists and a maker's quotes. It replaces the desk's own rule.
 An order with one try now waits too, as one that lay in a paused daemon's socket may have been given to the standby.
 
+The same testing got `not_found` for 0.2 to 0.4 s after a pause of 7 to 14 slots, before the client had reported anything. So a look-up goes by the clock too, and a daemon that is cut off denies no id. `a_desk_that_has_just_woken_denies_no_id_before_its_client_has_said_anything` failed before.
+
 **Not chosen.** Doubting every gap. Relays that withhold one slot could then stop a daemon that had sent all along.
 
 **Tests.** The three about a paused desk in `desk/tests/restores.rs`, which failed before. `a_desk_that_lacks_only_slots_of_its_own_life_takes_orders` jumped from slot 9 to 600, which is this bug. It now sends for each slot.

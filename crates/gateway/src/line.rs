@@ -80,6 +80,8 @@ pub struct Line {
     pub(crate) is_behind: bool,
     /// How long this life has lasted, by a clock that nobody sets.
     pub(crate) uptime: Duration,
+    /// The wall clock as the office's present turn began.
+    pub(crate) clock: Time,
     /// See [`Self::reach`]. Every life must have the same.
     pub(crate) reach_slots: u64,
     /// The first slot that the records lacked at this life's start.
@@ -185,6 +187,7 @@ impl Line {
             is_behind: false,
             began_from: mark.next.unwrap_or_default(),
             uptime: Duration::ZERO,
+            clock: Time(0),
             reach_slots: 2 * u64::from(venue.genesis.terms.deadline_slots) + 2,
             new_relays: (venue.id, standing::read_relays(&file.with_file_name(RELAYS_FILE), venue.id)),
             heard: venue.first_slot(),

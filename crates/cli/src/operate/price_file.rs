@@ -32,7 +32,7 @@ pub enum Change {
     None,
     Written,
     Gone,
-    /// It is no newer than it has been, and was not written just now by a clock that has been set back.
+    /// It was not written just now, by this machine's clock or by the feed's.
     PutBack,
 }
 
@@ -43,6 +43,8 @@ pub struct Versions {
     last_time: Option<SystemTime>,
     /// This is later than the last if an old file was put back, or the feed's clock was set back.
     newest_time: Option<SystemTime>,
+    /// How old that one seemed when it came. A feed whose clock is slow keeps to that, and an old file does not.
+    newest_age: Option<Duration>,
 }
 
 impl Versions {
@@ -56,7 +58,13 @@ impl Versions {
         let is_same_instant =
             before.zip(version).is_some_and(|(old, new)| old.written == new.written && old.contents != new.contents);
         let is_recent = (Some(now - JUST_NOW)..Some(now + JUST_NOW)).contains(&time);
-        let is_later = time > self.newest_time || is_recent && time > self.last_time && time != self.newest_time;
+        let age = time.and_then(|time| now.duration_since(time).ok()).unwrap_or_default();
+        let keeps_pace = age < JUST_NOW || self.newest_age.is_none_or(|usual| usual.abs_diff(age) < JUST_NOW);
+        if time > self.newest_time {
+            self.newest_age = Some(age);
+        }
+        let is_later =
+            time > self.newest_time && keeps_pace || is_recent && time > self.last_time && time != self.newest_time;
         (self.last_time, self.newest_time) = (time, time.max(self.newest_time));
         if is_same_instant || is_later { Change::Written } else { Change::PutBack }
     }
@@ -87,6 +95,11 @@ mod tests {
         assert_eq!(written(&[(5, 1), (0, 0), (5, 1), (0, 0), (5, 2), (5, 2), (0, 0), (6, 2)]), [5, 6]);
         assert_eq!(written(&[(5, 1), (2, 7), (5, 1), (2, 7), (6, 1)]), [5, 6], "an old file lies under the mount");
         assert_eq!(written(&[(5, 1), (5, 2)]), [5], "a copy has kept its time");
+    }
+
+    #[test]
+    fn an_old_file_that_takes_the_place_of_an_older_one_is_not_signed_and_a_feed_with_a_slow_clock_is() {
+        assert_eq!(written(&[(1, 1), (20, 12), (21, 23), (59, 34)]), [1, 21, 59]);
     }
 
     #[test]

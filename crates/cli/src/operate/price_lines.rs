@@ -9,7 +9,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use qm_gateway::Listing;
 use qm_market::{Asset, Price};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
+use rustix::fs::{FileType, FsWord, fstat, fstatfs};
+use rustix::io::{Errno, ioctl_fionread};
 use tokio::sync::mpsc;
 
 use super::price_file::{Change, Version, Versions};
@@ -21,6 +22,8 @@ const WAITING_LINES: usize = 1024;
 const READ_BYTES: usize = 1 << 20;
 /// A stream that has no line break in this many bytes is not waited for in silence.
 const LONGEST_LINE: usize = 4096;
+/// Linux's file system for pipes that have no name.
+const PIPEFS_MAGIC: FsWord = 0x5049_5045;
 
 /// A line with its line break, if it has one.
 type Line = Result<String>;
@@ -74,10 +77,25 @@ fn lines(bytes: &[u8]) -> impl Iterator<Item = Line> {
     bytes.split_inclusive(|&byte| byte == b'\n').map(|line| Ok(String::from_utf8_lossy(line).into()))
 }
 
+/// Throws away what waits in a named pipe, which may be a dead feed's, and gives its last byte. A pipe with no name is as young
+/// as this command.
+fn drain_named_pipe(input: impl AsFd, bytes: &mut [u8]) -> Option<u8> {
+    let is_pipe = FileType::from_raw_mode(fstat(&input).ok()?.st_mode) == FileType::Fifo;
+    if !is_pipe || fstatfs(&input).ok()?.f_type == PIPEFS_MAGIC || ioctl_fionread(&input).ok()? == 0 {
+        return None;
+    }
+    let count = rustix::io::read(&input, &mut *bytes).ok()?;
+    bytes[..count].last().copied()
+}
+
 /// Sends a stream's lines until it ends. A line is as old as its first byte.
 fn follow(input: impl AsFd, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
     let patience = Timespec::try_from(LOOK_EVERY).ok()?;
     let (mut bytes, mut unsent, mut looked) = (vec![0; READ_BYTES], Vec::new(), Moment::now());
+    if let Some(last) = drain_named_pipe(&input, &mut bytes) {
+        send(Err(anyhow!("what the named pipe held at the start is of unknown age, so it was not signed")), looked)?;
+        unsent.extend(if last == b'\n' { "" } else { "# " }.bytes());
+    }
     let mut begun = looked;
     loop {
         let look = Moment::now();
@@ -164,6 +182,23 @@ mod tests {
             Some(())
         });
         assert_eq!(dates.take()[..2], [("first\n".into(), true), ("second\n".into(), true)]);
+    }
+
+    #[test]
+    fn what_a_named_pipe_held_at_the_start_is_not_signed() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("feed");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let pipe = fs::File::options().read(true).write(true).open(path).unwrap();
+        let write = |text| io::Write::write_all(&mut &pipe, text).unwrap();
+        write(&b"ACME 1\nACME 2"[..]);
+        let first = std::cell::RefCell::new(None);
+        follow(&pipe, |line, _| {
+            write(b"0\nACME 3\n");
+            *first.borrow_mut() = line.ok().filter(|line| !line.starts_with('#'));
+            first.borrow().is_none().then_some(())
+        });
+        assert_eq!(first.take().unwrap(), "ACME 3\n");
     }
 
     /// The feed hangs in the middle of a line, and dies long after.

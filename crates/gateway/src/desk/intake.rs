@@ -59,7 +59,9 @@ impl Blotter {
         check_no_fact(line, id, terms)?;
         // A person who waives the doubts sends no old id again, and may well ask after one.
         let gaps = if is_sent { &line.mark.doubts } else { &line.mark.gaps };
-        if line.may_lack_an_order(OrderRequest::earliest_slot(id), gaps) {
+        let earliest = OrderRequest::earliest_slot(id);
+        // An order that is taken during an absence waits until that has been read.
+        if line.may_lack_an_order(earliest, gaps) || (!is_sent && line.unread_absence(earliest, line.clock) > 0) {
             return Err(Code::NotReady.because(UNREAD));
         }
         suspects.check()?;

@@ -158,7 +158,7 @@ impl<K: Keeper> Clerk<K> {
 
     fn keep_hush(&mut self) {
         std::thread::sleep(self.hush());
-        self.line.uptime = self.started.elapsed();
+        (self.line.uptime, self.line.clock) = (self.started.elapsed(), Time::now());
     }
 
     async fn command(&mut self) {

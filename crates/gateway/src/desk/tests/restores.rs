@@ -129,3 +129,14 @@ fn an_order_that_waited_in_a_paused_desks_socket_is_not_sent_before_the_pause_ha
     rig.idles(10..17);
     assert_eq!(rig.slots_ordered(), [19]);
 }
+
+#[test]
+fn a_desk_that_has_just_woken_denies_no_id_before_its_client_has_said_anything() {
+    let mut rig = rig();
+    rig.idles(9..10);
+    for (slots, code) in [(1, Code::NotFound), (9, Code::NotReady)] {
+        rig.line.clock = rig.now + rig.line.span(slots);
+        let denials = [Blotter::find(&rig.line, "a").err(), Blotter::find_parent(&rig.line, "a").err()];
+        assert_eq!(denials.map(|denial| denial.unwrap().code), [code; 2]);
+    }
+}
