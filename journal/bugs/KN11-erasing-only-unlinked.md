@@ -10,5 +10,7 @@ If a file cannot be overwritten, that is logged, and it is still removed.
 
 **Cost.** One more write and sync for each key file, in the background.
 
+**That fix spoilt backups.** A second reader saw that the zeros also reached every hard link to the file, such as those of `cp -al`. A file that has another name is now only unlinked, and that is logged. The key then lasts in that backup, as in any other. `a_backup_of_hard_links_outlasts_the_erasing_or_replacing_of_a_secret` failed without this.
+
 **What is left.** A flash drive, or a file system that copies on write, may keep the old blocks all the same. The draft of a write that a power cut ended is only unlinked.
 A spare file with its operator's key still opens the epochs that the node missed, as a node that was down must be able to give its share. One node can still hold a rotation up.

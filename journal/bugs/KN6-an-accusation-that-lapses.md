@@ -12,4 +12,12 @@
 
 **Cost.** One more step after such a stop.
 
-**Options and wrong guesses.** The rest of KN6 is open. The programs of formats 1 and 2 only warn. `accept_unfinished` still trusts those who signed. `--lost-validators` still allows a rival: five nodes' endorsements would rule that out, but would strand a venue that has only three or four nodes left.
+**Earlier formats.** Their programs only warn. `quillmark estate` handed its process over to them, and a validator's `succeed` did not even pass the warning on. Both now run that program and look for its words, which a pinned program cannot change. The file is written only afterwards. `nor_is_one_of_an_earlier_format_whose_program_only_warns` failed without the refusal. No real venue was stopped with an accusation open.
+
+**A rival cannot be ruled out.** The proposed cure was that `--lost-validators` should need five nodes' endorsements too. But only one successor can exist if any two sets of parties that may found one share an honest member.
+- Two validators, and the three of an ordinary succession, may share only the corrupt one, as nobody can tell a lost validator from one that is cut off.
+- An ordinary succession needs three nodes, two of which may be corrupt. To share an honest node with every such three takes all seven, and not five.
+
+So either `--lost-validators` needs all seven nodes, just when two sites are lost, or every succession needs five, which strands a venue that has three or four. Either sends the venue to the last resort, which shows every balance. We kept the flag, and [its limit](../../docs/security.md).
+
+`accept_unfinished` still trusts those who signed. Proving a stopped venue's slots would be a feature.

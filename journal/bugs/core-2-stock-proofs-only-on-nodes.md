@@ -8,4 +8,4 @@
 
 **Test.** `a_makings_proof_is_fetched_when_it_is_made_and_deleted_if_its_stock_lapses_unused`, and two in `cli/src/watch.rs`.
 
-**Cost.** An idle venue's archive fetches, writes and deletes one sheet's proof a slot. A node that is restored from a backup of under a quarter of `keep_minutes` is not held back.
+**Cost.** An idle venue's archive fetches, writes and deletes one sheet's proof a slot. A node that was restored from a recent backup was not held back, [until later](a-restored-node-was-healthy.md).

@@ -8,6 +8,7 @@ come through, and verify. It takes about four minutes on four cores, and 99 port
 """
 
 import argparse
+import csv
 import itertools
 import json
 import os
@@ -15,6 +16,7 @@ import shutil
 import tempfile
 import time
 from datetime import UTC, datetime
+from decimal import Decimal
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
@@ -143,6 +145,22 @@ class Venue:
         site.stop(*VALIDATORS)
         site.stop(*site.running)
 
+    def check_last_resort(self) -> None:
+        """The program of format 1 has a patch there. The silent node may only have joined the last tape."""
+        site, nodes = self.site, NODES[-3:]
+        copies = " ".join(f"--ledger {name}/data" for name in VALIDATORS)
+        site.write("request", site.run(f"last-resort request custodian {copies}"))
+        for name in nodes:
+            site.run(f"last-resort share {name} request --out {name}.share {copies}")
+        table = site.run(f"last-resort balances custodian {' '.join(f'{name}.share' for name in nodes)} {copies}")
+        found: dict[str, dict[str, Decimal]] = {}
+        for row in csv.DictReader(table.splitlines()):
+            found.setdefault(row["account"], {})[row["holding"]] = Decimal(row["amount"])
+        expected = json.loads(site.read("expected.json"))["balances"]
+        amounts = [sorted([Decimal(held.get(it, 0)) for it in ("cash", "ACME", "BOLT")] for held in each.values()) for each in (found, expected)]
+        assert amounts[0] == amounts[1], (table, expected)
+        say("the last resort gives the balances that the daemons have")
+
     def upgrade(self, program: Path, has_started: bool = True) -> None:
         site, old = self.site, self.site.program
         os.environ[f"QUILLMARK_{self.format()}"] = str(old)
@@ -245,12 +263,24 @@ class Venue:
         until("a healthy archive", lambda: self.archives_health() == "ok")
         changed = [path for path, _ in history.items() - self.history().items()]
         assert not changed, changed
-        self.lineage.audit([], self.last_blocks)
-        site.run(f"verify {next((site.root / 'archive/data/evidence').iterdir())} --genesis first.json")
         site.run("viewing-key alice.key --daemon alice --archive archive")
-        site.run(f"audit archive --viewing-key alice.key --csv alice.csv {self.last_blocks}")
+        if self.last_blocks:
+            self.read_history(self.last_blocks)
+            site.stop("archive")
+            done = site.attempt(f"succeed archive --genesis next.json {self.last_blocks}")
+            assert done.returncode == 0 and "WARNING" not in done.stderr, done
+            self.start("archive")
+            until("a healthy archive", lambda: self.archives_health() == "ok")
+        self.read_history("")
+        site.run(f"verify {next((site.root / 'archive/data/evidence').iterdir())} --genesis first.json")
+        say("the archive is healthy, its old objects are untouched, and an audit, evidence and a viewing key need nothing else")
+
+    def read_history(self, flags: str) -> None:
+        site = self.site
+        self.lineage.audit([], flags)
+        site.run(f"audit archive --viewing-key alice.key --csv alice.csv {flags}")
         assert ",buy,250," in site.read("alice.csv"), site.read("alice.csv")
-        say("the archive is healthy, its old objects are untouched, and evidence and a viewing key read them")
+        (site.root / "alice.csv").unlink()
 
 
 def main() -> None:
@@ -267,6 +297,8 @@ def main() -> None:
         venue = Venue(site)
         venue.live(loses_archive=args.archive_away)
         venue.stop(loses_archive=args.mishaps)
+        if venue.format() == 1:
+            venue.check_last_resort()
         shutil.copytree(site.root / "custodian", site.root / "custodians-backup")
         restore(site, "bob")
         shutil.copytree(site.root / "maker/data", site.root / "makers-backup")

@@ -20,7 +20,7 @@ use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_primitives::Digest;
 use qm_protocol::{Bulletin, Certificate, Epoch, FinalBlock, Ground, Header, Snapshot, Venue, proof_digest};
-use qm_record::{Entry, Expired, Record, Wanted, expiring_with, if_sound, proofs_of};
+use qm_record::{Entry, Expired, Manifest, Record, Segment, Wanted, expiring_with, if_sound, proofs_of, proved_in};
 
 use crate::copier::{SNAPSHOT_SLOTS, look_back};
 use crate::{Loss, stock};
@@ -72,6 +72,8 @@ pub struct Step {
     pub(crate) is_last: bool,
     /// Whether each proof that it has looked for is there.
     proofs: BTreeMap<Digest, bool>,
+    /// As it was when the step began, if it was sound.
+    manifest: Option<Manifest>,
 }
 
 impl Walk {
@@ -96,7 +98,8 @@ impl Walk {
 
     /// Goes through the next few segments.
     pub fn step(&mut self, expired: Expired) -> io::Result<Step> {
-        let mut step = Step { executed: self.next..self.next, ..Step::default() };
+        let manifest = if_sound(self.record.manifest())?;
+        let mut step = Step { executed: self.next..self.next, manifest, ..Step::default() };
         let checkpoints = self.record.snapshot_entries(self.next - 1..=self.last)?;
         for entry in self.record.segments_from(self.after.map_or(self.next, |entry| entry.first))? {
             let entry = entry?;
@@ -170,6 +173,19 @@ impl Walk {
         if segment.expiring.len() > listed {
             self.record.put_segment(entry.slot, &segment)?;
             self.note_mended(&self.record.segment_name(entry), step);
+        }
+        self.delete_overlooked(&segment, step)
+    }
+
+    /// Expiry passes each height once, so it has overlooked the proofs of any blocks that were a hole then.
+    fn delete_overlooked(&self, segment: &Segment, step: &Step) -> io::Result<()> {
+        let Some(manifest) = &step.manifest else { return Ok(()) };
+        let is_past = |header: &Header| {
+            header.height <= manifest.expired_through_height
+                && proved_in(header).all(|slot| slot.0 < manifest.proofs_from_slot)
+        };
+        if segment.blocks.iter().all(|block| is_past(&block.certificate.header)) {
+            segment.expiring.iter().try_for_each(|proof| self.record.remove_proof(proof))?;
         }
         Ok(())
     }

@@ -40,17 +40,40 @@ pub fn hand_over_if_older(genesis: &str) -> Result<()> {
 }
 
 /// The estate that these copies give, by the program of the venue's format. With none, the venue never started.
-pub fn estate_from(format: u32, genesis: &Path, copies: &[PathBuf]) -> Result<Estate> {
+pub fn ending_from(format: u32, genesis: &Path, copies: &[PathBuf]) -> Result<Ending> {
     ensure!(format > 1 || !copies.is_empty(), "there is no ledger here to check the estate against: add --ledger");
-    let (mut program, place) = (program_or_own(format)?, tempfile::tempdir()?);
-    let out = place.path().join("estate.json");
+    let mut program = program_or_own(format)?;
     let extent = if copies.is_empty() { "--never-started" } else { "--no-other-copy" };
-    program.args(["estate", extent, "--out"]).arg(&out).arg(genesis);
+    program.args(["estate", extent]).arg(genesis);
     // Earlier formats only warn of them.
     program.args((format > 2).then_some("--drop-accusations"));
     program.args(copies.iter().flat_map(|copy| ["--ledger".as_ref(), copy.as_os_str()]));
-    succeeded(&run(&mut program)?)?;
-    Ok(Estate::from_json(&crate::folder::read_text(&out)?)?)
+    Ending::by(program)
+}
+
+/// What the `estate` command of some format's program has given.
+pub struct Ending {
+    pub estate: Estate,
+    /// The file, as that program wrote it.
+    pub text: String,
+    pub remarks: String,
+}
+
+impl Ending {
+    /// Runs such a command, which has no `--out`.
+    pub fn by(mut command: Command) -> Result<Self> {
+        let place = tempfile::tempdir()?;
+        let out = place.path().join("estate.json");
+        let done = run(command.arg("--out").arg(&out))?;
+        succeeded(&done)?;
+        let text = crate::folder::read_text(&out)?;
+        Ok(Self { estate: Estate::from_json(&text)?, text, remarks: String::from_utf8_lossy(&done.stderr).into() })
+    }
+
+    /// An estate does not show that, but every format's program says so in these words.
+    pub fn has_open_accusation(&self) -> bool {
+        self.remarks.contains("had yet to judge an accusation")
+    }
 }
 
 pub fn run(command: &mut Command) -> Result<Output> {

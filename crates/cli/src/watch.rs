@@ -80,6 +80,9 @@ struct Standing {
     is_behind: bool,
     /// The server may lack history up to this height. `None` on an empty disk, until it has caught up.
     lacks: Option<u64>,
+    /// A node lacks the proofs that were made while it was away, or since its backup. So this is the height at which this
+    /// life was first ready, until an archive has passed that, and then 0.
+    away_until: Option<u64>,
 }
 
 impl Standing {
@@ -99,14 +102,18 @@ impl Standing {
         archived
     }
 
+    /// How far the best archive has got, if the server names any.
+    fn best_height(&self) -> Option<u64> {
+        self.told.holdings.iter().map(|holdings| self.watermark(holdings).height).max()
+    }
+
     fn alarm(&self) -> Option<&'static str> {
-        let best = self.told.holdings.iter().map(|holdings| self.watermark(holdings).height).max();
         if self.told.room == Room::Short {
             Some(NO_ROOM)
         } else if self.is_behind {
             Some(UNARCHIVED)
         } else {
-            best.is_some_and(|best| Some(best) < self.lacks).then_some(LACKING)
+            self.best_height().is_some_and(|best| Some(best) < self.lacks.max(self.away_until)).then_some(LACKING)
         }
     }
 }
@@ -125,9 +132,13 @@ impl Watching {
         });
     }
 
-    /// A node is at work in this seat. If its disk was empty, it lacks the proofs that blocks up to `missed` name.
+    /// A node is at work in this seat. It may lack the proofs that blocks up to `missed` name.
     pub fn node_is_ready(&self, seat: Option<NodeId>, missed: u64) {
-        self.change(false, |standing| (standing.seat, standing.lacks) = (seat, standing.lacks.or(Some(missed))));
+        self.change(false, |standing| {
+            standing.seat = seat;
+            standing.lacks.get_or_insert(missed);
+            standing.away_until.get_or_insert(missed);
+        });
     }
 
     /// A validator has jumped over blocks up to this height.
@@ -138,6 +149,9 @@ impl Watching {
     fn change(&self, tells_core: bool, change: impl FnOnce(&mut Standing)) {
         self.standing.send_if_modified(|standing| {
             change(standing);
+            if standing.away_until.is_some() && standing.away_until <= standing.best_height() {
+                standing.away_until = Some(0);
+            }
             self.gauges.iter().for_each(|gauges| gauges.raise(standing.alarm()));
             tells_core
         });
@@ -354,6 +368,19 @@ mod tests {
         assert_eq!(gauges.health(), Err(LACKING.into()));
         watching.change(false, |standing| standing.told.holdings[0].proofs[2].height = 600);
         assert_eq!(gauges.health(), Ok(()));
+    }
+
+    #[tokio::test]
+    async fn a_node_that_is_restored_from_a_recent_backup_is_unhealthy_until_an_archive_has_the_proofs_since() {
+        let folder = tempfile::TempDir::new().unwrap();
+        std::fs::write(folder.path().join(LACKS_FILE), encode(&0u64)).unwrap();
+        let (watching, gauges) = life(folder.path());
+        // The archive is then restarted, and vouches for nothing at first.
+        for (height, archived, health) in [(600, 599, Err(LACKING.into())), (700, 600, Ok(())), (800, 0, Ok(()))] {
+            watching.node_is_ready(Some(node(2)), height);
+            watching.change(false, |standing| standing.told.holdings[0].proofs[2].height = archived);
+            assert_eq!(gauges.health(), health);
+        }
     }
 
     #[test]

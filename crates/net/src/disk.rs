@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -160,8 +160,13 @@ fn finish(draft: io::Result<Draft>, path: &Path, parts: &[&[u8]]) -> io::Result<
 }
 
 /// Puts zeros where a file lies, if it is there. A failure must not keep the file from being removed, so it is only logged.
-fn overwrite(name: &str, file: io::Result<File>) {
+///
+/// A file that has more than its `own_names` is a backup's too, and is left as any other backup is.
+fn overwrite(name: &str, file: io::Result<File>, own_names: u64) {
     let overwritten = file.and_then(|mut file| {
+        if file.metadata()?.nlink() > own_names {
+            return Err(io::Error::other("a hard link to it is elsewhere"));
+        }
         io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
         file.sync_data()
     });
@@ -219,13 +224,13 @@ impl Disk for FolderDisk {
 
     fn erase(&self, name: &str) -> io::Result<()> {
         // A file that outlasts a cut between the two is erased again.
-        overwrite(name, File::options().write(true).open(self.path(name)?));
+        overwrite(name, File::options().write(true).open(self.path(name)?), 1);
         self.remove(name)
     }
 
     fn replace_secret(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let old = File::options().write(true).open(self.path(name)?);
-        self.write(name, bytes).map(|()| overwrite(name, old))
+        self.write(name, bytes).map(|()| overwrite(name, old, 0))
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -294,6 +299,21 @@ mod tests {
         let second = open();
         (0..2).for_each(|_| disk.erase("keys-0").unwrap());
         assert!(is_blank(second) && disk.list("").unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_backup_of_hard_links_outlasts_the_erasing_or_replacing_of_a_secret() {
+        let folder = tempfile::tempdir().unwrap();
+        let [disk, backup] = ["data", "backup"].map(|name| FolderDisk::open(folder.path().join(name)).unwrap());
+        for name in ["keys-0", "keys-1"] {
+            disk.replace_secret(name, b"secret").unwrap();
+            fs::hard_link(disk.path(name).unwrap(), backup.path(name).unwrap()).unwrap();
+        }
+        disk.erase("keys-0").unwrap();
+        disk.replace_secret("keys-1", b"second").unwrap();
+        let read = |disk: &FolderDisk| ["keys-0", "keys-1"].map(|name| disk.read(name).unwrap());
+        assert_eq!(read(&disk), [None, Some(b"second".into())]);
+        assert_eq!(read(&backup), [Some(b"secret".into()), Some(b"secret".into())]);
     }
 
     fn mode(path: &Path) -> u32 {

@@ -13,7 +13,7 @@
 //! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing. A node's second for that offence in that block has `<offence>.2` |
 //! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that nobody has supplied |
 //! | `damaged/<name>` | an object that failed an archive's check. Nothing reads it |
-//! | `ends/<height>`, `sums/<folder>` | once the venue has a successor: how far the record reached, and if it is of an earlier format, its objects' hashes |
+//! | `ends/<height>`, `finished/<height>`, `sums/<folder>` | once the venue has a successor: how far the record reached, that no result came later, and if it is of an earlier format, its objects' hashes |
 //!
 //! Every object is written whole or not at all. So a writer may be killed at any
 //! moment, and a reader needs no lock.
@@ -34,6 +34,6 @@ mod writer;
 pub use expired::Expired;
 pub use index::Entry;
 pub use manifest::Manifest;
-pub use objects::{GENESIS, MANIFEST, UNFINISHED, if_sound};
+pub use objects::{FINISHED, GENESIS, MANIFEST, if_sound};
 pub use record::{Record, Segment, Wanted};
 pub use writer::{Writer, expiring_with, proofs_of, proved_in};

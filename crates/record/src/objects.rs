@@ -8,8 +8,9 @@ use crate::{Entry, Record};
 pub const MANIFEST: &str = "manifest.json";
 /// The name of the copy of the genesis file.
 pub const GENESIS: &str = "genesis.json";
-/// The name of an empty object, which says that a stopped venue's record lacks its last results or their proofs.
-pub const UNFINISHED: &str = "unfinished";
+/// A folder in a stopped venue's record. An empty object there is named after a height, and says that the blocks up to that
+/// have the venue's last result, and that the record has had their proofs.
+pub const FINISHED: &str = "finished";
 
 /// The error for an object that is not what its name says. Unlike a failure to read it, that will not pass.
 pub(crate) fn damaged(name: &str, why: impl fmt::Display) -> io::Error {

@@ -17,7 +17,7 @@ use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::estate::{End, FORMAT};
 use qm_protocol::{Action, ArchiveId, Core, Event, Genesis, Venue};
-use qm_record::{Expired, GENESIS, MANIFEST, Manifest, Record, UNFINISHED, if_sound};
+use qm_record::{Expired, FINISHED, GENESIS, MANIFEST, Manifest, Record, if_sound};
 use serde_json::Value;
 use sums::Summing;
 
@@ -26,8 +26,9 @@ use crate::stocktaking::{FIRST_WAIT, LONGEST_WAIT, rest_between_tours};
 use crate::walk::{Walk, rest_after, set_aside};
 use crate::{Config, Loss, Note, Out};
 
-/// The folders of a record's history. Blocks are copied last, so that a copy that is cut short has a hole to show for it.
-const FOLDERS: [&str; 6] = ["committees", "evidence", "states", PROOFS, SNAPSHOTS, BLOCKS];
+/// The folders of a record's history. They are copied in this order, so that a copy that is cut short has a hole to show for
+/// it, or is not marked as finished.
+const FOLDERS: [&str; 7] = ["committees", "evidence", "states", PROOFS, SNAPSHOTS, BLOCKS, FINISHED];
 const PROOFS: &str = "proofs";
 /// These two have a folder for each shard.
 const SNAPSHOTS: &str = "snapshots";
@@ -83,6 +84,11 @@ impl Predecessor {
         Loss::of(&self.record, object, self.end.next_seal)
     }
 
+    /// Of the heights that a folder's objects are named after. 0 if there is none.
+    fn highest_in(&self, folder: &str) -> io::Result<u64> {
+        Ok(self.record.list(folder)?.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0))
+    }
+
     /// Checks all that takes little reading. Gives the rest of the visit, and the genesis file if that is sound.
     fn begin_visit(&self, expired: Expired) -> io::Result<(Visit, Option<Value>)> {
         let record = &self.record;
@@ -91,15 +97,15 @@ impl Predecessor {
             set_aside(record, MANIFEST)?;
         }
         let manifest = if_sound(record.manifest())?;
-        // An archive seldom has a venue's very last blocks, so it owes only those that it has had. `succeed` marks a record
-        // that lacks any which matter.
+        // An archive seldom has a venue's very last blocks, so it owes only those that it has had. That the rest do not matter
+        // is for the venue's own program to say, in this archive's `succeed` or a peer's.
         let stored = record.last_segment()?.map_or(0, |entry| entry.last);
-        let noted = record.list(ENDS)?.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0);
+        let (noted, finished) = (self.highest_in(ENDS)?, self.highest_in(FINISHED)?);
         if stored > noted {
             record.put_object(&format!("{ENDS}/{stored:012}"), Vec::new())?;
         }
         let promised = manifest.as_ref().map_or(0, |manifest| manifest.proofs_through_height);
-        let last = stored.max(noted).max(promised).max(1).min(self.end.height);
+        let last = stored.max(noted).max(finished).max(promised).max(1).min(self.end.height);
 
         // No block of its has anything of its successor's first slot.
         let last_slot = Slot(self.end.next_seal.0.saturating_sub(1));
@@ -109,12 +115,13 @@ impl Predecessor {
         let label = if lacks_genesis { Some(GENESIS) } else { (manifest.is_none() && last > 0).then_some(MANIFEST) };
         let last_results =
             "its venue's last results or proofs, which `quillmark succeed` takes from --ledger and --proofs";
-        let unfinished = record.object(UNFINISHED)?.map(|_| self.lacks(last_results));
+        let is_unfinished = stored > 0 && finished == 0 && promised < self.end.height;
+        let unfinished = is_unfinished.then(|| self.lacks(last_results));
         let loss = hole.max(label.map(|name| self.lacks(name))).max(unfinished);
         let check = match venue {
             Some(venue) => Check::Walk(Walk::new(venue.into(), record.clone(), 1, last)?.into()),
             None if self.format == FORMAT => Check::Sums(Summing::default()),
-            None => Check::Sums(Summing::of(record, self.folders(expired))?),
+            None => Check::Sums(Summing::of(record, self.folders(expired).filter(|&folder| folder != FINISHED))?),
         };
         Ok((Visit { of: self.clone(), check, loss }, genesis))
     }

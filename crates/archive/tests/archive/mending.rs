@@ -273,10 +273,11 @@ fn a_silence_has_its_evidence_however_many_blocks_ago_it_began() {
     assert_eq!(dossier.verify(&scene.stage.venue).unwrap().node, node(6));
 }
 
-/// A venue that has stopped, a store with its record, and its successor, which takes it to be of this format.
+/// A venue that has stopped, a store with its record as `succeed` leaves that, and its successor, which takes it to be of this format.
 fn succession(format: u32) -> (Stage, TempDir, Scene) {
     let (mut old, store) = (Scene::of(eventful()), empty_store());
-    old.only_archive(&store);
+    let mark = format!("finished/{:012}", old.stage.ledger.height());
+    old.only_archive(&store).record.put_object(&mark, Vec::new()).unwrap();
     let mut ended = Stage::opened();
     let mut estate = ended.ledger.estate().unwrap();
     (estate.format, estate.venue.id, estate.end.height) = (format, old.stage.venue.id, old.stage.ledger.height());
@@ -320,6 +321,51 @@ fn the_genesis_file_of_a_predecessor_that_never_started_is_missed_as_it_leads_to
     assert_eq!(scene.tend(&process, 5).loss.unwrap().what, format!("{middle} lacks genesis.json"));
     middle.mend_genesis(&unstarted.venue).unwrap();
     assert!(scene.tend(&process, 30).loss.unwrap().what.contains(&first.venue.id.to_string()));
+}
+
+#[test]
+fn an_archive_that_is_filled_from_one_which_lacks_a_predecessors_last_results_misses_them_until_another_has_them() {
+    for format in [2, estate::FORMAT] {
+        let (old, whole, mut scene) = succession(format);
+        let (mut cut_short, short, emptied) = (Scene::of(eventful()), empty_store(), empty_store());
+        let away = cut_short.launch(&short, None);
+        cut_short.tend(&away, 30);
+
+        let peer = scene.launch(&short, None);
+        let process = scene.launch(&emptied, Some(&peer));
+        let loss = scene.tend(&process, 60).loss.expect("it is healthy without the last results");
+        assert!(loss.what.contains("last results"), "{loss:?}");
+        [process, peer].into_iter().for_each(|process| scene.stop(process));
+
+        let peer = scene.launch(&whole, None);
+        let process = scene.launch(&emptied, Some(&peer));
+        let status = scene.tend(&process, 120);
+        assert!(is_healthy(&status), "{status:?}");
+        let record = process.record.predecessor(old.venue.id, format).unwrap();
+        assert!(record.blocks_from(1).unwrap().map(Result::unwrap).eq(old.blocks.iter().cloned()));
+    }
+}
+
+#[test]
+fn proofs_whose_time_ran_out_while_their_blocks_were_a_hole_are_deleted_once_that_is_filled() {
+    let (mut scene, whole) = (Scene::new(), empty_store());
+    let peer = scene.only_archive(&whole);
+    let store = copy(&whole);
+    let mut process = scene.launch(&store, None);
+    let record = process.record.clone();
+    let entry = record.segment_of(Slot(10)).unwrap().unwrap();
+    let proofs = record.segment(entry).unwrap().expiring;
+    let kept = || proofs.iter().filter(|proof| record.has_proof(proof).unwrap()).count();
+    record.remove_object(&record.segment_name(entry)).unwrap();
+    process.config.keep_proofs = Duration::from_secs(20);
+    scene.start(process.machines[0], &record, &process.config);
+    assert_eq!(scene.tend(&process, 60).holes.len(), 1);
+    assert!(record.manifest().unwrap().expired_through_height > entry.last && kept() > 0);
+
+    process.config.peers.push(peer.endpoint);
+    assert!(is_healthy(&scene.tend(&process, 60)));
+    assert_eq!(kept(), 0, "they never expire");
+    scene.assert_whole(&record);
 }
 
 #[test]

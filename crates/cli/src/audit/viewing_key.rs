@@ -21,7 +21,7 @@ use serde_json::json;
 use super::{parse_range, timestamp};
 use crate::folder::{Config, Folder, read_text};
 use crate::older::{hand_over_if_older, run, succeeded};
-use crate::output::{self, remark, tell};
+use crate::output::{self, tell};
 use crate::reader::Reader;
 use crate::succeed::{Lineage, Predecessor, Sources};
 
@@ -156,16 +156,26 @@ impl MakeViewingKey {
         let text = read_text(&file)?;
         let keys = ViewingKeys::from_text(&text).filter(|keys| keys.venue == earlier.estate.venue.id);
         let keys = keys.with_context(|| format!("{record} has a false genesis file"))?.keys;
-        // The programs of formats 1 and 2 pass over an epoch whose committee the archive has lost.
-        for epoch in (first..=last).filter(|&epoch| keys.iter().all(|(own, _)| u64::from(own.0) != epoch)) {
-            if earlier.estate.format <= 2 {
-                remark!(
-                    "WARNING: it has no key for epoch {epoch}. Unless that never served, {record} lacks its committee."
-                );
-            }
+        if earlier.estate.format <= 2 {
+            let keyed = Vec::from_iter(keys.iter().map(|(epoch, _)| u64::from(epoch.0)));
+            let latest = archived.epochs.last().map_or(0, |keys| keys.epoch.into());
+            check_none_left_out(record, first..=last, &keyed, latest)?;
         }
         Ok(Some(Part { text, ..serde_json::from_slice(&done.stdout)? }))
     }
+}
+
+/// The programs of formats 1 and 2 pass over an epoch whose committee the archive has lost, just as over one that never
+/// served. Only the ledger's last epochs, up to the `latest`, do not depend on what the archive has filed.
+fn check_none_left_out(record: &str, mut asked: RangeInclusive<u64>, keyed: &[u64], latest: u64) -> Result<()> {
+    const LEDGERS_EPOCHS: u64 = 33;
+    if let Some(epoch) = asked.find(|epoch| epoch + LEDGERS_EPOCHS <= latest && !keyed.contains(epoch)) {
+        bail!(
+            "{record} has no committee of epoch {epoch}: give another archive. If none has one, that epoch never served: make \
+             one key for the --epochs before it, and one for those after it"
+        );
+    }
+    Ok(())
 }
 
 /// The keys for some epochs in a row.
@@ -254,6 +264,14 @@ mod tests {
     use qm_record::Segment;
 
     use super::*;
+
+    #[test]
+    fn an_older_programs_key_is_refused_if_it_lacks_an_epoch_that_may_have_served() {
+        assert!(check_none_left_out("store", 3..=5, &[3, 4, 5], 90).is_ok());
+        assert!(check_none_left_out("store", 3..=5, &[3, 5], 36).is_ok(), "the ledger shows that it never served");
+        let refusal = check_none_left_out("store", 3..=5, &[3, 5], 37).unwrap_err();
+        assert!(refusal.to_string().contains("no committee of epoch 4"), "{refusal}");
+    }
 
     #[test]
     fn an_epoch_whose_committee_an_archive_has_lost_is_found_in_its_blocks_or_named() {

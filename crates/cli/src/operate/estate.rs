@@ -1,16 +1,19 @@
 //! `quillmark estate`: a stopped venue's last certified state, as one public file.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use qm_ledger::Ledger;
 use qm_net::{FolderDisk, write_atomically};
+use qm_protocol::Genesis;
 use qm_protocol::estate::{Estate, FORMAT, LastBalances};
 
 use super::final_ledger::{Copies, check_against_custodian, check_not_older};
 use super::{books, wording};
 use crate::audit::AuditFolder;
 use crate::folder::{Folder, Via, read_text, read_venue};
+use crate::older::{self, Ending};
 use crate::output::remark;
 
 #[derive(clap::Args)]
@@ -39,13 +42,17 @@ impl WriteEstate {
             Some(folder) => folder.0.join(folder.config()?.genesis),
             None => self.own.clone(),
         };
-        crate::older::hand_over_if_older(&read_text(&genesis)?)?;
+        if let Some(format @ ..FORMAT) = Genesis::format_of(&read_text(&genesis)?) {
+            let mut program = older::program(format)?;
+            program.args(for_older_program(std::env::args_os().skip(1)));
+            return write_older(&Ending::by(program)?, &self.out, self.drop_accusations);
+        }
         let (venue, via) = match &folder {
             Some(folder) => (folder.venue()?, folder.config()?.via),
             None => (read_venue(&self.own)?, Via::default()),
         };
         let ledger = self.copies.read(&venue, via).await?;
-        check_accusations(&ledger, self.drop_accusations)?;
+        check_accusations(ledger.next_accusation().is_some(), self.drop_accusations)?;
         let estate = ledger.estate()?;
         folder.iter().try_for_each(|folder| check_against_owner(&ledger, &estate, folder))?;
         write_atomically(&self.out, &[estate.to_json().as_bytes()])?;
@@ -63,10 +70,35 @@ pub async fn estate_from(format: u32, genesis: &Path, copies: Vec<PathBuf>) -> R
         } else {
             Copies::only(copies).read(&venue, Via::default()).await?
         };
-        check_accusations(&ledger, true)?;
+        check_accusations(ledger.next_accusation().is_some(), true)?;
         return Ok(ledger.estate()?);
     }
-    crate::older::estate_from(format, genesis, &copies)
+    let ending = older::ending_from(format, genesis, &copies)?;
+    check_accusations(ending.has_open_accusation(), true)?;
+    Ok(ending.estate)
+}
+
+/// This command's arguments, but for those that decide whether and where the file is written.
+fn for_older_program(mut arguments: impl Iterator<Item = OsString>) -> Vec<OsString> {
+    let mut kept = Vec::new();
+    while let Some(argument) = arguments.next() {
+        if argument == "--out" {
+            arguments.next();
+        } else if argument != "--drop-accusations" && !argument.as_encoded_bytes().starts_with(b"--out=") {
+            kept.push(argument);
+        }
+    }
+    kept
+}
+
+fn write_older(ending: &Ending, out: &Path, may_drop: bool) -> Result<()> {
+    remark!("{}", ending.remarks.trim_end());
+    // Those remarks have the warning.
+    if !may_drop {
+        check_accusations(ending.has_open_accusation(), may_drop)?;
+    }
+    write_atomically(out, &[ending.text.as_bytes()])?;
+    Ok(crate::output::print(&format!("{}\n", hex::encode(ending.estate.id().0)))?)
 }
 
 pub fn read_estate(path: &Path) -> Result<Estate> {
@@ -74,8 +106,8 @@ pub fn read_estate(path: &Path) -> Result<Estate> {
 }
 
 /// No successor can judge one, as it is about the old venue's circuit and keys.
-fn check_accusations(ledger: &Ledger, may_drop: bool) -> Result<()> {
-    if ledger.next_accusation().is_some() {
+fn check_accusations(is_any_open: bool, may_drop: bool) -> Result<()> {
+    if is_any_open {
         let open = "the validators had yet to judge an accusation. If it is true, a liar keeps its bond, and a result may be false";
         ensure!(may_drop, "{open}. Start them again until they have, or else add --drop-accusations");
         remark!("WARNING: {open}.");
@@ -142,9 +174,29 @@ mod tests {
     fn no_estate_is_written_while_an_accusation_is_open_unless_it_is_dropped_by_name() {
         let mut stage = Stage::opened();
         let accusation = Accusation::FalseProof(stage.false_proofs(Slot(0)).remove(0)).into();
-        assert!(check_accusations(&stage.ledger, false).is_ok());
+        assert!(check_accusations(stage.ledger.next_accusation().is_some(), false).is_ok());
         stage.block(vec![stage.finding(3, &accusation, true)]);
-        assert!(check_accusations(&stage.ledger, false).unwrap_err().to_string().contains("--drop-accusations"));
-        assert!(check_accusations(&stage.ledger, true).is_ok());
+        assert!(
+            check_accusations(stage.ledger.next_accusation().is_some(), false)
+                .unwrap_err()
+                .to_string()
+                .contains("--drop-accusations")
+        );
+        assert!(check_accusations(stage.ledger.next_accusation().is_some(), true).is_ok());
+    }
+
+    #[test]
+    fn nor_is_one_of_an_earlier_format_whose_program_only_warns() {
+        let (folder, estate) = (tempfile::tempdir().unwrap(), Stage::opened().ledger.estate().unwrap());
+        let remarks = "WARNING: the validators had yet to judge an accusation. If it is true, a result may be false.";
+        let ending = Ending { text: estate.to_json(), estate, remarks: remarks.into() };
+        let out = folder.path().join("estate.json");
+        assert!(write_older(&ending, &out, false).is_err() && !out.exists());
+        write_older(&ending, &out, true).unwrap();
+        assert_eq!(read_estate(&out).unwrap(), ending.estate);
+
+        for given in ["estate own --out a --drop-accusations --ledger b", "estate --out=a own --ledger b"] {
+            assert_eq!(for_older_program(given.split(' ').map(OsString::from)), ["estate", "own", "--ledger", "b"]);
+        }
     }
 }

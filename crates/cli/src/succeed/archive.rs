@@ -1,7 +1,7 @@
 //! An archive's part in a succession. Once the old servers have stopped, only their disks have what it had yet to copy.
 //!
 //! Blocks and proofs are taken from those as they are, which needs none of the old venue's rules. That venue's own program
-//! then audits them. Until it passes, the record is marked as [`UNFINISHED`], and the archive is unhealthy.
+//! then audits them. Once it passes, the record is marked as [`FINISHED`]. Until then the archive is unhealthy.
 
 use std::path::{Path, PathBuf};
 
@@ -11,7 +11,7 @@ use qm_market::Slot;
 use qm_net::FolderDisk;
 use qm_protocol::estate::Estate;
 use qm_protocol::{Disk, proof_digest};
-use qm_record::{Entry, GENESIS, Record, UNFINISHED, if_sound};
+use qm_record::{Entry, FINISHED, GENESIS, Record, if_sound};
 
 use super::moving::kept;
 use super::roles::check_block;
@@ -22,6 +22,8 @@ use crate::output::remark;
 
 /// A result that is proved after some block is among about so many that were sealed before it, or is a later one.
 const UNPROVED_SLOTS: u64 = 64;
+/// An empty object, which says that blocks have been taken with no list of their proofs. Only an audit shows what those lack.
+const TAKING: &str = "unfinished";
 const REMEDY: &str = "Give this command a validator's data as --ledger, each node's `proof-*` files as --proofs, and an \
                       auditor's `evidence` as --evidence. No node may delete its `data/predecessors` until then";
 
@@ -64,31 +66,40 @@ pub fn carry_over(party: &Party) -> Result<()> {
     }
     let mut lineage = lineage(party, &store);
     while let Some(old) = lineage.step_back()? {
-        let record = record_of(&store, &old.estate)?;
-        let is_marked = record.object(UNFINISHED)?.is_some();
-        if old.has_started() && (is_marked || old.estate.venue.id == party.estate.venue.id) {
-            complete(party, &old, &record, is_marked)?;
+        // The archive itself misses a record that has no block at all, and asks its peers for it.
+        if old.has_started() && !(old.data.is_empty() && old.records.is_empty()) {
+            complete(party, &old, &record_of(&store, &old.estate)?)?;
         }
     }
     Ok(())
 }
 
-fn complete(party: &Party, old: &Predecessor, record: &Record, is_marked: bool) -> Result<()> {
-    // The archive itself misses a record that has no block at all, and asks its peers for it.
-    if old.data.is_empty() && (old.records.is_empty() || (!is_marked && has_every_result(old, record)?)) {
+fn complete(party: &Party, old: &Predecessor, record: &Record) -> Result<()> {
+    let marks = record.list(FINISHED)?;
+    if old.data.is_empty() && !marks.is_empty() {
         return Ok(());
     }
-    record.put_object(UNFINISHED, Vec::new())?;
+    if old.data.is_empty() && has_every_result(old, record)? && record.object(TAKING)?.is_none() {
+        return mark_finished(record);
+    }
+    record.put_object(TAKING, Vec::new())?;
+    marks.iter().try_for_each(|height| record.remove_object(&format!("{FINISHED}/{height}")))?;
     old.data.iter().try_for_each(|data| take_blocks(old, record, data))?;
     for folder in &party.options.proofs {
         let set_aside = kept(folder, old.estate.venue.id);
         take_proofs(record, if set_aside.is_dir() { &set_aside } else { folder })?;
     }
     match audit_last_slots(old, record, &party.options.evidence) {
-        Ok(()) => record.remove_object(UNFINISHED)?,
+        Ok(()) => mark_finished(record)?,
         Err(error) => remark!("WARNING: {record} lacks its venue's last results or proofs: {error:#}. {REMEDY}."),
     }
     Ok(())
+}
+
+fn mark_finished(record: &Record) -> Result<()> {
+    let height = record.last_segment()?.map_or(0, |entry| entry.last);
+    record.put_object(&format!("{FINISHED}/{height:012}"), Vec::new())?;
+    Ok(record.remove_object(TAKING)?)
 }
 
 /// Whether all that it lacks at the end is blocks with no result and no proof in them.

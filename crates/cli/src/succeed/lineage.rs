@@ -134,7 +134,7 @@ impl Predecessor {
 
     /// The estate that these copies end in.
     pub fn estate_from(&self, copies: &[PathBuf]) -> Result<Estate> {
-        older::estate_from(self.estate.format, &self.genesis_file(), copies)
+        Ok(older::ending_from(self.estate.format, &self.genesis_file(), copies)?.estate)
     }
 }
 

@@ -258,7 +258,8 @@ impl Store {
         let mut dead = Vec::from_iter(self.on_disk.extract_if(.., is_dead).map(|(_, label)| label));
         if sifts {
             self.sifted = cx.ledger.height();
-            dead.extend(self.proofs.prune(cx, proof_slots, &live));
+            let archived_as = (!cx.own.config.no_archive).then_some(cx.seat);
+            dead.extend(self.proofs.prune(self.sifted, archived_as, proof_slots, &live));
         }
         if !spare.is_empty() || !dead.is_empty() {
             let disk = cx.own.disk.clone();

@@ -6,11 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use qm_ledger::Ledger;
 use qm_market::Slot;
-use qm_primitives::Digest;
+use qm_primitives::{Digest, NodeId};
 use qm_protocol::{Archived, Bulletin, Header, Verdict};
 
 use super::Label;
-use crate::context::Context;
 
 /// After an archive's long absence there may be a great many overdue proofs. A pass looks at no more than this.
 const OVERDUE_AT_ONCE: usize = 512;
@@ -73,13 +72,20 @@ impl KeptProofs {
         }
     }
 
-    /// Takes out the proofs whose files are to be deleted.
-    pub fn prune(&mut self, cx: &Context, keep_slots: u64, live: impl Fn(&Label) -> bool) -> Vec<Label> {
+    /// Takes out the proofs whose files are to be deleted at this height. `archived_as` is the node's seat, unless it wants
+    /// no archive.
+    pub fn prune(
+        &mut self,
+        height: u64,
+        archived_as: Option<NodeId>,
+        keep_slots: u64,
+        live: impl Fn(&Label) -> bool,
+    ) -> Vec<Label> {
         let expired = self.expire(keep_slots, &live);
-        self.overdue.extend(expired.into_iter().map(|label| (label, cx.ledger.height())));
+        self.overdue.extend(expired.into_iter().map(|label| (label, height)));
         let mut dead = Vec::from_iter(self.lapsed.extract_if(.., |label| !live(label)));
         for (label, named_by) in Vec::from_iter(self.overdue.drain(..self.overdue.len().min(OVERDUE_AT_ONCE))) {
-            if cx.own.config.no_archive || self.archived.has_proof(cx.seat, Slot(label.number), named_by) {
+            if archived_as.is_none_or(|seat| self.archived.has_proof(seat, Slot(label.number), named_by)) {
                 dead.push(label);
             } else {
                 self.overdue.push_back((label, named_by));
@@ -123,9 +129,21 @@ mod tests {
     fn an_outage_ages_no_proof_and_one_that_is_in_use_outlives_its_time() {
         let (mut kept, label) = (KeptProofs::default(), |slot: u64| Label::of_proof(Slot(slot), &slot.to_le_bytes()));
         [1, 2, 3, 4, 90_000].into_iter().for_each(|slot| kept.insert(label(slot)));
-        assert_eq!(kept.expire(3, |it| it.number == 1), [label(2)]);
-        assert_eq!(kept.expire(3, |_| false), [label(1)]);
-        assert_eq!(kept.expire(3, |_| false), []);
+        assert_eq!(kept.prune(0, None, 3, |it| it.number == 1), [label(2)]);
+        assert_eq!(kept.prune(0, None, 3, |_| false), [label(1)]);
+        assert_eq!(kept.prune(0, None, 3, |_| false), []);
+        assert!(kept.get(&label(3).digest).is_some() && kept.get(&label(2).digest).is_none());
+    }
+
+    #[test]
+    fn a_proof_whose_time_is_up_goes_only_once_the_archive_has_it() {
+        let (mut kept, label, seat) = (KeptProofs::default(), Label::of_proof(Slot(1), b"proof"), NodeId::all().next());
+        kept.insert(label);
+        kept.archived.holdings.push(Default::default());
+        for (archived, dead, held) in [(49, vec![], Some(&label)), (50, vec![label], None)] {
+            kept.archived.holdings[0].proofs[0].height = archived;
+            assert_eq!((kept.prune(50, seat, 0, |_| false), kept.get(&label.digest)), (dead, held));
+        }
     }
 
     #[test]
@@ -134,7 +152,7 @@ mod tests {
         for found in [[early, late], [late, early]] {
             let mut kept = KeptProofs::default();
             found.into_iter().for_each(|label| kept.insert(label));
-            assert_eq!((&kept.superseded, kept.get(&late.digest)), (&vec![early], Some(&late)));
+            assert_eq!((kept.prune(0, None, 3, |_| true), kept.get(&late.digest)), (vec![early], Some(&late)));
         }
     }
 }
