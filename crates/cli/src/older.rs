@@ -82,10 +82,19 @@ pub fn run(command: &mut Command) -> Result<Output> {
 
 pub fn succeeded(done: &Output) -> Result<()> {
     let said = String::from_utf8_lossy(&done.stderr);
-    ensure!(
-        done.status.success(),
-        "the predecessor's program says: {}",
-        said.trim().lines().last().unwrap_or_default()
-    );
+    let words = said.trim().lines().last().unwrap_or_default();
+    ensure!(done.status.code().is_some(), "the predecessor's program was stopped ({})", done.status);
+    ensure!(done.status.success(), "the predecessor's program says: {words}");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_that_is_killed_is_said_to_have_been() {
+        let done = run(Command::new("sh").args(["-c", "kill -9 $$"])).unwrap();
+        assert!(succeeded(&done).unwrap_err().to_string().contains("SIGKILL"));
+    }
 }
