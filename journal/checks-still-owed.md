@@ -27,6 +27,7 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 ## Checks that second readers found weaker
 - `scripts/durability/lone_colleague.py` now vouches, and no scene with running nodes replaces it.
 - `lived_in.py` gives an audit a validator's disk, so it no longer shows that the archive alone is enough.
+- `promises/market.rs` believes a packet's idle mark, so wrongly marked packets would excuse a slot there. No test shows that a halt or a slow disk leaves no mark.
 - The simulator runs only with `no_archive`, and two tests in `node/src/store/proofs.rs` no longer assert removal.
 
 ## Leads, only read

@@ -34,6 +34,7 @@ The answers have changed, as part of format 3. A node's self-test, and `genesis`
 
 **Nor did they salvage a join, play a run again or use a spare sheet.** A third scene has an outage, after which a triple runs a slot on a spare sheet. Its proof is said to be spoilt, so five play the run again, and then run and prove the slot.
 Other fives are then sealed in turn, until no three of those present can prove a result. That takes guarded joins, of which one fails and is salvaged. Three fives in turn never needed a join, as the scheduler found a tape that fitted.
+On a busy machine `node --self-test` took 8.4, 7.8 and 6.7 s of a core, against 4.2, 4.9 and 3.7 s, run alternately.
 `the_nodes_salvage_a_join` was expected to fail. See also `the_nodes_play_a_run_again_and_prove_a_slot_on_a_spare_sheet`.
 
 **What is left.** A test shows only what it runs. A false column is judged only in an ordinary proof, and not after a salvage.

@@ -15,7 +15,7 @@ A full crew and its inquiry both use only vouched words. The ledger takes no res
 **Cost.** One vote from each node to each validator, for each run that is played again to its end.
 
 **Two wrong votes among five** left three witnesses, and no alarm. A run of just five now waits for an inquiry as a triple's does, if it fails and at most two of its members gave up. The other two nodes are then the witnesses. The rule that convicts is the same.
-`a_run_of_five_whose_votes_fall_short_is_played_again` was expected to fail, and `two_wrong_results_among_five_cost_both_bonds` is new. The cost is a rule: an honest run of five that ran out of time, or lost a member, can be played again too, once the stock is full and a sixth node answers. Until then, or for ten minutes, it keeps its tape and its epoch's keys.
+`a_run_of_five_whose_votes_fall_short_is_played_again` was expected to fail, and `two_wrong_results_among_five_cost_both_bonds` is new. At first that passed without the fix, as the liars lied again in the triples that took the slot over. They now go away after one vote, and it fails without it. The cost is a rule: an honest run of five that ran out of time, or lost a member, can be played again too, once the stock is full and a sixth node answers. Until then, or for ten minutes, it keeps its tape and its epoch's keys.
 
 **What is left.** A validator must still have the wrong vote: it keeps each seat's last 1,024, until it restarts.
 Only operators of the run's own epoch count as its witnesses.
