@@ -9,13 +9,15 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | stress 2 | exit 1 once, for one fill that counted as late, and then 0 |
 | stress 6 | exit 0, narrowly: 82% against a bar of 85% |
 | upgrade 3 | exit 1. The fill was void at every door, but a refused try added a row to the CSV |
-| clients 4 | exit 1, for a cancel by a chain's first ClOrdID |
+| clients 4 | exit 1, for a cancel by a chain's first ClOrdID. That is [mended](bugs/clients-8-a-cancel-by-the-first-id.md), but the script was not kept |
+| desk 5, 8; fix 4; `plain_use.py`; maker 8a to 8e | exit 0 on c977bba9 |
+| QuickFIX's acceptance definitions | 52 of the 55 that apply. 2m and 8 fail [as before](a-desks-controls.md). `RejectResentMessage` ends with a Logout that shows a gap, which is now [asked for first](bugs/fix-a-gap-that-was-not-asked-for.md) |
 | a paused trader beside its standby | exit 1, before the second half of its fix |
 | custody 2 | exit 1 twice, and then 2. The committees came back, and the daemon still lacked 27 and 21 slots |
 | desk 3, desk 4, core 2, a snapshot while orders rest | exit 2 |
-| desk 1, 2, 5, 7, 8; fix 1, 4, 6; maker 6, 8e; runbook 5; stress 4; record 3; ops 2; core 6, 8; upgrade 1, 2, 4, 6 to 8; KN5; V6e; a dead archive's word; full disks while an archive is away; S8 | not run on this code |
+| desk 1, 2, 7; fix 1, 6; maker 6; runbook 5; stress 4; record 3; ops 2; core 6, 8; upgrade 1, 2, 4, 6 to 8; KN5; V6e; a dead archive's word; full disks while an archive is away; S8 | not run on this code |
 
-- The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic`, stock QuickFIX's acceptance set, or the outside check.
+- The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic` or the outside check.
 - Nobody but its author has carried a whole venue to format 3. In one unfinished outside run, orders, fills, limits and pulls came through about 390 kills inside `succeed`.
 - The four `a_lived_in_venue_*` tests do nothing unless `QUILLMARK_1` and `QUILLMARK_2` are set. `.ci/run` sets them, except in a shallow clone.
 - Most new tests were not seen to fail without their fixes. Only the custodian's commands and a result's release were timed before and after.

@@ -17,4 +17,5 @@ Turned down by reasoning:
 **Tests.** `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions`, which failed without the fix. `reports_that_a_news_overtakes_are_booked_once_and_in_order_whatever_follows` crashes at each step, with three kinds of engine.
 
 **Cost.** One more write after a batch of reports, unless the next turn has one anyway. A crash or a backup before that repeats the batch, with PossResend.
+In three alternating runs, a SecurityListRequest that followed the last answer at once took a median of 2.1, 1.6 and 1.8 ms, against 0.9, 0.7 and 1.3 before. With 50 ms between them it took 3.2, 2.3 and 3.2, against 3.6, 3.9 and 4.0. Large records were not timed.
 The answer still waits if the disk hangs in the middle of a Logon, a resend or a Logout.
