@@ -21,8 +21,7 @@ use commonware_utils::sync::Mutex;
 use super::clock::Regulator;
 use super::{Desk, Hash, LEADER_TIMEOUT, Payload, Runtime, Scheme};
 
-/// How many times longer the timeouts can get. A view may then take 16 s, which is also the most that is lost in waiting
-/// once the cause has gone.
+/// How many times longer the timeouts can get. A view may then take 16 s, also just after the cause has gone.
 const MAX_SLOWDOWN: u32 = 32;
 
 /// Listens to the engine, sets its clock, and tells the desk how this validator stands. Clones share what they hear.

@@ -44,9 +44,10 @@ impl Unanswered {
         self.awaited.iter().map(|(request, &asked)| (asked + patience(&request.0), request)).min()
     }
 
-    /// Takes out one that has been awaited for long enough.
+    /// Takes out one that has been awaited for long enough. Its peer may be dead, so only a late answer earns it more time again.
     pub fn give_up(&mut self, now: Time) -> Option<Request> {
         let request = self.next_due().filter(|&(due, _)| due <= now)?.1.clone();
+        self.patience.remove(&request.0);
         self.given_up.extend(self.awaited.remove_entry(&request));
         Some(request)
     }

@@ -849,3 +849,32 @@ fn a_validator_that_keeps_up_without_voting_says_so() {
         assert!(venue.standing(3).is_voting);
     });
 }
+
+/// Trading must resume within 30 s, and a slot takes some of those.
+#[test]
+fn blocks_come_within_25_s_of_the_end_of_slow_and_lossy_links_though_a_validator_is_then_lost() {
+    let seconds_waited = |seed: u64| {
+        runner(seed).start(|context| async move {
+            let (mut venue, delay_ms) = (Venue::start(context, Arc::default(), &[]), Arc::<AtomicU64>::default());
+            venue.delay_ms = Some(delay_ms.clone());
+            (0..4).for_each(|index| venue.boot(index, "first"));
+            assert!(venue.blocks_in(3 * SECOND).await >= 20);
+            delay_ms.store(1000, Ordering::Relaxed);
+            for _ in 0..900 {
+                let dice = rand_core::Rng::next_u32(&mut venue.context).to_le_bytes();
+                (0..3).for_each(|index| venue.cut[index].store(dice[index] < 40, Ordering::Relaxed));
+                venue.blocks_in(SECOND / 10).await;
+            }
+            (0..3).for_each(|index| venue.cut[index].store(false, Ordering::Relaxed));
+            delay_ms.store(0, Ordering::Relaxed);
+            venue.kill(3).await;
+            let mut waited = 0;
+            while venue.blocks_in(SECOND).await < 5 && waited < 90 {
+                waited += 1;
+            }
+            waited
+        })
+    };
+    let waits = Vec::from_iter((0..100).map(seconds_waited));
+    assert!(waits.iter().all(|&seconds| seconds <= 25), "the ledger stood still for {waits:?} s");
+}
