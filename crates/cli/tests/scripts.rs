@@ -41,7 +41,7 @@ fn every_promise_holds_in_blackbox_py_under_the_faults_that_are_tolerated() {
         return eprintln!("not run: a whole venue needs four cores to keep one-second slots");
     }
     let mut blackbox = script("blackbox.py");
-    blackbox.arg(shipped());
+    blackbox.arg(shipped()).args(["--cores", "7"]);
     let status = blackbox.args(["--scenario", "tolerated", "--seconds", "20", "--stock", "24"]).status().unwrap();
     if status.code() == Some(NO_RIGHTS) {
         return eprintln!("not run: it needs the right to make network namespaces");
