@@ -4,6 +4,7 @@
 
 **Cause.** It counted as voting for 128 blocks after its last vote, by its own height. So the slower it was, the longer it was healthy.
 
-**Fix.** It must also have voted within two deadlines, by the machine's steady clock.
+**Fix.** It must also have voted within a deadline, by the machine's steady clock. So in a stall of the whole ledger, validators are now unhealthy after one deadline, and not two.
+A first try allowed two deadlines, and looked only when a block was stored. The script still failed, as the alarm came after 36 s, where it allows 20.
 
-**Test.** `a_validator_whose_blocks_crawl_is_not_voting_two_deadlines_after_its_last_vote`.
+**Test.** `a_validator_whose_blocks_crawl_is_unhealthy_a_deadline_after_its_last_vote`.

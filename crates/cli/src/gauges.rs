@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use prometheus_client::collector::Collector;
@@ -13,7 +13,6 @@ use prometheus_client::metrics::{MetricType, gauge::ConstGauge};
 use prometheus_client::registry::Registry;
 use qm_net::{Health, Meter, serve_monitor};
 use qm_protocol::Venue;
-use tokio::time::Instant;
 
 /// A disk with less room than this is about to stop its server.
 const LEAST_FREE_BYTES: u64 = 256 << 20;
@@ -28,30 +27,13 @@ pub struct Gauges {
     latest: Arc<Mutex<Latest>>,
 }
 
-/// A height, and when it last rose.
-#[derive(Debug, Default)]
-struct Progress {
-    height: u64,
-    moved: Option<Instant>,
-}
-
-impl Progress {
-    fn note(&mut self, height: u64) {
-        if std::mem::replace(&mut self.height, height) < height {
-            self.moved = Some(Instant::now());
-        }
-    }
-
-    fn still_for(&self) -> Option<Duration> {
-        self.moved.map(|moved| moved.elapsed())
-    }
-}
-
 #[derive(Debug, Default)]
 struct Latest {
     readings: BTreeMap<(&'static str, &'static str), u64>,
-    blocks: Progress,
-    votes: Progress,
+    height: u64,
+    moved: Option<Instant>,
+    /// When a validator last voted.
+    voted: Option<Instant>,
     troubles: Vec<String>,
     /// A trouble that comes from beside the core.
     alarm: Option<&'static str>,
@@ -82,18 +64,24 @@ impl Gauges {
     /// `height` is that of the last block applied, and `troubles` all else that keeps the server from its work.
     pub fn set<'a>(&self, height: u64, troubles: impl IntoIterator<Item = &'a str>, readings: &[Reading]) {
         let mut latest = self.latest();
-        latest.blocks.note(height);
+        if std::mem::replace(&mut latest.height, height) < height {
+            latest.moved = Some(Instant::now());
+        }
         latest.troubles = troubles.into_iter().map(String::from).collect();
         let all = readings.iter().copied().chain([("height", "The last block applied", height)]);
         latest.readings.extend(all.map(|(name, help, value)| ((name, help), value)));
     }
 
-    /// Whether a validator has voted within two deadlines, given its height at its last vote. Its own count of the blocks
-    /// since then says little, as those crawl on a slow disk or link.
-    pub fn has_lately_voted(&self, voted_at: Option<u64>) -> bool {
-        let votes = &mut self.latest().votes;
-        votes.note(voted_at.map_or(0, |height| height + 1));
-        votes.still_for().is_some_and(|still| still <= self.patience)
+    /// Takes the time of a validator's last vote, and says whether that was lately. Its own count of the blocks since then
+    /// says little, as those crawl on a slow disk or link.
+    pub fn note_vote(&self, voted: Option<Instant>) -> bool {
+        self.latest().voted = voted;
+        self.silence(voted).is_none()
+    }
+
+    /// How long ago a vote was, if over a deadline.
+    fn silence(&self, voted: Option<Instant>) -> Option<Duration> {
+        Some(voted?.elapsed()).filter(|&silence| silence > self.patience / 2)
     }
 
     /// Adds readings that come from beside the core.
@@ -111,9 +99,12 @@ impl Gauges {
             return Err(format!("the disk has only {} MB left: make room", free >> 20));
         }
         let latest = self.latest();
-        match latest.blocks.still_for() {
+        match latest.moved.map(|moved| moved.elapsed()) {
             None => Err("no block has come yet: check the validators, and the links to them".into()),
             Some(still) if still > self.patience => Err(format!("no block has come for {} s", still.as_secs())),
+            Some(_) if let Some(silence) = self.silence(latest.voted) => {
+                Err(format!("this validator has not voted for {} s: check its disk and links", silence.as_secs()))
+            }
             Some(_) => {
                 let troubles = Vec::from_iter(latest.troubles.iter().map(String::as_str).chain(latest.alarm));
                 if troubles.is_empty() { Ok(()) } else { Err(troubles.join("; ")) }
@@ -146,17 +137,13 @@ impl Collector for Gauges {
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_validator_whose_blocks_crawl_is_not_voting_two_deadlines_after_its_last_vote() {
+    #[test]
+    fn a_validator_whose_blocks_crawl_is_unhealthy_a_deadline_after_its_last_vote() {
         let gauges = Gauges { patience: Duration::from_secs(10), latest: Arc::default() };
-        assert!(!gauges.has_lately_voted(None));
-        let mut seen = Vec::new();
-        for height in 1..=5 {
-            gauges.set(height, [], &[]);
-            seen.push(gauges.has_lately_voted(Some(0)));
-            tokio::time::advance(Duration::from_secs(4)).await;
-        }
-        assert_eq!(seen, [true, true, true, false, false]);
-        assert!(gauges.has_lately_voted(Some(5)));
+        gauges.set(1, [], &[]);
+        assert!(!gauges.note_vote(Some(Instant::now() - Duration::from_secs(6))));
+        assert!(gauges.health().unwrap_err().contains("has not voted"));
+        assert!(gauges.note_vote(Some(Instant::now())));
+        assert_eq!(gauges.health(), Ok(()));
     }
 }

@@ -255,7 +255,7 @@ impl Server {
             if standing.is_voting && (self.folder.is_vouched_for() || self.folder.has_few_nodes()) {
                 self.folder.end_vouching()?;
             }
-            let is_voting = gauges.has_lately_voted(standing.voted_at) && standing.is_voting;
+            let is_voting = gauges.note_vote(standing.voted) && standing.is_voting;
             let readings = [
                 ("voting", "Whether this validator takes part in consensus", is_voting.into()),
                 ("slowdown", "How many times their shortest the timeouts of consensus are", standing.slowdown.into()),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::Instant;
 
 use commonware_actor::Feedback;
 use commonware_consensus::marshal::Update;
@@ -34,8 +35,8 @@ const MAX_BLOCKS_WITHOUT_A_VOTE: u64 = 128;
 pub struct Standing {
     /// Whether it has lately voted to finalise a block.
     pub is_voting: bool,
-    /// How many blocks it had at that vote.
-    pub voted_at: Option<u64>,
+    /// When it last did, by the machine's clock.
+    pub voted: Option<Instant>,
     /// How many times longer than the shortest its timeouts are.
     pub slowdown: u32,
 }
@@ -59,8 +60,8 @@ struct State<B> {
     finalized: BTreeSet<u64>,
     delivered: u64,
     stored: u64,
-    /// How many blocks the core had at this validator's last vote to finalise.
-    voted_at: Option<u64>,
+    /// How many blocks the core had at this validator's last vote to finalise, and when that was.
+    voted_at: Option<(u64, Instant)>,
     slowdown: u32,
     /// Whether this run of consensus has found where it may vote.
     has_entered: bool,
@@ -138,15 +139,15 @@ impl<B: Payload> Desk<B> {
     /// How this validator is doing.
     pub fn standing(&self) -> Standing {
         let state = self.0.lock();
-        let is_voting = state.voted_at.is_some_and(|height| state.known() <= height + MAX_BLOCKS_WITHOUT_A_VOTE);
-        Standing { is_voting, voted_at: state.voted_at, slowdown: state.slowdown }
+        let is_voting = state.voted_at.is_some_and(|(height, _)| state.known() <= height + MAX_BLOCKS_WITHOUT_A_VOTE);
+        Standing { is_voting, voted: state.voted_at.map(|(_, at)| at), slowdown: state.slowdown }
     }
 
     /// Takes this validator's own vote to finalise. The engine reports one only once it is on disk, and reports no peer's
     /// vote under another's name.
     pub(super) fn note_vote(&self, view: u64, payload: Hash) {
         let state = &mut *self.0.lock();
-        state.voted_at = Some(state.known());
+        state.voted_at = Some((state.known(), Instant::now()));
         if let Some((_, height, block)) = state.proposals.iter().find(|(hash, ..)| *hash == payload).cloned() {
             (state.ask)(Request::Finalising { view, height, block });
         }
