@@ -8,6 +8,6 @@
 
 **Fix.** An address that can be bound is local only if the kernel's route to it is. The socket is looked up by the address that it dialled.
 
-**Test.** `another_machine_is_remote_though_any_address_can_be_bound`. Only the outside script tries the redirect, as it needs nftables.
+**Test.** `another_machine_is_remote_though_any_address_can_be_bound`. It was not run without the fix. Only the outside script tries the redirect, as it needs nftables. That now exits with 0.
 
 **Cost.** Two more questions to the kernel for each local connection.
