@@ -25,7 +25,7 @@ Outside testing of the second version found three more, each now with a test in 
 
 ## FIX
 A message needs a number, and numbers went to disk first. A News is never resent, so it can take the next number unsaved: after a crash the records are one behind, as a backup's are.
-At first it could not go while that session's own messages had numbers and waited for the disk. [A gap fill now lets it pass](bugs/fix-a-cancel-behind-its-own-write.md).
+It cannot go while that session's own messages have numbers and wait for the disk. If it took a report's number, and the daemon then crashed, the engine would never ask for that report. So in that case the cancel acts, and its answer waits.
 
 ## Not done
 The tests hold up the office's thread, and only the outside scripts slow real syncs. The desk's drawn schedules still give it one report for each tick.

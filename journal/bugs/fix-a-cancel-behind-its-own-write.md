@@ -1,4 +1,4 @@
-# A FIX cancel had no answer while its own session's write hung
+# A FIX cancel has no answer while its own session's write hangs (open)
 
 **Found by** reading, when [brakes got their own path](../a-path-for-brakes.md#fix).
 
@@ -6,7 +6,7 @@
 
 **Cause.** The waiting messages had the next numbers, and an engine reads nothing beyond a gap.
 
-**Fix.** A gap fill takes those numbers, and the News follows it. Once the write is done the messages go at once, under new numbers, so a run of cancels cannot starve them.
+**The fix that was undone** ([patch](../fix-news-overtakes.patch)). A gap fill takes those numbers, and the News follows it. Once the write is done the messages go at once, under new numbers, so a run of cancels cannot starve them.
 The hung write cannot know that it was overtaken. So each write marks its own messages as unsure, and the session's next write clears the mark. A Logon that finds it has them sent again, in order, with PossResend.
 
 Turned down by reasoning:
@@ -19,3 +19,5 @@ Turned down by reasoning:
 **Cost.** One more write after a batch of reports, unless the next turn has one anyway. A crash or a backup before that repeats the batch, with PossResend.
 In three alternating runs, a SecurityListRequest that followed the last answer at once took a median of 2.1, 1.6 and 1.8 ms, against 0.9, 0.7 and 1.3 before. With 50 ms between them it took 3.2, 2.3 and 3.2, against 3.6, 3.9 and 4.0. Large records were not timed.
 The answer still waits if the disk hangs in the middle of a Logon, a resend or a Logout.
+
+**Why it was undone.** `another_engine_trades_through_cuts_and_restarts_and_gets_each_report_once` then got one ExecID twice, on a busy machine, where it kills the daemon. We take that for the repeated batch. A report that comes twice after any crash is worse than a late answer on a hung disk.

@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use qm_primitives::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, tcp::ReadHalf, tcp::WriteHalf};
@@ -150,7 +149,7 @@ impl Acceptor {
         let (reader, mut writer) = socket.split();
         let mut inward = Inward { reader, lookout, has_ended: false };
         let (shared, mut is_slow) = (Arc::new(Mutex::new(Shared { conversation, is_saving: false })), false);
-        let has_stopped_reading = loop {
+        loop {
             self.settings.users.check(user)?;
             let mut events = self.desk.subscribe();
             inward.lookout.arrival.take().inspect(|&at| lock(&shared).conversation.note_arrival(at));
@@ -159,19 +158,19 @@ impl Acceptor {
             let (written, next) = self.turn(&shared, (&mut inward, &mut writer), overdue).await?;
             is_slow = began.elapsed() >= self.desk.long_turn();
             match inward.read_during(timeout(PATIENCE, writer.write_all(&written))).await {
-                Ok(Err(_)) if !inward.lookout.is_pressing() => break false,
+                Ok(Err(_)) if !inward.lookout.is_pressing() => return Ok(()),
                 Ok(_) => {}
-                Err(_) => break true,
+                Err(_) => return self.desk.call(move |_, line| lock(&shared).conversation.cut_off(line)).await,
             }
             match next {
                 Next::Turn => continue,
-                Next::Close => break false,
+                Next::Close => return Ok(()),
                 Next::Read => inward.lookout.catch_up(),
                 Next::Pause => {}
             }
             if next == Next::Pause || inward.lookout.is_empty() {
                 if next == Next::Read && inward.has_ended {
-                    break false;
+                    return Ok(());
                 }
                 tokio::select! {
                     biased;
@@ -182,17 +181,11 @@ impl Acceptor {
             }
             if next == Next::Read {
                 if inward.has_ended && inward.lookout.is_empty() {
-                    break false;
+                    return Ok(());
                 }
                 lock(&shared).conversation.feed(&inward.lookout.take(READ_BYTES));
             }
-        };
-        let part = self.desk.call(move |_, line| {
-            lock(&shared).conversation.part(line, has_stopped_reading);
-            Ok(())
-        });
-        // Calls keep their order, so the session's next Logon comes after this one.
-        part.now_or_never().unwrap_or(Ok(()))
+        }
     }
 
     /// Gives the conversation a turn at the desk. Once that is `overdue`, the client is told of each cancel that has acted.
@@ -211,9 +204,8 @@ impl Acceptor {
         }));
         loop {
             let news = match shared.try_lock() {
-                Ok(mut shared) if Instant::now() >= overdue => {
-                    let is_saving = shared.is_saving;
-                    shared.conversation.interject(inward.lookout.notices(), is_saving, Time::now())
+                Ok(mut shared) if !shared.is_saving && Instant::now() >= overdue => {
+                    shared.conversation.interject(inward.lookout.notices(), Time::now())
                 }
                 _ => Vec::new(),
             };
@@ -222,9 +214,8 @@ impl Acceptor {
                 _ = writer.shutdown().await;
             }
             if let Ok(done) = inward.read_during(timeout(TICK, &mut turn)).await {
-                let ((written, next), mut shared) = (done?, lock(shared));
-                shared.is_saving = false;
-                return Ok((shared.conversation.renumber(Time::now()).unwrap_or(written), next));
+                lock(shared).is_saving = false;
+                return done;
             }
         }
     }
@@ -241,7 +232,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// What a connection shares with the office's thread.
 struct Shared {
     conversation: Conversation,
-    /// Messages have their numbers and wait for the disk.
+    /// Messages have their numbers and wait for the disk, so no other can go.
     is_saving: bool,
 }
 

@@ -10,13 +10,8 @@
 //!
 //! Nor do numbers keep a report from coming twice. The client's may have begun again at a reset that the records know
 //! nothing of, and it then takes any replay for news. So a replayed report has PossResend too.
-//!
-//! A News can overtake a turn's messages while they wait for the disk. A gap fill takes their numbers, and they go under new
-//! ones once they are saved. The turn's own write cannot know of that, so it marks them as [unsure](Progress::unsure), until
-//! the next. A Logon that finds the mark has them sent again, with PossResend.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +20,7 @@ use qm_primitives::Time;
 use super::dealer::{Dealer, Visitor};
 use super::profile::Profile;
 use super::reports;
-use super::session::{Logon, Output, Sent, Session};
+use super::session::{Logon, Output, Session};
 use super::tables::{COPIES, KEPT_NUMBERS, MAX_COPIES, MAX_SESSIONS, Progress, PutOff, SENT, SESSIONS, TRADERS};
 use super::tag;
 use super::turn::Turn;
@@ -89,11 +84,6 @@ pub struct Conversation {
     waiting: Option<Result<Message, Garbled>>,
     /// What is in the records, and has yet to be written out.
     outbox: VecDeque<Output>,
-    /// What the last turn gave to be written, if a News may overtake it.
-    held: Vec<Sent>,
-    is_overtaken: bool,
-    /// An earlier connection's [`Progress::unsure`], until those have been sent again.
-    unsure: Range<u64>,
     /// As it is in the records.
     stored: Progress,
     /// What the next turn is to leave on the line.
@@ -129,9 +119,6 @@ impl Conversation {
             decoder,
             waiting: None,
             outbox: VecDeque::new(),
-            held: Vec::new(),
-            is_overtaken: false,
-            unsure: stored.unsure.clone(),
             changes,
             unread_from: stored.unread_from,
             last_ending: stored.numbers.next_out - 1,
@@ -161,49 +148,25 @@ impl Conversation {
         self.session.note_arrival(at);
     }
 
-    /// Gives a News for each of these, to be written at once, even if the last turn's bytes are `waiting` for the disk. It takes
-    /// none during a Logon, a resend or a Logout.
+    /// Gives a News for each of these, to be written between turns. It takes none while other messages wait to be written.
     /// Their numbers reach the disk only with the next turn, so a crash can leave the records behind, as a backup is.
-    pub fn interject(&mut self, notices: impl Iterator<Item = String>, waiting: bool, now: Time) -> Vec<u8> {
-        let is_busy = self.session.has_outputs() || !self.outbox.is_empty() || (waiting && self.held.is_empty());
-        if is_busy || self.session.is_over() {
+    pub fn interject(&mut self, notices: impl Iterator<Item = String>, now: Time) -> Vec<u8> {
+        if self.session.is_over() || self.session.has_outputs() || !self.outbox.is_empty() {
             return Vec::new();
         }
         notices.for_each(|text| self.session.notify(&text, now));
-        let mut bytes = Vec::new();
-        if waiting && self.session.has_outputs() && !std::mem::replace(&mut self.is_overtaken, true) {
-            let Range { start, end } = self.held_numbers();
-            bytes = self.session.replay(start..=end - 1, &[], now);
-        }
-        self.outbox.extend(self.session.take());
-        [bytes, self.fresh_bytes()].concat()
+        let fresh = |output| if let Output::Fresh(sent) = output { Some(sent) } else { None };
+        self.session.take().into_iter().filter_map(fresh).flat_map(|sent| self.session.encode(&sent)).collect()
     }
 
-    /// Call it once the last turn is on disk. If its bytes have been overtaken, it gives what to write in their place.
-    pub fn renumber(&mut self, now: Time) -> Option<Vec<u8>> {
-        std::mem::take(&mut self.is_overtaken).then(|| {
-            self.changes.push(SENT.clear(&self.name, self.held_numbers()));
-            self.held.drain(..).for_each(|sent| self.session.send(sent.body, now));
-            let outputs = self.keep(Duration::ZERO);
-            self.outbox.extend(outputs);
-            self.fresh_bytes()
-        })
-    }
-
-    fn held_numbers(&self) -> Range<u64> {
-        self.held.first().map_or(0..0, |first| first.number..first.number + self.held.len() as u64)
-    }
-
-    /// Notes that the connection has ended. If that `was_slow` to read, the client's next one is told.
-    pub fn part(&mut self, line: &mut Line, was_slow: bool) {
-        self.was_slow |= was_slow;
-        self.held.clear();
-        self.record(line);
+    /// Notes that the client has stopped reading, so that its next connection is told.
+    pub fn cut_off(&self, line: &mut Line) -> Result<(), Problem> {
+        line.changes.push(SESSIONS.put(&self.name, 0, &Progress { was_slow: true, ..self.stored.clone() }));
+        Ok(())
     }
 
     /// Does as much as one transaction can hold, and gives the bytes to write once that is on disk.
     pub fn turn(&mut self, blotter: &mut Blotter, line: &mut Line, now: Time) -> Result<(Vec<u8>, Next), Problem> {
-        self.held.clear();
         // The records are read for a resend, so that has turns of its own, in which they do not change.
         if let Some(resend) = self.resend(line, now)? {
             return Ok((resend, self.then(Next::Turn)));
@@ -226,26 +189,14 @@ impl Conversation {
             self.session.ask_if_read(now);
             outputs.extend(self.keep(line.uptime));
         }
-        if self.session.is_confirmed() {
-            let fresh = |output: &Output| if let Output::Fresh(sent) = output { Some(sent.clone()) } else { None };
-            self.held = outputs.iter().map(fresh).collect::<Option<_>>().unwrap_or_default();
-        }
         self.record(line);
-        if next == Next::Read && self.held.iter().any(Sent::is_kept) {
-            next = Next::Turn;
-        }
         self.outbox.extend(outputs);
-        Ok((self.fresh_bytes(), self.then(next)))
-    }
-
-    /// Takes what the outbox holds, up to any resend.
-    fn fresh_bytes(&mut self) -> Vec<u8> {
         let mut bytes = Vec::new();
         while let Some(Output::Fresh(sent)) = self.outbox.front() {
             bytes.extend(self.session.encode(sent));
             self.outbox.pop_front();
         }
-        bytes
+        Ok((bytes, self.then(next)))
     }
 
     fn then(&self, usually: Next) -> Next {
@@ -271,11 +222,6 @@ impl Conversation {
                 if std::mem::take(&mut self.was_slow) {
                     let advice = "the last connection was dropped because it did not read: keep reading while you send";
                     turn.session.notify(advice, now);
-                }
-                for number in std::mem::take(&mut self.unsure) {
-                    if let Some(sent) = SENT.get(&turn.line.store, &self.name, number)? {
-                        turn.session.send(reports::perhaps_again(sent.body), now);
-                    }
                 }
                 self.dealer.catch_up(&mut turn)?;
             }
@@ -315,7 +261,6 @@ impl Conversation {
 
     /// Forgets the messages from before a reset, but for the endings that may not have been read.
     fn start_over(&mut self, line: &Line, now: Time) -> Result<(), StoreError> {
-        self.unsure = 0..0;
         self.say_again(line, now)?;
         self.changes.push(SENT.clear(&self.name, 0..u64::MAX));
         (self.unread_from, self.last_ending) = (0, 0);
@@ -324,10 +269,8 @@ impl Conversation {
 
     fn say_again(&mut self, line: &Line, now: Time) -> Result<(), StoreError> {
         let unread = SENT.range(&line.store, &self.name, self.unread_from..=u64::MAX, usize::MAX)?;
-        let unsure = std::mem::take(&mut self.unsure);
-        let owed =
-            unread.into_iter().filter(|(number, sent)| reports::is_ending(&sent.body) || unsure.contains(number));
-        owed.for_each(|(_, sent)| self.session.send(reports::perhaps_again(sent.body), now));
+        let endings = unread.into_iter().map(|(_, sent)| sent.body).filter(reports::is_ending);
+        endings.for_each(|report| self.session.send(reports::perhaps_again(report), now));
         Ok(())
     }
 
@@ -357,7 +300,6 @@ impl Conversation {
         let progress = Progress {
             numbers,
             unread_from: self.unread_from,
-            unsure: if self.held.iter().any(Sent::is_kept) { self.held_numbers() } else { self.unsure.clone() },
             owed,
             was_slow: self.was_slow,
             user: Some(self.user.clone()),

@@ -108,7 +108,6 @@ fn move_session(line: &Line, journal: &Database, client: &str, mark: OldMark) ->
         changes.push(PUT_OFF.put(client, PutOff::key(&id), &PutOff::new(&id, terms, rejection)));
     }
     let progress = Progress {
-        unsure: 0..0,
         numbers,
         unread_from: numbers.next_out,
         owed: Owed { watched, ..Owed::default() },

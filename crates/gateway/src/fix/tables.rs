@@ -1,7 +1,6 @@
 //! What FIX keeps in the desk's records. A row's name is its session's, unless it says otherwise.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use qm_market::Order;
 use qm_primitives::Digest;
@@ -47,9 +46,6 @@ pub struct Progress {
     pub numbers: Numbers,
     /// Every ending that was sent under a lower number has been read, or has been sent again under a higher one.
     pub unread_from: u64,
-    /// The numbers of the last write's messages. A gap fill may have taken their place while that write went on.
-    #[serde(default)]
-    pub unsure: Range<u64>,
     pub owed: Owed,
     /// The last connection was dropped because the client did not read, so it could not be told why.
     pub was_slow: bool,

@@ -55,7 +55,7 @@ pub fn halt(desk: &mut Desk, void_from: u64) {
 /// An engine, and the daemon's end of its line.
 pub struct Caller {
     pub engine: Engine,
-    pub conversation: Option<Conversation>,
+    conversation: Option<Conversation>,
     /// How far its clock is ahead of the desk's, in seconds.
     pub skew: i64,
     /// What the daemon writes is lost.

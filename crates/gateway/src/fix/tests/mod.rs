@@ -4,7 +4,6 @@ mod chains;
 mod conversations;
 mod crowds;
 mod management;
-mod overtaking;
 mod restores;
 mod sessions;
 mod upgrade;

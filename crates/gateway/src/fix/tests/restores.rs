@@ -9,7 +9,7 @@ use crate::Role;
 use crate::fix::engine::Habit;
 
 /// A report is dropped only if it has PossResend, and its ExecID has been seen.
-pub fn booked(caller: &Caller) -> Vec<Message> {
+fn booked(caller: &Caller) -> Vec<Message> {
     let mut seen = BTreeSet::new();
     caller.engine.told.iter().filter(|report| seen.insert(report.get(17)) || !report.flag(97)).cloned().collect()
 }
