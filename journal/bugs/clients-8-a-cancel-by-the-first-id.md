@@ -8,6 +8,6 @@
 
 **Fix.** It is taken as a cancel of the replacement, and gets the same reports.
 
-**Test.** `a_cancel_by_the_first_id_stops_an_order_and_its_pending_replacement`, which failed without the fix. An older test asserted the reject, and no longer sends that request.
+**Test.** `a_cancel_by_the_first_id_stops_an_order_and_its_pending_replacement`, which failed without the fix. An older test asserted the reject, and no longer sends that request. With stock QuickFIX on a real venue, three of three chains ended, two of them while the replace was pending.
 
 **Cost.** The answers' OrigClOrdID is the replacement's.
