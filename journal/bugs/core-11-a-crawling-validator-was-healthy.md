@@ -8,3 +8,4 @@
 A first try allowed two deadlines, and looked only when a block was stored. The script still failed, as the alarm came after 36 s, where it allows 20.
 
 **Test.** `a_validator_whose_blocks_crawl_is_unhealthy_a_deadline_after_its_last_vote`.
+It was not seen to fail, as it calls what the fix added. The outside script passes on the slow disk. The thin link was not tried again.

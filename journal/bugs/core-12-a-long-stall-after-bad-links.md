@@ -21,3 +21,5 @@ The four longest stalls of 100 seeds, in seconds:
 **Test.** `blocks_come_within_25_s_of_the_end_of_slow_and_lossy_links_though_a_validator_is_then_lost` failed on one seed without it.
 
 **Cost.** After a slow peer has missed one request, the next one to it is wasted if no late answer has come by then.
+
+**What is left.** The outside script still failed with the fix, in its one run: results came after 12, 22 and 39 s. The machine had no idle time then. So the test on virtual time lacks something that real links have, perhaps the thin link's backlog.
