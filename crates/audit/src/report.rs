@@ -232,8 +232,11 @@ impl Report {
         if let Some(void) = self.findings.iter().find(|it| it.kind == Kind::Void && it.first < traded_until) {
             return Err(format!("your auditor has seen a halt, at {void}"));
         }
-        // Blocks alone are numbered afresh.
+        // Blocks are numbered afresh.
         self.blocks.clear();
+        // The old validators may have run on and refused later slots, whose numbers the successor uses again.
+        self.asked.remove(end.next_seal.0..=u64::MAX);
+        self.covered.remove(end.next_seal.0..=u64::MAX);
         self.findings.retain(|finding| finding.first < traded_until || finding.kind == Kind::Ledger);
         let Some(last) = end.next_seal.0.checked_sub(1) else { return Ok(()) };
         self.asked.insert(0..=last);
