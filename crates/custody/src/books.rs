@@ -262,12 +262,20 @@ impl Books {
 
     /// Copies the verdicts that the ledger has, and says how many it has ever given.
     pub fn note_verdicts(&mut self, ledger: &Ledger) -> u64 {
-        for settled in ledger.settled_transfers() {
-            if !self.verdicts.contains_key(&settled.instructed.sequence) {
-                self.add(Entry::Verdict(*settled));
-            }
-        }
+        ledger.settled_transfers().for_each(|&settled| self.note_verdict(settled));
         ledger.forgotten_transfers() + ledger.settled_transfers().count() as u64
+    }
+
+    /// Copies one verdict, unless they have one on that instruction.
+    pub fn note_verdict(&mut self, settled: SettledTransfer) {
+        if !self.verdicts.contains_key(&settled.instructed.sequence) {
+            self.add(Entry::Verdict(settled));
+        }
+    }
+
+    /// Every verdict that they have.
+    pub fn verdicts(&self) -> impl Iterator<Item = SettledTransfer> {
+        self.verdicts.values().copied()
     }
 
     /// The ledger's next instruction has at least this number.

@@ -71,6 +71,11 @@ impl Record {
         Ok(self.list("")?.iter().filter(|name| name.starts_with(SUCCESSOR)).map(|name| self.within(name)).collect())
     }
 
+    /// The location of the whole store that it is in.
+    pub fn store_location(&self) -> String {
+        self.top.as_deref().unwrap_or(self).to_string()
+    }
+
     /// Where in the same store an earlier venue's record is, or is to be copied to.
     pub fn predecessor(&self, venue: Digest, format: u32) -> io::Result<Self> {
         let top = self.top.as_deref().unwrap_or(self);

@@ -139,6 +139,20 @@ impl Record {
         self.snapshot(self.snapshots().last_where(|entry| entry.first <= height)?)
     }
 
+    /// Puts in another store just what it takes to execute this block, whatever the format of the venue.
+    pub fn copy_up_to(&self, height: u64, other: &Self) -> io::Result<()> {
+        let checkpoint = self.snapshots().last_where(|entry| entry.first < height)?;
+        let mut names = vec![crate::MANIFEST.into()];
+        names.extend(checkpoint.map(|entry| self.snapshots().name(entry)));
+        for entry in self.segments_from(checkpoint.map_or(0, |entry| entry.first) + 1)? {
+            match entry? {
+                entry if entry.first <= height => names.push(self.segment_name(entry)),
+                _ => break,
+            }
+        }
+        names.iter().try_for_each(|name| self.object(name)?.map_or(Ok(()), |bytes| other.put_object(name, bytes)))
+    }
+
     /// The names of the checkpoints at these heights.
     pub fn snapshot_entries(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<Entry>> {
         let entries = self.snapshots().reaching(*heights.start())?;

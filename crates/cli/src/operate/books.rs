@@ -118,7 +118,7 @@ pub async fn filled_from(mut books: Books, archive: &Record, ledger: &Ledger) ->
     with_progress("reading old verdicts from the archive", fill).await
 }
 
-/// Executes the archive's blocks, from the last checkpoint before which they lack nothing.
+/// Executes the archive's blocks, from the last checkpoint before which they lack nothing. Then it turns to earlier venues.
 fn fill_from(books: &mut Books, archive: Record, latest: &Ledger) -> Result<()> {
     let venue = latest.venue();
     let mut ledger = latest.clone();
@@ -131,7 +131,7 @@ fn fill_from(books: &mut Books, archive: Record, latest: &Ledger) -> Result<()> 
             _ => Ledger::new(venue.clone()),
         };
     }
-    let mut source = RecordSource::new(venue.clone(), archive)?;
+    let mut source = RecordSource::new(venue.clone(), archive.clone())?;
     while books.note_verdicts(&ledger) < latest.forgotten_transfers() {
         match source.next(ledger.height() + 1)? {
             Next::Block(block) => {
@@ -142,7 +142,7 @@ fn fill_from(books: &mut Books, archive: Record, latest: &Ledger) -> Result<()> 
             Next::Wait | Next::End | Next::Cut => break,
         }
     }
-    Ok(())
+    crate::succeed::recover_verdicts(books, &archive, latest)
 }
 
 #[cfg(test)]
@@ -201,8 +201,12 @@ mod tests {
             Numbers::from([0..=*deposits.end()]),
             "a deposit hides among forgotten verdicts"
         );
-        let archive = Record::in_memory(&stage.venue).unwrap();
-        archive.put_segment(Slot(0), &Segment { blocks: stage.blocks.clone(), ..Segment::default() }).unwrap();
+        let store = TempDir::new().unwrap();
+        let record_of = |venue: &Venue| Record::create(store.path().to_str().unwrap(), venue).unwrap();
+        let archive = record_of(&stage.venue);
+        for blocks in stage.blocks.chunks(500) {
+            archive.put_segment(Slot(0), &Segment { blocks: blocks.into(), ..Segment::default() }).unwrap();
+        }
         for checkpoint in &stage.snapshots {
             let next_seal = Ledger::restore(stage.venue.clone(), checkpoint).unwrap().next_seal();
             archive.put_snapshot(next_seal, checkpoint).unwrap();
@@ -213,8 +217,12 @@ mod tests {
         stage.until(|ledger| ledger.backlog() == 0);
         let genesis = stage.venue.genesis.clone().succeeding(stage.ledger.estate().unwrap());
         let (successor, mut lost) = (Ledger::new(Venue::new(genesis).unwrap().into()), Books::default());
-        fill_from(&mut lost, Record::in_memory(successor.venue()).unwrap(), &successor).unwrap();
-        assert!(check_whole(&lost, &successor).is_err(), "a successor's record has no earlier verdict");
+        let apart = Record::create(empty.path().to_str().unwrap(), successor.venue()).unwrap();
+        fill_from(&mut lost, apart, &successor).unwrap();
+        assert!(check_whole(&lost, &successor).is_err(), "a successor's own record has no earlier verdict");
+        fill_from(&mut lost, record_of(successor.venue()), &successor).unwrap();
+        check_whole(&lost, &successor).expect("the predecessor's record has them all");
+        assert_eq!(lost.fates(&successor), books.fates(&successor));
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod missed;
 mod moving;
 mod release;
 mod roles;
+mod verdicts;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use self::moving::Move;
 pub use self::moving::has_left;
 pub use self::release::{Release, gather_releases};
 use self::roles::Role;
+pub use self::verdicts::recover_verdicts;
 use crate::folder::{Folder, read_text, read_venue};
 use crate::output::{self, remark};
 

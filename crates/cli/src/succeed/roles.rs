@@ -96,8 +96,7 @@ impl Role {
                     (books::inherited(&folder.0, venue, party.successions)?, Ledger::new((*venue).clone()));
                 if books.lacking(&ledger) > 0 {
                     remark!(
-                        "WARNING: the books lack old verdicts, which the successor cannot read back. Before you move this \
-                         folder, run the old venue's `custodian FOLDER transfers` with --ledger and --archive."
+                        "WARNING: the books lack old verdicts. At the successor, run `custodian FOLDER transfers --archive`."
                     );
                 }
                 let unaccepted = books.unaccepted(&ledger);
