@@ -28,3 +28,15 @@ The refusals are in the commands, and not in `Venue::new`, which every process a
 A changed bond is refused, and not converted. Fines are reckoned from the term, and an estate says only what is left of each bond, and not what was posted.
 
 The marks against false accusers and discredited validators are dropped. They only bound the replays that one party can cause, so each gets one more at each succession.
+
+## An outside carry-over
+Somebody who wrote none of this carried one lived-in venue of each older format to c977bba9, by the changelog's steps. `succeed` was killed at its syncs, renames and unlinks, 3 to 51 times for each party that was tried, and repeated.
+Balances, orders, fills, FIX reports, transfers, bonds and pulls came through, and in format 2 limits, halts, tokens, a freeze and the floor. Both archives verified through the succession.
+The cores were overloaded. Both runs were ended early, and their balances taken by the last resort. A cap's used window was not tested.
+
+Each of these was seen once:
+- If the older program was killed, the error gave no reason. That is mended.
+- A resting order that the upgrade ended named a slot of the successor's.
+- A frozen account's daemon said that it was not in touch with the successor.
+- `status` lists no earlier slashing beside a reduced bond.
+- An audit of only a predecessor's slots also says "there is no slot yet" of the successor.

@@ -15,3 +15,7 @@
 **Cost,** reckoned for 40,000 traders, and only while a triple runs slots: 11 MB a slot from each member, and 5.4 MB a slot on each validator's disk until ten minutes after it is archived.
 
 **What is left.** The verdict does not wait for the copies. Three disks that are lost while a proof is on its way still take it with them.
+By reading, a copy is also sent only once, so validators that all restart just then never get it.
+
+A fix is possible, and **has not been tried**. A validator would write an offer before the ledger names it, and sign for it as for a state. A prover would send it again until two had, and only then report.
+It must bound what a corrupt node can have written. It would put a second write into each slot of a triple, after the permit, and would stop a triple that reaches only one validator unless they passed the proof on. The simulator must run with archives to show either cost.

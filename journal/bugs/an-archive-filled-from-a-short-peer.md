@@ -2,7 +2,7 @@
 
 **Found by** reading the fix of [core 2b](core-2b-a-succession-drops-unarchived-history.md).
 
-**How it showed.** An archive missed the old venue's end. A second was filled from it, and was healthy. A store that was restored from a backup of before the end would have been too.
+**How it showed.** An archive missed the old venue's end. A second was filled from it, and was healthy. Outside testing of the operator's tools then showed the same of a store that was restored from a backup of before the end. It also showed that a store which a peer had mended stayed unhealthy.
 
 **Cause.** An archive seldom has a venue's very last blocks, and cannot read those of an earlier format. So it took a record for whole unless `succeed` had marked it as unfinished, and that mark was neither copied nor in a backup.
 

@@ -11,3 +11,5 @@
 **Rerun.** The script of record 2 passes. That of custody 2 had every committee back in three runs of three. In two of those, on saturated cores, the daemon still lacked 27 and 21 slots when it was judged, and we did not find out why. A daemon rests for 30 slots after a few empty answers, which may be the cause. The third, a copy that also logged the daemon's progress and waited for it, had every slot after nine seconds.
 
 **Cost.** One more certificate is verified for each epoch in an answer.
+
+**A fourth run,** on c977bba9, exited with 1 too. The committees were back, and the daemon lacked no slot when it was judged, but had listed no fill 24 s earlier. The script lists the fills as soon as the daemon is `ready`, where the manual says to wait until `missing_slots` is 0 as well. That would explain all three failures. The parts for custody 3, 4 and 9 passed.

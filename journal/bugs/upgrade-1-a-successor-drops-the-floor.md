@@ -12,4 +12,4 @@
 
 **Cost.** `genesis` needs the old genesis file. No successor can change the bond. A venue of format 2 that has already doubled its bond still fines no old operator for silence.
 
-**Still owed.** The script that showed it has not been run again, and the new tests were not run without the fix.
+**Rerun.** The script that showed it passes. The new tests were not run without the fix.

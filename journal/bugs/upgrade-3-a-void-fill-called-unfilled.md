@@ -15,3 +15,4 @@
 **Options and wrong guesses.** The first draft took all slots after the last result for idle unless that venue was halted. A successor that never started would then have erased its predecessor's void slots. Each venue now speaks only for its own.
 
 **Rerun.** On a saturated machine, the order was `void`, the engine got its Trade Cancel, and the audit named the halt. The script still exited with 1. It wants one `void` row, and a refused try had added a row, both before the succession and after. An earlier run had no result.
+A run on c977bba9 gave the same. Its cores had lost half their time to other machines, and 37 of the old venue's 59 slots were refused. The CSV had a `refused` row and a `void` one, before the succession and after.

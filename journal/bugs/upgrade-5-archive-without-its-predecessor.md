@@ -8,6 +8,6 @@
 
 **Test.** `a_predecessors_record_is_missed_copied_and_mended`, the same for an earlier format, and `a_successor_never_takes_the_place_of_a_predecessor_that_has_lost_its_manifest`.
 
-**Rerun.** The script of ops 4 passes, and so does the archive's part of upgrade 5's. Its parts about an emptied daemon and the custodian's backups still fail. The first version took over 15 s to write a lost manifest, as it waited for two rounds of asking other archives.
+**Rerun.** The script of ops 4 passes, and so does that of upgrade 5. The first version took over 15 s to write a lost manifest, as it waited for two rounds of asking other archives.
 
 **Cost.** A new archive of a successor copies all earlier history, one object at a time, and is unhealthy until it has that or a person accepts the loss. The runbook's test of a succession from format 1 has an archive with no old blocks, and now takes that step.

@@ -14,4 +14,4 @@
 
 **Options and wrong guesses.** The report would have had the archive take the last blocks. It cannot write an earlier format's. Two cases are left in `quillmark-2`. It passes over a lost committee. This program at first only warned of that, and now makes no such key: `an_older_programs_key_is_refused_if_it_lacks_an_epoch_that_may_have_served`. It cannot tell an old epoch that never served from a lost one, so that takes two keys, one for each side of it. And it audits its own predecessor if its first slot is 0, which fails if that never started.
 
-**Still owed.** The script that showed it has not been run again, and the new tests were not run without the fix.
+**Rerun.** Both scripts pass. The first three tests were not run without the fix.

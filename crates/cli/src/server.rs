@@ -139,7 +139,8 @@ impl Server {
         crate::slack::take_memory(&venue);
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let (keep_proofs_slots, watching) = self.keep(&gauges, None)?;
-        let config = qm_node::Config { keep_proofs_slots, no_archive: self.config.no_archive, memory_bytes };
+        let config =
+            qm_node::Config { keep_proofs_slots, no_archive: self.config.no_archive, checks_stock: true, memory_bytes };
         // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
         let entropy = |seed: &mut [u8; 32]| SysRng.try_fill_bytes(seed).expect("the system gives random bytes");
         let node = Node::new(venue.clone(), self.secrets, disk, config, Box::new(entropy))?;
@@ -158,7 +159,7 @@ impl Server {
                     ("tapes_wanted", "The stock that the genesis file asks for", u64::from(terms.stock_slots)),
                     (
                         "files_lacking",
-                        "Tapes, proofs and states that are yet to be fetched",
+                        "Tapes, proofs and states that are yet to be checked or fetched",
                         status.files_lacking as u64,
                     ),
                     ("epoch", "The epoch that is serving", status.epoch.0.into()),

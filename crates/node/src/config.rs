@@ -13,13 +13,16 @@ pub struct Config {
     pub keep_proofs_slots: u64,
     /// The venue wants no history, so a proof is then deleted though no archive has it.
     pub no_archive: bool,
+    /// Whether it reads its stock after a start. Only simulations turn that off, as the reads would redraw every pinned
+    /// schedule. See journal/bugs/damaged-stock-was-healthy.md.
+    pub checks_stock: bool,
     /// The bound on the node's memory. It should be at least [`least_memory`](crate::least_memory).
     pub memory_bytes: u64,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { keep_proofs_slots: 3600, no_archive: false, memory_bytes: u64::MAX }
+        Self { keep_proofs_slots: 3600, no_archive: false, checks_stock: true, memory_bytes: u64::MAX }
     }
 }
 

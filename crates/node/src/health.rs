@@ -38,7 +38,7 @@ impl Shortfall {
             Self::Memory => "this node puts work off to keep within `memory_gb`: give it more cores or memory",
             Self::Receipts => "this node's receipts are not reaching the ledger, and its bond is at risk",
             Self::Joins => "this node has joined under half of the stock so far",
-            Self::Files => "this node is still fetching the stock and its proofs: stop no other node yet",
+            Self::Files => "this node is still checking or fetching the stock and its proofs: stop no other node yet",
             Self::LostFiles => {
                 "no peer supplies part of the stock: bring back any node that is down. If all are up and this lasts, have the \
                  custodian run `new-epoch`"

@@ -86,6 +86,19 @@ fn fetch_first(cx: &mut Context, store: &mut Store, labels: Vec<Label>, may_begi
     false
 }
 
+/// Goes on reading the stock's files, so that any damaged one is fetched again. The shelves must have been reviewed in this pass.
+pub(crate) fn check_stock(cx: &mut Context, store: &mut Store, shelves: &mut Shelves) {
+    let ledger = cx.ledger;
+    let in_stock = |label: &Label| {
+        let mut makings = ledger.stock().flat_map(|item| &item.makings);
+        label.kind == Kind::Tape || shelves.proofs.contains(&label.digest) || makings.any(|it| it.proof == label.digest)
+    };
+    if store.check_up(cx, in_stock) {
+        shelves.reserve = Arc::default();
+        shelves.review(cx, store);
+    }
+}
+
 /// Holds the disk against what the slots to come will need. What past slots stand on is the archives' to keep. The shelves
 /// must have been reviewed in this pass.
 pub(crate) fn inventory(cx: &Context, store: &Store, shelves: &Shelves) -> Inventory {
@@ -96,7 +109,7 @@ pub(crate) fn inventory(cx: &Context, store: &Store, shelves: &Shelves) -> Inven
     let lacks_state = Label::of_state(cx.ledger.hidden_state()).is_some_and(|state| !store.is_on_disk(&state.digest));
     let mut sought = working.iter().chain(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE));
     Inventory {
-        lacking: working.len() + shelves.lacking.len() + usize::from(lacks_state),
+        lacking: working.len() + shelves.lacking.len() + store.unchecked() + usize::from(lacks_state),
         has_loss: sought.any(|label| store.is_lost(&label.digest)),
     }
 }

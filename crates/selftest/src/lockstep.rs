@@ -65,7 +65,14 @@ impl Lockstep {
         let Stage { venue, blocks, .. } = &self.stage;
         // Nothing that a node draws by itself is in what a crew makes.
         let entropy = Box::new(|seed: &mut [u8; 32]| seed.fill(1));
-        let node = Node::new(venue.clone(), secrets, Arc::new(disk), Config::default(), entropy).ok()?;
+        let node = Node::new(
+            venue.clone(),
+            secrets,
+            Arc::new(disk),
+            Config { checks_stock: false, ..Config::default() },
+            entropy,
+        )
+        .ok()?;
         self.cores.retain(|&(other, _), _| other != seat);
         self.events.retain(|&((other, _), _)| other != seat);
         self.cores.insert((seat, None), Box::new(node));

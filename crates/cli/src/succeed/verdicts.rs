@@ -4,14 +4,17 @@
 //! has the last thousand verdicts or more, and says how many came before them. So the program is asked for the estates that
 //! earlier blocks end in, by halves, until no verdict falls between two of them.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
 use qm_custody::Books;
 use qm_ledger::Ledger;
 use qm_protocol::estate::{Estate, FORMAT, Money};
+use qm_protocol::{Genesis, Venue};
 use qm_record::Record;
 
 use super::{Lineage, Predecessor, Sources};
-use crate::folder::read_venue;
+use crate::folder::read_text;
 use crate::reader::Disks;
 
 /// Notes those that the books lack, as far as the store of this record has the earlier venues' blocks.
@@ -52,7 +55,7 @@ fn estate_at(old: &Predecessor, record: &Record, height: u64) -> Result<Estate> 
     record.copy_up_to(height, &Record::open(&folder.path().to_string_lossy())?)?;
     let copies = [folder.path().into()];
     if old.estate.format == FORMAT {
-        let venue = read_venue(&old.genesis_file())?;
+        let venue = Arc::new(Venue::new(Genesis::from_json(&read_text(&old.genesis_file())?)?)?);
         return Ok(Disks::open(&venue, &copies)?.read(Ledger::new(venue))?.0.estate()?);
     }
     let estate = old.estate_from(&copies)?;

@@ -4,6 +4,7 @@
 //! store reads it from disk, and failing that fetches it from a peer. Wherever it comes from, it is checked against
 //! that hash, so an old, empty or damaged disk costs only time.
 
+mod checkup;
 mod goods;
 mod proofs;
 mod search;
@@ -48,6 +49,7 @@ pub(crate) struct Store {
     /// The validators that have said that a state, which is in memory here, is on their disks.
     kept_by: BTreeMap<Digest, BTreeSet<ValidatorId>>,
     serving: serve::Serving,
+    checkup: checkup::Checkup,
 }
 
 impl Store {

@@ -33,6 +33,10 @@ impl KeptProofs {
         self.labels.get(digest)
     }
 
+    pub fn labels(&self) -> impl Iterator<Item = &Label> {
+        self.labels.values()
+    }
+
     /// Takes note of a file. Of two with the same proof, the later is kept.
     pub fn insert(&mut self, label: Label) {
         if let Some(&held) = self.labels.get(&label.digest).filter(|held| held.number >= label.number) {

@@ -88,3 +88,20 @@ fn a_node_fetches_a_slots_proof_that_no_prover_has_sent_it() {
     bench.run(100);
     assert!(bench.disk.list("proof-").unwrap().iter().any(|name| name.ends_with(&proof.digest.to_string())));
 }
+
+#[test]
+fn a_proof_of_the_stock_that_was_damaged_before_the_start_is_fetched_again() {
+    let (stage, disk) = (Stage::opened(), MemoryDisk::default());
+    let proofs =
+        (0..200).map(|job| encode(&qm_mpc::JobId(job))).map(|proof| (qm_protocol::proof_digest(&proof), proof));
+    let damaged = stage.ledger.stock().filter(|item| !item.is_sheet()).last().unwrap().makings[0].proof;
+    for (digest, proof) in proofs {
+        disk.write(&format!("proof-000000000000-{digest}"), if digest == damaged { &[] } else { &proof }).unwrap();
+    }
+    assert!(disk.list("proof-").unwrap().iter().any(|name| name.ends_with(&damaged.to_string())));
+    let mut bench = Bench::on(stage, disk);
+    bench.give(Event::Connected { peer: Peer::Node(node(0)), key: bench.stage.venue.genesis.nodes[0].endpoint.key });
+    bench.run(3000);
+    let is_fetched = bench.sent.iter().any(|(_, message)| matches!(message, Message::Fetch(it) if *it == damaged));
+    assert!(is_fetched, "it believes the file's name");
+}
