@@ -566,3 +566,22 @@ fn two_lives_whose_packets_the_relays_pass_on_in_turn_share_no_pad() {
         assert_random_differences(&lives[0].0, &lives[1].0);
     }
 }
+
+/// C7, what is left. The relays keep back one slot's nonces, and a daemon whose client is behind takes no order.
+#[test]
+#[should_panic(expected = "it counts towards the floor")]
+fn a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor() {
+    let mut rig = Rig::new();
+    let machine = rig.machine();
+    for relay in 0..2 {
+        rig.corrupt_relay(relay, |message| {
+            let is_kept_back = matches!(message, Message::ToClient(qm_protocol::ToClient::Nonces(Slot(9), _)));
+            Vec::from_iter((!is_kept_back).then_some(message))
+        });
+    }
+    let packets = live(&mut rig, machine, TRADER, &Packets::default());
+    rig.run_to(20, 400);
+    assert_eq!(rig.picked(machine, |it| if let Report::Behind(is) = it { Some(*is) } else { None }), [true]);
+    let (_, words) = row(&packets.lock().unwrap()[&Slot(20)]).unwrap();
+    assert!(qm_protocol::is_idle(words), "it counts towards the floor");
+}
