@@ -14,3 +14,5 @@ Silence in its place was weighed. A trader that has just started, or has passed 
 **Tests.** `a_trader_whose_orders_the_relays_have_stopped_does_not_count_towards_the_floor`, which was expected to fail. It now has just the floor of traders, and demands the refusal. `only_a_traders_row_can_be_idle_and_the_root_shows_it`.
 
 **Cost.** A rule. A venue with just its floor of traders refuses orders for the few slots that one of them takes to be cleared after a restart.
+
+**What is left.** An outside reading of this fix found another way. Relays keep back one slot's nonces, so the client is behind and its daemon takes no order, but the fence goes on watching, and the cover is not marked. `a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor` is expected to fail. Marking and holding back while `is_behind` should mend it, and was not tried.
