@@ -5,8 +5,13 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | script | what it gave |
 | --- | --- |
 | custody 1, 5 to 8, 10, 11; ops 5 to 9; fix 2, 3, 5, 7, 8; desk 6, 9, 10; stress 1, 3, 5; maker 1, 2, 5; files 3, 4; machines 4; core 3, 5; runbook 2 to 4; record 4; review 5 | exit 0, some after an exit of 2 |
-| maker 3, 4, 7, 8a to 8d; clients 3 | exit 0 on earlier code |
-| stress 2 | exit 1 once, for one fill that counted as late, and then 0 |
+| desk 1 to 4; fix 1, 6; record 1; maker 3, 4, 7 | exit 0 on c977bba9 |
+| desk 10; runbook 5; upgrade 4; a long absence; a maker's rollback | exit 0 on a build from just before 25856a0f |
+| machines 1 to 3; a standby before a succession | exit 0 on 1826fbd2, the last after an exit of 2 |
+| runbook 1 | exit 2, as its list now needs `partial=true`. A run with that was cut short |
+| old prices in a pipe or on a share; a woken daemon; a bare limit | not run since their fixes |
+| clients 3 | exit 0 on earlier code |
+| stress 2 | exit 1 once, for one fill that counted as late, and then 0. Since 25856a0f exit 2 twice, as its two lists need `partial=true` |
 | stress 6 | exit 0, narrowly: 82% against a bar of 85% |
 | upgrade 3 | exit 1. The fill was void at every door, but a refused try added a row to the CSV |
 | clients 4 | exit 1, for a cancel by a chain's first ClOrdID. That is [mended](bugs/clients-8-a-cancel-by-the-first-id.md), but the script was not kept |
@@ -14,8 +19,8 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | QuickFIX's acceptance definitions | 52 of the 55 that apply. 2m and 8 fail [as before](a-desks-controls.md). `RejectResentMessage` ends with a Logout that shows a gap, which is now [asked for first](bugs/fix-a-gap-that-was-not-asked-for.md) |
 | a paused trader beside its standby | exit 1, before the second half of its fix |
 | custody 2 | exit 1 twice, and then 2. The committees came back, and the daemon still lacked 27 and 21 slots |
-| desk 3, desk 4, core 2, a snapshot while orders rest | exit 2 |
-| desk 1, 2, 7; fix 1, 6; maker 6; runbook 5; stress 4; record 3; ops 2; core 6, 8; upgrade 1, 2, 4, 6 to 8; KN5; V6e; a dead archive's word; full disks while an archive is away; S8 | not run on this code |
+| core 2, a snapshot while orders rest | exit 2 |
+| desk 7; maker 6; stress 4; record 3; ops 2; core 6, 8; upgrade 1, 2, 6 to 8; KN5; V6e; a dead archive's word; full disks while an archive is away; S8 | not run on this code |
 
 - The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic` or the outside check.
 - Nobody but its author has carried a whole venue to format 3. In one unfinished outside run, orders, fills, limits and pulls came through about 390 kills inside `succeed`.
