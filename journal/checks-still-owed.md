@@ -13,17 +13,19 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | clients 3 | exit 0 on earlier code |
 | stress 2 | exit 1 once, for one fill that counted as late, and then 0. Since 25856a0f exit 2 twice, as its two lists need `partial=true` |
 | stress 6 | exit 0, narrowly: 82% against a bar of 85% |
-| upgrade 3 | exit 1. The fill was void at every door, but a refused try added a row to the CSV |
+| custody 3, 4, 9; upgrade 1, 2, 5, 6 | passed on c977bba9 |
+| upgrade 7, 8; files 1, 2; core 1 | exit 0 on c977bba9 with the archive's later fixes |
+| upgrade 3 | exit 1 twice. The fill was void at every door, but a refused try added a row to the CSV |
 | clients 4 | exit 1, for a cancel by a chain's first ClOrdID. That is [mended](bugs/clients-8-a-cancel-by-the-first-id.md), but the script was not kept |
 | desk 5, 8; fix 4; `plain_use.py`; maker 8a to 8e | exit 0 on c977bba9 |
 | QuickFIX's acceptance definitions | 52 of the 55 that apply. 2m and 8 fail [as before](a-desks-controls.md). `RejectResentMessage` ends with a Logout that shows a gap, which is now [asked for first](bugs/fix-a-gap-that-was-not-asked-for.md) |
 | a paused trader beside its standby | exit 1, before the second half of its fix |
-| custody 2 | exit 1 twice, and then 2. The committees came back, and the daemon still lacked 27 and 21 slots |
+| custody 2 | exit 1 three times, and 2 once. The committees came back. The script [seems to judge the daemon too early](bugs/custody-2-lost-committee.md) |
 | core 2, a snapshot while orders rest | exit 2 |
-| desk 7; maker 6; stress 4; record 3; ops 2; core 6, 8; upgrade 1, 2, 6 to 8; KN5; V6e; a dead archive's word; full disks while an archive is away; S8 | not run on this code |
+| desk 7; maker 6; stress 4; record 2, 3; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor; S8's attack on `quillmark-1` | not run on this code |
 
 - The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic` or the outside check.
-- Nobody but its author has carried a whole venue to format 3. In one unfinished outside run, orders, fills, limits and pulls came through about 390 kills inside `succeed`.
+- The [outside carry-over](a-successor-accounts-for-everything.md#an-outside-carry-over) was to c977bba9, before `estate` and the archive's `succeed` last changed. Lost verdicts have never been read back through `quillmark-1` or `quillmark-2`.
 - The four `a_lived_in_venue_*` tests do nothing unless `QUILLMARK_1` and `QUILLMARK_2` are set. `.ci/run` sets them, except in a shallow clone.
 - Most new tests were not seen to fail without their fixes. Only the custodian's commands and a result's release were timed before and after.
 - No outside test has tried labels, the uid checks, the custodian's fixes, the scheduler's new rules or the bounds in consensus. The scheduler's last change has had no run at full size. [Those that were made](riding-out-overload.md) all refused some slots.
@@ -33,14 +35,12 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 
 ## Checks that second readers found weaker
 - `scripts/durability/lone_colleague.py` now vouches, and no scene with running nodes replaces it.
-- `lived_in.py` gives an audit a validator's disk, so it no longer shows that the archive alone is enough.
 - `promises/market.rs` believes a packet's idle mark, so wrongly marked packets would excuse a slot there. No test shows that a halt or a slow disk leaves no mark.
-- The simulator runs only with `no_archive`, and two tests in `node/src/store/proofs.rs` no longer assert removal.
+- The simulator runs only with `no_archive`, and its nodes do not read their stock after a start.
 
 ## Leads, only read
 - `consensus/src/links/unanswered.rs` gives a request up after a fixed time, which a full block on a slow link can exceed.
 - `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
-- Erasing a key file also zeroes any hard link to it.
 
 ## CI
 No whole run has passed on this code. That of 4a5fd725 failed three tests before its venues: the changed labels, which is mended, and the two of [K5f](bugs/K5f-a-pause-that-catches-two-runs.md). Each then passed alone, K5f's as expected failures.

@@ -10,6 +10,8 @@
 
 **Test.** `a_proof_of_the_stock_that_was_damaged_before_the_start_is_fetched_again`. The simulator and the self-test leave the reading out, as it would redraw every pinned schedule.
 
+**Rerun.** The script passes: 21 tapes were whole when the node was first healthy. Two tapes and 66 proofs stayed empty. We take those for past slots', and did not check. The new test was not run without the fix.
+
 **Cost.** A node reads its whole stock once after each start, and is healthy only then. It works meanwhile. That was not timed at full size.
 
 **What is left.** Damage while the node runs shows only when the file is used. The proofs of past slots are not read, as they are the archives' to keep.
