@@ -140,3 +140,40 @@ fn a_desk_that_has_just_woken_denies_no_id_before_its_client_has_said_anything()
         assert_eq!(denials.map(|denial| denial.unwrap().code), [code; 2]);
     }
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "left == right")]
+fn a_desk_that_is_cut_off_calls_no_list_whole() {
+    let mut rig = rig();
+    rig.idles(9..10);
+    for (slots, is_whole) in [(1, true), (9, false)] {
+        rig.line.clock = rig.now + rig.line.span(slots);
+        assert_eq!([rig.line.check_history(false).is_ok(), rig.line.check_working(false).is_ok()], [is_whole; 2]);
+    }
+}
+
+/// Its link has carried nothing since slot 9, and still seems up.
+fn on_a_dead_link() -> Rig<Blotter> {
+    let mut rig = rig();
+    rig.idles(9..10);
+    (10..17).for_each(|slot| rig.sent(slot));
+    rig.line.clock = rig.now;
+    rig
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "left == right")]
+fn a_desk_on_a_dead_link_denies_no_id() {
+    assert_eq!(Blotter::find(&on_a_dead_link().line, "a").err().map(|it| it.code), Some(Code::NotReady));
+}
+
+/// A known issue. A venue whose verdicts are late looks the same, and its orders must not wait.
+#[test]
+#[should_panic(expected = "it is sent")]
+fn a_desk_on_a_dead_link_sends_no_order_before_it_has_heard_of_those_slots() {
+    let mut rig = on_a_dead_link();
+    rig.submit(request("a", 0)).unwrap();
+    assert!(rig.slots_ordered().is_empty(), "it is sent");
+}
