@@ -28,7 +28,9 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 - The [outside carry-over](a-successor-accounts-for-everything.md#an-outside-carry-over) was to c977bba9, before `estate` and the archive's `succeed` last changed. Lost verdicts have never been read back through `quillmark-1` or `quillmark-2`.
 - The four `a_lived_in_venue_*` tests do nothing unless `QUILLMARK_1` and `QUILLMARK_2` are set. `.ci/run` sets them, except in a shallow clone.
 - Most new tests were not seen to fail without their fixes. Only the custodian's commands and a result's release were timed before and after.
-- No outside test has tried labels, the uid checks, the custodian's fixes, the scheduler's new rules or the bounds in consensus. The scheduler's last change has had no run at full size. [Those that were made](riding-out-overload.md) all refused some slots.
+- No outside test has tried two live copies of the custodian's folder, S3 stores, or the pages. None has tried the last fixes to the scheduler, a validator's health, consensus's patience, archives, books or a node's check of its stock. Nothing after c977bba9 has run [at full size](the-cost-of-the-fixes-to-format-2.md).
+- Recovery from starved validators and then starved nodes had no verdict on c977bba9. The stock stayed near 0 for minutes, while the host withheld half of the cores.
+- Four recorded loads on c977bba9, with 144 faults and 2,610 orders, gave no wrong fill, loss or honest fine. A dead node, two liars and an equivocator paid. Their checker was changed to take a null `reason` as missed, and nobody reviewed that.
 - Review 2's queues made one fault test fail on two seeds of four. That is mended, but why its odds changed is not known.
 - A recorded load on 33911c61, with 100 faults and 1,072 orders, gave no wrong answer or loss. Both runs failed P67, on a low stock.
 - In one rolling upgrade from f41fdff8 to 33911c61, three checks failed and were not repeated: no fill within 40 s of a restore, one slot's proof missing, and a changed archive object. That upgrade is now a succession.
@@ -36,12 +38,13 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 ## Checks that second readers found weaker
 - `scripts/durability/lone_colleague.py` now vouches, and no scene with running nodes replaces it.
 - `promises/market.rs` believes a packet's idle mark, so wrongly marked packets would excuse a slot there. No test shows that a halt or a slow disk leaves no mark.
+- `scripts/succession/upgrade.py` ignores all of `brakes`, and `a_desk_that_no_archive_answers_takes_an_id_that_is_dated_…` passes only as its rig has no such file. [The draft](drafts/a-daemon-that-is-cut-off.patch) mends both.
 - The simulator runs only with `no_archive`, and its nodes do not read their stock after a start.
 
 ## Leads, only read
-- `consensus/src/links/unanswered.rs` gives a request up after a fixed time, which a full block on a slow link can exceed.
+- At one-second slots a standby's whole life fits in a dead link's 12 s, so an id may trade twice. Try this first: drop a daemon's packets with nftables, fill an id at its standby, and send it to the first again as the cut ends.
+- The idle mark may make public how long a restarted daemon takes to catch up (C10).
+- A mass cancel that first arrives with PossDup presses no brake on a slow disk. The maker's page says "That was not done" of a pull that got `not_saved`.
+- `history` exits with 3 after `resume` while no archive answers, and `parent show` has no partial list.
+- An archive that is filled from a peer of format 2 which lacks a proof may be healthy without it. The steps for a new relay in emergencies.md omit the rule for `[via]`.
 - `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
-
-## CI
-No whole run has passed on this code. That of 4a5fd725 failed three tests before its venues: the changed labels, which is mended, and the two of [K5f](bugs/K5f-a-pause-that-catches-two-runs.md). Each then passed alone, K5f's as expected failures.
-Among its venues, `blackbox.py` under tolerated faults refused 11 slots with no excuse, as the stock ran out. A sweep was running beside it, and the cores were 8% idle. It had passed on 08d72b57, before the scheduler's last change, so that change is not ruled out.

@@ -18,3 +18,5 @@ It also corrects two checks: the test of dated ids runs on a rig with no `brakes
 **Tests.** The three about a paused desk in `desk/tests/restores.rs`, which failed before. `a_desk_that_lacks_only_slots_of_its_own_life_takes_orders` jumped from slot 9 to 600, and so required this bug: that the order is taken. That case is now refused, and the test sends for each slot.
 
 **Cost.** A daemon that was paused or cut off for longer than its relays keep slots waits for an archive or its owner, as a restarted one does. An order with one try can be `missed` just after a pause.
+
+Outside testing of that fix also sent the filled id again while the dead link seemed up. In two runs of three the daemon answered 201, and ended it as `missed` beside the found fill. It did not trade twice, with slots of two seconds. No control was run.
