@@ -342,7 +342,7 @@ It was a short check: six runs that were judged (r104 to r109), and 17 of small 
 | not checked | P6, P10 to P12, P18, P20, P31, P37, P38, P44, P51, P61, P62, P64 to P66, P69, P70, P73 to P75, P77, P78, P80, P85 to P88 |
 
 **At 12d0687 64 held, wholly or in the part that was run, 12 broke, and 12 were not checked.** No run showed a wrong answer. But the balances could be lost (X), and honest nodes were fined (W, Y).
-That count is of one tester's check alone. [Others broke more](#what-other-testers-broke), some with wrong answers.
+That count is of one check alone. [Others broke more](#what-other-checks-broke), some with wrong answers.
 The next paragraph is about the check before that, whose column names the open bugs.
 
 In that check 79 held, wholly or in the part that was run, 7 broke, and 2 were not checked. No run from r51 on showed a wrong answer, lost data or a wrong fine. **Not checked means just that:** such a promise rests on the tests that are named, which the code's own authors wrote.
@@ -351,7 +351,7 @@ A result names the latest commit that it was seen on, and the [runs](#the-runs).
 
 A name in `snake_case` is a function in `scripts/outside/promises.py`, or a test. One in quotes is a breach that it reports, and one with hyphens is a scenario.
 
-### What other testers broke
+### What other checks broke
 They used scripts of their own, on real processes. **These promises broke, though the check above may have found that they held.**
 
 | promise | at | bug | state |
@@ -392,10 +392,10 @@ They used scripts of their own, on real processes. **These promises broke, thoug
 | P1 | An order counts as placed only once three or more nodes have signed a receipt for it | requirements | "placed takes three receipts", "placed is not missed"; `full-disks`, `five-cut-off`. The signatures themselves: `qm-client`'s tests | broken | held at 60905de (r75 to r80), and from r51 | held (r83 to r103) |
 | P2 | A placed order fills exactly once, or expires with a signed no-quote | requirements | `orders_end_exactly_once`, `both_sides_agree`, `balances_add_up`; every scenario, above all `late-tries`, `between-tries` and `full-disks` | broken | held at 60905de (r75 to r80), and from r51. **Open:** `a_placed_order_is_not_missed_unless_a_node_pays_for_it` | held (r83 to r103) |
 | P3 | Each slot yields one result | requirements | `both_sides_agree`, `nothing_is_forgotten`, and the audit of the archive; `split`, `rotation-split`, `power-failure` | held | held at 60905de (r75 to r80), and from r51 | held (r83 to r103) |
-| P4 | Clients see results in slot order | requirements | `slots_come_in_order`; every scenario, `long-absence` | held | held at 60905de (r75 to r80), and from r51. **Open:** `a_fill_that_only_an_archive_has_is_told_before_later_results` | held (r83 to r103). **Broken** [by others](#what-other-testers-broke) |
+| P4 | Clients see results in slot order | requirements | `slots_come_in_order`; every scenario, `long-absence` | held | held at 60905de (r75 to r80), and from r51. **Open:** `a_fill_that_only_an_archive_has_is_told_before_later_results` | held (r83 to r103). **Broken** [by others](#what-other-checks-broke) |
 | P5 | Clients see results within a bounded number of slots, or get an explicit refusal | requirements | `answers_come_in_time`, `orders_end_exactly_once`; `ledger-down`, `clock-blip`. `unknown` is neither a result nor a refusal | broken | held at 60905de (r75 to r80), where `unknown` is allowed while the ledger is down (r75, r76). **Open:** `a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down` | held, where `unknown` is allowed (r83 to r103, but r85) |
 | P6 | Per slot, message counts, sizes and timing at every node and relay are identical whether a request was real or cover | requirements | counts and sizes: two replays and `check.py --same-traffic`. Timing: `quillmark capture` | held | held at f591bf1b (c01), for timing, to about 20 µs, and for sizes. For counts: 9c7e94b (p02) | not checked |
-| P7 | Every slashing carries checkable evidence | requirements | `silence_is_slashed`: `quillmark verify` on a file for each slashing; `two-away`, `short-gaps`, and the `liars` replay | held | held at 60905de (r75), for silence. For two receipts: r36 | held (r88, r89, r95, s01). **Broken** [by others](#what-other-testers-broke) |
+| P7 | Every slashing carries checkable evidence | requirements | `silence_is_slashed`: `quillmark verify` on a file for each slashing; `two-away`, `short-gaps`, and the `liars` replay | held | held at 60905de (r75), for silence. For two receipts: r36 | held (r88, r89, r95, s01). **Broken** [by others](#what-other-checks-broke) |
 | P8 | No honest node is slashed for gaps under the declared tolerance | requirements | `only_silence_is_slashed`; `nearly-ten`, `short-gaps`, `busy-restart`, `restart-loops` | broken | held at 60905de (r76 to r80). For minutes of short gaps, and gaps of nearly ten seconds: f591bf1b (r67, r69). For restarts on a busy core: e3863c7 (r66) | held for gaps that recur (r99, r102). **Broken** on a slow disk: Y |
 | P9 | Slashing rules do not punish honest stalls, such as a pause of 3 seconds | requirements | the same; `stutter`, `short-gaps` | held | held at 60905de (r76, r79), for stutters. For naps: f591bf1b (r67) | held (r92, r99) |
 | P10 | No node, relay or network observer learns whether a trader asked, which asset, or how big | requirements | `quillmark capture`. The rest is not checkable from a record: test `all_that_any_two_nodes_hold_fits_other_orders_and_quotes_as_well` | broken | held at f591bf1b (c01), only for what times and sizes show to relays and on the wire. What nodes hold was not checked. **Open:** `relays_that_drop_chosen_traders_cannot_name_one_that_keeps_asking`, `a_fill_does_not_name_the_only_trader_that_could_afford_it`, `a_trader_that_keeps_asking_is_not_named_by_the_slots_that_it_happens_to_miss`, `a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up` | not checked |
@@ -414,9 +414,9 @@ They used scripts of their own, on real processes. **These promises broke, thoug
 
 | | promise | from | how it is checked | at f2952bd | up to 8fc1f51 | at 12d0687 |
 | --- | --- | --- | --- | --- | --- | --- |
-| P21 | An id names one order for as long as the daemon's folder lasts. Sent again, even after a crash, it trades nothing | trading.md | a fifth of all orders are sent again, and all that were open in a backup; `between-tries`, `restart-loops`, `power-cuts` | held | held at 60905de (r75 to r78) | held (r83 to r103). **Broken** [by others](#what-other-testers-broke) |
+| P21 | An id names one order for as long as the daemon's folder lasts. Sent again, even after a crash, it trades nothing | trading.md | a fifth of all orders are sent again, and all that were open in a backup; `between-tries`, `restart-loops`, `power-cuts` | held | held at 60905de (r75 to r78) | held (r83 to r103). **Broken** [by others](#what-other-checks-broke) |
 | P22 | A `queued` order is on disk, and is not lost by a crash, an upgrade or a power cut | trading.md, operating.md | `orders_end_exactly_once`; `restart-loops`, `power-cuts`, `power-failure`, `full-disks` | held | held at 60905de, for crashes, power cuts and full disks (r75, r76, r78) | held (r83, r92, r102) |
-| P23 | `unfilled` means that it did not trade and never will, and `done` that nothing more will change | trading.md | `orders_end_exactly_once`, `nothing_is_forgotten`; `late-tries`, `between-tries` | broken | held at 60905de (r75 to r80), and from r51. **Open:** `a_backup_gives_an_order_that_was_not_served_the_same_reason` | held (r83 to r103). **Broken** [by others](#what-other-testers-broke) |
+| P23 | `unfilled` means that it did not trade and never will, and `done` that nothing more will change | trading.md | `orders_end_exactly_once`, `nothing_is_forgotten`; `late-tries`, `between-tries` | broken | held at 60905de (r75 to r80), and from r51. **Open:** `a_backup_gives_an_order_that_was_not_served_the_same_reason` | held (r83 to r103). **Broken** [by others](#what-other-checks-broke) |
 | P24 | `missed` means that the packet was not in the sealed slot | market.md | "placed is not missed", "an ending stands"; `between-tries` | broken | held at 60905de (r75 to r80), and from r51 | held (r83 to r103) |
 | P25 | An order with `retry_slots` fills at most once, also after a restart or from a backup | trading.md | `both_sides_agree`, `nothing_is_forgotten`; `between-tries`, `stutter` | broken | held at 60905de (r75 to r78) | held (r83 to r103) |
 | P26 | An answer comes within the deadline and two slots. If the ledger is down, `unknown` does, and the answer follows | testing.md, trading.md | `answers_come_in_time`; `ledger-down`, `storm`, `clock-blip` | broken | held at 60905de (r75 to r80), and from r51 | held (r83 to r103, but r85) |
@@ -429,34 +429,34 @@ They used scripts of their own, on real processes. **These promises broke, thoug
 | P33 | A daemon raises the alarm on a packet that it did not send, and otherwise never | trading.md | `alarms_are_true`; `daemon-disks`, `between-tries`, `power-cuts` | broken | held at 60905de (r75 to r80), and from r51 | held (r83 to r103) |
 | P34 | A daemon that was away, or lost its disk, learns every outcome and report | archive.md | `nothing_is_forgotten`; `long-absence`, `daemon-disks`, and the end of every run | held | held at 60905de (r75 to r80), and from r51 | held (r83 to r103) |
 | P35 | A daemon that restarts trades again within a few slots | client.md, operating.md | `every_trader_is_served`; `restart-loops`, `power-cuts`, `clock-blip`, `first-power-cut` | broken | **broken** at 60905de on saturated cores (r78): J. At ab84575 also N (r57) and G (r60), whose scenarios were not run again. It held in r75 and r77. **Open:** `a_desk_that_was_long_away_takes_any_id_by_itself_though_its_archive_is_down` | **broken** (r93, r96): P, N |
-| P36 | A daemon whose disk fails says `stopped` and sends cover. After a restart the same id is safe | trading.md, client.md | `full-disks` | held | held at 943016f (r55) | held, as far as `medley` goes (r92). **Broken** [by others](#what-other-testers-broke) |
+| P36 | A daemon whose disk fails says `stopped` and sends cover. After a restart the same id is safe | trading.md, client.md | `full-disks` | held | held at 943016f (r55) | held, as far as `medley` goes (r92). **Broken** [by others](#what-other-checks-broke) |
 | P37 | A restarted daemon never uses a pad twice | client.md | "one packet for a slot"; `false-relays`. For the rest, test `a_restarted_trader_never_uses_a_pad_twice` | broken | held at 60905de (r77): no daemon sent two packets for one slot | held, as one relay saw it (r93) |
 | P38 | An HTTP error means that nothing was done, and callers without the token, or over the limits, are refused | trading.md | `strangers_are_refused`, with `--stranger`. The rest: `qm-gateway`'s tests of `http` | broken | held at 1e32d61 (r19), for callers without the token | held, for the token (r101) |
-| P39 | Over FIX a ClOrdID names one order for good, and each report comes once, across restarts and cuts | fix.md | `fix_tells_the_same`, with `--fix` | broken | held at 60905de (r79), with no daemon struck. Across restarts: f591bf1b (r68) | held (r101, r102). **Broken** [by others](#what-other-testers-broke) |
+| P39 | Over FIX a ClOrdID names one order for good, and each report comes once, across restarts and cuts | fix.md | `fix_tells_the_same`, with `--fix` | broken | held at 60905de (r79), with no daemon struck. Across restarts: f591bf1b (r68) | held (r101, r102). **Broken** [by others](#what-other-checks-broke) |
 
 ### Makers
 
 | | promise | from | how it is checked | at f2952bd | up to 8fc1f51 | at 12d0687 |
 | --- | --- | --- | --- | --- | --- | --- |
-| P40 | A maker trades only at prices that its daemon worked out, and for no more fills than it offered | making.md, security.md | `makers_trade_on_their_own_quotes` | held | held at 60905de (r75 to r80), and from r51 | held (r83 to r103). **Broken** [by others](#what-other-testers-broke) |
+| P40 | A maker trades only at prices that its daemon worked out, and for no more fills than it offered | making.md, security.md | `makers_trade_on_their_own_quotes` | held | held at 60905de (r75 to r80), and from r51 | held (r83 to r103). **Broken** [by others](#what-other-checks-broke) |
 | P41 | Quotes last one slot, so a daemon that has stopped does not trade | making.md | the same; `daemons`, `power-cuts` | held | held at 60905de (r75, r76) | held (r92, r97, r102). See U |
 | P42 | A maker's reports are the traders' fills, each once | making.md, market.md | `both_sides_agree` | held | held at 60905de (r75 to r80), and from r51 | held (r83 to r103) |
 | P43 | After a restart a maker quotes again in about four slots, and one more for each sixteen missed | making.md | `fills_are_at_the_best_price`; `restart-loops`, `power-cuts` | held | **broken** at ab84575, after a fast clock (r57): N. That scenario was not run again. It held at 60905de (r75 to r78). A maker that is given a backup waits for a reset, by design (r74) | **broken** (r96): N |
 | P44 | A cap is never exceeded, even while reports are late, and halts and windows outlast a restart | making.md | `caps_hold`; `capped` | broken | held at 943016f (r54), for the cap: the fullest window had 1,059 lots of 1,200. The maker never halted | not checked |
-| P45 | A reference that jumps stops the asset's quotes until a reset, and `pull` stops all from the next packet | making.md | `guards_hold`, `makers_trade_on_their_own_quotes`; `guards` | broken | held at 943016f (r51), with the seed that showed H. This time no slot was refused between the pull and the restore. **Open:** `a_pull_that_no_result_shows_outlasts_a_snapshot_of_the_file_system` | held (r97). **Broken** [by others](#what-other-testers-broke) |
+| P45 | A reference that jumps stops the asset's quotes until a reset, and `pull` stops all from the next packet | making.md | `guards_hold`, `makers_trade_on_their_own_quotes`; `guards` | broken | held at 943016f (r51), with the seed that showed H. This time no slot was refused between the pull and the restore. **Open:** `a_pull_that_no_result_shows_outlasts_a_snapshot_of_the_file_system` | held (r97). **Broken** [by others](#what-other-checks-broke) |
 | P46 | When the feed stops, quoting stops | operating.md, making.md | `guards_hold`; `guards` | broken | held at 943016f (r51) | held (r97) |
 
 ### Money
 
 | | promise | from | how it is checked | at f2952bd | up to 8fc1f51 | at 12d0687 |
 | --- | --- | --- | --- | --- | --- | --- |
-| P47 | Each numbered instruction is applied once, and repeating the command repeats the verdict | operating.md | "a transfer's verdict", `balances_add_up`; `busy-night`. With `--heavy` half are first cut short | broken | held at 60905de (r75 to r80), and from r51 | held (r83 to r103). **Broken** [by others](#what-other-testers-broke) |
+| P47 | Each numbered instruction is applied once, and repeating the command repeats the verdict | operating.md | "a transfer's verdict", `balances_add_up`; `busy-night`. With `--heavy` half are first cut short | broken | held at 60905de (r75 to r80), and from r51 | held (r83 to r103). **Broken** [by others](#what-other-checks-broke) |
 | P48 | A withdrawal takes effect just if the hidden balance covers it, before that slot's orders | market.md | "a transfer's verdict", with `--heavy`, in which withdrawals race with fills | held | held at 60905de (r75 to r80), and from r51 | held (r83 to r103) |
-| P49 | A covered withdrawal can be paid once the custodian's auditor has verified it | operating.md, audit.md | "transfers"; every scenario, `busy-night`, `quiet-night` | broken | held at 60905de (r75 to r80), and from r51 | held (r83 to r103). **Broken** [by others](#what-other-testers-broke) |
+| P49 | A covered withdrawal can be paid once the custodian's auditor has verified it | operating.md, audit.md | "transfers"; every scenario, `busy-night`, `quiet-night` | broken | held at 60905de (r75 to r80), and from r51 | held (r83 to r103). **Broken** [by others](#what-other-checks-broke) |
 | P50 | Nobody is told to pay on a false or missing proof, and a false proof halts the venue and costs its signers their bonds | security.md, audit.md | `scripts/collusion.py`; test `runbook/collusion.rs` | not checked | held at f591bf1b (f01 to f03) | held, for a false proof (f04) |
 | P51 | Below the floor no order is served, and money still moves | protocol.md, operating.md | `the_floor_holds`; `wind-down` | held | held at ab84575 (r60): no order was served, and the slowest of over 1,030 transfers took 4 s | held (r91) |
 | P52 | A new account takes part once the stock has turned over | operating.md | `balances_add_up`, `every_trader_is_served`, with `--admit` | not checked | held at f591bf1b (r68) | held (r91, r102) |
-| P53 | Any three operators can give the custodian every final balance, with nothing running | operating.md | "the last resort"; the end of every run | broken | held at 60905de (r75 to r80), and from r51. **Open:** `the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result` | **broken** (t01, t02, t05, a01): X. **Broken** [by others](#what-other-testers-broke). **Open:** `the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone`, `any_three_operators_give_the_balances_though_one_was_down_over_a_rotation` |
+| P53 | Any three operators can give the custodian every final balance, with nothing running | operating.md | "the last resort"; the end of every run | broken | held at 60905de (r75 to r80), and from r51. **Open:** `the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result` | **broken** (t01, t02, t05, a01): X. **Broken** [by others](#what-other-checks-broke). **Open:** `the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone`, `any_three_operators_give_the_balances_though_one_was_down_over_a_rotation` |
 
 ### Faults
 
@@ -468,16 +468,16 @@ They used scripts of their own, on real processes. **These promises broke, thoug
 | P57 | Nothing final is lost when the ledger stops, or when everything loses power | ledger.md, network.md | `nothing_is_forgotten`, `balances_add_up`; `power-failure`, `ledger-down` | broken | held at 60905de (r75, r76), for the ledger and for some servers' power. For everything at once: 9c5ee12 (r22) | held (r83, r87, r89) |
 | P58 | A node that has lost its `data/`, or has an old one, only needs starting | operating.md, node.md | "a server comes back"; `nodes-in-turn`, `tolerated` | held | held at 60905de (r76) | held for four at once (r84). **Broken** by X. **Open:** `the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone` |
 | P59 | So does a validator | operating.md, ledger.md | the same; `validators-in-turn` | held | held at 60905de (r75, r76, r80) | held (r83, r92) |
-| P60 | A server's `/health` fails while it cannot work, so `/health` and `status --check` say when the next one's turn may come | operating.md | "a server comes back"; `validators-in-haste`, `clock-blip` | broken | held at 60905de (r80), for validators. See also O | held, in that servers came back (r84, r91, r103). **Broken** [by others](#what-other-testers-broke). **Open:** `a_relay_that_is_down_is_an_alarm`, `a_validator_whose_own_blocks_all_come_too_late_says_how_far_it_has_signed` |
+| P60 | A server's `/health` fails while it cannot work, so `/health` and `status --check` say when the next one's turn may come | operating.md | "a server comes back"; `validators-in-haste`, `clock-blip` | broken | held at 60905de (r80), for validators. See also O | held, in that servers came back (r84, r91, r103). **Broken** [by others](#what-other-checks-broke). **Open:** `a_relay_that_is_down_is_an_alarm`, `a_validator_whose_own_blocks_all_come_too_late_says_how_far_it_has_signed` |
 | P61 | With two validators' disks lost the ledger goes on, by itself or with `recover = true`, and loses nothing that was confirmed | operating.md, ledger.md | `two-validators-wiped` | held | held at 868af97 (r63): four times by itself, and once with `recover` | held (r103) |
 | P62 | A server whose disk is full stops, and says so | operating.md, node.md | `full-disks`, and the logs | held | held at 943016f (r55) | held, in that they came back (r86). The logs were not read |
-| P63 | No clock costs a right answer, or a bond | operating.md, node.md | `wrong-clocks` | held | held at 60905de (r77, r78) | held (r85, r92, r96, r100). **Broken** [by others](#what-other-testers-broke) |
+| P63 | No clock costs a right answer, or a bond | operating.md, node.md | `wrong-clocks` | held | held at 60905de (r77, r78) | held (r85, r92, r96, r100). **Broken** [by others](#what-other-checks-broke) |
 | P64 | A healed partition does not wait for TCP's back-off, and a paused peer loses nothing | network.md | `nearly-ten`, `split` | held | held at f591bf1b (r69): no slot was refused and nobody fined, after cuts and pauses of up to 9.5 s. `split` was not run | held, for cuts of 7 s (r99) |
 | P65 | A slow link is not silence: a node that is up to ten seconds late loses nothing | protocol.md, security.md | `late-links`, `successors` | not checked | held at 1e32d61 (r19), for up to 2 s | held to 5 s. **Broken** from 6 s (r98, l01): W. **Open:** `a_node_that_is_seven_seconds_late_loses_nothing_though_its_links_back_off` |
 | P66 | While five honest nodes reach each other no slot is refused, whatever the other two do | protocol.md | `conspiracy`, `twins`; the `liars` and `draggers` replays; `simulate --sieges` | broken | **broken** at 943016f on saturated cores (r51, r52): K. With time to spare the seeds that first broke it held (r50, r56) | held, for twins (r95) |
 | P67 | No process stops by itself, and once all is healed every server is healthy and `status` has no alarm | operating.md | `all_is_well_at_the_end`; every scenario | broken | **broken** at 60905de (r76): T. So it was at f591bf1b on saturated cores (r67): L. It held in r75 and r77 to r80. See also S | **broken** on saturated cores (r86, r87): L. No process stopped by itself |
-| P68 | Restarting one node, one validator and one relay at a time costs nothing | operating.md | `tolerated`, `busy-restart`, `upgrade` | broken | held at db712a6 (r27). Earlier: r25 | held (r102). **Broken** on a slow disk (l02, l03): Y. **Broken** [by others](#what-other-testers-broke). **Open:** `a_node_that_restarts_is_heard_while_it_waits_for_its_disk` |
-| P69 | A build that computes differently refuses to start | operating.md | the program with one label of a hash changed. For the rest, `qm-selftest`'s tests | not checked | held at 9c7e94b (b01), for a node's `--self-test` | not checked. **Broken** [by others](#what-other-testers-broke) |
+| P68 | Restarting one node, one validator and one relay at a time costs nothing | operating.md | `tolerated`, `busy-restart`, `upgrade` | broken | held at db712a6 (r27). Earlier: r25 | held (r102). **Broken** on a slow disk (l02, l03): Y. **Broken** [by others](#what-other-checks-broke). **Open:** `a_node_that_restarts_is_heard_while_it_waits_for_its_disk` |
+| P69 | A build that computes differently refuses to start | operating.md | the program with one label of a hash changed. For the rest, `qm-selftest`'s tests | not checked | held at 9c7e94b (b01), for a node's `--self-test` | not checked. **Broken** [by others](#what-other-checks-broke) |
 
 ### Bonds
 
@@ -504,11 +504,11 @@ They used scripts of their own, on real processes. **These promises broke, thoug
 
 | | promise | from | how it is checked | at f2952bd | up to 8fc1f51 | at 12d0687 |
 | --- | --- | --- | --- | --- | --- | --- |
-| P81 | Every result gets its proof, and an auditor verifies every slot | security.md, audit.md | "the auditor verifies", "the archive verifies"; every scenario | broken | held at 60905de (r75 to r80), and from r51. On saturated cores some proofs came too late for the auditor (r35, r36) | held (r83 to r103). **Broken** [by others](#what-other-testers-broke) |
+| P81 | Every result gets its proof, and an auditor verifies every slot | security.md, audit.md | "the auditor verifies", "the archive verifies"; every scenario | broken | held at 60905de (r75 to r80), and from r51. On saturated cores some proofs came too late for the auditor (r35, r36) | held (r83 to r103). **Broken** [by others](#what-other-checks-broke) |
 | P82 | A viewing key exports an account's fills, over all epochs | audit.md | `the_export_is_whole` | held | held at 60905de (r75 to r80), and from r51 | held (r83 to r103) |
-| P83 | An archive may be killed at any moment, and fills its gap from the servers | archive.md | "the archive verifies"; `restart-loops`, `power-cuts`, `full-disks`, `archive-away` | held | held at 60905de (r76). For longer gaps: f591bf1b (r70, r74) | held (r83, r94, r102). **Broken** [by others](#what-other-testers-broke) |
-| P84 | An archive that was away for longer than servers keep history, or has lost its store, takes it all from another | archive.md, operating.md | the same; `archive-lost` | held | held at f591bf1b (r70) | not checked. **Broken** [by others](#what-other-testers-broke). **Open:** `an_archive_whose_store_was_copied_in_the_wrong_order_fetches_the_proofs_that_it_lacks` |
-| P85 | A server's `/health` fails once a quarter of its history is in no archive | archive.md | `a_dead_archive_is_noticed`; `unarchived`, `no-archive`, `busy-night` | broken | held at 943016f (r53), also across restarts | not checked. **Broken** [by others](#what-other-testers-broke) |
+| P83 | An archive may be killed at any moment, and fills its gap from the servers | archive.md | "the archive verifies"; `restart-loops`, `power-cuts`, `full-disks`, `archive-away` | held | held at 60905de (r76). For longer gaps: f591bf1b (r70, r74) | held (r83, r94, r102). **Broken** [by others](#what-other-checks-broke) |
+| P84 | An archive that was away for longer than servers keep history, or has lost its store, takes it all from another | archive.md, operating.md | the same; `archive-lost` | held | held at f591bf1b (r70) | not checked. **Broken** [by others](#what-other-checks-broke). **Open:** `an_archive_whose_store_was_copied_in_the_wrong_order_fetches_the_proofs_that_it_lacks` |
+| P85 | A server's `/health` fails once a quarter of its history is in no archive | archive.md | `a_dead_archive_is_noticed`; `unarchived`, `no-archive`, `busy-night` | broken | held at 943016f (r53), also across restarts | not checked. **Broken** [by others](#what-other-checks-broke) |
 | P86 | Servers prune on time, so disk and memory stay flat | archive.md, performance.md | `servers_stay_flat`, in long runs. For the rest, the simulator's test `disks_stay_flat`, and a replay of half an hour | not checked | **broke** at e3863c7 (r65): a node's memory grew by 11% and a validator's disk by 18%, where a tenth is allowed. It held at f591bf1b for 16 minutes (r67), which showed a burst that passes, and no leak: R | not checked |
 
 ### Speed

@@ -28,7 +28,7 @@ Operators who can be talked into two false seats can be talked into a third, and
 `operators_consents_serve_no_other_newcomer_seat_or_number` fail without the check. `three_operators_who_are_left_can_fill_the_other_four_seats_and_the_venue_trades_again` keeps the repair, and the runbook's test does it with the commands.
 
 ## A second reading, and trials on real processes
-By a tester who wrote none of it, on one venue under load, with every order and answer recorded and checked. No fault was found.
+By outside testing, on one venue under load, with every order and answer recorded and checked. No fault was found.
 
 A copy of the custodian's folder got no seat with: the newcomers' consents alone, or given twice; two operators, one of them twice; consents for one seat used for three, for another seat, for another newcomer
 or for another address; or consents whose number had gone to another instruction. An operator that was to leave, a trader, and a newcomer whose epoch had not taken over could not consent.

@@ -1,6 +1,6 @@
 # D8: after a halt, waiting orders were listed a second time, as found
 
-**How it showed.** A tester of the fixes to the clients' doors found it, on real processes. Orders that waited for later slots ended as refused at a halt. Each then came back under an id that began `found:`, with no restart and no backup.
+**How it showed.** Outside testing of the fixes to the clients' doors found it, on real processes. Orders that waited for later slots ended as refused at a halt. Each then came back under an id that began `found:`, with no restart and no backup.
 
 **Cause.** The halt ended the orders, and the client still sent them. Their slots' verdicts were then no open order's, and so were listed as those of orders that the records lacked.
 

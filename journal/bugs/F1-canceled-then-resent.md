@@ -1,6 +1,6 @@
 # F1: after a restore, a FIX order that was told Canceled was resent by the engine, and filled
 
-**How it showed.** A tester of the clients' doors found it, on real processes. After a backup, an order's slot was refused, and it was told Canceled. The trader replaced it. The backup was then put back, and its
+**How it showed.** Outside testing of the clients' doors found it, on real processes. After a backup, an order's slot was refused, and it was told Canceled. The trader replaced it. The backup was then put back, and its
 sequence numbers had the daemon ask for both orders again. The first was taken anew and filled, so the trader had bought twice.
 
 **Cause.** A resent order that the records lacked was stopped only by an age of two minutes, or by being [found](D4-an-id-that-a-backup-lacks.md) in a slot. One that never reached the market is never found.

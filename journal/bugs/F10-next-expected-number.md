@@ -1,6 +1,6 @@
 # F10: NextExpectedMsgSeqNum was ignored
 
-**How it showed.** A tester lost a fill in flight, and logged on with tag 789. Such an engine sends no ResendRequest, so it waited for good, and got no reports while its orders filled.
+**How it showed.** Outside testing lost a fill in flight, and logged on with tag 789. Such an engine sends no ResendRequest, so it waited for good, and got no reports while its orders filled.
 
 **Fix.** The Logon is followed by a resend from that number. Refusing such a Logon would have been safe too, but of no use to a desk.
 

@@ -1,6 +1,6 @@
 # F11: a fill's TransactTime was when it was reported
 
-**How it showed.** A tester logged out before a fill, and on again 25 s later. The fill had the time of the Logon. After midnight it would be booked on the wrong day.
+**How it showed.** Outside testing logged out before a fill, and on again 25 s later. The fill had the time of the Logon. After midnight it would be booked on the wrong day.
 
 **Options.** The time at which the daemon heard of the fill is as wrong after a restart, and the time at which it took the order can be 32 slots early. The slot's close is the same for both sides, and in any copy of the records.
 

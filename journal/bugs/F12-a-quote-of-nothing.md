@@ -1,6 +1,6 @@
 # F12: a FIX quote showed the reference as bid and offer when nothing was known
 
-**How it showed.** A tester asked for 60,000 lots, with no fill in that band, and got bid = offer = the reference, with that size on both sides. Only Text explained. A router would rank it best.
+**How it showed.** Outside testing asked for 60,000 lots, with no fill in that band, and got bid = offer = the reference, with that size on both sides. Only Text explained. A router would rank it best.
 
 **Cause.** FIX wants a bid or an offer in a Quote, so the reference stood in.
 

@@ -1,6 +1,6 @@
 # F2: after a restore, two FIX fills had the same ExecID and OrderID
 
-**How it showed.** A tester of the clients' doors found it, in the same run as [F1](F1-canceled-then-resent.md). One session was told of two orders' fills, each with `37=4` and `17=4-end`. A receiver that drops an ExecID which it has seen loses the second.
+**How it showed.** Outside testing of the clients' doors found it, in the same run as [F1](F1-canceled-then-resent.md). One session was told of two orders' fills, each with `37=4` and `17=4-end`. A receiver that drops an ExecID which it has seen loses the second.
 
 **Cause.** Both were made of the order's number alone. Records that are put back, or lost, count on from an earlier number.
 

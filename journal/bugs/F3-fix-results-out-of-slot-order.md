@@ -1,6 +1,6 @@
 # F3: after a cut, FIX gave results out of slot order
 
-**How it showed.** A tester of the clients' doors found it, on real processes. A client that logged on again after 7 s was told of fills in slots 17, 18, 15 and 16.
+**How it showed.** Outside testing of the clients' doors found it, on real processes. A client that logged on again after 7 s was told of fills in slots 17, 18, 15 and 16.
 
 **Cause.** A session that caught up went through its orders by ClOrdID. There was a second way, found by reading: an order that the client sent again had its ending told at once, ahead of those of earlier slots.
 

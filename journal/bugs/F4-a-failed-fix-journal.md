@@ -1,6 +1,6 @@
 # F4: a disk that was full for a moment ended FIX, and the daemon said that it was healthy
 
-**How it showed.** A tester of the clients' doors found it, on real processes. The disk was full for 4 s, and only a write to `data/fix` failed. Every later Logon was closed without a word, and three fills went unreported
+**How it showed.** Outside testing of the clients' doors found it, on real processes. The disk was full for 4 s, and only a write to `data/fix` failed. Every later Logon was closed without a word, and three fills went unreported
 until a restart. Meanwhile `/health` said `ok`, and the status `ready`.
 
 **Cause.** The database takes no write after one has failed. The acceptor only logged the failure.

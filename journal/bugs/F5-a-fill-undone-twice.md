@@ -1,6 +1,6 @@
 # F5: after a halt, a FIX session was told twice that one fill was undone
 
-**How it showed.** A tester of the fixes to the clients' doors found it, on real processes. A client came back after a halt, and its first message repeated an order. It got two Trade Cancels for one fill.
+**How it showed.** Outside testing of the fixes to the clients' doors found it, on real processes. A client came back after a halt, and its first message repeated an order. It got two Trade Cancels for one fill.
 
 **Cause.** The repeat had the first sent. The session then caught up, and read its standing fills from the journal, where that report had yet to be written. [F3](F3-fix-results-out-of-slot-order.md)'s fix had widened this from the repeated order to every watched one.
 

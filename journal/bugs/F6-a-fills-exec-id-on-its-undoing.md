@@ -1,6 +1,6 @@
 # F6: after a restore and a halt, the report that undid a FIX fill had the fill's own ExecID
 
-**How it showed.** A tester of the fixes to the clients' doors found it, on real processes. A session was told of a fill. The venue halted, and a backup from before the fill was put back. The session got Canceled under the fill's ExecID,
+**How it showed.** Outside testing of the fixes to the clients' doors found it, on real processes. A session was told of a fill. The venue halted, and a backup from before the fill was put back. The session got Canceled under the fill's ExecID,
 and no Trade Cancel. A receiver that drops an ExecID which it has seen keeps a fill that did not happen.
 
 **Cause.** A Trade Cancel was sent only if the journal showed the fill as told. Otherwise the order ended as any unfilled one does, under the name that a fill has too.
@@ -12,7 +12,7 @@ and no Trade Cancel. A receiver that drops an ExecID which it has seen keeps a f
 **What it cost.** A client that was away for both the fill and the halt gets a Trade Cancel that names a fill which it never had.
 
 ## The fix held only if the fill was read before the halt was heard of
-**How it showed.** A tester of this fix found it, on real processes, in two of four restores of one backup. The session again got Canceled under the fill's ExecID, and no Trade Cancel.
+**How it showed.** Outside testing of this fix found it, on real processes, in two of four restores of one backup. The session again got Canceled under the fill's ExecID, and no Trade Cancel.
 
 **Cause.** After a halt every live certificate carries it, so a restored daemon can hear of it before it reads the fill. A halt ends every order at once, as its void slots may never come. So the order was `unfilled`, and never `void`.
 
@@ -25,7 +25,7 @@ and no Trade Cancel. A receiver that drops an ExecID which it has seen keeps a f
 **What is left.** The desk still calls the order `unfilled`, and lists the fill as a `found:` order that is `void` if it reads it later. Both say that nothing traded. Waiting for the void slots was passed over, as they may never come,
 and so was changing the ending afterwards, as the desk takes no ending back. Neither was tried. `a_backup_that_hears_of_a_halt_before_its_orders_fill_calls_that_order_void` shows it, and is expected to fail.
 
-**Nor does it hold if `data/fix` is newer than `data/records`.** A tester of the second fix put such a backup together by hand. Whenever the halt was heard of first, 5 times of 10, no Trade Cancel came, and the client kept its void fills.
+**Nor does it hold if `data/fix` is newer than `data/records`.** Outside testing of the second fix put such a backup together by hand. Whenever the halt was heard of first, 5 times of 10, no Trade Cancel came, and the client kept its void fills.
 Whole backups had every one, 11 times of 11. A fill in the journal is undone only if its order is `void`. No fix was tried. `a_fill_that_only_the_fix_journal_knows_of_gets_a_trade_cancel` is expected to fail.
 
 ## One store

@@ -1,6 +1,6 @@
 # F7: a fill that a backup lacks gets no Trade Cancel at a later halt
 
-**How it shows.** A tester of the fixes to the clients' doors saw it once, on real processes. A FIX order fills after a backup is taken. The backup is put back, and a halt undoes the fill. The session gets no Trade Cancel,
+**How it shows.** Outside testing of the fixes to the clients' doors saw it once, on real processes. A FIX order fills after a backup is taken. The backup is put back, and a halt undoes the fill. The session gets no Trade Cancel,
 and the ClOrdID's status stays 9, "may have filled". The `found:` order that its Text names is `void`, as it should be.
 
 **Cause.** The backup has neither the ClOrdID, nor the session that sent it, nor the fill's ExecID. A found order has only a short label, which one id in 4,096 shares.

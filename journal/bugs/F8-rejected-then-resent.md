@@ -1,6 +1,6 @@
 # F8: a FIX order that was told Rejected was resent, and filled
 
-**How it showed.** The tester who made the last check from outside saw it on real processes, in 3 of 306 orders, and in 2 of 2 when it was aimed at. An order that came in a daemon's first seconds was rejected, as the daemon was not ready.
+**How it showed.** The last check from outside saw it on real processes, in 3 of 306 orders, and in 2 of 2 when it was aimed at. An order that came in a daemon's first seconds was rejected, as the daemon was not ready.
 The same order, sent again with PossResend (97=Y), was taken and filled. Once the resend had crossed the rejection, so a client that replaces a rejected order would have traded twice.
 
 **Cause.** A refusal left no record, so the resend was taken for a new order.
@@ -12,7 +12,7 @@ as the rejection's Text invites, and so is the same id over HTTP.
 
 **Cost.** A new table in `data/fix`, with a row for each rejected ClOrdID, which is never pruned. If a new try under a rejected ClOrdID is lost in flight, its resend is rejected too, and it must be sent afresh once more.
 
-**What is left.** A tester of the fix sent the resend in a second session, while the first was still working through the batch with the rejected order. It was taken and filled: once in 1,976 orders, once in 380, and it was taken 8 times of 8 when aimed at.
+**What is left.** Outside testing of the fix sent the resend in a second session, while the first was still working through the batch with the rejected order. It was taken and filled: once in 1,976 orders, once in 380, and it was taken 8 times of 8 when aimed at.
 In one session it never was, in 672. A rejection that is not yet on disk is known only to its own connection. Sharing those between sessions, under a lock, should mend it. That was not tried, and **no test shows it,** as none was found that does not rest on a race.
 
 ## The second fix: a rejection is the ending of its id

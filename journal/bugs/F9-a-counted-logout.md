@@ -1,6 +1,6 @@
 # F9: after a half-open line, an engine never heard of a fill
 
-**How it showed.** A tester let a line go half-open while an order filled. The engine called twice before the daemon had noticed, and each Logon was refused with a Logout.
+**How it showed.** Outside testing let a line go half-open while an order filled. The engine called twice before the daemon had noticed, and each Logon was refused with a Logout.
 QuickFIX moves its expected number up by one for any Logout, whatever number that has. So it later asked for two messages too few, and one was the fill.
 
 **A wrong guess.** We knew that QuickFIX counts such a Logout ([fix.md](../fix.md)), and held back new reports for it. We had not thought of reports that were already sent.

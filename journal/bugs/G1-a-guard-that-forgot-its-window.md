@@ -1,6 +1,6 @@
 # G1: a restart made a maker's guard forget its 60 slots
 
-**How it showed.** A tester of the traders' and makers' daemons moved the feed from 100.00 to 104.00, restarted the maker, and moved it to 108.00, all within 12 slots. With `max_jump_bps = 500`
+**How it showed.** Outside testing of the traders' and makers' daemons moved the feed from 100.00 to 104.00, restarted the maker, and moved it to 108.00, all within 12 slots. With `max_jump_bps = 500`
 the maker went on quoting, and an order filled at 108.03: three times of three, after a kill or a clean stop. Without the restart the guard stopped it.
 
 **Cause.** The window was kept in memory, and only its latest reference on disk. So each restart allowed a further `max_jump_bps`.

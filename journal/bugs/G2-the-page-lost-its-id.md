@@ -1,6 +1,6 @@
 # G2: the page said that it was safe to send an order again, and after a restart that traded twice
 
-**How it showed.** A tester of the traders' and makers' daemons lost the answer to an order that Chromium had sent, restarted the daemon, opened the page's new address, and sent the same order, as the page
+**How it showed.** Outside testing of the traders' and makers' daemons lost the answer to an order that Chromium had sent, restarted the daemon, opened the page's new address, and sent the same order, as the page
 had advised. Both filled: three times of three.
 
 **Cause.** The page kept the id in a variable. The pass changes at each start, so the page had to be loaded anew, and that lost the id.
@@ -14,7 +14,7 @@ Any tab that sends those terms uses it. An id that lasts must not swallow an ord
 
 **A fix that was not enough.** At first it left the form filled then, so the second half of a double click would have been that new order. It now empties the size.
 
-**Nor was the second.** A tester of the fix saw Chromium send the request again by itself, when its connection ended after a restart. The new daemon refused the old pass, the page took that for the order's refusal and dropped the id,
+**Nor was the second.** Outside testing of the fix saw Chromium send the request again by itself, when its connection ended after a restart. The new daemon refused the old pass, the page took that for the order's refusal and dropped the id,
 and a second order was taken: three times of three. The page now keeps the id after `unauthorized` and `too_many`, which the door gives without looking at it. The test had demanded that `too_many` drop it, and now demands the opposite.
 Such an order is listed until it is sent again or forgotten, though it may never have got through.
 

@@ -1,6 +1,6 @@
 # G3: a pull was confirmed for a slot in which the old quotes then filled
 
-**How it showed.** A tester of the traders' and makers' daemons paused a maker for 0.25 s just as it took a pull or a streamed stop. Twice in 343 such calls, the answer named a slot and showed no quotes
+**How it showed.** Outside testing of the traders' and makers' daemons paused a maker for 0.25 s just as it took a pull or a streamed stop. Twice in 343 such calls, the answer named a slot and showed no quotes
 for it, and the maker traded in that slot.
 
 **Cause.** The slot was chosen by the clock before the client had the new quotes. If it froze the packet in between, it declined them, and the answer had already been made.

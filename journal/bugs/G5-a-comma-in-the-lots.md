@@ -9,5 +9,5 @@ The command line, JSON, rule files and feeds already refused such numbers.
 
 **Tests.** `checkNumbers` in `gateway/src/http/page_test.js`, and `scripts/browser.mjs`, which types it.
 
-## A second look, by a tester who wrote none of it
+## A second look, from outside
 `scripts/browser.mjs` passed in Chromium against a real venue: "1,5" was refused, and an order behind 55 newer ones was stopped at a phone's width. We read the ticket's code, and found no other way to misread a number.

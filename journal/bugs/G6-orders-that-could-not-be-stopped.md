@@ -17,7 +17,7 @@ and `scripts/browser.mjs`, whose press lasts over two tries, at a phone's width,
 
 **In Chromium at 390 px,** none of 25 presses of 100 ms at random moments was lost. That is too few to show much against 7 in 124: the long press is the better test. An `unknown` order was stopped while two validators were paused, and another while eight callers used up the rate.
 
-## A second look, by a tester who wrote none of it
+## A second look, from outside
 **The failed disk was a fault, and not a cost.** A daemon took nine orders, and its records then failed, by a limit on file size. A stop was refused with `stopped`, nothing could be listed, and all nine filled over the next nine slots.
 The office now calls back every try as it gives up. In the same run one order filled, in the first slot, and eight were `unfilled` after the restart. Their packets go as cover, so the traffic is the same.
 Serving stops with no records would have kept the other orders alive, but nobody could have been told of their fills. Test: `a_desk_whose_records_fail_calls_back_every_try`, and the drawn schedules' failed disks do the same.

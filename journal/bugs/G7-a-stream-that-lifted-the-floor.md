@@ -18,7 +18,7 @@ A band that is larger than the cap was said to wait for reports. It now has its 
 **Tests.** In `gateway/src/maker/tests.rs`: `the_files_floor_and_ceiling_hold_whatever_is_streamed`, `the_files_guards_on_the_reference_hold_whatever_is_streamed`, `a_fair_price_that_is_far_from_the_reference_is_not_quoted_on`,
 `an_asset_is_stopped_even_with_no_relay_and_stays_so_until_another_rule_is_streamed`, `a_band_that_is_larger_than_the_cap_is_said_to_be`.
 
-## A second look, by a tester who wrote none of it
+## A second look, from outside
 **The stop of one asset was turned away.** While two callers used up the rate, 17 of 20 stops got `too_many`, and `rule send` asked for the status first. A body or a stream's message that holds only rules with no fills now passes both bounds, as a pull does:
 20 of 20 were taken. A body is looked at only once a bound has refused it. The cost is that brakes now count towards the rate while there is room. One that mixes stops with other rules can still be refused, whole.
 Tests: `an_asset_is_stopped_though_the_rate_is_used_up`, `an_asset_is_stopped_though_every_connection_is_taken`, and `a_rule_that_stops_an_asset_needs_no_other_call` in `cli/tests/doors.rs`. The stream's path has no test of its own.

@@ -43,7 +43,7 @@ A daemon that had fallen silent counted no slots, and so showed its last referen
 **On real processes,** 5c40f285 against the fix: 1 try against 6; `queued` and then `missed` against `cancelled` in the stop's own answer; and, 15 s after the feed was paused, four references against none.
 A daemon of 5c40f285 was killed with an order resting, and the new one opened its records and ended that order. 28 venues of the desk's drawn schedules pass.
 
-## A second look, by a tester who wrote none of it
+## A second look, from outside
 Two faults came in with the window.
 
 **A backup called a filled order unfilled.** The first served try starts the window anew, and lets go of the turns before it. A daemon that had missed such a turn, and got it from an archive after that try, counted it.

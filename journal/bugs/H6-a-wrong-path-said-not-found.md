@@ -1,6 +1,6 @@
 # H6: a wrong method or path said `not_found` of an order that had filled
 
-**How it showed.** A tester had a bot cancel as it would elsewhere, with `DELETE /v1/orders/ID`, and ask with a last slash. Both got 404 and `not_found` for an order that had filled.
+**How it showed.** Outside testing had a bot cancel as it would elsewhere, with `DELETE /v1/orders/ID`, and ask with a last slash. Both got 404 and `not_found` for an order that had filled.
 The manual says that `not_found` means that no order with that id has traded, so the bot would replace it.
 
 **Cause.** The router's two fallbacks shared the code of a missing order.

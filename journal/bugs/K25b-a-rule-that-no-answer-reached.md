@@ -1,9 +1,9 @@
 # K25b: a change to the ledger's rules passed the self-test
 
-**How it showed.** A tester of [P56's fix](P56-no-stock-after-a-storm.md) rolled 12d0687 into venues that c76a1cc had founded, nine times, and it was never refused.
+**How it showed.** Outside testing of [P56's fix](P56-no-stock-after-a-storm.md) rolled 12d0687 into venues that c76a1cc had founded, nine times, and it was never refused.
 In one history of ten the new rule made a difference. The old program's audit then said `WRONG`, and its relay halted.
 
-The same tester found that the new `status` hung or failed during that upgrade, until three validators knew [the new question](V6c-old-blocks-as-the-latest.md). The runbook needs it between turns.
+The same testing found that the new `status` hung or failed during that upgrade, until three validators knew [the new question](V6c-old-blocks-as-the-latest.md). The runbook needs it between turns.
 
 **Cause.** The recorded run does not reach that rule. Nothing else told the two builds apart.
 
@@ -16,4 +16,4 @@ This [rests on somebody's remembering](../known-answers.md), and so only adds to
 
 **Cost.** No earlier build's venue can be upgraded to this one.
 
-A tester of the fix tried 31 roles and commands with the other build's genesis file, in both directions. All refused.
+Outside testing of the fix tried 31 roles and commands with the other build's genesis file, in both directions. All refused.

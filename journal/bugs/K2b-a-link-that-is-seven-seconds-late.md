@@ -2,7 +2,7 @@
 
 P65 promises that a node that is up to ten seconds late loses nothing, and it had been checked from outside only up to 2 s.
 
-**How it showed.** A tester of the core delayed every IP packet that one node sent, and dropped none. About 12 s later it had lost a tenth of its bond.
+**How it showed.** Outside testing of the core delayed every IP packet that one node sent, and dropped none. About 12 s later it had lost a tenth of its bond.
 
 | delay | runs with a fine |
 | --- | --- |

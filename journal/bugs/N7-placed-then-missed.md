@@ -15,5 +15,5 @@ That is the order's signed no-quote. The test is `a_placed_order_that_the_certif
 
 **Why no rule can mend that.** The seal must go ahead without two nodes. So it cannot tell this run from one in which the two are honest and cut off from the ledger, where nobody may pay. That leaves serving the packet on the one
 listing that the seal has. But a tag convinces only its own node, so one listing may be a corrupt node's forgery, and would trade the account's money on words that it never sent. A signature on every packet would end that. It would
-not end the fault: with the honest node late too, which a network may do, the seal has no listing at all. Only calling an order placed once it is sealed would, and the brief defines it by three receipts. The order does get the
-signed ending that the brief asks for.
+not end the fault: with the honest node late too, which a network may do, the seal has no listing at all. Only calling an order placed once it is sealed would, and the requirements define it by three receipts. The order does get the
+signed ending that the requirements ask for.

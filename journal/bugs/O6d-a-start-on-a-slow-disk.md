@@ -1,6 +1,6 @@
 # O6d: a node that restarts on a slow disk was fined for the time that its start took
 
-**How it showed.** A tester of the nodes and the ledger restarted a node on a disk whose syncs took 2 to 4 s. It lost a tenth in five runs of five: after 5 s down with its own `data/` or an empty one, and after no time down with an empty one.
+**How it showed.** Outside testing of the nodes and the ledger restarted a node on a disk whose syncs took 2 to 4 s. It lost a tenth in five runs of five: after 5 s down with its own `data/` or an empty one, and after no time down with an empty one.
 On a quick disk, without a restart, or after no time down with its own `data/`, it lost nothing.
 
 **Cause.** A node posts away notices while it takes its test ([O6b](O6b-a-slow-start.md)), and again once it runs. In between, `Folder::claim_data` and `FolderDisk::open` sync two to four times, and it has no link.

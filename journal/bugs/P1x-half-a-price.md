@@ -13,5 +13,5 @@ We did not sign a file's last line once the file had been still for a while: a w
 
 **Tests.** `a_line_is_a_symbol_and_a_price_however_it_was_saved`, `an_unfinished_or_unreadable_line_is_no_price_and_says_what_is_wrong` and `a_file_that_is_not_utf8_or_has_gone_is_not_passed_over`, in that file.
 
-## A second look, by a tester who wrote none of it
+## A second look, from outside
 On a real venue, a feed that ended in `ACME 100.0` with no line break had nothing signed. The new tests keep every case of the one that they replace. Nobody has yet seen them fail without the fix.

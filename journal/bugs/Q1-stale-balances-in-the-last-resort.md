@@ -1,6 +1,6 @@
 # Q1: the last resort gave old balances, though the custodian's auditor had verified later results
 
-**How it showed.** A tester of the operator's tools killed one site: three nodes and a validator. The rest traded on, and the custodian's auditor verified a fill. Then all was killed.
+**How it showed.** Outside testing of the operator's tools killed one site: three nodes and a validator. The rest traded on, and the custodian's auditor verified a fill. Then all was killed.
 With that site's shares and its validator's disk, `balances` gave the table from before the fill, and said that the auditor had verified it. It did so with `--no-other-copy`, and without it
 if two backups were given too, even of the same validator.
 

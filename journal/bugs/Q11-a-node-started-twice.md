@@ -1,6 +1,6 @@
 # Q11: starting a running node a second time halted the running one
 
-**How it showed.** A tester of the operator's fixes ran `quillmark node` on the folder of a running node that had no `monitor`. The second could not listen, and the first halted with "the disk has failed".
+**How it showed.** Outside testing of the operator's fixes ran `quillmark node` on the folder of a running node that had no `monitor`. The second could not listen, and the first halted with "the disk has failed".
 
 **Cause.** A node opened its disk before it took its port, and opening removes the drafts of writes that were cut short. These were the first node's, on their way to their places. With a `monitor`, that port stopped the second in time.
 

@@ -1,6 +1,6 @@
 # Q2: a fine for a silence across a set-back had no evidence
 
-**How it showed.** A tester of the operator's tools ran a venue with all clocks five minutes fast, killed a node, and put the clocks right. The ledger set its time back, and then fined the node.
+**How it showed.** Outside testing of the operator's tools ran a venue with all clocks five minutes fast, killed a node, and put the clocks right. The ledger set its time back, and then fined the node.
 Neither the archive nor the auditor wrote an evidence file, so every audit of that honest archive said `WRONG`, which nobody can accept.
 
 **Cause.** A dossier measured the silence by the headers' time of day. The first exhibit was dated after the fine, so the silence had no length.

@@ -1,6 +1,6 @@
 # Q5: after fast clocks were put right, `Unarchived` was silent for as long as they had been ahead
 
-**How it showed.** A tester of the operator's tools ran a venue with all clocks an hour fast, put them right, and killed the archive. No server's `/health` failed, even after a restart.
+**How it showed.** Outside testing of the operator's tools ran a venue with all clocks an hour fast, put them right, and killed the archive. No server's `/health` failed, even after a restart.
 
 **Cause.** A server's note of the archives' best progress only ever rose, and is kept on disk. It stayed an hour in the future.
 

@@ -1,6 +1,6 @@
 # Q6: once `report.json` had been moved aside, `--archive` could not mend the auditor's gap
 
-**How it showed.** A tester of the operator's tools damaged the report, and moved it aside as the program says. The auditor then found a gap, as the validators had pruned the first blocks.
+**How it showed.** Outside testing of the operator's tools damaged the report, and moved it aside as the program says. The auditor then found a gap, as the validators had pruned the first blocks.
 A restart with `--archive`, which had them all, left the gap, so no withdrawal could be paid unless unverified slots were accepted.
 
 **Cause.** The old `place` was ignored only while the report was empty. The next start paired it with the new report, and went on from beyond the gap.

@@ -1,6 +1,6 @@
 # Q7: a store that is copied from a running archive can lack proofs, with no alarm
 
-**How it showed.** A tester of the operator's tools copied a running archive's folders one by one, `proofs/` before `blocks/`. The new archive was healthy, and its audit failed for missing proofs that the nodes still had. With `blocks/` first it passed.
+**How it showed.** Outside testing of the operator's tools copied a running archive's folders one by one, `proofs/` before `blocks/`. The new archive was healthy, and its audit failed for missing proofs that the nodes still had. With `blocks/` first it passed.
 
 **Cause.** An archive asks only for the proofs in its `wanted/` lists. The lists for the blocks in between had been closed by the time that they were copied.
 

@@ -1,6 +1,6 @@
 # Q8: `status --check` passed while a relay was down
 
-**How it showed.** A tester of the operator's tools killed a relay, and eight seconds later `status --check` said "no alarms". The runbook had relays take their turns of an upgrade on that check alone, so two could be down at once.
+**How it showed.** Outside testing of the operator's tools killed a relay, and eight seconds later `status --check` said "no alarms". The runbook had relays take their turns of an upgrade on that check alone, so two could be down at once.
 
 **Cause.** `status` read the ledger, which says nothing of relays, and called only the validators.
 

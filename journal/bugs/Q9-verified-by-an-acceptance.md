@@ -1,6 +1,6 @@
 # Q9: `transfers` said "verified" of a withdrawal in slots that had only been accepted
 
-**How it showed.** A tester of the operator's fixes accepted a gap in the auditor's report, which had a withdrawal in it. `custodian transfers` then called that "verified", with no word of the acceptance.
+**How it showed.** Outside testing of the operator's fixes accepted a gap in the auditor's report, which had a withdrawal in it. `custodian transfers` then called that "verified", with no word of the acceptance.
 
 **Cause.** A report vouches for accepted slots too. `withdraw` names the acceptances that a payment rests on, and the list did not.
 

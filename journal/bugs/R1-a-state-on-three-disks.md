@@ -2,7 +2,7 @@
 
 **Fixed.** No triple's result is final until a quorum of validators has its state on disk.
 
-**How it showed.** A tester of the nodes and the ledger found it, with real processes. Four nodes were killed, and the other three filled an order.
+**How it showed.** Outside testing of the nodes and the ledger found it, with real processes. Four nodes were killed, and the other three filled an order.
 - Everything then stopped. The last resort refused the shares of the four, though no disk was lost: "none of these operators has the last state on its disk".
 - Or the three lost their `data/`, and all seven were started. Four had kept their keys, which the runbook said was enough. Every slot was refused, and the last resort failed with all seven shares.
 
@@ -14,7 +14,7 @@ A masked state is no secret: two corrupt nodes have it anyway. It is 8.7 MB at 4
 ## Options
 | option | what came of it |
 | --- | --- |
-| An archive fetches each state, and nothing waits | Built first, and in 5c40f285. A tester got the right balances from its copy three times of three. But with no archive, or a slow one, they were still lost. Nodes did not fetch from it, so the venue never traded again. Guests had to ask by an alias of the hash, as a replaced operator is a guest too, and they shared eight answers with any flood. Deleted. A format-1 archive's copies are still read |
+| An archive fetches each state, and nothing waits | Built first, and in 5c40f285. Outside testing got the right balances from its copy three times of three. But with no archive, or a slow one, they were still lost. Nodes did not fetch from it, so the venue never traded again. Guests had to ask by an alias of the hash, as a replaced operator is a guest too, and they shared eight answers with any flood. Deleted. A format-1 archive's copies are still read |
 | A validator votes for a block with a triple's proof reports only once it has the state | The design that we started from. Not built, for two reasons found by reading. A voter must then wait inside consensus, so two members that give the state to the leader alone cost the whole ledger a view of 500 ms in each such turn. And the first report starts a timer of two thirds of a slot for the others, which a fetch from a mute member (750 ms at full size) outlasts |
 | Validators sign on the ledger that they have it, and the verdict needs a quorum of those | Not built. It takes a new transaction, a block more, and a rule for a proved candidate whose state never comes |
 | Each member sends the state to every validator unasked | Not built. No fetch can be held up, but by reckoning a member sends 35 MB a slot, against 12 MB on average |
@@ -52,7 +52,7 @@ after the triple's disks were wiped. What the wait adds to a triple's slot at th
 - A state of over 256 MB fits in no message, and a triple then finishes nothing. A tape of that venue would not fit either.
 
 ## A second reading, and trials on real processes
-By a tester who wrote none of it. Two small venues ran under load on four cores, once each, with every order and answer recorded and checked. In both, the last balances matched the fills, nobody was fined, and the archive verified.
+By outside testing. Two small venues ran under load on four cores, once each, with every order and answer recorded and checked. In both, the last balances matched the fills, nobody was fined, and the archive verified.
 
 | while a triple traded | orders |
 | --- | --- |

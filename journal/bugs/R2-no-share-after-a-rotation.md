@@ -2,7 +2,7 @@
 
 **Fixed.** The others leave it the new keys on the ledger, under a spare key. P53 promises that any three operators can give every final balance.
 
-**How it showed.** A tester of the nodes and the ledger killed a node, rotated the keys, and ended the venue. `last-resort share` then failed for that node. With the node started again first, it passed.
+**How it showed.** Outside testing of the nodes and the ledger killed a node, rotated the keys, and ended the venue. `last-resort share` then failed for that node. With the node started again first, it passed.
 
 **Cause.** An epoch's keys are dealt only under keys that nodes draw for that epoch (`node/src/keys/epoch_key.rs`). A node that is down draws none. It got its keys from running peers when it was back, and in the last resort none is running.
 Two others cannot make up for it, as both lack the key of their own pair. Five nodes take part in a rotation, so up to two can be in this state. Four lost disks beside one such node then lost the balances, and so did three beside two.
@@ -45,7 +45,7 @@ A short notice and a 32-byte file for each start and each epoch. With two nodes 
 - A node that has never run has no spare key, and a successor is left nothing of the epochs before its own. Each counts as a lost disk until it has been healthy.
 
 ## A second reading, and trials on real processes
-By a tester who wrote none of it. No fault was found.
+By outside testing. No fault was found.
 
 One venue ran under load, with every order and answer recorded and checked (`tolerance_slots = 4`, `stock_slots = 6`, four cores):
 1. Node 0 was killed a quarter of a second into a ceremony. The epoch took over without it.

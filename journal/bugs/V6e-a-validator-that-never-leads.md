@@ -2,7 +2,7 @@
 
 It was a cost of [V6c's fix](V6c-old-blocks-as-the-latest.md), which stays, as the old bug was a wrong answer and this one is a refusal.
 
-**How it showed.** A reader of that fix found it, and the test below shows it. A tester of the fix then saw it on real processes, in 2 runs of 2, with a validator that was restarted with its clock 1 s fast.
+**How it showed.** A reader of that fix found it, and the test below shows it. Outside testing of the fix then saw it on real processes, in 2 runs of 2, with a validator that was restarted with its clock 1 s fast.
 Its `/health` was ok, and `status` had no alarm. Once another validator was stopped, `status` and `consent` failed after 20 to 24 s. They passed with a right clock, and with the program from before the fix.
 
 **Cause.** After a start a validator answers `HowFar` only once a block that it has proposed since is final. On a slow link or disk, or with a fast clock, it may vote in time and yet never lead in time.

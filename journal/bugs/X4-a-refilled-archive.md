@@ -1,6 +1,6 @@
 # X4: an archive that was filled from another failed its audit
 
-**How it showed.** A tester of the operator's tools started an empty archive beside another, on a venue that was older than `keep_proofs_slots`. It filled its hole and was healthy.
+**How it showed.** Outside testing of the operator's tools started an empty archive beside another, on a venue that was older than `keep_proofs_slots`. It filled its hole and was healthy.
 Its audit said that old proofs were missing, where the other's passed. A restart cured it. By default it would have lasted almost a week.
 
 **Cause.** The worker that expires proofs stepped over the hole, and waited for the segment after it to come due. The older blocks that were then copied in, rightly without their proofs, were not looked at. So the manifest went on promising those proofs.

@@ -9,4 +9,4 @@
 **Fix.** [The records are an append-only log](../records-as-a-log.md), which has the options and the cost. The outside check copies daemons as they run. Backups that are already spoilt stay so.
 
 **Tests.** `a_copy_made_in_any_order_among_writes_has_all_that_was_written_before_it_began`, and the rest of `store/tests.rs`, which opens real records of formats 1 and 2. They need the new store, so they were not run on the old one.
-The testers' `backup_of_a_running_daemon.py` and `slow_backup.py` pass. On real processes, a FIX session of f41fdff8 went on under the new program, and had its fill resent under its old number.
+The outside scripts `backup_of_a_running_daemon.py` and `slow_backup.py` pass. On real processes, a FIX session of f41fdff8 went on under the new program, and had its fill resent under its old number.
