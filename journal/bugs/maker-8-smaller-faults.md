@@ -11,4 +11,4 @@
 
 **Cost.** A program that streams its own prices over a file's rule now stops at the file's age, which is five slots by default.
 
-**Open.** e: the price source reads `1.250` after a semicolon as 1.25.
+The fifth, e, has [a file of its own](maker-8e-a-point-for-thousands.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Such records also refuse a day from before the first venue, until `succeed --ledger` has filled them.
 
-**Still owed.** The script that showed it has not been run again, and the new tests were not run without the fix.
+**Still owed.** The new tests were not run without the fix. The script that showed it [has passed since](../checks-still-owed.md).

@@ -12,4 +12,4 @@
 
 **Cost.** `succeed` reads each earlier genesis file.
 
-**Still owed.** The script that showed it has not been run again, and the new tests were not run without the fix.
+**Still owed.** The new tests were not run without the fix. The script that showed it [has passed since](../checks-still-owed.md).
