@@ -41,6 +41,7 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use qm_primitives::{Digest, remembering_checks};
 use qm_protocol::{Build, Genesis, GenesisError, Venue};
+use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::ledger::LedgerRun;
 
@@ -115,7 +116,8 @@ impl Answers {
             }
             engine::answer(&sample, &mut answers)
         };
-        pool.install(|| remembering_checks(&mut work));
+        // What the staged nodes log is not true of this process.
+        pool.install(|| with_default(NoSubscriber::new(), || remembering_checks(&mut work)));
         answers.0.into_iter().map(|(name, answer)| (name.to_owned(), answer.to_string())).collect()
     }
 }
