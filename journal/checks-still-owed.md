@@ -39,7 +39,7 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 - `scripts/durability/lone_colleague.py` now vouches, and no scene with running nodes replaces it.
 - `promises/market.rs` believes a packet's idle mark, so wrongly marked packets would excuse a slot there. No test shows that a halt or a slow disk leaves no mark.
 - `scripts/succession/upgrade.py` ignores all of `brakes`, and `a_desk_that_no_archive_answers_takes_an_id_that_is_dated_…` passes only as its rig has no such file. [The draft](drafts/a-daemon-that-is-cut-off.patch) mends both.
-- The simulator runs only with `no_archive`, and its nodes do not read their stock after a start.
+- The simulator runs with `no_archive` in all but two tests, and its nodes do not read their stock after a start.
 
 ## Leads, only read
 - At one-second slots a standby's whole life fits in a dead link's 12 s, so an id may trade twice. Try this first: drop a daemon's packets with nftables, fill an id at its standby, and send it to the first again as the cut ends.

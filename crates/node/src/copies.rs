@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use qm_market::Slot;
-use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, Time};
-use qm_protocol::{Bulletin, Header, Message};
+use qm_primitives::{NODES, NodeId, NodeSet, Time};
+use qm_protocol::{Bulletin, Header};
 
 use crate::context::Context;
 use crate::store::{Kind, Label, Store};
@@ -40,19 +40,6 @@ struct Offer {
 pub(crate) fn recipients(prover: NodeId, provers: NodeSet) -> NodeSet {
     let senders = (NodeSet::ALL - provers).iter().zip(provers.iter().cycle());
     senders.filter(|&(_, sender)| sender == prover).map(|(recipient, _)| recipient).collect()
-}
-
-/// Provers that have run the slot themselves, or that reach too few peers, may be alone. So each also sends the proof to
-/// enough validators to include an honest one.
-pub(crate) fn leave_with_validators(cx: &mut Context, provers: NodeSet, slot: Slot, proof: &Arc<Vec<u8>>) {
-    let may_be_alone = slot >= cx.ledger.next_verdict() || (cx.linked_nodes() | provers).len() < FULL_CREW;
-    if may_be_alone && !cx.own.config.no_archive {
-        let validators = Vec::from_iter(cx.validators());
-        let share = validators.len() - cx.own.venue.quorum() + 1;
-        let place = provers.iter().take_while(|&prover| prover != cx.seat).count();
-        let keepers = validators.into_iter().cycle().skip(place * share + slot.0 as usize % share).take(share);
-        cx.send(keepers, Message::Proof(slot, proof.clone()));
-    }
 }
 
 impl Copies {

@@ -95,6 +95,7 @@ pub enum Kind {
     Transit,
     NoRoom,
     Earlier,
+    Lodged,
 }
 
 impl Kind {
@@ -145,6 +146,7 @@ impl Kind {
             [22, ..] => Self::Kept,
             [23, ..] => Self::Transit,
             [24, ..] => Self::NoRoom,
+            [25, ..] => Self::Lodged,
             _ => return None,
         })
     }
@@ -233,6 +235,7 @@ impl Message {
             Self::Kept(..) => Kind::Kept,
             Self::Transit(_) => Kind::Transit,
             Self::NoRoom => Kind::NoRoom,
+            Self::Lodged(_) => Kind::Lodged,
         }
     }
 }
@@ -251,7 +254,8 @@ impl Recipient {
             }
             (Self::Node, Peer::Validator(_)) => {
                 is_for_followers
-                    || matches!(kind, Abridged | Forerunner | Missed | Wanted | PastNotice | Fetch | Fetched | Kept)
+                    || matches!(kind, Abridged | Forerunner | Missed | Wanted | PastNotice | Fetch | Fetched)
+                    || matches!(kind, Kept | Lodged)
             }
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
             (Self::Node, Peer::Guest(_) | Peer::Archive(_)) => kind == Fetch,
@@ -382,6 +386,7 @@ impl Admission {
             Missed if is_between_nodes => crate::Certificate::SHORT_BYTES,
             Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Transit | NoRoom => 0,
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
+            Lodged => 0,
             Rejected => REASON_BYTES,
             Kept => usize::from(u8::MAX) * (1 + size_of::<Signature>()),
             Seen => crate::Certificate::SHORT_BYTES,

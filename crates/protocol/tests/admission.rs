@@ -158,6 +158,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Archive, ARCHIVE, Message::FromArchive(FromArchive::Earlier(earlier(), Some(vec![0; 16 << 20])))),
         (Node, Peer::Node(node), Message::NoRoom),
         (Node, Peer::Validator(ValidatorId(0)), Message::NoRoom),
+        (Node, Peer::Validator(ValidatorId(0)), Message::Lodged(slot)),
     ];
     messages.extend(openings.map(|openings| (Client, RELAY, Message::ToClient(openings))));
     messages

@@ -69,7 +69,7 @@ impl Lockstep {
             venue.clone(),
             secrets,
             Arc::new(disk),
-            Config { checks_stock: false, ..Config::default() },
+            Config { no_archive: true, checks_stock: false, ..Config::default() },
             entropy,
         )
         .ok()?;

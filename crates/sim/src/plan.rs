@@ -95,6 +95,10 @@ pub struct Plan {
     /// A planted bug: a process that starts again draws the same random numbers as before, and a node has lost its mark
     /// of the ledger.
     pub stale_entropy: bool,
+    // Tests the copies of a lone triple's proofs. Off by default, as no archive runs here, so nothing would be pruned.
+    // Turn it on to test what outlasts a triple's disks. See journal/bugs/R1a-a-triples-proofs-on-three-disks.md.
+    /// If servers keep proofs for archives: how many milliseconds one takes to reach a validator. Other messages pass it.
+    pub proof_travel_ms: Option<u64>,
     /// The bound on each node's memory, in bytes.
     pub node_memory: u64,
     /// The nodes whose disks an operator changes in turn, each as soon as all say that they are healthy.
@@ -208,6 +212,7 @@ impl Plan {
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,
+            proof_travel_ms: None,
             node_memory: u64::MAX,
             new_disks: NodeSet::EMPTY,
             faults: Vec::new(),

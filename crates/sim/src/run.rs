@@ -114,6 +114,7 @@ impl Run {
         // off by default, so that runs repeat. Try a few when writing a test. See journal/simulator.md.
         let redraw = std::env::var("REDRAW").map_or(0, |text| text.parse::<u64>().expect("REDRAW is a number"));
         let mut world = World::new(plan.seed ^ redraw.reverse_bits(), start, plan.weather);
+        world.set_proof_travel(Duration::from_millis(plan.proof_travel_ms.unwrap_or(0)));
         if plan.tapped {
             world.tap();
         }

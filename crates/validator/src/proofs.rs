@@ -1,8 +1,8 @@
 //! Keeping the proofs of a triple that trades alone, until the archives have them.
 //!
-//! No other node is up to take a copy, so each prover sends the proof to more validators than can be corrupt, before it
-//! reports. A validator writes the one whose hash the ledger then records. Nothing waits for that: a proof that was held
-//! back after its permit would spend openings, of which a triple has few.
+//! No other node is up to take a copy, so each prover sends the proof to more validators than can be corrupt, and
+//! reports once one of them has it. A validator writes the one whose hash the ledger then records. Nothing waits for the
+//! write: a proof that was held back after its permit would spend openings, of which a triple has few.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;

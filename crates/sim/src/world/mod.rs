@@ -236,6 +236,11 @@ impl World {
         self.network.lags.insert(id, lag);
     }
 
+    /// Makes a proof take this much longer than other messages to reach a validator.
+    pub fn set_proof_travel(&mut self, time: Duration) {
+        self.network.proof_travel = time;
+    }
+
     /// Sets a machine's clock ahead of the true time, or behind it.
     pub fn set_skew(&mut self, id: MachineId, skew_us: i64) {
         let machine = &mut self.machines[id.0];

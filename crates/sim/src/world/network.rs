@@ -78,6 +78,8 @@ pub struct Network {
     pub cuts: BTreeMap<(MachineId, MachineId), bool>,
     /// How much later than others' a machine's messages arrive.
     pub lags: BTreeMap<MachineId, Duration>,
+    /// How much longer a proof takes to reach a validator. Later messages pass it, as in the real links' lanes.
+    pub proof_travel: Duration,
     links_made: u64,
     /// Ends that were closed by their own side, which has yet to be told.
     closed: Vec<(MachineId, Peer)>,
@@ -85,8 +87,21 @@ pub struct Network {
 
 impl Network {
     pub fn new(weather: Weather) -> Self {
-        let (known, ends, names, sides, cliques, cuts, lags, closed) = Default::default();
-        Self { weather, trace: None, known, ends, names, sides, cliques, cuts, lags, links_made: 0, closed }
+        let (known, ends, names, sides, cliques, cuts, lags, proof_travel, closed) = Default::default();
+        Self {
+            weather,
+            trace: None,
+            known,
+            ends,
+            names,
+            sides,
+            cliques,
+            cuts,
+            lags,
+            proof_travel,
+            links_made: 0,
+            closed,
+        }
     }
 
     pub fn apart(&self, a: MachineId, b: MachineId) -> bool {
@@ -149,6 +164,9 @@ impl Network {
         }
         let delay = Duration::from_micros(weather.delay_us + rng.random_range(0..=weather.jitter_us));
         let sent = now + self.lags.get(&from).copied().unwrap_or_default();
+        if let (Peer::Validator(_), Message::Proof(..)) = (peer, message) {
+            return vec![(sent + delay + self.proof_travel, to, link)];
+        }
         let held_back = sent + delay * 10;
         if rng.random_bool(weather.reordering) {
             return vec![(held_back, to, link)];

@@ -13,7 +13,7 @@ const WIPE: Harm = Harm::Kill(Leftovers::Nothing);
 const HOARD: Harm = Harm::Misbehave(Misbehaviour::Hoard);
 
 /// Nodes 4 to 6 trade alone until 6 s.
-fn three_alone(slots: u64) -> Plan {
+pub fn three_alone(slots: u64) -> Plan {
     Plan { stock_slots: 12, ..Plan::calm(1, slots) }.with(1500..6000, Role::nodes(0..4), KILL)
 }
 

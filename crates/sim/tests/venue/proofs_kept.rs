@@ -1,7 +1,7 @@
 //! The proofs that an archive has yet to copy stay on some node's disk.
 
 use qm_market::Slot;
-use qm_sim::Role;
+use qm_sim::{Costs, Role};
 
 use crate::*;
 
@@ -33,4 +33,37 @@ fn a_slots_proof_outlasts_all_three_of_its_provers_from_the_moment_that_it_is_re
     for (slot, proof) in record.slots.iter().filter_map(|(slot, record)| Some((slot, record.proof.as_ref()?))) {
         assert!(record.proofs.contains_key(&proof.digest), "the proof of slot {slot} is gone");
     }
+}
+
+/// Three nodes trade alone. They lose their disks, and some validators restart, `after_ms` after the date of the block that
+/// records a proof of theirs.
+pub fn a_lone_triples_proof_is_kept(travel_ms: u64, after_ms: u64, restarted: usize) -> bool {
+    let plan = || Plan { proof_travel_ms: Some(travel_ms), ..durability::three_alone(6) };
+    let whole = simulate(&plan());
+    situations::assert_a_triple_traded(&whole);
+    let proof = whole.slots[&Slot(4)].proof.as_ref().expect("three trade");
+    let opened = whole.ledger.schedule().expect("the venue has opened").close(Slot(0));
+    let at = proof.at.since(opened).as_millis() as u64 + after_ms;
+    let plan = plan().with(at..6000, Role::nodes(4..7), Harm::Kill(Leftovers::Nothing));
+    let record = simulate(&plan.with(at..at + 300, (0..restarted).map(Role::Validator), KILL));
+    assert_eq!(record.slots[&Slot(4)].proof.as_ref(), Some(proof));
+    record.proofs.contains_key(&proof.digest)
+}
+
+#[test]
+fn a_lone_triples_proof_outlasts_its_disks_from_the_moment_that_it_is_recorded() {
+    assert!(a_lone_triples_proof_is_kept(50, 1, 0));
+    assert!(a_lone_triples_proof_is_kept(800, 1, 0));
+}
+
+/// Each proof waits a third of a slot for validators that are out of reach.
+#[test]
+fn a_triple_that_reaches_only_one_validator_leaves_its_proofs_there_and_loses_no_slot() {
+    let (stock_slots, costs, proof_travel_ms) = (24, Some(Costs::MAIN_JOB), Some(90));
+    let plan = Plan { stock_slots, costs, proof_travel_ms, ..Plan::calm(2, 10) };
+    let plan = plan.with(1500..10_000, Role::nodes(0..4).chain([Role::Validator(0)]), KILL);
+    let cut = |plan: Plan, member| plan.with(2500..10_000, (1..3).map(Role::Validator), Harm::CutFrom(member));
+    let record = keeps_its_promises(&Role::nodes(4..7).fold(plan, cut));
+    situations::assert_a_triple_traded(&record);
+    assert_eq!(record.refused(), [], "{}", record.timeline());
 }
