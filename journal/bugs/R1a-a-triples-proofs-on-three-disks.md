@@ -21,7 +21,7 @@ Now a validator answers each copy with `Lodged`, and a prover reports only after
 
 `a_lone_triples_proof_outlasts_its_disks_from_the_moment_that_it_is_recorded` failed before, with a proof that takes 50 ms. `a_triple_that_reaches_only_one_validator_leaves_its_proofs_there_and_loses_no_slot` shows the second try. For these the simulator has `proof_travel_ms`.
 
-**Options,** in the simulator, with the main job's costs and three nodes alone for 18 slots. The figures are the median wait for a result, in ms. None refused a slot, with a validator paused or without.
+**Options,** in the simulator, with the main job's costs and three nodes alone for 18 slots. The figures are the median wait for a result, in ms. None refused a slot, with a validator paused or without. The answer did not yet wake the node, so each may be up to a heartbeat too long.
 
 | a proof's travel, ms | 90 | 300 | 600 | 1,200 |
 | --- | --- | --- | --- | --- |

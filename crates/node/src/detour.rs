@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qm_primitives::{NodeId, NodeSet, Time};
-use qm_protocol::{Certificate, LedgerMessage, Message, Says, Transaction};
+use qm_protocol::{Action, Certificate, LedgerMessage, Message, Peer, Says, Transaction};
 
 use crate::context::Context;
 use crate::life::Life;
@@ -38,6 +38,14 @@ enum Errand {
 }
 
 impl Detour {
+    /// Answers a peer's first word, in a newcomer that has yet to read of its seat. Or it would never be prompted.
+    pub fn greet<N>(&mut self, peer: NodeId, out: &mut Vec<Action<N>>) {
+        if !self.acquainted.contains(peer) {
+            self.acquainted.insert(peer);
+            out.push(Action::Send(vec![Peer::Node(peer)], Message::Heartbeat));
+        }
+    }
+
     /// Takes a validator's certificate of a block that the node may lack.
     pub fn on_missed(&mut self, cx: &Context, certificate: &Certificate) {
         let header = &certificate.header;

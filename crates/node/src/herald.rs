@@ -38,7 +38,8 @@ impl Core for Herald {
         if let Event::Message(from, Message::Ledger(LedgerMessage::PastNotice(past))) = &event {
             self.life.recall(now, &self.venue, &self.identity, *from, past);
         }
-        self.life.knock(now, &self.venue, &self.identity, matches!(event, Event::Connected { .. }), out);
+        let newly_linked = if let Event::Connected { peer, .. } = event { Some(peer) } else { None };
+        self.life.knock(now, &self.venue, &self.identity, newly_linked, out);
         self.wake_at = Some(now + self.venue.genesis.terms.span(1) / 4);
     }
 

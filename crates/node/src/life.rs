@@ -75,25 +75,29 @@ impl Life {
 
     /// Sends the notices that are due from a node that has yet to read of a seat. There is one for each, and
     /// the ledger takes that for its own. They only excuse it: its right to sign comes from a later one.
+    ///
+    /// The latest go out again for a peer that is `lacking` them: a validator on a new link, or a node that
+    /// [offers to pass one on](crate::detour).
     pub fn knock<N>(
         &mut self,
         now: Time,
         venue: &Venue,
         key: &SigningKey,
-        is_new_link: bool,
+        lacking: Option<Peer>,
         out: &mut Vec<Action<N>>,
     ) {
         let recent = self.knocked.filter(|&(at, date)| is_recent(at, now, venue) && date >= self.least_date);
-        if recent.is_some() && !is_new_link {
+        if recent.is_some() && lacking.is_none() {
             return;
         }
         let next = self.knocked.map_or(now, |(_, date)| after(date, now)).max(self.least_date);
         let (at, date) = *self.knocked.insert(recent.unwrap_or((now, next)));
         let validators = (0..venue.genesis.validators.len()).map(|id| Peer::Validator(ValidatorId(id as u8)));
+        let to = Vec::from_iter(validators.chain(lacking.filter(|peer| matches!(peer, Peer::Node(_)))));
         for node in NodeId::all() {
             let notice = key.sign(&venue.id, Notice { epoch: Epoch(0), node, says: excuse(at, date) });
             let message = Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice)));
-            out.push(Action::Send(validators.clone().collect(), message));
+            out.push(Action::Send(to.clone(), message));
         }
     }
 
