@@ -6,6 +6,6 @@
 
 **Fix.** A life that has not begun signs excuses too. They claim no seat, so they cannot conflict with another life's word. A newcomer with no seat answers each peer's first heartbeat. It gives a peer that prompts it the notices that it sends to the validators, one for each seat, and the peer carries the right one.
 
-**Test.** `a_node_that_restarts_while_it_reaches_no_validator_is_heard_through_its_peers` failed for a founder before the first change, and for a newcomer before the last.
+**Test.** `a_node_that_restarts_while_it_reaches_no_validator_is_heard_through_its_peers` failed for a founder before the first change, and for a newcomer before the last. The report's script then passed.
 
 **What is left,** by reading. Such a node has seen none of its past notices, so its excuses are refused if its clock is also behind their dates. It knows only the peers that the genesis file names.
