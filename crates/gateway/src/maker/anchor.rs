@@ -70,14 +70,18 @@ impl Anchor {
         Ok(files.flat_map(fs::metadata).any(|it| (it.mtime(), it.mtime_nsec()) != (it.ctime(), it.ctime_nsec())))
     }
 
+    /// Notes the edition with which the last life ended. Call it before this one makes any.
+    pub(super) fn end_last_run(line: &Line) -> io::Result<()> {
+        let stops = &line.mark.stops;
+        for (Self { edition, .. }, _) in Self::find(&line.home)? {
+            line.hold.keep_last_edition(if stops.has_had(edition) { stops.edition() } else { edition })?;
+        }
+        Ok(())
+    }
+
     /// Leaves just one. The records name it before any other is removed.
     pub(super) fn settle(line: &mut Line) -> Result<(), StoreError> {
         let (mut found, stops) = (Self::all(line).map_err(disk)?, &mut line.mark.stops);
-        for (Self { edition, .. }, _) in found.iter().filter(|(anchor, _)| anchor.folder == line.home) {
-            line.hold
-                .keep_last_edition(if stops.has_had(*edition) { stops.edition() } else { *edition })
-                .map_err(disk)?;
-        }
         let is_own = |(anchor, identity): &&(Self, _)| anchor.folder == line.home && stops.anchor == Some(*identity);
         let edition = found.iter().find(is_own).map_or(stops.edition(), |(own, _)| own.edition);
         let anchor = Self { folder: line.home.clone(), edition };

@@ -125,6 +125,7 @@ impl Quoter {
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
         line.hold.stops().add_to(&mut line.mark.stops);
         line.hold.keep_stops(&line.mark.stops).map_err(disk)?;
+        Anchor::end_last_run(line).map_err(disk)?;
         quoter.may_be_restored = Anchor::may_be_overwritten(line).map_err(disk)?;
         if Anchor::belie(line).map_err(disk)? {
             line.mark.stops.halt_unsure(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
