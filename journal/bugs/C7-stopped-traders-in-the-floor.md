@@ -15,4 +15,7 @@ Silence in its place was weighed. A trader that has just started, or has passed 
 
 **Cost.** A rule. A venue with just its floor of traders refuses orders for the few slots that one of them takes to be cleared after a restart.
 
-**What is left.** An outside reading of this fix found another way. Relays keep back one slot's nonces, so the client is behind and its daemon takes no order, but the fence goes on watching, and the cover is not marked. `a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor` is expected to fail. Marking and holding back while `is_behind` should mend it, and was not tried.
+**A second way.** An outside reading of this fix found another way. Relays keep back one slot's nonces, so the client is behind and its daemon takes no order, but the fence goes on watching, and the cover is not marked. Now a client with no makers holds its orders back, and marks its cover, while it is behind. `a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor` had been expected to fail.
+Being behind depends only on which slots have come, which no order moves, and its position tells the relays as much. The mark makes it public. Cost: an embedder that gave orders while `Behind` has them declined.
+
+**What is left,** by reading. Relays that release each outcome just before the client is behind stop a resting order for up to seven slots at a time, with no mark. Marking those would stop every order whenever one result is late.

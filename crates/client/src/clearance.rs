@@ -60,7 +60,7 @@ pub(crate) fn first_unannounced(schedule: Schedule, time: Time, sealed_before: S
 }
 
 impl Client {
-    /// Why another life may use this slot's pad, if it may.
+    /// Why another life may use this slot's pad, if it may, or else whether the relays have kept the client behind.
     pub(crate) fn shares_pad(&self, now: Time, schedule: Schedule, slot: Slot) -> Option<Declined> {
         let (Clearance { from, is_certified, sealed_before, .. }, length) = (&self.clearance, schedule.slot_length());
         if self.config.has_no_secrets {
@@ -69,12 +69,18 @@ impl Client {
             Some(Declined::Uncleared(slot))
         } else if self.wallet.traders.is_empty() || slot < first_unannounced(schedule, self.ledger_time, *sealed_before)
         {
-            self.fence.bars(slot)
+            self.fence.bars(slot).or(self.is_kept_behind().then_some(Declined::Stalled(slot)))
         } else if schedule.close(slot) > self.reckoned(now) + length + DELAY.max(2 * length) {
             Some(Declined::Early(slot))
         } else {
             Some(Declined::Stalled(slot))
         }
+    }
+
+    /// Relays can bring that about by keeping back one outcome. A daemon then takes no order, so its packets must not count
+    /// towards the floor. A maker's never do.
+    fn is_kept_behind(&self) -> bool {
+        self.wallet.makers.is_empty() && self.clock.is_some_and(|clock| clock.is_behind)
     }
 
     pub(crate) fn note_sealed_before(&mut self, slot: Slot) {

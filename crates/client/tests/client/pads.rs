@@ -567,9 +567,8 @@ fn two_lives_whose_packets_the_relays_pass_on_in_turn_share_no_pad() {
     }
 }
 
-/// C7, what is left. The relays keep back one slot's nonces, and a daemon whose client is behind takes no order.
+/// C7. The relays keep back one slot's nonces, and a daemon whose client is behind takes no order.
 #[test]
-#[should_panic(expected = "it counts towards the floor")]
 fn a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor() {
     let mut rig = Rig::new();
     let machine = rig.machine();
