@@ -263,7 +263,11 @@ impl Line {
 
     /// Whether it lacks such a slot of its own key's, and so cannot tell yet whether it must hold.
     pub(super) fn may_lack_a_brake(&self) -> bool {
-        let first = self.hold.read(|kept| Some(kept.confirmed_before.max(self.readable_from)));
+        let first = self.hold.read(|kept| {
+            let has_run_at_a_predecessor = kept.first_sent.is_some_and(|first| first < self.first_slot);
+            let has_kept_its_key = has_run_at_a_predecessor && self.readable_from <= self.first_slot;
+            Some(if has_kept_its_key { kept.confirmed_before } else { kept.confirmed_before.max(self.readable_from) })
+        });
         first.is_some_and(|first| self.mark.doubts.meets(&(first..Slot(u64::MAX))))
     }
 

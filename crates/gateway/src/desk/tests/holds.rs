@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::Path;
 
+use super::succession::refused;
 use super::*;
 use crate::{Grant, Role, Users};
 
 /// Its settings are in `home`, beside its records.
-fn at_home() -> Rig<Blotter> {
+pub(super) fn at_home() -> Rig<Blotter> {
     Rig::new(Account::Trader(ME), |line| {
         let home = line.folder.join("home");
         fs::create_dir_all(&home).unwrap();
@@ -229,7 +230,8 @@ fn a_standby_that_ran_at_a_predecessor_holds_the_desk_at_the_successor() {
         let rig = at_home();
         let named = if has_standby { rig.cover_edition() % 100 + 1 } else { rig.cover_edition() };
         let missed = crate::testing::missed(10, "cover_edition", named.into());
-        let rig = rig.succeed(crate::testing::estate(12, 15), false).take_in(&[missed]);
+        let rig =
+            rig.succeed(crate::testing::estate(12, 15), false).take_in(&[refused(9..10), missed, refused(11..13)]);
         assert_eq!(rig.line.status().held.is_some(), has_standby);
     }
 }
@@ -297,11 +299,19 @@ fn a_token_that_a_snapshot_brought_back_cannot_read_before_the_slots_have_come()
     assert!(rig.users().check(&rig.users().identify(&token, &[]).unwrap()).is_err(), "it is let in");
 }
 
-/// KN2, a known issue. No archive can supply them, so every daemon that had stopped before the venue would need a person.
 #[test]
-#[should_panic(expected = "it trades")]
 fn a_desk_that_lacks_a_predecessors_slots_takes_no_order_as_they_may_show_a_halt() {
     let mut rig = at_home().succeed(crate::testing::estate(12, 15), false);
     rig.idles(15..18);
     assert!(rig.submit(request("after:17:a", 0)).is_err(), "it trades");
+    assert!(rig.line.status().held.unwrap().contains("confirm-brakes"));
+    rig.line.confirm_brakes().unwrap();
+    assert_eq!(rig.submit(request("after:17:a", 0)), Ok(true));
+}
+
+#[test]
+fn a_desk_that_had_read_all_its_predecessors_results_trades_by_itself() {
+    let mut rig = at_home();
+    rig.idles(9..13);
+    assert_eq!(rig.succeed(crate::testing::estate(12, 15), false).submit(request("a", 0)), Ok(true));
 }

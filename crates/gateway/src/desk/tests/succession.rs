@@ -76,7 +76,7 @@ fn away_at_the_end() -> Rig<Blotter> {
     old.succeed(estate(12, 15), false)
 }
 
-fn refused(slots: std::ops::Range<u64>) -> Value {
+pub(super) fn refused(slots: std::ops::Range<u64>) -> Value {
     json!({ "refused": slots })
 }
 
