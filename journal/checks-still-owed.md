@@ -38,14 +38,11 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 ## Checks that second readers found weaker
 - `scripts/durability/lone_colleague.py` now vouches, and no scene with running nodes replaces it.
 - `promises/market.rs` believes a packet's idle mark, so wrongly marked packets would excuse a slot there. No test shows that a halt or a slow disk leaves no mark.
-- `scripts/succession/upgrade.py` ignores all of `brakes`, and `a_desk_that_no_archive_answers_takes_an_id_that_is_dated_…` passes only as its rig has no such file. [The draft](drafts/a-daemon-that-is-cut-off.patch) mends both.
 - The simulator runs with `no_archive` in all but two tests, and its nodes do not read their stock after a start.
 
 ## Leads, only read
-- At one-second slots a standby's whole life fits in a dead link's 12 s, so an id may trade twice. Try this first: drop a daemon's packets with nftables, fill an id at its standby, and send it to the first again as the cut ends.
 - The idle mark may make public how long a restarted daemon takes to catch up (C10).
 - A mass cancel that first arrives with PossDup presses no brake on a slow disk. The maker's page says "That was not done" of a pull that got `not_saved`.
-- `history` exits with 3 after `resume` while no archive answers, and `parent show` has no partial list.
 - An archive that is filled from a peer of format 2 which lacks a proof may be healthy without it. The steps for a new relay in emergencies.md omit the rule for `[via]`.
 - `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
 

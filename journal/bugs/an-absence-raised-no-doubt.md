@@ -9,14 +9,10 @@ An order with one try now waits too, as one that lay in a paused daemon's socket
 
 The same testing got `not_found` for 0.2 to 0.4 s after a pause of 7 to 14 slots, before the client had reported anything. So a look-up goes by the clock too. `a_desk_that_has_just_woken_denies_no_id_before_its_client_has_said_anything` failed before.
 
-**Still open.** Outside testing of that fix found two holes. The lists do not go by the clock, so a daemon that is cut off calls them whole. And a dead link seems up for 12 s, which count as presence, so an id that a standby had filled was denied.
-[A draft](../drafts/a-daemon-that-is-cut-off.patch) mends the look-ups, and the lists after those 12 s. It has tests, and passed the desk's and FIX's unit tests. It has had no clippy, no seeded desk schedule and no real run.
-It also corrects two checks: the test of dated ids runs on a rig with no `brakes`, and `upgrade.py` compares nothing of that file.
+Outside testing of that fix found that [a dead link counted as presence](a-dead-link-counted-as-presence.md).
 
 **Not chosen.** Doubting every gap. Relays that withhold one slot could then stop a daemon that had sent all along.
 
 **Tests.** The three about a paused desk in `desk/tests/restores.rs`, which failed before. `a_desk_that_lacks_only_slots_of_its_own_life_takes_orders` jumped from slot 9 to 600, and so required this bug: that the order is taken. That case is now refused, and the test sends for each slot.
 
 **Cost.** A daemon that was paused or cut off for longer than its relays keep slots waits for an archive or its owner, as a restarted one does. An order with one try can be `missed` just after a pause.
-
-Outside testing of that fix also sent the filled id again while the dead link seemed up. In two runs of three the daemon answered 201, and ended it as `missed` beside the found fill. It did not trade twice, with slots of two seconds. No control was run.

@@ -144,12 +144,20 @@ def live(site: Site) -> None:
     restore(site, "bob")
 
 
+def stable_part(path: Path) -> bytes:
+    """The rest of a daemon's `brakes` is drawn, or counts its writes."""
+    if path.name != "brakes":
+        return path.read_bytes()
+    brakes = json.loads(path.read_bytes())
+    return json.dumps([brakes[key] for key in ("held", "first_sent", "revocations", "stops", "bounds")]).encode()
+
+
 def files(folder: Path) -> dict[Path, bytes]:
     """A daemon's own files have random bytes, and so has a note of when a folder was stamped."""
     paths = [path for path in folder.rglob("*") if not path.name.endswith(".unfinished")]
     is_daemon = (folder / "data/records").exists()
-    varies = {path for path in paths if path.is_dir() or path.name in ("stamped", "brakes") or (is_daemon and "data" in path.parts)}
-    return {path.relative_to(folder): b"" if path in varies else path.read_bytes() for path in paths}
+    varies = {path for path in paths if path.is_dir() or path.name == "stamped" or (is_daemon and "data" in path.parts)}
+    return {path.relative_to(folder): b"" if path in varies else stable_part(path) for path in paths}
 
 
 def kill_at_each_step(site: Site, name: str, flags: str) -> None:

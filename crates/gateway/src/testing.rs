@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_client::{Checked, Command, Life, Recalled, Recovered, Report, Settled, Timetable};
+use qm_client::{Checked, Command, Declined, Life, Recalled, Recovered, Report, Settled, Timetable};
 use qm_ledger::testing::Stage;
 use qm_market::{Account, Slot};
 use qm_mpc::JobId;
@@ -107,6 +107,17 @@ impl<K: Keeper> Rig<K> {
     pub fn sent(&mut self, slot: u64) {
         self.now = SCHEDULE.send_time(Slot(slot));
         self.hear(Report::Sent(Slot(slot)));
+    }
+
+    /// Nothing has come since the verdict of the slot before these, so the client holds back all but the first.
+    pub fn send_on_a_dead_link(&mut self, slots: std::ops::Range<u64>) {
+        for slot in slots.clone() {
+            if slot > slots.start {
+                self.hear(Report::HeldBack(Slot(slot), Declined::Stalled(Slot(slot))));
+            }
+            self.sent(slot);
+        }
+        self.line.clock = self.now;
     }
 
     /// Reports a slot's result, with whatever `fill_in` adds.

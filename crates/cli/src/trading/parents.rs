@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use qm_gateway::{Cancel, Code, LegRequest, OrderRequest, Parent, ParentRequest, ParentState, Preview, Problem};
 use qm_market::Side;
 
+use super::lists;
 use super::order::{check_limit, new_id, parse_size};
 use super::remote::{Owner, Remote, Target};
 use super::show::table;
@@ -94,9 +95,9 @@ impl Parents {
                 how.work(super::list::read(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?)
             }
             Self::Parent(Manage::Show { id: None, target }) => {
-                let all: Vec<Parent> = target.trader()?.get("/v1/parents")?;
-                target.print(&all, |all| {
-                    if all.is_empty() { "None is working.\n".into() } else { all.iter().map(in_words).collect() }
+                let remote = target.trader()?;
+                lists::print(&target, all_in_words, |is_partial| {
+                    remote.get(&format!("/v1/parents?partial={is_partial}"))
                 })
             }
             Self::Parent(Manage::Show { id: Some(id), target }) => {
@@ -169,6 +170,10 @@ fn named(LegRequest { side, size, symbol, .. }: &LegRequest) -> String {
 fn progress(parent: &Parent) -> String {
     let legs = parent.legs.iter().map(|leg| format!("{} of {} {}", leg.filled, leg.terms.size, leg.terms.symbol));
     format!("  {}\n", Vec::from_iter(legs.chain(parent.why.clone())).join(", "))
+}
+
+fn all_in_words(all: &[Parent]) -> String {
+    if all.is_empty() { "None is working.\n".into() } else { all.iter().map(in_words).collect() }
 }
 
 fn in_words(parent: &Parent) -> String {

@@ -60,7 +60,7 @@ impl Blotter {
         // A person who waives the doubts sends no old id again, and may well ask after one.
         let gaps = if is_sent { &line.mark.doubts } else { &line.mark.gaps };
         let earliest = OrderRequest::earliest_slot(id);
-        // An order that is taken during an absence waits until that has been read.
+        // An order that comes during an absence is refused at once, or waits until that has been read.
         if line.may_lack_an_order(earliest, gaps) || (!is_sent && line.unread_absence(earliest, line.clock) > 0) {
             return Err(Code::NotReady.because(UNREAD));
         }

@@ -278,6 +278,9 @@ impl Exposure<'_> {
     fn unread_value(&self, first: Slot, stated: &[(Range<Slot>, u64)]) -> Result<i128, String> {
         let end = self.line.alone_from().ok_or("the daemon has only just started")?;
         let mut unread = self.line.unread(first..end.min(self.slot));
+        // No order goes before the slots of an absence that are still to come.
+        let skipped = self.line.unread_absences(first..self.line.mark.next.unwrap_or_default());
+        skipped.ranges().iter().for_each(|slots| unread.insert(slots.clone()));
         let value = stated.iter().filter(|(slots, _)| unread.meets(slots)).map(|&(_, value)| i128::from(value)).sum();
         stated.iter().for_each(|(slots, _)| _ = unread.remove(slots));
         let Some(&Range { start, end }) = unread.ranges().first() else { return Ok(value) };

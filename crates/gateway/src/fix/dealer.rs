@@ -448,6 +448,9 @@ impl Dealer {
         if self.may_precede_this_life(message, first_sent) {
             return Some("it was first sent before the daemon started, or may have been".into());
         }
+        if super::request::is_resent(message) && turn.line.is_out_of_touch(turn.line.first_open(turn.now)) {
+            return Some("it was sent again while the daemon was out of touch with the venue".into());
+        }
         // With no flag, an order is old only if it was made in the very time that the records may lack.
         let recorded_until = turn.line.close(Slot(turn.line.began_from.0.saturating_sub(1))).unwrap_or(Time(0));
         let made = message.time(tag::TRANSACT_TIME).ok()?;

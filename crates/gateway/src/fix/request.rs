@@ -167,8 +167,11 @@ fn mass_cancel(message: &Message, profile: &Profile) -> Result<Request, Flaw> {
     };
     let which = symbol.and_then(|symbol| Ok(Selection { symbol, side: side? }));
     // One whose age cannot be told is carried out as a new one.
-    let is_resent = message.flag(tag::POSS_RESEND) || message.flag(tag::POSS_DUP_FLAG);
-    Ok(Request::CancelAll { which, resent_from: first_sent(message).ok().filter(|_| is_resent) })
+    Ok(Request::CancelAll { which, resent_from: first_sent(message).ok().filter(|_| is_resent(message)) })
+}
+
+pub fn is_resent(message: &Message) -> bool {
+    message.flag(tag::POSS_RESEND) || message.flag(tag::POSS_DUP_FLAG)
 }
 
 fn quote(message: &Message, listing: &Listing, profile: &Profile) -> Result<Request, Flaw> {

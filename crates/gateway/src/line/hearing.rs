@@ -28,6 +28,7 @@ impl Line {
     pub(crate) fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
+        self.note_presence(report);
         self.note_proofs(report);
         self.note_shown(report);
         self.note_times(now, report);
@@ -185,9 +186,6 @@ impl Line {
                 self.first_sent.get_or_insert(*slot);
                 self.status.sent = Some(slot.0);
                 self.mark.next.get_or_insert(*slot);
-                if !self.links.is_empty() {
-                    self.note_presence(*slot);
-                }
                 self.status.trouble.take_if(|_| !(self.trouble_at..=self.trouble_at + TROUBLE_SHOWN).contains(&now));
                 self.events.push(Event::Status(self.status()));
             }

@@ -7,9 +7,14 @@ use super::Line;
 use crate::{Code, Problem};
 
 impl Line {
+    fn may_lack_a_row(&self, gaps: &Gaps) -> bool {
+        let unheard = self.mark.next.unwrap_or_default();
+        self.may_lack_an_order(self.readable_from, gaps) || self.unread_absence(unheard, self.clock) > 0
+    }
+
     /// Fails while an order that the records lack may be among those whose outcomes are still to come.
     pub(crate) fn check_working(&self, is_partial: bool) -> Result<(), Problem> {
-        check(is_partial || !self.may_lack_an_order(self.readable_from, &Gaps::default()))
+        check(is_partial || !self.may_lack_a_row(&Gaps::default()))
     }
 
     /// Fails while they may lack a trader's order that reached the market, or a maker's fill.
@@ -19,8 +24,7 @@ impl Line {
             Account::Trader(_) => self.mark.orders.loose_fills().any(|(slot, _)| Some(slot) < self.alone_from()),
             Account::Maker(_) => gaps.meets(&(self.readable_from..Slot(u64::MAX))),
         };
-        let may_be_short =
-            lacks_a_fill || self.may_lack_an_order(self.readable_from, gaps) || self.first_in_doubt().is_some();
+        let may_be_short = lacks_a_fill || self.may_lack_a_row(gaps) || self.first_in_doubt().is_some();
         check(is_partial || !may_be_short)
     }
 }

@@ -15,6 +15,8 @@ const EXPECTANT_SLOTS: u64 = 20;
 const UNREAD_BRAKES: &str = "the daemon lacks slots from before its start or from an absence, which may show a halt, a limit or a \
     revocation that it has lost. It waits for one of those in `archives`, or for its owner's `quillmark confirm-brakes` or \
     `quillmark resume`";
+const OUT_OF_TOUCH: &str = "the daemon has yet to hear of the last few slots, in which a standby may have traded: it has been \
+    paused or cut off, or the venue has stalled";
 const UNOPENED: &str = "the venue has not opened yet, or the daemon has only just started";
 
 impl Line {
@@ -75,6 +77,8 @@ impl Line {
             Some("this machine's clock is seconds ahead of the ledger's, so only cover is sent: check the clock")
         } else if self.held_back.is_some() {
             Some("the disk is too slow, so only cover is sent until it has caught up")
+        } else if self.is_out_of_touch(slot) {
+            Some(OUT_OF_TOUCH)
         } else if self.bar.stated.is_some() {
             self.bar.stated
         } else if !self.takes_part {

@@ -213,7 +213,7 @@ impl Daemon {
         let clock = Time(now.0.saturating_add_signed(self.skew_us));
         let Some(office) = &mut self.office else { return };
         office.inputs.extend(reports.into_iter().flatten().map(Input::Report));
-        office.line.uptime = now.since(office.started);
+        (office.line.uptime, office.line.clock) = (now.since(office.started), clock);
         loop {
             let rounds = match office.writing {
                 _ if office.is_frozen => return self.held_up.push(now),

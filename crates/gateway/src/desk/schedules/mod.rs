@@ -8,6 +8,7 @@
 #[macro_use]
 mod checks;
 mod controls;
+mod cuts;
 mod daemon;
 mod fix;
 mod parents;

@@ -13,14 +13,14 @@ use crate::{Blotter, Code, Listing, OrderRequest, Reason};
 
 const ME: TraderId = TraderId(0);
 
-fn request(rig: &Rig, id: &str) -> OrderRequest {
+pub fn request(rig: &Rig, id: &str) -> OrderRequest {
     let listing = Listing::of(&rig.venue.genesis);
     let (symbol, limit) = (listing.symbols[0].clone(), listing.cash(1100u64));
     OrderRequest { id: id.into(), side: Side::Buy, size: 5, symbol, limit, retry_slots: 0 }
 }
 
 /// Runs until so many ms after a slot's close. Any request is sent again after each thing that the daemon hears.
-fn run_to(rig: &mut Rig, daemon: &mut Daemon, slot: u64, ms: u64, repeated: Option<&OrderRequest>) {
+pub fn run_to(rig: &mut Rig, daemon: &mut Daemon, slot: u64, ms: u64, repeated: Option<&OrderRequest>) {
     let end = rig.schedule().close(Slot(slot)) + Duration::from_millis(ms);
     while rig.world.now() < end {
         rig.run_for(10);
@@ -36,7 +36,7 @@ fn slot_of(message: &Message) -> Option<Slot> {
     if let Message::ToRelay(ToRelay::Packets(packets)) = message { Some(packets[0].slot) } else { None }
 }
 
-fn denial(daemon: &Daemon, id: &str) -> Option<Code> {
+pub fn denial(daemon: &Daemon, id: &str) -> Option<Code> {
     Blotter::find(&daemon.office.as_ref().unwrap().line, id).err().map(|problem| problem.code)
 }
 

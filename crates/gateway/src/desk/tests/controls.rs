@@ -123,7 +123,9 @@ fn the_days_value_has_the_fills_that_a_backup_lacks_and_begins_again_at_midnight
     rig.finds(10, "a", FILLED);
     assert_eq!(rig.keeper.limits(&rig.line)[0].used.as_deref(), Some("25025.00"));
     let midnight = (0..).find(|&slot| rig.line.close(Slot(slot)) >= Some(Time(86_400_000_000))).unwrap();
-    rig.hear(Report::Missing(Slot(11)..Slot(midnight - 2)));
+    let outage = Slot(11)..Slot(midnight - 2);
+    rig.hear(Report::Missing(outage.clone()));
+    rig.hear(Report::Recovered(qm_client::Recovered { slots: vec![], void: vec![outage] }.into()));
     for (slot, answer) in [(midnight - 2, Err(Code::OverLimit)), (midnight - 1, Ok(true))] {
         rig.sent(slot);
         rig.idles(slot..slot + 1);
@@ -264,6 +266,19 @@ fn records_from_before_limits_and_users_open_whole() {
 }
 
 /// A daemon with a new key, an empty disk or a predecessor's unread results lacks slots in this way.
+#[test]
+fn the_days_value_is_not_known_while_slots_of_a_pause_are_unread() {
+    let mut rig = limited("day_value = 50000");
+    rig.sent(330);
+    rig.hear(Report::Missing(Slot(10)..Slot(30)));
+    rig.idles(30..331);
+    let refusal = rig.take(request("after:330:a", 0), Origin::default()).unwrap_err();
+    assert!(refusal.code == Code::NotReady && refusal.message.contains("slots 10 to 29"), "{refusal}");
+    assert_eq!(rig.keeper.limits(&rig.line)[0].used, None);
+    (10..30).for_each(|slot| rig.recover(slot, |_| {}));
+    assert_eq!(rig.submit(request("after:330:a", 0)), Ok(true));
+}
+
 #[test]
 fn slots_that_the_daemon_lacks_count_towards_the_days_value_only_as_its_owner_states() {
     let mut rig = limited("day_value = 50000").crash(600);

@@ -124,10 +124,9 @@ fn an_order_that_waited_in_a_paused_desks_socket_is_not_sent_before_the_pause_ha
     let mut rig = rig();
     rig.idles(9..10);
     rig.now = rig.now + rig.line.span(9);
-    rig.submit(request("a", 0)).unwrap();
-    assert_eq!(rig.slots_ordered(), [0; 0]);
+    assert_eq!((rig.submit(request("a", 0)), rig.slots_ordered()), (Err(Code::NotReady), vec![]));
     rig.idles(10..17);
-    assert_eq!(rig.slots_ordered(), [19]);
+    assert_eq!((rig.submit(request("a", 0)), rig.slots_ordered()), (Ok(true), vec![19]));
 }
 
 #[test]
@@ -141,9 +140,7 @@ fn a_desk_that_has_just_woken_denies_no_id_before_its_client_has_said_anything()
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_desk_that_is_cut_off_calls_no_list_whole() {
     let mut rig = rig();
     rig.idles(9..10);
@@ -157,23 +154,56 @@ fn a_desk_that_is_cut_off_calls_no_list_whole() {
 fn on_a_dead_link() -> Rig<Blotter> {
     let mut rig = rig();
     rig.idles(9..10);
-    (10..17).for_each(|slot| rig.sent(slot));
-    rig.line.clock = rig.now;
+    rig.send_on_a_dead_link(10..17);
     rig
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_desk_on_a_dead_link_denies_no_id() {
     assert_eq!(Blotter::find(&on_a_dead_link().line, "a").err().map(|it| it.code), Some(Code::NotReady));
 }
 
-/// A known issue. A venue whose verdicts are late looks the same, and its orders must not wait.
 #[test]
-#[should_panic(expected = "it is sent")]
 fn a_desk_on_a_dead_link_sends_no_order_before_it_has_heard_of_those_slots() {
     let mut rig = on_a_dead_link();
-    rig.submit(request("a", 0)).unwrap();
+    assert_eq!((rig.submit(request("a", 0)), rig.line.status().ready), (Err(Code::NotReady), false));
     assert!(rig.slots_ordered().is_empty(), "it is sent");
+    rig.idles(10..17);
+    assert_eq!((rig.submit(request("a", 0)), rig.slots_ordered()), (Ok(true), vec![17]));
+}
+
+/// It returns when the relays have forgotten only the slots in which its link seemed up.
+#[test]
+fn a_desk_takes_no_old_id_while_only_an_archive_has_the_slots_of_its_dead_link() {
+    let mut rig = on_a_dead_link();
+    rig.sent(316);
+    rig.hear(Report::Missing(Slot(10)..Slot(17)));
+    rig.idles(17..317);
+    assert_eq!(rig.submit(request("a", 0)), Err(Code::NotReady));
+    (10..17).for_each(|slot| recovers(&mut rig, slot, (slot == 16).then_some("a")));
+    assert_eq!([request("a", 0), request("b", 0)].map(|it| rig.submit(it)), [Err(Code::IdInUse), Ok(true)]);
+}
+
+/// The seals show that no other life has a packet in those slots, so its client holds nothing back.
+#[test]
+fn a_desk_whose_verdicts_are_late_sends_an_order_at_once() {
+    let mut rig = rig();
+    rig.idles(9..10);
+    (10..17).for_each(|slot| rig.sent(slot));
+    rig.line.clock = rig.now;
+    assert_eq!(Blotter::find(&rig.line, "a").err().map(|it| it.code), Some(Code::NotFound));
+    assert_eq!((rig.submit(request("a", 0)), rig.slots_ordered()), (Ok(true), vec![17]));
+}
+
+/// A known issue. Its sender heard no more of it, and gave it to a standby whose records lacked it.
+#[test]
+#[should_panic(expected = "it ends unfilled")]
+fn an_order_that_a_standby_was_given_too_and_filled_does_not_end_unfilled() {
+    let mut rig = rig();
+    rig.idles(9..10);
+    rig.submit(request("a", 0)).unwrap();
+    rig.send_on_a_dead_link(10..17);
+    rig.idles(10..16);
+    rig.finds(16, "a", FILLED);
+    assert!(rig.ticket("a").state != OrderState::Unfilled, "it ends unfilled");
 }

@@ -178,3 +178,17 @@ fn a_cancel_by_the_new_id_stops_an_order_whose_replace_is_pending() {
     (0..2).for_each(|_| _ = caller.hear(&mut desk));
     assert_eq!((last_status(&caller, "b"), desk.keeper.working().len()), ("4".into(), 0));
 }
+
+#[test]
+fn an_order_that_is_resent_to_a_desk_on_a_dead_link_is_not_rejected_as_a_standby_may_have_filled_it() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    settle(&mut desk, 9, None);
+    desk.send_on_a_dead_link(10..17);
+    let resent = format!("{}|97=Y|60={}", order("a", 1), crate::fix::wire::timestamp(desk.now));
+    let told = caller.ask(&mut desk, &[&resent, &order("new", 2)]);
+    assert_eq!(brief(&told, &[11, 150, 39]), ["8|11=a|150=I|39=A", "8|11=new|150=8|39=8"]);
+    (10..17).for_each(|slot| settle(&mut desk, slot, (slot == 16).then_some(("a", 1))));
+    caller.hear(&mut desk);
+    assert_eq!((of_type(&booked(&caller), "F").len(), last_status(&caller, "a")), (1, "9".into()));
+}

@@ -203,3 +203,29 @@ fn a_snapshot_that_lacks_a_pull_is_held_though_it_is_reset_and_restarted_before_
     rig.report_random(10, Some(after));
     assert!(rig.line.status().held.is_some());
 }
+
+#[test]
+fn a_maker_on_a_dead_link_calls_its_fills_whole_only_once_it_has_read_those_slots() {
+    let mut rig = rig(with(""));
+    rig.settle(9, |_| {});
+    assert!(rig.line.check_history(false).is_ok());
+    rig.send_on_a_dead_link(10..17);
+    assert!(rig.line.check_history(false).is_err());
+    (10..17).for_each(|slot| rig.settle(slot, |_| {}));
+    assert!(rig.line.check_history(false).is_ok());
+}
+
+#[test]
+fn a_maker_that_is_restored_from_its_latest_backup_is_not_held_for_its_own_packets_after_the_reset() {
+    let rig = apart();
+    for file in files(&rig) {
+        let copy = file.with_added_extension("copy");
+        fs::copy(&file, &copy).and_then(|_| fs::rename(copy, file)).unwrap();
+    }
+    let mut rig = rig.crash(9);
+    assert!(rig.line.mark.stops.halted.is_some());
+    rig.is_reset();
+    rig.sent(10);
+    (9..11).for_each(|slot| rig.report(slot, &[], &[]));
+    assert_eq!(rig.line.status().held, None);
+}
