@@ -13,6 +13,7 @@ const AF_NETLINK: i32 = 16;
 const NETLINK_ROUTE: i32 = 0;
 const RTM_GETROUTE: u16 = 26;
 const RTA_DST: u16 = 1;
+const RTA_OIF: u16 = 4;
 const RTN_LOCAL: u8 = 2;
 const NETLINK_SOCK_DIAG: i32 = 4;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
@@ -43,9 +44,11 @@ pub(crate) enum Caller {
 impl Caller {
     pub fn of(socket: &TcpStream) -> Self {
         let find = || {
-            let [own, peer] = [socket.local_addr()?, socket.peer_addr()?]
-                .map(|address| SocketAddr::new(address.ip().to_canonical(), address.port()));
-            if is_remote(peer.ip())? {
+            let [own, peer] = [socket.local_addr()?, socket.peer_addr()?].map(|mut address| {
+                address.set_ip(address.ip().to_canonical());
+                address
+            });
+            if is_remote(peer)? {
                 return Ok(Self::Remote);
             }
             // A firewall may have redirected the call, and the caller's socket has the address that it dialled.
@@ -57,14 +60,22 @@ impl Caller {
     }
 }
 
-fn is_remote(ip: IpAddr) -> io::Result<bool> {
+/// The number of the interface that a link-local address is on, and otherwise zero, which stands for any.
+fn interface(address: SocketAddr) -> [u8; 4] {
+    if let SocketAddr::V6(address) = address { address.scope_id().to_ne_bytes() } else { [0; 4] }
+}
+
+fn is_remote(mut peer: SocketAddr) -> io::Result<bool> {
+    peer.set_port(0);
     // Every address of this machine can be bound. With `ip_nonlocal_bind` so can any other, and only its route tells.
-    if UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable) {
+    if UdpSocket::bind(peer).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable) {
         return Ok(true);
     }
-    let (address, mut route) = (octets(ip), [0; ROUTE_BYTES]);
-    (route[0], route[1]) = (family(ip), 8 * address.len() as u8);
-    let request = [&route[..], &(4 + address.len() as u16).to_ne_bytes(), &RTA_DST.to_ne_bytes(), &address].concat();
+    let (address, mut route) = (octets(peer.ip()), [0; ROUTE_BYTES]);
+    (route[0], route[1]) = (family(peer.ip()), 8 * address.len() as u8);
+    let attribute =
+        |kind: u16, value: &[u8]| [&(4 + value.len() as u16).to_ne_bytes(), &kind.to_ne_bytes(), value].concat();
+    let request = [route.into(), attribute(RTA_DST, &address), attribute(RTA_OIF, &interface(peer))].concat();
     match ask_kernel(NETLINK_ROUTE, RTM_GETROUTE, &request) {
         Err(error) if matches!(error.kind(), ErrorKind::NetworkUnreachable | ErrorKind::HostUnreachable) => Ok(true),
         route => Ok(route?[ROUTE_TYPE_AT] != RTN_LOCAL),
@@ -110,7 +121,7 @@ fn owner(from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
 
 fn request(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
     let address = |end: SocketAddr| Vec::from_iter(octets(end.ip()).into_iter().chain([0; 12]).take(16));
-    let (any_state, any_interface, any_cookie) = ([0xff; 4], [0; 4], [0xff; 8]);
+    let (any_state, any_cookie) = ([0xff; 4], [0xff; 8]);
     [
         &[family(from.ip()), i32::from(Protocol::TCP) as u8, 0, 0][..],
         &any_state,
@@ -118,7 +129,7 @@ fn request(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
         &to.port().to_be_bytes(),
         &address(from),
         &address(to),
-        &any_interface,
+        &interface(from),
         &any_cookie,
     ]
     .concat()
@@ -128,22 +139,45 @@ fn request(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
 mod tests {
     use super::*;
 
-    /// It runs itself again in a network of its own, where it may make one. Nothing is sent.
-    #[test]
-    fn another_machine_is_remote_though_any_address_can_be_bound() {
-        assert!(is_remote([192, 0, 2, 1].into()).unwrap());
-        if std::env::var_os("HAS_OWN_NETWORK").is_some() {
-            return;
-        }
-        assert!(!is_remote([127, 0, 0, 2].into()).unwrap());
+    fn has_own_network() -> bool {
+        std::env::var_os("HAS_OWN_NETWORK").is_some()
+    }
+
+    /// Runs this test again in a network of its own, where it may make one, after this line of the shell.
+    fn repeat_in_own_network(setup: &str) {
         let inside = |words: &[&str]| {
-            let script = r#"echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind && HAS_OWN_NETWORK=1 "$@""#;
+            let script = format!(r#"{setup} && HAS_OWN_NETWORK=1 "$@""#);
             let status =
-                std::process::Command::new("unshare").args(["-rn", "sh", "-c", script, "-"]).args(words).status();
+                std::process::Command::new("unshare").args(["-rn", "sh", "-c", &script, "-"]).args(words).status();
             status.is_ok_and(|status| status.success())
         };
         let (program, test) = (std::env::current_exe().unwrap(), std::thread::current());
         assert!(!inside(&["true"]) || inside(&[program.to_str().unwrap(), test.name().unwrap()]));
+    }
+
+    /// Nothing is sent.
+    #[test]
+    fn another_machine_is_remote_though_any_address_can_be_bound() {
+        assert!(is_remote(([192, 0, 2, 1], 1).into()).unwrap());
+        if !has_own_network() {
+            assert!(!is_remote(([127, 0, 0, 2], 1).into()).unwrap());
+            repeat_in_own_network("echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_caller_on_a_link_local_address_is_known() {
+        if !has_own_network() {
+            return repeat_in_own_network(
+                "ip link set lo up && ip link add one index 7 type veth peer name other && ip link set one up && \
+                 ip link set other up && ip address add fe80::1/64 dev one nodad",
+            );
+        }
+        let listener = tokio::net::TcpListener::bind("[fe80::1%7]:0").await.unwrap();
+        let _far_end = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = listener.accept().await.unwrap().0;
+        assert_eq!(Caller::of(&socket), Caller::Local(rustix::process::geteuid().as_raw()));
+        assert!(is_remote("[fe80::2%7]:1".parse().unwrap()).unwrap());
     }
 
     #[tokio::test]

@@ -317,6 +317,20 @@ fn a_cancel_over_fix_is_answered_while_the_disk_hangs() {
     session.assert_answered_in_time();
 }
 
+#[test]
+fn a_mass_cancel_that_first_comes_as_a_resend_acts_while_the_disk_hangs() {
+    let daemon = desk(false);
+    let mut session = Session::at(&daemon);
+    let disk = daemon.hold_up(FOR_EVER);
+    session.cancel(&daemon, &[&format!("{MASS_CANCEL}|97=Y")]);
+    while session.1.told.is_empty() {
+        assert!(session.read());
+    }
+    assert!(session.1.told[0].get(58).unwrap().starts_with("request x is a resend"));
+    drop(disk);
+    until("it is carried out", || daemon.is_empty.load(SeqCst));
+}
+
 /// A known bug: no message can pass one whose number is being written.
 #[test]
 #[should_panic(expected = "no answer came within two slots")]

@@ -2,6 +2,9 @@
 //!
 //! The conversation gets the same bytes later, at its own pace, and gives the answers. If it ends before then, or refuses a
 //! request that the client has had notice of, the cancel is made at the desk all the same.
+//!
+//! A resent mass cancel may have been carried out already, and must then end no later order. Only the records can tell, so its
+//! brake holds until the conversation has asked them, and nothing else is done for it here.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -48,6 +51,7 @@ struct Cancel {
 enum Target {
     Orders(Vec<String>),
     All(Selection),
+    Resent,
 }
 
 impl<'a> Lookout<'a> {
@@ -92,30 +96,35 @@ impl<'a> Lookout<'a> {
             return None;
         }
         self.settings.users.check(self.user).and(self.user.check(&[Role::Trade])).ok()?;
-        let (brakes, target): (Vec<_>, _) = match Request::read(message, self.desk.listing(), &self.settings.profile)
-            .ok()?
-        {
-            Request::Cancel { order, .. } => {
-                let ids = Vec::from_iter(self.replaced.get(&order).cloned().into_iter().chain([order]));
-                (ids.iter().map(|id| Brake::Named(Name::order(id))).collect(), Target::Orders(ids))
-            }
-            // A resend may have been carried out already, and must then stop no later order.
-            Request::CancelAll { which: Ok(which), resent_from: None } => {
-                (vec![Brake::books(self.desk.listing(), which.symbol.as_deref(), which.side).ok()?], Target::All(which))
-            }
-            _ => return None,
-        };
+        let (brakes, target): (Vec<_>, _) =
+            match Request::read(message, self.desk.listing(), &self.settings.profile).ok()? {
+                Request::Cancel { order, .. } => {
+                    let ids = Vec::from_iter(self.replaced.get(&order).cloned().into_iter().chain([order]));
+                    (ids.iter().map(|id| Brake::Named(Name::order(id))).collect(), Target::Orders(ids))
+                }
+                Request::CancelAll { which: Ok(which), resent_from } => {
+                    let brake = Brake::books(self.desk.listing(), which.symbol.as_deref(), which.side).ok()?;
+                    (vec![brake], if resent_from.is_some() { Target::Resent } else { Target::All(which) })
+                }
+                _ => return None,
+            };
         let brakes = brakes.into_iter().map(|brake| self.desk.press(brake)).collect();
         Some(Cancel { end: self.given + self.bytes.len(), unnoticed: Some(id), target, brakes })
     }
 
     /// What the client can be told while the disk holds its answers up. Each is given once.
     pub fn notices(&mut self) -> impl Iterator<Item = String> {
-        self.pressed.iter_mut().filter_map(|cancel| cancel.unnoticed.take()).map(|id| {
-            format!(
-                "request {id} has acted, and what it cancels gets no further try. The disk is slow, so it may not be saved yet, \
-                 and its reports wait for that"
-            )
+        self.pressed.iter_mut().filter_map(|cancel| {
+            let id = cancel.unnoticed.take()?;
+            Some(match cancel.target {
+                Target::Resent => format!(
+                    "request {id} is a resend, and its answer waits for a slow disk. Until then what it names gets no further try"
+                ),
+                _ => format!(
+                    "request {id} has acted, and what it cancels gets no further try. The disk is slow, so it may not be saved \
+                     yet, and its reports wait for that"
+                ),
+            })
         })
     }
 
@@ -150,6 +159,7 @@ impl<'a> Lookout<'a> {
         // A call is queued when it is first polled, and is carried out though its caller leaves.
         match cancel.target {
             _ if !is_owed => {}
+            Target::Resent => {}
             Target::Orders(ids) => ids.into_iter().for_each(|id| _ = self.desk.cancel(id, self.user).now_or_never()),
             Target::All(which) => _ = self.desk.cancel_all(which, self.user).now_or_never(),
         }
