@@ -5,12 +5,11 @@ import os
 import time
 from collections.abc import Iterable
 from typing import Any, Literal, TypeVar
-from urllib.parse import quote
 
 from pydantic import TypeAdapter
 
 from .events import AsyncEvents
-from .link import Link
+from .link import Link, path_of
 from .memory import MakersMemory, TradersMemory
 from .models import (
     Activity,
@@ -45,8 +44,8 @@ def in_json(requests: Iterable[Request]) -> list[Any]:
     return [request.model_dump(mode="json", exclude_none=True) for request in requests]
 
 
-def path(collection: str, named: str | Order | Parent) -> str:
-    return f"{collection}/{quote(named if isinstance(named, str) else named.id, safe=':')}"
+def id_of(named: str | Order | Parent) -> str:
+    return named if isinstance(named, str) else named.id
 
 
 class AsyncDaemon:
@@ -95,13 +94,13 @@ class AsyncTrader(AsyncDaemon):
 
     async def order(self, order: str | Order) -> Order:
         """How an order stands."""
-        return Order.model_validate(await self._link.get(path("orders", order)))
+        return Order.model_validate(await self._link.about("GET", "orders", id_of(order)))
 
     async def wait(self, order: str | Order, *, proof: bool = False) -> Order:
         """Waits for an order's outcome, and if asked for its proof too."""
         now = await self.order(order)
         while now.working or (proof and not now.done):
-            now = Order.model_validate(await self._link.get(path("orders", now), after=now.revision))
+            now = Order.model_validate(await self._link.about("GET", "orders", now.id, after=now.revision))
         return now
 
     async def working(self, *, partial: bool = False) -> list[Order]:
@@ -114,7 +113,7 @@ class AsyncTrader(AsyncDaemon):
 
     async def cancel(self, order: str | Order) -> Cancellation:
         """Cancels an order, or the one that has replaced it."""
-        return Cancellation.model_validate(await self._link.post(f"{path('orders', order)}/cancel"))
+        return Cancellation.model_validate(await self._link.about("POST", "orders", id_of(order), "/cancel"))
 
     async def cancel_all(self, symbol: str | None = None, side: Side | None = None) -> list[Cancellation]:
         """Cancels the working orders, blocks and lists, whoever sent them."""
@@ -130,12 +129,13 @@ class AsyncTrader(AsyncDaemon):
         id: str | None = None,
     ) -> Cancellation:
         """Cancels an order, and sends one with these changes only if that succeeds."""
-        since = time.monotonic()
-        old = await self.order(order)
+        since, path = time.monotonic(), path_of("orders", id_of(order))
+        id = await self._link.new_id(since) if id is None else id
+        old = Order.model_validate(await self._link.insist(lambda: self._link.once("GET", path), id, since))
         changes = {"size": size, "limit": None if limit is None else str(limit), "retry_slots": retry_slots}
         new = old.model_dump(mode="json", include={"side", "symbol", *changes})
         new |= {name: value for name, value in changes.items() if value is not None}
-        return Cancellation.model_validate(await self._link.place(f"{path('orders', old)}/replace", new, id, since))
+        return Cancellation.model_validate(await self._link.place(f"{path_of('orders', old.id)}/replace", new, id, since))
 
     async def preview(self, *legs: Leg) -> Preview:
         """Checks a block or a list, and gives its worst prices and the cash needed. Nothing is sent."""
@@ -148,18 +148,18 @@ class AsyncTrader(AsyncDaemon):
 
     async def parent(self, parent: str | Parent) -> Parent:
         """How a block or a list stands."""
-        return Parent.model_validate(await self._link.get(path("parents", parent)))
+        return Parent.model_validate(await self._link.about("GET", "parents", id_of(parent)))
 
     async def wait_parent(self, parent: str | Parent) -> Parent:
         """Waits until no more of it can fill."""
         now = await self.parent(parent)
         while now.working:
-            now = Parent.model_validate(await self._link.get(path("parents", now), after=now.revision))
+            now = Parent.model_validate(await self._link.about("GET", "parents", now.id, after=now.revision))
         return now
 
     async def cancel_parent(self, parent: str | Parent) -> Parent:
         """Cancels what is left of it."""
-        return Parent.model_validate(await self._link.post(f"{path('parents', parent)}/cancel"))
+        return Parent.model_validate(await self._link.about("POST", "parents", id_of(parent), "/cancel"))
 
     async def halt(self) -> list[Cancellation]:
         """Cancels every order, and has the daemon take no more until `unhalt`."""

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 import aiohttp
 from yarl import URL
@@ -26,6 +27,10 @@ PAUSE_SECONDS = 0.2
 
 def may_pass(error: QuillmarkError) -> bool:
     return not isinstance(error, Refused) or error.code in ("not_ready", "too_many", "too_slow")
+
+
+def path_of(collection: str, id: str) -> str:
+    return f"{collection}/{quote(id, safe=':')}"
 
 
 class Link:
@@ -53,6 +58,9 @@ class Link:
             address = Path(self.daemon, "address").read_text().strip() if self.is_folder else self.daemon.rstrip("/")
         except FileNotFoundError:
             secret = None
+        except OSError as error:
+            # As while a backup is being put back.
+            raise Unreachable(f"cannot read the daemon's folder: {error}") from error
         if secret is None:
             raise Unreachable(f"no daemon is running in {self.daemon!r}")
         return address if "://" in address else f"http://{address}", {"Authorization": f"Bearer {secret}"}
@@ -60,13 +68,14 @@ class Link:
     async def once(self, method: str, path: str, body: Any = None, **query: str | int | None) -> Any:
         url, headers = found = self._find()
         params = {name: value for name, value in query.items() if value is not None}
+        data = None if body is None else aiohttp.JsonPayload(body)
         try:
             # As it stands: an id such as ".." must not be taken for a step in the path.
             target = URL(f"{URL(url)}/v1/{path}", encoded=True)
             # A session heeds no proxy in the environment, which must not see orders.
             async with (
                 aiohttp.ClientSession(headers=headers, timeout=TIMEOUT) as session,
-                session.request(method, target, json=body, params=params, allow_redirects=False) as reply,
+                session.request(method, target, data=data, params=params, allow_redirects=False) as reply,
             ):
                 answer = await reply.json()
             if self._find() != found:
@@ -101,7 +110,7 @@ class Link:
                     # It may be this very order that has the id, and has filled.
                     raise InDoubt(error.message, id) from error
                 elif is_in_doubt:
-                    advice = f"send it again with id={id!r}" if id else "look before you repeat it"
+                    advice = f"repeat it with id={id!r}" if id else "look before you repeat it"
                     raise InDoubt(f"it may have been carried out, so {advice}. The last try: {error}", id) from error
                 else:
                     raise
@@ -110,7 +119,11 @@ class Link:
         return await self.insist(lambda: self.once("GET", path, None, **query))
 
     async def post(self, path: str, body: dict[str, Any] | None = None, **query: str | None) -> Any:
-        return await self.insist(lambda: self.once("POST", path, body, **query), (body or {}).get("id"))
+        return await self.insist(lambda: self.once("POST", path, body, **query))
+
+    async def about(self, method: str, collection: str, id: str, action: str = "", **query: int) -> Any:
+        """A call about an order or a parent. If it ends in doubt, the error has that id."""
+        return await self.insist(lambda: self.once(method, path_of(collection, id) + action, None, **query), id)
 
     async def new_id(self, since: float | None = None) -> str:
         async def attempt() -> str:

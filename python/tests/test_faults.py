@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import sys
 from contextlib import asynccontextmanager
+from decimal import Decimal
 from pathlib import Path
 from unittest import mock
 
@@ -45,11 +46,14 @@ class Daemon:
         self.status = dict.fromkeys(Status.model_fields) | {"venue": "", "account": "", "ready": True, "settled": 7}
         self.status |= {"relays": 1, "slot_ms": 1, "missing_slots": 0, "restrictions": [], "symbols": [], "decimals": 2}
         self.status |= {"earlier_halts": 0, "sent": 0, "brakes_kept": True}
-        self.paths = []
+        self.paths, self.refusal, self.refuses_from = [], None, 0
 
     async def handle(self, request):
         path = request.match_info["path"]
         self.paths.append(path)
+        is_known = path == "status" or request.query.get("partial") == "true" or len(self.paths) < self.refuses_from
+        if self.refusal and not is_known:
+            return web.json_response({"error": self.refusal, "message": ""}, status=409)
         if path == "stream":
             self.sockets.append(socket := web.WebSocketResponse())
             await socket.prepare(request)
@@ -132,6 +136,55 @@ async def test_a_refusal_after_a_lost_answer_leaves_the_order_in_doubt(daemon, f
         with pytest.raises(kind) as raised:
             await AsyncTrader(folder).send("buy", 1, "ACME", limit=1)
     assert raised.value.id == daemon.posted[-1]["id"]
+
+
+@scripted
+async def test_every_call_about_an_order_that_a_restore_leaves_in_doubt_gives_an_id(daemon, folder):
+    """With none, a retry under the error's id is a second order."""
+    trader, daemon.refusal = AsyncTrader(folder), "id_in_use"
+    for call in (trader.order, trader.wait, trader.cancel, trader.parent, trader.wait_parent, trader.cancel_parent):
+        with pytest.raises(InDoubt) as raised:
+            await call("a")
+        assert raised.value.id == "a"
+    for id, begins in (("b", "b"), (None, "after:7:")):
+        with pytest.raises(InDoubt) as raised:
+            await trader.replace("a", limit=2, id=id)
+        assert raised.value.id.startswith(begins)
+
+
+@scripted
+async def test_a_wait_that_has_begun_before_a_restore_gives_its_id(daemon, folder):
+    daemon.records, daemon.refusal, daemon.refuses_from = [order(1, "queued")], "id_in_use", 2
+    with pytest.raises(InDoubt) as raised:
+        await AsyncTrader(folder).wait("o1")
+    assert (raised.value.id, daemon.paths) == ("o1", ["orders/o1"] * 2)
+
+
+@scripted
+async def test_what_a_daemon_does_not_know_is_never_an_empty_list_or_a_denial(daemon, folder):
+    trader, maker = AsyncTrader(folder, patience=0), AsyncMaker(folder, patience=0)
+    daemon.refusal = "not_ready"
+    for ask in (trader.working, trader.history, trader.trades, maker.fills, maker.trades):
+        with pytest.raises(Refused) as raised:
+            await ask()
+        assert (raised.value.code, await ask(partial=True)) == ("not_ready", [])
+    for ask in (trader.order, trader.wait, trader.cancel, trader.parent, trader.wait_parent, trader.cancel_parent):
+        with pytest.raises(Refused) as raised:
+            await ask("a")
+        assert raised.value.code == "not_ready"
+
+
+@scripted
+async def test_a_folder_that_cannot_be_read_for_now_is_out_of_reach(daemon, folder):
+    with mock.patch.object(Path, "open", side_effect=PermissionError), pytest.raises(Unreachable):
+        await AsyncTrader(folder, patience=0).status()
+
+
+@scripted
+async def test_an_order_that_cannot_be_encoded_is_not_in_doubt(daemon, folder):
+    with pytest.raises(TypeError):
+        await AsyncTrader(folder, patience=0).send("buy", Decimal(5), "ACME", limit=1)
+    assert daemon.posted == []
 
 
 @scripted

@@ -24,6 +24,22 @@ export async function exchange(path, body, moreMs = 0) {
 
 export const call = async (path, body) => (await exchange(path, body)).value;
 
+// A daemon that lacks slots knows only a part of a list.
+export async function list(path) {
+  try {
+    return { all: await call(path), isShort: false };
+  } catch (problem) {
+    if (problem.error !== "not_ready") throw problem;
+    return { all: await call(`${path}${path.includes("?") ? "&" : "?"}partial=true`), isShort: true };
+  }
+}
+
+// Whether a command was surely not done. One that is not saved has acted, and a daemon that has stopped may have done it.
+export const isRefusal = ({ error }) => !!error && !["not_saved", "stopped"].includes(error);
+
+// What to say of any other problem.
+export const doubt = ({ error, message }) => (error === "not_saved" ? `Not saved yet: ${message}.` : NO_ANSWER);
+
 export function say(id, text) {
   Object.assign($(id), { textContent: text ?? "", hidden: !text });
 }

@@ -1,7 +1,7 @@
 // The maker's page. It asks how things stand twice a second.
 
 import { $, el, figure, fill, grouped, guardAim, pill, rows, showLink } from "./common.js";
-import { NO_ANSWER, call, pause, say, showFailure, showNotices } from "./daemon.js";
+import { call, doubt, isRefusal, list, pause, say, showFailure, showNotices } from "./daemon.js";
 
 const SHOWN_FILLS = 20;
 const SHOWN_SPELLS = 12;
@@ -24,8 +24,8 @@ const known = (amount) => (amount == null ? "not known yet" : grouped(amount));
 const brakes = ({ halted, halted_only, pulled }) => JSON.stringify([!!halted, halted_only, pulled]);
 const share = (part, whole) => (whole ? `${Math.floor((100 * part) / whole)}%` : "–");
 
-// Says what became of a command, and returns whether the daemon answered.
-async function command(path, done) {
+// Says what became of a command, and returns whether that is final. If it is not, `next` says what follows.
+async function command(path, done, next = "") {
   doneAt = null;
   try {
     const quoting = await call(path, {});
@@ -36,20 +36,17 @@ async function command(path, done) {
     say("done", `${done}${quoting.slot == null ? "" : ` from slot ${grouped(quoting.slot)}`}.${since}`);
     return true;
   } catch (problem) {
-    say("done", problem.error ? `That was not done: ${problem.message}` : NO_ANSWER);
-    return !!problem.error;
+    say("done", isRefusal(problem) ? `That was not done: ${problem.message}` : doubt(problem) + next);
+    return isRefusal(problem);
   }
 }
 
-// It asks nothing first, and goes on until the daemon has answered.
+// It asks nothing first, and goes on until the daemon has saved it or refused.
 async function pull(path, what) {
   if (pulling.has(path)) return;
   pulling.add(path);
   say("done", `Pulling ${what}…`);
-  while (!(await command(path, `Pulled ${what}`))) {
-    say("done", `${NO_ANSWER} The pull is being sent again.`);
-    await pause(500);
-  }
+  while (!(await command(path, `Pulled ${what}`, " The pull is being sent again."))) await pause(500);
   pulling.delete(path);
 }
 
@@ -122,14 +119,15 @@ function showQuoting(quoting, activity) {
   say("halted", [halt, ...shortfalls(quoting, "cash", "bids", "in cash")].filter(Boolean).join("\n"));
 }
 
-function showFills(fills) {
+function showFills({ all, isShort }) {
   const edge = (it) => ((it.side === "sell" ? 1e4 : -1e4) * (it.price - it.reference)) / it.reference;
   const cells = (it) => [
     el("span", "faint", it.time_ms ? new Date(it.time_ms).toLocaleTimeString("en-GB") : "–"), grouped(it.slot),
     `${it.side === "buy" ? "bought" : "sold"} ${grouped(it.lots)} ${it.symbol}`, it.price,
     it.void ? pill("bad", "void") : it.reference ? edge(it).toFixed(1) : "–",
   ];
-  rows("fills", fills.map(cells), "Nothing has traded yet.");
+  rows("fills", all.map(cells), isShort ? "None is known yet." : "Nothing has traded yet.");
+  $("short-fills").hidden = !isShort;
 }
 
 function showInventory({ lots }, activity) {
@@ -172,8 +170,8 @@ function showFigures(quoting, { cash }, activity) {
 async function look() {
   if (!me.role) me = await call("me");
   const began = answers;
-  const paths = me.role === "halt" ? ["status"] : ["status", "rules", "balances", "activity", `fills?count=${SHOWN_FILLS}&partial=true`];
-  const [status, quoting, balances, activity, fills] = await Promise.all(paths.map((path) => call(path)));
+  const book = me.role === "halt" ? [] : [call("rules"), call("balances"), call("activity"), list(`fills?count=${SHOWN_FILLS}`)];
+  const [status, quoting, balances, activity, fills] = await Promise.all([call("status"), ...book]);
   $("subtitle").textContent = [status.account, status.venue, me.role !== "owner" && me.name].filter(Boolean).join(" · ");
   $("controls").hidden = me.role === "read";
   if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);

@@ -1,7 +1,7 @@
 // The trader's page. It loads how things stand each time that its stream opens, and then follows the events.
 
 import { $, el, grouped, guardAim, lines, pill, rows, showLink } from "./common.js";
-import { NO_ANSWER, call, exchange, pause, say, showFailure, showNotices } from "./daemon.js";
+import { NO_ANSWER, call, doubt, exchange, isRefusal, list, pause, say, showFailure, showNotices } from "./daemon.js";
 
 const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", void: "bad", mismatch: "bad" };
 const SHOWN_ORDERS = 50;
@@ -21,9 +21,9 @@ const outlasted = new Set();
 // By id: the line of each block or list that has worked while the page was open, and its revision.
 const parents = new Map();
 const form = $("ticket");
-// By an order's terms: its id, and how many of its sends have not been turned away. It is kept while any may have got through, so
+// By an order's terms: its id, the id of any order that it replaces, and how many of its sends have not been turned away. It is kept while any may have got through, so
 // sending the same again after a silence cannot trade twice. Otherwise it is dropped, as its date may be too old for good.
-// A daemon's restart means a new load, perhaps in a new tab. So the id is also in `localStorage`, under `owner` and the terms.
+// A daemon's restart means a new load, perhaps in a new tab. So the ids are also in `localStorage`, under `owner` and the terms.
 const unanswered = new Map();
 let owner = null;
 let settled = null;
@@ -39,6 +39,8 @@ let me = {};
 // The order that the ticket is to replace.
 let replacing = null;
 let takesOrders = false;
+// Whether the daemon knows only a part of each list.
+const isShort = { working: false, orders: false };
 
 const isWorking = (order) => ["queued", "placed", "unknown"].includes(order.state);
 const withId = (id) => [...orders.values()].find((order) => order.id === id);
@@ -49,15 +51,17 @@ function newId() {
   return `${date}web-${Array.from(crypto.getRandomValues(new Uint32Array(2)), (part) => part.toString(36)).join("")}`;
 }
 
+const stored = (terms) => localStorage[owner + terms]?.split(" ") ?? [];
+
 // Takes over the id that another load has stored, if any. Its send may have got through, whatever becomes of this load's.
 function recall(terms) {
-  const id = localStorage[owner + terms];
-  if (id && !unanswered.has(terms)) unanswered.set(terms, { id, sends: 1, isOverdue: true });
+  const [id, replaces] = stored(terms);
+  if (id && !unanswered.has(terms)) unanswered.set(terms, { id, replaces, sends: 1, isOverdue: true });
 }
 
 function forget(terms, own) {
   if (unanswered.get(terms) === own) unanswered.delete(terms);
-  if (localStorage[owner + terms] === own.id) delete localStorage[owner + terms];
+  if (stored(terms)[0] === own.id) delete localStorage[owner + terms];
 }
 
 function showUnanswered() {
@@ -69,7 +73,7 @@ function showUnanswered() {
     };
     const order = withId(own.id);
     const news = order ? `did get through, and is ${order.state}` : "has had no answer, and may have got through";
-    const text = `“${terms}” ${news}. Sending the same repeats that order. To place another like it, first `;
+    const text = `“${terms}”${own.replaces ? ", a replacement," : ""} ${news}. Sending the same repeats that order. To place another like it, first `;
     return el("p", "note", text, Object.assign(el("button", "", "forget it"), { type: "button", onclick }));
   };
   $("unanswered").replaceChildren(...Array.from(unanswered, line));
@@ -220,7 +224,7 @@ function story(order) {
   return [`${named(order)} is ${order.state}`, isWorking(order) ? "" : outcome(order)].filter(Boolean).join(order.state === "filled" ? " " : ": ");
 }
 
-// It goes on until the daemon has answered, or the order has ended.
+// It goes on until the daemon has saved it or refused, or the order has ended.
 async function stop(id, line) {
   const tell = (text) => Object.assign(line.trouble, { textContent: text ?? "", hidden: !text });
   if (line.isStopping) return;
@@ -228,11 +232,11 @@ async function stop(id, line) {
   while (working.get(id) === line) {
     const answer = await call(`orders/${id}/stop`, {}).catch((problem) => problem);
     if (answer.state) showOrders(answer);
-    if (answer.state || answer.error) {
+    if (answer.state || isRefusal(answer)) {
       tell(answer.error ? `It was not stopped: ${answer.message}` : answer.stopped ? null : "It is from before the daemon started, and is not being sent.");
       break;
     }
-    tell("The daemon has not answered the stop, which is being sent again.");
+    tell(answer.error ? `${doubt(answer)} The stop is being sent again.` : "The daemon has not answered the stop, which is being sent again.");
     await pause(500);
   }
   line.isStopping = false;
@@ -265,7 +269,7 @@ function showWorking(all) {
     if (!working.has(order.id)) addWorking(order);
     working.get(order.id).news.textContent = [`${order.state} for slot ${grouped(order.slot)}`, outcome(order)].filter(Boolean).join(": ");
   }
-  $("none-working").hidden = all.length > 0;
+  $("none-working").hidden = all.length > 0 || isShort.working;
   $("cancel-all").hidden = !all.length || me.role === "read";
 }
 
@@ -300,7 +304,8 @@ function showOrders(...changed) {
     el("span", "faint", new Date(it.taken_ms).toLocaleTimeString("en-GB")), grouped(it.slot), named(it),
     it.limit, pill(TONES[it.state] ?? "faint", it.state), outcome(it), it.proof ? pill(TONES[it.proof] ?? "faint", it.proof) : "", it.user ?? "",
   ];
-  rows("blotter", shown.map(cells), "No orders yet. Cover goes out in every slot all the same.");
+  rows("blotter", shown.map(cells), isShort.orders ? "None is known yet." : "No orders yet. Cover goes out in every slot all the same.");
+  for (const name in isShort) $(`short-${name}`).hidden = !isShort[name];
   showWorking(shown.filter(isWorking).reverse());
   const last = withId(lastSent);
   if (last) say("answer", story(last));
@@ -337,8 +342,10 @@ form.addEventListener("submit", async (event) => {
   const terms = `${side} ${size} ${symbol}, limit ${Number(limit)}${slice === null ? "" : ", as a block"}`;
   recall(terms);
   const own = unanswered.get(terms) ?? { id: newId(), sends: 0 };
+  // A replacement that went again as a plain order could fill beside the old one.
+  own.replaces = replacing?.id ?? own.replaces;
   try {
-    localStorage[owner + terms] ??= own.id;
+    if ((stored(terms)[0] ?? own.id) === own.id) localStorage[owner + terms] = [own.id, own.replaces].filter(Boolean).join(" ");
   } catch {
     return say("refusal", "The browser would not store the order's id, so nothing was sent. Let this page store data.");
   }
@@ -351,7 +358,7 @@ form.addEventListener("submit", async (event) => {
   try {
     const order = { id: own.id, side, size, symbol, limit, retry_slots };
     const block = { id: own.id, legs: [{ side, size, symbol, limit: order.limit, slice }], slots: retry_slots };
-    const request = replacing ? [`orders/${replacing.id}/replace`, order, 3 * slotMs] : slice === null ? ["orders", order] : ["parents", block];
+    const request = own.replaces ? [`orders/${own.replaces}/replace`, order, 3 * slotMs] : slice === null ? ["orders", order] : ["parents", block];
     const { value, status } = await exchange(...request);
     if (value.legs) {
       showParent(value);
@@ -388,15 +395,27 @@ form.addEventListener("submit", async (event) => {
   showUnanswered();
 });
 
-// Returns once the stream has closed, and fails once the daemon does not answer.
+async function loadOrders() {
+  const [history, open] = await Promise.all([list(`orders?count=${SHOWN_ORDERS}`), list("working")]);
+  Object.assign(isShort, { orders: history.isShort, working: open.isShort });
+  showOrders(...history.all, ...open.all);
+}
+
+// Returns once the stream has closed or missed a slot, and fails once the daemon does not answer.
 async function follow() {
   me = await call("me");
   $("entry").hidden = me.role === "read";
   $("desk").hidden = me.role === "halt";
-  showStatus(await call("status"));
+  // The last status that the stream has given, or that came before it.
+  let streamed = await call("status");
+  showStatus(streamed);
   while (me.role === "halt") await pause(1000).then(() => call("status")).then(showStatus);
   const socket = new WebSocket(new URL("v1/stream", location.href.replace(/^http/, "ws")), ["bearer", sessionStorage.token]);
-  const show = { status: showStatus, order: showOrders, parent: showParent, balances: showBalances, quotes: takeQuotes };
+  const takeStatus = (status) => {
+    showStatus((streamed = status));
+    if (isShort.orders || isShort.working) loadOrders().catch(() => {});
+  };
+  const show = { status: takeStatus, order: showOrders, parent: showParent, balances: showBalances, quotes: takeQuotes };
   let heard = performance.now();
   socket.onmessage = ({ data }) => {
     const event = JSON.parse(data);
@@ -409,14 +428,16 @@ async function follow() {
     parents.clear();
     $("parents").replaceChildren();
     call("quotes").then(takeQuotes, () => {});
-    const lists = Promise.all([call(`orders?count=${SHOWN_ORDERS}&partial=true`), call("working?partial=true")]).then((both) => showOrders(...both.flat()));
-    Promise.all([call("balances").then(showBalances), call("parents?partial=true").then((all) => all.forEach(showParent)), lists]).catch(() => socket.close());
+    Promise.all([call("balances").then(showBalances), call("parents?partial=true").then((all) => all.forEach(showParent)), loadOrders()]).catch(() => socket.close());
   };
   try {
     while (socket.readyState <= WebSocket.OPEN) {
       await pause(250);
       if (performance.now() < heard + 2 * slotMs) continue;
-      showStatus(await call("status"));
+      const status = await call("status");
+      showStatus(status);
+      // Each slot that is sent has an event. Something on the way may have dropped this one connection.
+      if (status.sent > streamed.sent + 1) return;
       heard = performance.now();
     }
   } finally {
@@ -434,9 +455,10 @@ for (;;) {
   if (problem?.error === "unauthorized") break;
   $("halt").hidden = me.role === "read";
   // No bound on calls applies to this one, nor to a cancel or a halt.
-  await call("working?partial=true").then((all) => {
+  await list("working").then((open) => {
+    isShort.working = open.isShort;
     for (const order of orders.values()) if (isWorking(order)) orders.delete(order.number);
-    showOrders(...all);
+    showOrders(...open.all);
   }, () => {});
   await pause(1000);
 }

@@ -6,29 +6,30 @@ const assert = require("node:assert/strict");
 const source = require("node:fs").readFileSync(0, "utf8").replace(/^(import .*$|export )/gm, "").split("\nsetInterval(")[0];
 
 // Loads the page in a new tab of the browser that has this storage.
-function open(localStorage = {}, account = "trader0") {
+function open(localStorage = {}, account = "trader0", more = {}) {
   const [elements, calls, nothing] = [{}, [], () => {}];
   const $ = (id) => (elements[id] ??= {
     addEventListener: (_, handle) => (elements[id].handle = handle), replaceChildren: (...children) => (elements[id].children = children),
-    size: {}, slice: {}, symbol: [0], rows: [], append: (row) => (row.remove = () => (row.isGone = true), elements[id].rows.push(row)),
+    side: {}, limit: { focus: nothing }, retry_slots: {}, size: {}, slice: {}, symbol: [0], rows: [], append: (row) => (row.remove = () => (row.isGone = true), elements[id].rows.push(row)),
   });
   let typed;
   const globals = {
-    $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: (id, cells) => ($(id).cells = cells), showLink: (...shown) => ($("link").shown = shown), addEventListener: nothing,
+    $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: (id, cells, ifEmpty) => Object.assign($(id), { cells, ifEmpty }), showLink: (...shown) => ($("link").shown = shown), addEventListener: nothing,
     confirm: () => true, location: {}, localStorage, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
     FormData: function () { return Object.entries({ side: "buy", size: "1", symbol: "ACME", limit: "1", retry_slots: "0", ...typed }); },
     fetch: (path, { body }) => new Promise((resolve, reject) => body && calls.push({ ...JSON.parse(body), path, resolve, reject })),
+    ...more,
   };
-  const page = new Function(...Object.keys(globals), `${source}; return { showStatus, showOrders, takeQuotes, showQuotes, showFailure }`)(...Object.values(globals));
+  const page = new Function(...Object.keys(globals), `${source}; return { edit, follow, showStatus, showOrders, takeQuotes, showQuotes, showFailure }`)(...Object.values(globals));
   const { showStatus } = page;
   let settled = 0;
   showStatus({ settled, account });
   // Sends an order in a later slot. Its answer is an error's name, "taken", "known" or "silence", and gives what the page then says.
   const send = (changes) => {
     typed = changes;
-    showStatus({ settled: ++settled, account });
+    showStatus({ settled: ++settled, account, slot_ms: 1000 });
     const handled = elements.ticket.handle({ preventDefault: nothing });
-    const { id, size, limit, resolve, reject } = calls.pop() ?? {};
+    const { id, size, limit, path, resolve, reject } = calls.pop() ?? {};
     const answer = async (error) => {
       const status = { taken: 201, known: 200 }[error];
       if (error === "silence") reject(new TypeError());
@@ -36,7 +37,7 @@ function open(localStorage = {}, account = "trader0") {
       await handled;
       return elements.refusal.textContent;
     };
-    return { id, size, limit, answer };
+    return { id, size, limit, path, answer };
   };
   // Each is a text and a button.
   const listed = () => $("unanswered").children.map((line) => line.children);
@@ -151,6 +152,89 @@ async function checkStops() {
   assert.deepEqual(lines.map((line) => line.isGone), [true, undefined]);
 }
 
+async function checkUnsavedStop() {
+  const tab = open();
+  tab.showOrders({ number: 1, id: "o1", state: "queued", revision: 1 });
+  const [, button, , , trouble] = tab.$("working").rows[0].children;
+  const stopped = button.onclick();
+  tab.calls.pop().resolve({ ok: false, json: async () => ({ error: "not_saved", message: "it has acted" }) });
+  while (!tab.calls.length) await new Promise((resume) => setTimeout(resume, 20));
+  assert.match(trouble.textContent, /^Not saved yet: it has acted/);
+  tab.calls.pop().resolve({ ok: true, json: async () => ({ number: 1, id: "o1", state: "placed", stopped: true, revision: 2 }) });
+  await stopped;
+  assert.ok(trouble.hidden);
+}
+
+async function checkUnansweredReplacement() {
+  const storage = {};
+  const tab = open(storage);
+  tab.edit({ id: "old", state: "queued", side: "buy", size: 1, symbol: "ACME", limit: "0.9" });
+  const first = tab();
+  await first.answer("silence");
+  tab.edit(null);
+  assert.match(open(storage).listed()[0][0], /replacement/);
+  for (const again of [open(storage)(), tab()]) {
+    assert.deepEqual([again.path, again.id], ["v1/orders/old/replace", first.id], "both orders could fill");
+    await again.answer("taken");
+  }
+  assert.deepEqual(storage, {});
+  assert.equal(tab().path, "v1/orders");
+}
+
+// Follows a daemon that gives these answers, on a clock that only `pass` moves.
+async function following(answer) {
+  let [now, timers, socket, hasEnded] = [0, [], null, false];
+  const fetch = async (path) => {
+    const usual = { me: { role: "owner" }, status: { slot_ms: 1000, sent: 1, symbols: [] }, balances: { lots: {} }, quotes: { assets: [] } };
+    const value = answer(path.slice(3), now) ?? usual[path.slice(3)] ?? [];
+    return { ok: !value.error, json: async () => value };
+  };
+  function WebSocket() {
+    return (socket = { readyState: 1, close: () => (socket.readyState = 3) });
+  }
+  WebSocket.OPEN = 1;
+  const clock = { performance: { now: () => now }, setTimeout: (resume) => timers.push(resume) };
+  const tab = open({}, "trader0", { ...clock, fetch, WebSocket, location: { href: "http://localhost/" } });
+  const pass = async (ms) => {
+    for (const end = now + ms; now < end; now += 250) {
+      timers.splice(0).forEach((resume) => resume());
+      await new Promise(setImmediate);
+    }
+  };
+  tab.follow().then(() => (hasEnded = true));
+  await pass(250);
+  socket.onopen();
+  await pass(250);
+  return { $: tab.$, pass, hasEnded: () => hasEnded, hear: (event) => socket.onmessage({ data: JSON.stringify(event) }) };
+}
+
+async function checkDeadStream() {
+  for (const [isSending, hasEvents] of [[true, false], [true, true], [false, false]]) {
+    const status = (now) => ({ type: "status", slot_ms: 1000, sent: isSending ? Math.floor(now / 1000) : 0, symbols: [] });
+    const tab = await following((path, now) => (path === "status" ? status(now) : null));
+    for (let second = 1; second < 6; second++) {
+      if (hasEvents) tab.hear(status(1000 * second));
+      await tab.pass(1000);
+    }
+    assert.equal(tab.hasEnded(), isSending && !hasEvents, "only a stream that misses events is given up");
+  }
+}
+
+// A restored daemon comes to know its working orders, and later its history.
+async function checkShortLists() {
+  let unknown = ["working", "orders"];
+  const isUnknown = (path) => unknown.some((list) => path.startsWith(list)) && !path.includes("partial=true");
+  const tab = await following((path) => (isUnknown(path) ? { error: "not_ready" } : null));
+  for (const next of [["orders"], [], []]) {
+    assert.equal(tab.$("none-working").hidden, unknown.includes("working"), "it says that no order is working");
+    const shown = ["working", "orders"].filter((list) => !tab.$(`short-${list}`).hidden);
+    assert.deepEqual([shown, /^No orders yet/.test(tab.$("blotter").ifEmpty)], [unknown, !unknown.includes("orders")]);
+    unknown = next;
+    tab.hear({ type: "status", slot_ms: 1000, sent: 1, symbols: [] });
+    await tab.pass(250);
+  }
+}
+
 function checkReferences() {
   const tab = open();
   const shownAt = (sent) => (tab.showStatus({ sent, slot_ms: 1e6 }), tab.showQuotes(), tab.$("quotes").cells.length);
@@ -164,6 +248,10 @@ function checkReferences() {
   checkBadNews();
   checkReferences();
   await checkStops();
+  await checkUnsavedStop();
+  await checkUnansweredReplacement();
+  await checkDeadStream();
+  await checkShortLists();
   for (const answers of [["taken"], ["not_ready"], ["bad_price"], ["bad_price", "not_ready"], ["silence", "taken"], ["silence", "id_in_use"]]) {
     assert.equal(await keepsIdAfter(...answers), false, `it keeps a stale id after ${answers}`);
   }
