@@ -1,6 +1,7 @@
 //! Reads a price feed. Whatever comes is either a whole line with a price, a blank or a comment, or is an error that says why.
 
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
@@ -9,11 +10,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use qm_gateway::Listing;
 use qm_market::{Asset, Price};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FileType, FsWord, fstat, fstatfs};
+use rustix::fs::{FsWord, fstatfs};
 use rustix::io::{Errno, ioctl_fionread};
 use tokio::sync::mpsc;
 
-use super::price_file::{Change, Version, Versions};
+use super::price_file::{Change, OLDEST, Version, Versions};
 use super::unsigned::Moment;
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -77,24 +78,30 @@ fn lines(bytes: &[u8]) -> impl Iterator<Item = Line> {
     bytes.split_inclusive(|&byte| byte == b'\n').map(|line| Ok(String::from_utf8_lossy(line).into()))
 }
 
-/// Throws away what waits in a named pipe, which may be a dead feed's, and gives its last byte. A pipe with no name is as young
-/// as this command.
-fn drain_named_pipe(input: impl AsFd, bytes: &mut [u8]) -> Option<u8> {
-    let is_pipe = FileType::from_raw_mode(fstat(&input).ok()?.st_mode) == FileType::Fifo;
-    if !is_pipe || fstatfs(&input).ok()?.f_type == PIPEFS_MAGIC || ioctl_fionread(&input).ok()? == 0 {
+/// The most that what waits in this input at the start can have waited. It may be a dead feed's.
+fn waited(input: impl AsFd) -> Option<Duration> {
+    let found = fs::File::from(input.as_fd().try_clone_to_owned().ok()?).metadata().ok()?;
+    if !found.file_type().is_fifo() || ioctl_fionread(&input).ok()? == 0 {
         return None;
     }
-    let count = rustix::io::read(&input, &mut *bytes).ok()?;
-    bytes[..count].last().copied()
+    // A pipe with no name has the time of its making, or on some kernels of its last read, which left it empty.
+    let is_unnamed = fstatfs(&input).is_ok_and(|system| system.f_type == PIPEFS_MAGIC);
+    let age = found.accessed().ok().filter(|_| is_unnamed).and_then(|time| time.elapsed().ok());
+    Some(age.unwrap_or(Duration::MAX))
 }
 
 /// Sends a stream's lines until it ends. A line is as old as its first byte.
 fn follow(input: impl AsFd, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
     let patience = Timespec::try_from(LOOK_EVERY).ok()?;
     let (mut bytes, mut unsent, mut looked) = (vec![0; READ_BYTES], Vec::new(), Moment::now());
-    if let Some(last) = drain_named_pipe(&input, &mut bytes) {
-        send(Err(anyhow!("what the named pipe held at the start is of unknown age, so it was not signed")), looked)?;
-        unsent.extend(if last == b'\n' { "" } else { "# " }.bytes());
+    match waited(&input) {
+        None => {}
+        Some(age) if age <= OLDEST => looked = looked.earlier_by(age),
+        Some(_) => {
+            let count = rustix::io::read(&input, &mut bytes[..]).unwrap_or(0);
+            send(Err(anyhow!("what the pipe held at the start may be old, so it was not signed")), looked)?;
+            unsent.extend(if bytes[..count].ends_with(b"\n") { "" } else { "# " }.bytes());
+        }
     }
     let mut begun = looked;
     loop {
@@ -131,14 +138,22 @@ fn watch(file: &Path, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
     versions.see(Version::of(file), SystemTime::now());
     loop {
         std::thread::sleep(LOOK_EVERY);
-        let (before, now, version) = (looked, Moment::now(), Version::of(file));
+        let (mut before, now, version) = (looked, Moment::now(), Version::of(file));
         // What was written while it was out of reach may be as old as the last look that found it.
         if version.is_some() {
             looked = now;
         }
         let read = match versions.see(version, SystemTime::now()) {
             Change::None => continue,
-            Change::Written => read_file(file),
+            Change::Written(delay) => {
+                before = before.earlier_by(delay);
+                read_file(file)
+            }
+            Change::Late(delay) => Err(anyhow!(
+                "{} came {} s after its own time, so it was not signed: check the feed, and its clock",
+                file.display(),
+                delay.as_secs()
+            )),
             Change::Gone => Err(anyhow!("cannot read {}: it is out of reach", file.display())),
             Change::PutBack => Err(anyhow!("{} is no newer than it has been, so it was not signed", file.display())),
         };
@@ -199,6 +214,33 @@ mod tests {
             first.borrow().is_none().then_some(())
         });
         assert_eq!(first.take().unwrap(), "ACME 3\n");
+    }
+
+    /// The first price of a feed whose unnamed pipe is so old, and has a line waiting. The feed answers an error with another.
+    fn first_from_a_pipe(age: Duration) -> (String, Moment) {
+        let (input, feed) = io::pipe().unwrap();
+        let (feed, made) = (fs::File::from(std::os::fd::OwnedFd::from(feed)), SystemTime::now() - age);
+        let write = |text: &str| io::Write::write_all(&mut &feed, text.as_bytes()).unwrap();
+        write("ACME 1\n");
+        feed.set_times(fs::FileTimes::new().set_accessed(made).set_modified(made)).unwrap();
+        let first = std::cell::Cell::new(None);
+        follow(input, |line, read| {
+            let Ok(line) = line else {
+                write("ACME 2\n");
+                return Some(());
+            };
+            first.set(Some((line, read)));
+            None
+        });
+        first.take().unwrap()
+    }
+
+    #[test]
+    fn what_an_unnamed_pipe_held_at_the_start_is_as_old_as_the_pipe() {
+        assert_eq!(first_from_a_pipe(Duration::from_secs(20)).0, "ACME 2\n", "an old price is signed");
+        let (line, read) = first_from_a_pipe(Duration::from_secs(1));
+        assert_eq!(line, "ACME 1\n");
+        assert!(Moment::now().time.since(read.time) >= Duration::from_secs(1), "it looks newer than it may be");
     }
 
     /// The feed hangs in the middle of a line, and dies long after.

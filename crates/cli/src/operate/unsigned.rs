@@ -25,6 +25,10 @@ impl Moment {
         Self { time: Time::now(), steady: Instant::now() }
     }
 
+    pub fn earlier_by(self, span: Duration) -> Self {
+        Self { time: self.time - span, steady: self.steady - span }
+    }
+
     /// What the time is by the clock of this moment, had nobody set it since.
     fn carried_to(self, now: Self) -> Time {
         self.time + now.steady.duration_since(self.steady)
