@@ -21,3 +21,17 @@
 
 **What is left.** A packet bounds a sale's price only from below, so a sale can still pass a limit on value by its price's distance from the last reference. A bound from above would change the circuit.
 `a_sale_keeps_to_a_limit_on_value_though_the_price_jumps_in_its_own_slot` is expected to fail.
+
+## Why the daemon alone cannot
+This is an argument from the code. Nothing was built.
+
+1. A slot's references are fixed two seals ahead, but relays send that announcement at once only to makers (`relay/src/reading.rs`). A trader can count on it only if a reference is old. Otherwise it has them from the verdict, after its packet has gone.
+2. The ledger takes any reference below 2^26 units, however far from the last (`ReferenceBook::check`).
+3. So take a run in which a sale fits its limit and must be sent, and another that differs only in that slot's reference. The daemon has seen the same in both when it prepares the packet, so it sends in both. In the second the sale fills at any price that the source likes.
+4. The only safe daemon values each lot at 2^26 units, which is 671,088.64 with two decimals. That refuses the sales that the manual allows. Any smaller margin only makes the bug rarer.
+
+A daemon could ask the validators. But 40,000 cannot, and if only those with a sale did, that would show their orders.
+
+**What would fix it,** with the same packet and circuit: relays send every announcement to every trader, and a sale's try waits for its slot's, and is valued at that ladder's best bid.
+That adds a certificate to each trader's slot, and loses the tries whose announcements are late. On the usual ladder the best bid is 0.34% to 1.35% above the reference, so it also refuses sales that the manual allows today.
+It changes every trader's traffic, so it needs the capture test and a run at full size. It has not been tried.

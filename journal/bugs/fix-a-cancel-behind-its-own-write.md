@@ -21,3 +21,6 @@ In three alternating runs, a SecurityListRequest that followed the last answer a
 The answer still waits if the disk hangs in the middle of a Logon, a resend or a Logout.
 
 **Why it was undone.** `another_engine_trades_through_cuts_and_restarts_and_gets_each_report_once` then got one ExecID twice, on a busy machine, where it kills the daemon. We take that for the repeated batch. A report that comes twice after any crash is worse than a late answer on a hung disk.
+
+**A second look found no design, and nothing was built.** After a crash the records must tell whether the batch went under its own numbers or was overtaken. The disk that would hold that fact is the one that hangs, and a Logon need not say what the engine has read.
+So a batch that may be overtaken is either repeated or lost after some crash. That leaves a spare number before each batch, with its filler.

@@ -39,7 +39,7 @@ pub fn store_of(folder: &Folder, config: &Config) -> String {
 
 /// Runs an archive until it cannot keep its record.
 pub async fn run_archive(folder: Folder) -> Result<()> {
-    let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
+    let (config, venue, secrets) = (folder.start_config()?, folder.usual_venue()?, folder.secrets()?);
     check_key_is_unused(&venue, &secrets)?;
     crate::unused_settings::refuse(&folder, &config, Recipient::Archive, &venue)?;
     let location = store_of(&folder, &config);

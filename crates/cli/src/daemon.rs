@@ -161,7 +161,7 @@ impl Premises {
     async fn open(&self, usual_address: &str) -> Result<Opened> {
         crate::server::allow_many_sockets();
         let folder = Folder(self.folder.clone());
-        let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
+        let (config, venue, secrets) = (folder.start_config()?, folder.usual_venue()?, folder.secrets()?);
         crate::unused_settings::refuse(&folder, &config, qm_protocol::Recipient::Client, &venue)?;
         folder.claim_data(&venue)?;
         let address = self.listen.as_deref().or(config.listen.as_deref()).unwrap_or(usual_address);

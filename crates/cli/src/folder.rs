@@ -160,6 +160,13 @@ impl Folder {
             .with_context(|| format!("{} is wrong", path.display()))
     }
 
+    /// The same for a process that is starting, whose thread pools it sizes. Call it before anything else.
+    pub fn start_config(&self) -> Result<Config> {
+        let config = self.config()?;
+        config.threads.into_iter().for_each(crate::server::set_threads);
+        Ok(config)
+    }
+
     /// Reads and checks the genesis file that the configuration names.
     pub fn venue(&self) -> Result<Arc<Venue>> {
         read_venue(&self.0.join(self.config()?.genesis))

@@ -102,8 +102,7 @@ pub fn check_key_is_unused(venue: &Venue, secrets: &Secrets) -> Result<()> {
 
 impl Server {
     pub fn open(folder: Folder, extent: Extent) -> Result<Self> {
-        let config = folder.config()?;
-        config.threads.into_iter().for_each(set_threads);
+        let config = folder.start_config()?;
         let meanwhile = |venue: &_| matches!(extent, Extent::WithNode).then(|| announce(&folder, &config, venue));
         let (venue, secrets) = (folder.tested_venue(&config.genesis, extent, meanwhile)?, folder.secrets()?);
         allow_many_sockets();

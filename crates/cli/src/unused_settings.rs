@@ -6,20 +6,26 @@ use qm_protocol::Venue;
 
 use crate::folder::{Config, Folder};
 
+/// The `up` of formats 1 and 2 wrote this `keep_minutes` into the folders of every role.
+const MINUTES_IN_OLD_FOLDERS: u32 = 12;
+
 /// Call it when a process starts in its `role`.
 pub fn refuse(folder: &Folder, config: &Config, role: Recipient, venue: &Venue) -> Result<()> {
     let checked = check_role(config, role).and_then(|()| check_via(folder, config, role, venue));
     checked.with_context(|| format!("{} is wrong", folder.0.join("config.toml").display()))
 }
 
-/// `threads`, `archives` and `keep_minutes` are not among these, as `up` writes them into the folders of every role.
+/// Every role heeds `threads`, and any may name `archives`.
 fn check_role(config: &Config, role: Recipient) -> Result<()> {
     let (validator, archive) = ((&[Validator][..], "a validator"), (&[Archive][..], "an archive"));
+    let keeps_minutes = config.keep_minutes.is_some_and(|minutes| minutes != MINUTES_IN_OLD_FOLDERS);
     for (name, is_set, (roles, who)) in [
         ("memory_gb", config.memory_gb.is_some(), (&[Node][..], "a node")),
         ("guests", config.guests.is_some(), (&[Node, Validator, Relay, Archive], "a server or an archive")),
         ("send_lead_ms", config.send_lead_ms.is_some(), (&[Client], "a trader or a maker")),
         ("no_archive", config.no_archive, (&[Node, Validator], "a node or a validator")),
+        ("listen", config.listen.is_some(), (&[Node, Validator, Relay, Archive, Client], "a process that takes calls")),
+        ("keep_minutes", keeps_minutes, (&[Node, Validator], "a node or a validator")),
         ("keep_gb", config.keep_gb.is_some(), validator),
         ("recover", config.recover, validator),
         ("store", config.store.is_some(), archive),

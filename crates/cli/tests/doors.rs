@@ -67,12 +67,15 @@ fn too_many() -> (u16, Value) {
     (429, json!({ "error": "too_many", "message": "over 200 calls a second: nothing was done" }))
 }
 
-/// A trader's daemon that takes an order, and then gives these answers to the looks at it, and last of all its fill.
-fn filling_after(mut refusals: Vec<(u16, Value)>) -> (TempDir, File) {
-    let status = json!({
+fn traders_status() -> Value {
+    json!({
         "venue": "v", "account": "trader 0", "ready": true, "relays": 2, "slot_ms": 1000, "missing_slots": 0,
         "symbols": ["ACME"], "decimals": 2,
-    });
+    })
+}
+
+/// A trader's daemon that takes an order, and then gives these answers to the looks at it, and last of all its fill.
+fn filling_after(mut refusals: Vec<(u16, Value)>) -> (TempDir, File) {
     let ticket = |state: &str, done: bool| {
         json!({
             "number": 1, "id": "a", "side": "buy", "size": 1, "symbol": "ACME", "limit": "5.00", "retry_slots": 0,
@@ -81,7 +84,7 @@ fn filling_after(mut refusals: Vec<(u16, Value)>) -> (TempDir, File) {
         })
     };
     stand_in(move |line| match line.split(' ').nth(1).unwrap() {
-        "/v1/status" => (200, status.clone()),
+        "/v1/status" => (200, traders_status()),
         "/v1/orders" => (201, ticket("queued", false)),
         _ => refusals.pop().unwrap_or((200, ticket("filled", true))),
     })
@@ -286,6 +289,24 @@ fn a_start_that_is_cut_short_as_it_makes_the_token_leaves_nothing_in_the_way() {
     });
 }
 
+/// A restored daemon that knows only a part of each list, and nothing of any id.
+#[test]
+fn what_a_daemon_does_not_know_is_never_a_whole_list_or_an_ending() {
+    let (folder, _pass) = stand_in(|line| match line.split(' ').nth(1).unwrap() {
+        "/v1/status" => (200, traders_status()),
+        path if path.contains("partial=true") => (200, json!([])),
+        _ => (503, json!({ "error": "not_ready", "message": "it has yet to read some slots" })),
+    });
+    let lists = ["history", "working", "fills --partial"].map(|words| (words, 3));
+    let others = ["fills", "cancel a", "parent show a", "order buy 1 ACME --limit 5 --id a"].map(|words| (words, 1));
+    for (words, code) in lists.into_iter().chain(others) {
+        let output = run(folder.path(), words);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(code), "{words}: {said}");
+        assert!(said.contains("yet to read some slots"), "{words}: {said}");
+    }
+}
+
 #[test]
 fn every_command_with_a_folder_dials_its_proxy_and_never_the_server_itself() {
     type Party = fn(&Stage) -> Secrets;
@@ -311,6 +332,25 @@ fn every_command_with_a_folder_dials_its_proxy_and_never_the_server_itself() {
         until(words, || {
             assert!(server.accept().is_err(), "`{words}` connected directly");
             proxy.accept().is_ok()
+        });
+    }
+}
+
+#[test]
+fn a_daemon_and_the_price_source_keep_to_their_threads() {
+    type Party = fn(&Stage) -> Secrets;
+    let cases: [(Party, &str); 2] = [
+        (|stage| stage.keyring.trader(0), "trader . --listen 127.0.0.1:0"),
+        (|stage| stage.keyring.price_source(), "prices ."),
+    ];
+    for (party, words) in cases {
+        let server = TcpListener::bind("127.0.77.8:0").unwrap();
+        let folder = folder_of(party, &server.local_addr().unwrap().to_string(), "threads = 3");
+        let running = Running::start(folder.path(), words);
+        until(words, || {
+            let threads = fs::read_dir(format!("/proc/{}/task", running.0.id())).unwrap().flatten();
+            let names = threads.filter_map(|thread| fs::read_to_string(thread.path().join("comm")).ok());
+            names.filter(|name| name == "urgent\n").count() == 3
         });
     }
 }

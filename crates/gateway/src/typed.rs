@@ -27,11 +27,14 @@ pub fn unless_absent<T>(file: &Path, read: io::Result<T>) -> io::Result<Option<T
 /// The error shows the line. It also names a character there that only looks like a space, a quote or a minus, as a word
 /// processor or a web page leaves them.
 pub fn read_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
-    toml::from_str(text).map_err(|error| {
+    let read = toml::from_str(text).map_err(|error| {
         let number = error.span().and_then(|span| text.get(..span.start)).map(|before| before.matches('\n').count());
         let advice = number.and_then(|number| text.lines().nth(number)?.split('#').next()?.chars().find_map(advice));
         format!("{}{}", error.to_string().trim_end(), advice.unwrap_or_default())
-    })
+    })?;
+    // That passes over what follows the last item of a list of fixed length. This does not, but can name no line.
+    let whole = toml::from_str::<toml::Value>(text).and_then(toml::Value::try_into::<T>);
+    whole.map(|_| read).map_err(|error| error.to_string().trim_end().replace('\n', ", "))
 }
 
 fn advice(character: char) -> Option<&'static str> {

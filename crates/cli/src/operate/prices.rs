@@ -52,11 +52,11 @@ impl Prices {
     /// Returns once standard input has ended, and the ledger has answered for all that it held.
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
-        let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
+        let (config, venue, key) = (folder.start_config()?, folder.usual_venue()?, folder.secrets()?.identity);
         Post::PriceSource.check(&folder, key.public(), &venue, None)?;
-        crate::unused_settings::refuse(&folder, &folder.config()?, qm_protocol::Recipient::Reader, &venue)?;
+        crate::unused_settings::refuse(&folder, &config, qm_protocol::Recipient::Reader, &venue)?;
         let meter = Meter::default();
-        let gauges = Gauges::serve(&venue, &meter, folder.config()?.monitor.as_deref())?;
+        let gauges = Gauges::serve(&venue, &meter, config.monitor.as_deref())?;
         let mut source = Source {
             key,
             listing: Listing::of(&venue.genesis),
@@ -68,7 +68,7 @@ impl Prices {
             failures: 0,
         };
         let (mut lines, mut has_ended) = (read_lines(self.file)?, false);
-        let via = folder.config()?.via;
+        let via = config.via;
         let mut search = Search::of_validators(source.reader.ledger.clone(), &via);
         let mut looks = tokio::time::interval(LOOK_EVERY);
         while !(has_ended && source.unsigned.is_empty() && source.pending.is_empty()) {

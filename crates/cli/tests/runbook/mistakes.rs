@@ -126,6 +126,9 @@ fn another_roles_setting_and_a_detour_for_a_mistyped_host_are_refused() {
         ("validator", "validator0", "memory_gb = 9", "`memory_gb` is only for"),
         ("relay", "relay0", "send_lead_ms = 300", "`send_lead_ms` is only for"),
         ("archive", "archive", "keep_gb = 9", "`keep_gb` is only for"),
+        ("archive", "archive", "keep_minutes = 600", "`keep_minutes` is only for"),
+        ("trader", "alice", "keep_minutes = 12", "cannot listen on none"),
+        ("prices", "prices", "", "`listen` is only for"),
         ("trader", "alice", mistyped, "\"127.0.0.l:7000\" is the address of no"),
         ("node", "node0", mistyped, "\"127.0.0.l:7000\" is the address of no"),
     ] {

@@ -172,7 +172,11 @@ pub fn prepare(
                 memory_gb: staging.memory_gb.filter(|_| member.role == Role::Node),
                 archives: staging.archive.iter().cloned().collect(),
                 no_archive: staging.archive.is_none() && matches!(member.role, Role::Node | Role::Validator),
-                keep_minutes: Some(if member.role == Role::Node { PROOF_MINUTES } else { BLOCK_MINUTES }),
+                keep_minutes: match member.role {
+                    Role::Node => Some(PROOF_MINUTES),
+                    Role::Validator => Some(BLOCK_MINUTES),
+                    _ => None,
+                },
                 guests: (member.role == Role::Relay).then_some(workload.traders.len() + workload.makers.len() + 2_000),
                 ..Config::default()
             };

@@ -2,6 +2,14 @@
 
 use super::*;
 
+#[test]
+fn a_fifth_number_of_fills_is_refused() {
+    let read = |fills| RuleSet::from_toml(&format!("[[rule]]\nsymbol = 'ACME'\nspread_bps = 2\nfills = {fills}"));
+    assert!(read("[8, 4, 0, 0]").is_ok());
+    let why = read("[8, 4, 0, 0, 3]").err().unwrap().message;
+    assert!(why.contains("length 5") && why.contains("fills"), "{why}");
+}
+
 impl Rig<Quoter> {
     fn stream_rules(&mut self, rules: &RuleSet) {
         self.call(|quoter, line, now| quoter.stream(line, now, rules));
