@@ -20,6 +20,9 @@ groups:
         expr: quillmark_audit_gaps > 0
       - alert: AuditFalsehood
         expr: quillmark_audit_falsehoods > 0
+      - alert: NoAuditor
+        expr: max(quillmark_audited) == 0
+        for: 1m
       - alert: UnknownDeposit
         expr: quillmark_unknown_deposit > 0
       - alert: NodeSilent
@@ -32,7 +35,9 @@ groups:
         expr: 2 * quillmark_tapes < quillmark_tapes_wanted
         for: 30s
       - alert: ProofsBehind
-        expr: quillmark_backlog > 15
+        expr: 2 * quillmark_backlog > quillmark_backlog_limit
+      - alert: AuditorBehind
+        expr: 4 * quillmark_unaudited >= quillmark_unaudited_limit
       - alert: SlotsRefused
         expr: quillmark_refusing == 1
         for: 5s

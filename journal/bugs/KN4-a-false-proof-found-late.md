@@ -23,4 +23,4 @@ The ledger keeps 17 bytes for each state. Whole tapes would have added megabytes
 
 **What is left.** The rule starts with the auditor's first word. Starting it at the opening would stop every venue that has no auditor, such as a replay, and the terms can take no new field to tell them apart. `a_late_false_proof_leaves_the_balances_though_the_custodians_auditor_has_never_run` is the old test, and is still expected to fail.
 A slot that a person accepts counts as verified. A node with a new disk does not fetch the earlier states (core 2).
-Outside testing found that nothing but the auditor itself warns of the limit, and that the refusal names the wrong cause. `Ledger::unaudited` should feed `status` and an alarm.
+At first [nothing warned of the limit](KN4b-a-stop-with-no-warning.md).

@@ -28,7 +28,6 @@ impl Ledger {
         let keys_of = |is_wanted: fn(&Account) -> bool| {
             self.accounts().filter(|(account, _)| is_wanted(account)).map(|(_, keys)| keys.clone()).collect()
         };
-        let earlier = self.venue.predecessor().into_iter().flat_map(|estate| estate.penalties.clone());
         let bonds = self.state.accountability.bonds();
         Ok(Estate {
             format: FORMAT,
@@ -41,11 +40,17 @@ impl Ledger {
             bonds: bonds
                 .map(|(&operator, bond)| Stake { operator, left: bond.left, released: bond.released })
                 .collect(),
-            penalties: earlier.chain(self.slashings().iter().map(penalty)).collect(),
+            penalties: self.penalties(),
             traders: keys_of(|account| matches!(account, Account::Trader(_))),
             makers: keys_of(|account| matches!(account, Account::Maker(_))),
             since_format_1: self.since_format_1(),
         })
+    }
+
+    /// Every slashing, its predecessors' first.
+    pub fn penalties(&self) -> Vec<Penalty> {
+        let earlier = self.venue.predecessor().into_iter().flat_map(|estate| estate.penalties.clone());
+        earlier.chain(self.slashings().iter().map(penalty)).collect()
     }
 
     fn since_format_1(&self) -> SinceFormat1 {

@@ -301,6 +301,12 @@ impl Stage {
         qm_protocol::AuditorKey::of(&self.keyring.custodian()).vouch(&self.venue.id, before)
     }
 
+    /// The auditor says its first word, and is then this many results behind.
+    pub fn leave_unaudited(&mut self, results: usize) {
+        self.block(vec![self.audited(Slot(0))]);
+        self.ledger.state.safety.pretend_unaudited(results as u64);
+    }
+
     /// Takes steps until a slot is proved, and gives each proof that it stands on as a false one, which on this stage it
     /// is. The slot's own comes first.
     pub fn false_proofs(&mut self, slot: Slot) -> Vec<FalseProof> {

@@ -146,4 +146,7 @@ pub enum Refusal {
     /// failed proofs.
     #[error("three nodes answered, but their work has lately failed")]
     Failing,
+    /// Nodes keep the balances before each result that the custodian's auditor has yet to verify, and may keep no more.
+    #[error("the custodian's auditor is too far behind")]
+    Unaudited,
 }

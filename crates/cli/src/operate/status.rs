@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use qm_gateway::health::{self, Alarm};
-use qm_ledger::Ledger;
+use qm_ledger::{Ledger, most_unaudited};
 use qm_primitives::{NodeId, NodeSet, Time};
+use qm_protocol::estate::Penalty;
 use qm_protocol::{Peer, RelayId, Task, ValidatorId};
 use serde::Serialize;
 
@@ -73,6 +74,9 @@ struct Status {
     stock_wanted: u32,
     backlog: usize,
     backlog_limit: u32,
+    /// The results that await the custodian's auditor, once it has followed the venue.
+    unaudited: Option<usize>,
+    unaudited_limit: usize,
     /// How long a node may be away or late, and the silence that is fined.
     tolerance_slots: u32,
     silence_slots: u32,
@@ -105,15 +109,6 @@ struct FormerOperator {
     bond: u64,
     /// Nothing more can be taken from it, so the custodian may pay it back.
     released: bool,
-}
-
-#[derive(Serialize)]
-struct Penalty {
-    slot: u64,
-    epoch: u32,
-    seat: usize,
-    offence: &'static str,
-    amount: u64,
 }
 
 impl ShowStatus {
@@ -157,13 +152,6 @@ impl Status {
         let proving = ledger.jobs().filter(|it| matches!(it.job.task, Task::Prove(_))).last();
         let proved = results().find_map(|record| Some(record.proof.as_ref()?.provers));
         let last_tape = ledger.stock().filter(|item| item.sheet_of.is_none()).last();
-        let penalty = |it: &qm_protocol::Slashing| Penalty {
-            slot: it.slot.0,
-            epoch: it.epoch.0,
-            seat: it.node.index(),
-            offence: it.offence.name(),
-            amount: it.amount,
-        };
         let stock = ledger.usable_stock();
         let age = Time::now().since(ledger.time());
         Self {
@@ -192,12 +180,14 @@ impl Status {
             stock_wanted: venue.genesis.terms.stock_slots,
             backlog: ledger.backlog(),
             backlog_limit: venue.genesis.terms.backlog_slots,
+            unaudited: ledger.audited_before().map(|_| ledger.unaudited()),
+            unaudited_limit: most_unaudited(venue),
             tolerance_slots: venue.genesis.terms.tolerance_slots,
             silence_slots: venue.genesis.terms.silence_slots(),
             nodes: NodeId::all().map(|seat| Seat::of(ledger, seat)).collect(),
             former_operators: FormerOperator::all(ledger),
             bonds_released: ledger.bonds().all(|(_, bond)| bond.released),
-            slashings: ledger.slashings().iter().map(penalty).collect(),
+            slashings: ledger.penalties(),
             in_force: InForce::of(ledger),
             alarms: health::alarms(ledger, is_stalled.then_some(age)),
         }
@@ -249,6 +239,13 @@ impl fmt::Display for Status {
         writeln!(f, "stock     {tapes} tapes and {sheets} sheets for any three, of {}", self.stock_wanted)?;
         writeln!(f, "reserve   {} spare sheets, for after an outage", self.spare_sheets)?;
         writeln!(f, "proofs    {} results await theirs. Slots are refused above {}", self.backlog, self.backlog_limit)?;
+        let limit = self.unaudited_limit;
+        match self.unaudited {
+            Some(count) => {
+                writeln!(f, "audit     {count} results await the custodian's auditor. Slots are refused at {limit}")?
+            }
+            None => writeln!(f, "audit     the custodian's auditor has never followed this venue. Start it")?,
+        }
         let Self { tolerance_slots, silence_slots, .. } = self;
         writeln!(f, "silence   the tolerance is {tolerance_slots} slots. A node is fined after {silence_slots}")?;
         write!(f, "{}", self.in_force)?;
@@ -402,5 +399,39 @@ mod tests {
         assert!(!raises(&stage, "KeysOld"));
         stage.slots(50);
         assert!(raises(&stage, "KeysOld"), "a result that has no proof keeps its epoch's keys in use");
+    }
+
+    #[test]
+    fn an_absent_auditor_is_an_alarm_long_before_slots_are_refused_for_it() {
+        let shown = |stage: &Stage| Status::of(&stage.ledger, false).to_string();
+        let mut stage = Stage::opened();
+        assert!(shown(&stage).contains("auditor has never followed"), "{}", shown(&stage));
+        stage.leave_unaudited(3598);
+        stage.slots(2);
+        assert!(shown(&stage).contains("3599 results await the custodian's auditor"), "{}", shown(&stage));
+        assert!(!raises(&stage, "AuditorBehind"));
+        stage.slots(2);
+        assert!(raises(&stage, "AuditorBehind") && stage.refusals().is_empty());
+        stage.block(vec![stage.audited(qm_market::Slot(3))]);
+        assert!(!raises(&stage, "AuditorBehind"));
+
+        let mut stage = Stage::opened();
+        stage.leave_unaudited(14_400);
+        stage.slots(2);
+        assert!(shown(&stage).contains("served no order, as the custodian's auditor is too far behind"));
+    }
+
+    #[test]
+    fn a_successor_lists_its_predecessors_slashings() {
+        let slashed = |ledger: &Ledger| {
+            let shown = Status::of(ledger, false).to_string();
+            Vec::from_iter(shown.lines().filter(|line| line.starts_with("slashed")).map(str::to_owned))
+        };
+        let mut old = Stage::new(|it| it.terms.tolerance_slots = 1).open();
+        old.up = qm_ledger::testing::nodes(0..6);
+        old.until(|ledger| !ledger.slashings().is_empty());
+        let genesis = old.venue.genesis.clone().succeeding(old.ledger.estate().unwrap());
+        let successor = Ledger::new(qm_protocol::Venue::new(genesis).unwrap().into());
+        assert_eq!((slashed(&successor), slashed(&old.ledger).len()), (slashed(&old.ledger), 1));
     }
 }

@@ -162,11 +162,10 @@ impl Safety {
         })
     }
 
-    /// Whether one more result would leave too many without their proofs or nonces, or unverified by the custodian's auditor.
+    /// Whether one more result would leave too many without their proofs or nonces.
     pub fn is_backlogged(&self, cx: Context) -> bool {
         let robust_runs = self.chain().filter(|(_, attempt)| attempt.crew.mode == Mode::Vouched).count();
         self.backlog() + robust_runs > cx.terms().backlog_slots as usize
-            || self.unaudited() >= super::most_unaudited(cx.venue)
     }
 
     /// The nodes that could prove a candidate that needs this commitment. It cannot wait for a salvage, so it never
@@ -194,6 +193,7 @@ impl Safety {
         let below_floor = is_below_floor(taking_part.map(|(_, words)| words), floor);
         valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
         valid_if(!self.is_backlogged(cx), "too many results lack their proofs")?;
+        valid_if(!self.awaits_auditor(cx), "too many results await the custodian's auditor")?;
         valid_if(self.may_follow(crew), "that crew may not follow the last attempt")?;
         let parent = self.next_parent();
         valid_if(cx.members(epoch).covers(crew.members), "the crew must sit on the slot's committee")?;

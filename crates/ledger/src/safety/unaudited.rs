@@ -65,6 +65,11 @@ impl Safety {
         self.unaudited.iter().flat_map(|unaudited| unaudited.states.values()).map(BTreeMap::len).sum()
     }
 
+    /// Whether no more may be.
+    pub fn awaits_auditor(&self, cx: Context) -> bool {
+        self.unaudited() >= most_unaudited(cx.venue)
+    }
+
     /// The epochs whose keys they are under.
     pub(super) fn unaudited_epochs(&self) -> impl Iterator<Item = Epoch> {
         self.unaudited.iter().flat_map(|unaudited| unaudited.states.keys().copied())
@@ -119,24 +124,12 @@ impl Safety {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use qm_protocol::Refusal;
-
-    use super::*;
-    use crate::testing::Stage;
-
-    #[test]
-    fn slots_are_refused_while_too_many_results_await_the_auditor() {
-        let mut stage = Stage::opened();
-        stage.block(vec![stage.audited(Slot(0))]);
-        // To stage that many results would take minutes.
-        let earlier = (2..MOST_STATES as u64).map(|nth| (JobId(nth << 32), Kept { parent_of: Slot(0), openings: 3 }));
-        let unaudited = stage.ledger.state.safety.unaudited.as_mut().expect("the auditor has spoken");
-        Arc::make_mut(unaudited).states.insert(Epoch(0), earlier.collect());
-        stage.slots(5);
-        stage.block(vec![stage.audited(Slot(1))]);
-        stage.slots(3);
-        assert_eq!(stage.refusals(), [3, 4].map(|slot| (slot, Refusal::Backlog)));
+#[cfg(feature = "stage")]
+impl Safety {
+    /// Has this many states await the auditor, as if slot 0 had left them. To stage thousands would take minutes.
+    pub(crate) fn pretend_unaudited(&mut self, count: u64) {
+        let states = (1..=count).map(|nth| (JobId(nth << 32), Kept { parent_of: Slot(0), openings: 3 }));
+        let unaudited = self.unaudited.as_mut().expect("the auditor has spoken");
+        Arc::make_mut(unaudited).states.insert(Epoch(0), states.collect());
     }
 }

@@ -1,7 +1,7 @@
 use qm_ledger::most_unaudited;
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
-use qm_protocol::{AuditorKey, Command};
+use qm_protocol::{AuditorKey, Command, Refusal};
 
 use crate::false_proofs::uphold;
 use crate::*;
@@ -79,4 +79,14 @@ fn at_full_size_the_auditor_may_be_away_for_half_an_hour() {
         blueprint.shape = qm_matching::Shape::for_peak(40_000, 120, 32, 500).unwrap();
     });
     assert!((1800..2100).contains(&most_unaudited(&stage.venue)));
+}
+
+#[test]
+fn slots_are_refused_while_too_many_results_await_the_auditor() {
+    let mut stage = Stage::opened();
+    stage.leave_unaudited(most_unaudited(&stage.venue) - 2);
+    stage.slots(5);
+    audit(&mut stage, Slot(1));
+    stage.slots(3);
+    assert_eq!(stage.refusals(), [3, 4].map(|slot| (slot, Refusal::Unaudited)));
 }
