@@ -8,7 +8,7 @@
 
 **Cost.** Servers prune nothing for that long after each start of an archive.
 
-**Left.** Servers that keep over an hour can still delete older history before the first tour reaches it.
+**Older history.** That left servers that keep over an hour free to delete older history before the first tour had reached it. The archive now names the rest of its first tour as a hole, so they wait for the tour, which goes back in time without rest. `it_lets_no_server_delete_what_is_older_than_the_hour_that_it_has_checked` failed without that. It gives the core its findings, and no run has had over an hour of history.
 
 **Test.** `it_lets_no_server_delete_what_it_has_listed_and_has_yet_to_check`. A first test asked a restarted archive at once. It failed without the fix, but for the wrong reason: that earliest answer names all history as a hole, which is safe.
 

@@ -138,6 +138,11 @@ impl Archive {
         }
         let blocks = Watermark { height: self.copier.stored.0, time: self.copier.stored.1 };
         let (mut holes, listed) = (self.findings.holes.clone(), self.findings.listed);
+        // A server may keep more than that.
+        if let Some(unchecked) = &self.findings.unchecked {
+            holes.retain(|hole| hole.heights.end > unchecked.heights.end);
+            holes.insert(0, unchecked.clone());
+        }
         if listed.height < self.copier.jumped_to {
             // Until stocktaking has listed these, any of them may be lacking.
             let slots = listed.next_seal..self.copier.ledger().next_seal().next();
@@ -165,7 +170,7 @@ impl Archive {
             holes: findings.holes.iter().map(|hole| hole.heights.clone()).collect(),
             loss: findings.loss.clone().max(self.earlier_loss.clone().flatten()).max(self.last_missing_proof()?),
             has_checked_recent: findings.has_checked_recent && is_listed,
-            blocks_unchecked: findings.unchecked,
+            blocks_unchecked: findings.unchecked.as_ref().map_or(0, |blocks| blocks.heights.end - 1),
         })
     }
 
@@ -298,6 +303,7 @@ impl Core for ProofWriter {
 
 #[cfg(test)]
 mod tests {
+    use qm_market::Slot;
     use qm_record::Segment;
 
     use super::*;
@@ -307,7 +313,7 @@ mod tests {
         let stage = qm_ledger::testing::Stage::opened();
         let (record, height) = (Record::in_memory(&stage.venue).unwrap(), stage.ledger.height());
         let segment = Segment { blocks: stage.blocks.clone(), ..Segment::default() };
-        record.put_segment(qm_market::Slot(0), &segment).unwrap();
+        record.put_segment(Slot(0), &segment).unwrap();
         let config = Config { keep_proofs: Duration::from_hours(200), peers: Vec::new() };
         let mut archive = Archive::new(stage.venue.clone(), record, config).unwrap();
         for has_checked_recent in [false, true] {
@@ -315,6 +321,26 @@ mod tests {
             archive.take_findings(Findings { listed, has_checked_recent, ..Findings::default() });
             let told = qm_protocol::Archived { holdings: vec![archive.current_holdings()], ..Default::default() };
             assert_eq!(told.has_blocks(&(1..=height), told.room), has_checked_recent);
+        }
+    }
+
+    #[test]
+    fn it_lets_no_server_delete_what_is_older_than_the_hour_that_it_has_checked() {
+        let mut stage = qm_ledger::testing::Stage::opened();
+        stage.slots(6);
+        let (record, height) = (Record::in_memory(&stage.venue).unwrap(), stage.ledger.height());
+        record.put_segment(Slot(0), &Segment { blocks: stage.blocks.clone(), ..Segment::default() }).unwrap();
+        let config = Config { keep_proofs: Duration::from_hours(200), peers: Vec::new() };
+        let mut archive = Archive::new(stage.venue.clone(), record, config).unwrap();
+        let (listed, node) = (Tip { height, ..Tip::default() }, qm_ledger::testing::node(0));
+        for unchecked in [Some(Hole { heights: 1..11, slots: Slot(0)..Slot(2) }), None] {
+            let is_done = unchecked.is_none();
+            archive.take_findings(Findings { listed, has_checked_recent: true, unchecked, ..Findings::default() });
+            let mut holdings = archive.current_holdings();
+            holdings.proofs[0] = holdings.blocks;
+            let told = qm_protocol::Archived { holdings: vec![holdings], ..Default::default() };
+            assert_eq!([told.has_blocks(&(1..=10), told.room), told.has_proof(node, Slot(1), 10)], [is_done; 2]);
+            assert!(told.has_blocks(&(11..=height), told.room) && told.has_proof(node, Slot(2), height));
         }
     }
 }

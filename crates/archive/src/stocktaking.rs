@@ -53,8 +53,8 @@ pub struct Findings {
     /// The latest loss, unless it is of a proof.
     pub(crate) loss: Option<Loss>,
     pub(crate) has_checked_recent: bool,
-    /// How many blocks the first tour has yet to go through.
-    pub(crate) unchecked: u64,
+    /// The blocks that the first tour has yet to go through.
+    pub(crate) unchecked: Option<Hole>,
 }
 
 /// Blocks to be walked, from `first` on.
@@ -82,6 +82,8 @@ pub(crate) struct Stocktaking {
     covered: u64,
     /// The last block that this tour has yet to go through, or 0.
     tour_last: u64,
+    /// The next slot to be sealed there.
+    tour_slot: Slot,
     tours: u32,
     tour_at: Time,
     has_checked_recent: bool,
@@ -104,6 +106,7 @@ impl Stocktaking {
             owed: BTreeMap::new(),
             covered: 0,
             tour_last: 0,
+            tour_slot: Slot(0),
             tours: 0,
             tour_at: Time(0),
             has_checked_recent: false,
@@ -123,7 +126,8 @@ impl Stocktaking {
         let owed = self.owed.values().chain(self.walk.iter().flat_map(|(_, owed)| owed));
         let hole = self.holes.last().map(|hole| Loss::of_blocks(&self.record, hole));
         let loss = owed.map(|owed| &owed.loss).chain([&hole, &self.list_failure]).flatten().max().cloned();
-        let (holes, unchecked) = (self.holes.clone(), if self.tours == 0 { self.tour_last } else { 0 });
+        let rest_of_tour = Hole { heights: 1..self.tour_last + 1, slots: Slot(0)..self.tour_slot.next() };
+        let (holes, unchecked) = (self.holes.clone(), (self.tours == 0).then_some(rest_of_tour));
         let findings =
             Findings { holes, listed: self.listed, loss, has_checked_recent: self.has_checked_recent, unchecked };
         out.push(Action::Report(Note::Internal(Errand::Found(findings))));
@@ -186,7 +190,7 @@ impl Stocktaking {
     fn tour_back_to(&mut self, now: Time, tip: Tip, (height, slot): (u64, Slot)) {
         let recent_slots = RECENT.div_duration_f64(self.venue.genesis.terms.span(1)) as u64;
         self.has_checked_recent |= height == 0 || slot.0 + recent_slots < tip.next_seal.0;
-        self.tour_last = height;
+        (self.tour_last, self.tour_slot) = (height, slot);
         if height == 0 {
             self.tours += 1;
             self.tour_at = now + rest_between_tours(self.tours);

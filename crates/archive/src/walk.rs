@@ -63,6 +63,8 @@ pub(crate) struct Walk {
 pub struct Step {
     /// The promised proofs that the record lacks.
     pub(crate) lacking: Vec<Wanted>,
+    /// One of them, of the earliest slot.
+    pub(crate) first_lacking: Option<(Slot, Digest)>,
     /// The blocks for which those are all.
     pub(crate) executed: Range<u64>,
     /// At the end of a walk, what it lacks of the proofs of the stock.
@@ -298,6 +300,7 @@ impl Walk {
                     && if_sound(self.record.manifest())?.is_none_or(|manifest| slot.0 >= manifest.proofs_from_slot)
                 {
                     proofs.push(proof);
+                    step.first_lacking = step.first_lacking.into_iter().chain([(slot, proof)]).min();
                 }
             }
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qm_primitives::Time;
 use qm_protocol::{Action, ArchiveId, EarlierPart, EarlierRequest, Message, Peer, ToArchive};
-use qm_record::{Entry, Expired, GENESIS, MANIFEST, Record};
+use qm_record::{Entry, GENESIS, MANIFEST, Record};
 
 use super::{BLOCKS, FOLDERS, Predecessor, SNAPSHOTS, sums};
 use crate::Out;
@@ -74,10 +74,10 @@ fn all_of(folder: String) -> EarlierPart {
 }
 
 impl Copying {
-    pub fn new(of: Predecessor, peer: ArchiveId, expired: Expired) -> Self {
+    pub fn new(of: Predecessor, peer: ArchiveId) -> Self {
         let labels = [GENESIS, MANIFEST].into_iter().filter(|name| matches!(of.record.object(name), Ok(None)));
         let labels = labels.map(|name| EarlierPart::Object(name.into()));
-        let parts = labels.chain(of.folders(expired).map(|folder| all_of(folder.into()))).collect();
+        let parts = labels.chain(FOLDERS.map(|folder| all_of(folder.into()))).collect();
         Self { of, peer, parts, tries: 0, ask_at: Time(0), has_copied: false }
     }
 

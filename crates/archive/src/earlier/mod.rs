@@ -10,6 +10,7 @@ mod sums;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use copying::Copying;
 pub(crate) use copying::answer;
@@ -23,7 +24,7 @@ use sums::Summing;
 
 use crate::archive::Errand;
 use crate::stocktaking::{FIRST_WAIT, LONGEST_WAIT, rest_between_tours};
-use crate::walk::{Walk, rest_after, set_aside};
+use crate::walk::{Step, Walk, rest_after, set_aside};
 use crate::{Config, Loss, Note, Out};
 
 /// The folders of a record's history. They are copied in this order, so that a copy that is cut short has a hole to show for
@@ -44,11 +45,14 @@ struct Predecessor {
     id: Digest,
     format: u32,
     end: End,
+    /// Its first result that is void, or was never finished. From there on, proofs may be in no archive.
+    unverifiable_from: Option<Slot>,
     record: Record,
 }
 
 enum Check {
-    Walk(Box<Walk>),
+    /// Proofs expire by the venue's own end, as they do for an audit of it.
+    Walk(Box<Walk>, Expired),
     Sums(Summing),
 }
 
@@ -63,8 +67,8 @@ pub(crate) struct Earlier {
     venue: Arc<Venue>,
     record: Record,
     config: Config,
-    /// `None` until the core has said.
-    expired: Option<Expired>,
+    /// Whether the core has first taken stock.
+    has_begun: bool,
     /// The latest first, as far as their genesis files are there to name the next.
     lineage: Vec<Predecessor>,
     /// By venue. Each stands until a whole visit finds none.
@@ -90,7 +94,7 @@ impl Predecessor {
     }
 
     /// Checks all that takes little reading. Gives the rest of the visit, and the genesis file if that is sound.
-    fn begin_visit(&self, expired: Expired) -> io::Result<(Visit, Option<Value>)> {
+    fn begin_visit(&self) -> io::Result<(Visit, Option<Value>)> {
         let record = &self.record;
         let (genesis, venue) = self.read_genesis()?;
         if !record.has_manifest_of(self.id)? && record.object(MANIFEST)?.is_some() {
@@ -119,9 +123,13 @@ impl Predecessor {
         let unfinished = is_unfinished.then(|| self.lacks(last_results));
         let loss = hole.max(label.map(|name| self.lacks(name))).max(unfinished);
         let check = match venue {
-            Some(venue) => Check::Walk(Walk::new(venue.into(), record.clone(), 1, last)?.into()),
+            Some(venue) => {
+                let keep = manifest.and_then(|manifest| manifest.keep_proofs_seconds).map(Duration::from_secs);
+                let expired = keep.map(|keep| Expired::at(self.end.seals + 1, keep, &venue)).unwrap_or_default();
+                Check::Walk(Walk::new(venue.into(), record.clone(), 1, last)?.into(), expired)
+            }
             None if self.format == FORMAT => Check::Sums(Summing::default()),
-            None => Check::Sums(Summing::of(record, self.folders(expired).filter(|&folder| folder != FINISHED))?),
+            None => Check::Sums(Summing::of(record, FOLDERS.into_iter().filter(|&folder| folder != FINISHED))?),
         };
         Ok((Visit { of: self.clone(), check, loss }, genesis))
     }
@@ -139,32 +147,38 @@ impl Predecessor {
         if genesis.is_none() {
             set_aside(&self.record, GENESIS)?;
         }
-        Ok((genesis, sound.and_then(|genesis| Venue::new(genesis).ok())))
+        Ok((genesis, sound.filter(|_| self.format == FORMAT).and_then(|genesis| Venue::new(genesis).ok())))
     }
 
-    /// The folders that it must still have.
-    fn folders(&self, expired: Expired) -> impl Iterator<Item = &'static str> {
-        FOLDERS.into_iter().filter(move |&folder| folder != PROOFS || !expired.has(self.end.seals))
+    /// What an estate of any format says of its venue.
+    fn of(estate: &Value, own: &Record) -> io::Result<Option<Self>> {
+        let id = estate["venue"]["id"].as_str().and_then(|id| hex::FromHex::from_hex(id).ok()).map(Digest);
+        let format = estate["format"].as_u64().and_then(|format| format.try_into().ok());
+        let end = serde_json::from_value::<End>(estate["end"].clone()).ok();
+        let (Some(id), Some(format), Some(end)) = (id, format, end) else { return Ok(None) };
+        let unfinished = estate["unfinished"][0]["slot"].as_u64().map(Slot);
+        let unverifiable_from = unfinished.into_iter().chain(end.void_from).min();
+        Ok(Some(Self { id, format, end, unverifiable_from, record: own.predecessor(id, format)? }))
     }
-}
 
-/// What a genesis file of any format says of the venue before it.
-fn predecessor_in(genesis: &Value) -> Option<(Digest, u32, End)> {
-    let estate = genesis.get("predecessor")?;
-    let id = hex::FromHex::from_hex(estate["venue"]["id"].as_str()?).ok()?;
-    Some((Digest(id), estate["format"].as_u64()?.try_into().ok()?, serde_json::from_value(estate["end"].clone()).ok()?))
+    /// A proof that a step has not found, and that the record should have.
+    fn lost_proof(&self, step: &Step) -> io::Result<Option<Digest>> {
+        // Those that were on their way when the venue stopped may be in no archive, until `succeed` has found them all.
+        let through = if_sound(self.record.manifest())?.map_or(0, |manifest| manifest.proofs_through_height);
+        let promised = step.lacking.iter().rfind(|list| list.height <= through).map(|list| list.proofs[0]);
+        let is_finished = self.highest_in(FINISHED)? > 0;
+        let is_owed = |slot| is_finished && self.unverifiable_from.is_none_or(|from| slot < from);
+        Ok(promised.or(step.first_lacking.filter(|&(slot, _)| is_owed(slot)).map(|(_, proof)| proof)))
+    }
 }
 
 impl Visit {
     /// Says how much it has read, and whether the visit is over.
-    fn step(&mut self, expired: Expired) -> io::Result<(usize, bool)> {
+    fn step(&mut self) -> io::Result<(usize, bool)> {
         let (loss, progress) = match &mut self.check {
-            Check::Walk(walk) => {
-                let step = walk.step(expired)?;
-                // The proofs that were on their way when the venue stopped may be in no archive.
-                let through = if_sound(self.of.record.manifest())?.map_or(0, |manifest| manifest.proofs_through_height);
-                let lacking = step.lacking.iter().rfind(|list| list.height <= through);
-                let proof = lacking.map(|list| self.of.lacks(Record::proof_name(&list.proofs[0])));
+            Check::Walk(walk, expired) => {
+                let step = walk.step(*expired)?;
+                let proof = self.of.lost_proof(&step)?.map(|proof| self.of.lacks(Record::proof_name(&proof)));
                 (proof.max(walk.loss.take()), (step.bytes_read, step.is_last))
             }
             Check::Sums(summing) => {
@@ -175,7 +189,7 @@ impl Visit {
         self.loss = self.loss.take().max(loss);
         if progress.1 {
             // The segments that it has set aside have left holes.
-            self.loss = self.loss.take().max(self.of.begin_visit(expired)?.0.loss);
+            self.loss = self.loss.take().max(self.of.begin_visit()?.0.loss);
         }
         Ok(progress)
     }
@@ -183,20 +197,19 @@ impl Visit {
 
 impl Earlier {
     pub fn new(venue: Arc<Venue>, record: Record, config: Config) -> Self {
-        let (expired, lineage, losses, tour, tours, check_at, copying, attempts) = Default::default();
+        let (has_begun, lineage, losses, tour, tours, check_at, copying, attempts) = Default::default();
         let copy_at = Some(Time(0));
-        Self { venue, record, config, expired, lineage, losses, tour, tours, check_at, copying, copy_at, attempts }
+        Self { venue, record, config, has_begun, lineage, losses, tour, tours, check_at, copying, copy_at, attempts }
     }
 
-    fn begin_tour(&mut self, expired: Expired) -> io::Result<()> {
+    fn begin_tour(&mut self) -> io::Result<()> {
         self.lineage.clear();
-        let mut next = self.venue.predecessor().map(|estate| (estate.venue.id, estate.format, estate.end.clone()));
-        while let Some((id, format, end)) = next.take()
-            && self.lineage.iter().all(|known| known.id != id)
+        let mut estate = serde_json::to_value(self.venue.predecessor())?;
+        while let Some(predecessor) = Predecessor::of(&estate, &self.record)?
+            && self.lineage.iter().all(|known| known.id != predecessor.id)
         {
-            let predecessor = Predecessor { id, format, end, record: self.record.predecessor(id, format)? };
-            let (visit, genesis) = predecessor.begin_visit(expired)?;
-            next = genesis.as_ref().and_then(predecessor_in);
+            let (id, (visit, genesis)) = (predecessor.id, predecessor.begin_visit()?);
+            estate = genesis.and_then(|mut genesis| Some(genesis.get_mut("predecessor")?.take())).unwrap_or_default();
             self.losses.extend(visit.loss.clone().map(|loss| (id, loss)));
             self.tour.push_back(visit);
             self.lineage.push(predecessor);
@@ -205,9 +218,9 @@ impl Earlier {
         Ok(())
     }
 
-    fn check(&mut self, now: Time, expired: Expired) -> io::Result<()> {
-        let Some(mut visit) = self.tour.pop_front() else { return self.begin_tour(expired) };
-        let (bytes_read, is_over) = visit.step(expired).unwrap_or_else(|error| {
+    fn check(&mut self, now: Time) -> io::Result<()> {
+        let Some(mut visit) = self.tour.pop_front() else { return self.begin_tour() };
+        let (bytes_read, is_over) = visit.step().unwrap_or_else(|error| {
             visit.loss = Some(Loss::failure(&error, visit.of.end.next_seal));
             (0, true)
         });
@@ -228,11 +241,10 @@ impl Earlier {
     }
 
     /// Each attempt begins with another archive, as the first may have a damaged copy.
-    fn begin_copying(&mut self, expired: Expired) {
+    fn begin_copying(&mut self) {
         let peers = self.config.peers.len();
         for peer in (0..peers).map(|nth| ArchiveId(((nth + self.attempts as usize) % peers) as u8)) {
-            self.copying
-                .extend(self.lineage.iter().map(|predecessor| Copying::new(predecessor.clone(), peer, expired)));
+            self.copying.extend(self.lineage.iter().map(|predecessor| Copying::new(predecessor.clone(), peer)));
         }
         (self.copy_at, self.attempts) = (None, self.attempts + 1);
     }
@@ -259,7 +271,7 @@ impl Earlier {
         (self.tour, self.tours, self.check_at) = Default::default();
     }
 
-    fn work(&mut self, now: Time, expired: Expired, out: &mut Out) -> io::Result<()> {
+    fn work(&mut self, now: Time, out: &mut Out) -> io::Result<()> {
         if let Some(copying) = self.copying.front_mut() {
             if !copying.ask(now, out) {
                 if self.copying.pop_front().is_some_and(|copying| copying.has_copied) {
@@ -268,10 +280,10 @@ impl Earlier {
                 self.write_manifests()?;
             }
         } else if self.copy_at.is_some_and(|at| at <= now) && !self.lineage.is_empty() {
-            self.begin_copying(expired);
+            self.begin_copying();
             self.write_manifests()?;
         } else if self.check_at <= now {
-            self.check(now, expired)?;
+            self.check(now)?;
         }
         if self.losses.is_empty() {
             self.attempts = 0;
@@ -286,16 +298,16 @@ impl Core for Earlier {
     type Note = Note;
 
     fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
-        let done = match (event, self.expired) {
-            (Event::Note(Note::Internal(Errand::TakeStock(tip))), _) => return self.expired = Some(tip.expired),
+        let done = match (event, self.has_begun) {
+            (Event::Note(Note::Internal(Errand::TakeStock(_))), _) => return self.has_begun = true,
             (Event::ClockSet(step), _) => {
                 let asks = self.copying.iter_mut().map(|copying| &mut copying.ask_at);
                 return step.shift(asks.chain(&mut self.copy_at).chain([&mut self.check_at]));
             }
-            (Event::Note(Note::Internal(Errand::Supplied(peer, request, bytes))), Some(_)) => {
+            (Event::Note(Note::Internal(Errand::Supplied(peer, request, bytes))), true) => {
                 self.copying.front_mut().map_or(Ok(()), |copying| copying.take(peer, &request, bytes))
             }
-            (Event::Tick, Some(expired)) => self.work(now, expired, out),
+            (Event::Tick, true) => self.work(now, out),
             _ => return,
         };
         if let Err(error) = done {
@@ -307,7 +319,7 @@ impl Core for Earlier {
 
     fn wake_at(&self) -> Option<Time> {
         let idle = self.copy_at.map_or(self.check_at, |at| at.min(self.check_at));
-        self.expired.map(|_| self.copying.front().map_or(idle, |copying| copying.ask_at))
+        self.has_begun.then(|| self.copying.front().map_or(idle, |copying| copying.ask_at))
     }
 
     fn name(&self) -> &'static str {

@@ -403,3 +403,39 @@ fn assert_predecessor_is_kept(format: u32) {
         scene.stop(process);
     }
 }
+
+/// This program cannot read which proofs those blocks name.
+#[test]
+#[should_panic(expected = "it is healthy without a proof")]
+fn an_archive_that_is_filled_from_one_which_never_had_a_proof_of_an_earlier_format_misses_it() {
+    let (_, short, mut scene) = succession(2);
+    let proof = files(short.path()).into_keys().find(|name| name.starts_with("proofs")).unwrap();
+    fs::remove_file(short.path().join(proof)).unwrap();
+    let (peer, emptied) = (scene.launch(&short, None), empty_store());
+    let process = scene.launch(&emptied, Some(&peer));
+    assert!(!is_healthy(&scene.tend(&process, 120)), "it is healthy without a proof");
+}
+
+/// An audit goes by the predecessor's own record, in which no time passes.
+#[test]
+fn a_predecessors_last_proofs_are_copied_however_old_its_successor_is() {
+    let ((old, whole, mut scene), emptied) = (succession(2), empty_store());
+    let peer = scene.launch(&whole, None);
+    let mut process = scene.launch(&emptied, Some(&peer));
+    process.config.keep_proofs = Duration::ZERO;
+    scene.start(process.machines[0], &process.record, &process.config);
+    assert!(is_healthy(&scene.tend(&process, 120)));
+    assert_same_history(&old, &whole, &emptied, "it was emptied");
+}
+
+#[test]
+fn a_predecessors_record_that_was_made_whole_from_a_backup_misses_a_proof_from_after_that() {
+    let (old, store, mut scene) = succession(estate::FORMAT);
+    let record = Record::open_of(store.path().to_str().unwrap(), &old.venue).unwrap();
+    record.put_manifest(&qm_record::Manifest { proofs_through_height: 1, ..record.manifest().unwrap() }).unwrap();
+    let proof = record.segment(record.segment_of(Slot(10)).unwrap().unwrap()).unwrap().expiring[0];
+    record.remove_proof(&proof).unwrap();
+    let process = scene.launch(&store, None);
+    let loss = scene.tend(&process, 30).loss.expect("it is healthy without the proof");
+    assert!(loss.what.contains(&Record::proof_name(&proof)), "{loss:?}");
+}
