@@ -8,6 +8,8 @@ mod archive;
 mod audit;
 mod build_info;
 mod daemon;
+#[cfg(test)]
+mod damage;
 mod folder;
 mod gauges;
 mod hangup;
@@ -97,7 +99,7 @@ enum Command {
     Release(succeed::Release),
     /// Move your folder from a stopped venue to its successor. It can be repeated
     Succeed(succeed::Succeed),
-    /// Replace the price source, a relay or the custodian's key, with the trustee's offline key
+    /// Replace the price source, a relay, the custodian's key or the trustee's, with the trustee's offline key
     Decree(operate::Decrees),
     /// Refuse the new key that the custodian has announced for your account
     Veto(operate::CastVeto),

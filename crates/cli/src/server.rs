@@ -175,6 +175,10 @@ impl Server {
                     ("receipts_owed", "Sealed slots that lack this node's receipt", status.receipts_owed),
                     ("refusing", "Whether the last slot was refused", status.is_refusing.into()),
                     ("backlog", "Results that lack their proofs", status.backlog as u64),
+                    ("backlog_limit", "Slots are refused above so many", terms.backlog_slots.into()),
+                    ("audited", "Whether the custodian's auditor has ever followed", status.unaudited.is_some().into()),
+                    ("unaudited", "Results that await that auditor", status.unaudited.unwrap_or(0) as u64),
+                    ("unaudited_limit", "Slots are refused at so many", qm_ledger::most_unaudited(&venue) as u64),
                     ("jobs", "Jobs that this node is working on", status.jobs as u64),
                     ("memory_bound_bytes", "The bound on this node's memory", memory_bytes),
                     ("memory_reckoned_bytes", "The most that all that it holds may come to", status.reckoned_bytes),
@@ -248,6 +252,9 @@ impl Server {
         loop {
             let (height, standing) = process.stored().await?;
             watching.validator_has_jumped(process.jumped());
+            if standing.is_voting {
+                watching.validator_is_ready(height);
+            }
             if height > 0 && std::mem::take(&mut is_founding) {
                 self.folder.end_founding()?;
             }

@@ -14,10 +14,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
-use borsh::BorshDeserialize;
+use anyhow::{Context, Result};
+use qm_custody::checked;
 use qm_net::{Notes, Settings, Shell, write_atomically};
-use qm_primitives::{NodeId, SigningKey, Time, encode};
+use qm_primitives::{NodeId, SigningKey, Time};
 use qm_protocol::{
     Action, ArchiveId, Archived, Core, Endpoint, Event, FromArchive, Holdings, Message, Peer, Recipient, Room,
     ToArchive, Venue, Watermark,
@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tracing::warn;
 
 use crate::gauges::Gauges;
+use crate::stored;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const REMEMBER_EVERY: Duration = Duration::from_secs(60);
@@ -40,6 +41,8 @@ const MOST_RESERVE_BYTES: u64 = 4 << 30;
 /// These files in `data/` hold [`Standing::archived`] and [`Standing::lacks`], so that a restart silences no alarm.
 const ARCHIVED_FILE: &str = "archived";
 const LACKS_FILE: &str = "lacks";
+/// What a server lacks if that file is damaged, until it knows how far the ledger has got.
+const ANY_HEIGHT: u64 = u64::MAX;
 
 const UNARCHIVED: &str = "history that no archive has is filling this server's disk: start an archive and name it in `archives`, or set `no_archive`";
 const NO_ROOM: &str =
@@ -136,7 +139,7 @@ impl Watching {
     pub fn node_is_ready(&self, seat: Option<NodeId>, missed: u64) {
         self.change(false, |standing| {
             standing.seat = seat;
-            standing.lacks.get_or_insert(missed);
+            standing.lacks = standing.lacks.filter(|&lacks| lacks != ANY_HEIGHT).or(Some(missed));
             standing.away_until.get_or_insert(missed);
         });
     }
@@ -144,6 +147,15 @@ impl Watching {
     /// A validator has jumped over blocks up to this height.
     pub fn validator_has_jumped(&self, height: u64) {
         self.change(false, |standing| standing.lacks = standing.lacks.max(Some(height)));
+    }
+
+    /// A validator votes at this height, so it lacks no later block.
+    pub fn validator_is_ready(&self, height: u64) {
+        self.change(false, |standing| {
+            if standing.lacks == Some(ANY_HEIGHT) {
+                standing.lacks = Some(height);
+            }
+        });
     }
 
     fn change(&self, tells_core: bool, change: impl FnOnce(&mut Standing)) {
@@ -166,11 +178,10 @@ impl Watch {
             ..Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Watch)
         };
         let asker = Shell::start(Asker { archives: self.archives.clone(), ask_at: Time(0) }, guest)?;
-        let archived = self.recall(ARCHIVED_FILE);
         let standing = Standing {
             told: Archived { holdings: vec![Holdings::default(); self.archives.len()], room: Room::Ample },
-            archived: archived.unwrap_or_else(Time::now),
-            lacks: self.recall(LACKS_FILE),
+            archived: self.recall(ARCHIVED_FILE, 0).map_or_else(Time::now, Time),
+            lacks: self.recall(LACKS_FILE, ANY_HEIGHT),
             ..Standing::default()
         };
         let watching = Watching { standing: watch::Sender::new(standing), gauges: Some(gauges) };
@@ -193,8 +204,8 @@ impl Watch {
             let now = Time::now();
             if remember_at <= now || remember_at > now + REMEMBER_EVERY || lacks != remembered {
                 (remember_at, remembered) = (now + REMEMBER_EVERY, lacks);
-                self.remember(ARCHIVED_FILE, encode(&archived));
-                lacks.iter().for_each(|height| self.remember(LACKS_FILE, encode(height)));
+                self.remember(ARCHIVED_FILE, archived.0);
+                lacks.into_iter().for_each(|height| self.remember(LACKS_FILE, height));
             }
 
             let review_at = Instant::now() + ASK_EVERY;
@@ -234,15 +245,30 @@ impl Watch {
         }
     }
 
-    fn recall<T: BorshDeserialize>(&self, file: &str) -> Option<T> {
-        borsh::from_slice(&std::fs::read(self.data.join(file)).ok()?).ok()
+    /// A damaged file is no reason to stop a server, which would be fined.
+    fn recall(&self, file: &str, worst: u64) -> Option<u64> {
+        recall(&self.data.join(file)).unwrap_or_else(|error| {
+            warn!("{error:#}. This server is unhealthy until an archive has caught up");
+            Some(worst)
+        })
     }
 
     /// A failing disk has an alarm of its own.
-    fn remember(&self, file: &str, bytes: Vec<u8>) {
+    fn remember(&self, file: &str, number: u64) {
         let path = self.data.join(file);
-        spawn_blocking(move || write_atomically(&path, &[&bytes]));
+        spawn_blocking(move || remember(&path, number));
     }
+}
+
+/// Reads one of the watch's files.
+pub fn recall(file: &Path) -> Result<Option<u64>> {
+    let number = stored::read(file)?.map(|bytes| checked::read_document(&bytes)).transpose();
+    number.with_context(|| format!("cannot read {}", file.display()))
+}
+
+/// Writes one.
+pub fn remember(file: &Path, number: u64) -> std::io::Result<()> {
+    write_atomically(file, &[checked::document(&number).as_bytes()])
 }
 
 fn free_and_total(folder: &Path) -> Option<(u64, u64)> {
@@ -360,6 +386,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_validator_whose_note_of_what_it_lacks_is_damaged_is_unhealthy_until_an_archive_has_all_so_far() {
+        let folder = tempfile::TempDir::new().unwrap();
+        std::fs::write(folder.path().join(LACKS_FILE), [0; 8]).unwrap();
+        let (watching, gauges) = life(folder.path());
+        for (height, archived, health) in [(600, 599, Err(LACKING.into())), (700, 600, Ok(()))] {
+            watching.validator_has_jumped(0);
+            watching.validator_is_ready(height);
+            watching.change(false, |standing| standing.told.holdings[0].blocks.height = archived);
+            assert_eq!(gauges.health(), health);
+        }
+    }
+
+    #[tokio::test]
     async fn a_node_with_an_empty_disk_is_unhealthy_until_an_archive_has_the_proofs_from_before_it_was_ready() {
         let folder = tempfile::TempDir::new().unwrap();
         let (watching, gauges) = life(folder.path());
@@ -373,7 +412,7 @@ mod tests {
     #[tokio::test]
     async fn a_node_that_is_restored_from_a_recent_backup_is_unhealthy_until_an_archive_has_the_proofs_since() {
         let folder = tempfile::TempDir::new().unwrap();
-        std::fs::write(folder.path().join(LACKS_FILE), encode(&0u64)).unwrap();
+        remember(&folder.path().join(LACKS_FILE), 0).unwrap();
         let (watching, gauges) = life(folder.path());
         // The archive is then restarted, and vouches for nothing at first.
         for (height, archived, health) in [(600, 599, Err(LACKING.into())), (700, 600, Ok(())), (800, 0, Ok(()))] {
@@ -412,7 +451,7 @@ mod tests {
         let settings = Settings::new(SigningKey::from_seed(&[9; 32]), &venue, Recipient::Watch);
         let gauges = Gauges::serve(&venue, &Default::default(), None).unwrap();
         let (file, keep) = (folder.path().join("archived"), Duration::from_secs(3600));
-        std::fs::write(&file, qm_primitives::encode(&Time(1))).unwrap();
+        remember(&file, 1).unwrap();
         let watch = Watch { keep, budget: None, archives: Vec::new(), data: folder.path().into() };
         watch.start(&venue, &settings, gauges.clone()).unwrap();
         gauges.set(1, None, &[]);
@@ -425,7 +464,7 @@ mod tests {
         let settings = Settings::new(SigningKey::from_seed(&[9; 32]), &venue, Recipient::Watch);
         let gauges = Gauges::serve(&venue, &Default::default(), None).unwrap();
         let (file, keep) = (folder.path().join("archived"), Duration::from_hours(100));
-        std::fs::write(&file, qm_primitives::encode(&(Time::now() - Duration::from_hours(1)))).unwrap();
+        remember(&file, (Time::now() - Duration::from_hours(1)).0).unwrap();
         std::fs::write(folder.path().join("history"), [0; 500]).unwrap();
         let budget = Some((folder.path().into(), 1000));
         let watch = Watch { keep, budget, archives: Vec::new(), data: folder.path().into() };

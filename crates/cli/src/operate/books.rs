@@ -225,6 +225,22 @@ mod tests {
         assert_eq!(lost.fates(&successor), books.fates(&successor));
     }
 
+    /// Estates are taken only at the ends of segments.
+    #[test]
+    #[should_panic(expected = "a verdict is not recovered")]
+    fn lost_books_get_a_predecessors_verdict_that_was_given_and_forgotten_within_one_segment() {
+        let [folder, store] = [(); 2].map(|()| TempDir::new().unwrap());
+        let mut stage = busy_venue(folder.path());
+        let record_of = |venue: &Venue| Record::create(store.path().to_str().unwrap(), venue).unwrap();
+        stage.until(|ledger| ledger.backlog() == 0);
+        let segment = Segment { blocks: stage.blocks.clone(), ..Segment::default() };
+        record_of(&stage.venue).put_segment(Slot(0), &segment).unwrap();
+        let genesis = stage.venue.genesis.clone().succeeding(stage.ledger.estate().unwrap());
+        let (successor, mut lost) = (Ledger::new(Venue::new(genesis).unwrap().into()), Books::default());
+        fill_from(&mut lost, record_of(successor.venue()), &successor).unwrap();
+        check_whole(&lost, &successor).expect("a verdict is not recovered");
+    }
+
     #[test]
     fn a_torn_entry_is_passed_over_and_a_damaged_one_is_not() {
         let (folder, stage) = (TempDir::new().unwrap(), Stage::new(|_| {}));

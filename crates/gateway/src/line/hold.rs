@@ -22,6 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use qm_client::{COVER_EDITIONS, Command, Settled};
+use qm_custody::checked;
 use qm_market::{Account, Slot};
 use serde::{Deserialize, Serialize};
 use tracing::error;
@@ -110,7 +111,7 @@ impl Hold {
         let are_blank = mark.entries == 0 && mark.doubts.contains(Slot(0));
         let confirmed_before = mark.next.filter(|_| !are_blank).map_or(Slot(0), |next| Slot(next.0 + reach_slots));
         let new = Kept { edition: first_edition, confirmed_before, ..Kept::default() };
-        let (found, doubt) = match fs::read(&path).map(|json| serde_json::from_slice::<Kept>(&json)) {
+        let (found, doubt) = match fs::read(&path).map(|json| checked::read_document::<Kept>(&json)) {
             Ok(Ok(kept)) if kept.file != identity(&path)? => {
                 (Some(Kept { edition: first_edition, ..kept }), Some("its folder is a copy"))
             }
@@ -232,7 +233,7 @@ fn replace(path: &Path, kept: &mut Kept) -> io::Result<()> {
     let draft = path.with_added_extension("unfinished");
     let file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     kept.file = identity(&draft)?;
-    io::Write::write_all(&mut &file, &serde_json::to_vec(kept)?)?;
+    io::Write::write_all(&mut &file, checked::document(kept).as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
     fs::File::open(path.with_file_name("."))?.sync_all()

@@ -315,3 +315,28 @@ fn a_desk_that_had_read_all_its_predecessors_results_trades_by_itself() {
     rig.idles(9..13);
     assert_eq!(rig.succeed(crate::testing::estate(12, 15), false).submit(request("a", 0)), Ok(true));
 }
+
+#[test]
+fn a_flipped_bit_anywhere_in_the_file_of_brakes_has_the_daemon_hold() {
+    let mut rig = at_home();
+    rig.halts();
+    let home = rig.folder.path().join("home");
+    let (file, kept) = (home.join("brakes"), home.join("kept"));
+    let whole = fs::read(&file).unwrap();
+    // Each start replaces the file, and one with another inode would be taken for a copy.
+    fs::hard_link(&file, &kept).unwrap();
+    let mut holds = |bytes: &[u8]| {
+        fs::write(&kept, bytes)
+            .and_then(|()| fs::remove_file(&file))
+            .and_then(|()| fs::hard_link(&kept, &file))
+            .unwrap();
+        rig.line.check_folder(&home).unwrap();
+        rig.line.hold.why().is_some()
+    };
+    for at in 0..whole.len() {
+        let mut bytes = whole.clone();
+        bytes[at] ^= 1;
+        assert!(holds(&bytes), "it goes on with {}", bytes.escape_ascii());
+    }
+    assert!(!holds(&whole));
+}
