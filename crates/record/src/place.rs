@@ -20,8 +20,16 @@ const PREDECESSOR: &str = "predecessor-";
 /// So many segments are tried, to find whose record has lost both its manifest and its genesis file.
 const SEGMENTS_TRIED: usize = 16;
 
+/// One whose first record has been lost has nothing at its top.
 fn is_store(folder: &Path) -> bool {
-    folder.join(MANIFEST).exists() || folder.join("blocks").is_dir()
+    let is_successors = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        let id = name.to_str().and_then(|name| name.strip_prefix(SUCCESSOR));
+        id.is_some_and(|id| id.len() == 2 * size_of::<Digest>())
+    };
+    folder.join(MANIFEST).exists()
+        || folder.join("blocks").is_dir()
+        || fs::read_dir(folder).into_iter().flatten().flatten().any(is_successors)
 }
 
 impl Record {

@@ -152,3 +152,23 @@ fn another_services_address_is_not_taken_for_a_folder() {
     let refusal = Record::create("gs://bucket/a", &Stage::new(|_| {}).venue).unwrap_err().to_string();
     assert!(refusal.contains("neither a folder nor s3://"), "{refusal}");
 }
+
+/// As after a predecessor's record that was at the top has been lost, and copied again into a folder of its own.
+#[test]
+fn a_store_with_only_a_successors_record_is_still_a_store() {
+    let (old, place) = (Stage::opened(), tempfile::tempdir().unwrap());
+    let successor =
+        qm_protocol::Venue::new(old.venue.genesis.clone().succeeding(old.ledger.estate().unwrap())).unwrap();
+    let (home, store) = (place.path().to_str().unwrap(), format!("{}/data", place.path().display()));
+    for venue in [&*old.venue, &successor] {
+        assert_eq!(Record::is_at(home), venue.id == successor.id);
+        Record::create(&store, venue).unwrap();
+    }
+    for label in ["manifest.json", "genesis.json"] {
+        std::fs::remove_file(format!("{store}/{label}")).unwrap();
+    }
+    for location in [home, &store] {
+        assert!(Record::is_at(location), "it is taken for a validator's data");
+        Record::open_of(location, &successor).unwrap();
+    }
+}
