@@ -15,3 +15,7 @@ Two smaller faults came from the same testing:
 **Tests.** These failed before: `test_every_call_about_an_order_that_a_restore_leaves_in_doubt_gives_an_id`, `test_a_wait_that_has_begun_before_a_restore_gives_its_id`, `test_a_folder_that_cannot_be_read_for_now_is_out_of_reach` and `test_an_order_that_cannot_be_encoded_is_not_in_doubt`.
 
 **Cost.** No call is added.
+
+## Still open
+`events()` gives no ending for a working order that a backup lacks. The library would have to make one up, and no state fits: `unfilled` may be false, `unknown` is no ending, and `lost` means an alarm. So nothing was tried.
+`test_events_end_a_working_order_that_a_backup_lacks` is expected to fail.

@@ -114,7 +114,10 @@ def scripted(test):
         async with serving(folder) as daemon:
             await test(daemon, folder)
 
-    return lambda tmp_path: asyncio.run(play(tmp_path))
+    def run(tmp_path):
+        asyncio.run(play(tmp_path))
+
+    return run
 
 
 def booked(events):
@@ -313,6 +316,15 @@ async def test_an_id_that_had_ended_unfilled_fills_after_a_restore(daemon, folde
         await daemon.tell(events, records=[])
         told = await daemon.tell(events, order(8, "queued", slot=20, taken_ms=2), order(8, slot=20, taken_ms=2))
         assert booked(told) == [(20, False)] and [it.state for it in told[:2]] == ["queued", "filled"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known bug: the daemon has no row to give for it")
+@scripted
+async def test_events_end_a_working_order_that_a_backup_lacks(daemon, folder):
+    async with AsyncTrader(folder).events() as events:
+        await daemon.tell(events, order(8, "queued"))
+        told = await daemon.tell(events, records=[])
+        assert [it.id for it in told if isinstance(it, Order) and not it.working] == ["o8"]
 
 
 @scripted

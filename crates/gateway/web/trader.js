@@ -423,8 +423,9 @@ async function follow() {
     show[event.type]?.(event);
   };
   socket.onopen = () => {
-    // A daemon that was given a backup counts its orders and their revisions anew.
+    // A daemon that was given a backup counts its orders and their revisions anew, and may lack the last one.
     orders.clear();
+    say("answer");
     parents.clear();
     $("parents").replaceChildren();
     call("quotes").then(takeQuotes, () => {});

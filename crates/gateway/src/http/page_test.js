@@ -205,7 +205,7 @@ async function following(answer) {
   await pass(250);
   socket.onopen();
   await pass(250);
-  return { $: tab.$, pass, hasEnded: () => hasEnded, hear: (event) => socket.onmessage({ data: JSON.stringify(event) }) };
+  return { $: tab.$, pass, reopen: socket.onopen, hasEnded: () => hasEnded, hear: (event) => socket.onmessage({ data: JSON.stringify(event) }) };
 }
 
 async function checkDeadStream() {
@@ -218,6 +218,14 @@ async function checkDeadStream() {
     }
     assert.equal(tab.hasEnded(), isSending && !hasEvents, "only a stream that misses events is given up");
   }
+}
+
+async function checkOrderThatABackupLacks() {
+  const tab = await following(() => null);
+  tab.$("answer").textContent = "buy 1 ACME is queued";
+  tab.reopen();
+  await tab.pass(250);
+  assert.equal(tab.$("answer").textContent, "", "an order that the daemon lacks is still said to be queued");
 }
 
 // A restored daemon comes to know its working orders, and later its history.
@@ -252,6 +260,7 @@ function checkReferences() {
   await checkUnansweredReplacement();
   await checkDeadStream();
   await checkShortLists();
+  await checkOrderThatABackupLacks();
   for (const answers of [["taken"], ["not_ready"], ["bad_price"], ["bad_price", "not_ready"], ["silence", "taken"], ["silence", "id_in_use"]]) {
     assert.equal(await keepsIdAfter(...answers), false, `it keeps a stale id after ${answers}`);
   }
