@@ -30,6 +30,7 @@ const FILLS_IN_A_READ: usize = 1000;
 const STRAY_PACKETS: u32 = 2;
 const STOPPED: &str =
     "a streamed rule has stopped it, by lapsing or by having no fills: send another to quote it again";
+const PULLED: &str = "the quotes were pulled";
 const UNANNOUNCED: &str = "the slot's references have not come";
 const OLD_RECORDS: &str = "its records may not be its latest";
 const CHECK_STOPS: &str = "so they may lack a pull, a cap or a stop. Check the rules, and run `quillmark rule reset`";
@@ -174,7 +175,11 @@ impl Quoter {
     }
 
     pub(crate) fn pull(&mut self, line: &mut Line, now: Time) -> Quoting {
-        line.mark.stops.halted.get_or_insert("the quotes were pulled".into());
+        // One reset ends both, so whoever comes to end an earlier halt must see the pull.
+        let why = line.mark.stops.halted.get_or_insert(PULLED.into());
+        if !why.starts_with(PULLED) {
+            *why = format!("{PULLED}, and {why}");
+        }
         self.requote(line, now)
     }
 

@@ -229,3 +229,16 @@ fn a_maker_that_is_restored_from_its_latest_backup_is_not_held_for_its_own_packe
     (9..11).for_each(|slot| rig.report(slot, &[], &[]));
     assert_eq!(rig.line.status().held, None);
 }
+
+#[test]
+fn a_pull_shows_though_the_maker_is_halted_for_a_restore_already() {
+    let mut rig = at_home(rules("", ""));
+    let backup = rig.backup();
+    rig.call(|quoter, line, now| quoter.stream(line, now, &rules("", "")));
+    let mut rig = rig.restore(&backup, 9);
+    for _ in 0..2 {
+        rig.call(|quoter, line, now| Ok(quoter.pull(line, now)));
+        let why = rig.keeper.view(&rig.line).halted.unwrap();
+        assert!(why.starts_with("the quotes were pulled, and its records may not be its latest"), "{why}");
+    }
+}
