@@ -1,5 +1,5 @@
-//! Open bugs, and the places where the brief promises more than the design gives. Each test asks for what is promised, and
-//! is expected to fail. The README lists them.
+//! Open bugs, and the places where the requirements ask for more than the design gives. Each test asks for what is
+//! promised, and is expected to fail. `docs/known-issues.md` lists them.
 
 use std::ops::Range;
 use std::time::Duration;
