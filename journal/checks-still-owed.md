@@ -42,7 +42,7 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 
 ## Leads, only read
 - The idle mark may make public how long a restarted daemon takes to catch up (C10).
-- An archive that is filled from a peer of format 2 which lacks a proof may be healthy without it. The steps for a new relay in emergencies.md omit the rule for `[via]`.
+- The steps for a new relay in emergencies.md omit the rule for `[via]`.
 - `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
 
 ## CI

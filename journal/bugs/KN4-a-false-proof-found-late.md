@@ -24,3 +24,15 @@ The ledger keeps 17 bytes for each state. Whole tapes would have added megabytes
 **What is left.** The rule starts with the auditor's first word. Starting it at the opening would stop every venue that has no auditor, such as a replay, and the terms can take no new field to tell them apart. `a_late_false_proof_leaves_the_balances_though_the_custodians_auditor_has_never_run` is the old test, and is still expected to fail.
 A slot that a person accepts counts as verified. A node with a new disk does not fetch the earlier states (core 2).
 At first [nothing warned of the limit](KN4b-a-stop-with-no-warning.md).
+
+## An attempt for a venue that the auditor has never followed
+We started the rule at the opening: `Safety::new` had `unaudited` from the first slot, and an auditor's word could name that slot. We then ran 65 of the ledger's tests, those of epochs, spares, accounts and false proofs among them.
+
+The loss was gone: the test that is expected to fail passed. Thirteen others failed. Four were the attempt's own fault, as it took the same word twice. Nine show what such a venue pays, as nothing there is ever verified:
+
+- No epoch's keys are erased. One test's nodes kept those of all eleven epochs, so a later theft from three nodes would open every order since the opening.
+- The ledger's state grows with the epochs, from 532 to 711 kB in one test, and keeps every verdict.
+- By the rule, trading would then stop for good after 14,400 results. That is every replay, simulation and trial venue.
+
+So it needs a way for a venue to say that it wants no auditor, as `no_archive` does. Every follower must agree on that, so it belongs in the genesis file. A field there changes every venue's id and every simulation's draw. Each test and script that runs a real venue with no auditor would need it set. We did not build that in the time that was left, and it is the next thing to try.
+Keeping states for longer, and refusing no slot, would only move the loss, as colluders can wait. The attempt was not kept. `status` and `NoAuditor` now tell of such a venue, which is no fix.

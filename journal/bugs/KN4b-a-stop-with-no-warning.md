@@ -8,6 +8,6 @@
 
 The rule for `ProofsBehind` had a fixed 15, where the manual says half of `backlog_slots`. It now has a gauge for that.
 
-**Tests.** `an_absent_auditor_is_an_alarm_long_before_slots_are_refused_for_it` and `slots_are_refused_while_too_many_results_await_the_auditor` both failed without the fix. Both put thousands of states into the ledger by hand. `deploy/alerts.test.yml` has the three rules.
+**Tests.** `an_absent_auditor_is_an_alarm_long_before_slots_are_refused_for_it` and `slots_are_refused_while_too_many_results_await_the_auditor` both failed without the fix. Both put thousands of states into the ledger by hand. `deploy/alerts.test.yml` has the three rules, and passed with promtool 2.42, which CI does not run.
 
 **Cost.** One more refusal in format 3. The same slots are refused as before, and no message or timing changes below the limit. Such a refusal no longer counts as a slot lost to overload. No real venue has been run to the limit.

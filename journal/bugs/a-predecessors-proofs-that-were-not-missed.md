@@ -13,4 +13,6 @@
 
 The tests of "an earlier format" had never reached the checksums that such a record is held to. Their predecessor has a genesis file of format 3, which the archive could read, and so it walked the record. It now goes by the format that the estate names. That showed the open bug which `an_archive_that_is_filled_from_one_which_never_had_a_proof_of_an_earlier_format_misses_it` has: only the old program can tell which proofs the old blocks name.
 
+**Rerun.** Both scripts exited with 0, once each. The proof of the second was back after 25 s. That of its control was not back when the script's 75 s ended, but `/health` had shown the loss, and the audit just afterwards passed.
+
 **Cost.** An archive copies and checks each predecessor's last week of proofs for good. An operator who deletes them must set `accept_losses_before_slot`.
