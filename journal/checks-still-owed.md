@@ -9,9 +9,11 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | desk 10; runbook 5; upgrade 4; a long absence; a maker's rollback | exit 0 on a build from just before 25856a0f |
 | machines 1 to 3; a standby before a succession | exit 0 on 1826fbd2, the last after an exit of 2 |
 | runbook 1 | exit 2, as its list now needs `partial=true`. A run with that was cut short |
-| old prices in a pipe or on a share; a woken daemon; a bare limit | not run since their fixes |
+| old prices in a pipe or on a share; a bare limit | not run since their fixes |
 | clients 3 | exit 0 on earlier code |
-| stress 2 | exit 1 once, for one fill that counted as late, and then 0. Since 25856a0f exit 2 twice, as its two lists need `partial=true` |
+| stress 2 | exit 1 once, for one fill that counted as late, and then 0. Since 25856a0f exit 2 twice, as its two lists need `partial=true`. With that, exit 0 on a build from just before d0eff5b1 |
+| a woken daemon; a paused or cut-off daemon's lists; a dead link; a restored maker's reset; `day_value` after a pause | exit 0 on that build |
+| desk 7 | exit 2 on that build. It needs a full disk to stop the slots' own file and spare the records, and they are now one file |
 | stress 6 | exit 0, narrowly: 82% against a bar of 85% |
 | custody 3, 4, 9; upgrade 1, 2, 5, 6 | passed on c977bba9 |
 | upgrade 7, 8; files 1, 2; core 1 | exit 0 on c977bba9 with the archive's later fixes |
@@ -22,7 +24,7 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | a paused trader beside its standby | exit 1, before the second half of its fix |
 | custody 2 | exit 1 three times, and 2 once. The committees came back. The script [seems to judge the daemon too early](bugs/custody-2-lost-committee.md) |
 | core 2, a snapshot while orders rest | exit 2 |
-| desk 7; maker 6; stress 4; record 2, 3; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor; S8's attack on `quillmark-1` | not run on this code |
+| maker 6; stress 4; record 2, 3; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor; S8's attack on `quillmark-1` | not run on this code |
 
 - The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic` or the outside check.
 - The [outside carry-over](a-successor-accounts-for-everything.md#an-outside-carry-over) was to c977bba9, before `estate` and the archive's `succeed` last changed. Lost verdicts have never been read back through `quillmark-1` or `quillmark-2`.

@@ -26,6 +26,6 @@ On real processes, while cover still named a count, a trader was halted, had a t
 **Cost.** One command after a whole folder is restored or moved. A halt, a revocation, a reload of the limits and a pull by name take two more syncs before their answer: a halt took 29 ms and not 18, on a busy disk. A maker whose disk is full stops at its next such stop.
 
 ## What is left
-- M15: a snapshot is not found out if no result holds a packet from after the brake. The status says when one has, in `brakes_kept`. Until a start has read those slots, a token that the snapshot brought back can read, though not trade.
+- M15: a snapshot is not found out if no result holds a packet from after the brake. The status says when one has, in `brakes_kept`. Until a start has read those slots, a token that the snapshot brought back can read, though not trade. Such a start is the same, byte for byte, as one after a crash. So the only fix is to refuse every named token after every start until the venue has been reached, which shuts out FIX sessions and drop copies all through an outage. That was weighed, and not built.
 - A backup of f41fdff8 names no edition. On a new machine it is held only if the slots show that the key ran on after it. Copied over an upgraded folder, it is held if a token has been revoked there, or if it brings other limits or rules, whose hashes `brakes` keeps. `records_of_format_2_are_held_just_if_other_limits_have_come_back_with_them` failed before that.
 - An order that was taken and cancelled after the backup, and never sent, can be sent again under its id.

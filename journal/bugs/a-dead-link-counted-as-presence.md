@@ -20,6 +20,18 @@ Nothing that the client sends has changed.
 **Tests.** `desk/schedules/cuts.rs` has two daemons with real clients, and cuts at eight moments of a slot. The others have `dead_link` or `cut_off` in their names. All seven failed before.
 The two older tests of a dead link now have their client hold its packets back, as the real one does. Without that their rig is a venue whose verdicts are late, which `a_desk_whose_verdicts_are_late_sends_an_order_at_once` covers.
 
+**On real processes,** at one-second slots. A daemon's packets were dropped as they arrived, and its standby filled an id about six seconds later.
+
+| | before, one run | after, two runs |
+| --- | --- | --- |
+| two traders: the look-up, the list, the id again | `not_found`, empty, taken and ended unfilled | `not_ready`, and `id_in_use` once the cut had healed |
+| a maker's fills | short, and called whole | `not_ready`, and then whole |
+| twelve plain orders: median answer, and time to the outcome | 10 ms, 1.2 s | 4 ms, 0.9 s in both runs. None was refused or put off to a later slot |
+
+The times are from a machine with a load of about 300, and show only that nothing waits. In the first run after the fix the traders' links had already timed out, and the script exited with 1, as it had counted a `not_ready` as the maker's rows. It then waited for the list, and exited with 0.
+The script that first showed the short lists exited with 1 before, and with 0 after. The one that took the id again exited with 0 before at this slot length, as its link had just timed out, and was not run again.
+The desk's drawn schedules pass, with those that compare its traffic with orders and without. The capture test was not run.
+
 **Cost.** A stalled ledger looks like a dead link. After about four slots of that, new orders get `not_ready`, where they were taken until the twelfth, and lists need `partial`. No order could have gone in those slots. An order that waited in a paused daemon's socket is refused, where it used to wait.
 
 ## What is left

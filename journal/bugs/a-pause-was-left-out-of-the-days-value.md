@@ -6,6 +6,7 @@
 
 **Fix.** It counts the gaps in this life's absences too.
 
-**Test.** `the_days_value_is_not_known_while_slots_of_a_pause_are_unread` failed before.
+**Test.** `the_days_value_is_not_known_while_slots_of_a_pause_are_unread` failed before. The script that showed it exited with 0, in one run.
+`the_days_value_has_the_fills_that_a_backup_lacks_and_begins_again_at_midnight` jumped over most of a day unread, and so required this bug. An archive now shows that span to be void.
 
 **Cost.** Such a daemon waits for an archive or an `[[unread]]`, as a restarted one does.

@@ -6,6 +6,6 @@
 
 **Fix.** `Anchor::end_last_run` comes before anything that makes an edition.
 
-**Test.** `a_maker_that_is_restored_from_its_latest_backup_is_not_held_for_its_own_packets_after_the_reset` failed before. The older tests had reported no packet from after the reset.
+**Test.** `a_maker_that_is_restored_from_its_latest_backup_is_not_held_for_its_own_packets_after_the_reset` failed before. The older tests had reported no packet from after the reset. The script that showed it exited with 0, in one run.
 
 **Cost.** None.
