@@ -148,7 +148,7 @@ def stable_part(path: Path) -> bytes:
     """The rest of a daemon's `brakes` is drawn, or counts its writes."""
     if path.name != "brakes":
         return path.read_bytes()
-    brakes = json.loads(path.read_bytes())
+    brakes = json.loads(path.read_bytes())["kept"]
     return json.dumps([brakes[key] for key in ("held", "first_sent", "revocations", "stops", "bounds")]).encode()
 
 
