@@ -8,4 +8,6 @@
 
 **Test.** `a_node_that_restarts_while_it_reaches_no_validator_is_heard_through_its_peers` failed for a founder before the first change, and for a newcomer before the last. The report's script then passed.
 
-**What is left,** by reading. Such a node has seen none of its past notices, so its excuses are refused if its clock is also behind their dates. It knows only the peers that the genesis file names.
+**A slow clock.** A second reader saw that such a node has been shown none of its past notices, so its excuses are refused if its clock is behind sixteen of them. An excuse is now dated no earlier than the certificate that prompted it. `a_node_that_restarts_with_a_slow_clock_and_no_validator_in_reach_is_heard_through_its_peers` failed before.
+
+**What is left,** by reading. A newcomer does not check the prompt's certificate, so it still goes by its clock. A new life knows only the peers that the genesis file names.

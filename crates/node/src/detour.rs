@@ -104,7 +104,7 @@ impl Detour {
         let (_, timer) = self.awaited.get_or_insert((self.shown.0, None));
         if cx.repeat(timer, half_a_tolerance(cx)) && was_waiting {
             (self.excused, self.awaited) = (self.shown.0, None);
-            let excuse = life.excuse(cx);
+            let excuse = life.excuse(cx, self.shown.1);
             self.entrust(cx, excuse.clone());
             cx.submit(excuse);
         }

@@ -101,10 +101,11 @@ impl Life {
         }
     }
 
-    /// Signs an excuse for a node whose blocks are held up.
-    pub fn excuse(&mut self, cx: &Context) -> Transaction {
+    /// Signs an excuse for a node whose blocks are held up. Its clock may be behind its past notices, and no validator may
+    /// have shown it one, so it goes by the time of a `certified` block too.
+    pub fn excuse(&mut self, cx: &Context, certified: Time) -> Transaction {
         let key = &cx.own.secrets.identity;
-        let earliest = cx.ledger.bond(&key.public()).map(Bond::earliest_away).unwrap_or_default();
+        let earliest = cx.ledger.bond(&key.public()).map(Bond::earliest_away).unwrap_or_default().max(certified);
         let date = self.knocked.map_or(cx.now, |(_, date)| after(date, cx.now)).max(self.least_date).max(earliest);
         self.knocked = Some((cx.now, date));
         let notice = Notice { epoch: Epoch(0), node: cx.seat, says: excuse(cx.now, date) };

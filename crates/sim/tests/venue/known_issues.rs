@@ -138,3 +138,12 @@ fn three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_wri
 fn a_lone_triples_proof_outlasts_its_disks_though_every_validator_restarts_as_it_is_recorded() {
     assert!(crate::proofs_kept::a_lone_triples_proof_is_kept(50, 4, 4), "the triple's proof is gone");
 }
+
+/// To everyone else it is a dead node.
+#[test]
+#[should_panic(expected = "an honest node is fined")]
+fn an_honest_node_that_reaches_nobody_keeps_its_bond() {
+    let plan = Plan { tolerance_slots: Some(2), stock_slots: 12, ..Plan::calm(78, 20) };
+    let record = simulate(&plan.with(1500..20_000, Role::nodes([2]), Harm::Partition(1)));
+    assert_eq!(offences(&record), [], "an honest node is fined");
+}
