@@ -179,11 +179,12 @@ impl Daemon {
         })
     }
 
+    /// A list that is short can only fail the count of fills.
     fn all<T: DeserializeOwned>(&self, path: &str, number: fn(&T) -> u64) -> Result<Vec<T>> {
         let (remote, mut all) = (self.remote()?, Vec::new());
         loop {
             let before = all.last().map_or(u64::MAX, number);
-            let page: Vec<T> = remote.get(&format!("/v1/{path}?count=1000&before={before}"))?;
+            let page: Vec<T> = remote.get(&format!("/v1/{path}?count=1000&before={before}&partial=true"))?;
             if page.is_empty() {
                 return Ok(all);
             }
@@ -223,7 +224,7 @@ fn hand_in(remote: &Remote, manner: Manner, order: &OrderRequest, decoy: &OrderR
 /// Streams a rule that is tighter than the simulated maker's, and another whenever there has been a fill since `seen`. The
 /// daemon also skews it by its inventory. So its quotes move after each fill, and at no other time.
 fn reprice(remote: &Remote, symbol: &str, seen: &mut Option<u64>) -> Result<()> {
-    let latest = remote.get::<Vec<Fill>>("/v1/fills?count=1")?.first().map_or(0, |fill| fill.number);
+    let latest = remote.get::<Vec<Fill>>("/v1/fills?count=1&partial=true")?.first().map_or(0, |fill| fill.number);
     if *seen != Some(latest) {
         let (fills, target_lots) = (2 + latest % 7, OPENING_LOTS);
         let inventory = json!({"target_lots": target_lots, "range_lots": 20_000, "skew_bps": 0.5});
