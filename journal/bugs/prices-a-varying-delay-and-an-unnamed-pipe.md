@@ -15,6 +15,7 @@
 
 **Tests.** `what_an_unnamed_pipe_held_at_the_start_is_as_old_as_the_pipe` failed before. So did an earlier form of `a_live_feed_whose_delay_varies_is_signed_and_each_file_with_its_own_age`, which asked only that none is refused.
 The first fix still failed the script: 2 of 8 slow files were refused, as they were older than the empty file that the operator had just made. Now only the first is: `a_slow_feed_loses_one_file_to_a_first_that_was_made_on_this_machine`.
+The next run lost 3 of 8. One was a fault of the fix: a late file is due at once, so a signing could fall between its two lines, and the second was then dropped. A file's lines now come as one message, which `a_file_that_is_not_utf8_or_has_gone_is_not_passed_over` checks.
 
 **Cost.** A feed whose clock steps back, or the source's forward, by over 10 s loses three files, and not one.
 

@@ -57,14 +57,14 @@ pub fn parse(listing: &Listing, line: &str) -> Result<Option<(Asset, Price)>> {
 }
 
 /// Each line comes with the start of the look before the one that found it. It is no older than that, even if this
-/// process was stopped in between.
-pub fn read_lines(file: Option<PathBuf>) -> Result<mpsc::Receiver<(Line, Moment)>> {
+/// process was stopped in between. A file's lines come together, as a late one is signed at once.
+pub fn read_lines(file: Option<PathBuf>) -> Result<mpsc::Receiver<(Vec<Line>, Moment)>> {
     file.as_deref().map(read_file).transpose()?;
     let (sender, lines) = mpsc::channel(WAITING_LINES);
-    let send = move |line, read| sender.blocking_send((line, read)).ok();
+    let send = move |lines, read| sender.blocking_send((lines, read)).ok();
     let read = move || match file {
         Some(file) => watch(&file, send),
-        None => follow(io::stdin(), send),
+        None => follow(io::stdin(), |line, read| send(vec![line], read)),
     };
     std::thread::Builder::new().name("prices".into()).spawn(read).context("cannot start a thread")?;
     Ok(lines)
@@ -133,7 +133,7 @@ fn follow(input: impl AsFd, send: impl Fn(Line, Moment) -> Option<()>) -> Option
 }
 
 /// Sends the file's lines each time that it is written. What it held at the start is of unknown age, and is skipped.
-fn watch(file: &Path, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
+fn watch(file: &Path, send: impl Fn(Vec<Line>, Moment) -> Option<()>) -> Option<()> {
     let (mut looked, mut versions) = (Moment::now(), Versions::default());
     versions.see(Version::of(file), SystemTime::now());
     loop {
@@ -158,8 +158,8 @@ fn watch(file: &Path, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
             Change::PutBack => Err(anyhow!("{} is no newer than it has been, so it was not signed", file.display())),
         };
         match read {
-            Ok(bytes) => lines(&bytes).try_for_each(|line| send(line, before))?,
-            Err(error) => send(Err(error), before)?,
+            Ok(bytes) => send(lines(&bytes).collect(), before)?,
+            Err(error) => send(vec![Err(error)], before)?,
         }
     }
 }
@@ -326,12 +326,14 @@ mod tests {
         let mut lines = read_lines(Some(file.clone())).unwrap();
         // What the file holds at the watcher's first look is skipped.
         while lines.is_empty() {
-            fs::write(&draft, b"ACME 1 # caf\xe9\n").and_then(|()| fs::rename(&draft, &file)).unwrap();
+            fs::write(&draft, b"ACME 1 # caf\xe9\nBOLT 2\n").and_then(|()| fs::rename(&draft, &file)).unwrap();
             std::thread::sleep(LOOK_EVERY);
         }
-        assert!(lines.blocking_recv().unwrap().0.unwrap().starts_with("ACME 1 #"));
+        let [first, second] = &lines.blocking_recv().unwrap().0[..] else { panic!("a signing could split the file") };
+        assert!(first.as_ref().unwrap().starts_with("ACME 1 #") && second.is_ok());
         fs::remove_file(&file).unwrap();
-        let error = std::iter::from_fn(|| lines.blocking_recv()).find_map(|(line, _)| line.err()).unwrap();
+        let error =
+            std::iter::from_fn(|| lines.blocking_recv()).flat_map(|(lines, _)| lines).find_map(Result::err).unwrap();
         assert!(error.to_string().contains("cannot read"));
     }
 }

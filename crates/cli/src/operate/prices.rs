@@ -73,8 +73,8 @@ impl Prices {
         let mut looks = tokio::time::interval(LOOK_EVERY);
         while !(has_ended && source.unsigned.is_empty() && source.pending.is_empty()) {
             tokio::select! {
-                line = lines.recv(), if !has_ended => match line {
-                    Some((line, read)) => source.read(line, read),
+                read = lines.recv(), if !has_ended => match read {
+                    Some((lines, read)) => lines.into_iter().for_each(|line| source.read(line, read)),
                     None => has_ended = true,
                 },
                 () = search.finish(), if !source.has_been_at_tip => {
