@@ -58,3 +58,17 @@ fn check_via(folder: &Folder, config: &Config, role: Recipient, venue: &Venue) -
         direct.join(", ")
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known bug: folders that followed the manual of format 2 have these.
+    #[test]
+    #[should_panic(expected = "it is passed over")]
+    fn a_relay_refuses_every_setting_that_it_has_no_use_for() {
+        let archives = Config { archives: vec!["archive.json".into()], ..Config::default() };
+        let minutes = Config { keep_minutes: Some(MINUTES_IN_OLD_FOLDERS), ..Config::default() };
+        assert!([archives, minutes].iter().all(|config| check_role(config, Relay).is_err()), "it is passed over");
+    }
+}
