@@ -16,6 +16,9 @@
 **Tests.** `what_an_unnamed_pipe_held_at_the_start_is_as_old_as_the_pipe` failed before. So did an earlier form of `a_live_feed_whose_delay_varies_is_signed_and_each_file_with_its_own_age`, which asked only that none is refused.
 The first fix still failed the script: 2 of 8 slow files were refused, as they were older than the empty file that the operator had just made. Now only the first is: `a_slow_feed_loses_one_file_to_a_first_that_was_made_on_this_machine`.
 The next run lost 3 of 8. One was a fault of the fix: a late file is due at once, so a signing could fall between its two lines, and the second was then dropped. A file's lines now come as one message, which `a_file_that_is_not_utf8_or_has_gone_is_not_passed_over` checks.
+The third run passed, with 1 of 8. It can still count 2, if the ledger has a later price from the case before.
+
+That test failed now and then: in 1 of 60 runs, and 2 of 1,200. By reading, a look could take the time of one file and the contents of the next. Both now come from one opening, and it then passed 5,200 times of 5,200.
 
 **Cost.** A feed whose clock steps back, or the source's forward, by over 10 s loses three files, and not one.
 

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -28,8 +29,13 @@ pub struct Version {
 impl Version {
     /// `None` while the file is out of reach.
     pub fn of(file: &Path) -> Option<Self> {
-        let found = std::fs::metadata(file).ok()?;
-        let bytes = found.is_file().then(|| std::fs::read(file)).transpose().ok()?;
+        let (mut found, mut bytes) = (std::fs::metadata(file).ok()?, Vec::new());
+        if found.is_file() {
+            // Another may be renamed over it at any moment, so the time and the contents come from one opening.
+            let mut opened = std::fs::File::open(file).ok()?;
+            found = opened.metadata().ok()?;
+            opened.read_to_end(&mut bytes).ok()?;
+        }
         let contents = BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes);
         Some(Self { written: found.modified().ok()?, contents, inode: found.ino() })
     }
