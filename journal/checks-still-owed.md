@@ -9,7 +9,11 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | desk 10; runbook 5; upgrade 4; a long absence; a maker's rollback | exit 0 on a build from just before 25856a0f |
 | machines 1 to 3; a standby before a succession | exit 0 on 1826fbd2, the last after an exit of 2 |
 | runbook 1 | exit 2, as its list now needs `partial=true`. A run with that was cut short |
-| old prices in a pipe or on a share; a bare limit | not run since their fixes |
+| a bare limit | not run since its fix |
+| old prices in a pipe or on a share | exit 0 twice, the second on c8aa5743 |
+| a feed whose delay varies, and an unnamed pipe | exit 1 twice, and then 0, [each on other code](bugs/prices-a-varying-delay-and-an-unnamed-pipe.md) |
+| Python in a restore (two scripts); the pages with a dead stream, a lost replacement and a slow disk (two runs) | exit 0 on c8aa5743, without their controls |
+| a resent mass cancel on a slow disk; a link-local caller; the pages' short lists | tested only in unit tests or on stubs. Python, the command line and the pages are asked about a restore on stubs, with no seeds |
 | clients 3 | exit 0 on earlier code |
 | stress 2 | exit 1 once, for one fill that counted as late, and then 0. Since 25856a0f exit 2 twice, as its two lists need `partial=true`. With that, exit 0 on a build from just before d0eff5b1 |
 | a woken daemon; a paused or cut-off daemon's lists; a dead link; a restored maker's reset; `day_value` after a pause | exit 0 on that build |
