@@ -567,9 +567,8 @@ fn two_lives_whose_packets_the_relays_pass_on_in_turn_share_no_pad() {
     }
 }
 
-/// C7. The relays keep back one slot's nonces, and a daemon whose client is behind takes no order.
-#[test]
-fn a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor() {
+/// The relays keep back slot 9's nonces. It gives what the client has said of being behind, and whether this slot's packet is idle.
+fn without_an_outcome_until(slot: u64) -> (Vec<bool>, bool) {
     let mut rig = Rig::new();
     let machine = rig.machine();
     for relay in 0..2 {
@@ -579,8 +578,20 @@ fn a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor() {
         });
     }
     let packets = live(&mut rig, machine, TRADER, &Packets::default());
-    rig.run_to(20, 400);
-    assert_eq!(rig.picked(machine, |it| if let Report::Behind(is) = it { Some(*is) } else { None }), [true]);
-    let (_, words) = row(&packets.lock().unwrap()[&Slot(20)]).unwrap();
-    assert!(qm_protocol::is_idle(words), "it counts towards the floor");
+    rig.run_to(slot, 400);
+    let (_, words) = row(&packets.lock().unwrap()[&Slot(slot)]).unwrap();
+    (rig.picked(machine, |it| if let Report::Behind(is) = it { Some(*is) } else { None }), qm_protocol::is_idle(words))
+}
+
+/// C7. A daemon whose client is behind takes no order.
+#[test]
+fn a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor() {
+    assert_eq!(without_an_outcome_until(20), (vec![true], true));
+}
+
+/// C7, what is left. A resting order has no further try until that outcome comes.
+#[test]
+#[should_panic(expected = "it counts towards the floor")]
+fn a_trader_whose_outcome_the_relays_delay_does_not_count_towards_the_floor() {
+    assert!(without_an_outcome_until(13).1, "it counts towards the floor");
 }

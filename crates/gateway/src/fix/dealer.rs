@@ -448,8 +448,11 @@ impl Dealer {
         if self.may_precede_this_life(message, first_sent) {
             return Some("it was first sent before the daemon started, or may have been".into());
         }
-        if super::request::is_resent(message) && turn.line.is_out_of_touch(turn.line.first_open(turn.now)) {
-            return Some("it was sent again while the daemon was out of touch with the venue".into());
+        // An engine that has had no answer gives the order to a standby.
+        let has_waited = turn.now.since(self.by_own_clock(first_sent, message, turn.now)) > turn.line.span(1);
+        let is_unread = turn.line.unread_absence(turn.line.mark.next.unwrap_or_default(), turn.now) > 0;
+        if is_unread && (has_waited || super::request::is_resent(message)) {
+            return Some("it was first sent while the daemon was out of touch with the venue, or may have been".into());
         }
         // With no flag, an order is old only if it was made in the very time that the records may lack.
         let recorded_until = turn.line.close(Slot(turn.line.began_from.0.saturating_sub(1))).unwrap_or(Time(0));

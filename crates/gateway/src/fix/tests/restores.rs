@@ -192,3 +192,21 @@ fn an_order_that_is_resent_to_a_desk_on_a_dead_link_is_not_rejected_as_a_standby
     caller.hear(&mut desk);
     assert_eq!((of_type(&booked(&caller), "F").len(), last_status(&caller, "a")), (1, "9".into()));
 }
+
+/// Its engine had no answer, and resent it to the standby, which filled it in one of the pause's last slots.
+#[test]
+fn an_order_that_waited_in_a_paused_desks_socket_is_not_rejected_as_a_standby_may_have_filled_it() {
+    for read_until in [10, 17] {
+        let mut desk = desk();
+        let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+        settle(&mut desk, 9, None);
+        caller.engine.send(&order("a", 1), desk.now);
+        desk.now = desk.now + desk.line.span(9);
+        desk.line.clock = desk.now;
+        (10..read_until).for_each(|slot| settle(&mut desk, slot, None));
+        assert_eq!(brief(&caller.hear(&mut desk), &[11, 150, 39]), ["8|11=a|150=I|39=A"]);
+        (read_until..19).for_each(|slot| settle(&mut desk, slot, (slot == 17).then_some(("a", 1))));
+        caller.hear(&mut desk);
+        assert_eq!((of_type(&booked(&caller), "F").len(), last_status(&caller, "a")), (1, "9".into()));
+    }
+}

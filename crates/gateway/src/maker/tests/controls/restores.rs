@@ -242,3 +242,18 @@ fn a_pull_shows_though_the_maker_is_halted_for_a_restore_already() {
         assert!(why.starts_with("the quotes were pulled, and its records may not be its latest"), "{why}");
     }
 }
+
+/// A known issue. Such a copy leaves the files as a plain restart finds them.
+#[test]
+#[should_panic(expected = "it has a new window")]
+fn the_reset_after_a_copy_that_leaves_no_trace_leaves_a_used_cap_used() {
+    let mut rig = at_home(with("cap = { lots = 300, window_slots = 100 }"));
+    rig.report(9, &[], &[]);
+    rig.play(10, 10_000);
+    rig.report(10, &[(book(Side::Buy, 0), 290)], &[]);
+    let backup = rig.backup();
+    let mut rig = rig.restore(&backup, 11);
+    rig.report_absent(11);
+    rig.is_reset();
+    assert!(!rig.play(12, 10_000), "it has a new window");
+}
