@@ -21,14 +21,15 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | stress 6 | exit 0, narrowly: 82% against a bar of 85% |
 | custody 3, 4, 9; upgrade 1, 2, 5, 6 | passed on c977bba9 |
 | upgrade 7, 8; files 1, 2; core 1 | exit 0 on c977bba9 with the archive's later fixes |
-| upgrade 3 | exit 1 twice. The fill was void at every door, but a refused try added a row to the CSV |
+| upgrade 3 | exit 1 twice, as a refused try added a true row to the CSV. A copy that [allows such rows](bugs/upgrade-3-a-void-fill-called-unfilled.md) gave exit 2 on fb12b59d, and then 0 on the last fixes |
+| record 2, 3; a predecessor's proofs, in two ways; a store with an empty top | exit 0, once each, on the archive's last fixes. In record 3 the audit found nothing wrong even just after the damage, so the running archive seems to have mended the file first |
 | clients 4 | exit 1, for a cancel by a chain's first ClOrdID. That is [mended](bugs/clients-8-a-cancel-by-the-first-id.md), but the script was not kept |
 | desk 5, 8; fix 4; `plain_use.py`; maker 8a to 8e | exit 0 on c977bba9 |
 | QuickFIX's acceptance definitions | 52 of the 55 that apply. 2m and 8 fail [as before](a-desks-controls.md). `RejectResentMessage` ends with a Logout that shows a gap, which is now [asked for first](bugs/fix-a-gap-that-was-not-asked-for.md) |
 | a paused trader beside its standby | exit 1, before the second half of its fix |
-| custody 2 | exit 1 three times, and 2 once. The committees came back. The script [seems to judge the daemon too early](bugs/custody-2-lost-committee.md) |
+| custody 2 | exit 1 three times, and 2 once. The committees came back. A copy that waits for the daemon [gave no verdict](bugs/custody-2-lost-committee.md) on the last fixes |
 | core 2, a snapshot while orders rest | exit 2 |
-| maker 6; stress 4; record 2, 3; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor; S8's attack on `quillmark-1` | not run on this code |
+| maker 6; stress 4; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor; S8's attack on `quillmark-1` | not run on this code |
 
 - The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic` or the outside check.
 - The [outside carry-over](a-successor-accounts-for-everything.md#an-outside-carry-over) was to c977bba9, before `estate` and the archive's `succeed` last changed. Lost verdicts have never been read back through `quillmark-1` or `quillmark-2`.

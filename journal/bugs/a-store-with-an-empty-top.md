@@ -9,3 +9,5 @@
 **Test.** `a_store_with_only_a_successors_record_is_still_a_store` failed without it.
 
 **Cost.** One listing of a folder that is no store.
+
+**Rerun.** The script exited with 0, in one run.

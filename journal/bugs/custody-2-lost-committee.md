@@ -13,3 +13,5 @@
 **Cost.** One more certificate is verified for each epoch in an answer.
 
 **A fourth run,** on c977bba9, exited with 1 too. The committees were back, and the daemon lacked no slot when it was judged, but had listed no fill 24 s earlier. The script lists the fills as soon as the daemon is `ready`, where the manual says to wait until `missing_slots` is 0 as well. That would explain all three failures. The parts for custody 3, 4 and 9 passed.
+
+**A fifth run,** of a copy that waits for `missing_slots` to be 0 too, within the same 60 s, gave no verdict. It shared four cores with another venue, at a load of about 300. The daemon lacked 76 slots, and was getting them back at one or two a second, with 17 left when the time ran out. It then gave an error in place of its list, on which the script crashed with exit 1. Why it was so slow is not known.

@@ -16,3 +16,5 @@
 
 **Rerun.** On a saturated machine, the order was `void`, the engine got its Trade Cancel, and the audit named the halt. The script still exited with 1. It wants one `void` row, and a refused try had added a row, both before the succession and after. An earlier run had no result.
 A run on c977bba9 gave the same. Its cores had lost half their time to other machines, and 37 of the old venue's 59 slots were refused. The CSV had a `refused` row and a `void` one, before the succession and after.
+
+The script is wrong there: an order that was tried in a refused slot has a row for that too. A copy wants the same rows before and after the succession, the last `void` and all others `refused`. It had no result once, as its venue never opened, and then exited with 0. No second reader has yet seen that change.
