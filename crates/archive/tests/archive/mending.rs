@@ -439,3 +439,15 @@ fn a_predecessors_record_that_was_made_whole_from_a_backup_misses_a_proof_from_a
     let loss = scene.tend(&process, 30).loss.expect("it is healthy without the proof");
     assert!(loss.what.contains(&Record::proof_name(&proof)), "{loss:?}");
 }
+
+/// KN18. An audit of the predecessor would miss them, as no time passes in its record.
+#[test]
+#[should_panic(expected = "they are kept for good")]
+fn a_predecessors_proofs_expire() {
+    let (_, store, mut scene) = succession(estate::FORMAT);
+    let mut process = scene.launch(&store, None);
+    process.config.keep_proofs = Duration::ZERO;
+    scene.start(process.machines[0], &process.record, &process.config);
+    scene.tend(&process, 30);
+    assert!(!files(store.path()).keys().any(|name| name.starts_with("proofs")), "they are kept for good");
+}

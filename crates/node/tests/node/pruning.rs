@@ -91,3 +91,19 @@ fn the_proofs_of_refused_slots_sheets_do_not_pile_up_while_there_is_no_room() {
     bench.run_to(bench.close(7));
     assert_eq!(proofs(&bench), 1);
 }
+
+/// Two corrupt nodes could say the same, and so stop the venue.
+#[test]
+#[should_panic(expected = "their disks go on filling")]
+fn no_packet_is_taken_while_two_nodes_have_no_room() {
+    let mut bench = Bench::idle();
+    bench.run(1000);
+    tell(&mut bench, &[], Room::Short);
+    let other = (NodeSet::ALL - seat().into()).iter().next().unwrap();
+    bench.give(Event::Message(Peer::Node(other), Message::NoRoom));
+    bench.run_to(bench.close(3) - Duration::from_millis(300));
+    let packet = tagged(&bench, 3, 0, [1, 2, 3]);
+    forward(&mut bench, 3, vec![packet]);
+    bench.run(1000);
+    assert_eq!(bench.receipt(Slot(3)).unwrap().table.packets().count(), 0, "their disks go on filling");
+}
