@@ -8,7 +8,7 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | desk 1 to 4; fix 1, 6; record 1; maker 3, 4, 7 | exit 0 on c977bba9 |
 | desk 10; runbook 5; upgrade 4; a long absence; a maker's rollback | exit 0 on a build from just before 25856a0f |
 | machines 1 to 3; a standby before a succession | exit 0 on 1826fbd2, the last after an exit of 2 |
-| runbook 1 | exit 2, as its list now needs `partial=true`. A run with that was cut short |
+| runbook 1 | exit 2, as its list now needs `partial=true`. Two runs with that were cut short, the last on 2b34ee2e |
 | a bare limit | not run since its fix |
 | old prices in a pipe or on a share | exit 0 twice, the second on c8aa5743 |
 | a feed whose delay varies, and an unnamed pipe | exit 1 twice, and then 0, [each on other code](bugs/prices-a-varying-delay-and-an-unnamed-pipe.md) |

@@ -17,7 +17,7 @@ Nothing that the client sends has changed.
 
 **A wrong guess.** At first orders were refused only with four slots unread. On virtual time a standby that starts at the moment of the cut can have its fill a slot sooner.
 
-**A bug in the fix.** An outside reading found that a FIX order with no flag, which had waited in a paused daemon's socket, was now rejected for good, though its engine had given it to the standby. Such an order now waits for its answer too, if its SendingTime is over a slot old and any slot of the absence is unread. `an_order_that_waited_in_a_paused_desks_socket_is_not_rejected_as_a_standby_may_have_filled_it` failed before.
+**A bug in the fix.** An outside reading found that a FIX order with no flag, which had waited in a paused daemon's socket, was now rejected for good, though its engine had given it to the standby. Such an order now waits for its answer too, if its SendingTime is over a slot old and any slot of the absence is unread. `an_order_that_waited_in_a_paused_desks_socket_is_not_rejected_as_a_standby_may_have_filled_it` failed before. That reader's script exited with 0 after the fix, in one run.
 
 **Tests.** `desk/schedules/cuts.rs` has two daemons with real clients, and cuts at eight moments of a slot. The others have `dead_link` or `cut_off` in their names. All seven failed before.
 The two older tests of a dead link now have their client hold its packets back, as the real one does. Without that their rig is a venue whose verdicts are late, which `a_desk_whose_verdicts_are_late_sends_an_order_at_once` covers.
