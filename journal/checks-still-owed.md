@@ -29,7 +29,8 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | a paused trader beside its standby | exit 1, before the second half of its fix |
 | custody 2 | exit 1 three times, and 2 once. The committees came back. A copy that waits for the daemon [gave no verdict](bugs/custody-2-lost-committee.md) on the last fixes |
 | core 2, a snapshot while orders rest | exit 2 |
-| maker 6; stress 4; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor; S8's attack on `quillmark-1` | not run on this code |
+| maker 6; stress 4; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor | not run on this code |
+| S8's attack on `quillmark-1` | refused, in a [unit test on its source](bugs/S8-a-join-that-nobody-verified.md), and never on its processes |
 
 - The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic` or the outside check.
 - The [outside carry-over](a-successor-accounts-for-everything.md#an-outside-carry-over) was to c977bba9, before `estate` and the archive's `succeed` last changed. Lost verdicts have never been read back through `quillmark-1` or `quillmark-2`.

@@ -18,4 +18,4 @@ If none fits then the tape's own proof was false, which format 1's audit reports
 
 **Tests.** `a_successor_takes_no_commitment_from_a_join_that_no_result_stands_on` covers both formats, and the specimen's origin is found from its real roots. `a_node_that_joins_the_last_tape_with_a_false_commitment_cannot_change_the_final_balances` mounts it on the last resort, as far as the masks, with a tape that has no tag. With the latest roots, the cheat's masks are taken as true.
 
-The patched `quillmark-1` builds, and a venue of it was carried over. `a_lived_in_venue_of_format_1_comes_through_whole` runs its last resort, and holds that to the daemons' balances. The attack itself is not mounted on that program.
+The patched `quillmark-1` builds, and a venue of it was carried over. `a_lived_in_venue_of_format_1_comes_through_whole` runs its last resort, and holds that to the daemons' balances. The test of the attack was ported once to a scratch copy of that patched source, with a hook for staged roots. It passed, and failed with the fix switched off. That copy is not kept, and the attack has not been mounted on processes.
