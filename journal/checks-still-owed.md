@@ -32,13 +32,12 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | maker 6; stress 4; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor | not run on this code |
 | S8's attack on `quillmark-1` | refused, in a [unit test on its source](bugs/S8-a-join-that-nobody-verified.md), and never on its processes |
 
-- The capture test has not been run at full length since a trader's cover, its starts and the framing of messages changed. Nor has `check.py --same-traffic` or the outside check.
-- The [outside carry-over](a-successor-accounts-for-everything.md#an-outside-carry-over) was to c977bba9, before `estate` and the archive's `succeed` last changed. Lost verdicts have never been read back through `quillmark-1` or `quillmark-2`.
+- The [outside carry-over](a-successor-accounts-for-everything.md#an-outside-carry-over) was to c977bba9, and [a second](outside-checks.md#three-passes-over-fb12b59d) to fb12b59d. Lost verdicts have never been read back through `quillmark-1` or `quillmark-2`.
 - The four `a_lived_in_venue_*` tests do nothing unless `QUILLMARK_1` and `QUILLMARK_2` are set. `.ci/run` sets them, except in a shallow clone.
 - Most new tests were not seen to fail without their fixes. Only the custodian's commands and a result's release were timed before and after.
-- No outside test has tried two live copies of the custodian's folder, S3 stores, or the pages. None has tried the last fixes to the scheduler, a validator's health, consensus's patience, archives, books or a node's check of its stock. Nothing after c977bba9 has run [at full size](the-cost-of-the-fixes-to-format-2.md).
+- No outside test has tried faults of an S3 store, or the systemd units. No real venue has run to the auditor's limit.
 - Recovery from starved validators and then starved nodes had no verdict on c977bba9. The stock stayed near 0 for minutes, while the host withheld half of the cores.
-- Four recorded loads on c977bba9, with 144 faults and 2,610 orders, gave no wrong fill, loss or honest fine. A dead node, two liars and an equivocator paid. Their checker was changed to take a null `reason` as missed, and nobody reviewed that.
+- Four recorded loads on c977bba9, with 144 faults and 2,610 orders, gave no wrong fill, loss or honest fine. A dead node, two liars and an equivocator paid.
 - Review 2's queues made one fault test fail on two seeds of four. That is mended, but why its odds changed is not known.
 - A recorded load on 33911c61, with 100 faults and 1,072 orders, gave no wrong answer or loss. Both runs failed P67, on a low stock.
 - In one rolling upgrade from f41fdff8 to 33911c61, three checks failed and were not repeated: no fill within 40 s of a restore, one slot's proof missing, and a changed archive object. That upgrade is now a succession.
@@ -51,6 +50,9 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 ## Leads, only read
 - The idle mark may make public how long a restarted daemon takes to catch up (C10).
 - The steps for a new relay in emergencies.md omit the rule for `[via]`.
+- A format 1 "Pay" that is given during a stall may block the second succession, with "estate is too old".
+- A revoked token's streamed rule may quote on for up to 3,600 slots.
+- On c977bba9, restored daemons' proofs stayed `pending` after a halt.
 - `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
 
 ## CI

@@ -796,6 +796,31 @@ Tests of public rules, which went with those rules, and changes that only follow
 was, and checks each maker's own reports instead. Near an outage any of the makers may lack quotes, since quotes now last one slot. And a maker that comes back has one more second for each
 sixteen slots that it missed, which was allowed after two runs had failed.
 
+## Three passes over fb12b59d
+Each was by a model that had written none of the code, on the shipped program, and took about an hour.
+
+**The core** gave one find, [K2d](bugs/K2d-a-restart-with-no-validator.md). No checked run had a wrong fill, price or balance.
+
+| recorded load | orders | faults | verdict |
+| --- | ---: | ---: | --- |
+| three or four nodes alone | 574 | 70 | passed |
+| three alone, with disk faults, and then wiped | 764 | 31 | failed: the auditor needed `--archive` |
+| vouching, recovery, a standby, no room, two starved validators | 950 | 45 | passed. The script spoilt one round |
+| tolerated faults | 531 | 40 | passed, with no slot refused |
+| the last resort after six power cuts | 471 | 86 | passed |
+| a storm | 422 | 118 | failed on `StockLow`, with saturated cores |
+| a storm, with seven validators | 807 | 178 | failed on O7 and D2, which are known |
+| the auditor away | 0 | 4 | passed |
+| two liars, on c977bba9 | 306 | 11 | both were caught. Failed: the manual said that an ejected operator could always give a share |
+| a late halt, on c977bba9 | 217 | about 20 | failed on KN4, whose fix that program lacks |
+| a halt and a wiped triple, on c977bba9 | not counted | about 15 | failed without `--archive`, and passed with it (183 orders) |
+
+One more run died of its script. An earlier change to this checker, which took a null `reason` as missed, let 19 of 47 planted nulls through. It now catches all.
+
+**The clients** gave six finds, two of them second trades: Python's `InDoubt` with no id, and a page that sent a replacement as a plain order. A soak of 380 s with ten daemons and 15 faults of servers had right exports, balances, events and pulls. Its check on holds failed, 14 times for [a restored maker](bugs/a-restored-maker-held-itself.md).
+
+**The operators' tools** gave three finds, all in archives after a succession. These held, in one run each: venues of formats 1 and 2 carried over, three more successions, a local S3 store, four races between two live custodian folders, and all 1,046 verdicts of lost books. Two audits of the format 1 venue failed after its nodes had been stopped. One named two unproved slots, and the other was not read.
+
 ## The 22 refusals that the check missed
 In r109 every server lost its power, and four nodes came back 25 s after the rest. The check excused every refusal for 30 s after an outage, whatever its reason, and did not say that it had. So it passed over three nodes that were up, and could not use their stock.
 

@@ -41,6 +41,22 @@ In the last run the stock came back twice, and all seven nodes were healthy at e
 
 The two runs of 240 slots cannot be compared, as the host withheld twenty times as much from the second. f41fdff8 kept up with ease for 160 slots, and never came back from two failed jobs. 48010a1a fell behind with proofs from slot 40, and was whole again twelve slots after its first refusal. Its `audit` passes, and `check.py` objects only to the refusals. So **no three runs in a row have refused nothing,** and it is not ruled out that a slot costs more than at f41fdff8.
 
+## Eight runs with the script's defaults
+Each had 260 slots at full size, a bound of 10 GiB, a new seed, and half of the cores gone in slots 20 to 80. No process died in any.
+
+| program | refused | largest node, GiB | kept waiting | a making met a zero | verdict |
+| --- | --- | ---: | ---: | --- | --- |
+| b896958b | 44: 61, 63 to 90, 157, 163 to 175, 247 | 8.6 | 181 s | yes | failed: stock 0 or 1 and five healthy nodes to the end |
+| b896958b | 26: 68, 70 to 94 | 7.9 | 147 s | yes | failed in the same way, after it had recovered |
+| b896958b | 20: 102 to 121 | 7.8 | 17 s | no | failed: stock and health came back, and the unproved results crept from 3 to 8 |
+| b896958b | 22: 30, 60, 111 to 130 | 7.9 | 41 s | no | passed |
+| b896958b | 20: 129 to 148 | 8.0 | 73 s | no | passed |
+| b896958b | 20: 141 to 159, 240 | 8.8 | 24 s | yes | failed after it had recovered: five nodes made the last 92 tapes |
+| f7ca5b23 | 22: 30, 86 to 106 | 7.9 | 27 s | no | passed |
+| f7ca5b23 | 19: 120 to 138 | 8.0 | 8 s | no | passed |
+
+That is how we found [KN14b](bugs/KN14b-a-zero-by-chance.md), which f7ca5b23 fixes.
+
 ## What needs a cheaper slot
 From slot 120 that run wasted nothing, and its unproved results still grew by one in ten slots, with 7 to 9% of the cores idle. Proofs are about a third of the work, so by reckoning that machine is about 3% too slow for 500 orders a second. No run with more jobs at once left less of it idle.
 
