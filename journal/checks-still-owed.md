@@ -27,7 +27,7 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | desk 5, 8; fix 4; `plain_use.py`; maker 8a to 8e | exit 0 on c977bba9 |
 | QuickFIX's acceptance definitions | 52 of the 55 that apply. 2m and 8 fail [as before](a-desks-controls.md). `RejectResentMessage` ends with a Logout that shows a gap, which is now [asked for first](bugs/fix-a-gap-that-was-not-asked-for.md) |
 | a paused trader beside its standby | exit 1, before the second half of its fix |
-| custody 2 | exit 1 three times, and 2 once. The committees came back. A copy that waits for the daemon [gave no verdict](bugs/custody-2-lost-committee.md) on the last fixes |
+| custody 2 | exit 1 three times, and 2 once. The committees came back. A copy that waits for the daemon [gave no verdict](bugs/custody-2-lost-committee.md) once, and passed once on f09816ee. It is [slightly looser](outside-checks.md#two-passes-over-those-fixes-on-f09816ee) |
 | core 2, a snapshot while orders rest | exit 2 |
 | maker 6; stress 4; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor | not run on this code |
 | S8's attack on `quillmark-1` | refused, in a [unit test on its source](bugs/S8-a-join-that-nobody-verified.md), and never on its processes |
@@ -49,9 +49,9 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 
 ## Leads, only read
 - The idle mark may make public how long a restarted daemon takes to catch up (C10).
-- The steps for a new relay in emergencies.md omit the rule for `[via]`.
 - A format 1 "Pay" that is given during a stall may block the second succession, with "estate is too old".
 - A revoked token's streamed rule may quote on for up to 3,600 slots.
+- After a rekey, the old key's `history` keeps exiting with 3, and its `trouble` blames a stall. A restored daemon's page briefly says that an order which it has yet to find works no more.
 - On c977bba9, restored daemons' proofs stayed `pending` after a halt.
 - `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
 

@@ -821,6 +821,13 @@ One more run died of its script. An earlier change to this checker, which took a
 
 **The operators' tools** gave three finds, all in archives after a succession. These held, in one run each: venues of formats 1 and 2 carried over, three more successions, a local S3 store, four races between two live custodian folders, and all 1,046 verdicts of lost books. Two audits of the format 1 venue failed after its nodes had been stopped. One named two unproved slots, and the other was not read.
 
+## Two passes over those fixes, on f09816ee
+**The daemons** gave one find, which fb12b59d has too: a woken daemon gave a final FIX Rejected to an order that its standby had filled. It is fixed. In 14 cuts and pauses beside a standby, at slots of 0.5 to 2 s, each id traded once. No healthy daemon said `not_ready` under ten faults of servers. A soak of 270 s had right fills, balances and events.
+
+**The servers** gave two: [a slow clock](bugs/K2d-a-restart-with-no-validator.md), which is fixed, and [the cost of a triple's wait](bugs/R1a-a-triples-proofs-on-three-disks.md). A halt after `challenge_slots` passed with 179 orders, and two liars lost their bonds under a load of 289. A dead node was still fined. A zero in a making was only read.
+
+As second readers they found every changed test as strict, but for three. `price_file.rs` leaves the first look unchecked, which is never signed. Two tests of restores no longer reach `must_hear_first`. The amended script of custody 2 passes, but no longer looks at a list between `ready` and the last missing slot, where the original once saw no fill of one. That is unexplained.
+
 ## The 22 refusals that the check missed
 In r109 every server lost its power, and four nodes came back 25 s after the rest. The check excused every refusal for 30 s after an outage, whatever its reason, and did not say that it had. So it passed over three nodes that were up, and could not use their stock.
 
