@@ -56,6 +56,6 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 - `links/requests.rs` charges for answers that it drops, so a validator that is far behind can hear nothing for about 4 s.
 
 ## CI
-`.ci/run` passed whole on fb12b59d, in 1,690 s with warm builds, on 32 cores of family 26. Later commits change only documents.
-The run before it, on 1826fbd2, was stopped unfinished, with one unit test failed. Four venues that ran beside it failed, at a load of about 600. Three refused slots or ran out of stock. The fourth had [a FIX report twice](bugs/fix-a-cancel-behind-its-own-write.md).
+`.ci/run` passed whole on 7c7e5509, in 1,889 s with warm builds, on 32 cores of family 26. Other venues ran beside its first twelve minutes. Later commits change only documents.
+An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. Four venues that ran beside it failed, at a load of about 600. Three refused slots or ran out of stock. The fourth had [a FIX report twice](bugs/fix-a-cancel-behind-its-own-write.md).
 `blackbox.py` also failed then, on seven cores that it shared with compilers. Its stock ran out, a proof was late, and it refused one slot as below the floor. We did not find out whether idle marks had a part in that. It has since passed twice on cores of its own.

@@ -27,4 +27,28 @@ So a slot costs no more than it did, as far as three runs can tell. Neither prog
 - **Availability.** A venue that catches up refuses up to 25 slots on purpose. Trading stops when no archive has run for long (KN1), or the custodian's auditor stays away ([KN4](bugs/KN4-a-false-proof-found-late.md)).
 - **Formats.** Every venue upgrades by succession.
 
-Nothing after c977bba9 has been run at full size. Each bug's file has its own cost.
+## The last fixes
+f41fdff8 and 788303c9 ran in turn in the same way. The host withheld so much in five of those six runs that they do not compare the two. d60b18b2, which has the final code, then ran three times alone.
+
+| three runs each | f41fdff8 | 788303c9 | d60b18b2 |
+| --- | --- | --- | --- |
+| the host withheld its processors for, s | 3,660, 1,116, 831 | 2,682, 3,110, 53 | 17, 27, 8 |
+| slots refused | 145, 39, 28 | 76, 79, 0 | 0, 0, 0 |
+| answered orders: median, ms | 4,303, 1,436, 640 | 702, 1,025, 390 | 430, 443, 448 |
+| and their slowest 1% | 4,940, 4,487, 4,890 | 4,513, 2,948, 462 | 483, 504, 520 |
+| proofs: slowest 1%, s | 99, 69, 57 | 36, 41, 2.9 | 4.2, 4.8, 4.8 |
+| stalls at the worst node | 180, 135, 52 | 68, 36, 0 | 0, 0, 0 |
+| makings that met a zero | 0, 1, 1 | 0, 0, 0 | 1, 0, 0 |
+| nodes' processor time, s | 4,253, 5,479, 5,347 | 4,349, 4,421, 5,650 | 5,992, 5,984, 6,059 |
+| the largest node's memory, GB | 13.1, 12.9, 12.8 | 9.9, 10.3, 6.2 | 6.2, 6.2, 6.2 |
+| the largest validator's, MB | 631, 691, 700 | 574, 603, 329 | 332, 331, 336 |
+| a node's disk at its peak, MiB | 2,368, 3,694, 3,613 | 3,344, 3,032, 3,266 | 3,292, 3,271, 3,294 |
+| a validator's | 745, 1,141, 1,053 | 765, 843, 479 | 492, 486, 509 |
+
+`check.py` passed the four runs that refused nothing. `audit` passed all but f41fdff8's second, whose last results had no proofs.
+
+- **A lone triple's results** wait [about 100 ms longer](bugs/R1a-a-triples-proofs-on-three-disks.md) in the simulator, and slow links to the validators can stop it.
+- **A stalled ledger** has daemons [refuse orders after about four slots](bugs/a-dead-link-counted-as-presence.md), and not twelve.
+- The last fixes to prices, pages, Python and archives were not timed.
+
+Each bug's file has its own cost.

@@ -13,3 +13,4 @@ We had guessed that true bad luck costs [a smaller crew for a moment](../attack-
 **Tests.** `a_zero_by_chance_keeps_no_node_out_of_the_stock` failed before. `a_zero_leaves_a_dispute_if_it_soon_recurs_or_no_honest_node_need_have_seen_it` holds the bound.
 
 **At full size.** In three more runs of b896958b, the one that met a zero failed in the same way, and the other two passed. So all three runs with a zero failed, and all three without one got their stock back. Two runs of f7ca5b23, which has the fix, passed, but neither met a zero.
+One run of d60b18b2, with no overload, did meet one. It refused no slot, and no job stalled. Its crews and its last stock were not recorded.
