@@ -828,6 +828,36 @@ One more run died of its script. An earlier change to this checker, which took a
 
 As second readers they found every changed test as strict, but for three. `price_file.rs` leaves the first look unchecked, which is never signed. Two tests of restores no longer reach `must_hear_first`. The amended script of custody 2 passes, but no longer looks at a list between `ready` and the last missing slot, where the original once saw no fill of one. That is unexplained.
 
+## The last check, on 7c7e5509
+A model that wrote none of the fixes recorded these on the shipped program. Each venue had seven cores, four traders and three makers, and slots of 1.5 or 2 s, or 1 s if calm. The soak had five of each, at 1 s. No run was repeated. The checker noticed all 29 breaches that were planted in one record.
+**None had a wrong fill, balance, payment or fine, or lost data. Nine passed, and five failed.**
+
+| plan | seed | orders | faults | verdict |
+| --- | ---: | ---: | ---: | --- |
+| tolerated faults | 501 | 468 | 52 | passed, with no slot refused |
+| a storm | 511 | 512 | 137 | failed P4: a wiped maker told 65 old fills after newer ones (D2) |
+| a storm | 531 | 440 | 133 | the same, with 25 |
+| three alone, with disk faults, and then wiped | 522 | 847 | 61 | failed P47 and P67: a withdrawal stayed unpaid. The auditor lacked two proofs that the archive had. `--archive` was not tried |
+| three alone, with disk faults | 523 | 731 | 54 | passed |
+| vouching, recovery, a standby, no room | 502 | 501 | 34 | passed |
+| power cuts, and the last resort 16 times | 513 | 401 | 114 | passed |
+| two liars | 512 | 327 | 11 | passed. Both lost their bonds. 12 slots were refused while one was among three |
+| a halt after `challenge_slots` | 503 | 182 | scripted | passed |
+| calm, twice | 504, 524 | 261, 252 | 0 | passed |
+| daemons' restores | 521 | 700 fills, on both sides | 11 of servers, and each daemon's throughout | failed on seven holds that the changelog did not foretell, and on D5's false alarm. Its 30 other checks held |
+| three alone on slow links | | 0 | 3 | failed P55 and P56, as [R1a's wait](bugs/R1a-a-triples-proofs-on-three-disks.md) does |
+| a restart with a slow clock and no validator | | 0 | scripted | passed, and a dead node was fined |
+| a succession from format 2, with `succeed` killed at its writes | | a few | scripted | no automatic verdict. It read as right: both audits passed, the money added up, and limits, tokens and FIX carried on |
+
+In 522 a full disk also stopped the triple for about 18 slots, which looks like K11. The checker does not judge that.
+
+- **Checked:** P1 to 4, 7 to 9, 11, 15, 18, 21 to 24, 26 to 35, 38, 40, 42, 44, 47 to 49, 53, 54, 56, 58, 59, 65 to 67, 81, 89, 93, 100 to 104, 106, 110, 118, 123, 137, 153, 158, 181, 183 and 193.
+- **In part:** P13, 14, 50, 55, 57, 61, 63, 70, 94, 95, 105, 126 and 161.
+- **Not checked:** the rest. Among them are privacy, equivocation, speed, FIX and a desk's limits under faults, makers' guards, the erasure of keys, format 1 and the pages.
+
+In one more run an equivocator and a liar on a tape lost their bonds, and their evidence verified offline. That was not an outside check.
+From a fresh clone of that code, `cargo run --release -- demo` passed in 47 s, and `scripts/test` passed its 1,788 tests.
+
 ## The 22 refusals that the check missed
 In r109 every server lost its power, and four nodes came back 25 s after the rest. The check excused every refusal for 30 s after an outage, whatever its reason, and did not say that it had. So it passed over three nodes that were up, and could not use their stock.
 

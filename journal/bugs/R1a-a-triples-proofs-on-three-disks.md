@@ -39,7 +39,7 @@ With a validator killed every two seconds, in turn, three seeds refused no slot 
 | before the wait, one run | 6 of 6 | 11 of 12 | at once |
 | with it, two runs | 4 of 6 | 1 of 12 | none in 12 slots. It traded again with more nodes |
 
-After only six slots at 3.7 Mbit/s it came back by itself. By reading, a slot's deadline ends the job after its permit, which spends an opening, and a few of those are K11. The second pair of copies also doubles the load on a slow link. The simulator's proofs do not share a link, so it showed neither.
+A third run, on 7c7e5509, stopped too. After only six slots at 3.7 Mbit/s it came back by itself. By reading, a slot's deadline ends the job after its permit, which spends an opening, and a few of those are K11. The second pair of copies also doubles the load on a slow link. The simulator's proofs do not share a link, so it showed neither.
 We kept the wait, as the bounded one loses proofs on just those links, and a stop loses nothing. Sending the second pair only for a link that is down would lower the cost, and was not tried. No test shows the stop.
 
 **What is left.** A validator answers from memory, and writes only what the ledger names, which bounds what a corrupt node can have written. So the proof is lost if those that have it restart in between, and the three disks go too. An answer from disk would put a second write into each of a triple's slots, and [slow disks already cost it slots](R1-a-state-on-three-disks.md).
