@@ -133,3 +133,5 @@ So it would have seen 24 to 42 µs, where the earlier runs on a quiet machine wo
 **On f09816ee** the test at first [stopped at its start](bugs/the-capture-test-stopped-at-its-start.md). Mended, a run of 600 slots [passed](capture/f09816ee-short.md), and both planted leaks were caught. The machine's load was over 200, so it would have seen only 68 to 153 µs.
 
 **`--same-traffic` at 4,000 traders** passed on b896958b and on d60b18b2, in one run each on a quiet 32-core machine: 60 slots, with no orders and with 50 a slot. All 540 rows were the same, and no slot was refused.
+
+**The whole run, at 7c7e5509,** [passed](capture/7c7e5509.md): 2,000 slots, no test fired, and both planted leaks were caught. It would have seen 33 to 52 µs.
