@@ -28,8 +28,11 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 | QuickFIX's acceptance definitions | 52 of the 55 that apply. 2m and 8 fail [as before](a-desks-controls.md). `RejectResentMessage` ends with a Logout that shows a gap, which is now [asked for first](bugs/fix-a-gap-that-was-not-asked-for.md) |
 | a paused trader beside its standby | exit 1, before the second half of its fix |
 | custody 2 | exit 1 three times, and 2 once. The committees came back. A copy that waits for the daemon [gave no verdict](bugs/custody-2-lost-committee.md) once, and passed once on f09816ee. It is [slightly looser](outside-checks.md#two-passes-over-those-fixes-on-f09816ee) |
-| core 2, a snapshot while orders rest | exit 2 |
-| maker 6; stress 4; ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor | not run on this code |
+| core 2 | exit 0 on 7c7e5509, after an exit of 2 on earlier code |
+| a snapshot while orders rest | exit 2 |
+| stress 4 | exit 2 on 7c7e5509: it waited 240 s for its venue to open. We did not find out why |
+| maker 6 | cut short after 465 s on 7c7e5509, with no verdict |
+| ops 2; core 6, 8; KN5; V6e; a dead archive's word; full disks while an archive is away; books lost at a successor | not run on this code |
 | S8's attack on `quillmark-1` | refused, in a [unit test on its source](bugs/S8-a-join-that-nobody-verified.md), and never on its processes |
 
 - The [outside carry-over](a-successor-accounts-for-everything.md#an-outside-carry-over) was to c977bba9, and [a second](outside-checks.md#three-passes-over-fb12b59d) to fb12b59d. Lost verdicts have never been read back through `quillmark-1` or `quillmark-2`.
