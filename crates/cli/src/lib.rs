@@ -1,50 +1,22 @@
 //! The commands of the `quillmark` program.
 
-// They panic on a closed pipe or a full disk: see `output`.
+// They panic on a closed pipe or a full disk: see `output` in qm-home.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
-#![cfg_attr(not(feature = "lab"), allow(dead_code, unused_imports, reason = "the default build checks for these"))]
 
-mod archive;
-mod audit;
 mod build_info;
-mod daemon;
-#[cfg(test)]
-mod damage;
-mod folder;
-mod gauges;
 mod hangup;
-#[cfg(feature = "lab")]
-mod lab;
-mod lost_relays;
-mod observer;
-mod older;
-mod operate;
-mod output;
-mod own_account;
-mod pass;
-mod reader;
-mod rule_file;
-mod server;
-mod service;
-mod slack;
-mod spool;
-mod status_line;
-mod stored;
-mod succeed;
-mod trace;
-mod trading;
-mod unused_settings;
-mod watch;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::{CommandFactory, FromArgMatches};
+use qm_admin::{audit, operate, succeed, trace};
+use qm_home::folder::{Folder, Home};
+use qm_home::{output, service};
 use qm_selftest::Extent;
-
-use crate::folder::Folder;
-use crate::server::Server;
+use qm_serve::server::Server;
+use qm_serve::{archive, slack};
+use qm_trade::{daemon, trading};
 
 /// A private request-for-quote venue
 #[derive(clap::Parser)]
@@ -61,7 +33,7 @@ struct Cli {
 enum Command {
     #[cfg(feature = "lab")]
     #[command(flatten)]
-    Lab(lab::Lab),
+    Lab(qm_lab::Lab),
     /// Run a trader's daemon: it keeps the keys, sends cover in every slot, and verifies all that it is told
     Trader(daemon::RunTrader),
     /// Run a maker's daemon: it sends sealed quotes in every slot, and reads the maker's private reports
@@ -127,12 +99,6 @@ enum Command {
     Archive(Home),
 }
 
-#[derive(clap::Args)]
-struct Home {
-    /// The folder with its config.toml and its key
-    folder: PathBuf,
-}
-
 /// Runs the command that the program was given. It was built from `commit`.
 pub fn main(commit: &str, allocator: &'static qm_alloc::Reusing) -> ExitCode {
     slack::ALLOCATOR.get_or_init(|| allocator);
@@ -176,7 +142,7 @@ impl Command {
     fn runs_until_stopped(&self) -> bool {
         match self {
             #[cfg(feature = "lab")]
-            Self::Lab(lab::Lab::Up(_)) => true,
+            Self::Lab(qm_lab::Lab::Up(_)) => true,
             _ => self.is_service(),
         }
     }

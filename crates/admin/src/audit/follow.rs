@@ -1,0 +1,147 @@
+//! `quillmark audit --follow`: an auditor as a service. A finding makes it unhealthy until a person clears it, and it
+//! goes on auditing meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use qm_audit::{Auditor, Event, Scope, Step};
+use qm_home::gauges::Gauges;
+use qm_market::Slot;
+use qm_net::Meter;
+use qm_primitives::Time;
+use qm_protocol::Venue;
+use tracing::{error, info, warn};
+
+use super::folder::{AuditFolder, Tenancy};
+use super::running::{BoxedSource, NAP, live_source, take_step};
+use super::vouching::{NO_KEY, Voucher};
+
+/// An outage refuses all its slots at once. Up to this many get a line each in the log.
+const LOGGED_REFUSALS: u64 = 1000;
+
+pub async fn follow(
+    venue: Arc<Venue>,
+    folder: Option<AuditFolder>,
+    from: Slot,
+    archive: Option<&str>,
+    monitor: Option<&str>,
+) -> Result<()> {
+    let meter = Meter::default();
+    let gauges = Gauges::serve(&venue, &meter, monitor)?;
+    let scope = Scope { from, needs_every_proof: true, ..Scope::default() };
+    let mut voucher = None;
+    let (tenancy, auditor, via) = match folder {
+        Some(folder) => {
+            let tenancy = wait_for(&folder).await?;
+            let via = folder.via()?;
+            match folder.custodian()? {
+                Some(custodian) => {
+                    info!(custodian = %custodian.0.display(), "comparing deposits with the books");
+                    voucher = Some(Voucher::new(custodian));
+                }
+                None => info!("this is no custodian's `audit`, so no deposit is compared with any books"),
+            }
+            gauges.watch_disk(folder.0);
+            let auditor = tenancy.resume(&venue, scope)?;
+            (Some(tenancy), auditor, via)
+        }
+        None => {
+            warn!("it has no folder, so a restart forgets its place and its findings");
+            (None, Auditor::new(venue.clone(), scope, Vec::new()), Default::default())
+        }
+    };
+    let source = live_source(&venue, via, archive, &meter)?;
+    info!(name = venue.genesis.name, venue = %venue.id, from = from.0, height = auditor.ledger().height(), "auditing");
+    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, voucher, &gauges)).await?
+}
+
+/// A custodian's command has the folder for as long as it is checking a withdrawal.
+async fn wait_for(folder: &AuditFolder) -> Result<Tenancy> {
+    loop {
+        if let Some(tenancy) = folder.take()? {
+            return Ok(tenancy);
+        }
+        warn!(folder = %folder.0.display(), "waiting for the auditor that is running in this folder to end");
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+}
+
+fn run(
+    mut auditor: Auditor,
+    mut source: BoxedSource,
+    mut tenancy: Option<Tenancy>,
+    mut voucher: Option<Voucher>,
+    gauges: &Gauges,
+) -> Result<()> {
+    auditor.use_every_thread();
+    loop {
+        let step = take_step(&mut auditor, &mut source);
+        let events = auditor.take_events();
+        tenancy.iter_mut().try_for_each(|tenancy| tenancy.keep(&mut auditor, &events))?;
+        events.iter().for_each(|event| log(auditor.ledger().venue(), event));
+        if let Some(word) = voucher.as_mut().and_then(|voucher| voucher.word(auditor.ledger(), auditor.report())) {
+            source.submit(word);
+        }
+        let lacks_key = voucher.as_ref().is_some_and(|voucher| voucher.lacks_key);
+        show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), lacks_key, gauges);
+        match step? {
+            Step::Worked => {}
+            Step::Waiting => std::thread::sleep(NAP),
+            Step::Finished => bail!("the validators certified something other than the rules give: check the version"),
+        }
+    }
+}
+
+fn log(venue: &Venue, event: &Event) {
+    match event {
+        Event::Verified(slot) => info!(slot = slot.0, "every proof verifies"),
+        Event::Refused(slots, why) if slots.end.0 - slots.start.0 > LOGGED_REFUSALS => {
+            info!(slot = slots.start.0, last = slots.end.0 - 1, %why, "refused");
+        }
+        Event::Refused(slots, why) => (slots.start.0..slots.end.0).for_each(|slot| info!(slot, %why, "refused")),
+        Event::Slashed(dossier) => warn!(node = %dossier.slashing.node, "{}", dossier.explain(venue)),
+        Event::SlashedUnseen(it) => {
+            warn!(node = %it.node, slot = it.slot.0, "slashed for a silence that began in a gap: an archive has the evidence");
+        }
+        Event::Found(it) => error!(slot = it.first.0, last = it.last.0, kind = ?it.kind, "NOT VERIFIED: {}", it.detail),
+        Event::Place(_) => {}
+    }
+}
+
+fn show(auditor: &Auditor, has_unaccepted: bool, lacks_key: bool, gauges: &Gauges) {
+    let (report, ledger) = (auditor.report(), auditor.ledger());
+    let (terms, lag) = (&ledger.venue().genesis.terms, Time::now().since(ledger.time()));
+    let alarms = Vec::from_iter(report.alarms().map(|finding| finding.kind));
+    let wrong = alarms.iter().filter(|kind| !kind.is_omission()).count();
+    let readings = [
+        ("results_verified", "Results whose proofs all verified", report.verified),
+        ("slots_refused", "Slots that the ledger refused", report.refused),
+        ("slashings", "Slashings whose evidence was checked", report.slashings.len() as u64),
+        ("first_unverified", "The first slot that is not refused, verified or accepted", report.first_unverified().0),
+        (
+            "vouched_before",
+            "Nodes keep the balances for every result from this slot on",
+            ledger.audited_before().map_or(0, |it| it.0),
+        ),
+        ("audit_gaps", "Findings of something unchecked, which no person has cleared", (alarms.len() - wrong) as u64),
+        ("audit_falsehoods", "Findings of something that was checked, and is false", wrong as u64),
+        (
+            "unknown_deposit",
+            "1 if the custodian's books lack a deposit that no person has accepted",
+            has_unaccepted.into(),
+        ),
+    ];
+    let trouble = if wrong > 0 {
+        Some("the venue's record is false: pay nothing, and see `quillmark audit show`")
+    } else if has_unaccepted {
+        Some("the ledger has a deposit that the custodian's books lack: pay nothing, and see `quillmark audit show`")
+    } else if !alarms.is_empty() {
+        Some("some slots were not verified in time: see `quillmark audit show`, and then `quillmark audit accept`")
+    } else if lag > terms.span(terms.backlog_slots) {
+        Some("this auditor is far behind the venue")
+    } else {
+        lacks_key.then_some(NO_KEY)
+    };
+    gauges.set(ledger.height(), trouble, &readings);
+}

@@ -1,0 +1,478 @@
+//! `quillmark custodian`: accounts, money and epochs.
+//!
+//! Each command reads the ledger, signs one numbered instruction, and waits for what certified blocks say of it. A
+//! number is applied once, so a command that was cut short is safe to repeat under the same number. Commands
+//! in one folder take turns, and each signs a random reference, so equal deposits are never taken for one.
+//!
+//! It says to pay a withdrawal only if [`Review::may_pay`] allows that, by its own auditor, which keeps its place in
+//! `audit/`. The ledger is told first, by [`Books::step_to_pay`], so only one command says it without a doubt,
+//! whichever copy of the books each has.
+
+mod measures;
+mod paying;
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use qm_audit::Report;
+use qm_custody::{Acceptance, Books, Course, Fate, Item, Review, Told};
+use qm_home::card::Card;
+use qm_home::folder::Folder;
+use qm_home::output::{self, remark, tell};
+use qm_home::reader::{Disks, Reader};
+use qm_home::status_line::StatusLine;
+use qm_ledger::{Instructed, Ledger};
+use qm_market::{Account, Direction, MakerId, TraderId, Transfer};
+use qm_primitives::{NodeId, SigningKey, Time};
+use qm_protocol::{Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Transaction, Venue};
+use qm_record::Record;
+
+use super::books::{self, Turn};
+use super::consent::{Amount, Consent, Seats, describe, describe_transfer, gather};
+use super::post::Post;
+use super::wording::{self, PAID_AND_VOID, how_to_repeat};
+use crate::audit::{AuditFolder, Decision, issue_auditor_key, parse_range, timestamp};
+
+/// A reader that was current a moment ago has every instruction of the books well within this time.
+const CATCHING_UP: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Custodian {
+    /// The custodian's folder
+    folder: PathBuf,
+    #[command(subcommand)]
+    task: Task,
+    // Saves the wait for a verdict, which for a new account's first deposit is `stock_slots` slots. Off by default, as
+    // the command may then end without saying whether the transfer was made. Use it when that wait is too long, and
+    // read the verdict from `transfers`. See docs/operating.md. journal/bugs/M13-smaller-faults-with-money.md has a bug
+    // that it had.
+    /// Return once the ledger has the instruction, without waiting for it to take effect
+    #[arg(long, global = true)]
+    no_wait: bool,
+    // Lets the auditor catch up, and lost books get their verdicts back. Off by default, as the genesis file lists no
+    // archive. Give one after a long absence, or if the books are old or lost. See journal/bugs/M2-old-verdicts.md.
+    /// An archive, as a folder or s3://BUCKET/PREFIX, for what its auditor or its books need and the servers no longer keep
+    #[arg(long, global = true)]
+    archive: Option<String>,
+    // Gives verdicts while no validator runs. Off by default, as nothing can be sent with it. Use it for `transfers` or
+    // `accept` when the validators are down. See journal/bugs/M2-old-verdicts.md.
+    /// Read verdicts from a copy of a validator's data folder or from an archive, and send nothing. Give several,
+    /// and the one that is furthest on is used [default: ask the validators]
+    #[arg(long, global = true, value_name = "DATA")]
+    ledger: Vec<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Open an account for a trader or a maker
+    Admit {
+        /// Its public.json
+        keys: PathBuf,
+    },
+    /// Credit an account
+    Deposit {
+        /// Such as trader3 or maker0, or its public.json
+        account: String,
+        #[command(flatten)]
+        amount: Amount,
+        /// The instruction's number. Give it to repeat a command without paying twice [default: the ledger's next]
+        #[arg(long)]
+        number: Option<u64>,
+    },
+    /// Debit an account. It succeeds only if the hidden balance covered the amount, and your own auditor has verified that
+    Withdraw {
+        /// Such as trader3 or maker0, or its public.json
+        account: String,
+        #[command(flatten)]
+        amount: Amount,
+        /// What the owner's `quillmark consent FOLDER withdraw` printed
+        #[arg(long)]
+        consent: PathBuf,
+    },
+    /// List every transfer, and what has become of it
+    Transfers,
+    // An override: it lets withdrawals be paid beside a deposit that these books did not give. It is never automatic,
+    // as a thief's deposit looks the same. Use it once the bank shows the money, as after a restore of the books. See
+    // journal/bugs/B1-a-minted-deposit.md.
+    /// State that you hold the money for deposits that were not given from these books. It is recorded for good
+    Accept {
+        /// One instruction's number, or the first and the last, such as 12-57
+        #[arg(value_parser = parse_range)]
+        numbers: RangeInclusive<u64>,
+        #[command(flatten)]
+        decision: Decision,
+    },
+    /// Change the fewest traders among whom orders are served. It takes effect after the notice in the genesis file
+    Floor { traders: u32 },
+    #[command(flatten)]
+    Measure(measures::Task),
+    /// Have the nodes make new keys now, and seat any new operators
+    NewEpoch {
+        #[command(flatten)]
+        seats: Seats,
+        /// What each new operator's `quillmark consent FOLDER join` printed, and `consent FOLDER replace` for three who stay
+        #[arg(long = "consent")]
+        consents: Vec<PathBuf>,
+    },
+}
+
+/// A custodian that has read the ledger.
+struct Session {
+    folder: Folder,
+    venue: Arc<Venue>,
+    key: SigningKey,
+    reader: Reader,
+    books: Books,
+    /// Held until the ledger has this command's instruction.
+    turn: Option<Turn>,
+    waits: bool,
+    /// A payment that has taken longer than this comes with a doubt.
+    prompt_within: Duration,
+    audit: AuditFolder,
+    archive: Option<String>,
+}
+
+impl Custodian {
+    pub async fn run(self) -> Result<()> {
+        let folder = Folder(self.folder);
+        let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
+        Post::Custodian.check(&folder, key.public(), &venue, None)?;
+        if let Err(error) = issue_auditor_key(&folder) {
+            remark!("WARNING: {error:#}.");
+        }
+        let mut reader = Reader::open(&venue, folder.config()?.via, &Disks::open(&venue, &self.ledger)?).await?;
+        Post::Custodian.check(&folder, key.public(), &venue, Some(&reader.ledger))?;
+        let turn =
+            if matches!(self.task, Task::Transfers) { None } else { Some(take_turn(&folder, &mut reader).await?) };
+        let mut books = books::open(&folder.0, &venue)?;
+        read_up_to(&books, &mut reader).await?;
+        if let Some(archive) = self.archive.as_ref().filter(|_| books.lacking(&reader.ledger) > 0) {
+            books = books::filled_from(books, &Record::open_of(archive, &venue)?, &reader.ledger).await?;
+            books::write(&folder.0, &mut books)?;
+        }
+        let unaccepted = books.unaccepted(&reader.ledger);
+        if !unaccepted.is_empty() && !matches!(self.task, Task::Accept { .. } | Task::Withdraw { .. }) {
+            remark!("WARNING: {}.", wording::unaccepted(&unaccepted));
+        } else if let Some(number) =
+            books.last_given_elsewhere(&reader.ledger).filter(|&it| it >= books.next_instruction())
+        {
+            remark!("WARNING: instruction {number} was not given from these books, or its command was cut short.");
+        }
+        let (audit, waits) = (AuditFolder::of_custodian(&folder), !self.no_wait);
+        let mut session = Session {
+            folder,
+            venue,
+            key,
+            reader,
+            books,
+            turn,
+            waits,
+            prompt_within: paying::PROMPT,
+            audit,
+            archive: self.archive,
+        };
+        match self.task {
+            Task::Admit { keys } => session.admit(&keys).await,
+            Task::Deposit { account, amount, number } => {
+                let transfer = amount.transfer(&session.venue, session.account(&account)?, Direction::Deposit)?;
+                session.transfer(number, transfer, &[]).await
+            }
+            Task::Withdraw { account, amount, consent } => {
+                let transfer = amount.transfer(&session.venue, session.account(&account)?, Direction::Withdrawal)?;
+                let consent = Consent::read(&consent)?;
+                session.transfer(Some(consent.number), transfer, &[consent]).await
+            }
+            Task::Transfers => session.list_transfers(),
+            Task::Accept { numbers, decision } => session.accept(&numbers, decision),
+            Task::Floor { traders } => session.set_floor(traders).await,
+            Task::Measure(task) => session.take_measure(task).await,
+            Task::NewEpoch { seats, consents } => {
+                let consents = consents.iter().map(|path| Consent::read(path)).collect::<Result<Vec<_>>>()?;
+                session.new_epoch(seats.read()?, &consents).await
+            }
+        }
+    }
+}
+
+/// Goes on reading the ledger while another command has the folder's turn.
+async fn take_turn(folder: &Folder, reader: &mut Reader) -> Result<Turn> {
+    let mut status = StatusLine::default();
+    loop {
+        if let Some(turn) = Turn::take(&folder.0)? {
+            return Ok(turn);
+        }
+        status.show(&"waiting for another command in this folder to send its instruction");
+        reader.idle().await?;
+    }
+}
+
+/// Reads a moving ledger as far as the books go. It fails if the two do not agree.
+async fn read_up_to(books: &Books, reader: &mut Reader) -> Result<()> {
+    if !reader.is_stalled {
+        let next = books.next_instruction();
+        let is_seen = |it: &Ledger| {
+            (it.next_instruction() >= next).then_some(()).ok_or("reading up to your last instruction".into())
+        };
+        let ahead = || {
+            format!("nothing was sent: {} has instruction {} as taken, and the ledger lacks it", books::BOOKS, next - 1)
+        };
+        tokio::time::timeout(CATCHING_UP, reader.until(is_seen)).await.ok().with_context(ahead)??;
+    }
+    books::check_true(books, &reader.ledger)
+}
+
+impl Session {
+    async fn admit(&mut self, card: &Path) -> Result<()> {
+        let roster = self.reader.ledger.roster();
+        let (account, keys) = match Card::read(card)? {
+            Card::Trader(keys) => (Account::Trader(TraderId(roster.traders)), keys),
+            Card::Maker(keys) => (Account::Maker(MakerId(roster.makers)), keys),
+            _ => bail!("{} is not a trader's or a maker's", card.display()),
+        };
+        if let Some(account) = self.reader.account_of(&keys.identity) {
+            tell!("Those keys are {account} already.");
+            return Ok(());
+        }
+        self.instruct(None, Command::Admit(account, keys), &[]).await?;
+        let stock = self.venue.genesis.terms.working_slots();
+        tell!("Those keys are now {account}. It takes part once the stock has turned over, in about {stock} slots.");
+        Ok(())
+    }
+
+    async fn transfer(&mut self, number: Option<u64>, transfer: Transfer, consents: &[Consent]) -> Result<()> {
+        let next = self.reader.ledger.next_instruction();
+        let is_cut_short = self.books.signed(next).iter().any(|signed| signed.transfer == transfer);
+        ensure!(
+            number.is_some() || !is_cut_short,
+            "nothing was sent: an equal deposit was cut short as instruction {next}, and the ledger may yet take it. \
+             Repeat that one with --number {next}"
+        );
+        let number = number.unwrap_or(next);
+        let is_repeat = number < next || self.books.fate(&self.reader.ledger, number).is_some();
+        if is_repeat {
+            self.check_repeat(number, transfer)?;
+            self.turn = None;
+            tell!("The ledger has instruction {number} already, so it is not sent again.");
+        } else {
+            self.instruct(Some(number), Command::Transfer(transfer), consents).await?;
+        }
+
+        let slot = match self.await_verdict(number, transfer).await? {
+            Fate::Done(slot) => slot,
+            Fate::Waiting | Fate::Unreleased(_) => {
+                tell!("It has no verdict yet. `transfers` will show one.");
+                return Ok(());
+            }
+            Fate::NotCovered(slot) => {
+                bail!("NOT COVERED: in slot {slot} the balance was too small, and nothing moved. Pay nothing")
+            }
+            Fate::Void if self.item(number).is_some_and(|item| item.told != Told::Nobody) => {
+                bail!("NOT APPLIED: {PAID_AND_VOID}. Pay nothing more")
+            }
+            Fate::Void => bail!("NOT APPLIED: the venue has halted, and its final balances lack this. Pay nothing"),
+        };
+        match transfer.direction {
+            Direction::Deposit if is_repeat => {
+                tell!("Instruction {number} was given before, and is one deposit: it was credited in slot {slot}.");
+                self.say_if_stalled();
+            }
+            Direction::Deposit => tell!("Credited in slot {slot}."),
+            Direction::Withdrawal => self.clear_payment(number, slot).await?,
+        }
+        Ok(())
+    }
+
+    /// Fails unless the instruction that the ledger took under this number is the one that is being repeated.
+    fn check_repeat(&self, number: u64, transfer: Transfer) -> Result<()> {
+        let Some((taken, _)) = self.books.fate(&self.reader.ledger, number) else {
+            let unknown = || format!("instruction {number} may be this transfer, so do not give it another number");
+            books::check_whole(&self.books, &self.reader.ledger).with_context(unknown)?;
+            bail!("nothing was sent: the ledger's instruction {number} is no transfer")
+        };
+        let in_words = describe_transfer(&self.venue, &taken);
+        ensure!(taken.transfer == transfer, "nothing was sent: that number has other terms. The ledger has {in_words}");
+        ensure!(
+            !self.books.is_rival_deposit(&taken),
+            "NOT CREDITED BY THIS FOLDER: the ledger has {in_words}, as another copy of it gave that. Find out whether \
+             the two were for the same money"
+        );
+        Ok(())
+    }
+
+    /// With `--no-wait`, it gives what is known now.
+    async fn await_verdict(&mut self, number: u64, transfer: Transfer) -> Result<Fate> {
+        let (books, waits) = (&self.books, self.waits);
+        let known = |ledger: &Ledger| match books.fate(ledger, number).map(|(_, fate)| fate) {
+            Some(fate) if !waits || !matches!(fate, Fate::Waiting | Fate::Unreleased(_)) => Ok(fate),
+            _ => Err(String::from(match ledger.next_tapes().first() {
+                Some(tape) if !tape.roster.covers(transfer.account) => "waiting for stock that covers the new account",
+                _ => "waiting for a slot with a result",
+            })),
+        };
+        let fate = self.reader.until(known).await;
+        let fate =
+            fate.with_context(|| format!("NO VERDICT YET on instruction {number}. {}", how_to_repeat(number)))?;
+        self.books.note_verdicts(&self.reader.ledger);
+        self.write_books_if_possible();
+        Ok(fate)
+    }
+
+    /// For entries that the ledger can give again. A command whose deed is done must not fail for them.
+    fn write_books_if_possible(&mut self) {
+        if let Err(error) = books::write(&self.folder.0, &mut self.books) {
+            remark!("WARNING: {error:#}");
+        }
+    }
+
+    fn review<'a>(&'a self, report: &'a Report) -> Review<'a> {
+        let course = if self.reader.is_stalled { Course::Stalled } else { Course::Moving };
+        Review::new(&self.reader.ledger, &self.books, report, course)
+    }
+
+    fn item(&self, number: u64) -> Option<Item> {
+        self.review(&Report::default()).item(number)
+    }
+
+    fn list_transfers(&self) -> Result<()> {
+        let (ledger, report) = (&self.reader.ledger, self.audit.report(&self.venue)?);
+        let list = String::from_iter(wording::transfers(&self.review(&report)).iter().map(|line| format!("{line}\n")));
+        output::print(&format!("{list}The next instruction is number {}.\n", ledger.next_instruction()))?;
+        self.say_if_stalled();
+        books::check_whole(&self.books, ledger)
+    }
+
+    fn accept(&mut self, numbers: &RangeInclusive<u64>, Decision { by, reason }: Decision) -> Result<()> {
+        let (ledger, first, last) = (&self.reader.ledger, *numbers.start(), *numbers.end());
+        let acceptance = Acceptance { first, last, by, reason, at: timestamp(Time::now()) };
+        let freed = self.books.accept(ledger, acceptance).context("nothing was accepted")?;
+        books::write(&self.folder.0, &mut self.books)?;
+        wording::accepted(&self.books, ledger, freed).iter().for_each(|line| tell!("{line}"));
+        match self.books.unaccepted(ledger) {
+            left if left.is_empty() => tell!("No unknown deposit is left."),
+            left => remark!("WARNING: {}.", wording::unaccepted(&left)),
+        }
+        Ok(())
+    }
+
+    fn say_if_stalled(&self) {
+        if self.reader.is_stalled {
+            remark!("The ledger is not moving. This is how things stood at block {}.", self.reader.ledger.height());
+        }
+    }
+
+    async fn set_floor(&mut self, traders: u32) -> Result<()> {
+        self.instruct(None, Command::SetFloor(traders), &[]).await?;
+        if let Some(Floor { from, traders }) = self.reader.ledger.coming_floor() {
+            tell!("The floor will be {traders} traders from slot {from}.");
+        }
+        Ok(())
+    }
+
+    async fn new_epoch(&mut self, newcomers: Vec<(NodeId, Operator)>, consents: &[Consent]) -> Result<()> {
+        let number = consents.first().map(|consent| consent.number);
+        self.instruct(number, Command::NewEpoch(newcomers), consents).await?;
+        let epoch = self.reader.ledger.latest_epoch().epoch;
+        if self.waits {
+            // A later epoch may get there first, with the same operators.
+            let taken_over = |it: &Ledger| match it.hidden_state().tape {
+                Some((holding, _)) if holding >= epoch => Ok(holding),
+                _ => handover(it).map(|()| epoch),
+            };
+            let holding = self.reader.until(taken_over).await?;
+            let nodes = self.reader.ledger.epoch(holding).map_or(0, |record| record.members().len());
+            tell!("Epoch {} has taken over, with {nodes} nodes. The balances are under its keys.", holding.0);
+            if holding == epoch {
+                remark!("The ledger now rotates the keys once more, and only then do the old ones stop counting.");
+            }
+        }
+        Ok(())
+    }
+
+    /// Sees an instruction onto the ledger.
+    async fn instruct(&mut self, number: Option<u64>, command: Command, consents: &[Consent]) -> Result<()> {
+        self.reader.check_moving().context("nothing was sent")?;
+        let next = self.reader.ledger.next_instruction();
+        let instruction = Instruction::new(number.unwrap_or(next), command);
+        let (sequence, in_words) = (instruction.sequence, describe(&self.venue, &instruction));
+        ensure!(
+            sequence == next,
+            "nothing was sent: the ledger's next instruction is number {next}, and not {sequence}"
+        );
+        let consents = gather(&self.reader.ledger, &instruction, consents)?;
+        let memo = Memo { reference: rand::random(), booked: self.books.note_verdicts(&self.reader.ledger) };
+        let instructed = match instruction.command {
+            Command::Transfer(transfer) => Some(Instructed { sequence, transfer, reference: memo.reference }),
+            _ => None,
+        };
+        let new_key = match &instruction.command {
+            Command::Measure(Measure::Rekey(_, keys)) => Some(keys.clone()),
+            _ => None,
+        };
+        let instruction = self.key.sign(&self.venue.id, Instruction { memo, ..instruction });
+        let transaction = Transaction::Instruction { instruction, consents };
+        self.reader.ledger.check(&transaction).with_context(|| format!("the ledger would not take {in_words}"))?;
+        instructed.into_iter().for_each(|instructed| self.books.note_signed(instructed));
+        new_key.into_iter().for_each(|keys| self.books.note_new_key(sequence, keys));
+        books::write(&self.folder.0, &mut self.books).context("nothing was sent")?;
+
+        tell!("Sending {in_words}");
+        let answer = self.reader.submit(transaction).await;
+        let answer =
+            answer.with_context(|| format!("NO ANSWER to instruction {sequence}. {}", how_to_repeat(sequence)))?;
+        // A reader that has jumped over the block cannot tell its own instruction from a rival, and the reference can.
+        let taken = self.books.fate(&self.reader.ledger, sequence).map(|(taken, _)| taken);
+        if let Some(rejection) = answer.filter(|_| instructed.is_none() || taken != instructed) {
+            return Err(rejection).context(format!("the ledger did not take {in_words}. {}", how_to_repeat(sequence)));
+        }
+        tell!("The ledger took it in block {}.", self.reader.ledger.height());
+        self.books.note_taken(sequence);
+        self.write_books_if_possible();
+        self.turn = None;
+        for signed in self.books.displaced(&self.reader.ledger).iter().filter(|it| it.sequence == sequence) {
+            remark!(
+                "WARNING: an earlier command was cut short. {}",
+                wording::displaced(&self.books, &self.reader.ledger, signed)
+            );
+        }
+        Ok(())
+    }
+
+    fn account(&self, name: &str) -> Result<Account> {
+        let trader = name.strip_prefix("trader").and_then(|id| id.parse().ok()).map(|id| Account::Trader(TraderId(id)));
+        let maker = name.strip_prefix("maker").and_then(|id| id.parse().ok()).map(|id| Account::Maker(MakerId(id)));
+        if let Some(account) = trader.or(maker) {
+            return Ok(account);
+        }
+        let advice = "name an account as trader3 or maker0, or by its public.json";
+        let (Card::Trader(keys) | Card::Maker(keys)) = Card::read(Path::new(name)).context(advice)? else {
+            bail!(advice)
+        };
+        self.reader.account_of(&keys.identity).with_context(|| format!("{name} has no account: admit it first"))
+    }
+}
+
+/// Whether the latest epoch holds the balances, and if not, how far it has got.
+pub(super) fn handover(ledger: &Ledger) -> Result<(), String> {
+    let record = ledger.latest_epoch();
+    let (Epoch(number), ceremony) = (record.epoch, &record.ceremony);
+    let holding = ledger.hidden_state().tape.map_or(ledger.epoch_of(ledger.next_verdict()).epoch, |(epoch, _)| epoch);
+    match (&record.keys, record.first_slot().or(ledger.planned_slot(record.epoch))) {
+        (None, _) => Err(format!("epoch {number} is making its keys: {} nodes have begun", ceremony.posted().len())),
+        (_, None) if ceremony.is_complete => {
+            let (made, wanted) = (
+                ledger.tapes(record.epoch).count() + ledger.reserve().count(record.epoch, false),
+                ledger.venue().genesis.terms.opening_stock_slots,
+            );
+            Err(format!("epoch {number} has made {made} of {wanted} tapes"))
+        }
+        (_, None) => Err(format!("epoch {number} has its keys, and {} nodes are ready", ceremony.ready.len())),
+        (_, Some(first)) if holding < record.epoch => Err(format!("epoch {number} takes over in slot {first}")),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,83 @@
+//! The custodian's commands on one asset or account.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use qm_gateway::Listing;
+use qm_home::card::Card;
+use qm_home::output::tell;
+use qm_ledger::Ledger;
+use qm_market::{Account, Asset, Holding};
+use qm_protocol::{Command, Measure};
+
+use super::Session;
+
+#[derive(clap::Subcommand)]
+pub(super) enum Task {
+    /// Stop all quoting in an asset. Its deposits and withdrawals go on
+    Halt { symbol: String },
+    /// Let a halted asset be quoted again
+    Resume { symbol: String },
+    /// Leave an account out of every slot. Its deposits and withdrawals go on
+    Freeze {
+        /// Such as trader3 or maker0, or its public.json
+        account: String,
+    },
+    /// Let a frozen account trade again
+    Thaw { account: String },
+    /// Give public notice that an account will have a new key. Until the notice ends, its present key can veto that
+    Rekey {
+        /// Such as trader3 or maker0, or its present public.json
+        account: String,
+        /// The new public.json. Be sure that it is the owner's: it gets the balance
+        keys: PathBuf,
+    },
+    /// Take such a notice back
+    CancelRekey { account: String },
+}
+
+impl Session {
+    pub(super) async fn take_measure(&mut self, task: Task) -> Result<()> {
+        let measure = match task {
+            Task::Halt { symbol } => Measure::HaltAsset(self.asset(&symbol)?),
+            Task::Resume { symbol } => Measure::ResumeAsset(self.asset(&symbol)?),
+            Task::Freeze { account } => Measure::Freeze(self.account(&account)?),
+            Task::Thaw { account } => Measure::Thaw(self.account(&account)?),
+            Task::Rekey { account, keys } => match (self.account(&account)?, Card::read(&keys)?) {
+                (account @ Account::Trader(_), Card::Trader(keys))
+                | (account @ Account::Maker(_), Card::Maker(keys)) => Measure::Rekey(account, keys),
+                (account, _) => bail!("{} is for another role than {account}'s", keys.display()),
+            },
+            Task::CancelRekey { account } => Measure::CancelRekey(self.account(&account)?),
+        };
+        self.instruct(None, Command::Measure(measure.clone()), &[]).await?;
+        let measures = self.reader.ledger.measures();
+        match measure {
+            Measure::HaltAsset(asset) if self.waits => {
+                let next = self.reader.ledger.next_seal();
+                let unquoted = |ledger: &Ledger| {
+                    let found = ledger.slots().find(|it| it.slot >= next && it.references.get(asset).is_none());
+                    found.map(|record| record.slot).ok_or("waiting out the slots whose prices are announced".into())
+                };
+                tell!("It is not quoted from slot {}.", self.reader.until(unquoted).await?);
+            }
+            Measure::Freeze(account) => {
+                measures.frozen.get(&account).into_iter().for_each(|from| tell!("It is left out from slot {from}."));
+            }
+            Measure::Rekey(account, _) => {
+                if let Some((ends, _)) = measures.notices.get(&account) {
+                    tell!("Its present key can veto that until slot {ends}. The new one trades from the epoch after.");
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn asset(&self, symbol: &str) -> Result<Asset> {
+        match Listing::of(&self.venue.genesis).read_holding(symbol)? {
+            Holding::Lots(asset) => Ok(asset),
+            Holding::Cash => bail!("name an asset's symbol"),
+        }
+    }
+}

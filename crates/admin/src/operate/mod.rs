@@ -1,0 +1,38 @@
+//! The commands of those who set up and keep a venue. `docs/operating.md` is their runbook.
+//!
+//! Each party has a folder of its own, and no command reads two parties' secrets. What passes between them is public:
+//! a [`Card`](qm_home::card::Card), the genesis file, and a [`Consent`](consent::Consent).
+
+pub mod books;
+mod consent;
+mod custodian;
+mod decree;
+mod description;
+mod estate;
+mod final_ledger;
+mod in_force;
+mod keygen;
+mod last_resort;
+mod post;
+mod price_file;
+mod price_lines;
+mod prices;
+mod relays;
+mod roll_call;
+mod status;
+mod unsigned;
+mod veto;
+pub mod wording;
+
+pub use consent::GiveConsent;
+pub use custodian::Custodian;
+pub use decree::Decrees;
+pub use description::MakeGenesis;
+pub use estate::{WriteEstate, estate_from};
+pub use final_ledger::LATER_COPY;
+pub use keygen::Keygen;
+pub use last_resort::LastResort;
+pub use prices::Prices;
+pub use relays::FindRelays;
+pub use status::ShowStatus;
+pub use veto::CastVeto;

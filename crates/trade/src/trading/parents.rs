@@ -1,0 +1,207 @@
+//! `quillmark block`, `list` and `parent`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use qm_gateway::{Cancel, Code, LegRequest, OrderRequest, Parent, ParentRequest, ParentState, Preview, Problem};
+use qm_home::folder::read_text;
+use qm_market::Side;
+
+use super::lists;
+use super::order::{check_limit, new_id, parse_size};
+use super::remote::{Owner, Remote, Target};
+use super::show::table;
+
+const NOT_DONE: i32 = 3;
+
+#[derive(clap::Subcommand)]
+pub enum Parents {
+    /// Work a large order in slices, and follow it
+    ///
+    /// It exits with 0 if all of it filled, and with 3 if not. Asking in many slots helps those who would name a trader.
+    #[command(group = clap::ArgGroup::new("price").required(true).multiple(true))]
+    Block {
+        #[arg(value_parser = ["buy", "sell"])]
+        side: String,
+        /// In whole lots
+        #[arg(value_parser = parse_size)]
+        size: u32,
+        /// The asset, such as ACME
+        symbol: String,
+        /// The worst price that will do, such as 101.25
+        #[arg(long, group = "price")]
+        limit: Option<String>,
+        /// The same, in basis points from the reference as each slice is made. With both, the tighter holds
+        #[arg(long, group = "price")]
+        limit_bps: Option<u32>,
+        /// The largest slice [default: the venue's largest order]
+        #[arg(long)]
+        slice: Option<u32>,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Check every leg of a list, then work its sales, and then its purchases. It exits as `block` does
+    List {
+        /// A CSV file with the columns side, size and symbol, then limit or limit_bps, and perhaps slice
+        file: PathBuf,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Show or cancel blocks and lists
+    #[command(subcommand)]
+    Parent(Manage),
+}
+
+#[derive(clap::Args)]
+pub struct How {
+    /// For how many slots to work it
+    #[arg(long, default_value_t = 60)]
+    slots: u32,
+    /// Your own name for it. The same command with the same id shows it, and sends nothing [default: a new one]
+    #[arg(long)]
+    id: Option<String>,
+    /// Only check it, and show its bands, its worst prices and the cash that it needs
+    #[arg(long)]
+    preview: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Manage {
+    /// Show one, or all that are working
+    Show {
+        id: Option<String>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Cancel what is left of one. It exits with 3 if that came too late, or is not known yet
+    Cancel {
+        id: String,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+impl Parents {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Block { side, size, symbol, limit, limit_bps, slice, how } => {
+                let side = if side == "buy" { Side::Buy } else { Side::Sell };
+                how.work(vec![LegRequest { side, size, symbol, limit, limit_bps, slice }])
+            }
+            Self::List { file, how } => {
+                how.work(super::list::read(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?)
+            }
+            Self::Parent(Manage::Show { id: None, target }) => {
+                let remote = target.trader()?;
+                lists::print(&target, all_in_words, |is_partial| {
+                    remote.get(&format!("/v1/parents?partial={is_partial}"))
+                })
+            }
+            Self::Parent(Manage::Show { id: Some(id), target }) => {
+                OrderRequest::check_id(&id)?;
+                target.print(&target.trader()?.get(&format!("/v1/parents/{id}"))?, in_words)
+            }
+            Self::Parent(Manage::Cancel { id, target }) => {
+                OrderRequest::check_id(&id)?;
+                let mut parent: Parent =
+                    target.brake(Owner::Trader, |remote| remote.post(&format!("/v1/parents/{id}/cancel"), &()))?;
+                while parent.state.is_working()
+                    && let Ok(later) = target.connect().and_then(|remote| next(&remote, &parent))
+                    && later.revision > parent.revision
+                {
+                    parent = later;
+                }
+                let result = match parent.cancel {
+                    Some(Cancel::Cancelled) => "cancelled",
+                    Some(Cancel::Pending) => "pending",
+                    Some(Cancel::TooLate) | None => "too late",
+                };
+                target.print_done(&parent, |it| format!("{result}: {}", in_words(it)))?;
+                if parent.cancel == Some(Cancel::Cancelled) { Ok(()) } else { std::process::exit(NOT_DONE) }
+            }
+        }
+    }
+}
+
+impl How {
+    fn work(self, legs: Vec<LegRequest>) -> Result<()> {
+        let (remote, target) = (self.target.trader()?, &self.target);
+        legs.iter().flat_map(|leg| &leg.limit).try_for_each(|limit| check_limit(&remote, limit))?;
+        let request = ParentRequest { id: self.id.map_or_else(|| new_id(&remote), Ok)?, legs, slots: self.slots };
+        if self.preview {
+            return target.print(&remote.post("/v1/preview", &request)?, preview);
+        }
+        let goes_on = format!("it may still be working. To find out safely, run this again with --id {}", request.id);
+        let mut parent: Parent =
+            remote.post("/v1/parents", &request).map_err(|error| match error.downcast_ref::<Problem>() {
+                Some(problem) if problem.code != Code::Stopped => error,
+                _ => error.context(goes_on.clone()),
+            })?;
+        target.print_done(&parent, |it| format!("Its id is {}. Mind that {}.\n", it.id, it.warning))?;
+        while parent.state.is_working() {
+            match next(&remote, &parent) {
+                Err(error) if error.downcast_ref::<Problem>().is_some_and(|it| it.code == Code::TooMany) => {
+                    std::thread::sleep(Duration::from_millis(200));
+                }
+                later => {
+                    let before = progress(&std::mem::replace(&mut parent, later.context(goes_on.clone())?));
+                    if parent.state.is_working() && progress(&parent) != before {
+                        target.print_done(&parent, progress)?;
+                    }
+                }
+            }
+        }
+        target.print_done(&parent, in_words)?;
+        if parent.state == ParentState::Filled { Ok(()) } else { std::process::exit(NOT_DONE) }
+    }
+}
+
+fn next(remote: &Remote, parent: &Parent) -> Result<Parent> {
+    remote.get(&format!("/v1/parents/{}?after={}", parent.id, parent.revision))
+}
+
+fn named(LegRequest { side, size, symbol, .. }: &LegRequest) -> String {
+    format!("{side} {size} {symbol}")
+}
+
+fn progress(parent: &Parent) -> String {
+    let legs = parent.legs.iter().map(|leg| format!("{} of {} {}", leg.filled, leg.terms.size, leg.terms.symbol));
+    format!("  {}\n", Vec::from_iter(legs.chain(parent.why.clone())).join(", "))
+}
+
+fn all_in_words(all: &[Parent]) -> String {
+    if all.is_empty() { "None is working.\n".into() } else { all.iter().map(in_words).collect() }
+}
+
+fn in_words(parent: &Parent) -> String {
+    let state = match parent.state {
+        ParentState::Working => "working",
+        ParentState::Unknown => "unknown, and more may have filled",
+        ParentState::Filled => "filled",
+        ParentState::Stopped => "stopped",
+    };
+    let rows = parent.legs.iter().map(|leg| {
+        [named(&leg.terms), leg.filled.to_string(), leg.average.clone().unwrap_or("-".into()), leg.value.clone()]
+    });
+    let why = parent.why.as_ref().map_or(String::new(), |why| format!(": {why}"));
+    format!("{} is {state}{why}\n{}", parent.id, table(["<leg", "filled", "average", "value"], rows))
+}
+
+fn preview(Preview { legs, cash_needed, warning }: &Preview) -> String {
+    let rows = legs.iter().map(|leg| {
+        let reference = leg.reference.clone().unwrap_or("-".into());
+        [
+            named(&leg.terms),
+            leg.band.to_string(),
+            leg.slices.to_string(),
+            reference,
+            leg.worst_price.clone(),
+            leg.value.clone(),
+        ]
+    });
+    let table = table(["<leg", "band up to", "slices", "reference", "worst price", "value"], rows);
+    format!("{table}It needs {cash_needed} in cash. Nothing was sent. Mind that {warning}.\n")
+}
