@@ -199,7 +199,7 @@ class AsyncMaker(AsyncDaemon):
         return Quoting.model_validate(await self._link.once("POST", "unpull", symbol=symbol, side=side))
 
     async def reset(self, *, jump: str | None = None, cap: str | None = None) -> Quoting:
-        """Ends a whole pull and the caps' halts. With a symbol, it only accepts its `jump`, or ends its `cap`'s halt."""
+        """Ends a whole pull, and leaves the caps. With a symbol, it only accepts its `jump`, or empties its `cap`."""
         return Quoting.model_validate(await self._link.once("POST", "reset", symbol=jump, cap=cap))
 
     async def fills(self, count: int = 100, *, before: int | None = None, partial: bool = False) -> list[Fill]:

@@ -190,6 +190,7 @@ fn folder_of(party: fn(&Stage) -> Secrets, servers: &str, config: &str) -> TempD
     fs::write(folder.path().join("genesis.json"), qm_selftest::record(genesis).unwrap().genesis.to_json()).unwrap();
     fs::write(folder.path().join("config.toml"), format!("genesis = 'genesis.json'\n{config}")).unwrap();
     write_private(&folder.path().join("key"), &hex::encode(party(&stage).seed()));
+    qm_gateway::write_unlimited(folder.path()).unwrap();
     folder
 }
 

@@ -69,6 +69,10 @@ impl Name {
         Self::of(("parent", id))
     }
 
+    pub(crate) fn user(name: &str) -> Self {
+        Self::of(("user", name))
+    }
+
     fn of(id: impl Hash) -> Self {
         let mut hasher = DefaultHasher::new();
         id.hash(&mut hasher);
@@ -78,7 +82,7 @@ impl Name {
 
 /// A try that the client has been given, and all that a brake could mean it by.
 pub struct Try {
-    /// Its order's id. A slice also has its parent's, and those of the other slices that are out.
+    /// Its order's id, and its user's name. A slice also has its parent's, and those of the other slices that are out.
     pub(crate) names: Vec<Name>,
     /// The orders whose place it has taken.
     pub(crate) forebears: Arc<[Name]>,

@@ -39,6 +39,7 @@ mod views;
 pub use console::Console;
 pub use desk::{
     Blotter, Cancel, Cancellation, Desk, Limit, OrderRequest, OrderState, Proof, Reason, Selection, Ticket,
+    write_unlimited,
 };
 pub use desk::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};
 pub use indication::{AssetQuotes, BandQuote, Quotes};

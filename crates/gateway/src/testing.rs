@@ -184,6 +184,7 @@ pub fn result(slot: u64, heard: Time) -> Settled {
 }
 
 pub fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
+    crate::write_unlimited(folder).unwrap();
     Setup {
         tenure: None,
         venue: stage.venue,

@@ -5,16 +5,18 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use qm_primitives::Digest;
+use qm_primitives::{Digest, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::brakes::Brake;
 use crate::caller::Caller;
 use crate::http::Token;
-use crate::line::Hold;
-use crate::{Code, Problem};
+use crate::line::{Hold, Line};
+use crate::{Code, Keeper, Office, Problem};
 
 const OWNER: &str = "owner";
 const LONGEST_NAME: usize = 64;
@@ -74,20 +76,31 @@ pub struct Issued {
 }
 
 /// A caller who has shown a token.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct User {
     pub(crate) name: String,
     pub(crate) role: Role,
-    /// It tells a token from a later one with its name.
     hash: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     uid: Option<u32>,
+    /// Clones share it, and a later token with this name does not.
+    #[serde(skip)]
+    is_revoked: Arc<AtomicBool>,
 }
 
 impl User {
     /// Whoever has the daemon's own secrets.
     pub fn owner() -> Self {
-        Self { name: OWNER.into(), role: Role::Owner, hash: String::new(), uid: None }
+        Self { name: OWNER.into(), role: Role::Owner, hash: String::new(), uid: None, is_revoked: Arc::default() }
+    }
+
+    /// The office asks as it takes an order or a rule, so none can slip in behind the cancels of a revocation.
+    pub(crate) fn check_not_revoked(&self) -> Result<(), Problem> {
+        if self.is_revoked.load(SeqCst) {
+            Err(Code::Unauthorized.because("this token has been revoked"))
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) fn grant(&self) -> Grant {
@@ -170,13 +183,9 @@ impl Users {
 
     /// Fails once a user's token has been revoked, and while it may have been. A connection that lasts asks before each thing that it does.
     pub(crate) fn check(&self, user: &User) -> Result<(), Problem> {
-        if user.hash.is_empty() {
-            Ok(())
-        } else if !self.named().contains(user) {
-            Err(Code::Unauthorized.because("this token has been revoked"))
-        } else {
-            self.hold.get().and_then(Hold::why).map_or(Ok(()), |why| Err(Code::NotReady.because(why)))
-        }
+        user.check_not_revoked()?;
+        let held = if user.role == Role::Owner { None } else { self.hold.get().and_then(Hold::why) };
+        held.map_or(Ok(()), |why| Err(Code::NotReady.because(why)))
     }
 
     pub(crate) fn list(&self) -> Vec<Grant> {
@@ -194,18 +203,29 @@ impl Users {
             } else if named.len() >= MAX_USERS {
                 Err(format!("there are {MAX_USERS} tokens: revoke one first"))
             } else {
-                named.push(User { name, role, hash: hash(&token), uid });
+                named.push(User { name, role, hash: hash(&token), uid, is_revoked: Arc::default() });
                 Ok(())
             }
         })?;
         Ok(Issued { token })
     }
 
+    /// Refuses a token from now on, whatever the disk does. [`Self::revoke`] makes that last.
+    pub(crate) fn bar(&self, name: &str) -> Result<User, Problem> {
+        let unknown = || Code::Malformed.because(format!("no token is named {name:?}: see `quillmark token list`"));
+        let user = self.named().iter().find(|user| user.name == name).cloned().ok_or_else(unknown)?;
+        user.is_revoked.store(true, SeqCst);
+        Ok(user)
+    }
+
     pub(crate) fn revoke(&self, name: &str) -> Result<(), Problem> {
-        self.change(|named| {
-            let at = named.iter().position(|user| user.name == name);
-            at.map(|at| drop(named.remove(at))).ok_or(format!("no token is named {name:?}: see `quillmark token list`"))
-        })?;
+        let barred = self.bar(name)?;
+        let saved = self.change(|named| {
+            named.retain(|user| user.hash != barred.hash);
+            Ok(())
+        });
+        saved
+            .map_err(|problem| problem.code.because(format!("{problem}. It is refused until a restart: try again")))?;
         self.hold.get().map_or(Ok(()), Hold::count_revocation).map_err(|error| {
             Code::NotSaved.because(format!("it is revoked, but a backup of the folder could undo that: {error}"))
         })
@@ -217,7 +237,7 @@ impl Users {
         edit(&mut changed).map_err(|advice| Code::Malformed.because(advice))?;
         if let Some(file) = &self.file {
             let write = || qm_net::write_privately(file, &[&serde_json::to_vec_pretty(&changed)?]);
-            write().map_err(|error| Code::NotSaved.because(format!("the tokens are as they were: {error}")))?;
+            write().map_err(|error| Code::NotSaved.because(format!("the file of tokens is as it was: {error}")))?;
         }
         *self.named() = changed;
         Ok(())
@@ -226,4 +246,22 @@ impl Users {
     fn named(&self) -> MutexGuard<'_, Vec<User>> {
         self.named.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// A keeper that goes on working at what its users have sent.
+pub(crate) trait Delegated: Keeper {
+    /// What stops all of a user's work, and perhaps more.
+    fn brake_for(user: &str) -> Brake;
+
+    fn cancel_for(&mut self, line: &mut Line, now: Time, user: &str) -> Result<(), Problem>;
+}
+
+/// Cancels all that a user has sent, which must be [barred](Users::bar) first. A restart ends all of that too, so no crash
+/// can leave a token revoked and its work going on.
+pub(crate) async fn cancel_work<K: Delegated>(office: &Office<K>, user: User) -> Result<(), Problem> {
+    if user.role != Role::Trade {
+        return Ok(());
+    }
+    let brake = K::brake_for(&user.name);
+    office.brake(brake, move |keeper, line| keeper.cancel_for(line, Time::now(), &user.name), |_, _, ()| ()).await
 }

@@ -52,7 +52,12 @@ async function pull(path, what) {
 
 guardAim("#pull");
 $("pull").onclick = () => pull("pull", "everything");
-$("reset").onclick = () => confirm("End the halt, and start every cap's window afresh?") && command("reset", "Reset");
+
+// With no symbol it ends the halt of everything, and leaves the caps as they are.
+function reset(capped) {
+  if (!capped) return confirm("End the halt? The caps stay as they are.") && command("reset", "Reset");
+  return confirm(`Quote ${capped} again, and start its cap's window afresh?`) && command(`reset?${new URLSearchParams({ cap: capped })}`, `Reset the cap of ${capped}`);
+}
 
 function addCard(symbol) {
   const section = $("asset").content.firstElementChild.cloneNode(true);
@@ -115,6 +120,9 @@ function showQuoting(quoting, activity) {
   for (const [symbol, card] of cards) card.section.hidden = !symbols.has(symbol);
   $("no-rules").hidden = quoting.rules.length > 0;
   $("reset").hidden = !quoting.halted || me.role !== "owner";
+  const capped = quoting.halted && quoting.halted_only[0];
+  $("reset").textContent = capped ? `Reset the cap of ${capped}` : "Reset";
+  $("reset").onclick = () => reset(capped);
   const halt = quoting.halted && `Halted: ${quoting.halted}. ${quoting.halted_only.length ? "The other assets go on." : "Nothing is quoted until a reset."}`;
   say("halted", [halt, ...shortfalls(quoting, "cash", "bids", "in cash")].filter(Boolean).join("\n"));
 }

@@ -205,7 +205,8 @@ impl Up {
             Config { genesis: "../genesis.json".into(), archives: vec![ARCHIVE_CARD.into()], ..Config::default() };
         for (nth, prefix) in ["", "spare-"].into_iter().enumerate() {
             let (trader, maker) = (self.size.traders as usize + nth, usize::from(self.size.makers) + nth);
-            Folder::create(folder.join(format!("{prefix}trader")), &config, &[keyring.trader(trader)])?;
+            let home = Folder::create(folder.join(format!("{prefix}trader")), &config, &[keyring.trader(trader)])?;
+            qm_gateway::write_unlimited(&home.0)?;
             Folder::create(folder.join(format!("{prefix}maker")), &config, &[keyring.maker(maker)])?;
         }
         Folder::create(folder.join("custodian"), &config, &[keyring.custodian()])?;

@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 pub struct Keygen {
     /// Whom the keys are for
     role: Party,
-    /// A new or empty folder. It gets key, which is secret, public.json and config.toml
+    /// A new or empty folder. It gets key, which is secret, public.json and config.toml, and a trader's limits.toml
     folder: PathBuf,
     /// Where the others will call this server. A validator uses the port after it too
     #[arg(long, value_name = "HOST:PORT")]
@@ -51,6 +51,10 @@ impl Keygen {
         let folder = Folder::create(self.folder.clone(), &config, &[secrets])?;
         if matches!(self.role, Party::Validator) {
             folder.allow_founding()?;
+        }
+        if matches!(self.role, Party::Trader) {
+            qm_gateway::write_unlimited(&folder.0)?;
+            remark!("{shown}/limits.toml sets no limit on its orders yet.");
         }
         if matches!(self.role, Party::Custodian) {
             crate::audit::issue_auditor_key(&folder)?;

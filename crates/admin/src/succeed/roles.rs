@@ -19,6 +19,9 @@ use super::{Move, Party, Sources};
 use crate::audit::AuditFolder;
 use crate::operate::{LATER_COPY, books, estate_from, wording};
 
+/// Up to this format, a trader with no `limits.toml` had no limits.
+const LAST_WITH_OPTIONAL_LIMITS: u32 = 3;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     /// Of the old venue. One that leaves endorses the successor all the same.
@@ -121,6 +124,15 @@ impl Role {
         let Party { folder, venue, .. } = party;
         if !moving.is_over() && matches!(self, Self::Validator | Self::Node | Self::Relay | Self::Daemon(_)) {
             moving.fence()?;
+        }
+        let may_have_no_limits = !moving.is_over() && party.estate.format <= LAST_WITH_OPTIONAL_LIMITS;
+        if may_have_no_limits
+            && matches!(self, Self::Daemon(Account::Trader(_)))
+            && qm_gateway::write_unlimited(&folder.0)?
+        {
+            remark!(
+                "This trader had no limits.toml, and now needs one. It has been given one that says `unlimited = true`."
+            );
         }
         // That no node has it may show only once the successor has started.
         if self == Self::Node {

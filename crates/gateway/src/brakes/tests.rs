@@ -1,5 +1,7 @@
 //! Real doors and a real office, whose thread a test holds up as a slow disk would. The client is a stand-in.
 
+mod revocations;
+
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -18,7 +20,7 @@ use crate::fix::engine::{Engine, Habit};
 use crate::fix::{Acceptor, FixSettings, Message};
 use crate::http::{self, Access, Token};
 use crate::testing::Rig;
-use crate::{Blotter, Code, Keeper, Office, Quoter, Reset, RuleSet, User};
+use crate::{Blotter, Code, Keeper, Office, Quoter, Reset, RuleSet, User, Users};
 
 const FOR_EVER: Duration = Duration::from_secs(3600);
 const SYNCS: [Duration; 5] =
@@ -58,6 +60,7 @@ struct Daemon<K> {
     brakes: Arc<Brakes>,
     is_empty: Arc<AtomicBool>,
     token: Token,
+    users: Users,
     runtime: tokio::runtime::Runtime,
     _folder: tempfile::TempDir,
 }
@@ -118,7 +121,15 @@ impl<K: Keeper> Daemon<K> {
         let shell = qm_net::Shell::start(StandIn(is_empty.clone()), settings).unwrap();
         let office = Office::serve(rig.keeper, rig.line, setup, shell, brakes.clone()).unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let daemon = Self { office, brakes, is_empty, token: Token::random(), runtime, _folder: rig.folder };
+        let daemon = Self {
+            office,
+            brakes,
+            is_empty,
+            token: Token::random(),
+            users: Users::default(),
+            runtime,
+            _folder: rig.folder,
+        };
         daemon.runtime.block_on(daemon.office.status()).unwrap();
         assert!(!daemon.is_stopped());
         daemon
@@ -142,7 +153,7 @@ impl<K: Keeper> Daemon<K> {
     fn http(&self, routes: Routes<K>) -> SocketAddr {
         let listener = self.runtime.block_on(http::listen("127.0.0.1:0")).unwrap();
         let (address, token) = (listener.local_addr().unwrap(), self.token.clone());
-        let access = Access { token, pass: Token::random(), users: Default::default(), names: Vec::new() };
+        let access = Access { token, pass: Token::random(), users: self.users.clone(), names: Vec::new() };
         self.runtime.spawn(http::serve(listener, routes(self.office.clone(), access)));
         address
     }
@@ -431,7 +442,8 @@ fn a_streamed_rules_life_runs_from_its_arrival() {
     let rules = RuleSet { life_slots: 3, ..serde_json::from_str(&STOP.replace("[0,", "[1,")).unwrap() };
     let lapses = [0, 500, 1500, 2500, 60_000].map(|waited| {
         let mut rig = quoting_rig();
-        let quoting = rig.keeper.stream_after(&mut rig.line, rig.now, Duration::from_millis(waited), &rules);
+        let quoting =
+            rig.keeper.stream_after(&mut rig.line, rig.now, Duration::from_millis(waited), &rules, &User::owner());
         quoting.unwrap().rules[0].lapses
     });
     assert_eq!(lapses, [Some(13), Some(12), Some(11), None, None]);

@@ -7,13 +7,15 @@
 use std::sync::Arc;
 
 use qm_market::{Order, Side, TraderId};
+use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::open::Open;
-use crate::brakes::{Name, Try};
+use crate::brakes::{Brake, Name, Try};
 use crate::line::Line;
-use crate::{Blotter, Code, OrderState, Problem, Ticket};
+use crate::users::Delegated;
+use crate::{Blotter, Code, OrderState, Problem, Ticket, User};
 
 /// What a cancel achieved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -136,6 +138,7 @@ impl Blotter {
     pub(super) fn try_of(&self, open: &Open) -> Option<Try> {
         let forebears = open.sending.as_ref().filter(|sending| sending.is_out)?.forebears.clone();
         let (mut names, mut orders) = (vec![Name::order(&open.ticket.id)], vec![open.claim.order]);
+        names.extend(open.ticket.user.as_deref().map(Name::user));
         if let Some(parent) = &open.ticket.parent {
             let slices = self.open.iter().filter(|it| it.sending.is_some() && it.ticket.parent == open.ticket.parent);
             names.extend(slices.map(|slice| Name::order(&slice.ticket.id)).chain([Name::parent(parent)]));
@@ -192,5 +195,21 @@ impl Blotter {
             Some(old) if !old.state.is_working() => open.stop(line, self.trader),
             _ => {}
         }
+    }
+}
+
+impl Delegated for Blotter {
+    fn brake_for(user: &str) -> Brake {
+        Brake::Named(Name::user(user))
+    }
+
+    fn cancel_for(&mut self, line: &mut Line, _: Time, user: &str) -> Result<(), Problem> {
+        let owner = User::owner().name;
+        for open in &mut self.open {
+            if open.ticket.state.is_working() && open.ticket.user.as_deref() == Some(user) {
+                open.cancel(line, self.trader, Some(&owner));
+            }
+        }
+        Ok(self.cancel_parents(line, &owner, |plan, _| plan.user == user)?)
     }
 }

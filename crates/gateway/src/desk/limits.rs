@@ -6,7 +6,9 @@
 //! References, balances and the file change while an order rests, so each try is checked too, and is skipped if it fails.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
+use std::path::Path;
 
 use qm_market::{Asset, Holding, Order, Price, Side, Slot};
 use qm_primitives::Time;
@@ -19,6 +21,12 @@ use crate::line::{DAY_US, Line};
 use crate::{Blotter, Code, Listing, Problem, StoreError, Ticket};
 
 const FILE: &str = "limits.toml";
+const UNLIMITED: &str = "\
+# The limits on this trader's orders. Its daemon does not start without this file.
+# To set some, put lines such as `order_lots = 5000` in place of the next, and run `quillmark limits --reload`.
+unlimited = true
+";
+const SET_OR_WAIVE: &str = "set one, such as `order_lots = 5000`, or write `unlimited = true`";
 /// The venue's time can be set back.
 const KEPT_DAYS: usize = 3;
 
@@ -105,6 +113,17 @@ struct Unread {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traded(BTreeMap<u64, u64>);
 
+/// Gives a trader's folder a file of limits that sets none, unless it has one. It says whether it did.
+pub fn write_unlimited(home: &Path) -> io::Result<bool> {
+    let file = home.join(FILE);
+    match std::fs::symlink_metadata(&file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            qm_net::write_atomically(&file, &[UNLIMITED.as_bytes()]).map(|()| true)
+        }
+        found => found.map(|_| false),
+    }
+}
+
 pub fn count_fill(line: &mut Line, slot: Slot, value: u64) {
     let Some(close) = line.close(slot) else { return };
     let Traded(days) = &mut line.mark.traded;
@@ -134,6 +153,10 @@ impl RiskLimits {
     fn from_toml(text: &str, listing: &Listing) -> Result<Self, String> {
         let mut table: Table = crate::read_toml(text)?;
         let (mut limits, advice) = (Self::default(), "put an asset's limits under a line such as [asset.ACME]");
+        let is_unlimited = match table.remove("unlimited") {
+            Some(value) => value.as_bool().ok_or("unlimited must be true or false, with no quotes")?,
+            None => false,
+        };
         if let Some(assets) = table.remove("asset") {
             for (symbol, own) in assets.as_table().ok_or(advice)? {
                 let asset = listing.asset(symbol).map_err(|problem| problem.message)?;
@@ -161,7 +184,11 @@ impl RiskLimits {
                 crate::check_typed_amount(word, listing.decimals).map_err(|problem| problem.message)?;
             }
         }
-        if limits.bounds.is_empty() { Err("it sets no limit: set one, or remove the file".into()) } else { Ok(limits) }
+        match (limits.bounds.is_empty(), is_unlimited) {
+            (true, false) => Err(format!("it sets no limit: {SET_OR_WAIVE}")),
+            (false, true) => Err("it sets limits, and says `unlimited = true` too: remove that line".into()),
+            _ => Ok(limits),
+        }
     }
 
     fn add(&mut self, table: &Table, asset: Option<Asset>, listing: &Listing) -> Result<(), String> {
@@ -319,11 +346,11 @@ impl Open {
 }
 
 impl Blotter {
-    /// If the file is wrong, the limits stay as they were.
+    /// If the file is wrong or missing, the limits stay as they were.
     pub(crate) fn read_limits(&mut self, line: &Line) -> Result<(), Problem> {
         let limits = match crate::read_if_present(&self.home.join(FILE)) {
             Ok(Some(text)) => RiskLimits::from_toml(&text, &line.listing),
-            Ok(None) => Ok(RiskLimits::default()),
+            Ok(None) => Err(format!("{} has no such file, to hold its limits: {SET_OR_WAIVE}", self.home.display())),
             Err(error) => Err(error.to_string()),
         };
         self.limits = limits.map_err(|why| Code::Malformed.because(format!("{FILE} cannot be used: {why}")))?;

@@ -24,8 +24,8 @@ pub use blotter::Blotter;
 pub(crate) use blotter::Pending;
 pub use cancel::{Cancel, Cancellation, Selection};
 pub(crate) use intake::{MAX_WORKING, Origin};
-pub use limits::Limit;
 pub(crate) use limits::Traded;
+pub use limits::{Limit, write_unlimited};
 pub use parent::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};
 pub(crate) use slicing::{ADOPTED, Adoption};
 pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
@@ -55,7 +55,12 @@ impl Desk {
     /// gives that order as it now stands. The flag says whether the order is new.
     pub async fn submit(&self, request: OrderRequest, user: &User) -> Result<(Ticket, bool), Problem> {
         let origin = Origin { user: Some(user.name.clone()), ..Origin::default() };
-        self.call(|blotter, line| blotter.take(line, Time::now(), request, origin)).await
+        let user = user.clone();
+        self.call(move |blotter, line| {
+            user.check_not_revoked()?;
+            blotter.take(line, Time::now(), request, origin)
+        })
+        .await
     }
 
     /// The order with this id. It is `NotFound` only if none can have traded, whatever records have been put back.
@@ -79,9 +84,10 @@ impl Desk {
 
     /// Cancels an order, and takes one that is sent only if that succeeds. Asking again is as safe as with [`Self::submit`].
     pub async fn replace(&self, id: String, request: OrderRequest, user: &User) -> Result<Cancellation, Problem> {
-        let user = user.name.clone();
+        let user = user.clone();
         let replace = |blotter: &mut Blotter, line: &mut Line| {
-            let origin = Origin { user: Some(user), replaces: Some(id.clone()), ..Origin::default() };
+            user.check_not_revoked()?;
+            let origin = Origin { user: Some(user.name), replaces: Some(id.clone()), ..Origin::default() };
             blotter.take(line, Time::now(), request, origin).map(|_| vec![id])
         };
         Ok(self.command(replace, cancellations).await??.remove(0))
@@ -124,8 +130,12 @@ impl Desk {
 
     /// Takes a block or a list, once every leg has passed its checks. Asking again is as safe as with [`Self::submit`].
     pub async fn submit_parent(&self, request: ParentRequest, user: &User) -> Result<(Parent, bool), Problem> {
-        let user = user.name.clone();
-        self.call(move |blotter, line| blotter.take_parent(line, Time::now(), request, &user)).await
+        let user = user.clone();
+        self.call(move |blotter, line| {
+            user.check_not_revoked()?;
+            blotter.take_parent(line, Time::now(), request, &user.name)
+        })
+        .await
     }
 
     /// Makes those checks, and sends nothing.
@@ -151,7 +161,7 @@ impl Desk {
     pub async fn cancel_parent(&self, id: String, user: &User) -> Result<Parent, Problem> {
         let (brake, user) = (Brake::Named(Name::parent(&id)), user.name.clone());
         let cancel = move |blotter: &mut Blotter, line: &mut Line| {
-            Ok(blotter.cancel_parents(line, &user, |own, _| own == id).map(|()| id)?)
+            Ok(blotter.cancel_parents(line, &user, |plan, _| plan.request.id == id).map(|()| id)?)
         };
         self.brake(brake, cancel, |_, line, id| Blotter::find_parent(line, &id)).await?
     }

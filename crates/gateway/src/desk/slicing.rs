@@ -47,8 +47,8 @@ pub struct Adoption {
 /// A parent order, as it is kept.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
-    request: ParentRequest,
-    user: String,
+    pub(super) request: ParentRequest,
+    pub(super) user: String,
     slots: RangeInclusive<Slot>,
     legs: Vec<Progress>,
     state: ParentState,
@@ -341,11 +341,10 @@ impl Blotter {
         &mut self,
         line: &mut Line,
         user: &str,
-        is_meant: impl Fn(&str, Order) -> bool,
+        is_meant: impl Fn(&Plan, Order) -> bool,
     ) -> Result<(), StoreError> {
         for plan in &mut self.plans {
-            if !plan.is_cancelled && plan.legs.iter().any(|leg| leg.left() > 0 && is_meant(&plan.request.id, leg.whole))
-            {
+            if !plan.is_cancelled && plan.legs.iter().any(|leg| leg.left() > 0 && is_meant(plan, leg.whole)) {
                 plan.is_cancelled = true;
                 plan.stop(line.desk_halt().map_or_else(|| format!("it was cancelled by {user}"), str::to_owned));
                 let slices = self.open.iter_mut().filter(|open| open.ticket.parent.as_ref() == Some(&plan.request.id));

@@ -155,7 +155,7 @@ impl Acceptor {
             inward.lookout.arrival.take().inspect(|&at| lock(&shared).conversation.note_arrival(at));
             let began = Instant::now();
             let overdue = if is_slow { began } else { began + self.desk.long_turn() };
-            let (written, next) = self.turn(&shared, (&mut inward, &mut writer), overdue).await?;
+            let (written, next) = self.turn(&shared, user, (&mut inward, &mut writer), overdue).await?;
             is_slow = began.elapsed() >= self.desk.long_turn();
             match inward.read_during(timeout(PATIENCE, writer.write_all(&written))).await {
                 Ok(Err(_)) if !inward.lookout.is_pressing() => return Ok(()),
@@ -192,11 +192,13 @@ impl Acceptor {
     async fn turn(
         &self,
         shared: &Arc<Mutex<Shared>>,
+        user: &User,
         (inward, writer): (&mut Inward<'_, '_>, &mut WriteHalf<'_>),
         overdue: Instant,
     ) -> Result<(Vec<u8>, Next), Problem> {
-        let lent = shared.clone();
+        let (lent, user) = (shared.clone(), user.clone());
         let mut turn = std::pin::pin!(self.desk.call(move |blotter, line| {
+            user.check_not_revoked()?;
             let mut shared = lock(&lent);
             let (written, next) = shared.conversation.turn(blotter, line, Time::now())?;
             shared.is_saving = !written.is_empty();

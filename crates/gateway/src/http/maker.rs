@@ -45,8 +45,12 @@ async fn quoting(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn replace(State(maker): State<Maker>, Body(rules): Body<RuleSet>) -> Result<Json<Quoting>, Problem> {
-    maker.stream(rules).await.map(Json)
+async fn replace(
+    State(maker): State<Maker>,
+    Extension(user): Extension<User>,
+    Body(rules): Body<RuleSet>,
+) -> Result<Json<Quoting>, Problem> {
+    maker.stream(rules, &user).await.map(Json)
 }
 
 /// Pulls quotes from the next packet on, across restarts too.
@@ -94,7 +98,7 @@ struct ResetOnly {
     cap: Option<String>,
 }
 
-/// Quotes again after a whole pull or a cap, and starts the caps' windows afresh. Pulls of an asset or a side stay.
+/// Quotes again after a whole pull or a restore. The caps stay as they are, and so do pulls of an asset or a side.
 #[utoipa::path(post, path = "/v1/reset", params(ResetOnly), responses(
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),

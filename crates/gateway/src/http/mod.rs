@@ -45,10 +45,9 @@ use crate::{Code, Desk, Maker, Problem};
 /// A trader's interface and page.
 pub fn trader(desk: Desk, access: Access) -> Router {
     desk.govern(&access.users);
-    let routes =
-        trader::routes().merge(controls::routes()).merge(parents::routes()).merge(account::routes()).with_state(desk);
+    let routes = trader::routes().merge(controls::routes()).merge(parents::routes()).merge(account::routes());
     assemble(
-        routes,
+        routes.merge(tokens::routes()).with_state(desk),
         pages::trader(),
         trader::Api::openapi().merge_from(controls::Api::openapi()).merge_from(parents::Api::openapi()),
         access,
@@ -58,7 +57,8 @@ pub fn trader(desk: Desk, access: Access) -> Router {
 /// A maker's interface and page.
 pub fn maker(maker: Maker, access: Access) -> Router {
     maker.govern(&access.users);
-    assemble(maker::routes().merge(account::routes()).with_state(maker), pages::maker(), maker::Api::openapi(), access)
+    let routes = maker::routes().merge(account::routes()).merge(tokens::routes());
+    assemble(routes.with_state(maker), pages::maker(), maker::Api::openapi(), access)
 }
 
 fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, access: Access) -> Router {
@@ -71,7 +71,6 @@ fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, a
 
     let guard = guard::Guard::new(access);
     private
-        .merge(tokens::routes())
         .route_layer(middleware::from_fn_with_state(
             std::sync::Arc::new(api.paths.paths.clone()),
             strict::refuse_extras,

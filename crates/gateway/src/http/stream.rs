@@ -101,9 +101,9 @@ impl Streamed for Quoter {
         only_stops(message) || parse::<MakerInstruction>(message).is_ok()
     }
 
-    async fn obey(maker: &Office<Self>, message: &[u8], _: &User) -> Result<Option<Event>, Problem> {
+    async fn obey(maker: &Office<Self>, message: &[u8], user: &User) -> Result<Option<Event>, Problem> {
         if parse::<Typed>(message)?.r#type.is_none() {
-            return Ok(Some(Event::Rules(maker.stream(parse(message)?).await?)));
+            return Ok(Some(Event::Rules(maker.stream(parse(message)?, user).await?)));
         }
         let MakerInstruction::Pull(scope) = parse(message)?;
         Ok(Some(Event::Rules(maker.pull_only(scope).await?)))

@@ -2,23 +2,25 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Extension, Path};
+use axum::extract::{Extension, Path, State};
 use axum::{Json, Router, routing::get, routing::post};
-use utoipa::OpenApi;
+use serde::Deserialize;
+use utoipa::{IntoParams, OpenApi};
 
-use super::extract::Body;
+use super::extract::{Body, Options};
 use super::guard::Guard;
-use crate::{Grant, Issued, Problem, User};
+use crate::users::{Delegated, cancel_work};
+use crate::{Grant, Issued, Office, Problem, User};
 
 #[derive(OpenApi)]
 #[openapi(paths(me, tokens, issue, revoke))]
 pub struct Api;
 
-pub fn routes() -> Router {
+pub(super) fn routes<K: Delegated>() -> Router<Office<K>> {
     Router::new()
         .route("/v1/me", get(me))
         .route("/v1/tokens", get(tokens).post(issue))
-        .route("/v1/tokens/{name}/revoke", post(revoke))
+        .route("/v1/tokens/{name}/revoke", post(revoke::<K>))
 }
 
 /// The caller's own name and role.
@@ -48,16 +50,36 @@ async fn issue(Extension(guard): Extension<Arc<Guard>>, Body(grant): Body<Grant>
     aside(move || guard.users().issue(grant).map(Json)).await
 }
 
-/// Revokes a token, which ends its streams and FIX connections. Its orders go on. It gives those that are left. Only for the owner.
-#[utoipa::path(post, path = "/v1/tokens/{name}/revoke", params(("name" = String, Path)), responses(
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Revocation {
+    /// Let its orders, parents and rules go on, as when a token is only being changed.
+    #[serde(default)]
+    keep_working: bool,
+}
+
+/// Revokes a token. That cancels its orders and parents, has its rules lapse, and ends its streams and FIX connections.
+///
+/// A packet that has gone may still fill. It gives the tokens that are left. Only for the owner.
+#[utoipa::path(post, path = "/v1/tokens/{name}/revoke", params(("name" = String, Path), Revocation), responses(
     (status = 200, body = [Grant], description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn revoke(
+async fn revoke<K: Delegated>(
+    State(office): State<Office<K>>,
     Extension(guard): Extension<Arc<Guard>>,
     Path(name): Path<String>,
+    Options(revocation): Options<Revocation>,
 ) -> Result<Json<Vec<Grant>>, Problem> {
-    aside(move || guard.users().revoke(&name).map(|()| Json(guard.users().list()))).await
+    let user = guard.users().bar(&name)?;
+    let cancel = async { if revocation.keep_working { Ok(()) } else { cancel_work(&office, user).await } };
+    // Both begin at once, and go on if the caller leaves.
+    let (cancelled, left) =
+        tokio::join!(cancel, aside(move || guard.users().revoke(&name).map(|()| Json(guard.users().list()))));
+    let left = left?;
+    cancelled.map_err(|problem| problem.code.because(format!("the token is revoked. As for its work, {problem}")))?;
+    Ok(left)
 }
 
 /// Keeps a write off the thread that takes brakes.

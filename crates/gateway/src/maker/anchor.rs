@@ -63,13 +63,6 @@ impl Anchor {
         Ok(is_gone || is_copy || found.iter().any(|(anchor, _)| !stops.has_had(anchor.edition)))
     }
 
-    /// Whether a file's times of modification and of change differ, as after a copy over it that keeps times. A change of its
-    /// owner does the same, so this halts nothing.
-    pub(super) fn may_be_overwritten(line: &Line) -> io::Result<bool> {
-        let files = Self::all(line)?.into_iter().map(|(anchor, _)| anchor.path()).chain([line.folder.join(ORIGINAL)]);
-        Ok(files.flat_map(fs::metadata).any(|it| (it.mtime(), it.mtime_nsec()) != (it.ctime(), it.ctime_nsec())))
-    }
-
     /// Notes the edition with which the last life ended. Call it before this one makes any.
     pub(super) fn end_last_run(line: &Line) -> io::Result<()> {
         let stops = &line.mark.stops;
@@ -116,7 +109,7 @@ impl Anchor {
     }
 }
 
-/// Makes an empty file if there is none, gives it one time of modification and of change, and syncs its name.
+/// Makes an empty file if there is none, and syncs its name.
 fn touch(file: &Path) -> io::Result<Identity> {
     File::options().write(true).create(true).truncate(true).mode(0o600).open(file)?;
     File::open(file.with_file_name("."))?.sync_all()?;

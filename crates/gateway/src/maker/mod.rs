@@ -43,7 +43,7 @@ pub use view::{BandOffer, Fill, Offer, Quoting, Shortfall, Standing};
 
 use crate::brakes::Brake;
 use crate::line::Line;
-use crate::{Office, Problem, Setup, SetupError};
+use crate::{Office, Problem, Setup, SetupError, User};
 
 /// A running maker. It sends one packet of the same size in every slot, whatever it quotes.
 pub type Maker = Office<Quoter>;
@@ -58,10 +58,11 @@ impl Maker {
     /// Replaces the rules for some assets, from the next packet. They lapse if whatever sends them dies, and the
     /// daemon's own rules then come back, unless either says to stop.
     /// The bounds of those hold all along, and a rule with no fills never lapses.
-    pub async fn stream(&self, rules: RuleSet) -> Result<Quoting, Problem> {
+    pub async fn stream(&self, rules: RuleSet, user: &User) -> Result<Quoting, Problem> {
+        let user = user.clone();
         let (came, stops) = (Instant::now(), rules.only_stops().then(|| rules.checked(self.listing())).transpose()?);
         let stream = move |quoter: &mut Quoter, line: &mut Line| {
-            quoter.stream_after(line, Time::now(), came.elapsed(), &rules).map(drop)
+            quoter.stream_after(line, Time::now(), came.elapsed(), &rules, &user).map(drop)
         };
         match stops {
             Some(stops) => self.brake(Brake::Books(Some(stops.into_keys().collect()), None), stream, view).await,
@@ -93,7 +94,7 @@ impl Maker {
         self.command(move |quoter, line| quoter.set_pulled(line, Time::now(), &scope, false).map(drop), view).await
     }
 
-    /// Ends a halt, or the stop after a jump. Pulls by name stay.
+    /// Ends a halt, a cap's halt, or the stop after a jump. Pulls by name stay.
     pub async fn reset(&self, reset: Reset) -> Result<Quoting, Problem> {
         self.command(move |quoter, line| quoter.reset(line, Time::now(), &reset).map(drop), view).await
     }

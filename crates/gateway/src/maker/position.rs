@@ -15,6 +15,8 @@ pub(super) struct Position {
     pub own: Option<Rule>,
     /// With the first slot that it is not for. One that has stopped the asset stays, and never lapses.
     pub streamed: Option<(Rule, Slot)>,
+    /// The user who sent that.
+    pub streamed_by: String,
     /// The first slot for which the standing rule was the same as now.
     pub since: Slot,
     pub in_force: bool,
@@ -26,8 +28,8 @@ pub(super) struct Position {
 
 impl Position {
     pub fn new(asset: Asset, own: Option<Rule>) -> Self {
-        let (streamed, since, in_force, withheld, cuts, exposure) = Default::default();
-        Self { asset, own, streamed, since, in_force, withheld, cuts, exposure }
+        let (streamed, streamed_by, since, in_force, withheld, cuts, exposure) = Default::default();
+        Self { asset, own, streamed, streamed_by, since, in_force, withheld, cuts, exposure }
     }
 
     pub fn rule(&self) -> Option<&Rule> {
@@ -38,6 +40,20 @@ impl Position {
     pub fn caps(&self) -> impl Iterator<Item = (Cap, &Rule)> {
         let rules = self.own.iter().chain(self.streamed.as_ref().map(|(rule, _)| rule));
         rules.filter_map(|rule| Some((rule.spec.cap?, rule)))
+    }
+
+    /// Fails while a cap's window has slots that the records lack, as their fills may have used it up.
+    pub fn check_window_is_read(&self, line: &Line, slot: Slot) -> Result<(), String> {
+        let forgiven = line.mark.stops.forgiven_before.get(&self.asset.0).copied().unwrap_or_default();
+        let window = |cap: Cap| Slot((slot.0 + 1).saturating_sub(cap.window_slots.into())).max(forgiven)..slot;
+        if self.caps().map(|(cap, _)| window(cap)).any(|slots| !slots.is_empty() && line.mark.gaps.meets(&slots)) {
+            return Err(format!(
+                "the daemon lacks slots of its cap's window. It waits until they have passed out of that, for one of those in \
+                 `archives`, or for `quillmark rule reset --cap {}`",
+                line.listing.symbol(self.asset)
+            ));
+        }
+        Ok(())
     }
 
     pub fn held(&self, line: &Line) -> Option<u64> {

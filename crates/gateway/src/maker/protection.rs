@@ -52,7 +52,7 @@ pub(super) type Volume = [u64; 2];
 pub struct Stops {
     /// Why nothing is quoted.
     pub(crate) halted: Option<String>,
-    /// It is halted for what the records may lack. The reset that ends that is no word about the caps.
+    /// It is halted for what the records may lack.
     #[serde(default)]
     pub(super) is_unsure: bool,
     /// How many tokens have been revoked. It is here so that packets show a snapshot which lacks one.
@@ -77,13 +77,16 @@ pub struct Stops {
     /// By asset, the caps of streamed rules and the slots that each is for, until those have been reported.
     #[serde(default)]
     pub(super) streamed_caps: BTreeMap<u8, Vec<(Cap, Range<Slot>)>>,
-    /// Whether any rule has had a cap since the last reset. One that has lapsed may be streamed again.
+    /// Whether any rule has had a cap. One that has lapsed may be streamed again.
     pub(crate) has_had_cap: bool,
-    /// The fills up to this number count towards no cap: they are too old, or from before the last reset.
+    /// The fills up to this number are too old to count towards a cap.
     pub(super) forgiven: u64,
-    /// The same by asset, after a reset of its cap alone.
+    /// By asset, the same for those from before the last reset of its cap.
     #[serde(default)]
     pub(super) forgiven_in: BTreeMap<u8, u64>,
+    /// By asset, the slot of that reset. Earlier ones that the records lack keep it from being quoted no longer.
+    #[serde(default)]
+    pub(super) forgiven_before: BTreeMap<u8, Slot>,
     /// The slots in which the daemon ran on these records, or that it has read since, or that a reset has answered for.
     pub(super) accounted_for: Gaps,
     /// The slots that were skipped while it had a cap, and that no reset has answered for.

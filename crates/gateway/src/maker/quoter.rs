@@ -18,11 +18,14 @@ use super::funds::Funds;
 use super::position::{Position, fills, is_quoted};
 use super::protection::{NEVER, mirror};
 use super::rule::{Rule, WINDOW_SLOTS};
+use crate::brakes::Brake;
 use crate::line::Line;
 use crate::office::HUSH_PART;
 use crate::store::{Entry, disk};
+use crate::users::Delegated;
 use crate::{
     Event, Fill, Keeper, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, Shortfall, Sides, Standing, StoreError,
+    User,
 };
 
 const FILLS_IN_A_READ: usize = 1000;
@@ -41,7 +44,7 @@ type Gist = (Option<String>, Vec<Scope>, Vec<(RuleSpec, bool, Option<String>, bo
 
 /// What a reset ends.
 pub enum Reset {
-    /// Every halt. All caps' windows start afresh. After a restore, it leaves the caps as they are.
+    /// A pull of everything, and the halt or the wait for what the records may lack. The caps stay as they are.
     Halts,
     /// The halt by this asset's cap. Its window starts afresh.
     Cap(String),
@@ -63,8 +66,6 @@ pub struct Quoter {
     strays: u32,
     /// At this run's start, the records were known to be a copy, or to lack slots.
     is_on_a_copy: bool,
-    /// Its files look copied over, so its first reset may be the one that a restore calls for.
-    may_be_restored: bool,
     /// A reset in this run has answered for all of those.
     was_reset: bool,
     /// The edition of the stops that the client has been given, and whether this life has made one.
@@ -111,7 +112,6 @@ impl Quoter {
             first_sent,
             strays,
             is_on_a_copy: false,
-            may_be_restored: false,
             was_reset: false,
             edition,
             packet,
@@ -127,7 +127,6 @@ impl Quoter {
         line.hold.stops().add_to(&mut line.mark.stops);
         line.hold.keep_stops(&line.mark.stops).map_err(disk)?;
         Anchor::end_last_run(line).map_err(disk)?;
-        quoter.may_be_restored = Anchor::may_be_overwritten(line).map_err(disk)?;
         if Anchor::belie(line).map_err(disk)? {
             line.mark.stops.halt_unsure(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
             // The halt is on disk before its grounds are taken away.
@@ -141,7 +140,7 @@ impl Quoter {
 
     #[cfg(test)]
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
-        self.stream_after(line, now, Duration::ZERO, rules)
+        self.stream_after(line, now, Duration::ZERO, rules, &User::owner())
     }
 
     /// Takes rules that have waited so long for their turn. The packets that went meanwhile count towards their life, but
@@ -152,7 +151,9 @@ impl Quoter {
         now: Time,
         waited: Duration,
         rules: &RuleSet,
+        user: &User,
     ) -> Result<Quoting, Problem> {
+        user.check_not_revoked()?;
         let checked = rules.checked(&line.listing)?;
         // A stop is taken however the daemon stands.
         if !rules.only_stops() {
@@ -170,6 +171,7 @@ impl Quoter {
             let (cap, unreported) = (rule.spec.cap.filter(|_| lapses != NEVER), line.mark.next.unwrap_or_default());
             line.mark.stops.stream_cap(asset, cap, slot..lapses, unreported);
             position.set_streamed(Some((rule, lapses)), slot);
+            position.streamed_by.clone_from(&user.name);
         }
         Ok(self.requote(line, now))
     }
@@ -203,10 +205,6 @@ impl Quoter {
     }
 
     pub(crate) fn reset(&mut self, line: &mut Line, now: Time, reset: &Reset) -> Result<Quoting, Problem> {
-        // Only the slots before this life can show that the records were put back over their own folder.
-        let has_read_them = self.first_sent.is_some() && self.first_sent <= line.mark.next;
-        let is_restored =
-            line.mark.stops.is_unsure || line.first_in_doubt().is_some() || !has_read_them || lacks_fills(line);
         let stops = &mut line.mark.stops;
         match reset {
             Reset::Jump(symbol) => stops.accept_reference(line.listing.asset(symbol)?),
@@ -214,16 +212,11 @@ impl Quoter {
                 let asset = line.listing.asset(symbol)?;
                 stops.capped.remove(&asset.0);
                 stops.forgiven_in.insert(asset.0, line.mark.entries);
+                stops.forgiven_before.insert(asset.0, line.mark.next.max(self.first_sent).unwrap_or_default());
                 self.positions[asset.index()].exposure.forgive();
             }
             Reset::Halts => {
                 (stops.halted, stops.is_unsure, self.was_reset) = (None, false, true);
-                if !std::mem::take(&mut self.may_be_restored) && !is_restored {
-                    (stops.has_had_cap, stops.forgiven) = (false, line.mark.entries);
-                    stops.capped.clear();
-                    self.positions.iter_mut().for_each(|position| position.exposure.forgive());
-                    self.counted.clear();
-                }
                 stops.accounted_for.insert(Slot(0)..self.first_sent.unwrap_or_default());
                 stops.skipped = Default::default();
                 line.waive_doubts();
@@ -349,6 +342,7 @@ impl Quoter {
             "the daemon lacks slots in which it may have traded, so no cap can be kept. It waits for one of those in `archives`, \
              or for `quillmark rule reset`",
         )?;
+        position.check_window_is_read(line, slot)?;
         line.too_soon(slot).map_or(Ok(()), Err)?;
         let announced = self.announced.get(&slot).ok_or(UNANNOUNCED)?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
@@ -562,6 +556,28 @@ impl Keeper for Quoter {
             line.prompt_commands.push(Command::Quotes { maker: self.maker, slot, quotes });
         }
         line.prompt_commands.push(Command::Edition(self.maker, mirror(line.stored().stops.edition())));
+    }
+}
+
+impl Delegated for Quoter {
+    fn brake_for(_: &str) -> Brake {
+        Brake::EVERYTHING
+    }
+
+    /// The user's rules lapse at once. Its stops stay, as they would if its program died.
+    fn cancel_for(&mut self, line: &mut Line, now: Time, user: &str) -> Result<(), Problem> {
+        let (slot, unreported) = (line.next_to_quote(now).unwrap_or_default(), line.mark.next.unwrap_or_default());
+        for position in self.positions.iter_mut().filter(|position| position.streamed_by == user) {
+            let Some((_, lapses)) = position.streamed.as_mut().filter(|(_, lapses)| *lapses != NEVER) else { continue };
+            *lapses = slot.min(*lapses);
+            let stops = &mut line.mark.stops;
+            stops.stream_cap(position.asset, None, slot..slot, unreported);
+            if let Some(until) = stops.streamed_until.get_mut(&position.asset.0).filter(|until| **until != NEVER) {
+                *until = *lapses;
+            }
+        }
+        self.requote(line, now);
+        Ok(())
     }
 }
 

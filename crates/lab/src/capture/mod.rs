@@ -228,6 +228,7 @@ impl Site<'_> {
             Account::Maker(maker) => self.keyring.maker(maker.0.into()),
         };
         let folder = Folder::create(self.machine.join(format!("subject{}", self.started)), &config, &[secrets])?;
+        qm_gateway::write_unlimited(&folder.0)?;
         self.started += 1;
         Ok(Watched { process: start(folder)?, account, lead: send_lead_ms.map(Duration::from_millis), watch })
     }

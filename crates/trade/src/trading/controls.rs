@@ -57,7 +57,7 @@ pub enum Controls {
     Unhalt(Target),
     /// Show the limits that a trader's orders are held to
     Limits {
-        /// First read limits.toml in the daemon's folder again. If it is wrong, the limits stay as they were
+        /// First read limits.toml in the daemon's folder again. If it is wrong or missing, the limits stay as they were
         #[arg(long)]
         reload: bool,
         #[command(flatten)]
@@ -126,7 +126,7 @@ impl Controls {
                     if reload { remote.post("/v1/limits/reload", &()) } else { remote.get("/v1/limits") }?;
                 let row = |it: &Limit| [it.name.clone(), it.bound.clone(), it.used.clone().unwrap_or_default()];
                 target.print(&limits, |limits| match limits.is_empty() {
-                    true => "There are no limits. Write limits.toml in the daemon's folder, and run `quillmark limits --reload`.\n".into(),
+                    true => "There are no limits. Set some in limits.toml in the daemon's folder, and run `quillmark limits --reload`.\n".into(),
                     false => show::table(["<limit", "bound", "with working orders"], limits.iter().map(row)),
                 })
             }

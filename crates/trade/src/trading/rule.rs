@@ -32,7 +32,7 @@ pub enum Rule {
     Pull(Scope),
     /// End the pulls of an asset or a side, or all of those. A pull of everything takes `rule reset`
     Unpull(Scope),
-    /// Quote again after a pull of everything or a cap. With a symbol, accept that asset's reference after a jump instead
+    /// Quote again after a pull of everything or a restore. The caps stay as they are. With a symbol, accept that asset's reference after a jump instead
     Reset {
         /// The asset whose reference has jumped
         symbol: Option<String>,

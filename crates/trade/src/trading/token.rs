@@ -24,9 +24,12 @@ pub enum Token {
     },
     /// Show their names and roles
     List(Target),
-    /// End one, with its streams and FIX connections. Its orders go on
+    /// End one, with its orders, blocks and lists, its rules, its streams and its FIX connections
     Revoke {
         name: String,
+        /// Let its orders, blocks, lists and rules go on, as when a token is only being changed
+        #[arg(long)]
+        keep_working: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -43,9 +46,10 @@ impl Token {
                 target.print(&issued, |it| format!("{}\n", it.token))
             }
             Self::List(target) => target.print(&target.connect()?.get("/v1/tokens")?, show),
-            Self::Revoke { name, target } => {
+            Self::Revoke { name, keep_working, target } => {
                 Grant::check_name(&name)?;
-                target.print_done(&target.connect()?.post(&format!("/v1/tokens/{name}/revoke"), &())?, show)
+                let path = format!("/v1/tokens/{name}/revoke?keep_working={keep_working}");
+                target.print_done(&target.connect()?.post(&path, &())?, show)
             }
         }
     }

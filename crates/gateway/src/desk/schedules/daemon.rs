@@ -137,6 +137,7 @@ impl Daemon {
         let records = self.folder.path().join("records");
         let mut line = Line::open(&rig.venue, Account::Trader(self.trader), &records).unwrap();
         let mut blotter = Blotter::load(self.trader, &mut line).unwrap();
+        crate::write_unlimited(self.folder.path()).unwrap();
         blotter.obey(&mut line, self.folder.path().into()).unwrap();
         self.has_archives = !archives.is_empty();
         if self.resumes {

@@ -10,6 +10,7 @@ const NO_QUOTE: Outcome = Outcome { status: Status::NoQuote, fill: None };
 pub fn limited(limits: &str) -> Rig<Blotter> {
     let mut rig = Rig::new(Account::Trader(ME), |line| {
         let mut blotter = Blotter::load(ME, line).unwrap();
+        crate::write_unlimited(&line.folder).unwrap();
         blotter.obey(line, line.folder.clone()).unwrap();
         blotter
     });
@@ -80,6 +81,10 @@ fn a_limits_file_that_is_wrong_names_the_cause_and_lifts_no_limit() {
     let mut rig = limited("order_lots = 1");
     for (file, cause) in [
         ("", "sets no limit"),
+        ("# unlimited = true\n# order_lots = 5", "sets no limit"),
+        ("unlimited = false", "sets no limit"),
+        ("unlimited = 'true'", "true or false"),
+        ("unlimited = true\norder_lots = 500", "remove that line"),
         ("order_lot = 500", "\"order_lot\" is no limit"),
         ("order_lots = 5,000", "line 1"),
         ("order_lots = 5.000", "order_lots: write a whole number"),

@@ -12,6 +12,7 @@ pub(super) fn at_home() -> Rig<Blotter> {
     Rig::new(Account::Trader(ME), |line| {
         let home = line.folder.join("home");
         fs::create_dir_all(&home).unwrap();
+        crate::write_unlimited(&home).unwrap();
         line.check_folder(&home).unwrap();
         let mut blotter = Blotter::load(ME, line).unwrap();
         blotter.obey(line, home).unwrap();

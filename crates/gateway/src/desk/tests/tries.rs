@@ -95,11 +95,27 @@ fn a_replacement_keeps_the_expiry_and_may_only_try_for_less() {
 }
 
 #[test]
+fn a_missing_limits_file_lifts_no_limit_and_keeps_a_desk_from_starting() {
+    let mut rig = limited("order_lots = 1");
+    assert!(!crate::write_unlimited(rig.folder.path()).unwrap());
+    std::fs::remove_file(rig.folder.path().join("limits.toml")).unwrap();
+    assert!(rig.keeper.read_limits(&rig.line).unwrap_err().message.contains("unlimited = true"));
+    assert_eq!(rig.submit(request("a", 0)), Err(Code::OverLimit));
+    let mut next_life = Blotter::load(ME, &mut rig.line).unwrap();
+    assert!(next_life.obey(&mut rig.line, rig.folder.path().into()).is_err());
+
+    assert!(crate::write_unlimited(rig.folder.path()).unwrap());
+    rig.keeper.read_limits(&rig.line).unwrap();
+    assert!(rig.submit(request("a", 0)).is_ok());
+}
+
+#[test]
 fn a_limits_file_that_is_a_link_to_nothing_lifts_no_limit() {
     let mut rig = limited("order_lots = 1");
     let file = rig.folder.path().join("limits.toml");
     std::fs::remove_file(&file).unwrap();
     std::os::unix::fs::symlink("unmounted/limits.toml", &file).unwrap();
+    assert!(!crate::write_unlimited(rig.folder.path()).unwrap());
     assert!(rig.keeper.read_limits(&rig.line).unwrap_err().message.contains("unmounted/limits.toml"));
     assert_eq!(rig.submit(request("a", 0)), Err(Code::OverLimit));
 }

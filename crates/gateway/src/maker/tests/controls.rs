@@ -148,18 +148,17 @@ fn a_stream_that_lapses_stops_its_asset_if_it_or_the_file_says_so() {
 
 #[test]
 fn a_cap_that_is_reached_halts_only_its_asset_until_the_reset_though_its_window_passes() {
-    for reset in [Reset::Halts, Reset::Cap("ACME".into())] {
-        let mut rig = rig(both(CAP));
-        rig.reach_the_cap_in_slot_10();
-        let mut rig = rig.restart(11);
-        rig.call(|quoter, line, now| quoter.reset(line, now, &Reset::Cap("BOLT".into())));
-        let view = rig.keeper.view(&rig.line);
-        assert_eq!(view.halted.as_deref(), Some("ACME reached its cap.lots in slot 10"));
-        assert_eq!(view.halted_only, ["ACME"]);
-        assert!((12..20).all(|slot| rig.sides(slot) == [false, false, true, true]));
-        rig.call(|quoter, line, now| quoter.reset(line, now, &reset));
-        assert_eq!(rig.sides(20), [true; 4]);
-    }
+    let mut rig = rig(both(CAP));
+    rig.reach_the_cap_in_slot_10();
+    let mut rig = rig.restart(11);
+    rig.call(|quoter, line, now| quoter.reset(line, now, &Reset::Cap("BOLT".into())));
+    let view = rig.keeper.view(&rig.line);
+    assert_eq!(view.halted.as_deref(), Some("ACME reached its cap.lots in slot 10"));
+    assert_eq!(view.halted_only, ["ACME"]);
+    rig.call(|quoter, line, now| quoter.reset(line, now, &Reset::Halts));
+    assert!((12..20).all(|slot| rig.sides(slot) == [false, false, true, true]));
+    rig.call(|quoter, line, now| quoter.reset(line, now, &Reset::Cap("ACME".into())));
+    assert_eq!(rig.sides(20), [true; 4]);
 }
 
 #[test]

@@ -65,6 +65,8 @@ struct Schedule {
     unreported: VecDeque<(u64, MakerOutcome)>,
     /// ACME's lots by slot, as far as they count towards its cap.
     counted: BTreeMap<u64, u32>,
+    /// The end of the slots that the maker has lost since the last reset of that cap.
+    lacked_until: u64,
     /// How often each thing that is checked came about.
     seen: BTreeMap<&'static str, u32>,
 }
@@ -74,7 +76,7 @@ impl Schedule {
         let mut held = Balances { cash: 200_000_000, ..Balances::default() };
         held.lots[..2].fill(Lots(20_000));
         let (random, (model, unreported, counted, seen)) = (StdRng::seed_from_u64(seed), Default::default());
-        Self { seed, random, model, held, unreported, counted, seen }
+        Self { seed, random, model, held, unreported, counted, lacked_until: 0, seen }
     }
 
     fn run(seed: u64) -> BTreeMap<&'static str, u32> {
@@ -95,7 +97,7 @@ impl Schedule {
                     let first_unreported = it.unreported.front().map_or(slot, |&(first, _)| first);
                     if let Some(next) = rig.line.mark.next.filter(|next| next.0 < first_unreported) {
                         rig.hear(Report::Missing(next..Slot(first_unreported)));
-                        it.model.is_halted = true;
+                        (it.model.is_halted, it.lacked_until) = (true, first_unreported);
                     }
                 }
                 dice => {
@@ -142,10 +144,15 @@ impl Schedule {
                 model.is_halted = true;
             }
             dice @ 1..6 => {
-                let reset = if dice == 1 { Reset::Cap("ACME".into()) } else { Reset::Halts };
-                rig.call(|quoter, line, now| quoter.reset(line, now, &reset));
+                let resets = [(dice < 4).then(|| Reset::Cap("ACME".into())), (dice > 1).then_some(Reset::Halts)];
+                for reset in resets.into_iter().flatten() {
+                    rig.call(|quoter, line, now| quoter.reset(line, now, &reset));
+                }
                 model.is_halted &= dice == 1;
-                self.counted = self.counted.split_off(&self.unreported.front().map_or(slot, |&(first, _)| first));
+                if dice < 4 {
+                    self.lacked_until = 0;
+                    self.counted = self.counted.split_off(&self.unreported.front().map_or(slot, |&(first, _)| first));
+                }
             }
             dice @ 6..13 => {
                 let (is_pulled, named) = (dice < 8, random.random_bool(0.6).then_some(asset));
@@ -184,7 +191,8 @@ impl Schedule {
         for book in limits.books().filter(|book| book.band == 0) {
             // The room for one last fill can go to only one side.
             let has_last_fill = CAP_LOTS - self.in_window(slot) < 200 && position::is_quoted(ACME, &packet);
-            let is_capped = book.asset == ACME && (view.halted_only == ["ACME"] || has_last_fill);
+            let is_unread = self.lacked_until + CAP_SLOTS > slot + 1;
+            let is_capped = book.asset == ACME && (view.halted_only == ["ACME"] || has_last_fill || is_unread);
             let has_enough =
                 self.held.get(book.maker_pays()) >= 2 * ladder.worst_fill(limits, book, &references(10_000));
             if self.model.worst(book.asset, book.side, slot).is_some() && !is_capped && has_enough {

@@ -32,7 +32,24 @@ fn the_reset_after_a_restore_leaves_a_used_cap_used() {
     rig.is_reset();
     assert!(!rig.play(12, 10_000) && rig.withheld().contains("cap.lots"), "{}", rig.withheld());
     rig.is_reset();
-    assert!(rig.play(13, 10_000));
+    assert!(!rig.play(13, 10_000));
+    rig.call(|quoter, line, now| quoter.reset(line, now, &Reset::Cap("ACME".into())));
+    assert!(rig.play(14, 10_000));
+}
+
+#[test]
+fn the_reset_after_a_pull_leaves_a_cap_as_full_as_it_was() {
+    for (lots, has_room) in [(100, true), (290, false)] {
+        let mut rig = at_home(with("cap = { lots = 300, window_slots = 100 }"));
+        rig.report(9, &[], &[]);
+        assert!(rig.play(10, 10_000));
+        rig.report(10, &[(book(Side::Buy, 0), lots)], &[]);
+        rig.call(|quoter, line, now| Ok(quoter.pull(line, now)));
+        rig.is_reset();
+        assert_eq!(rig.play(11, 10_000), has_room);
+        let offered: u32 = rig.packet(11).iter().map(|quote| 100 * u32::from(quote.fills)).sum();
+        assert!(lots + offered <= 300, "{offered} more lots are on offer");
+    }
 }
 
 #[test]
@@ -130,7 +147,7 @@ fn the_reset_after_the_latest_backup_is_copied_over_its_folder_leaves_a_used_cap
         let mut rig = rig.crash(11);
         rig.report_absent(11);
         rig.is_reset();
-        assert_eq!(rig.play(12, 10_000), !is_copied, "{}", rig.withheld());
+        assert!(!rig.play(12, 10_000) && rig.withheld().contains("cap.lots"), "{}", rig.withheld());
     }
 }
 
@@ -243,9 +260,8 @@ fn a_pull_shows_though_the_maker_is_halted_for_a_restore_already() {
     }
 }
 
-/// A known issue. Such a copy leaves the files as a plain restart finds them.
+/// Such a copy leaves the files as a plain restart finds them.
 #[test]
-#[should_panic(expected = "it has a new window")]
 fn the_reset_after_a_copy_that_leaves_no_trace_leaves_a_used_cap_used() {
     let mut rig = at_home(with("cap = { lots = 300, window_slots = 100 }"));
     rig.report(9, &[], &[]);
