@@ -7,8 +7,8 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use qm_protocol::estate::{Charter, End, Estate, SinceFormat1};
 use qm_protocol::{Endpoint, Genesis, Measures, Terms, Trustee};
-use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
 
 /// What every format's genesis file has, or does not mind lacking.
 #[derive(Deserialize)]
@@ -69,9 +69,19 @@ impl Changes {
         self.0.push(Change { name, effect, how: how.into() });
     }
 
-    fn compare<T: PartialEq>(&mut self, name: &'static str, old: T, new: T) {
+    /// For what is too long to give both ways.
+    fn compare<T: PartialEq + Serialize>(&mut self, name: &'static str, old: T, new: T) {
         if old != new {
-            self.add(name, Effect::Harmless, "not as before");
+            self.add(name, Effect::Harmless, format!("now {}", json!(new)));
+        }
+    }
+
+    /// Names each server that is new in its place.
+    fn of_servers<T: PartialEq>(&mut self, name: &'static str, old: &[T], new: &[T], at: fn(&T) -> &Endpoint) {
+        for (place, server) in new.iter().enumerate().filter(|&(place, server)| old.get(place) != Some(server)) {
+            let Endpoint { address, key } = at(server);
+            let how = format!("number {place} is now at {address}, with the key {}", hex::encode(key.0));
+            self.add(name, Effect::Harmless, how);
         }
     }
 
@@ -228,22 +238,25 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
     } = old;
 
     let mut changes = Changes::default();
-    changes.compare("name", old_name, name);
-    changes.compare("symbols", old_symbols, symbols);
-    changes.compare("bands", old_limits.bands, limits.bands);
+    changes.count("name", old_name, name, false);
+    let added = Vec::from_iter(symbols.iter().filter(|symbol| !old_symbols.contains(symbol)).map(String::as_str));
+    if !added.is_empty() {
+        changes.add("symbols", Effect::Harmless, format!("it adds {}", added.join(", ")));
+    }
+    changes.count("bands", format!("{:?}", old_limits.bands), format!("{:?}", limits.bands), false);
     let steps = ladder.steps.iter().copied().take(old_ladder.steps.len()).collect();
     changes.compare("ladder", old_ladder, &qm_market::Ladder { steps, ..ladder.clone() });
-    let [old_capacity, capacity] = [old_shape, shape].map(|shape| (shape.traders, shape.makers, shape.admits));
-    changes.compare("capacity", old_capacity, capacity);
-    changes.compare("nodes", epochs.last().map(|latest| &latest.nodes), Some(nodes));
-    changes.compare("custodian", old_custodian, custodian);
-    changes.compare("prices", old_price_source, price_source);
+    changes.count("capacity.traders", old_shape.traders, shape.traders, false);
+    changes.count("capacity.makers", old_shape.makers, shape.makers, false);
+    changes.count("capacity.peak", old_shape.admits, shape.admits, false);
+    changes.of_servers("nodes", epochs.last().map_or(&[], |latest| &latest.nodes), nodes, |node| &node.endpoint);
+    changes.compare("custodian", hex::encode(old_custodian.0), hex::encode(custodian.0));
+    changes.compare("prices", hex::encode(old_price_source.0), hex::encode(price_source.0));
     for (name, old, new) in [("validators", old_validators, validators), ("relays", old_relays, relays)] {
         if new.len() < old.len() {
             changes.count(name, old.len(), new.len(), true);
-        } else {
-            changes.compare(name, old, new);
         }
+        changes.of_servers(name, old, new, |server| server);
     }
     for relay in relays.iter().filter(|relay| founding.relays.contains(relay) && !old_relays.contains(relay)) {
         changes.add("relays", Effect::Weakens, format!("a decree had moved one away from {}", relay.address));
@@ -349,6 +362,22 @@ mod tests {
             new.terms = Terms::new(500);
         });
         assert!(hurried.unwrap().contains("less time to veto"));
+    }
+
+    #[test]
+    fn a_party_is_told_what_each_change_is() {
+        let stage = Stage::new(|_| {});
+        let (mut genesis, estate) = (stage.venue.genesis.clone(), stage.ledger.estate().unwrap());
+        let founding = Founding::read(&genesis.to_json(), &estate).unwrap();
+        genesis.symbols.push("CORK".into());
+        genesis.relays[1].address = "elsewhere:1".into();
+        let changes = changes(&founding, &genesis.succeeding(estate)).unwrap();
+        let said = Vec::from_iter(changes.iter().map(ToString::to_string));
+        assert!(
+            matches!(&said[..], [symbols, relay]
+            if symbols == "symbols: it adds CORK" && relay.starts_with("relays: number 1 is now at elsewhere:1")),
+            "{said:?}"
+        );
     }
 
     #[test]
