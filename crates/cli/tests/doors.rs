@@ -262,7 +262,7 @@ fn whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_eithe
     let opens = |uid, token: &str| [calls(uid, token), logs_on(uid, token)];
     assert_eq!(opens(own, overheard), [true; 2]);
     if own != 0 {
-        return eprintln!("other users' calls were not tried, as that takes root");
+        return qm_net::cannot_run("calling as other users takes root");
     }
     assert_eq!(opens(stranger, overheard), [false; 2], "a stranger can call the daemon");
     let anns = String::from_utf8(run(folder, &format!("token add ann --role trade --uid {ann}")).stdout).unwrap();

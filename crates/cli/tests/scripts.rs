@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use qm_net::Ports;
+use qm_net::{Ports, cannot_run};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_quillmark");
 /// How `blackbox.py` ends if it may not make network namespaces.
@@ -38,26 +38,36 @@ fn a_replay_by_machines_py_on_three_local_machines_passes_its_checkers() {
 #[test]
 fn every_promise_holds_in_blackbox_py_under_the_faults_that_are_tolerated() {
     if std::thread::available_parallelism().unwrap().get() < 4 {
-        return eprintln!("not run: a whole venue needs four cores to keep one-second slots");
+        return cannot_run("a whole venue needs four cores to keep one-second slots");
     }
     let mut blackbox = script("blackbox.py");
     blackbox.arg(shipped()).args(["--cores", "7"]);
     let status = blackbox.args(["--scenario", "tolerated", "--seconds", "20", "--stock", "24"]).status().unwrap();
     if status.code() == Some(NO_RIGHTS) {
-        return eprintln!("not run: it needs the right to make network namespaces");
+        return cannot_run("it needs the right to make network namespaces");
     }
     assert!(status.success());
 }
 
-/// CI builds the programs of earlier formats, and names them in `QUILLMARK_1` and `QUILLMARK_2`.
+/// CI builds the programs of earlier formats, and names them in `QUILLMARK_1` to `QUILLMARK_3`.
 fn carry_over(formats: &[u32], flags: &[&str]) {
     let named = formats.iter().map(|format| std::env::var_os(format!("QUILLMARK_{format}")));
     let Some(older) = named.collect::<Option<Vec<_>>>() else {
-        return eprintln!("not run: it needs QUILLMARK_N to name what `scripts/dist --format-N` builds");
+        return cannot_run("it needs QUILLMARK_N to name what `scripts/dist --format-N` builds");
     };
     let (ports, mut lived_in) = (Ports::claim().unwrap(), script("succession/lived_in.py"));
     lived_in.args(older).arg(shipped()).args(flags).arg(format!("--port={}", ports.port(0)));
     assert!(lived_in.status().unwrap().success());
+}
+
+#[test]
+fn a_lived_in_venue_of_format_3_comes_through_whole() {
+    carry_over(&[3], &[]);
+}
+
+#[test]
+fn a_lived_in_venue_comes_through_formats_2_and_3_in_turn() {
+    carry_over(&[2, 3], &[]);
 }
 
 #[test]

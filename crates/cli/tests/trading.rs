@@ -255,7 +255,7 @@ fn a_makers_bids_are_trimmed_to_its_cash_and_can_be_pulled(maker: &Home) {
 /// One that has had `pip install './python[test]'`. `.ci/run` makes it.
 fn python() -> Option<Command> {
     let Some(program) = std::env::var_os("QUILLMARK_PYTHON") else {
-        eprintln!("QUILLMARK_PYTHON is not set, so the Python client and its examples are not tried");
+        qm_net::cannot_run("QUILLMARK_PYTHON names no interpreter for the Python client and its examples");
         return None;
     };
     let mut python = Command::new(program);

@@ -431,7 +431,7 @@ fn test_page(test: &str, page: &str) {
     use std::process::{Command, Stdio};
 
     let Ok(mut node) = Command::new("node").args(["-e", test]).stdin(Stdio::piped()).spawn() else {
-        return eprintln!("the page was not tested: install Node.js");
+        return qm_net::cannot_run("the page's test needs Node.js");
     };
     let source = [include_str!("../../web/daemon.js"), page].concat();
     node.stdin.take().unwrap().write_all(source.as_bytes()).unwrap();
