@@ -2,7 +2,6 @@
 //!
 //! Each test first shows that its venue serves orders, so a busy machine is not taken for the attack.
 //!
-//! Together they take a quarter of an hour, and some need an idle machine, so all but two run only with `--ignored`.
 //! `net/src/tests/hostile.rs` and `node/tests/node/hostile.rs` hold the same bounds without a venue.
 
 #![cfg(test)]
@@ -172,11 +171,7 @@ fn limit_memory(site: &Site, name: &str, bytes: u64) {
     prlimit(Pid::from_raw(site.process_id(name) as i32), Resource::Data, limit).unwrap();
 }
 
-// `--ignored` runs the nine floods in this file, which hold the bounds on real processes. They are off by default, as
-// they take a quarter of an hour, and some need an idle machine. Run them after a change to links, frames or the limits
-// on guests. See journal/bugs/K28-loose-checks.md, "Floods that are run by hand".
 #[test]
-#[ignore = "floods a whole venue"]
 fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bond() {
     let mut site = open();
     let (caller, key) = (Caller::new(&site), corrupt(&mut site, "validator3"));
@@ -193,7 +188,6 @@ fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bo
 }
 
 #[test]
-#[ignore = "floods a whole venue"]
 fn one_false_certificate_for_each_node_does_not_stop_the_venue() {
     let mut site = open();
     let (caller, key) = (Caller::new(&site), corrupt(&mut site, "validator3"));
@@ -226,7 +220,6 @@ fn one_frame_from_a_relay_does_not_kill_a_node() {
 
 /// It is the server that calls, so no firewall is in the way. Only the first caller is answered here.
 #[test]
-#[ignore = "floods a whole venue"]
 fn one_frame_from_an_archive_does_not_kill_a_server_that_names_it() {
     let mut site = open();
     let (caller, key, names) = (Caller::new(&site), corrupt(&mut site, "archive"), site.names());
@@ -243,7 +236,6 @@ fn one_frame_from_an_archive_does_not_kill_a_server_that_names_it() {
 }
 
 #[test]
-#[ignore = "floods a whole venue"]
 fn a_strangers_frame_costs_a_server_little_more_memory_than_its_length() {
     let site = open();
     let caller = Caller::new(&site);
@@ -278,7 +270,6 @@ fn some_proof(caller: &Caller, port: u16) -> Digest {
 }
 
 #[test]
-#[ignore = "floods a whole venue"]
 fn a_stranger_who_asks_for_proofs_and_never_reads_does_not_fill_a_relays_memory() {
     const LINKS: usize = 32;
     let site = open();
@@ -348,7 +339,6 @@ fn assert_a_flood_at_two_validators_stops_nothing(message: LedgerMessage) {
 }
 
 #[test]
-#[ignore = "floods a whole venue"]
 fn a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_ledger() {
     let notice = Notice { epoch: Epoch(0), node: NodeId::new(0).unwrap(), says: Says::Ready };
     let forged = LedgerMessage::Submit(Transaction::Notice(stranger().sign(&Digest::default(), notice)));
@@ -357,7 +347,6 @@ fn a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_le
 
 /// Each is ahead of the ledger, so it is hashed and a signature is checked.
 #[test]
-#[ignore = "floods a whole venue"]
 fn a_stranger_who_floods_two_validators_with_forged_certificates_does_not_stop_the_ledger() {
     let mut forged = false_certificate(250);
     forged.header.height = u64::MAX;
@@ -365,7 +354,6 @@ fn a_stranger_who_floods_two_validators_with_forged_certificates_does_not_stop_t
 }
 
 #[test]
-#[ignore = "floods a whole venue"]
 fn a_stranger_who_floods_two_validators_with_a_false_time_does_not_stop_the_ledger() {
     assert_a_flood_at_two_validators_stops_nothing(LedgerMessage::Clock(Time(u64::MAX)));
 }
@@ -402,7 +390,6 @@ fn orders_are_served_and_a_node_restarts_unfined_while_strangers_flood_two_valid
 
 /// No key is needed, so a firewall that lets in the venue's own machines lets a corrupt relay or node do this.
 #[test]
-#[ignore = "floods a whole venue"]
 fn idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart() {
     let mut site = open();
     let limit = rustix::process::getrlimit(Resource::Nofile);
