@@ -115,7 +115,7 @@ def main():
     print(json.dumps({
         "broken": len(broken),
         "max_ms_outside_outages": max((row.wait_ms for row in outcomes if row.slot not in dark), default=None),
-        "answered_unplaced": sum(row.receipts < 3 and row.status not in ("missed", "refused") for row in outcomes),
+        "answered_unplaced": sum(row.receipts < 3 and row.status not in ("missed", "refused", "cover") for row in outcomes),
         "slashed": Counter(f"{row.node} {row.offence}" for row in slashings),
     }))
     sys.exit(1 if broken else 0)

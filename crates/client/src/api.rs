@@ -65,6 +65,24 @@ pub enum Command {
     /// Puts a number below [`COVER_EDITIONS`](crate::COVER_EDITIONS) in the traders' cover from the next packet on, but for
     /// that which tells of a [`Life`]. Only they can [read it back](Settled::cover_editions). It is not answered.
     CoverEdition(u16),
+    /// Has an account's packets give this number for its [brakes](LastWord::brakes), from the next freeze on. It counts only if
+    /// it answers the latest [final report](LastWords::is_final), so it never overwrites a word that the embedder has not seen.
+    Word {
+        /// One of the client's.
+        account: Account,
+        /// That report's.
+        as_of: Slot,
+        /// What the ledger is to remember.
+        brakes: u32,
+    },
+    /// Has a trader's cover carry this label until [a result holds it](Said::retired), so that any later life can tell that its
+    /// id must never trade. Labels take turns, and wait while there are orders. The client must
+    /// [keep words](crate::Config::keeps_words). It is answered only if it is
+    /// [declined](Report::Declined).
+    Retire(TraderId, Label),
+    /// Hangs up on the relays and sends nothing, or calls them again. A relay serves only an account's latest link, so a
+    /// process that another has replaced must leave.
+    Leave(bool),
     /// Calls the relays at these addresses, which must be from the certified ledger, unless it knows of later ones. It is not answered.
     Relays(Box<qm_protocol::NewRelays>),
     /// Does nothing, and is answered by [`Report::Echo`].
@@ -99,6 +117,18 @@ pub enum Report {
     Life(Life),
     /// A result holds this life's cover with another [edition](Command::CoverEdition) than the last that did.
     CoverEdition(u16),
+    /// What the ledger remembers. It is said at each seal, from a start or a displacement until it is final.
+    LastWords(LastWords),
+    /// A certified seal holds this life's packet, so the ledger has this word, and no other life can say another without
+    /// having read it. It is said for each such slot, no later than its [`Report::Settled`], which may be a refusal.
+    WordSealed {
+        /// Whose it is.
+        account: Account,
+        /// The packet's.
+        slot: Slot,
+        /// What it said.
+        brakes: u32,
+    },
     /// An order will be in the trader's packet for this slot.
     Queued(TraderId, Slot),
     /// The trader's packet for this slot will be cover.
@@ -167,21 +197,120 @@ pub enum Report {
     Trouble(Trouble),
 }
 
-/// Twelve bits that tell an order from others with its terms, after the records of it have been lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label(pub(crate) u16);
+/// Tells an order from others with its terms, after the records of it have been lost.
+///
+/// Of its 44 bits, 34 are a hash of the order's name, and 10 a **mark** of the embedder's. The first 12 are its **short** form,
+/// which is all that is known of an order of format 3 or earlier, or of one that missed its slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Label(u64);
 
 impl Label {
-    pub(crate) const BITS: u32 = 12;
+    /// Those of the short form, which go in a packet's flag. The others go in its last row.
+    pub(crate) const SHORT_BITS: u32 = 12;
+    const NAME_BITS: u32 = 34;
+    /// Marks are below this.
+    pub const MARKS: u16 = 1 << (Self::SHORT_BITS + u32::BITS - Self::NAME_BITS);
 
-    /// The label for an order of this name.
+    /// The label for an order of this name, with the mark 0. It is never short.
     pub fn of(name: &str) -> Self {
-        Self::cut(u32::from_le_bytes(Digest::of("quillmark order label", &name).0.as_chunks().0[0]))
+        let hash = u64::from_le_bytes(Digest::of("quillmark order label", &name).0.as_chunks().0[0]);
+        let label = Self(hash % (1 << Self::NAME_BITS));
+        Self(label.0 | u64::from(label.is_short()) << Self::SHORT_BITS)
     }
 
-    pub(crate) fn cut(bits: u32) -> Self {
-        Self((bits % (1 << Self::BITS)) as u16)
+    /// The same with this mark, taken modulo [`Self::MARKS`].
+    #[must_use]
+    pub fn with_mark(self, mark: u16) -> Self {
+        Self(u64::from(mark % Self::MARKS) << Self::NAME_BITS | (self.0 % (1 << Self::NAME_BITS)))
     }
+
+    /// Its mark.
+    pub fn mark(self) -> u16 {
+        (self.0 >> Self::NAME_BITS) as u16
+    }
+
+    /// Its short form.
+    #[must_use]
+    pub fn short(self) -> Self {
+        Self(self.0 % (1 << Self::SHORT_BITS))
+    }
+
+    /// Whether it is no more than that.
+    pub fn is_short(self) -> bool {
+        self == self.short()
+    }
+
+    /// As a number.
+    pub fn bits(self) -> u64 {
+        self.0
+    }
+
+    /// The reverse. It keeps the low 44 bits.
+    pub fn from_bits(bits: u64) -> Self {
+        Self(bits).with_rest(Self(bits).rest())
+    }
+
+    /// What the short form lacks.
+    pub(crate) fn rest(self) -> u32 {
+        (self.0 >> Self::SHORT_BITS) as u32
+    }
+
+    pub(crate) fn with_rest(self, rest: u32) -> Self {
+        Self(u64::from(rest) << Self::SHORT_BITS | self.short().0)
+    }
+}
+
+/// What an account's packets tell its later lives. The ledger keeps the latest, and only the account's key opens it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastWord {
+    /// The number that an embedder [gave](Command::Word), or one of the two below.
+    pub brakes: u32,
+    /// No sealed packet of this slot or a later one has an order, a retired label or a quote. So records that have read the
+    /// earlier slots lack none of those. The client keeps it, and counts packets that missed their slots too.
+    pub told_before: Slot,
+}
+
+impl LastWord {
+    /// No embedder has ever given a number.
+    pub const NO_BRAKES: u32 = 0;
+    /// None has since the account got new keys, or came from a venue of format 3 or earlier.
+    pub const FORGOTTEN: u32 = u32::MAX;
+}
+
+/// The ledger's register, as a certified seal left it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LastWords {
+    /// That seal's slot.
+    pub as_of: Slot,
+    /// No other life has said a later word, and none can without displacing this one. From now on the packets repeat these,
+    /// and hold no orders and no quotes, until each account has been [given a word](Command::Word).
+    pub is_final: bool,
+    /// One for each of the client's accounts, in their order.
+    pub words: Vec<(Account, LastWord)>,
+}
+
+/// One packet that a result holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Said {
+    /// Whose it is.
+    pub account: Account,
+    /// Who made it.
+    pub by: Author,
+    /// `None` if it is idle.
+    pub word: Option<LastWord>,
+    /// The label that it [retires](Command::Retire), if it is a trader's cover.
+    pub retired: Option<Label>,
+}
+
+/// Who made a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Author {
+    /// The client, since its start.
+    ThisLife,
+    /// Another life with this one's journal, or with a copy of it.
+    ThisJournal,
+    /// Anybody else who has the account's keys, such as a life whose journal has been lost.
+    Stranger,
 }
 
 /// What a trader's cover says of the life that made it, from its clearance until it has seen a result hold that.
@@ -229,6 +358,8 @@ pub struct Settled {
     /// For each packet of its traders that the result holds, and that this life does not remember making, the
     /// [number](Command::CoverEdition) in it, or zero.
     pub cover_editions: Vec<u16>,
+    /// Each packet of its accounts that the result holds, if it [keeps words](crate::Config::keeps_words).
+    pub packets: Vec<Said>,
 }
 
 /// What one answer from an archive came to.
@@ -335,13 +466,15 @@ pub enum Declined {
     Stalled(Slot),
     #[error("slot {0} carried cover, because another process has sent with this account's key: stop one of the two")]
     Displaced(Slot),
+    #[error("slot {0} carried cover, because the ledger's last word had not been answered")]
+    Unanswered(Slot),
     #[error("the trader already has an order for slot {0}")]
     Taken(Slot),
     #[error("too many orders are waiting for later slots")]
     Full,
 }
 
-/// Why a client sends no packets. It starts again by itself.
+/// Why a client sends no packets. It starts again by itself, unless it has [left](Command::Leave).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Silence {
@@ -355,6 +488,8 @@ pub enum Silence {
     HeldUp,
     #[error("the keys for the serving committee have not been made yet")]
     Keys,
+    #[error("it has left its relays to another process that has this account's key")]
+    Left,
 }
 
 /// Something is wrong outside the client.

@@ -69,7 +69,7 @@ impl Client {
             Some(Declined::Uncleared(slot))
         } else if self.wallet.traders.is_empty() || slot < first_unannounced(schedule, self.ledger_time, *sealed_before)
         {
-            self.fence.bars(slot).or(self.is_kept_behind().then_some(Declined::Stalled(slot)))
+            self.fence.bars(slot).or((self.wants_words() || self.is_kept_behind()).then_some(Declined::Stalled(slot)))
         } else if schedule.close(slot) > self.reckoned(now) + length + DELAY.max(2 * length) {
             Some(Declined::Early(slot))
         } else {

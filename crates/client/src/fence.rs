@@ -17,8 +17,8 @@ use crate::{Client, Declined};
 
 #[derive(Default)]
 pub(crate) struct Fence {
-    /// By account, the last row of each packet that this life has sent for a slot that has not been reported.
-    sent: BTreeMap<Slot, Vec<PacketWords>>,
+    /// By account, the first and the last row of each packet that this life has sent for a slot that has not been reported.
+    sent: BTreeMap<Slot, Vec<[PacketWords; 2]>>,
     /// The first slot that has not been watched, once a result has held this life's packet.
     unwatched: Option<Slot>,
     /// The last slot that displaced it, and whether another life's packet was seen there.
@@ -38,12 +38,21 @@ enum Holder {
 
 impl Fence {
     pub fn note_sent(&mut self, slot: Slot, packets: &[Packet], quotes: &[QuotePacket]) {
-        // A maker's last row is a hash of the others.
-        let of_makers = quotes.iter().filter_map(|packet| packet.words.last().copied());
+        let of_makers = quotes.iter().filter_map(|packet| Some([*packet.words.first()?, *packet.words.last()?]));
         self.sent.insert(slot, packets.iter().map(|packet| packet.words).chain(of_makers).collect());
         if self.sent.len() > MAX_UNSETTLED_SLOTS {
             self.sent.pop_first();
         }
+    }
+
+    /// Whether this life sent the packet with these ends. Another's could have the same only if neither were idle.
+    pub fn has_sent(&self, slot: Slot, account: usize, ends: [PacketWords; 2]) -> bool {
+        self.sent.get(&slot).is_some_and(|sent| sent[account] == ends)
+    }
+
+    /// The first slot that is its own since it was last displaced, unless it still is.
+    pub fn own_from(&self) -> Option<Slot> {
+        self.displaced.is_none().then_some(self.own_from)
     }
 
     /// Why a later life may have been cleared for this slot, if one may.
@@ -100,17 +109,16 @@ impl Client {
             Some(Verdict::Result { packets, roster, .. }) => (packets, Some(roster)),
             None => (inbox.early_seal?, None),
         };
-        let (table, sent) = (inbox.view(&self.places[Subject::Packets as usize], root), self.fence.sent.get(&slot));
+        let table = inbox.view(&self.places[Subject::Packets as usize], root);
         let mut holder = Holder::Nobody;
         for (index, &account) in self.wallet.accounts.iter().enumerate() {
             if roster.is_some_and(|roster| !roster.covers(account)) {
                 continue;
             }
             table.get(index)?;
-            let is_trader = index < self.wallet.traders.len();
-            match if is_trader { table.packet(index) } else { table.quotes(index).and_then(|mut rows| rows.pop()) } {
+            match table.ends(index) {
                 None => {}
-                Some(row) if sent.is_some_and(|rows| rows[index] == row) => holder = Holder::ThisLife,
+                Some(ends) if self.fence.has_sent(slot, index, ends) => holder = Holder::ThisLife,
                 Some(_) => return Some(Holder::Another),
             }
         }

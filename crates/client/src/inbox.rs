@@ -65,10 +65,15 @@ impl<'a> View<'a> {
 
     /// The packet that a table holds for a trader. `None` also if nothing has been shown.
     pub fn packet(self, trader: usize) -> Option<PacketWords> {
-        PacketTable::read(self.get(trader)?)
+        Some(self.ends(trader)?[0])
     }
 
-    /// The same for a maker.
+    /// The first and the last row of any account's.
+    pub fn ends(self, account: usize) -> Option<[PacketWords; 2]> {
+        PacketTable::read(self.get(account)?)
+    }
+
+    /// What the circuit reads of a maker's.
     pub fn quotes(self, maker: usize) -> Option<Vec<PacketWords>> {
         PacketTable::read_quotes(self.get(maker)?)
     }
@@ -111,6 +116,14 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn view<'a>(&'a self, places: &'a Places, root: Digest) -> View<'a> {
         View { places, shown: self.shown.get(&(places.subject, root)) }
+    }
+
+    /// The root of its packets, once a certificate has named that.
+    pub fn packets_root(&self) -> Option<Digest> {
+        match self.verdict {
+            Some(Verdict::Result { packets, .. }) => Some(packets),
+            _ => self.sealed.or(self.early_seal),
+        }
     }
 
     /// Whether an honest node's receipt is in hand.

@@ -12,6 +12,7 @@
 //! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
 //! | once it has them all | unmasks every account's outcome | `reading` |
 //! | once receipts or a result hold a packet of this life's | lets orders and quotes into its packets | `clearance` |
+//! | once it has also read the ledger's last words | ends its packets with those, or with its embedder's | `last_word`, `tails` |
 //! | if a slot holds another life's packet | keeps them out again | `fence` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
 //! | if its first relay fails it | has the others send it the slot too | `standby` |
@@ -34,6 +35,7 @@ mod hindsight;
 mod inbox;
 mod journal;
 mod keys;
+mod last_word;
 mod lead;
 mod lead_in;
 mod outbox;
@@ -41,9 +43,11 @@ mod quoting;
 mod reading;
 mod recall;
 mod reckoning;
+mod retiring;
 mod sending;
 mod settling;
 mod standby;
+mod tails;
 mod tally;
 mod timetable;
 mod veto;

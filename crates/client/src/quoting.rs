@@ -7,11 +7,12 @@
 
 use std::collections::BTreeMap;
 
+use p3_field::PrimeField32;
 use qm_market::{Book, MakerId, Quote, Slot};
 use qm_matching::{Matching, QUOTE_WORDS};
 use qm_mpc::Shares;
 use qm_primitives::Word;
-use qm_protocol::{Pad, QuotePacket};
+use qm_protocol::{PacketWords, Pad, QuotePacket};
 use rayon::prelude::*;
 
 use crate::Declined;
@@ -71,24 +72,45 @@ impl QuoteDrafts {
         }
     }
 
-    /// Makes a slot's packets. The caller sees to it that this happens at most once for a slot, in any life.
-    pub fn seal(&mut self, slot: Slot, under: Pad, keys: &EpochKeys) -> Vec<QuotePacket> {
+    /// Whether each maker's draft has a quote, if there is a draft. No branch depends on the words.
+    pub fn have_any(&self, slot: Slot) -> impl Iterator<Item = bool> {
+        let packets = self.drafts.get(&slot).into_iter().flat_map(|it| it.chunks(self.matching.quote_packet_words()));
+        packets.map(|words| words.iter().fold(0, |any, word| any | word.as_canonical_u32()) != 0)
+    }
+
+    /// Makes a slot's packets. The caller sees to it that this happens at most once for a slot, in any life. `close`
+    /// gives an account's first and last rows.
+    pub fn seal(
+        &mut self,
+        slot: Slot,
+        under: Pad,
+        keys: &EpochKeys,
+        close: impl Fn(usize, PacketWords) -> [PacketWords; 2] + Sync,
+    ) -> Vec<QuotePacket> {
         let draft = self.drafts.remove(&slot);
         let (is_drafted, mut plain) = (draft.is_some(), draft.unwrap_or_else(|| self.no_quotes()));
         let (len, first) = (self.matching.quote_packet_words(), keys.parties.len() - self.makers.len());
         let makers =
             (plain.par_chunks_mut(len), &keys.parties[first..], &keys.macs[first..], &self.makers, &self.editions);
-        let packets = makers.into_par_iter().with_min_len(2).map(|(plain, party, macs, &maker, (key, edition))| {
-            let (quotes, last_row) = plain.split_at_mut(len - QUOTE_WORDS);
-            if !is_drafted {
-                self.filler.fill_quotes(maker, slot, quotes);
-            }
-            last_row.copy_from_slice(&self.salt_key.last_row(key, maker, slot, *edition, quotes));
-            let pad = party.pad(under.0, len);
-            let words =
-                plain.chunks(QUOTE_WORDS).zip(pad.chunks(QUOTE_WORDS)).map(|(plain, pad)| words::padded(plain, pad));
-            QuotePacket::new(macs, keys.committee.epoch, slot, under, maker, words.collect())
-        });
+        let packets = makers.into_par_iter().with_min_len(2).enumerate().map(
+            |(nth, (plain, party, macs, &maker, (key, edition)))| {
+                let (quotes, last_row) = plain.split_at_mut(len - QUOTE_WORDS);
+                if !is_drafted {
+                    self.filler.fill_quotes(maker, slot, quotes);
+                }
+                last_row.copy_from_slice(&self.salt_key.last_row(key, maker, slot, *edition, quotes));
+                let pad = party.pad(under.0, len);
+                let words = plain
+                    .chunks(QUOTE_WORDS)
+                    .zip(pad.chunks(QUOTE_WORDS))
+                    .map(|(plain, pad)| words::padded(plain, pad));
+                let mut rows = Vec::from_iter(words);
+                let ends = close(first + nth, rows[0]);
+                rows[0] = ends[0];
+                rows.push(ends[1]);
+                QuotePacket::new(macs, keys.committee.epoch, slot, under, maker, rows.into())
+            },
+        );
         packets.collect()
     }
 

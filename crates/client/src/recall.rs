@@ -256,6 +256,7 @@ impl Client {
                         continue;
                     }
                     self.note_lives(&lives);
+                    self.note_retired(&settled);
                     inbox.wronged.extend(alarms.iter().filter_map(Trouble::alarm).map(|(_, account)| account));
                     let proof = keys.map(|keys| match self.mismatches(&inbox, &keys) {
                         None if self.recalling.deny(archive, slot) < self.config.archives.len() => Checked::Pending,
@@ -307,7 +308,7 @@ impl Client {
 struct Checker {
     venue: Arc<Venue>,
     wallet: Arc<Wallet>,
-    places: [Places; 3],
+    places: [Places; Subject::ALL.len()],
     /// Those of the last answer's committees.
     keys: BTreeMap<Epoch, Arc<EpochKeys>>,
 }

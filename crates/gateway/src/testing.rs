@@ -179,6 +179,7 @@ pub fn result(slot: u64, heard: Time) -> Settled {
         heard,
         traders: vec![],
         makers: vec![],
+        packets: Vec::new(),
         cover_editions: vec![],
     }
 }

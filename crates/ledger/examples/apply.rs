@@ -7,10 +7,10 @@ use std::time::Instant;
 
 use qm_ledger::Ledger;
 use qm_ledger::testing::Stage;
-use qm_market::{Balances, Ladder, Limits, Slot, TraderId};
+use qm_market::{Balances, Ladder, Limits, Slot};
 use qm_matching::Shape;
 use qm_primitives::{NodeId, NodeSet, encode};
-use qm_protocol::{Block, FullReceipt, PacketTable, Seal, Transaction};
+use qm_protocol::{Block, FullReceipt, PacketTable, Row, Seal, Transaction};
 
 const TRADERS: usize = 40_000;
 const MAKERS: u16 = 120;
@@ -35,7 +35,8 @@ fn seal(stage: &Stage, missing: u32) -> Transaction {
     let receipt = |node: NodeId| {
         let FullReceipt { receipt, table } = stage.receipt(slot, node);
         let (mut table, epoch) = (PacketTable::clone(&table), receipt.body.epoch);
-        (0..missing).for_each(|i| _ = table.set(TraderId((i * 7 + node.index() as u32) * 7919 % TRADERS as u32), None));
+        let lacked = (0..missing).map(|i| (i * 7 + node.index() as u32) * 7919 % TRADERS as u32);
+        lacked.flat_map(|trader| [2 * trader, 2 * trader + 1]).for_each(|row| _ = table.set(Row(row), None));
         FullReceipt::sign(&stage.venue.id, &stage.operator(epoch, node).identity, epoch, slot, node, Arc::new(table))
     };
     Transaction::Seal(Seal::new(slot, stage.venue.table_layout(), &Vec::from_iter(NodeId::all().map(receipt))))

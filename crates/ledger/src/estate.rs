@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use qm_market::Account;
 use qm_protocol::estate::{
-    Charter, End, Estate, FORMAT, Keys, LastBalances, MaskedState, Penalty, SinceFormat1, Stake, Unfinished, Unreleased,
+    Charter, End, Estate, FORMAT, Keys, LastBalances, MaskedState, Penalty, SinceFormat1, SinceFormat3, Stake,
+    Unfinished, Unreleased,
 };
 use qm_protocol::{Posts, Slashing, Venue};
 
@@ -44,6 +45,7 @@ impl Ledger {
             traders: keys_of(|account| matches!(account, Account::Trader(_))),
             makers: keys_of(|account| matches!(account, Account::Maker(_))),
             since_format_1: self.since_format_1(),
+            since_format_3: SinceFormat3 { last_words: Some(self.last_words().clone()) },
         })
     }
 

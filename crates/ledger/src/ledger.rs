@@ -255,7 +255,11 @@ impl Ledger {
         let (cx, safety, _, out) = self.parts();
         let skipped = safety.skip_outage(cx, out);
         self.state.checkpoint.1.0 += skipped;
-        self.state.registry.end_notices(self.state.safety.next_seal(), skipped);
+        let State { registry, safety, .. } = &mut self.state;
+        let rekeyed = registry.end_notices(safety.next_seal(), skipped);
+        if !rekeyed.is_empty() {
+            safety.last_words = safety.last_words.forgetting(rekeyed, safety.next_seal());
+        }
         self.dispatch();
     }
 

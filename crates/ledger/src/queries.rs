@@ -242,6 +242,11 @@ impl Ledger {
         self.state.safety.check_receipt(self.cx(), signed)
     }
 
+    /// Every account's last word, as the last seal left it.
+    pub fn last_words(&self) -> &qm_protocol::Register {
+        &self.state.safety.last_words
+    }
+
     /// The balances that the last final result left.
     pub fn hidden_state(&self) -> &HiddenState {
         self.state.safety.hidden_state()

@@ -315,7 +315,7 @@ struct Sizes {
     makers_packet: usize,
     /// A list of all the accounts.
     accounts: usize,
-    /// The openings of every account, in all three subjects.
+    /// The openings of every account, in every subject.
     openings: usize,
     /// The ledger's state.
     state: usize,
@@ -352,7 +352,7 @@ impl Admission {
     pub fn new(venue: &Venue, recipient: Recipient) -> Self {
         const ACCOUNT_BYTES: usize = 5;
         let layout = venue.table_layout();
-        let (table, parties) = (layout.paging().total_bytes, layout.traders as usize + usize::from(layout.makers));
+        let (table, parties) = (layout.paging().total_bytes, layout.accounts());
         let openings = Subject::ALL.map(|subject| {
             let paging = subject.paging(venue);
             // A page that a trader shares with a maker may be opened for each.
@@ -366,7 +366,7 @@ impl Admission {
             makers_packet: 16 + usize::from(layout.maker_rows) * size_of::<PacketWords>() + NODES * size_of::<Tag>(),
             accounts: ACCOUNT_BYTES * parties,
             openings: openings.iter().sum(),
-            state: state_bytes(venue, parties, table + outcomes),
+            state: state_bytes(venue, parties, table + outcomes) + Subject::Words.paging(venue).total_bytes,
             masked_state: size_of::<Word>() * venue.longest_state_len(),
             job: if recipient == Recipient::Node { job_bytes(venue) } else { 0 },
         };

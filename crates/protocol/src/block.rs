@@ -108,6 +108,8 @@ pub enum Bulletin {
         receipts: NodeSet,
         /// The Merkle root of the packets that are in the slot.
         packets: Digest,
+        /// That of the [`Register`](crate::Register) of last words, with those packets' in it.
+        words: Digest,
     },
     /// A slot has ended. Verdicts come in slot order.
     Verdict(Slot, Verdict),

@@ -25,7 +25,7 @@ pub const FORMAT: u32 = 4;
 const DOMAIN: &str = "quillmark estate";
 
 /// A stopped venue, as its last block left it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Estate {
     /// The [`FORMAT`] of the venue.
@@ -57,9 +57,33 @@ pub struct Estate {
     /// What format 1 did not have.
     #[serde(default, skip_serializing_if = "SinceFormat1::is_empty")]
     pub since_format_1: SinceFormat1,
+    /// What format 3 did not have.
+    #[serde(default, skip_serializing_if = "SinceFormat3::is_empty")]
+    #[borsh(serialize_with = "SinceFormat3::serialize_unless_empty")]
+    pub since_format_3: SinceFormat3,
 }
 
-/// The last part of an estate. Format 1's has the default, which is in neither its file nor its hash.
+/// An earlier format's estate has the default. That is not in its file, its hash, or the hash of a genesis file that names it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SinceFormat3 {
+    /// Every account's last word.
+    #[serde(with = "json::hex")]
+    pub last_words: Option<crate::Register>,
+}
+
+impl SinceFormat3 {
+    /// Whether it is the default.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn serialize_unless_empty<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        if self.is_empty() { Ok(()) } else { BorshSerialize::serialize(self, writer) }
+    }
+}
+
+/// Format 1's estate has the default, which is in neither its file nor its hash.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SinceFormat1 {
@@ -378,9 +402,14 @@ impl Estate {
             traders,
             makers,
             since_format_1,
+            since_format_3,
         } = self;
         let of_format_1 = (format, venue, end, balances, epochs, unfinished, money, bonds, penalties, traders, makers);
-        if since_format_1.is_empty() { Digest::of(DOMAIN, &of_format_1) } else { Digest::of(DOMAIN, self) }
+        if since_format_1.is_empty() && since_format_3.is_empty() {
+            Digest::of(DOMAIN, &of_format_1)
+        } else {
+            Digest::of(DOMAIN, self)
+        }
     }
 
     /// One of its epochs.

@@ -17,7 +17,7 @@ use crate::estate::Estate;
 use crate::{Conclusion, json};
 
 /// Everything that is fixed when a venue is set up.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// The [format](crate::estate::FORMAT) of the program that made it. A file of format 1 names none.

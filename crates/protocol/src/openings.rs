@@ -1,4 +1,4 @@
-//! How an account is shown its own part of a slot: its packet, its outcome and its fingerprint.
+//! How an account is shown its own part of a slot: its packet, its outcome, its fingerprint and its last word.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use qm_market::{Account, Slot};
 use qm_primitives::{Digest, Pages, Paging};
 use qm_proof::Fingerprint;
 
-use crate::{OUTCOME_PAGE_BYTES, Venue};
+use crate::{OUTCOME_PAGE_BYTES, Register, Venue};
 
 const WORD_BYTES: usize = size_of::<u32>();
 
@@ -20,6 +20,8 @@ pub enum Subject {
     Outcomes,
     /// The fingerprints. Their root is in the proof's bulletin.
     Fingerprints,
+    /// The [`Register`] after the slot's seal. Its root is in the seal's bulletin.
+    Words,
 }
 
 /// Some accounts' stretches of one string, with their paths.
@@ -38,8 +40,8 @@ pub struct Openings {
 }
 
 impl Subject {
-    /// All three, in the order of their discriminants.
-    pub const ALL: [Self; 3] = [Self::Packets, Self::Outcomes, Self::Fingerprints];
+    /// All four, in the order of their discriminants.
+    pub const ALL: [Self; 4] = [Self::Packets, Self::Outcomes, Self::Fingerprints, Self::Words];
 
     /// How the string is cut into pages.
     pub fn paging(self, venue: &Venue) -> Paging {
@@ -49,6 +51,7 @@ impl Subject {
                 Paging { page_bytes: OUTCOME_PAGE_BYTES, total_bytes: WORD_BYTES * venue.matching.outcomes_len() }
             }
             Self::Fingerprints => Fingerprint::paging(venue.matching.parties()),
+            Self::Words => Register::paging(venue.table_layout()),
         }
     }
 
@@ -62,6 +65,7 @@ impl Subject {
                 Some(WORD_BYTES * words.start..WORD_BYTES * words.end)
             }
             Self::Fingerprints => Some(Fingerprint::stretch(venue.matching.party(account))),
+            Self::Words => Register::stretch(venue.genesis.shape.traders, account),
         }
     }
 }

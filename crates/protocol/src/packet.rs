@@ -10,25 +10,40 @@ use qm_primitives::{Digest, MODULUS, NODES, NodeId, NodeSet, Signed, SigningKey,
 
 use crate::{Epoch, PacketTable, Pad, TableLayout};
 
-/// An order or cover, or one book's quote, plus the slot's pad. Each word is below the modulus, but for [`mark_idle`].
+/// One row of a packet. All but the last are an order or cover, or one book's quote, plus the slot's pad, and each of their
+/// words is below the modulus, but for [`mark_idle`]. The circuit never reads the last, which has the sender's
+/// [last word](crate::Remembered).
 pub type PacketWords = [u32; 3];
 
-/// It adds nothing in the field, so only the floor reads it. Tags and receipts cover it, as they do the words.
+/// A trader's packet: its order or cover, and its last row.
+pub type TraderRows = [PacketWords; 2];
+
+/// It adds nothing in the field, so only the floor and the register of last words read it. Tags and receipts cover it, as they do the words.
 const IDLE_MARK: PacketWords = [0, MODULUS, MODULUS];
 
-/// Marks a trader's cover as **idle**: its relays know that it could not have been an order, so it hides nobody.
+/// Marks a packet as **idle**, by its first row. Its relays know that it could not have had an order or quotes, so it hides
+/// nobody. Its last row is random.
 pub fn mark_idle(words: PacketWords) -> PacketWords {
     std::array::from_fn(|at| words[at] + IDLE_MARK[at])
 }
 
-/// Whether a trader's packet has been [marked](mark_idle) so.
+/// Whether the packet with this first row has been [marked](mark_idle) so.
 pub fn is_idle(words: PacketWords) -> bool {
     words.iter().zip(IDLE_MARK).all(|(word, mark)| word.wrapping_sub(mark) < MODULUS)
 }
 
-/// Whether these can be a trader's packet, or else a row of a maker's.
-pub fn is_row(words: PacketWords, of_trader: bool) -> bool {
-    words.iter().all(|&word| word < MODULUS) || (of_trader && is_idle(words))
+/// Whether these can be row `nth` of a packet that has so many `rows`.
+pub(crate) fn is_row(words: PacketWords, nth: usize, rows: usize) -> bool {
+    if nth + 1 == rows {
+        words != [u32::MAX; 3]
+    } else {
+        words.iter().all(|&word| word < MODULUS) || (nth == 0 && is_idle(words))
+    }
+}
+
+/// Whether a table can hold these rows, if it has room for as many.
+pub fn is_packet(rows: &[PacketWords]) -> bool {
+    rows.iter().enumerate().all(|(nth, &words)| is_row(words, nth, rows.len()))
 }
 
 /// What a trader hands to a relay in every slot: its packet for each of the seven nodes.
@@ -39,7 +54,7 @@ pub struct Packet {
     /// Who sends it.
     pub trader: TraderId,
     /// The same for all nodes.
-    pub words: PacketWords,
+    pub words: TraderRows,
     /// Each shows one node that the packet is its trader's, for this slot's pad and this epoch.
     pub tags: [Tag; NODES],
 }
@@ -52,23 +67,23 @@ impl Packet {
         slot: Slot,
         pad: Pad,
         trader: TraderId,
-        words: PacketWords,
+        words: TraderRows,
     ) -> Self {
         let tagged = Self::tagged(epoch, pad, trader, words);
         Self { slot, trader, words, tags: keys.each_ref().map(|key| key.tag(&tagged)) }
     }
 
     /// The bytes that a tag covers. A pad serves one slot, so it stands for that. A node checks one with [`MacKey::verifies`].
-    pub fn tagged(epoch: Epoch, pad: Pad, trader: TraderId, words: PacketWords) -> [u8; 28] {
-        let [a, b, c] = words;
+    pub fn tagged(epoch: Epoch, pad: Pad, trader: TraderId, words: TraderRows) -> [u8; 40] {
+        let [[a, b, c], [d, e, f]] = words;
         let mut bytes = [0; _];
-        let fields = [epoch.0, pad.0 as u32, (pad.0 >> 32) as u32, trader.0, a, b, c];
+        let fields = [epoch.0, pad.0 as u32, (pad.0 >> 32) as u32, trader.0, a, b, c, d, e, f];
         bytes.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
         bytes
     }
 }
 
-/// A maker's quotes plus the slot's pad: a row for each book, and one more. A clone shares them.
+/// A maker's quotes plus the slot's pad: a row for each book and one more, and then its last row. A clone shares them.
 pub type QuoteWords = Arc<[PacketWords]>;
 
 /// What a maker hands to a relay in every slot, whether or not it quotes anything.
@@ -105,7 +120,7 @@ pub struct PacketBatch {
     /// Which of that slot's [forwarding points](crate::Schedule::forward_times) it is from.
     pub point: u8,
     /// Traders' packets, each with its tag for that node.
-    pub packets: Vec<(TraderId, PacketWords, Tag)>,
+    pub packets: Vec<(TraderId, TraderRows, Tag)>,
     /// Makers' packets, likewise.
     pub quotes: Vec<(MakerId, QuoteWords, Tag)>,
 }

@@ -1,13 +1,13 @@
 //! The seal, which fixes a slot's packets.
 //!
 //! A packet is in the slot if three of the sealed receipts list it, so at least one honest node has checked its tag.
-//! If a trader got two packets listed by three each, the one with the lower hash is in. A maker's packet is several
-//! rows, and each is judged alone: an honest maker's are all from its one packet, and another's mixture is its own affair.
+//! If an account got two packets listed by three each, as when a standby runs beside it, the one with the lower hash
+//! is in, with all its rows.
 //!
 //! A seal carries the slot's table once, and each receipt's table as its difference from that. So seven receipts that
 //! differ by a few late packets cost little more to send, or to check, than one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -103,12 +103,15 @@ impl Seal {
             return *self.packets == PacketTable::new(self.packets.layout());
         }
         let mut rests: Vec<_> = self.receipts.iter().map(|sealed| sealed.differences.iter().peekable()).collect();
-        let mut listed = Vec::with_capacity(rests.len());
+        let mut listed = Vec::new();
         while let Some(row) = rests.iter_mut().filter_map(|rest| Some(rest.peek()?.0)).min() {
-            let held = self.packets.row(row);
+            let Some(rows) = self.packets.layout().packet_at(row) else { return false };
             listed.clear();
-            listed.extend(rests.iter_mut().map(|rest| rest.next_if(|next| next.0 == row).map_or(held, |it| it.1)));
-            if winner(&listed) != held {
+            for rest in &mut rests {
+                let own = rows.clone().zip(self.packets.rows(rows.clone()));
+                listed.extend(own.map(|(row, held)| rest.next_if(|it| it.0.0 as usize == row).map_or(held, |it| it.1)));
+            }
+            if !winner(&listed, rows.len()).eq(self.packets.rows(rows)) {
                 return false;
             }
         }
@@ -124,23 +127,27 @@ fn merge(layout: TableLayout, receipts: &[&FullReceipt]) -> Arc<PacketTable> {
         return Arc::new(PacketTable::new(layout));
     };
     let others = receipts.iter().filter(|full| full.receipt.body.root != base.receipt.body.root);
-    let disputed: BTreeSet<_> = others.flat_map(|full| base.table.changes_to(&full.table)).map(|it| it.0).collect();
+    let changed = others.flat_map(|full| base.table.changes_to(&full.table));
+    let disputed: BTreeMap<_, _> = changed.filter_map(|it| layout.packet_at(it.0)).map(|it| (it.start, it)).collect();
     let mut merged = Arc::clone(&base.table);
-    for row in disputed {
-        let packet = winner(&receipts.iter().map(|full| full.table.row(row)).collect::<Vec<_>>());
-        if packet != merged.row(row) {
-            Arc::make_mut(&mut merged).set(row, packet);
+    for rows in disputed.into_values() {
+        let listed = Vec::from_iter(receipts.iter().flat_map(|full| full.table.rows(rows.clone())));
+        for (words, row) in winner(&listed, rows.len()).zip((rows.start as u32..).map(Row)) {
+            if words != merged.row(row) {
+                Arc::make_mut(&mut merged).set(row, words);
+            }
         }
     }
     merged
 }
 
-/// What the slot holds in one row, given what each receipt lists.
-fn winner(listed: &[Option<PacketWords>]) -> Option<PacketWords> {
-    let packets = listed.iter().flatten();
+/// What the slot holds in one account's `rows`, given what each receipt in turn lists in them.
+fn winner(listed: &[Option<PacketWords>], rows: usize) -> impl Iterator<Item = Option<PacketWords>> {
+    let packets = listed.chunks(rows).filter(|packet| packet.iter().any(Option::is_some));
     let enough = packets.clone().filter(|&packet| packets.clone().filter(|&it| it == packet).count() >= SMALL_CREW);
-    let hash = |packet: &PacketWords| Digest::of("quillmark packet", packet);
-    enough.copied().reduce(|best, packet| if packet != best && hash(&packet) < hash(&best) { packet } else { best })
+    let hash = |packet: &[Option<PacketWords>]| Digest::of("quillmark packet", packet);
+    let best = enough.reduce(|best, packet| if packet != best && hash(packet) < hash(best) { packet } else { best });
+    (0..rows).map(move |nth| best?[nth])
 }
 
 #[cfg(test)]
@@ -158,12 +165,16 @@ mod tests {
         TableLayout { traders: traders as u32, ..TableLayout::default() }
     }
 
+    fn put(table: &mut PacketTable, trader: u32, word: Option<u32>) {
+        (0..2).for_each(|nth| assert!(table.set(Row(2 * trader + nth), word.map(|word| [word; 3]))));
+    }
+
     fn receipts(tables: &[Vec<Option<u32>>]) -> Vec<FullReceipt> {
         let key = SigningKey::from_seed(&[0; 32]);
         let sign = |(node, packets): (NodeId, &Vec<Option<u32>>)| {
             let mut table = PacketTable::new(layout(packets.len()));
             for (trader, packet) in (0..).zip(packets) {
-                table.set(TraderId(trader), packet.map(|word| [word; 3]));
+                put(&mut table, trader, *packet);
             }
             FullReceipt::sign(&Digest::default(), &key, Epoch(0), Slot(4), node, Arc::new(table))
         };
@@ -182,12 +193,12 @@ mod tests {
             prop_assert_eq!(seal.check(layout(TRADERS)), Ok(()));
             for trader in 0..TRADERS {
                 let listed = |word: &u32| tables.iter().filter(|table| table[trader] == Some(*word)).count() >= 3;
-                let expected = (0..2).filter(listed).map(|word| [word; 3]).min_by_key(|it| Digest::of("quillmark packet", it));
+                let expected = (0..2).filter(listed).map(|word| [word; 3]).min_by_key(|it| Digest::of("quillmark packet", &[Some(*it); 2][..]));
                 prop_assert_eq!(seal.packets.get(TraderId(trader as u32)), expected);
             }
 
             let mut packets = PacketTable::clone(&seal.packets);
-            packets.set(TraderId(victim), swapped.map(|word| [word; 3]));
+            put(&mut packets, victim, swapped);
             prop_assume!(packets != *seal.packets);
             let mut forged = Seal { packets: Arc::new(packets), ..seal.clone() };
             prop_assert!(forged.check(layout(TRADERS)).is_err());
@@ -197,6 +208,36 @@ mod tests {
             }
             prop_assert_eq!(forged.check(layout(TRADERS)), Err(SealError::Merge));
         }
+    }
+
+    #[test]
+    fn of_two_packets_that_three_receipts_list_each_one_is_in_whole() {
+        let (layout, key) = (TableLayout { traders: 1, makers: 1, maker_rows: 8 }, SigningKey::from_seed(&[0; 32]));
+        let mut winners = std::collections::BTreeSet::new();
+        for draw in 0..32 {
+            let receipt = |node: NodeId| {
+                let (mut table, row) = (PacketTable::new(layout), |nth| [draw, nth, node.index() as u32 % 2]);
+                assert!(table.insert(TraderId(0), [8, 9].map(row)));
+                assert!(table.insert_quotes(qm_market::MakerId(0), &Vec::from_iter((0..8).map(row))));
+                FullReceipt::sign(&Digest::default(), &key, Epoch(0), Slot(4), node, Arc::new(table))
+            };
+            let receipts = Vec::from_iter(NodeId::all().map(receipt));
+            let seal = Seal::new(Slot(4), layout, &receipts);
+            assert_eq!(seal.check(layout), Ok(()));
+            let sender = |row| seal.packets.row(Row(row)).unwrap()[2];
+            assert!(sender(0) == sender(1) && (2..10).all(|row| sender(row) == sender(2)));
+            winners.insert([sender(0), sender(2)]);
+
+            for row in (0..10).map(Row) {
+                let mut spliced = seal.clone();
+                Arc::make_mut(&mut spliced.packets).set(row, receipts[1 - sender(row.0) as usize].table.row(row));
+                for (sealed, full) in spliced.receipts.iter_mut().zip(&receipts) {
+                    sealed.differences = spliced.packets.changes_to(&full.table);
+                }
+                assert_eq!(spliced.check(layout), Err(SealError::Merge));
+            }
+        }
+        assert_eq!(winners.len(), 4);
     }
 
     #[test]

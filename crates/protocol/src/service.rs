@@ -56,6 +56,8 @@ pub struct Position {
     pub unproved: Vec<Slot>,
     /// Another relay sends it each slot, and this one is only to [offer](ToClient::Offer) them.
     pub stands_by: bool,
+    /// Its packets are idle until it knows its accounts' last words, so it is to be shown those at each seal.
+    pub wants_words: bool,
 }
 
 /// From a relay to a client.

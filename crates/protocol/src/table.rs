@@ -1,7 +1,7 @@
 //! One slot's packets, and the Merkle tree over them.
 //!
-//! A table is rows of three masked words: one for each trader, and then a run of them for each maker. That is the order
-//! of the circuit's input. Receipts and seals know only of rows, so a maker's packet is placed just as a trader's is.
+//! A table is rows of three words: two for each trader, and then a run of them for each maker. Without each packet's last
+//! row, that is the circuit's input. Corrupt nodes can sign for only some rows of a packet, and that is no packet.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -11,44 +11,55 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, MakerId, TraderId};
 use qm_primitives::{Digest, Pages, Paging, merkle};
 
-use crate::{PacketWords, is_row};
+use crate::{PacketWords, TraderRows, is_packet, is_row};
 
 /// Rows that share a leaf. Packets are masked, so it costs nothing to show a party its neighbours'.
 const ROWS_PER_LEAF: usize = 16;
+
+const TRADER_ROWS: usize = size_of::<TraderRows>() / size_of::<PacketWords>();
 
 /// A row's words in little-endian order, or [`ABSENT`].
 type Entry = [u8; size_of::<PacketWords>()];
 
 const LEAF_BYTES: usize = ROWS_PER_LEAF * size_of::<Entry>();
 
-/// No packet looks like this, as its words are below the modulus.
+/// No row of a packet looks like this.
 const ABSENT: Entry = [0xff; _];
 
 /// Whose each row of a table is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TableLayout {
-    /// The traders that there is room for. Each has one row.
+    /// The traders that there is room for.
     pub traders: u32,
     /// The makers that there is room for.
     pub makers: u16,
-    /// The rows that each of those has.
+    /// The rows that each of those has, with its last.
     pub maker_rows: u16,
 }
 
-/// A place in a table. A trader's is its own number.
+/// A place in a table. A trader stands for its first row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Row(pub u32);
 
 impl From<TraderId> for Row {
     fn from(trader: TraderId) -> Self {
-        Self(trader.0)
+        Self(trader.0.saturating_mul(TRADER_ROWS as u32))
     }
 }
 
 impl TableLayout {
     /// How many rows are somebody's.
     pub fn rows(self) -> usize {
-        self.traders as usize + usize::from(self.makers) * usize::from(self.maker_rows)
+        self.traders_rows() + usize::from(self.makers) * usize::from(self.maker_rows)
+    }
+
+    /// How many accounts there is room for.
+    pub fn accounts(self) -> usize {
+        self.traders as usize + usize::from(self.makers)
+    }
+
+    fn traders_rows(self) -> usize {
+        TRADER_ROWS * self.traders as usize
     }
 
     /// Where an account's packet is in a table's pages, if there is room for that account.
@@ -63,17 +74,27 @@ impl TableLayout {
 
     /// Whether there is such a row, and it can hold this.
     pub(crate) fn fits(self, row: Row, words: Option<PacketWords>) -> bool {
-        (row.0 as usize) < self.rows() && words.is_none_or(|words| is_row(words, row.0 < self.traders))
+        let holds = |rows: Range<usize>, words| is_row(words, row.0 as usize - rows.start, rows.len());
+        self.packet_at(row).is_some_and(|rows| words.is_none_or(|words| holds(rows, words)))
     }
 
-    fn rows_of(self, account: Account) -> Option<Range<usize>> {
-        match account {
-            Account::Trader(TraderId(id)) => (id < self.traders).then_some(id as usize..id as usize + 1),
-            Account::Maker(MakerId(id)) => {
-                let first = self.traders as usize + usize::from(id) * usize::from(self.maker_rows);
-                (id < self.makers).then_some(first..first + usize::from(self.maker_rows))
-            }
-        }
+    /// All the rows of the account that has this one.
+    pub(crate) fn packet_at(self, row: Row) -> Option<Range<usize>> {
+        let row = Some(row.0 as usize).filter(|&row| row < self.rows())?;
+        let (first, len) = match row.checked_sub(self.traders_rows()) {
+            None => (row - row % TRADER_ROWS, TRADER_ROWS),
+            Some(nth) => (row - nth % usize::from(self.maker_rows), self.maker_rows.into()),
+        };
+        Some(first..first + len)
+    }
+
+    /// An account's rows, if there is room for it.
+    pub fn rows_of(self, account: Account) -> Option<Range<usize>> {
+        let (has_room, before, id, len) = match account {
+            Account::Trader(TraderId(id)) => (id < self.traders, 0, id as usize, TRADER_ROWS),
+            Account::Maker(MakerId(id)) => (id < self.makers, self.traders_rows(), id.into(), self.maker_rows.into()),
+        };
+        has_room.then_some(before + id * len..before + (id + 1) * len)
     }
 
     /// A whole number of leaves.
@@ -107,19 +128,19 @@ impl PacketTable {
         self.layout
     }
 
-    /// A trader's packet.
+    /// What the circuit reads of a trader's packet.
     pub fn get(&self, trader: TraderId) -> Option<PacketWords> {
-        self.row(trader.into()).filter(|_| trader.0 < self.layout.traders)
+        Some(ends(&self.entries[self.layout.rows_of(Account::Trader(trader))?])?[0])
     }
 
-    /// A maker's packet. Corrupt nodes can leave a slot with only some rows of one, and that is no packet.
+    /// The same of a maker's.
     pub fn quotes(&self, maker: MakerId) -> Option<Vec<PacketWords>> {
-        self.entries[self.layout.rows_of(Account::Maker(maker))?].iter().map(read).collect()
+        Self::read_quotes(self.entries[self.layout.rows_of(Account::Maker(maker))?].as_flattened())
     }
 
     /// Keeps a trader's first packet, and says whether this was it. A word that is too large makes no packet.
-    pub fn insert(&mut self, trader: TraderId, words: PacketWords) -> bool {
-        self.insert_rows(Account::Trader(trader), &[words])
+    pub fn insert(&mut self, trader: TraderId, words: TraderRows) -> bool {
+        self.insert_rows(Account::Trader(trader), &words)
     }
 
     /// The same for a maker, whose packet must have all its rows.
@@ -130,9 +151,7 @@ impl PacketTable {
     fn insert_rows(&mut self, account: Account, words: &[PacketWords]) -> bool {
         let Some(rows) = self.layout.rows_of(account) else { return false };
         let entries = &mut self.entries[rows];
-        let is_kept = entries.len() == words.len()
-            && entries.iter().all(|entry| *entry == ABSENT)
-            && words.iter().all(|&row| is_row(row, matches!(account, Account::Trader(_))));
+        let is_kept = entries.len() == words.len() && entries.iter().all(|entry| *entry == ABSENT) && is_packet(words);
         if is_kept {
             entries.iter_mut().zip(words).for_each(|(entry, &words)| *entry = write(Some(words)));
             self.pages.take();
@@ -156,14 +175,26 @@ impl PacketTable {
         is_sound
     }
 
-    /// The traders' packets that are present, in order of trader.
+    /// What the circuit reads of the traders' packets that are present, in order of trader.
     pub fn packets(&self) -> impl Iterator<Item = (TraderId, PacketWords)> {
-        (0..self.layout.traders).zip(&self.entries).filter_map(|(trader, entry)| Some((TraderId(trader), read(entry)?)))
+        self.traders_ends().map(|(trader, [first, _])| (trader, first))
+    }
+
+    fn traders_ends(&self) -> impl Iterator<Item = (TraderId, [PacketWords; 2])> {
+        let packets = (0..self.layout.traders).zip(self.entries.as_chunks::<TRADER_ROWS>().0);
+        packets.filter_map(|(trader, rows)| Some((TraderId(trader), ends(rows)?)))
+    }
+
+    /// The first and the last row of every packet that is present.
+    pub fn ends(&self) -> impl Iterator<Item = (Account, [PacketWords; 2])> {
+        let makers = (0..self.layout.makers).map(|maker| Account::Maker(MakerId(maker)));
+        let of_makers = makers.filter_map(|maker| Some((maker, ends(&self.entries[self.layout.rows_of(maker)?])?)));
+        self.traders_ends().map(|(trader, rows)| (Account::Trader(trader), rows)).chain(of_makers)
     }
 
     /// How many traders' packets are present.
     pub fn count(&self) -> usize {
-        self.entries[..self.layout.traders as usize].iter().filter(|&entry| *entry != ABSENT).count()
+        self.packets().count()
     }
 
     /// The Merkle root. The tree is built once, and kept until the table changes.
@@ -177,14 +208,20 @@ impl PacketTable {
         self.pages.get_or_init(build).clone()
     }
 
-    /// The packet in a trader's stretch of the pages, if there is one.
-    pub fn read(stretch: &[u8]) -> Option<PacketWords> {
-        read(stretch.try_into().ok()?)
+    /// The first and the last row of the packet in an account's stretch of the pages, if it is all there.
+    pub fn read(stretch: &[u8]) -> Option<[PacketWords; 2]> {
+        ends(stretch.as_chunks().0)
     }
 
-    /// The packet in a maker's stretch of the pages, if it is all there.
+    /// What the circuit reads of the packet in a maker's stretch, if it is all there.
     pub fn read_quotes(stretch: &[u8]) -> Option<Vec<PacketWords>> {
-        stretch.as_chunks().0.iter().map(read).collect()
+        let (last, rows) = stretch.as_chunks().0.split_last()?;
+        read(last).and_then(|_| rows.iter().map(read).collect())
+    }
+
+    /// Some of its rows, which must be in its layout.
+    pub(crate) fn rows(&self, rows: Range<usize>) -> impl Iterator<Item = Option<PacketWords>> {
+        self.entries[rows].iter().map(read)
     }
 
     /// What must be changed in this table to get `other`, in order of row.
@@ -211,6 +248,11 @@ impl PacketTable {
     fn leaves(&self) -> &[[Entry; ROWS_PER_LEAF]] {
         self.entries.as_chunks().0
     }
+}
+
+fn ends(rows: &[Entry]) -> Option<[PacketWords; 2]> {
+    let [first, between @ .., last] = rows else { return None };
+    (!between.contains(&ABSENT)).then_some([read(first)?, read(last)?])
 }
 
 fn read(entry: &Entry) -> Option<PacketWords> {
@@ -271,15 +313,15 @@ mod tests {
     fn an_opening_shows_a_packet_or_its_absence_under_its_own_root_only() {
         let mut table = PacketTable::new(LAYOUT);
         let empty = table.root();
-        assert!(table.insert(TraderId(17), [1, 2, 3]));
+        assert!(table.insert(TraderId(17), [[1, 2, 3], [4, 5, u32::MAX]]));
         let mut opening = Vec::new();
         let stretch_of = |trader| LAYOUT.stretch(Account::Trader(TraderId(trader))).unwrap();
         table.pages().open(&stretch_of(17), &mut opening);
         let shown = |root: Digest, trader| {
-            let (stretch, mut entry) = (stretch_of(trader), ABSENT);
+            let (stretch, mut entry) = (stretch_of(trader), [0; size_of::<TraderRows>()]);
             LAYOUT.paging().check(&root, &stretch, &opening, &mut entry).then(|| PacketTable::read(&entry))
         };
-        assert_eq!(shown(table.root(), 17), Some(Some([1, 2, 3])));
+        assert_eq!(shown(table.root(), 17), Some(Some([[1, 2, 3], [4, 5, u32::MAX]])));
         assert_eq!(shown(table.root(), 18), Some(None));
         assert_eq!(shown(table.root(), 1), None);
         assert_eq!(shown(empty, 17), None);
@@ -288,10 +330,11 @@ mod tests {
     #[test]
     fn only_a_traders_first_well_formed_packet_is_kept() {
         let mut table = PacketTable::new(LAYOUT);
-        assert!(!table.insert(TraderId(40), [0; 3]));
-        assert!(!table.insert(TraderId(0), [0, MODULUS, 0]));
-        assert!(table.insert(TraderId(0), [4; 3]));
-        assert!(!table.insert(TraderId(0), [5; 3]));
+        assert!(!table.insert(TraderId(40), [[0; 3]; 2]));
+        assert!(!table.insert(TraderId(0), [[0, MODULUS, 0], [0; 3]]));
+        assert!(!table.insert(TraderId(0), [[0; 3], [u32::MAX; 3]]));
+        assert!(table.insert(TraderId(0), [[4; 3]; 2]));
+        assert!(!table.insert(TraderId(0), [[5; 3]; 2]));
         assert_eq!(table.packets().collect::<Vec<_>>(), [(TraderId(0), [4; 3])]);
     }
 
@@ -302,20 +345,21 @@ mod tests {
         assert!(!table.insert_quotes(MakerId(0), &[[1; 3]; 7]) && !table.insert_quotes(MakerId(0), &[[1; 3]; 9]));
         assert!(!table.insert_quotes(MakerId(0), &[[MODULUS; 3]; 8]));
         assert!(table.insert_quotes(MakerId(0), &[[2; 3]; 8]) && !table.insert_quotes(MakerId(0), &[[3; 3]; 8]));
-        assert_eq!([0, 1].map(|maker| table.quotes(MakerId(maker))), [Some(vec![[2; 3]; 8]), None]);
+        assert_eq!([0, 1].map(|maker| table.quotes(MakerId(maker))), [Some(vec![[2; 3]; 7]), None]);
         assert_eq!((table.count(), table.packets().count(), table.get(TraderId(40))), (0, 0, None));
-        assert!(table.set(Row(47), None));
+        assert!(table.set(Row(87), None));
         assert_eq!(table.quotes(MakerId(0)), None);
     }
 
     #[test]
-    fn only_a_traders_row_can_be_idle_and_the_root_shows_it() {
+    fn only_a_packets_first_row_can_be_idle_and_the_root_shows_it() {
         for words in [[0; 3], [MODULUS - 1; 3]] {
             let (idle, mut table, mut plain) =
                 (crate::mark_idle(words), PacketTable::new(LAYOUT), PacketTable::new(LAYOUT));
             assert!(crate::is_idle(idle) && !crate::is_idle(words));
-            assert!(table.insert(TraderId(39), idle) && plain.insert(TraderId(39), words));
-            assert!(!table.insert_quotes(MakerId(0), &[idle; 8]) && !table.set(Row(40), Some(idle)));
+            assert!(table.insert(TraderId(39), [idle, words]) && plain.insert(TraderId(39), [words; 2]));
+            assert!(!table.insert_quotes(MakerId(0), &[idle; 8]) && !table.set(Row(81), Some(idle)));
+            assert!(table.clone().set(Row(80), Some(idle)));
             assert_ne!(table.root(), plain.root());
             assert_eq!(borsh::from_slice::<PacketTable>(&encode(&table)).unwrap().get(TraderId(39)), Some(idle));
         }
@@ -328,6 +372,6 @@ mod tests {
         bytes[12] = 0;
         assert!(borsh::from_slice::<PacketTable>(&bytes).is_err());
         assert!(borsh::from_slice::<PacketTable>(&encode(&(LAYOUT, vec![0u8; 12]))).is_err());
-        assert!(borsh::from_slice::<PacketTable>(&encode(&(LAYOUT, vec![0u8; 64 * 12]))).is_err());
+        assert!(borsh::from_slice::<PacketTable>(&encode(&(LAYOUT, vec![0u8; 112 * 12]))).is_err());
     }
 }

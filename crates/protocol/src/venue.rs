@@ -212,7 +212,7 @@ impl Venue {
 
     /// Whose each row of a packet table is.
     pub fn table_layout(&self) -> TableLayout {
-        let (shape, maker_rows) = (&self.genesis.shape, self.matching.quote_packet_words() / QUOTE_WORDS);
+        let (shape, maker_rows) = (&self.genesis.shape, self.matching.quote_packet_words() / QUOTE_WORDS + 1);
         TableLayout { traders: shape.traders, makers: shape.makers, maker_rows: maker_rows as u16 }
     }
 

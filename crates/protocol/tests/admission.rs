@@ -46,12 +46,12 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let (traders, makers) = ((0..layout.traders).map(TraderId), (0..layout.makers).map(MakerId));
     let accounts = Vec::from_iter(traders.clone().map(Account::Trader).chain(makers.clone().map(Account::Maker)));
     let quotes = QuoteWords::from(vec![[0; 3]; layout.maker_rows.into()]);
-    let packet = Packet { slot, trader: TraderId(0), words: [0; 3], tags: [tag; NODES] };
+    let packet = Packet { slot, trader: TraderId(0), words: [[0; 3]; 2], tags: [tag; NODES] };
     let quote_packet = QuotePacket { slot, maker: MakerId(0), words: quotes.clone(), tags: [tag; NODES] };
     let batch = PacketBatch {
         point: 0,
         slot,
-        packets: traders.map(|trader| (trader, [0; 3], tag)).collect(),
+        packets: traders.map(|trader| (trader, [[0; 3]; 2], tag)).collect(),
         quotes: makers.map(|maker| (maker, quotes.clone(), tag)).collect(),
     };
     let table = Arc::new(PacketTable::new(layout));
@@ -66,7 +66,8 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         let pages = Pages::new(vec![0; paging.total_bytes], paging.page_bytes);
         ToClient::Openings(Openings::cut(venue, slot, subject, &pages, accounts.iter().copied()))
     });
-    let busy = certificate(vec![Bulletin::Sealed { slot, receipts: NodeSet::ALL, packets: root }; 16 * 1024]);
+    let busy =
+        certificate(vec![Bulletin::Sealed { slot, receipts: NodeSet::ALL, packets: root, words: root }; 16 * 1024]);
     let earlier_slots =
         Openings { slot, subject: Subject::Packets, root, accounts: vec![], bytes: vec![0; RECALL_BYTES] };
     let last_slot = std::iter::repeat_n(ToClient::Certificate(busy.clone().into()), 4).chain(openings.clone());
@@ -108,6 +109,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
                 next: Some(slot),
                 unproved,
                 stands_by: true,
+                wants_words: true,
             })),
         ),
         (Node, RELAY, Message::Packets(batch)),

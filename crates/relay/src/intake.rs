@@ -5,7 +5,7 @@
 use qm_market::Slot;
 use qm_primitives::{ClockStep, NodeId, Time};
 use qm_protocol::{
-    Action, Grievance, Message, Packet, PacketBatch, Peer, QuotePacket, Schedule, Step, TableLayout, is_row,
+    Action, Grievance, Message, Packet, PacketBatch, Peer, QuotePacket, Schedule, Step, TableLayout, is_packet,
 };
 
 use crate::Out;
@@ -31,7 +31,7 @@ struct Tray {
 
 impl Intake {
     pub fn new(schedule: Schedule, layout: TableLayout, now: Time) -> Self {
-        let seen = vec![false; layout.traders as usize + usize::from(layout.makers)];
+        let seen = vec![false; layout.accounts()];
         let trays =
             std::array::from_fn(|_| Tray { seen: seen.clone(), waiting: Vec::new(), waiting_quotes: Vec::new() });
         Self { schedule, layout, slot: schedule.open_slot(now), forwarded: 0, trays, transits: Default::default() }
@@ -39,7 +39,7 @@ impl Intake {
 
     /// Takes a packet from the link that carries its trader.
     pub fn take(&mut self, packet: Packet) -> Result<(), Grievance> {
-        self.admit(packet.slot, packet.trader.0 as usize, is_row(packet.words, true))?.waiting.push(packet);
+        self.admit(packet.slot, packet.trader.0 as usize, is_packet(&packet.words))?.waiting.push(packet);
         Ok(())
     }
 
@@ -49,9 +49,7 @@ impl Intake {
             return Err(Grievance::Words);
         }
         let sender = self.layout.traders as usize + usize::from(packet.maker.0);
-        self.admit(packet.slot, sender, packet.words.iter().all(|&row| is_row(row, false)))?
-            .waiting_quotes
-            .push(packet);
+        self.admit(packet.slot, sender, is_packet(&packet.words))?.waiting_quotes.push(packet);
         Ok(())
     }
 

@@ -106,7 +106,7 @@ fn answer_for_keys(dealer: &Dealer, answers: &mut Answers) -> Option<()> {
 
     let mac_key = exchange.mac_key(&dealer.committee.venue, &dealer.keys.points[0]).ok()?;
     let mac_keys = std::array::from_fn(|_| mac_key.clone());
-    let packet = Packet::new(&mac_keys, Epoch(1), Slot(SLOT), Slot(SLOT).into(), TraderId(2), [3; _]);
+    let packet = Packet::new(&mac_keys, Epoch(1), Slot(SLOT), Slot(SLOT).into(), TraderId(2), [[3; _]; _]);
     answers.add("keys", &Message::ToRelay(qm_protocol::ToRelay::Packets(vec![packet])));
     let quotes =
         QuotePacket::new(&mac_keys, Epoch(1), Slot(SLOT), Slot(SLOT).into(), MakerId(2), vec![[3; _]; 2].into());

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::{Attempt, Ledger};
 use qm_market::{MakerId, Slot, TraderId};
 use qm_primitives::{Digest, NodeId, SigningKey, Statement, encode};
@@ -15,7 +14,6 @@ use qm_protocol::{
 use crate::Answers;
 
 /// A small venue, and its blocks.
-#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct LedgerRun {
     pub genesis: Genesis,
     pub blocks: Vec<Block>,
@@ -30,11 +28,12 @@ pub(crate) struct Sample {
 
 impl LedgerRun {
     pub fn to_text(&self) -> String {
-        BASE64_STANDARD.encode(encode(self))
+        BASE64_STANDARD.encode(encode(&(self.genesis.to_json(), &self.blocks)))
     }
 
     pub fn from_text(text: &str) -> Option<Self> {
-        borsh::from_slice(&BASE64_STANDARD.decode(text).ok()?).ok()
+        let (genesis, blocks): (String, _) = borsh::from_slice(&BASE64_STANDARD.decode(text).ok()?).ok()?;
+        Some(Self { genesis: Genesis::from_json(&genesis).ok()?, blocks })
     }
 
     /// The headers hold every bulletin, and at each checkpoint the hash of the whole state.
@@ -99,7 +98,7 @@ fn tied_seal(venue: &Venue) -> Seal {
     let receipt = |node: NodeId| {
         let mut table = PacketTable::new(layout);
         (0..layout.traders)
-            .for_each(|trader| _ = table.insert(TraderId(trader), [2 * trader + node.index() as u32 % 2; _]));
+            .for_each(|trader| _ = table.insert(TraderId(trader), [[2 * trader + node.index() as u32 % 2; _]; _]));
         table.insert_quotes(MakerId(0), &[[node.index() as u32 % 2; _]; 2]);
         FullReceipt::sign(&venue.id, &key, Epoch(0), Slot(0), node, Arc::new(table))
     };

@@ -215,6 +215,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         format: _,
         balances: _,
         unfinished: _,
+        since_format_3: _,
         money: _,
         bonds: _,
         penalties: _,

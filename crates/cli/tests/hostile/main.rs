@@ -112,7 +112,12 @@ fn list_of_single_bytes(length: usize) -> Vec<u8> {
 
 /// A certificate that nobody has signed, and that announces so many seals.
 fn false_certificate(seals: usize) -> Certificate {
-    let sealed = Bulletin::Sealed { slot: Slot(1 << 40), receipts: NodeSet::EMPTY, packets: Digest::default() };
+    let sealed = Bulletin::Sealed {
+        slot: Slot(1 << 40),
+        receipts: NodeSet::EMPTY,
+        packets: Digest::default(),
+        words: Digest::default(),
+    };
     let (parent, block, bulletins) = (Digest::default(), Digest::default(), vec![sealed; seals]);
     let header = Header {
         height: 1,

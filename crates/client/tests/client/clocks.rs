@@ -30,7 +30,7 @@ impl Watched {
         let (packets, client) = (self.packets.clone(), rig.client(self.machine, rig.traders(0..1), config, Some(disk)));
         let watch = move |message: Message| {
             if let Message::ToRelay(ToRelay::Packets(sent)) = &message {
-                packets.lock().unwrap().entry(sent[0].slot.0).or_default().push(sent[0].words);
+                packets.lock().unwrap().entry(sent[0].slot.0).or_default().push(sent[0].words[0]);
             }
             vec![message]
         };

@@ -162,7 +162,7 @@ fn a_forged_refusal_is_not_believed() {
 #[test]
 fn packets_that_one_relay_withholds_or_alters_cost_nothing() {
     let attacks: [fn(&mut qm_protocol::PacketBatch); 2] =
-        [|batch| batch.packets.clear(), |batch| batch.packets.iter_mut().for_each(|packet| packet.1[1] ^= 1)];
+        [|batch| batch.packets.clear(), |batch| batch.packets.iter_mut().for_each(|packet| packet.1[0][1] ^= 1)];
     for attack in attacks {
         let rig = withstands(None, |_| {
             move |mut message| {

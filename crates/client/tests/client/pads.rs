@@ -19,7 +19,7 @@ type Packets = Arc<Mutex<BTreeMap<Slot, Message>>>;
 /// The slot and the first row of a packet.
 fn row(message: &Message) -> Option<(Slot, PacketWords)> {
     match message {
-        Message::ToRelay(ToRelay::Packets(sent)) => Some((sent[0].slot, sent[0].words)),
+        Message::ToRelay(ToRelay::Packets(sent)) => Some((sent[0].slot, sent[0].words[0])),
         Message::ToRelay(ToRelay::Quotes(sent)) => Some((sent[0].slot, sent[0].words[0])),
         _ => None,
     }

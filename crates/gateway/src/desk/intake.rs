@@ -98,7 +98,7 @@ impl Blotter {
             let in_use = || Code::IdInUse.because("that id names an order with other terms: give this one a new id");
             return same.then_some((known, false)).ok_or_else(in_use);
         }
-        let label = Label::of(&request.id);
+        let label = Label::of(&request.id).short();
         check_no_parent(line, &request.id)?;
         unlisted::check_not_rejected(line, &request.id)?;
         unlisted::suspects(line, &request.id, Some(order))?.check()?;
@@ -195,7 +195,7 @@ fn last_slot_by(line: &Line, first: Slot, time: Time) -> Result<Slot, Problem> {
 
 /// Fails if a slot that no order has taken in yet held one that may become a [suspect](unlisted::suspects) for this id.
 pub fn check_no_fact(line: &Line, id: &str, terms: Option<Order>) -> Result<(), Problem> {
-    let (label, earliest) = (Label::of(id), OrderRequest::earliest_slot(id));
+    let (label, earliest) = (Label::of(id).short(), OrderRequest::earliest_slot(id));
     let fits = |fact: &Fact| {
         let is_alike = terms.is_none_or(|terms| fact.order == Some(terms));
         fact.label == Some(label) && fact.slot >= earliest && (is_alike || fact.price.is_some())

@@ -200,12 +200,12 @@ impl Plan {
     }
 
     fn slice(&self, line: &Line, at: usize) -> Result<(OrderRequest, Origin), Problem> {
-        let (leg, terms, label) = (&self.legs[at], &self.request.legs[at], Label::of(&self.request.id));
+        let (leg, terms, label) = (&self.legs[at], &self.request.legs[at], Label::of(&self.request.id).short());
         let limit = line.listing.cash(terms.order(line)?.limit.0);
         let settled = line.mark.next.unwrap_or_default().0.saturating_sub(1);
         let mut ids =
             (0u32..).map(|salt| OrderRequest::dated_id(settled, &format!("slice-{}-{salt}", line.mark.entries + 1)));
-        let id = ids.find(|id| Label::of(id) == label).unwrap_or_default();
+        let id = ids.find(|id| Label::of(id).short() == label).unwrap_or_default();
         let request = OrderRequest {
             id,
             side: terms.side,

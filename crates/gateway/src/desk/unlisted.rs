@@ -73,7 +73,7 @@ pub struct Suspects {
 
 /// Those under a trace, from the slots in which the id can have been sent.
 fn traced(line: &Line, id: &str, terms: Option<Order>) -> Result<Suspects, StoreError> {
-    let (trace, earliest) = (trace(terms, Label::of(id)), OrderRequest::earliest_slot(id));
+    let (trace, earliest) = (trace(terms, Label::of(id).short()), OrderRequest::earliest_slot(id));
     let mut suspects = Suspects { tickets: Vec::new(), may_be_more: false, have_other_terms: false };
     for named in line.store.prefixed::<Ticket>(&trace)? {
         let (name, ticket) = named?;

@@ -150,6 +150,7 @@ impl MissedResult {
             traders,
             makers,
             cover_editions: Vec::from_iter(self.cover_edition),
+            packets: Vec::new(),
         };
         Recalled { settled, lives, alarms: Vec::new(), proof }
     }

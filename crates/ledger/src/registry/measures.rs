@@ -55,7 +55,7 @@ impl Registry {
     }
 
     /// Those of them that wait for the epoch of a new key.
-    fn between_keys(&self, slot: Slot) -> impl Iterator<Item = Account> {
+    pub fn between_keys(&self, slot: Slot) -> impl Iterator<Item = Account> {
         let waiting = self.measures.rekeyed.keys().filter(move |&&(_, from)| self.epoch_of(slot).epoch < from);
         waiting.map(|&(account, _)| account)
     }
@@ -137,17 +137,20 @@ impl Registry {
         Arc::make_mut(&mut self.measures).notices.remove(&veto.account);
     }
 
-    /// Gives their keys to the accounts whose notices have run out. Nobody could veto in the slots that were `skipped`.
-    pub fn end_notices(&mut self, next_seal: Slot, skipped: u64) {
+    /// Gives their keys to the accounts whose notices have run out, and names them. Nobody could veto in the slots that were `skipped`.
+    pub fn end_notices(&mut self, next_seal: Slot, skipped: u64) -> Vec<Account> {
         if self.measures.notices.values().all(|&(ends, _)| skipped == 0 && next_seal < ends) {
-            return;
+            return Vec::new();
         }
         let latest = self.latest_epoch().epoch;
         let Measures { notices, rekeyed, .. } = Arc::make_mut(&mut self.measures);
         notices.values_mut().for_each(|(ends, _)| ends.0 += skipped);
+        let mut given = Vec::new();
         for (account, (_, new)) in notices.extract_if(.., |_, &mut (ends, _)| ends <= next_seal) {
             rekeyed.insert((account, Epoch(latest.0 + 1)), new);
             self.departure = Departure::after(latest);
+            given.push(account);
         }
+        given
     }
 }

@@ -50,12 +50,13 @@ impl Attempt {
     pub fn inputs(&self, venue: &Venue, lottery: Digest) -> Result<RunInputs, SealedError> {
         let layout = venue.table_layout();
         let (mut present, mut quoting) = (vec![false; layout.traders as usize], vec![false; layout.makers.into()]);
-        let mut rows = vec![[Word::default(); PACKET_WORDS]; layout.rows()];
+        let maker_rows = venue.matching.quote_packet_words() / PACKET_WORDS;
+        let mut rows = vec![[Word::default(); PACKET_WORDS]; present.len() + quoting.len() * maker_rows];
         let (orders, quotes) = rows.split_at_mut(present.len());
         for (trader, words) in self.served_packets() {
             (present[trader.0 as usize], orders[trader.0 as usize]) = (true, words.map(Word::new));
         }
-        for (maker, rows) in (0..self.roster.makers).zip(quotes.chunks_mut(layout.maker_rows.into())) {
+        for (maker, rows) in (0..self.roster.makers).zip(quotes.chunks_mut(maker_rows)) {
             if let Some(words) =
                 self.packets.quotes(MakerId(maker)).filter(|_| self.reads(Account::Maker(MakerId(maker))))
             {

@@ -42,7 +42,7 @@ pub use proofs::{ProofRecord, ProofRoots};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
 use qm_primitives::NodeSet;
-use qm_protocol::{Epoch, Halt, Refusal, Roster, Spare, Task, Venue};
+use qm_protocol::{Epoch, Halt, Refusal, Register, Roster, Spare, Task, Venue};
 pub use reserve::Reserve;
 pub use slots::SlotRecord;
 pub use statements::{ProofError, ProvedResult, Signers};
@@ -60,6 +60,8 @@ pub(crate) struct Safety {
     next_seal: Slot,
     next_verdict: Slot,
     slots: BTreeMap<Slot, SlotRecord>,
+    /// As the last seal left them.
+    pub last_words: Register,
     hidden: HiddenState,
     /// The accounts that have been in an attempt.
     established: Roster,
@@ -119,6 +121,7 @@ impl Safety {
             next_seal: venue.first_slot(),
             next_verdict: venue.first_slot(),
             slots: BTreeMap::new(),
+            last_words: Register::opening(venue),
             hidden: HiddenState::opening(venue),
             established: Roster { traders: 0, makers: 0 },
             stock: StockItem::inherited(venue).map(|tape| (tape.id, tape)).into_iter().collect(),

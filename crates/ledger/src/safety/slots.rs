@@ -145,7 +145,10 @@ impl Safety {
 
     pub fn record_seal(&mut self, cx: Context, seal: &Seal, out: &mut Vec<Effect>) {
         let (slot, receipts, epoch) = (seal.slot, seal.nodes(), cx.registry.epoch_of(seal.slot).epoch);
-        out.push(Bulletin::Sealed { slot, receipts, packets: seal.packets.root() }.into());
+        self.last_words = self.last_words.after(slot, &seal.packets, cx.registry.between_keys(slot));
+        out.push(
+            Bulletin::Sealed { slot, receipts, packets: seal.packets.root(), words: self.last_words.root() }.into(),
+        );
         out.extend(self.spares.range(slot.next()..).map(|(_, &spare)| Bulletin::Spare(spare).into()));
         (self.next_seal, self.seals) = (slot.next(), self.seals + 1);
         let record = SlotRecord {

@@ -138,3 +138,23 @@ fn a_successor_keeps_the_measures_in_force_and_what_is_left_of_each_notice() {
     new.slots(3);
     assert!(has_new_key(&new));
 }
+
+#[test]
+fn an_account_loses_its_last_word_with_its_key_and_says_a_new_one_under_the_next() {
+    let mut stage = opened();
+    let notice = rekey(&stage);
+    take(&mut stage, notice);
+    stage.slots(1);
+    for _ in 0..NOTICE + 20 {
+        stage.slots(1);
+        let (ledger, sealed) = (&stage.ledger, stage.ledger.next_seal().0 as u32 - 1);
+        let said = |trader| Remembered::Said { slot: sealed, nonce: trader, word: [trader, sealed] };
+        let is_between = has_new_key(&stage) && ledger.epoch_of(Slot(sealed.into())).epoch == Epoch(0);
+        assert_eq!(
+            ledger.last_words().get(ALICE),
+            if is_between { Remembered::Forgotten(sealed + 1) } else { said(0) }
+        );
+        assert_eq!(ledger.last_words().get(Account::Trader(TraderId(1))), said(1));
+    }
+    assert!(stage.ledger.epoch_of(stage.ledger.next_verdict()).epoch > Epoch(0));
+}

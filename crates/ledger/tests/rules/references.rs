@@ -89,7 +89,7 @@ fn attempt(word: u32, lacking: u32) -> (Digest, Vec<qm_primitives::Word>) {
         let FullReceipt { receipt, table } = stage.receipt(Slot(0), node);
         let (mut table, epoch) = (PacketTable::clone(&table), receipt.body.epoch);
         assert!(table.insert_quotes(MakerId(1), &vec![[word; 3]; layout.maker_rows.into()]));
-        (0..lacking).for_each(|row| _ = table.set(Row(layout.traders + u32::from(layout.maker_rows) + row), None));
+        (0..lacking).for_each(|row| _ = table.set(Row(2 * layout.traders + u32::from(layout.maker_rows) + row), None));
         FullReceipt::sign(&stage.venue.id, &stage.operator(epoch, node).identity, epoch, Slot(0), node, Arc::new(table))
     };
     let seal = Seal::new(Slot(0), layout, &Vec::from_iter(NodeId::all().map(receipt)));
@@ -108,7 +108,7 @@ fn attempt(word: u32, lacking: u32) -> (Digest, Vec<qm_primitives::Word>) {
 fn the_checks_seed_binds_a_makers_packet_and_only_a_whole_packet_is_read() {
     let [(seed, whole), (other_seed, _), (_, partial)] = [attempt(7, 0), attempt(8, 0), attempt(7, 1)];
     assert_ne!(seed, other_seed);
-    let words = 3 * usize::from(Stage::new(|_| {}).venue.table_layout().maker_rows);
+    let words = Stage::new(|_| {}).venue.matching.quote_packet_words();
     let sevens = |input: &[qm_primitives::Word]| {
         Vec::from_iter((0..input.len()).filter(|&at| input[at] == qm_primitives::Word::new(7)))
     };

@@ -9,7 +9,7 @@ use qm_matching::Shape;
 use qm_mpc::{Crew, Mode};
 use qm_primitives::{Digest, NODES, NodeSet, encode};
 use qm_protocol::estate::{Estate, LastBalances};
-use qm_protocol::{Accusation, Command, Epoch, Genesis, Says, Task, Venue};
+use qm_protocol::{Accusation, Command, Epoch, Genesis, Remembered, Says, Task, Venue};
 
 fn transfer(stage: &mut Stage, direction: Direction, amount: u64) {
     let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(0)));
@@ -282,4 +282,18 @@ fn a_successors_validators_take_the_state_that_they_ask_for_though_its_peak_is_l
     let taken = Admission::new(&new.venue, Recipient::Validator).longest(Peer::Node(node(0)), Kind::Fetched);
     let sent = 4 * old.venue.matching.state_len();
     assert!(sent <= taken, "the state has {sent} bytes, and a validator takes {taken}");
+}
+
+#[test]
+fn a_larger_successor_has_each_last_word_and_knows_that_a_predecessor_of_format_3_kept_none() {
+    let old = predecessor();
+    let accounts = Vec::from_iter(old.ledger.accounts().map(|(account, _)| account));
+    let words = |stage: &Stage| Vec::from_iter(accounts.iter().map(|&account| stage.ledger.last_words().get(account)));
+    assert!(matches!(words(&old)[..], [Remembered::Said { .. }, .., Remembered::Nothing]));
+    assert_eq!(words(&successor(&old)), words(&old));
+
+    let wordless = Estate { since_format_3: Default::default(), ..old.ledger.estate().unwrap() };
+    let new = successor_with(&old, genesis(wordless));
+    assert_eq!(words(&new), vec![Remembered::Forgotten(old.ledger.next_seal().0 as u32); accounts.len()]);
+    assert_eq!(new.ledger.last_words().get(Account::Trader(TraderId(11))), Remembered::Nothing);
 }

@@ -7,7 +7,7 @@ use qm_market::{Account, MakerId, Slot, TraderId};
 use qm_mpc::MacKey;
 use qm_primitives::{Digest, NODES, NodeId, SigningKey, Time};
 use qm_protocol::{
-    Committee, LedgerMessage, Message, Notice, Packet, PacketWords, Pad, Peer, Says, Secrets, Transaction,
+    Committee, LedgerMessage, Message, Notice, Packet, Pad, Peer, Says, Secrets, TraderRows, Transaction,
 };
 use qm_protocol::{QuotePacket, QuoteWords, Schedule, Urgency, ValidatorId};
 
@@ -67,7 +67,7 @@ impl Scene<'_> {
     }
 
     /// A packet of one of its own traders, with good tags.
-    pub fn packet(&self, slot: Slot, trader: TraderId, words: PacketWords) -> Option<Packet> {
+    pub fn packet(&self, slot: Slot, trader: TraderId, words: TraderRows) -> Option<Packet> {
         Some(Packet::new(
             &self.mac_keys(Account::Trader(trader))?,
             self.committee?.epoch,

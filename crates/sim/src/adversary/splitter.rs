@@ -10,7 +10,7 @@ pub struct Splitter;
 
 fn version(scene: &Scene<'_>, relay: u16, honest: &Packet) -> Option<Packet> {
     let &Packet { slot, trader, mut words, .. } = honest;
-    words[2] = (words[2] + u32::from(relay)) % MODULUS;
+    words[0][2] = (words[0][2] + u32::from(relay)) % MODULUS;
     let mut packet = scene.packet(slot, trader, words)?;
     // The last seat often gets neither.
     let divide = (slot.0 as usize + trader.0 as usize) % NODES;

@@ -107,7 +107,7 @@ impl Firm {
         let (dice, number) = (&mut self.dice, self.sent.len() as u64);
         let trader = self.trader.daemon.trader.0;
         // As over HTTP, a third of the traders give all their ids one label.
-        let is_apt = |id: &String| !trader.is_multiple_of(3) || Label::of(id) == Label::default();
+        let is_apt = |id: &String| !trader.is_multiple_of(3) || Label::of(id).short() == Label::default();
         let id = (0..).map(|nth| format!("order-{number}-{nth}")).find(is_apt).unwrap();
         let limit = listing.cash(if dice.random_bool(0.8) { 1100 } else { 500 } + number / 2);
         let order = format!("D|11={id}|55={}|54=1|38=5|40=2|44={limit}|59=4|60={}", listing.symbols[0], timestamp(now));

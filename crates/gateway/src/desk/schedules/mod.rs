@@ -217,7 +217,7 @@ impl Trader {
         }
         let number = self.asked.len() as u64;
         // A third of the traders give all their ids one label.
-        let is_apt = |id: &String| !self.daemon.trader.0.is_multiple_of(3) || Label::of(id) == Label::default();
+        let is_apt = |id: &String| !self.daemon.trader.0.is_multiple_of(3) || Label::of(id).short() == Label::default();
         // And half date them.
         let date = office.line.status().settled.filter(|_| self.daemon.trader.0 % 4 >= 2);
         let dated = |id: String| date.map_or(id.clone(), |settled| OrderRequest::dated_id(settled, &id));

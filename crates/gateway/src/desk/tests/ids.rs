@@ -12,7 +12,7 @@ fn having_found(outcome: Outcome) -> Rig<Blotter> {
 
 /// Another id with the label of "a".
 fn namesake(beginning: &str) -> String {
-    (0..).map(|nth| format!("{beginning}{nth}")).find(|id| Label::of(id) == Label::of("a")).unwrap()
+    (0..).map(|nth| format!("{beginning}{nth}")).find(|id| Label::of(id).short() == Label::of("a").short()).unwrap()
 }
 
 fn sale_in_slices(id: &str) -> ParentRequest {
@@ -74,7 +74,8 @@ fn found_fills_bar_their_labels_share_of_fresh_plain_ids_and_no_dated_id() {
     };
     for (slots, percent) in [(10..110, 2.4), (110..1010, 22.0), (1010..10_010, 91.0)] {
         for slot in slots.clone() {
-            let (mut settled, label) = (crate::testing::result(slot, rig.now), Some(Label::of(&format!("old-{slot}"))));
+            let (mut settled, label) =
+                (crate::testing::result(slot, rig.now), Some(Label::of(&format!("old-{slot}")).short()));
             let (order, outcome) = (the_order(), FILLED);
             settled.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None });
             for report in [Report::Settled(settled.into()), Report::Proved(Slot(slot))] {

@@ -87,7 +87,7 @@ fn back_from_a_pause(mut rig: Rig<Blotter>) -> Rig<Blotter> {
 }
 
 fn recovers(rig: &mut Rig<Blotter>, slot: u64, filled: Option<&str>) {
-    let (order, label) = (filled.and(the_order()), filled.map(Label::of));
+    let (order, label) = (filled.and(the_order()), filled.map(|id| Label::of(id).short()));
     let outcome = if filled.is_some() { FILLED } else { Outcome::unfilled(Status::Cover) };
     let own = TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None };
     rig.recover(slot, |settled| settled.traders.push(own));

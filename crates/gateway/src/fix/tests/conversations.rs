@@ -42,7 +42,7 @@ pub fn request(id: &str, size: u32) -> OrderRequest {
 pub fn settle(desk: &mut Desk, slot: u64, filled: Option<(&str, u32)>) {
     let order: Option<Order> = filled.map(|(id, size)| request(id, size).order(&desk.line.listing).unwrap());
     let (label, outcome) =
-        (filled.map(|(id, _)| Label::of(id)), filled.map_or(Outcome::unfilled(Status::Cover), |_| FILLED));
+        (filled.map(|(id, _)| Label::of(id).short()), filled.map_or(Outcome::unfilled(Status::Cover), |_| FILLED));
     desk.settle(slot, |it| {
         it.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None })
     });
@@ -364,7 +364,7 @@ fn a_void_fill_that_a_backup_lacks_gets_one_trade_cancel_at_the_successor() {
         let mut desk = desk.succeed(halted, false);
         if is_read {
             let order = request("a", 1).order(&desk.line.listing).unwrap();
-            let fill = crate::testing::missed(10, "trader", serde_json::json!((order, Label::of("a"), FILLED)));
+            let fill = crate::testing::missed(10, "trader", serde_json::json!((order, Label::of("a").short(), FILLED)));
             desk = desk.take_in(&[serde_json::json!({"refused": 9..10}), fill, serde_json::json!({"refused": 11..13})]);
         }
         let told = [caller.log_on(&mut desk), caller.hear(&mut desk)].concat();
@@ -546,7 +546,7 @@ fn resend_to_a_backup(habit: Habit, status: Status) -> [Message; 2] {
     let end = |desk: &mut Desk, is_remembered: bool| {
         let order =
             request("a", 1).order(&desk.line.listing).ok().filter(|_| is_remembered || status != Status::Missed);
-        let (label, outcome) = (Some(Label::of("a")), Outcome::unfilled(status));
+        let (label, outcome) = (Some(Label::of("a").short()), Outcome::unfilled(status));
         let own = TraderOutcome { trader: ME, order, label, outcome, receipts: 0, statement: None };
         desk.settle(10, |it| it.traders.push(own));
     };

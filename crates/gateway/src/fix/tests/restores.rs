@@ -147,7 +147,7 @@ fn a_new_id_that_only_shares_an_old_fills_label_is_told_how_to_go_on_and_not_of_
     settle(&mut desk, 10, Some(("a", 1)));
     let mut desk = desk.crash(8 * 86_400);
     settle(&mut desk, 8 * 86_400, None);
-    let label = qm_client::Label::of;
+    let label = |id: &str| qm_client::Label::of(id).short();
     let id = (0..).map(|nth| format!("new-{nth}")).find(|id| label(id) == label("a")).unwrap();
     let told = Caller::logged_on(&mut desk, "NEW", Habit::Asks).ask(&mut desk, &[&order(&id, 2)]);
     assert_eq!(brief(&told, &[150, 39]), ["8|150=I|39=9"]);
