@@ -31,6 +31,8 @@ pub struct Log {
     place: u64,
     /// The checksum of the frame that ends at that place.
     chain: Hash,
+    /// That frame, if it was read.
+    last_read: Vec<u8>,
 }
 
 /// A tag, the length of the frame's body, and a checksum of that and the frame's place.
@@ -60,7 +62,7 @@ fn lock(path: &Path) -> Result<File, StoreError> {
 
 impl Log {
     fn at_start(file: File) -> Self {
-        Self { file, place: MAGIC.len() as u64, chain: blake3::hash(MAGIC) }
+        Self { file, place: MAGIC.len() as u64, chain: blake3::hash(MAGIC), last_read: Vec::new() }
     }
 
     /// An empty one, in place of whatever the file held.
@@ -101,6 +103,7 @@ impl Log {
             let stated = body.split_off(length as usize);
             let sum = self.sum(&body);
             if sum == *stated {
+                self.last_read = [&header(self.place, length)[..], &body, &stated].concat();
                 (self.place, self.chain) = (start + length + OUT_LEN as u64, sum);
                 return Ok(Some(body));
             }
@@ -135,8 +138,13 @@ impl Log {
         Ok(!is_torn && (length_in(&frame, self.place).is_some() || self.sum(body) == *stated))
     }
 
-    /// Drops what follows the last whole frame. The rest is synced, as its writer may have been killed before it could.
-    pub fn trim(&self) -> io::Result<()> {
+    /// Drops what follows the last whole frame, and puts that on disk.
+    ///
+    /// Its writer may have been killed before the sync, or the sync may have failed. Linux then keeps the pages in its cache as
+    /// if they were on disk, so they read well, and no later sync writes them. So the frame is written again.
+    pub fn trim(&mut self) -> io::Result<()> {
+        let frame = std::mem::take(&mut self.last_read);
+        self.file.write_all_at(&frame, self.place - frame.len() as u64)?;
         self.file.set_len(self.place)?;
         self.reserve();
         self.sync()
@@ -161,5 +169,26 @@ impl Log {
 
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_frame_that_was_read_from_the_cache_and_is_not_on_disk_leaves_no_hole() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let frames = |log: &mut Log| Vec::from_iter(std::iter::from_fn(|| log.next().unwrap()));
+        let mut log = Log::create(file.path()).unwrap();
+        log.append(b"synced").unwrap();
+        let synced = log.place();
+        log.append(&[7; 9000]).unwrap();
+
+        let mut log = log.rewind();
+        assert_eq!(frames(&mut log).len(), 2);
+        file.as_file().write_all_at(&vec![0; (log.place() - synced) as usize], synced).unwrap();
+        log.trim().and_then(|()| log.append(b"later")).unwrap();
+        assert_eq!(frames(&mut log.rewind()), [&b"synced"[..], &[7; 9000], b"later"]);
     }
 }
