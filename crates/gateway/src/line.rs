@@ -8,9 +8,10 @@ mod calendar;
 mod days;
 mod hearing;
 mod hold;
-mod kept;
 mod lists;
 mod readiness;
+mod versions;
+mod word;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,7 +24,7 @@ use qm_primitives::Time;
 use qm_protocol::{Announced, Halt, Refusal, RelayId, Venue};
 
 use crate::indication::Spreads;
-use crate::maker::Anchor;
+use crate::maker::LastingStops;
 use crate::slot_log::{self, SlotLog};
 use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
 use crate::store::{Change, Entry, Mark, Store, disk};
@@ -34,10 +35,14 @@ pub(crate) use absence::AWAY_SLOTS;
 pub(crate) use calendar::Calendar;
 pub(crate) use days::DAY_US;
 pub(crate) use hold::{Edition, Hold};
+pub(crate) use word::{Said, unconfirmed};
 
 pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start or from an absence, in which an id may have traded. Until one of those \
     in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N. \
     Slots from before a succession come only by `quillmark succeed --ledger`";
+
+pub(crate) const LOST_IDS: &str = "the ledger shows that ids were cancelled or rejected which these records lack, and no slot names them. \
+    Until you run `quillmark resume`, the daemon takes only ids that begin `after:N:`, with a later `settled` for N";
 
 /// See the module.
 pub struct Line {
@@ -53,14 +58,10 @@ pub struct Line {
     pub(crate) folder: PathBuf,
     /// Where the brakes are.
     pub(crate) home: PathBuf,
-    /// Only a maker has one.
-    pub(crate) anchor: Option<Anchor>,
     pub(crate) hold: Hold,
-    /// A hold has begun since the last commit.
-    is_hold_unsaved: bool,
-    /// What a trader's client has been given for its cover.
-    cover_edition: u16,
-    shown: kept::Shown,
+    exchange: word::Exchange,
+    /// Another daemon that takes over is then no thief.
+    pub(crate) has_standby: bool,
     absences: absence::Absences,
     pub(crate) mark: Mark,
     /// Those of the mark's `unproved` whose proofs have come since the last verdict. They leave it with the next one's write,
@@ -169,11 +170,9 @@ impl Line {
             folder: file.with_file_name("."),
             home: file.with_file_name("."),
             slot_log: SlotLog::default(),
-            anchor: None,
             hold: Hold::default(),
-            is_hold_unsaved: false,
-            cover_edition: 0,
-            shown: Default::default(),
+            exchange: Default::default(),
+            has_standby: false,
             absences: Default::default(),
             just_proved: BTreeSet::new(),
             bar: Bar::default(),
@@ -243,6 +242,8 @@ impl Line {
             gaps,
             tenure_not_before: Some(self.readable_from),
             send_lead: self.send_lead,
+            keeps_words: true,
+            has_standby: self.has_standby,
             ..Config::default()
         }
     }
@@ -280,8 +281,9 @@ impl Line {
         Some(self.bound?.max(self.cleared_from?).max(self.first_sent?))
     }
 
-    /// Takes a person's word that nothing in those slots matters.
+    /// Takes a person's word that nothing in those slots matters, nor any id that other records owed.
     pub(crate) fn waive_doubts(&mut self) {
+        self.mark.said.lost_ids_before = None;
         (self.mark.doubts, self.has_waiver) = (Gaps::default(), true);
     }
 
@@ -373,23 +375,27 @@ impl Line {
     pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
         let slots = std::mem::take(&mut self.slot_log).into_changes(&self.store, |slot| self.awaits(slot))?;
         self.changes.extend(slots);
-        self.follow_hold().map_err(disk)?;
+        self.hold.save().map_err(disk)?;
+        self.mark.brakes = self.hold.on_disk().map(|(edition, _)| edition).or(self.mark.brakes);
+        self.count_version();
         self.mark.balances = self.tally.balances();
         let (new, old) = (&self.mark, &self.stored);
         let can_wait = self.is_in_outage
             && (&new.stops, &new.alarm, new.outage_from) == (&old.stops, &old.alarm, old.outage_from)
-            && new.unproved == old.unproved;
+            && (&new.unproved, &new.said) == (&old.unproved, &old.said);
         if (self.mark != self.stored && !can_wait) || self.has_rows_to_write() {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries), &std::mem::take(&mut self.changes))?;
-            self.stored = self.mark.clone();
-            self.anchor.iter_mut().try_for_each(|anchor| anchor.follow(&self.stored.stops)).map_err(disk)?;
-            self.hold.keep_stops(&self.stored.stops).map_err(disk)?;
+            if std::mem::replace(&mut self.stored, self.mark.clone()).said != self.stored.said {
+                self.hold.follow_owed(crate::desk::retired::Owed::of(self)?);
+            }
+            self.hold.follow_stops(LastingStops::of(&self.stored.stops));
+            self.hold.save().map_err(disk)?;
             let holdings = self.holdings();
             if self.told.replace(holdings.clone()).as_ref() != Some(&holdings) {
                 self.events.push(Event::Balances(holdings));
             }
         }
-        self.note_stored_edition();
+        self.say_word();
         Ok(std::mem::take(&mut self.events))
     }
 }

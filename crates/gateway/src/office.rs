@@ -31,7 +31,7 @@ pub(crate) use self::aside::GoOn;
 pub(crate) use self::clerk::HUSH_PART;
 use self::clerk::{Call, Clerk, Counter};
 use crate::brakes::{Brake, Brakes, Pressed, Try};
-use crate::line::{Hold, Line};
+use crate::line::{Hold, Line, unconfirmed};
 use crate::{Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError, Traffic};
 
 /// A call is refused if so many are waiting. Brakes have further room, and those that stop everything yet more.
@@ -67,6 +67,8 @@ pub struct Setup {
     pub via: BTreeMap<String, String>,
     /// How long before each close it sends, unless it is to find that out.
     pub send_lead: Option<Duration>,
+    /// A copy of its folder may take over from it, and is then no thief.
+    pub has_standby: bool,
     /// Counts what passes on its links.
     pub meter: Meter,
 }
@@ -106,7 +108,7 @@ pub trait Keeper: Send + 'static {
         BTreeMap::new()
     }
 
-    /// Calls back what the client has been given, since the records have failed and nobody can stop it after this.
+    /// Calls back what the client has been given, as the daemon holds, or its records have failed.
     fn give_up(&mut self, _: &mut Line) {}
 }
 
@@ -146,7 +148,7 @@ impl<K: Keeper> Office<K> {
         qm_net::make_private_folder(&setup.folder)?;
         let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
         line.check_folder(&setup.home)?;
-        line.send_lead = setup.send_lead;
+        (line.send_lead, line.has_standby) = (setup.send_lead, setup.has_standby);
         line.first_slot = setup.tenure.map_or(line.first_slot, |(_, first)| first);
         let keeper = keeper(&mut line)?;
         let config = Config {
@@ -268,6 +270,18 @@ impl<K: Keeper> Office<K> {
         let saved = timeout_at(deadline, saved).await.map_err(|_| Code::NotSaved.because(K::NOT_SAVED))?;
         let as_saved = saved.map_err(|_| stopped())??;
         Ok(timeout_at(deadline, echoed).await.ok().and_then(Result::ok).unwrap_or(as_saved))
+    }
+
+    /// Gives a brake's answer once the ledger has the brakes, and [`Code::NotSaved`] if it lacks them at the
+    /// [deadline](Self::brakes_deadline).
+    pub(crate) async fn confirmed<R>(&self, brake: impl Future<Output = Result<R, Problem>>) -> Result<R, Problem> {
+        let deadline = self.brakes_deadline();
+        let answer = brake.await?;
+        if !self.hold.is_sealed() {
+            let why = timeout_at(deadline, self.call(|_, line| Ok(line.insist()))).await.ok().and_then(Result::ok);
+            timeout_at(deadline, self.hold.sealed()).await.map_err(|_| unconfirmed(why.flatten()))?;
+        }
+        Ok(answer)
     }
 
     /// Does work that reads the account's history, [aside] from the office's thread.

@@ -120,6 +120,9 @@ pub struct Mark {
     pub alarm: Option<String>,
     /// The edition of the brakes beside which these records were last written.
     pub brakes: Option<crate::line::Edition>,
+    /// What the ledger's word says of them.
+    #[serde(default)]
+    pub said: crate::line::Said,
     /// What keeps a maker from quoting.
     pub stops: Stops,
     /// When the slots of the owner's own venue closed.

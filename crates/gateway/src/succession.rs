@@ -4,6 +4,7 @@
 //! transaction. No successor can supply a predecessor's slots: those that the records lack stay gaps, until they are
 //! [taken in](take_in_missed) from a copy of its ledger.
 
+mod editions;
 mod missed;
 
 use std::ops::Range;
@@ -16,6 +17,7 @@ use qm_protocol::estate::Estate;
 use qm_protocol::{SetBack, Succession};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::editions::{OldEditions, OldStops, take_over_anchors};
 pub use self::missed::{Missed, MissedResult, take_in_missed};
 use crate::line::Calendar;
 use crate::slot_log::{self, SLOTS};

@@ -1,8 +1,12 @@
 //! A keeper and its real records, with the client's reports and the clock in a test's hands.
 
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
-use qm_client::{Checked, Command, Declined, Life, Recalled, Recovered, Report, Settled, Timetable};
+use qm_client::{
+    Checked, Command, Declined, Label, LastWord, LastWords, Life, Recalled, Recovered, Report, Settled, Timetable,
+};
 use qm_ledger::testing::Stage;
 use qm_market::{Account, Slot};
 use qm_mpc::JobId;
@@ -24,22 +28,61 @@ pub struct Rig<K> {
     /// All that the client has been told in this life.
     pub commands: Vec<Command>,
     pub events: Vec<Event>,
+    /// The labels that it has been told to retire.
+    pub retired: Vec<Label>,
+    pub has_left: bool,
+    pub ledger: Register,
+    /// The last number that it has been given, until that is sealed.
+    unsealed: Option<u32>,
     pub folder: TempDir,
     pub venue: Arc<Venue>,
     account: Account,
     make: fn(&mut Line) -> K,
 }
 
+/// What the ledger remembers of the account. Only a daemon that has a file `brakes` is told its number.
+#[derive(Clone, Copy)]
+pub struct Register {
+    pub word: LastWord,
+    /// Otherwise it seals each number at once, and a new life hears the last as it starts.
+    pub is_down: bool,
+}
+
+/// A daemon's records, and the files beside them.
+#[derive(Clone, PartialEq)]
+pub struct Snapshot(Vec<u8>, [Option<Vec<u8>>; SETTINGS.len()]);
+
+const SETTINGS: [&str; 5] = ["brakes", "halted", "tokens.json", "limits.toml", "rules.toml"];
+
+impl Snapshot {
+    pub fn of(home: &Path, folder: &Path) -> Self {
+        Self(crate::store::back_up(folder), SETTINGS.map(|name| fs::read(home.join(name)).ok()))
+    }
+
+    pub fn put_back_records(&self, folder: &Path) {
+        crate::store::restore(folder, &self.0);
+    }
+
+    pub fn put_back_settings(&self, home: &Path) {
+        for (name, bytes) in SETTINGS.iter().zip(&self.1) {
+            _ = fs::remove_file(home.join(name));
+            bytes.iter().for_each(|bytes| fs::write(home.join(name), bytes).unwrap());
+        }
+    }
+}
+
 impl<K: Keeper> Rig<K> {
     /// One whose client has just sent for slot 9.
     pub fn new(account: Account, make: fn(&mut Line) -> K) -> Self {
-        Self::open(tempfile::tempdir().unwrap(), Stage::new(|_| {}).venue, account, make, 9)
+        let word = LastWord { brakes: LastWord::NO_BRAKES, told_before: Slot(u64::MAX) };
+        let ledger = Register { word, is_down: false };
+        Self::open(tempfile::tempdir().unwrap(), Stage::new(|_| {}).venue, account, make, ledger, 9)
     }
 
     /// Forgets all that is not on disk, and starts again as the client sends for this slot.
     pub fn crash(self, sent: u64) -> Self {
         drop(self.line);
-        Self::open(self.folder, self.venue, self.account, self.make, sent)
+        Self::open(self.folder, self.venue, self.account, self.make, self.ledger, sent)
     }
 
     /// Starts again at the successor of this estate, whose slots are twice as long, as the client sends for its first.
@@ -51,7 +94,7 @@ impl<K: Keeper> Rig<K> {
         for _ in 0..2 {
             crate::carry_records(self.folder.path(), &successions, self.account, are_latest).unwrap();
         }
-        Self::open(self.folder, venue.clone(), self.account, self.make, venue.first_slot().0)
+        Self::open(self.folder, venue.clone(), self.account, self.make, self.ledger, venue.first_slot().0)
     }
 
     /// Stops, takes in what another program has printed of its predecessors' slots, and starts again.
@@ -62,7 +105,7 @@ impl<K: Keeper> Rig<K> {
             let mut missed = missed.iter().map(|piece| serde_json::from_value(piece.clone()).unwrap());
             crate::take_in_missed(&home, self.folder.path(), &self.venue, self.account, &mut missed).unwrap();
         }
-        Self::open(self.folder, self.venue.clone(), self.account, self.make, self.venue.first_slot().0)
+        Self::open(self.folder, self.venue.clone(), self.account, self.make, self.ledger, self.venue.first_slot().0)
     }
 
     pub fn backup(&self) -> Vec<u8> {
@@ -73,29 +116,81 @@ impl<K: Keeper> Rig<K> {
     pub fn restore(self, backup: &[u8], sent: u64) -> Self {
         drop(self.line);
         crate::store::restore(self.folder.path(), backup);
-        Self::open(self.folder, self.venue, self.account, self.make, sent)
+        Self::open(self.folder, self.venue, self.account, self.make, self.ledger, sent)
     }
 
-    fn open(folder: TempDir, venue: Arc<Venue>, account: Account, make: fn(&mut Line) -> K, sent: u64) -> Self {
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot::of(&self.line.home, self.folder.path())
+    }
+
+    /// As [`Self::crash`], with the whole folder as it was.
+    pub fn roll_back(self, snapshot: &Snapshot, sent: u64) -> Self {
+        snapshot.put_back_settings(&self.line.home);
+        self.restore(&snapshot.0, sent)
+    }
+
+    fn open(
+        folder: TempDir,
+        venue: Arc<Venue>,
+        account: Account,
+        make: fn(&mut Line) -> K,
+        ledger: Register,
+        sent: u64,
+    ) -> Self {
         let mut line = Line::open(&venue, account, &folder.path().join("records")).unwrap();
         line.timetable = Some(Timetable::new(SCHEDULE, None));
         let (keeper, commands, events) = (make(&mut line), Vec::new(), Vec::new());
-        let mut rig = Self { keeper, line, now: Time(0), commands, events, folder, venue, account, make };
+        let (now, retired, has_left, unsealed) = (Time(0), Vec::new(), false, None);
+        let mut rig = Self {
+            keeper,
+            line,
+            now,
+            commands,
+            events,
+            retired,
+            has_left,
+            ledger,
+            unsealed,
+            folder,
+            venue,
+            account,
+            make,
+        };
         rig.hear(Report::Link(RelayId(0), true));
         rig.hear(Report::Bounded(Slot(0)));
         rig.hear(Report::Cleared(Slot(0)));
         if let Account::Trader(trader) = account {
             rig.hear(Report::Life(Life { trader, began: Slot(0), cleared_from: Slot(0), is_own: true }));
         }
+        if !ledger.is_down && !rig.has_left {
+            rig.hear_last_word(sent - 1, true);
+        }
         rig.sent(sent);
         rig
+    }
+
+    pub fn hear_last_word(&mut self, as_of: u64, is_final: bool) {
+        let brakes = if self.line.home.join("brakes").exists() { self.ledger.word.brakes } else { LastWord::FORGOTTEN };
+        let words = vec![(self.account, LastWord { brakes, ..self.ledger.word })];
+        self.hear(Report::LastWords(LastWords { as_of: Slot(as_of), is_final, words }));
     }
 
     pub fn commit(&mut self) {
         for _ in 0..ROUNDS {
             self.keeper.tick(&mut self.line, self.now).unwrap();
-            self.commands.append(&mut self.line.prompt_commands);
+            for command in self.line.prompt_commands.drain(..) {
+                match command {
+                    Command::Word { brakes, .. } => self.unsealed = Some(brakes),
+                    Command::Retire(_, label) => self.retired.push(label),
+                    Command::Leave(has_left) => self.has_left = has_left,
+                    other => self.commands.push(other),
+                }
+            }
             self.events.extend(self.line.commit().unwrap());
+        }
+        if let Some(brakes) = self.unsealed.take_if(|_| !self.ledger.is_down) {
+            self.ledger.word.brakes = brakes;
+            self.hear(Report::WordSealed { account: self.account, slot: Slot(0), brakes });
         }
     }
 
@@ -118,6 +213,32 @@ impl<K: Keeper> Rig<K> {
             self.sent(slot);
         }
         self.line.clock = self.now;
+    }
+
+    /// Reports a result whose cover retires this label.
+    pub fn carries(&mut self, slot: u64, label: Label) {
+        let said = qm_client::Said {
+            account: self.account,
+            by: qm_client::Author::ThisJournal,
+            word: None,
+            retired: Some(label),
+        };
+        self.settle(slot, |settled| {
+            let (Account::Trader(trader), outcome) =
+                (said.account, qm_market::Outcome::unfilled(qm_market::Status::Cover))
+            else {
+                return;
+            };
+            settled.traders.push(qm_client::TraderOutcome {
+                trader,
+                order: None,
+                label: None,
+                outcome,
+                receipts: 7,
+                statement: None,
+            });
+            settled.packets.push(said);
+        });
     }
 
     /// Reports a slot's result, with whatever `fill_in` adds.
@@ -179,8 +300,8 @@ pub fn result(slot: u64, heard: Time) -> Settled {
         heard,
         traders: vec![],
         makers: vec![],
-        packets: Vec::new(),
         cover_editions: vec![],
+        packets: vec![],
     }
 }
 
@@ -196,6 +317,7 @@ pub fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
         archives: Vec::new(),
         via: Default::default(),
         send_lead: None,
+        has_standby: false,
         meter: Default::default(),
     }
 }

@@ -126,6 +126,8 @@ pub struct Users {
     /// Held over a change and its write, which `named` never is, so that a slow disk keeps no caller out.
     changing: Arc<Mutex<()>>,
     hold: Arc<OnceLock<Hold>>,
+    /// Those that have been revoked, until a caller has been told that the ledger has that. Till then it may ask again.
+    unconfirmed: Arc<Mutex<Vec<User>>>,
     /// The other users of this machine who may show any token.
     trusted_uids: Vec<u32>,
 }
@@ -183,9 +185,13 @@ impl Users {
 
     /// Fails once a user's token has been revoked, and while it may have been. A connection that lasts asks before each thing that it does.
     pub(crate) fn check(&self, user: &User) -> Result<(), Problem> {
+        self.check_for(user, false)
+    }
+
+    /// The same, for a call that may only brake.
+    pub(crate) fn check_for(&self, user: &User, is_brake: bool) -> Result<(), Problem> {
         user.check_not_revoked()?;
-        let held = if user.role == Role::Owner { None } else { self.hold.get().and_then(Hold::why) };
-        held.map_or(Ok(()), |why| Err(Code::NotReady.because(why)))
+        self.hold.get().filter(|_| user.role != Role::Owner).map_or(Ok(()), |hold| hold.check_tokens(is_brake))
     }
 
     pub(crate) fn list(&self) -> Vec<Grant> {
@@ -213,9 +219,17 @@ impl Users {
     /// Refuses a token from now on, whatever the disk does. [`Self::revoke`] makes that last.
     pub(crate) fn bar(&self, name: &str) -> Result<User, Problem> {
         let unknown = || Code::Malformed.because(format!("no token is named {name:?}: see `quillmark token list`"));
-        let user = self.named().iter().find(|user| user.name == name).cloned().ok_or_else(unknown)?;
-        user.is_revoked.store(true, SeqCst);
+        let mut unconfirmed = self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner);
+        let user =
+            self.named().iter().chain(&*unconfirmed).find(|user| user.name == name).cloned().ok_or_else(unknown)?;
+        if !user.is_revoked.swap(true, SeqCst) {
+            unconfirmed.push(user.clone());
+        }
         Ok(user)
+    }
+
+    pub(crate) fn forget_revoked(&self, name: &str) {
+        self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner).retain(|user| user.name != name);
     }
 
     pub(crate) fn revoke(&self, name: &str) -> Result<(), Problem> {

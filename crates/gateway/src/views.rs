@@ -58,7 +58,7 @@ pub struct Status {
     pub desk_halt: Option<String>,
     /// If its folder may lack a brake, why. It then trades nothing and refuses named tokens, until its owner confirms the brakes.
     pub held: Option<String>,
-    /// A result has held a packet from after the last halt, pull or revocation. So not even a snapshot of the whole disk can undo those unnoticed.
+    /// The ledger has noted the last halt, pull, limits and revocation. So no restore, snapshot or standby can undo those unnoticed.
     #[serde(default)]
     pub brakes_kept: bool,
 }

@@ -66,6 +66,11 @@ pub struct Config {
     // Off by default: `send_lead` in client/src/client.rs says what it gains and costs. See journal/the-lead.md.
     /// For a trader or a maker: how many milliseconds before each close it sends. By default it finds that out.
     pub send_lead_ms: Option<u64>,
+    // A failover then raises no alarm. Off by default, as a thief with a copy of the folder looks just like a standby. Set it
+    // before the folder is copied to one. See journal/the-daemons-word.md.
+    /// For a trader or a maker: a copy of its folder may take over from it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub standby: bool,
     // With one, a daemon recovers what it missed, a server raises an alarm if the archive falls behind, and an archive
     // fills its holes. Eleven daemons that lost their disks had all 287 fills again within 10 s. Empty by default, as
     // anybody may run an archive, and the genesis file lists none. Every node, validator, trader and maker should name

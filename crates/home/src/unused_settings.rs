@@ -23,6 +23,7 @@ fn check_role(config: &Config, role: Recipient) -> Result<()> {
         ("memory_gb", config.memory_gb.is_some(), (&[Node][..], "a node")),
         ("guests", config.guests.is_some(), (&[Node, Validator, Relay, Archive], "a server or an archive")),
         ("send_lead_ms", config.send_lead_ms.is_some(), (&[Client], "a trader or a maker")),
+        ("standby", config.standby, (&[Client], "a trader or a maker")),
         ("no_archive", config.no_archive, (&[Node, Validator], "a node or a validator")),
         ("listen", config.listen.is_some(), (&[Node, Validator, Relay, Archive, Client], "a process that takes calls")),
         ("keep_minutes", keeps_minutes, (&[Node, Validator], "a node or a validator")),

@@ -185,6 +185,7 @@ impl Premises {
             archives: folder.archives()?,
             via,
             send_lead,
+            has_standby: config.standby,
             meter: Meter::default(),
         };
         Ok(Opened {

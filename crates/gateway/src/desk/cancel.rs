@@ -25,7 +25,7 @@ pub enum Cancel {
     Cancelled,
     /// It filled all the same, or had ended already.
     TooLate,
-    /// It will not be sent again, but a try has gone whose outcome is not known yet.
+    /// It will not be sent again. But the outcome of a try is not known yet, or the ledger has yet to note that the id has ended.
     Pending,
 }
 

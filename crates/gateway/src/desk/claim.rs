@@ -1,14 +1,15 @@
 //! Which slots are an order's, and what their verdicts say of it. Nothing here knows a clock, or what was sent.
 //!
-//! A packet holds an order's terms, and only a short label for its id. So an order **claims** a run of slots when it is
-//! taken, and a packet with its terms and label in one of them is that order. The claim of a **twin**, which has the same
-//! terms and label, begins where the older one ends. A claim never grows, and shrinks only by certified facts, taken in order
-//! of slot. So every copy of the records that has the order, however old, comes to the same ending.
+//! A packet holds an order's terms and its [label](super::label), which the slices of a parent share. So an order **claims** a run
+//! of slots when it is taken, and a packet with its terms and label in one of them is that order. The claim of a **twin**, which has
+//! the same terms and label, begins where the older one ends. A claim never grows, and shrinks only by certified facts, taken in
+//! order of slot. So every copy of the records that has the order, however old, comes to the same ending.
 //!
 //! An order that tries again claims room for the turns of other orders, and has a [`Window`] in which it does try.
 //!
 //! A life that starts on other records knows nothing of the claim, and may have an order with the same terms and label. But
-//! it sends none until a result has shown its [`Life`], and that ends the claim ahead of them.
+//! it sends none until a result has shown its [`Life`], and that ends the claim ahead of them. If it was given the same id, the order
+//! [adopts](Claim::adopt) its tries.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use qm_market::{Order, Price, Slot, Status};
 use qm_primitives::SMALL_CREW;
 use serde::{Deserialize, Serialize};
 
+use super::label;
 use crate::{OrderState, Proof, Reason};
 
 /// An order ends once none of its tries has been served for this long, not counting other orders' turns.
@@ -165,6 +167,9 @@ pub struct Claim {
     pub tries: u32,
     /// How it ends, if no other slot holds it.
     pub ending: Fact,
+    /// Another life has had a try of it.
+    #[serde(default)]
+    pub is_shared: bool,
 }
 
 impl Claim {
@@ -193,6 +198,7 @@ impl Claim {
             patience: None,
             tries: 0,
             ending,
+            is_shared: false,
         }
     }
 
@@ -211,12 +217,15 @@ impl Claim {
 
     /// Whether a slot's packet may be this order, by what it holds.
     pub fn fits(&self, fact: &Fact) -> bool {
-        fact.order.is_none_or(|held| held == self.order) && fact.label.is_none_or(|held| held == self.label)
+        fact.order.is_none_or(|held| held == self.order) && fact.label.is_none_or(|held| label::agree(held, self.label))
     }
 
-    /// What tells its packets from those of any order but a twin.
-    pub fn key(&self) -> (Order, Label) {
-        (self.order, self.label)
+    /// Takes in a try that another life made with its id and terms. They may come in any order.
+    pub fn adopt(&mut self, fact: Fact) {
+        if fact.price.is_some() || !self.ending.is_served() || self.ending.slot < fact.slot {
+            self.ending = fact;
+        }
+        (self.tries, self.is_shared) = (self.tries + 1, true);
     }
 
     /// Those that it may yet turn out to be in.

@@ -47,7 +47,7 @@ impl Blotter {
         let Some(halt) = line.desk_halt() else { return Ok(()) };
         let written = qm_net::write_privately(&self.home.join(FILE), &[halt.as_bytes(), b"\n"]);
         written
-            .and_then(|()| line.hold.renew())
+            .and_then(|()| line.hold.follow_files())
             .map_err(|error| Code::NotSaved.because(format!("trading is halted, but a restart may end that: {error}")))
     }
 
@@ -59,7 +59,9 @@ impl Blotter {
             }
             _ => {
                 line.set_desk_halt(None);
-                Ok(())
+                line.hold
+                    .follow_files()
+                    .map_err(|error| Code::NotSaved.because(format!("the halt has ended, but {error}")))
             }
         }
     }

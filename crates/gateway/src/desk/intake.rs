@@ -1,6 +1,5 @@
 //! Looks an id up, and takes a new order. Every door's orders pass through here, and so through the halt and the limits.
 
-use qm_client::Label;
 use qm_market::{Order, Price, Slot};
 use qm_primitives::Time;
 
@@ -8,8 +7,8 @@ use super::claim::{Claim, Fact};
 use super::open::{Open, Sending, new_ticket};
 use super::slicing::PLANS;
 use super::ticket::MAX_RETRY_SLOTS;
-use super::unlisted;
-use crate::line::{IN_DOUBT, Line};
+use super::{label, unlisted};
+use crate::line::{IN_DOUBT, LOST_IDS, Line};
 use crate::{Blotter, Code, OrderRequest, Problem, Ticket};
 
 /// A trader has one order in each slot, so this is also about the longest that one waits for its turn.
@@ -98,7 +97,6 @@ impl Blotter {
             let in_use = || Code::IdInUse.because("that id names an order with other terms: give this one a new id");
             return same.then_some((known, false)).ok_or_else(in_use);
         }
-        let label = Label::of(&request.id).short();
         check_no_parent(line, &request.id)?;
         unlisted::check_not_rejected(line, &request.id)?;
         unlisted::suspects(line, &request.id, Some(order))?.check()?;
@@ -120,12 +118,13 @@ impl Blotter {
         let slots_left = last.map_or(MAX_RETRY_SLOTS, |last| (last.0 + 1 - first.0) as u32);
         let asked_slots = if rests_until_it_expires { slots_left } else { request.retry_slots };
         request.retry_slots = asked_slots.min(slots_left);
-        let start = first.max(self.twins_end((order, label)));
+        let label = label::of(&request.id).with_mark(session.as_deref().map_or(0, label::session_mark));
+        let start = first.max(self.twins_end(order, label));
         let slot = self.free_slot(index, start);
         if slot.0 >= first.0 + MAX_WAIT_SLOTS {
             return Err(Code::TooMany.because(
-                "an earlier order has these very terms, and an id that a packet cannot tell from this one, as happens to \
-                 one id in 4,096: give this order another id. Nothing was sent",
+                "an earlier order has these very terms, and an id that a packet cannot tell from this one: give this order \
+                 another id. Nothing was sent",
             ));
         }
         if last.is_some_and(|last| slot > last) {
@@ -152,7 +151,7 @@ impl Blotter {
             self.open[at].ticket.replaced_by = Some(ticket.id.clone());
             self.open[at].cancel(line, self.trader, ticket.user.as_deref());
         }
-        let mut open = Open { claim, ticket, told: None, sending: Some(sending) };
+        let mut open = Open::new(claim, ticket, Some(sending));
         open.publish(line);
         let ticket = open.ticket.clone();
         self.open.push(open);
@@ -178,6 +177,9 @@ pub fn check_dated(line: &Line, id: &str, first: Slot) -> Result<(), Problem> {
     if line.mark.doubts.meets(&(earliest..first)) {
         return Err(Code::NotReady.because(format!("{IN_DOUBT}. Nothing was sent")));
     }
+    if line.mark.said.lost_ids_before > Some(earliest) {
+        return Err(Code::NotReady.because(format!("{LOST_IDS}. Nothing was sent")));
+    }
     Ok(())
 }
 
@@ -195,10 +197,11 @@ fn last_slot_by(line: &Line, first: Slot, time: Time) -> Result<Slot, Problem> {
 
 /// Fails if a slot that no order has taken in yet held one that may become a [suspect](unlisted::suspects) for this id.
 pub fn check_no_fact(line: &Line, id: &str, terms: Option<Order>) -> Result<(), Problem> {
-    let (label, earliest) = (Label::of(id).short(), OrderRequest::earliest_slot(id));
+    let (label, earliest) = (label::of(id), OrderRequest::earliest_slot(id));
     let fits = |fact: &Fact| {
-        let is_alike = terms.is_none_or(|terms| fact.order == Some(terms));
-        fact.label == Some(label) && fact.slot >= earliest && (is_alike || fact.price.is_some())
+        let Some(held) = fact.label.filter(|&held| label::agree(held, label)) else { return false };
+        let is_alike = !held.is_short() || terms.is_none_or(|terms| fact.order == Some(terms));
+        fact.slot >= earliest && (is_alike || fact.price.is_some())
     };
     if line.mark.orders.facts.iter().any(fits) { Err(Code::NotReady.because(UNREAD)) } else { Ok(()) }
 }

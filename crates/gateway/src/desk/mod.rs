@@ -5,9 +5,11 @@ mod cancel;
 mod claim;
 mod halt;
 mod intake;
+pub(crate) mod label;
 mod limits;
 mod open;
 mod parent;
+pub(crate) mod retired;
 #[cfg(test)]
 mod schedules;
 mod slicing;
@@ -100,7 +102,7 @@ impl Desk {
             let orders = blotter.halt(line, Time::now(), &user)?;
             blotter.keep_halt(line).map(|()| orders)
         };
-        self.brake(Brake::EVERYTHING, halt, cancellations).await?
+        self.confirmed(async { self.brake(Brake::EVERYTHING, halt, cancellations).await? }).await
     }
 
     /// Takes orders again.
@@ -173,12 +175,12 @@ impl Desk {
 
     /// Reads their file again. They hold for each further try of the orders that are working.
     pub async fn reload_limits(&self) -> Result<Vec<Limit>, Problem> {
-        self.call(|blotter, line| {
+        self.confirmed(self.call(|blotter, line| {
             blotter.read_limits(line)?;
             let unsaved = |error| format!("they are in force, but a backup of the folder could undo that: {error}");
-            line.hold.renew_bounds(&line.home).map_err(|error| crate::Code::NotSaved.because(unsaved(error)))?;
+            line.hold.follow_files().map_err(|error| crate::Code::NotSaved.because(unsaved(error)))?;
             Ok(blotter.limits(line))
-        })
+        }))
         .await
     }
 
@@ -187,20 +189,15 @@ impl Desk {
         self.call(move |blotter, line| line.check_working(is_partial).map(|()| blotter.working())).await
     }
 
-    /// Takes any id though slots from before the start are missing. The caller gives its word that no id which it has used
-    /// before will be sent again until they have come.
+    /// Takes any id that is not known to have been used, though the records may lack some. The caller gives its word that no id
+    /// which it has used before will be sent again.
     pub async fn resume(&self) -> Result<Status, Problem> {
         self.call(|_, line| {
             line.waive_doubts();
+            unlisted::trust_short_labels(line);
             Ok(line.status())
         })
         .await
-    }
-
-    /// Has no fill from before the start bar an id that comes with other terms, across restarts too. The caller gives its
-    /// word that no id which it used before then will be sent so.
-    pub async fn trust_ids(&self) -> Result<Status, Problem> {
-        self.call(|_, line| unlisted::trust_ids(line).map(|()| line.status())).await
     }
 
     /// The last `most` orders whose numbers are below `before`, newest first.

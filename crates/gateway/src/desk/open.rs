@@ -9,6 +9,7 @@ use qm_primitives::{SMALL_CREW, Time};
 use qm_protocol::Refusal;
 
 use super::claim::{Claim, Fact, LAPSE_SLOTS};
+use super::retired::{self, Retirement};
 use crate::line::Line;
 use crate::store::Entry;
 use crate::{Cancel, Event, OrderState, Proof, Reason, Ticket};
@@ -20,6 +21,10 @@ pub struct Open {
     pub told: Option<Ticket>,
     /// Only while an order that this life took is working.
     pub sending: Option<Sending>,
+    /// Its id has been retired, and the ledger has that once it has [this number](Line::has_confirmed_ids).
+    pub retired: Option<u64>,
+    /// The daemon was away while it was working, and had come back by this slot.
+    pub back_from: Slot,
 }
 
 #[derive(Default)]
@@ -47,6 +52,10 @@ pub struct Sending {
 }
 
 impl Open {
+    pub fn new(claim: Claim, ticket: Ticket, sending: Option<Sending>) -> Self {
+        Self { claim, ticket, told: None, sending, retired: None, back_from: Slot(0) }
+    }
+
     /// The slots that may hold the order, and have not been taken in.
     pub fn doubt(&self, horizon: Option<Slot>) -> Range<Slot> {
         let Range { start, end } = self.claim.slots();
@@ -63,6 +72,32 @@ impl Open {
     pub fn is_undone(&self, line: &Line, horizon: Option<Slot>) -> bool {
         let doubt = self.doubt(horizon);
         self.sending.is_none() && !doubt.is_empty() && line.is_void(doubt.start)
+    }
+
+    /// Whether this may be a try that a life with other records made of it, as it was given the same id.
+    pub fn may_adopt(&self, fact: &Fact) -> bool {
+        let is_sure = fact.is_served() && fact.order.is_some() && fact.label.is_some_and(|label| !label.is_short());
+        is_sure && self.ticket.state.is_working() && self.is_known_by_its_label() && self.claim.fits(fact)
+    }
+
+    fn is_known_by_its_label(&self) -> bool {
+        self.ticket.parent.is_none() && !self.claim.label.is_short()
+    }
+
+    /// Whether such a life may have filled it, or may yet. None takes an id that it sees served, so that bears only on an order
+    /// of which no result had a try.
+    pub fn may_fill_elsewhere(&mut self, line: &Line, now: Time) -> bool {
+        let Claim { ending, is_shared, taken, .. } = self.claim;
+        if line.unread_absence(taken.max(line.mark.next.unwrap_or_default()), now) > 0 {
+            self.back_from = line.first_open(now);
+        }
+        let is_open_to_others = !ending.is_served() || (is_shared && ending.price.is_none());
+        let lacks_slots =
+            line.mark.next.unwrap_or_default() < self.back_from || line.may_lack_an_order(taken, &line.mark.doubts);
+        self.is_known_by_its_label()
+            && is_open_to_others
+            && line.mark.void_from.is_none()
+            && (lacks_slots || line.has_a_rival())
     }
 
     /// Gives the order back the slots that others have had.
@@ -180,6 +215,9 @@ impl Open {
         if self.sending.take().is_none() && ending.price.is_some() {
             line.changes.push(super::unlisted::LATE_FILLS.put("", ticket.number, &ending.slot));
         }
+        if !ending.is_served() && !self.claim.label.is_short() {
+            self.retired = Some(retired::retire(line, &ticket.id, Retirement::Cancelled));
+        }
         self.claim.close();
         (ticket.state, ticket.try_slot, ticket.tries) = (state, ending.slot.0, self.claim.tries.max(1));
         (ticket.slot, ticket.reason, ticket.receipts) = (slot.0, ending.reason, ending.receipts);
@@ -193,14 +231,16 @@ impl Open {
     /// Writes and tells the ticket, if it has changed.
     pub fn publish(&mut self, line: &mut Line) {
         let ticket = &mut self.ticket;
+        let awaits_the_ledger = ticket.cancel.is_some() && self.retired.is_some_and(|end| !line.has_confirmed_ids(end));
         if ticket.state.is_working() {
             ticket.slot = ticket.try_slot.max(self.claim.slots().start.0);
         } else if !ticket.done {
             ticket.proof = self.claim.ending.proof;
-            ticket.done = ticket.proof != Some(Proof::Pending);
+            ticket.done = ticket.proof != Some(Proof::Pending) && !awaits_the_ledger;
         }
         void(line, ticket);
-        ticket.cancel = ticket.cancel.map(|_| Cancel::of(ticket.state));
+        ticket.cancel =
+            ticket.cancel.map(|_| if awaits_the_ledger { Cancel::Pending } else { Cancel::of(ticket.state) });
         if self.told.as_ref() != Some(ticket) {
             publish(line, ticket);
             self.told = Some(ticket.clone());

@@ -2,19 +2,18 @@
 //!
 //! 1. A leg has one slice out at a time, of at most what is left. The next is made only once that has ended.
 //! 2. Only the life of the daemon that took a parent makes slices of it.
-//! 3. Each slice's id is chosen to have its parent's label. So records that have lost slices find them again: they refuse
+//! 3. Each slice has its parent's [label]. So records that have lost slices find them again: they refuse
 //!    the parent's id if they have lost that too, and otherwise count those fills before they say that it has ended.
 
 use std::ops::RangeInclusive;
 
-use qm_client::Label;
 use qm_market::{Lots, Order, Price, Side, Slot};
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 
 use super::intake::{Origin, check_dated, check_no_fact};
 use super::parent::WARNING;
-use super::unlisted;
+use super::{label, unlisted};
 use crate::line::Line;
 use crate::store::Shelf;
 use crate::{
@@ -200,14 +199,11 @@ impl Plan {
     }
 
     fn slice(&self, line: &Line, at: usize) -> Result<(OrderRequest, Origin), Problem> {
-        let (leg, terms, label) = (&self.legs[at], &self.request.legs[at], Label::of(&self.request.id).short());
+        let (leg, terms) = (&self.legs[at], &self.request.legs[at]);
         let limit = line.listing.cash(terms.order(line)?.limit.0);
         let settled = line.mark.next.unwrap_or_default().0.saturating_sub(1);
-        let mut ids =
-            (0u32..).map(|salt| OrderRequest::dated_id(settled, &format!("slice-{}-{salt}", line.mark.entries + 1)));
-        let id = ids.find(|id| Label::of(id).short() == label).unwrap_or_default();
         let request = OrderRequest {
-            id,
+            id: label::slice_id(&self.request.id, settled, line.mark.entries + 1),
             side: terms.side,
             size: leg.slice.min(leg.left()),
             symbol: terms.symbol.clone(),
@@ -409,7 +405,6 @@ impl Blotter {
             plan.stop(OVER);
         }
         while let Some(at) = plan.next_leg() {
-            // Finding a slice's id takes thousands of hashes, so that comes last.
             let has_room = line.next_for_an_order(now).and_then(|_| self.check_room(line, false));
             let slice = has_room.and_then(|()| plan.slice(line, at));
             match slice.and_then(|(request, origin)| self.take(line, now, request, origin)) {

@@ -1,14 +1,16 @@
-//! Ids that name no order in the records, and can never be given to one: those that a door has rejected, and those that
-//! may belong to an order which the records had lost and have found again.
+//! Ids that name no order in the records, and can never be given to one: those that a door has rejected, those that other
+//! records have [retired](super::retired), and those of the orders which the records had lost and have found again.
 //!
-//! A found order has its terms, and a [`Label`] of its id, which one id in 4,096 shares. One that did not fill bars the ids
-//! with its label that come with its terms. A fill bars them whatever their terms, until the owner [vouches](trust_ids) for
-//! them. Neither bars an id that is dated after its slot. See journal/ids-after-a-restore.md.
+//! A found order bars the ids with its [`Label`], but for those that are dated after its slot. One of formats 1 to 3 has only a short
+//! label, which one id in 4,096 shares. That bars an id which comes with its terms. If it filled it bars any, until the owner
+//! [vouches](trust_short_labels) for them. See journal/ids-after-a-restore.md.
 
 use qm_client::Label;
 use qm_market::{Order, Slot};
 use serde::{Deserialize, Serialize};
 
+use super::label;
+use super::retired::{self, Retirement};
 use crate::line::Line;
 use crate::store::{Entry, Shelf};
 use crate::{Code, OrderRequest, OrderState, Problem, StoreError, Ticket};
@@ -26,7 +28,7 @@ pub const LATE_FILLS: Shelf<Slot> = Shelf::new("late fills");
 const TRUSTED: Shelf<Slot> = Shelf::new("trusted ids");
 
 const WAY_ON: &str = ". An id that begins `after:N:`, with the status's `settled` for N, is never refused so. If no \
-    earlier id will be sent again with other terms, `quillmark trust-ids` ends these refusals";
+    earlier id will be sent again, `quillmark resume` ends these refusals";
 
 /// By id, under the number 0.
 pub const REJECTIONS: Shelf<Rejection> = Shelf::new("rejections");
@@ -49,19 +51,22 @@ pub fn is_found(ticket: &Ticket) -> bool {
 
 /// How the names begin under which the records keep the found orders with this label and terms. No id has a space in it.
 fn trace(terms: Option<Order>, label: Label) -> String {
+    let label = format!("Label({})", label.with_mark(0).bits());
     match terms {
-        Some(Order { asset, side, size, limit }) => format!("{} {side} {} {} {label:?}", asset.0, size.0, limit.0),
-        None => format!("any {label:?}"),
+        Some(Order { asset, side, size, limit }) => format!("{} {side} {} {} {label}", asset.0, size.0, limit.0),
+        None => format!("any {label}"),
     }
 }
 
 /// The entries by which [`suspects`] finds a found order.
-pub fn index(ticket: &Ticket, order: Order, label: Label) -> [Entry; 2] {
-    let name = |terms| format!("{} {:020}", trace(terms, label), ticket.number);
-    [None, Some(order)].map(|terms| Entry::new(ticket.number, Some(&name(terms)), ticket))
+pub fn index(ticket: &Ticket, order: Order, label: Label) -> impl Iterator<Item = Entry> {
+    let name = move |terms| format!("{} {:020}", trace(terms, label), ticket.number);
+    let traces = [None].into_iter().chain(label.is_short().then_some(Some(order)));
+    traces.map(move |terms| Entry::new(ticket.number, Some(&name(terms)), ticket))
 }
 
 /// The found orders that may have had an id.
+#[derive(Default)]
 pub struct Suspects {
     /// Oldest first.
     pub tickets: Vec<Ticket>,
@@ -69,12 +74,14 @@ pub struct Suspects {
     may_be_more: bool,
     /// None of them has the terms that the id has now come with.
     pub have_other_terms: bool,
+    /// How other records have ended it.
+    pub retired: Option<Retirement>,
 }
 
 /// Those under a trace, from the slots in which the id can have been sent.
-fn traced(line: &Line, id: &str, terms: Option<Order>) -> Result<Suspects, StoreError> {
-    let (trace, earliest) = (trace(terms, Label::of(id).short()), OrderRequest::earliest_slot(id));
-    let mut suspects = Suspects { tickets: Vec::new(), may_be_more: false, have_other_terms: false };
+fn traced(line: &Line, id: &str, terms: Option<Order>, label: Label) -> Result<Suspects, StoreError> {
+    let (trace, earliest) = (trace(terms, label), OrderRequest::earliest_slot(id));
+    let mut suspects = Suspects::default();
     for named in line.store.prefixed::<Ticket>(&trace)? {
         let (name, ticket) = named?;
         // Those that format 1 did not keep were in a predecessor's slots.
@@ -86,25 +93,23 @@ fn traced(line: &Line, id: &str, terms: Option<Order>) -> Result<Suspects, Store
     Ok(suspects)
 }
 
-/// With no terms, all that have the id's label. Otherwise those of them that have these terms, or else those that filled.
+/// Those with the id's label. Of those with its short label: with no terms all, and otherwise those that have these terms, or else
+/// those that filled.
 pub fn suspects(line: &Line, id: &str, terms: Option<Order>) -> Result<Suspects, StoreError> {
-    let alike = traced(line, id, terms)?;
-    if terms.is_some() { alike.or_fills(line, id) } else { Ok(alike) }
+    let alike = traced(line, id, terms, label::of(id).short())?;
+    (if terms.is_some() { alike.or_fills(line, id)? } else { alike }).and_certain(line, id)
 }
 
 /// The same for a block or a list, of which `is_slice` says whether an order has a slice's terms.
 pub fn parents_suspects(line: &Line, id: &str, is_slice: impl Fn(&Ticket) -> bool) -> Result<Suspects, StoreError> {
-    let mut alike = traced(line, id, None)?;
+    let mut alike = traced(line, id, None, label::of(id).short())?;
     alike.tickets.retain(is_slice);
-    alike.or_fills(line, id)
+    alike.or_fills(line, id)?.and_certain(line, id)
 }
 
-/// Takes the owner's word that no id from before this life will come again with other terms.
-pub fn trust_ids(line: &mut Line) -> Result<(), Problem> {
-    let too_soon = || Code::NotReady.because("the daemon has only just started: try again in a moment");
-    let end = line.alone_from().ok_or_else(too_soon)?;
-    line.changes.push(TRUSTED.put("", 0, &end));
-    Ok(())
+/// Takes the owner's word that no id of an earlier format's fills will come again.
+pub fn trust_short_labels(line: &mut Line) {
+    line.changes.push(TRUSTED.put("", 0, &line.mark.next.unwrap_or_default()));
 }
 
 fn may_have_filled(found: &Ticket) -> bool {
@@ -112,18 +117,32 @@ fn may_have_filled(found: &Ticket) -> bool {
 }
 
 impl Suspects {
+    /// Adds what is known by the id's whole label. That outranks the fills which have other terms and share only a short one.
+    fn and_certain(self, line: &Line, id: &str) -> Result<Self, StoreError> {
+        let mut certain = traced(line, id, None, label::of(id))?;
+        certain.retired = retired::find(line, id)?;
+        if certain.tickets.is_empty() && certain.retired.is_none() {
+            return Ok(self);
+        }
+        if !self.have_other_terms {
+            certain.tickets.splice(..0, self.tickets);
+            certain.may_be_more = self.may_be_more;
+        }
+        Ok(certain)
+    }
+
     /// Unless one of these may have filled, the fills with the id's label that the owner has not vouched for, if any.
     fn or_fills(self, line: &Line, id: &str) -> Result<Self, StoreError> {
         if !self.tickets.is_empty() && self.may_have_filled() {
             return Ok(self);
         }
         let trusted = TRUSTED.get(&line.store, "", 0)?.unwrap_or_default();
-        let Self { mut tickets, may_be_more, .. } = traced(line, id, None)?;
+        let Self { mut tickets, may_be_more, .. } = traced(line, id, None, label::of(id).short())?;
         tickets.retain(|found| Slot(found.slot) >= trusted && (may_be_more || may_have_filled(found)));
         Ok(if tickets.is_empty() {
             self
         } else {
-            Self { tickets, may_be_more, have_other_terms: self.tickets.is_empty() }
+            Self { tickets, may_be_more, have_other_terms: self.tickets.is_empty(), retired: None }
         })
     }
 
@@ -133,13 +152,17 @@ impl Suspects {
 
     /// Whether there are some, and none has a fill that stands.
     pub fn did_not_trade(&self) -> bool {
-        !self.tickets.is_empty() && !self.may_have_filled()
+        (!self.tickets.is_empty() || self.retired.is_some()) && !self.may_have_filled()
     }
 
     /// Fails if there are any.
     pub fn check(&self) -> Result<(), Problem> {
         let filled = self.tickets.iter().rfind(|ticket| ticket.state == OrderState::Filled);
-        let Some(Ticket { id, .. }) = filled.or(self.tickets.last()) else { return Ok(()) };
+        let Some(Ticket { id, .. }) = filled.or(self.tickets.last()) else {
+            let ended = "an order with this id was cancelled or rejected before the records were lost or put back, and did not trade. \
+                It was not sent again. If this is another order, give it a new id";
+            return self.retired.map_or(Ok(()), |_| Err(Code::IdInUse.because(ended)));
+        };
         let outcome = if self.may_have_filled() { "may have filled" } else { "did not trade" };
         let way_on = if self.have_other_terms { WAY_ON } else { "" };
         Err(Code::IdInUse.because(format!(

@@ -6,6 +6,7 @@ use super::reports::{self, CANCELED, REJECTED, Refusal, echo, order_id, standing
 use super::tag::{self, kind};
 use super::turn::Turn;
 use super::wire::Message;
+use crate::desk::retired::{self, Retirement};
 use crate::desk::unlisted::{self, REJECTIONS};
 use crate::{Blotter, Code, OrderState, Problem, Ticket};
 
@@ -62,7 +63,8 @@ fn with_standing(turn: &Turn, reject: Message, order: &str) -> Result<Message, P
         Err(problem)
             if problem.code == Code::IdInUse && unlisted::suspects(turn.line, order, None)?.did_not_trade() =>
         {
-            let was_canceled = REJECTIONS.get(&turn.line.store, order, 0)?.is_some_and(|ending| ending.was_canceled);
+            let was_canceled = REJECTIONS.get(&turn.line.store, order, 0)?.is_some_and(|ending| ending.was_canceled)
+                || retired::find(turn.line, order)? == Some(Retirement::Cancelled);
             let canceled =
                 reject.clone().set(tag::ORD_STATUS, CANCELED).set(tag::CXL_REJ_REASON, Obstacle::TooLate as u8);
             Ok(if was_canceled { canceled } else { reject })

@@ -6,6 +6,7 @@ use super::tables::{PUT_OFF, PutOff};
 use super::tag;
 use super::turn::Turn;
 use super::wire::Message;
+use crate::desk::retired::{self, Retirement};
 use crate::desk::unlisted::{self, REJECTIONS, Rejection};
 use crate::{Blotter, Code, OrderRequest, Problem};
 
@@ -65,13 +66,19 @@ pub fn deny(
     let problem = match Blotter::look_for(turn.line, id, terms, is_fresh) {
         Err(problem) if problem.code == Code::Stopped => return Err(problem),
         Err(problem) if problem.code == Code::NotReady || suspects.may_have_filled() => problem,
-        _ if is_order => {
-            let canceled = suspects.tickets.last().filter(|found| terms.is_some() && reports::is_canceled(found));
-            let advice = match (canceled, suspects.check()) {
-                (Some(_), Err(found)) => found.message,
+        _ if is_order || suspects.retired == Some(Retirement::Cancelled) => {
+            let was_canceled = match suspects.tickets.last() {
+                Some(found) => terms.is_some() && reports::is_canceled(found),
+                None => suspects.retired == Some(Retirement::Cancelled),
+            };
+            let advice = match suspects.check() {
+                Err(found) if was_canceled => found.message,
                 _ => rejection.get(tag::TEXT).unwrap_or_default().to_owned(),
             };
-            let ending = Rejection { reason, advice, was_canceled: canceled.is_some() };
+            let ending = Rejection { reason, advice, was_canceled };
+            if !suspects.did_not_trade() {
+                retired::retire(turn.line, id, Retirement::Rejected);
+            }
             turn.changes.push(REJECTIONS.put(id, 0, &ending));
             return end(&ending);
         }

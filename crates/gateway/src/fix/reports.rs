@@ -252,7 +252,7 @@ fn pending(ticket: &Ticket) -> char {
 /// An order's OrdStatus.
 pub fn standing(ticket: &Ticket) -> char {
     match (ticket.state, ticket.reason) {
-        _ if ticket.cancel == Some(Cancel::Pending) => pending(ticket),
+        (state, _) if state.is_working() && ticket.cancel == Some(Cancel::Pending) => pending(ticket),
         (OrderState::Queued | OrderState::Unknown, _) if !ticket.was_placed() => PENDING_NEW,
         (OrderState::Queued | OrderState::Placed | OrderState::Unknown, _) => NEW,
         (OrderState::Filled, _) => FILLED,

@@ -126,18 +126,22 @@ pub(super) async fn spare_brakes(request: Request, bound: Result<(), Problem>) -
     let Err(refusal) = bound else { return Ok(request) };
     let (head, body) = request.into_parts();
     let Ok(body) = axum::body::to_bytes(body, LARGEST_BODY).await else { return Err(refusal) };
-    let is_brake = match (&head.method, &Vec::from_iter(head.uri.path().split('/'))[..]) {
-        (
-            &Method::POST,
-            ["", "v1", "pull" | "halt" | "cancel"]
-            | ["", "v1", "orders" | "parents", _, "stop" | "cancel"]
-            | ["", "v1", "tokens", _, "revoke"],
-        ) => true,
-        (&Method::GET, ["", "v1", "working"]) => true,
-        (&Method::POST, ["", "v1", "rules"]) => only_stops(&body),
-        _ => false,
+    let is_spared = match (&head.method, head.uri.path()) {
+        (&Method::GET, "/v1/working") => true,
+        (&Method::POST, "/v1/rules") => only_stops(&body),
+        (method, path) => is_brake(method, path),
     };
-    if is_brake { Ok(Request::from_parts(head, body.into())) } else { Err(refusal) }
+    if is_spared { Ok(Request::from_parts(head, body.into())) } else { Err(refusal) }
+}
+
+fn is_brake(method: &Method, path: &str) -> bool {
+    method == Method::POST
+        && matches!(
+            Vec::from_iter(path.split('/'))[..],
+            ["", "v1", "pull" | "halt" | "cancel"]
+                | ["", "v1", "orders" | "parents", _, "stop" | "cancel"]
+                | ["", "v1", "tokens", _, "revoke"]
+        )
 }
 
 /// Whether a body, or a message on a stream, stops some of a maker's assets and does nothing else.
@@ -217,7 +221,8 @@ pub(super) async fn check_token(
     let user = guard.users().identify(shown.trim(), &[&guard.access.token, &guard.access.pass]);
     let is_lasting = !guard.access.pass.is(shown.trim());
     let user = user.ok_or_else(|| Code::Unauthorized.because(format!("the token is wrong: {advice}")))?;
-    guard.users().check(&user)?;
+    let is_brake = is_brake(request.method(), request.uri().path());
+    guard.users().check_for(&user, is_brake)?;
     user.check(roles(request.method(), request.uri().path()))?;
     let request = if is_lasting { check_caller(guard.users(), &user, request).await? } else { request };
     let mut request = spare_brakes(request, guard.pace(&user)).await?;
@@ -228,6 +233,12 @@ pub(super) async fn check_token(
     // It may have waited for news, and its token have been revoked meanwhile.
     if only_reads {
         guard.users().check(&user)?;
+    } else if let Err(Problem { code: Code::NotReady, message }) = guard.users().check(&user)
+        && is_brake
+    {
+        // Even a refusal can show an order.
+        return Err(Code::NotSaved
+            .because(format!("it has acted on whatever it names, but its answer must wait, as {message}")));
     }
     Ok(response)
 }

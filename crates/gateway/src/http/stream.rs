@@ -4,7 +4,7 @@
 //!
 //! Messages are read as they come, and their calls are queued in that order. Reading waits for no answer and no write, so
 //! a brake is never behind a backlog. Answers keep their order too, but a brake's waits only for other brakes'.
-//! A caller that waits for each answer gets it before the events that its message caused.
+//! A caller that waits for each answer gets it before the events that its message caused, unless that is a halt or a pull.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -38,6 +38,9 @@ pub trait Streamed: Keeper + Sized {
     /// Whether one only stops something, so that no rate applies to it.
     fn is_brake(message: &[u8]) -> bool;
 
+    /// Whether its answer waits for the ledger, so that no event may wait for that.
+    fn is_lasting_brake(message: &[u8]) -> bool;
+
     /// Carries one out, and gives the answer if no event will.
     fn obey(
         office: &Office<Self>,
@@ -69,6 +72,10 @@ impl Streamed for Blotter {
             .is_ok_and(|instruction| !matches!(instruction, Instruction::Replace { .. } | Instruction::Parent(_)))
     }
 
+    fn is_lasting_brake(message: &[u8]) -> bool {
+        matches!(parse(message), Ok(Instruction::Halt {}))
+    }
+
     async fn obey(desk: &Office<Self>, message: &[u8], user: &User) -> Result<Option<Event>, Problem> {
         if parse::<Typed>(message)?.r#type.is_none() {
             let (ticket, is_new) = desk.submit(parse(message)?, user).await?;
@@ -98,7 +105,11 @@ enum MakerInstruction {
 
 impl Streamed for Quoter {
     fn is_brake(message: &[u8]) -> bool {
-        only_stops(message) || parse::<MakerInstruction>(message).is_ok()
+        only_stops(message) || Self::is_lasting_brake(message)
+    }
+
+    fn is_lasting_brake(message: &[u8]) -> bool {
+        parse::<MakerInstruction>(message).is_ok()
     }
 
     async fn obey(maker: &Office<Self>, message: &[u8], user: &User) -> Result<Option<Event>, Problem> {
@@ -208,7 +219,7 @@ impl<K: Streamed> Subscriber<K> {
             let is_alone = in_turn.is_empty() && prompt.is_empty();
             let begin = |paced| {
                 let answer = self.begin(message.clone(), paced);
-                if is_alone { self.before_events(answer) } else { answer }
+                if is_alone && !K::is_lasting_brake(&message) { self.before_events(answer) } else { answer }
             };
             if K::is_brake(&message) {
                 let (given, is_given) = oneshot::channel();

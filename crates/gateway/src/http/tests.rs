@@ -29,13 +29,18 @@ struct Daemon {
 
 impl Daemon {
     fn start() -> Self {
-        Self::start_with(|setup, access| trader(Desk::start(setup, TraderId(0)).unwrap(), access))
+        Self::start_with(|setup, access| {
+            trader(Desk::start(setup, TraderId(0)).unwrap().with_a_stand_in_ledger(), access)
+        })
     }
 
     fn start_maker() -> Self {
         Self::start_with(|setup, access| {
             let setup = Setup { secrets: Stage::new(|_| {}).keyring.maker(0), ..setup };
-            maker(Maker::start(setup, qm_market::MakerId(0), &Default::default()).unwrap(), access)
+            maker(
+                Maker::start(setup, qm_market::MakerId(0), &Default::default()).unwrap().with_a_stand_in_ledger(),
+                access,
+            )
         })
     }
 
@@ -155,7 +160,7 @@ fn a_wrong_method_or_path_is_never_answered_as_an_order_that_is_not_found() {
 fn every_described_path_exists_and_needs_the_token() {
     let daemon = Daemon::start();
     let description = daemon.description();
-    assert_eq!(description["paths"].as_object().unwrap().len(), 28);
+    assert_eq!(description["paths"].as_object().unwrap().len(), 27);
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let request = daemon.request(
@@ -537,4 +542,20 @@ fn a_halt_is_taken_though_every_connection_is_and_refuses_orders_until_it_is_end
     daemon.expect(&daemon.request("POST /v1/halt", ""), 200, "[]");
     daemon.expect(&daemon.request("POST /v1/orders", ORDER), 409, "halted by owner");
     daemon.expect(&daemon.request("POST /v1/unhalt", ""), 200, r#""desk_halt":null"#);
+}
+
+#[test]
+fn with_no_venue_a_brake_acts_and_is_not_confirmed_and_a_named_token_can_only_brake() {
+    let mut daemon = Daemon::start_with(|setup, access| trader(Desk::start(setup, TraderId(0)).unwrap(), access));
+    let [risk, _] = ["risk", "gone"].map(|name| daemon.issue(name, "trade"));
+    let owners = std::mem::replace(&mut daemon.token, risk);
+    daemon.expect(&daemon.request("GET /v1/orders", ""), 503, "not_ready");
+    daemon.expect(&daemon.request("POST /v1/orders/a/cancel", ""), 503, "its answer must wait");
+    daemon.expect(&daemon.request("POST /v1/halt", ""), 503, "not_saved");
+    daemon.token = owners;
+    daemon.expect(&daemon.request("POST /v1/orders", ORDER), 409, "halted by risk");
+    for call in ["halt", "limits/reload", "tokens/gone/revoke", "tokens/gone/revoke"] {
+        daemon.expect(&daemon.request(&format!("POST /v1/{call}"), ""), 503, "none of its relays");
+    }
+    daemon.expect(&daemon.request("GET /v1/status", ""), 200, r#""brakes_kept":false"#);
 }

@@ -75,11 +75,12 @@ async fn revoke<K: Delegated>(
     let user = guard.users().bar(&name)?;
     let cancel = async { if revocation.keep_working { Ok(()) } else { cancel_work(&office, user).await } };
     // Both begin at once, and go on if the caller leaves.
-    let (cancelled, left) =
-        tokio::join!(cancel, aside(move || guard.users().revoke(&name).map(|()| Json(guard.users().list()))));
-    let left = left?;
+    let (users, revoked) = (guard.users().clone(), name.clone());
+    let (cancelled, saved) = tokio::join!(cancel, office.confirmed(aside(move || users.revoke(&revoked))));
+    saved?;
+    guard.users().forget_revoked(&name);
     cancelled.map_err(|problem| problem.code.because(format!("the token is revoked. As for its work, {problem}")))?;
-    Ok(left)
+    Ok(Json(guard.users().list()))
 }
 
 /// Keeps a write off the thread that takes brakes.

@@ -17,7 +17,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Quillmark trader", description = "One trader's own daemon. Nothing leaves it unmasked."),
-    paths(submit, history, working, order, stop, resume, trust_ids)
+    paths(submit, history, working, order, stop, resume)
 )]
 pub struct Api;
 
@@ -28,7 +28,6 @@ pub fn routes() -> Router<Desk> {
         .route("/v1/orders/{id}", get(order))
         .route("/v1/orders/{id}/stop", post(stop))
         .route("/v1/resume", post(resume))
-        .route("/v1/trust-ids", post(trust_ids))
 }
 
 /// Takes an order. If no answer comes, send the very same request again: an id is never traded twice.
@@ -111,22 +110,12 @@ async fn stop(
     Ok(Json(desk.cancel(id, &user).await?.order))
 }
 
-/// Has a daemon take any id though it lacks slots from before its start. It cannot know the ids that traded in them, so
-/// send no id that you have used before while `missing_slots` is above zero.
+/// Has a daemon take any id that it does not know to have been used, though its records may lack some. From then on send no id
+/// that you have used before.
 #[utoipa::path(post, path = "/v1/resume", responses(
     (status = 200, body = Status, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn resume(State(desk): State<Desk>) -> Result<Json<Status>, Problem> {
     desk.resume().await.map(Json)
-}
-
-/// Has a daemon take the ids that it refuses only because a fill which its records had lost may have had them. If such a
-/// fill's own id then comes with other terms, it trades again. Only for the owner.
-#[utoipa::path(post, path = "/v1/trust-ids", responses(
-    (status = 200, body = Status, description = "OK"),
-    (status = "default", body = Problem, description = "What to change"),
-))]
-async fn trust_ids(State(desk): State<Desk>) -> Result<Json<Status>, Problem> {
-    desk.trust_ids().await.map(Json)
 }

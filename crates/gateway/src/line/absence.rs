@@ -38,7 +38,7 @@ impl Line {
     pub(super) fn note_presence(&mut self, report: &Report) {
         let Some(sent) = self.status.sent.map(Slot) else { return };
         let is_present = match report {
-            Report::HeldBack(slot, why) if !matches!(why, Declined::Unreserved(_)) => {
+            Report::HeldBack(slot, why) if !matches!(why, Declined::Unreserved(_) | Declined::Unanswered(_)) => {
                 self.absences.last_unwatched = Some(*slot);
                 false
             }

@@ -15,7 +15,7 @@ use crate::{Event, Keeper};
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
 
 /// The slots that a report tells the end of.
-fn verdicts(report: &Report) -> Vec<&Settled> {
+pub(super) fn verdicts(report: &Report) -> Vec<&Settled> {
     match report {
         Report::Settled(settled) => vec![settled],
         Report::Recovered(recovered) => recovered.slots.iter().map(|recalled| &recalled.settled).collect(),
@@ -30,14 +30,9 @@ impl Line {
         self.hear(now, report);
         self.note_presence(report);
         self.note_proofs(report);
-        self.note_shown(report);
         self.note_times(now, report);
         self.slot_log.note(report);
-        verdicts(report).into_iter().for_each(|settled| self.look_for_another_folder(settled));
-        // A maker's next packet follows the hold by itself.
-        if self.is_hold_unsaved && matches!(self.account, qm_market::Account::Trader(_)) {
-            keeper.give_up(self);
-        }
+        self.hear_word(keeper, report);
         keeper.hear(self, now, report);
         match report {
             Report::Settled(settled) if settled.verdict.references().is_some() => {
@@ -50,6 +45,7 @@ impl Line {
                     self.mark.doubts.insert(start..self.alone_from().map_or(slots.end, |from| from.min(slots.end)));
                 }
                 self.doubt_absences(start..slots.end, now);
+                self.forget_quiet_doubts();
                 self.mark.next = Some(slots.end);
                 self.tally = Tally::new(&self.listing.limits, None);
             }
@@ -169,7 +165,7 @@ impl Line {
             Report::Cleared(slot) => self.cleared_from = Some(*slot),
             Report::Bounded(slot) => self.bound = Some(*slot),
             Report::Life(life) => self.is_shown |= life.is_own,
-            Report::HeldBack(_, Declined::Uncleared(_) | Declined::Stalled(_)) => {}
+            Report::HeldBack(_, Declined::Uncleared(_) | Declined::Stalled(_) | Declined::Unanswered(_)) => {}
             Report::HeldBack(_, why @ Declined::Displaced(_)) => self.trouble(now, why.to_string()),
             Report::HeldBack(slot, why) => self.held_back = Some((*slot, *why)),
             Report::Behind(is_behind) => self.is_behind = *is_behind,
@@ -255,7 +251,7 @@ impl Line {
     }
 
     /// Unlike a trouble, the first alarm stays, across restarts too, until a person clears it.
-    fn alarm(&mut self, alarm: String) {
+    pub(super) fn alarm(&mut self, alarm: String) {
         error!(alarm, "stop trading, and have the slot audited");
         self.mark.alarm.get_or_insert(alarm);
         self.events.push(Event::Status(self.status()));

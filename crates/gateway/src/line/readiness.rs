@@ -5,16 +5,15 @@ use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::CURRENT_SLOTS;
 
-use super::{IN_DOUBT, Line};
+use super::{IN_DOUBT, LOST_IDS, Line};
 use crate::{Code, Holdings, Problem, Quotes, Status};
 
 /// A clock that is more slots than this past the last packet is not believed.
 const MOST_UNSENT_SLOTS: u64 = 12;
 /// For this long after its start a trader does not call itself ready if it takes only some ids.
 const EXPECTANT_SLOTS: u64 = 20;
-const UNREAD_BRAKES: &str = "the daemon lacks slots from before its start or from an absence, which may show a halt, a limit or a \
-    revocation that it has lost. It waits for one of those in `archives`, or for its owner's `quillmark confirm-brakes` or \
-    `quillmark resume`";
+const UNREAD_BRAKES: &str = "the daemon lacks slots of a predecessor, which may show a halt, a limit or a revocation that it has lost. \
+    It waits for `quillmark succeed --ledger`, or for its owner's `quillmark confirm-brakes` or `quillmark resume`";
 const OUT_OF_TOUCH: &str = "the daemon has yet to hear of the last few slots, in which a standby may have traded: it has been \
     paused or cut off, or the venue has stalled";
 const UNOPENED: &str = "the venue has not opened yet, or the daemon has only just started";
@@ -40,7 +39,8 @@ impl Line {
     pub(crate) fn why_cut_off(&self) -> Option<String> {
         let unlinked = self.links.is_empty().then(|| "the daemon can reach none of its relays".into());
         let unopened = self.status.sent.is_none().then(|| UNOPENED.into());
-        self.status.halted.clone().or(unlinked).or(self.silence.map(|why| why.to_string())).or(unopened)
+        let left = self.hold.why().filter(|_| self.hold.has_left());
+        self.status.halted.clone().or(left).or(unlinked).or(self.silence.map(|why| why.to_string())).or(unopened)
     }
 
     /// The slot that a maker's quotes are for. If the clock shows one that is far beyond the client's, it may be wrong.
@@ -99,7 +99,13 @@ impl Line {
         let unbounded = "the daemon has only just started, or slots have been refused ever since, so it cannot tell yet what \
             it sent before its start";
         let unbounded = self.bound.is_none_or(|bound| read_until < bound).then_some(unbounded);
-        self.too_soon(read_until).or(unshown).or(unbounded)
+        self.too_soon(read_until).or(unshown).or(unbounded).or(self.why_unread())
+    }
+
+    /// Whether it lacks slots in which its key may have run at a venue that kept no word, and so cannot tell whether it must hold.
+    fn may_lack_a_brake(&self) -> bool {
+        let old = self.hold.old_editions().filter(|_| self.readable_from <= self.first_slot);
+        old.is_some_and(|old| self.mark.doubts.meets(&old.unconfirmed(self.first_slot)))
     }
 
     /// Whether a trader has doubts, and an archive may be about to end them. A caller who waits until it is ready is then
@@ -119,8 +125,9 @@ impl Line {
         let next = self.status.sent.filter(|_| matches!(self.account, Account::Trader(_))).map(|sent| Slot(sent + 1));
         let bar = next.and_then(|slot| self.bars_orders(slot)).map(str::to_owned);
         let why_not = self.hold.why().or(self.silence.map(|why| why.to_string())).or(bar);
-        let doubt = self.doubts_ids().then(|| IN_DOUBT.to_owned());
-        let ready = ready && !self.expects_an_archive();
+        let lost_ids = self.mark.said.lost_ids_before.map(|_| LOST_IDS);
+        let doubt = self.doubts_ids().then_some(IN_DOUBT).or(lost_ids).map(str::to_owned);
+        let ready = ready && self.is_word_read() && !self.expects_an_archive();
         Status {
             ready: ready && !self.is_behind && self.journal_fails_until.is_none() && why_not.is_none(),
             trouble: why_not.or(doubt).or_else(|| self.status.trouble.clone()).or_else(|| self.why_cut_off()),

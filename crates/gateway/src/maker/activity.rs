@@ -126,7 +126,7 @@ fn fate(asset: Asset, side: Side, intent: Option<&str>, settled: &Settled) -> Op
     }
     Some(if let Some(refusal) = settled.verdict.refusal() {
         Err(format!("the slot served no order, as {refusal}"))
-    } else if own.is_none_or(|own| own.edition.is_none()) {
+    } else if own.is_none_or(|own| own.quotes.is_none() && settled.packets.is_empty()) {
         Err("the daemon's packet was not in the slot".into())
     } else if !is_quoted {
         Err(intent?.into())

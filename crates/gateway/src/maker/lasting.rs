@@ -1,4 +1,4 @@
-//! The stops that outlast the reset which a restore calls for. The maker's folder has a copy of them, so a backup of its records ends none.
+//! The stops that last until a person ends them. The maker's folder has a copy of them, so a backup of its records ends none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +11,7 @@ use super::protection::{CapHalt, NEVER};
 /// Each is as in [`Stops`].
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct LastingStops {
+    halted: Option<String>,
     pulled: BTreeSet<(u8, Side)>,
     capped: BTreeMap<u8, CapHalt>,
     jumps: BTreeMap<u8, [u32; 2]>,
@@ -21,6 +22,7 @@ pub struct LastingStops {
 impl LastingStops {
     pub fn of(stops: &Stops) -> Self {
         Self {
+            halted: stops.halted.clone(),
             pulled: stops.pulled.clone(),
             capped: stops.capped.clone(),
             jumps: stops.jumps.clone(),
@@ -34,6 +36,7 @@ impl LastingStops {
     }
 
     pub fn add_to(self, stops: &mut Stops) {
+        stops.halted = self.halted.or(stops.halted.take());
         stops.pulled.extend(self.pulled);
         stops.capped.extend(self.capped);
         stops.jumps.extend(self.jumps);

@@ -8,12 +8,10 @@
 //! | `position` | applies one asset's rule, pulls and caps |
 //! | `funds` | trims the fills of all assets to what the maker holds |
 //! | `activity` | counts the slots in which quotes were live, and keeps why they were not |
-//! | `anchor` | tells records that have been put back from those that a crash has left |
 //! | `lasting` | the stops that are kept outside the records too |
 //! | `quoter` | gives the client the next packet's quotes, and keeps the fills |
 
 mod activity;
-mod anchor;
 mod funds;
 mod guard;
 mod lasting;
@@ -32,7 +30,6 @@ use qm_market::{Account, MakerId, Side};
 use qm_primitives::Time;
 
 pub use activity::{Activity, Spell};
-pub(crate) use anchor::{Anchor, Identity, identity};
 pub(crate) use lasting::LastingStops;
 pub(crate) use protection::Stops;
 pub use quoter::{Quoter, Reset};
@@ -76,7 +73,7 @@ impl Maker {
             quoter.pull(line, Time::now());
             Ok(())
         };
-        self.brake(Brake::EVERYTHING, pull, view).await
+        self.confirmed(self.brake(Brake::EVERYTHING, pull, view)).await
     }
 
     /// Pulls these quotes until they are [unpulled](Self::unpull). A scope that names nothing is a whole [pull](Self::pull).
@@ -86,7 +83,9 @@ impl Maker {
         }
         let side = Side::BOTH.into_iter().find(|&side| scope.side == Some(Sides::facing(side)));
         let brake = Brake::books(self.listing(), scope.symbol.as_deref(), side)?;
-        self.brake(brake, move |quoter, line| quoter.set_pulled(line, Time::now(), &scope, true).map(drop), view).await
+        let pull =
+            move |quoter: &mut Quoter, line: &mut Line| quoter.set_pulled(line, Time::now(), &scope, true).map(drop);
+        self.confirmed(self.brake(brake, pull, view)).await
     }
 
     /// Ends the pulls by name of these quotes. A halt stays.

@@ -5,18 +5,8 @@
 //! next packet gets only the [`Room`] that is left after the window's known fills and all such quotes. Net position is
 //! bounded over every run of slots that ends now, and not just over the whole window, as old fills drop out of that. A
 //! restarted daemon does not know what it had quoted, so it quotes nothing until those slots are reported.
-//!
-//! **Why a stop outlasts a backup from before it.** Those slots also show whether the maker sent in them. If it did, and
-//! the records know nothing of that, then they lack whatever it was told meanwhile, and it halts. A crash can leave a
-//! packet or two that they lack, so each packet also names the **edition** of the stops that was on disk when it was made.
-//! One packet of an edition that the records never had is proof. So is the folder's own [anchor](super::anchor), which
-//! needs no packet.
-//!
-//! **Why a full disk is not taken for that.** The client goes on sending after the records have failed, but the daemon then
-//! gives it no quotes and takes no call. Those packets name the [`mirror`] of the last edition, and count as if the daemon had
-//! crashed before them. Records that never had that edition are still found out.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -24,25 +14,15 @@ use qm_client::Gaps;
 use qm_market::{Asset, BANDS, Book, Limits, Quote, Side, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::anchor::Identity;
 use super::guard::ReferenceWindow;
 use super::rule::WINDOW_SLOTS;
 use super::spec::Cap;
+use crate::succession::OldStops;
 
 /// When a stop lapses.
 pub(super) const NEVER: Slot = Slot(u64::MAX);
-/// Editions are counted in runs of up to this many, each from a random start, and so many runs are kept.
-const RUN_EDITIONS: usize = 1024;
-const KEPT_RUNS: usize = 8;
 /// Each of an asset's streamed caps is for a slot or more, and no report is so late.
 const KEPT_CAPS: usize = 64;
-/// A packet can name any number below this.
-const EDITIONS: u32 = 1 << 30;
-
-/// What a packet names in place of an edition once the records have failed, and the other way round.
-pub(super) fn mirror(edition: u32) -> u32 {
-    edition ^ (EDITIONS - 1)
-}
 
 /// Lots, by the trader's [`Side::index`]: what the maker sells, and what it buys.
 pub(super) type Volume = [u64; 2];
@@ -52,12 +32,6 @@ pub(super) type Volume = [u64; 2];
 pub struct Stops {
     /// Why nothing is quoted.
     pub(crate) halted: Option<String>,
-    /// It is halted for what the records may lack.
-    #[serde(default)]
-    pub(super) is_unsure: bool,
-    /// How many tokens have been revoked. It is here so that packets show a snapshot which lacks one.
-    #[serde(default)]
-    pub(crate) revocations: u64,
     /// The assets and the traders' sides whose quotes are pulled by name.
     #[serde(default)]
     pub(super) pulled: BTreeSet<(u8, Side)>,
@@ -87,24 +61,17 @@ pub struct Stops {
     /// By asset, the slot of that reset. Earlier ones that the records lack keep it from being quoted no longer.
     #[serde(default)]
     pub(super) forgiven_before: BTreeMap<u8, Slot>,
-    /// The slots in which the daemon ran on these records, or that it has read since, or that a reset has answered for.
-    pub(super) accounted_for: Gaps,
     /// The slots that were skipped while it had a cap, and that no reset has answered for.
     #[serde(default)]
     pub(super) skipped: Gaps,
-    /// The latest editions, oldest first. New records have edition zero.
-    editions: VecDeque<Range<u32>>,
-    /// The file that these records were written beside.
-    pub(super) anchor: Option<Identity>,
-    /// Likewise the one in their own folder. Formats 1 and 2 had none.
-    #[serde(default)]
-    pub(super) original: Option<Identity>,
+    #[serde(flatten)]
+    pub(crate) old: OldStops,
 }
 
 impl Stops {
+    /// Halts for what the records may lack.
     pub(crate) fn halt_unsure(&mut self, why: String) {
         self.halted.get_or_insert(why);
-        self.is_unsure = true;
     }
 
     /// Takes the cap of a rule that has been streamed for these slots, and forgets those that end by `unreported`.
@@ -120,44 +87,13 @@ impl Stops {
         self.streamed_caps.extend((!caps.is_empty()).then_some((asset.0, caps)));
     }
 
-    pub(crate) fn edition(&self) -> u32 {
-        self.editions.back().map_or(0, |run| run.end - 1)
+    /// Whether they rest on streamed rules, of which the folder has no copy.
+    pub(crate) fn has_streamed(&self) -> bool {
+        !self.streamed_until.is_empty()
     }
 
-    pub(super) fn has_had(&self, edition: u32) -> bool {
-        edition == 0 || self.editions.iter().any(|run| run.contains(&edition))
-    }
-
-    /// The first edition of each run.
-    pub(crate) fn runs(&self) -> impl Iterator<Item = u32> {
-        self.editions.iter().map(|run| run.start)
-    }
-
-    /// Whether a packet can name this in the run that begins with `first`. It ends with any of `lasts` that it has.
-    pub(crate) fn is_in_run(first: u32, lasts: &VecDeque<u32>, named: u32) -> bool {
-        let longest = first..first + RUN_EDITIONS as u32;
-        let last = lasts.iter().copied().filter(|last| longest.contains(last)).max().unwrap_or(longest.end - 1);
-        [named, mirror(named)].iter().any(|edition| (first..=last).contains(edition))
-    }
-
-    /// Makes a new edition if these stop other things than `stored` do, and says whether it did. A life starts a run of its
-    /// own, as another may have gone on from the same copy.
-    pub(super) fn revise(&mut self, stored: &Self, has_own_run: bool) -> bool {
-        let is_same = (&self.halted, &self.jumps, &self.streamed_until, self.has_had_cap)
-            == (&stored.halted, &stored.jumps, &stored.streamed_until, stored.has_had_cap)
-            && (&self.pulled, &self.capped, self.revocations) == (&stored.pulled, &stored.capped, stored.revocations);
-        if is_same || self.editions != stored.editions {
-            return false;
-        }
-        match self.editions.back_mut().filter(|run| has_own_run && run.len() < RUN_EDITIONS) {
-            Some(run) => run.end += 1,
-            None => {
-                let start = rand::random_range(1..EDITIONS - RUN_EDITIONS as u32);
-                self.editions.push_back(start..start + 1);
-                self.editions.drain(..self.editions.len().saturating_sub(KEPT_RUNS));
-            }
-        }
-        true
+    pub(crate) fn has_same_streamed(&self, other: &Self) -> bool {
+        (&self.streamed_until, self.has_had_cap) == (&other.streamed_until, other.has_had_cap)
     }
 }
 

@@ -12,16 +12,15 @@ use qm_market::{Asset, MAX_ASSETS, MakerId, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Announced;
 
-use super::Anchor;
 use super::activity::{Activity, ActivityLog};
 use super::funds::Funds;
 use super::position::{Position, fills, is_quoted};
-use super::protection::{NEVER, mirror};
+use super::protection::NEVER;
 use super::rule::{Rule, WINDOW_SLOTS};
 use crate::brakes::Brake;
 use crate::line::Line;
 use crate::office::HUSH_PART;
-use crate::store::{Entry, disk};
+use crate::store::Entry;
 use crate::users::Delegated;
 use crate::{
     Event, Fill, Keeper, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, Shortfall, Sides, Standing, StoreError,
@@ -29,14 +28,10 @@ use crate::{
 };
 
 const FILLS_IN_A_READ: usize = 1000;
-/// A crash can leave one packet that the records do not know of, and a few crashes in a row a few.
-const STRAY_PACKETS: u32 = 2;
 const STOPPED: &str =
     "a streamed rule has stopped it, by lapsing or by having no fills: send another to quote it again";
 const PULLED: &str = "the quotes were pulled";
 const UNANNOUNCED: &str = "the slot's references have not come";
-const OLD_RECORDS: &str = "its records may not be its latest";
-const CHECK_STOPS: &str = "so they may lack a pull, a cap or a stop. Check the rules, and run `quillmark rule reset`";
 
 /// What is worth an event: the halt and the pulls; each rule, whether it is streamed, why it is withheld and whether it is in
 /// force; and the holdings that fell short or are trimmed to. That prices have moved with a reference is not.
@@ -62,14 +57,6 @@ pub struct Quoter {
     announced: BTreeMap<Slot, Announced>,
     /// An earlier run may have quoted in any slot before this one.
     first_sent: Option<Slot>,
-    /// The packets from before this run that the records do not account for.
-    strays: u32,
-    /// At this run's start, the records were known to be a copy, or to lack slots.
-    is_on_a_copy: bool,
-    /// A reset in this run has answered for all of those.
-    was_reset: bool,
-    /// The edition of the stops that the client has been given, and whether this life has made one.
-    edition: (u32, bool),
     /// The next packet: its slot, and the quotes that the client has for it.
     packet: Option<(Slot, Vec<Quote>)>,
     /// The slots for which the client has been given quotes, and that it has not sent.
@@ -102,7 +89,7 @@ impl Quoter {
             }
             before = oldest.number;
         }
-        let (announced, first_sent, strays, edition, packet, quoted, not_live, told) = Default::default();
+        let (announced, first_sent, packet, quoted, not_live, told) = Default::default();
         let (funds, trimmed, activity) = Default::default();
         let mut quoter = Self {
             maker,
@@ -110,10 +97,6 @@ impl Quoter {
             counted,
             announced,
             first_sent,
-            strays,
-            is_on_a_copy: false,
-            was_reset: false,
-            edition,
             packet,
             quoted,
             not_live,
@@ -125,16 +108,7 @@ impl Quoter {
         };
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
         line.hold.stops().add_to(&mut line.mark.stops);
-        line.hold.keep_stops(&line.mark.stops).map_err(disk)?;
-        Anchor::end_last_run(line).map_err(disk)?;
-        if Anchor::belie(line).map_err(disk)? {
-            line.mark.stops.halt_unsure(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
-            // The halt is on disk before its grounds are taken away.
-            quoter.tick(line, Time(0))?;
-            line.commit()?;
-        }
-        quoter.is_on_a_copy = line.mark.stops.is_unsure;
-        Anchor::settle(line)?;
+        crate::succession::take_over_anchors(line)?;
         Ok(quoter)
     }
 
@@ -216,8 +190,7 @@ impl Quoter {
                 self.positions[asset.index()].exposure.forgive();
             }
             Reset::Halts => {
-                (stops.halted, stops.is_unsure, self.was_reset) = (None, false, true);
-                stops.accounted_for.insert(Slot(0)..self.first_sent.unwrap_or_default());
+                stops.halted = None;
                 stops.skipped = Default::default();
                 line.waive_doubts();
             }
@@ -334,8 +307,8 @@ impl Quoter {
         )?;
         require(
             line.first_in_doubt().is_none(),
-            "the daemon lacks slots from before its start or from an absence, which may show a pull, a cap or a stop that it has lost. It waits \
-             for one of those in `archives`, or for `quillmark rule reset`",
+            "the daemon lacks slots that may show a pull, a cap or a stop that it has lost. It waits for the ledger's word on those, or \
+             for `quillmark rule reset`",
         )?;
         require(
             !lacks_fills(line),
@@ -343,7 +316,7 @@ impl Quoter {
              or for `quillmark rule reset`",
         )?;
         position.check_window_is_read(line, slot)?;
-        line.too_soon(slot).map_or(Ok(()), Err)?;
+        line.too_soon(slot).or(line.why_unread()).map_or(Ok(()), Err)?;
         let announced = self.announced.get(&slot).ok_or(UNANNOUNCED)?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
         let is_fresh = announced.ages[asset.index()] <= rule.max_age;
@@ -418,17 +391,9 @@ impl Quoter {
         Ok(())
     }
 
-    fn note_sent(&mut self, line: &mut Line, slot: Slot) {
+    fn note_sent(&mut self, slot: Slot) {
         self.quoted = self.quoted.split_off(&slot.next());
-        let read_until = line.first_in_doubt().or(line.mark.next).unwrap_or_default();
-        let accounted_for = &mut line.mark.stops.accounted_for;
-        accounted_for.insert(*self.first_sent.get_or_insert(slot)..slot.next());
-        if self.was_reset {
-            accounted_for.insert(Slot(0)..slot);
-        }
-        if let Some(first) = accounted_for.ranges().first() {
-            accounted_for.insert(first.start..read_until);
-        }
+        self.first_sent.get_or_insert(slot);
     }
 
     /// Shows the guard the references of a slot that it may have missed.
@@ -443,25 +408,7 @@ impl Quoter {
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         self.guard_earlier(line, settled);
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
-        let (slot, is_uncleared, stops) = (settled.slot, line.too_soon(settled.slot).is_some(), &mut line.mark.stops);
-        let is_earlier = self.first_sent.is_none_or(|first| slot < first);
-        let is_unaccounted = is_earlier && !self.was_reset && !stops.accounted_for.contains(slot);
-        let follows_a_failure = own.edition.is_some_and(|named| stops.has_had(mirror(named)));
-        let is_stray = is_unaccounted && own.quotes.is_some() && !follows_a_failure;
-        self.strays += u32::from(is_stray);
-        // An earlier life's packet may have taken the place of one of this life's first.
-        let may_be_anothers = is_unaccounted || (!is_earlier && is_uncleared && !self.was_reset);
-        let is_strange =
-            may_be_anothers && !follows_a_failure && own.edition.is_some_and(|edition| !stops.has_had(edition));
-        if is_strange || (is_stray && self.strays > STRAY_PACKETS) {
-            // Records that have run, and that their anchor has not shown to be a copy, went back with their whole folder.
-            let have_run = stops.accounted_for.meets(&(Slot(0)..line.began_from.min(slot)));
-            let is_snapshot = is_strange && have_run && !self.is_on_a_copy;
-            stops.halt_unsure(format!("{OLD_RECORDS}: they lack its packet of slot {slot}, {CHECK_STOPS}"));
-            if is_snapshot && line.is_unconfirmed(slot) {
-                line.begin_hold(&format!("it ran in slot {slot} from a later state of its folder"));
-            }
-        }
+        let slot = settled.slot;
         for traded in &own.report.lines {
             let fill = Fill {
                 number: line.number(),
@@ -511,7 +458,7 @@ impl Keeper for Quoter {
 
     fn hear(&mut self, line: &mut Line, now: Time, report: &Report) {
         match report {
-            Report::Sent(slot) => self.note_sent(line, *slot),
+            Report::Sent(slot) => self.note_sent(*slot),
             Report::References(announced) => _ = self.announced.insert(announced.slot, announced.clone()),
             Report::Settled(settled) if line.enter(settled.slot) => {
                 self.read(line, settled);
@@ -526,7 +473,7 @@ impl Keeper for Quoter {
             {
                 line.mark.stops.skipped.insert(slots.clone());
             }
-            Report::Cleared(_) | Report::Trouble(_) | Report::Mismatch(..) => {}
+            Report::Cleared(_) | Report::LastWords(_) | Report::Trouble(_) | Report::Mismatch(..) => {}
             Report::Link(..) | Report::Silent(_) | Report::Halted(_) => {}
             _ => return,
         }
@@ -540,14 +487,7 @@ impl Keeper for Quoter {
     }
 
     fn tick(&mut self, line: &mut Line, _: Time) -> Result<(), StoreError> {
-        self.tell_of_voids(line)?;
-        let (stored, (given, has_own_run)) = (line.stored().stops.clone(), &mut self.edition);
-        line.mark.stops.revocations = line.hold.revocations();
-        *has_own_run |= line.mark.stops.revise(&stored, *has_own_run);
-        if std::mem::replace(given, stored.edition()) != *given {
-            line.prompt_commands.push(Command::Edition(self.maker, *given));
-        }
-        Ok(())
+        self.tell_of_voids(line)
     }
 
     fn give_up(&mut self, line: &mut Line) {
@@ -555,7 +495,6 @@ impl Keeper for Quoter {
             let quotes = vec![Quote::default(); line.listing.limits.book_count()];
             line.prompt_commands.push(Command::Quotes { maker: self.maker, slot, quotes });
         }
-        line.prompt_commands.push(Command::Edition(self.maker, mirror(line.stored().stops.edition())));
     }
 }
 

@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
-use qm_client::{Checked, Label, Life, MakerOutcome, Recalled, Recovered, Report, Settled, TraderOutcome};
+use qm_client::{
+    Author, Checked, Label, Life, MakerOutcome, Recalled, Recovered, Report, Said, Settled, TraderOutcome,
+};
 use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReportLine, Slot};
 use qm_primitives::{Digest, Time, Word};
 use qm_protocol::{Epoch, Roster, SetBack, Venue, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::Earlier;
+use super::editions::{Named, check_packet};
 use crate::line::Line;
 use crate::office::ROUNDS;
 use crate::{Blotter, Keeper, Proof, Quoter, StoreError};
@@ -48,8 +51,10 @@ pub struct MissedResult {
     proof: Proof,
     /// If a trader's cover told of its life: when that began, and when it was cleared.
     life: Option<(Slot, Slot)>,
-    /// What that cover named of its folder's brakes. Formats 1 and 2 give none.
+    /// What that cover named of its folder's brakes. Only format 3 gives that.
     cover_edition: Option<u16>,
+    /// The label that it retired.
+    retired: Option<Label>,
     /// A trader's packet and outcome, unless that was garbled.
     trader: Option<(Option<Order>, Option<Label>, Outcome)>,
     maker: Option<MakersPart>,
@@ -58,6 +63,7 @@ pub struct MissedResult {
 #[derive(Serialize, Deserialize)]
 struct MakersPart {
     has_quotes: bool,
+    /// What the packet named of its stops, until format 3.
     edition: Option<u32>,
     fills: Vec<(ReportLine, Price)>,
 }
@@ -80,11 +86,12 @@ impl Missed {
                 _ => Proof::Mismatch,
             },
             life: lives.first().map(|life| (life.began, life.cleared_from)),
-            cover_edition: settled.cover_editions.first().copied(),
+            cover_edition: None,
+            retired: settled.packets.first().and_then(|said| said.retired),
             trader: settled.traders.first().map(|own| (own.order, own.label, own.outcome)),
             maker: settled.makers.first().map(|own| MakersPart {
                 has_quotes: own.quotes.is_some(),
-                edition: own.edition,
+                edition: None,
                 fills: own.report.lines.iter().map(|&line| (line, own.prices[line.book.index()])).collect(),
             }),
         })
@@ -92,6 +99,11 @@ impl Missed {
 }
 
 impl MissedResult {
+    fn named(&self) -> Option<Named> {
+        let quotes = |part: &MakersPart| Some(Named::Quotes { edition: part.edition?, has_quotes: part.has_quotes });
+        self.cover_edition.map(Named::Cover).or(self.maker.as_ref().and_then(quotes))
+    }
+
     /// The reverse. It leaves blank what records never use of a slot that is past: roots, quotes and statements.
     fn recalled(self, account: Account, limits: &Limits) -> Recalled {
         let verdict = Verdict::Result {
@@ -124,12 +136,12 @@ impl MissedResult {
                     statement: None,
                 }));
             }
-            Account::Maker(maker) => makers.extend(self.maker.map(|MakersPart { has_quotes, edition, fills }| {
+            Account::Maker(maker) => makers.extend(self.maker.map(|MakersPart { has_quotes, fills, .. }| {
                 let price = |book| fills.iter().find(|(line, _)| line.book == book).map_or(Price(0), |it| it.1);
                 MakerOutcome {
                     maker,
                     quotes: has_quotes.then(Vec::new),
-                    edition,
+                    edition: None,
                     prices: limits.books().map(price).collect(),
                     report: qm_market::Report { lines: fills.iter().map(|it| it.0).collect(), short: Vec::new() },
                     statement: Word::new(0),
@@ -149,8 +161,8 @@ impl MissedResult {
             heard: Time(0),
             traders,
             makers,
-            cover_editions: Vec::from_iter(self.cover_edition),
-            packets: Vec::new(),
+            cover_editions: Vec::new(),
+            packets: vec![Said { account, by: Author::Stranger, word: None, retired: self.retired }],
         };
         Recalled { settled, lives, alarms: Vec::new(), proof }
     }
@@ -184,6 +196,7 @@ fn take_in(
 ) -> Result<(), StoreError> {
     // Any balances that the records have are from later on.
     let (now, tally, mut missed) = (Time::now(), line.tally.clone(), missed.peekable());
+    let mut strays = 0;
     while missed.peek().is_some() {
         let mut batch = Recovered::default();
         for piece in missed.by_ref().take(BATCH) {
@@ -194,6 +207,10 @@ fn take_in(
                     if line.mark.stops.has_had_cap && result.maker.as_ref().is_some_and(|it| !it.fills.is_empty()) {
                         line.mark.stops.halt_unsure(CAP_UNKEPT.into());
                     }
+                    result
+                        .named()
+                        .into_iter()
+                        .for_each(|named| check_packet(&mut line, result.slot, named, &mut strays));
                     batch.slots.push(result.recalled(account, &line.listing.limits));
                 }
                 Missed::Result(_) => {}

@@ -45,16 +45,10 @@ pub enum Trading {
     // An override: it gets a daemon taking undated ids again without an archive. It is never automatic, as an id that
     // traded in the missing slots would trade twice. Use it when the archives are down or there are none, and send only
     // new ids. See journal/bugs/X2-waiting-for-a-dead-archive.md.
-    /// Have a trader's daemon take any id though no archive has supplied the slots from before its start
+    /// Have a trader's daemon take any id though its records may lack some that were used
     ///
-    /// It cannot know the ids that traded in them. Until they have come, send no id that you have used before.
+    /// From then on, send no id that you have used before.
     Resume(Target),
-    // An override: it ends the refusals of fresh ids that follow a restore. It is never automatic, as an id that has filled
-    // could trade again with other terms. Use it when no program reuses an id. See journal/ids-after-a-restore.md.
-    /// Have a trader's daemon take new ids that it cannot tell from those of the fills which a backup lacked
-    ///
-    /// From then on, send no id from before the daemon's start with other terms: it would trade again.
-    TrustIds(Target),
     /// Have a trader or maker go on whose folder was restored, moved or made anew
     ///
     /// Such a folder may lack a halt, a pull, a limit or a token's revocation. First check `limits` or `rule show`, and
@@ -111,12 +105,6 @@ impl Trading {
             Self::Resume(target) => {
                 let status: Status = target.trader()?.post("/v1/resume", &())?;
                 target.print_done(&status, |_| "It cannot know the ids that traded in slots that it lacks, so send no id that you have used before.\n".into())
-            }
-            Self::TrustIds(target) => {
-                let status: Status = target.trader()?.post("/v1/trust-ids", &())?;
-                let warning =
-                    "An id from before the daemon's start may now trade again if it is sent with other terms.\n";
-                target.print_done(&status, |_| warning.into())
             }
             Self::ConfirmBrakes(target) => {
                 let status: Status = target.connect()?.post("/v1/confirm-brakes", &())?;

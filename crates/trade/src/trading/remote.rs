@@ -140,7 +140,7 @@ impl Target {
                 if self.json {
                     qm_home::output::fail(error, true);
                 } else {
-                    qm_home::output::say(&format!("{error}\nWaiting up to {} s for the disk.", PATIENCE.as_secs()));
+                    qm_home::output::say(&format!("{error}\nWaiting up to {} s for that.", PATIENCE.as_secs()));
                 }
                 while answer.as_ref().is_err_and(is_unsaved) && began.elapsed() < PATIENCE {
                     std::thread::sleep(REPEAT);

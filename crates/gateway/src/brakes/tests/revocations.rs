@@ -40,7 +40,9 @@ fn a_revocation_cancels_just_its_tokens_orders_and_parents_unless_told_not_to() 
         let is_idle = |desk: &Office<Blotter>| {
             let (orders, parents) =
                 daemon.runtime.block_on(async { (desk.working(true).await, desk.working_parents(true).await) });
-            orders.unwrap().is_empty() && parents.unwrap().is_empty()
+            // By the clock the daemon has been away for years, so no order ends unfilled before it has caught up.
+            orders.unwrap().iter().all(|order| order.state == crate::OrderState::Unknown && order.cancel.is_some())
+                && parents.unwrap().is_empty()
         };
         until("its work ends", || is_idle(&daemon.office));
     }

@@ -17,6 +17,7 @@ use crate::desk::Origin;
 use crate::http::lent::Door;
 use crate::line::Line;
 use crate::office::ROUNDS;
+use crate::testing::Snapshot;
 use crate::{Blotter, Code, Event, Keeper, OrderRequest, OrderState, Parent, ParentRequest, Ticket};
 
 pub enum Input {
@@ -32,10 +33,17 @@ pub enum Input {
     Unhalt,
     /// A turn for the FIX session of this name.
     Turn(String),
+    Call(fn(&mut Blotter, &mut Line)),
 }
 
 /// All that a daemon keeps.
-pub struct Backup(Vec<u8>, MemoryDisk);
+pub struct Backup(Snapshot, MemoryDisk);
+
+impl Backup {
+    pub fn has_the_folder_of(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
 
 /// What the caller was told, and what the client was given, in all of a daemon's lives.
 #[derive(Default)]
@@ -79,8 +87,9 @@ pub struct Daemon {
     /// How long a write of the records takes, or `None` if it fails.
     pub write_time: Option<Duration>,
     pub has_archives: bool,
+    pub has_standby: bool,
     /// Its owner has it go on without the slots that it lacks, and so sends no old id until it has them.
-    resumes: bool,
+    pub resumes: bool,
     pub words: Words,
     /// When the office was last down, stopped or waiting for the disk.
     pub held_up: Vec<Time>,
@@ -122,6 +131,7 @@ impl Daemon {
             journal,
             skew_us: 0,
             has_archives: false,
+            has_standby: false,
             resumes: trader.0 % 5 < 2,
             write_time,
             words,
@@ -136,6 +146,8 @@ impl Daemon {
         self.words.starts.push(self.words.tickets.len());
         let records = self.folder.path().join("records");
         let mut line = Line::open(&rig.venue, Account::Trader(self.trader), &records).unwrap();
+        line.check_folder(self.folder.path()).unwrap();
+        line.has_standby = self.has_standby;
         let mut blotter = Blotter::load(self.trader, &mut line).unwrap();
         crate::write_unlimited(self.folder.path()).unwrap();
         blotter.obey(&mut line, self.folder.path().into()).unwrap();
@@ -185,12 +197,19 @@ impl Daemon {
     }
 
     pub fn back_up(&self) -> Backup {
-        Backup(crate::store::back_up(self.folder.path()), self.journal.copy())
+        Backup(Snapshot::of(self.folder.path(), self.folder.path()), self.journal.copy())
     }
 
-    pub fn restore(&mut self, rig: &mut Rig, Backup(records, journal): &Backup) {
+    /// Puts the whole folder back.
+    pub fn roll_back(&mut self, rig: &mut Rig, backup: &Backup) {
+        self.restore(rig, backup);
+        backup.0.put_back_settings(self.folder.path());
+    }
+
+    /// Puts `data/` back.
+    pub fn restore(&mut self, rig: &mut Rig, Backup(snapshot, journal): &Backup) {
         self.kill(rig);
-        crate::store::restore(self.folder.path(), records);
+        snapshot.put_back_records(self.folder.path());
         self.journal = journal.copy();
         self.journal.set_full(false);
     }
@@ -324,6 +343,7 @@ impl Office {
             }
             Some(Input::Stop(id)) => self.stop.extend(blotter.stop_retrying(line, &id)),
             Some(Input::Turn(name)) => self.connections.get_mut(&name).unwrap().turn(blotter, line, clock),
+            Some(Input::Call(call)) => call(blotter, line),
             None => {}
         }
     }

@@ -106,7 +106,7 @@ impl Firm {
     fn order(&mut self, step: u64, now: Time, listing: &Listing) {
         let (dice, number) = (&mut self.dice, self.sent.len() as u64);
         let trader = self.trader.daemon.trader.0;
-        // As over HTTP, a third of the traders give all their ids one label.
+        // As over HTTP, a third of the traders give all their ids one short label.
         let is_apt = |id: &String| !trader.is_multiple_of(3) || Label::of(id).short() == Label::default();
         let id = (0..).map(|nth| format!("order-{number}-{nth}")).find(is_apt).unwrap();
         let limit = listing.cash(if dice.random_bool(0.8) { 1100 } else { 500 } + number / 2);

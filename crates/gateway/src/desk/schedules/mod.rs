@@ -16,6 +16,7 @@ mod questions;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
 #[path = "../../../../client/tests/client/rig/mod.rs"]
 mod rig;
+mod rollbacks;
 mod starts;
 mod traffic;
 
@@ -216,7 +217,7 @@ impl Trader {
             return;
         }
         let number = self.asked.len() as u64;
-        // A third of the traders give all their ids one label.
+        // A third of the traders give all their ids one short label.
         let is_apt = |id: &String| !self.daemon.trader.0.is_multiple_of(3) || Label::of(id).short() == Label::default();
         // And half date them.
         let date = office.line.status().settled.filter(|_| self.daemon.trader.0 % 4 >= 2);

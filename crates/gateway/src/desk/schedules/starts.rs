@@ -58,7 +58,7 @@ fn start_behind_the_ledger(is_refused_at_once: bool) -> Daemon {
         vec![message]
     };
     rig.world.start(daemon.machine, Tampering(first, keep));
-    rig.tell(daemon.machine, Command::Order { trader: ME, order, label: Label::of("a").short(), slot: Some(Slot(14)) });
+    rig.tell(daemon.machine, Command::Order { trader: ME, order, label: Label::of("a"), slot: Some(Slot(14)) });
     rig.run_to(8, 300);
     hidden.lock().unwrap().0 = rig.world.now();
     rig.backstage().warp = Duration::from_millis(4300);

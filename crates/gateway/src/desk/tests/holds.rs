@@ -1,10 +1,11 @@
 //! A folder that may lack a brake.
 
 use std::fs;
-use std::path::Path;
 
 use super::succession::refused;
 use super::*;
+use qm_client::LastWord;
+
 use crate::{Grant, Role, Users};
 
 /// Its settings are in `home`, beside its records.
@@ -20,13 +21,6 @@ pub(super) fn at_home() -> Rig<Blotter> {
     })
 }
 
-fn copy(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), to.join(file.file_name())).unwrap();
-    }
-}
-
 impl Rig<Blotter> {
     fn halts(&mut self) {
         self.keeper.halt(&mut self.line, self.now, "risk").unwrap();
@@ -40,55 +34,58 @@ impl Rig<Blotter> {
         users
     }
 
-    fn cover_edition(&self) -> u16 {
-        let named = |command: &Command| if let Command::CoverEdition(it) = command { Some(*it) } else { None };
-        self.commands.iter().rev().find_map(named).unwrap()
+    fn add_dana(&self) -> String {
+        self.users().issue(Grant { name: "dana".into(), role: Role::Trade, uid: None }).unwrap().token
     }
 
-    fn shows(&mut self, slot: u64, edition: u16) {
-        let outcome = Outcome::unfilled(Status::Cover);
-        self.settle(slot, |it| {
-            it.traders.push(TraderOutcome {
-                trader: ME,
-                order: None,
-                label: None,
-                outcome,
-                receipts: 7,
-                statement: None,
-            });
-            it.cover_editions.push(edition);
-        });
+    /// A daemon on another machine, which starts on a snapshot of this one's folder.
+    fn standby(&self, snapshot: &crate::testing::Snapshot, sent: u64) -> Self {
+        let mut standby = at_home();
+        standby.ledger = self.ledger;
+        standby.roll_back(snapshot, sent)
     }
+
+    fn is_held(&self) -> bool {
+        self.line.status().held.is_some()
+    }
+}
+
+/// Format 3 had sent for slot 5 beside its file, and its cover named 77.
+fn of_format_3() -> Rig<Blotter> {
+    let mut rig = at_home();
+    let old = serde_json::json!({"first_sent": 5, "numbers": [77], "confirmed_before": 9});
+    rig.line.hold.edit_old_editions(|editions| *editions = serde_json::from_value(old).unwrap());
+    rig.commit();
+    rig.ledger.word.brakes = LastWord::FORGOTTEN;
+    rig
 }
 
 #[test]
 fn a_backup_of_the_whole_folder_or_a_new_folder_takes_no_order_and_no_named_token_until_the_owners_word() {
     for how in ["over it", "in its place", "a new one", "damaged"] {
         let mut rig = at_home();
-        let [home, backup, old] = ["home", "backup", "old"].map(|name| rig.folder.path().join(name));
-        let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Trade, uid: None }).unwrap().token;
-        let records = rig.backup();
-        copy(&home, &backup);
-        // It keeps its inode from being used again within one tick of the file system's clock.
-        let _open = fs::File::open(home.join("brakes")).unwrap();
+        let (token, snapshot, home) = (rig.add_dana(), rig.snapshot(), rig.line.home.clone());
         rig.users().revoke("dana").unwrap();
         rig.halts();
-        if how != "over it" {
-            fs::rename(&home, old).unwrap();
-        }
-        copy(&backup, &home);
+        snapshot.put_back_settings(&home);
+        snapshot.put_back_records(rig.folder.path());
         match how {
+            "over it" => fs::write(home.join("halted"), "").unwrap(),
             "a new one" => fs::remove_file(home.join("brakes")).unwrap(),
             "damaged" => fs::write(home.join("brakes"), "").unwrap(),
             _ => {}
         }
 
-        let mut rig = rig.restore(&records, 9).crash(9);
+        let mut rig = rig.crash(9).crash(9);
         let dana = rig.users().identify(&token, &[]).unwrap();
         assert_eq!(rig.submit(request("a", 0)), Err(Code::DeskHalted), "{how}");
         assert_eq!(rig.users().check(&dana).unwrap_err().code, Code::NotReady, "{how}");
         assert!(rig.users().check(&crate::User::owner()).is_ok() && !rig.line.status().ready);
+        // It crashes before the ledger has its own word.
+        rig.ledger.is_down = true;
         rig.line.confirm_brakes().unwrap();
+        rig.commit();
+        rig.ledger.is_down = false;
         let mut rig = rig.crash(9);
         assert!(rig.users().check(&dana).is_ok());
         let has_its_halt = how == "over it";
@@ -97,56 +94,128 @@ fn a_backup_of_the_whole_folder_or_a_new_folder_takes_no_order_and_no_named_toke
 }
 
 #[test]
-fn a_snapshot_from_before_a_halt_is_found_out_by_one_packet_of_cover() {
-    let mut rig = at_home();
-    let [brakes, halted, kept] = ["home/brakes", "home/halted", "kept"].map(|name| rig.folder.path().join(name));
-    let (records, before) = (rig.backup(), rig.cover_edition());
-    fs::hard_link(&brakes, &kept).unwrap();
-    rig.halts();
-    let after = rig.cover_edition();
-    fs::rename(kept, brakes).and_then(|()| fs::remove_file(halted)).unwrap();
-
-    // Its first starts are cut short.
-    let mut rig = rig.restore(&records, 11).crash(11).crash(11);
-    rig.shows(9, before);
-    assert_eq!(rig.line.status().held, None);
-    rig.shows(10, after);
-    let mut rig = rig.crash(11);
-    assert_eq!(rig.submit(request("a", 0)), Err(Code::DeskHalted));
-    rig.line.confirm_brakes().unwrap();
-    rig.shows(10, after);
-    assert_eq!(rig.submit(request("a", 0)), Ok(true));
-}
-
-#[test]
-fn a_return_from_a_standby_is_held_however_many_editions_the_first_folder_has_had_since_the_copy() {
-    let (mut first, standby) = (at_home(), at_home());
-    copy(&first.folder.path().join("home"), &standby.folder.path().join("home"));
-    for _ in 0..6 {
-        first = first.crash(9);
+fn a_snapshot_is_held_just_if_it_lacks_a_brake_and_leaves_the_ledgers_word_as_it_was() {
+    let brakes: [fn(&mut Rig<Blotter>); 4] = [
+        |_| {},
+        Rig::halts,
+        |rig| rig.users().revoke("dana").unwrap(),
+        |rig| {
+            fs::write(rig.line.home.join("limits.toml"), "order_lots = 1")
+                .and_then(|()| rig.line.hold.follow_files())
+                .unwrap()
+        },
+    ];
+    for (nth, brake) in brakes.into_iter().enumerate() {
+        let rig = at_home();
+        rig.add_dana();
+        let snapshot = rig.snapshot();
+        let mut rig = if nth == 0 { rig } else { rig.crash(9) };
+        brake(&mut rig);
+        rig.commit();
+        let (latest, word) = (rig.snapshot(), rig.ledger.word);
+        let mut rig = rig.roll_back(&snapshot, 9).crash(9);
+        assert_eq!(rig.submit(request("a", 0)), if nth == 0 { Ok(true) } else { Err(Code::DeskHalted) });
+        assert!(nth == 0 || (rig.ledger.word == word && !rig.roll_back(&latest, 12).is_held()));
     }
-    let mut standby = standby.crash(10);
-    standby.line.confirm_brakes().unwrap();
-    standby.commit();
-    let confirmed = standby.cover_edition();
-    standby.halts();
-
-    let mut first = first.crash(12);
-    first.shows(10, confirmed);
-    first.shows(11, standby.cover_edition());
-    assert_eq!(first.submit(request("a", 0)), Err(Code::DeskHalted));
 }
 
 #[test]
-fn a_hold_that_begins_late_calls_back_the_working_orders() {
+fn a_return_from_a_standby_is_held_just_if_that_has_had_a_brake_however_often_the_first_has_started() {
+    for has_brake in [false, true] {
+        let mut first = at_home();
+        let copy = first.snapshot();
+        for _ in 0..6 {
+            first = first.crash(9);
+        }
+        let mut standby = first.standby(&copy, 10);
+        assert!(!standby.is_held());
+        if has_brake {
+            standby.halts();
+        }
+        first.ledger = standby.ledger;
+        assert_eq!(first.crash(12).is_held(), has_brake);
+    }
+}
+
+/// The link is down for the first half of them.
+#[test]
+fn no_number_of_halts_has_a_daemon_take_its_own_word_for_anothers() {
     let mut rig = at_home();
-    rig.idles(9..10);
-    rig.submit(request("a", 30)).unwrap();
-    rig.recover(3, |settled| settled.cover_editions.push(0));
-    assert!(rig.commands.iter().any(|command| matches!(command, Command::Cancel { .. })));
-    rig.sent(10);
-    rig.ends(10, the_order(), Outcome::unfilled(Status::NoQuote));
-    assert_eq!(rig.slots_ordered(), [10]);
+    let (records, word) = (rig.backup(), rig.ledger.word);
+    rig.halts();
+    let once = rig.ledger.word;
+    (0..40).for_each(|_| rig.halts());
+    assert!(once != word && rig.ledger.word == once, "a halt that changes nothing makes a version");
+    rig.ledger.is_down = true;
+    for _ in 0..200 {
+        rig.keeper.unhalt(&mut rig.line).unwrap();
+        rig.halts();
+    }
+    rig.ledger.is_down = false;
+    assert!(!rig.restore(&records, 11).is_held());
+}
+
+#[test]
+fn a_daemon_that_a_standby_has_replaced_calls_back_its_orders_and_leaves_and_the_standby_goes_on() {
+    for has_standby in [true, false] {
+        let mut first = at_home();
+        first.line.has_standby = has_standby;
+        let copy = first.snapshot();
+        first.idles(9..10);
+        first.submit(request("a", 30)).unwrap();
+        first.hear_last_word(10, false);
+        assert!(!first.is_held(), "its own word holds it");
+
+        let mut standby = first.standby(&copy, 14);
+        standby.idles(9..15);
+        standby.submit(other("resting", 600)).unwrap();
+        first.ledger = standby.ledger;
+        first.hear_last_word(15, false);
+        assert!(first.commands.iter().any(|command| matches!(command, Command::Cancel { .. })));
+        assert!(first.has_left && first.is_held() && first.ledger.word == standby.ledger.word);
+        assert_eq!(first.line.status().alarm.is_none(), has_standby);
+
+        standby.hear(Report::HeldBack(Slot(16), Declined::Displaced(Slot(16))));
+        [false, true].into_iter().for_each(|is_final| standby.hear_last_word(17, is_final));
+        assert!(!standby.has_left && !standby.is_held() && !standby.ticket("resting").stopped);
+
+        let mut first = first.crash(20);
+        assert!(first.has_left, "a restart brings it back");
+        standby.halts();
+        first.line.confirm_brakes().unwrap();
+        first.ledger = standby.ledger;
+        first.hear_last_word(21, true);
+        standby.ledger = first.ledger;
+        standby.hear_last_word(22, false);
+        assert!(!first.has_left && !first.is_held() && standby.has_left);
+    }
+}
+
+#[test]
+fn a_held_daemon_that_meets_another_leaves() {
+    let mut rig = at_home();
+    let snapshot = rig.snapshot();
+    rig.halts();
+    let mut rig = rig.roll_back(&snapshot, 11);
+    assert!(!rig.has_left);
+    rig.hear(Report::HeldBack(Slot(12), Declined::Displaced(Slot(12))));
+    assert!(rig.has_left);
+}
+
+#[test]
+fn a_halt_that_is_confirmed_in_a_hold_outlasts_the_folder_that_the_ledger_knew() {
+    let mut rig = at_home();
+    let (_, old) = (rig.add_dana(), rig.snapshot());
+    rig.users().revoke("dana").unwrap();
+    rig.commit();
+    let latest = rig.snapshot();
+    let mut rig = rig.roll_back(&old, 11);
+    rig.halts();
+    assert!(!rig.line.status().brakes_kept);
+    rig.line.insist();
+    rig.commit();
+    assert!(rig.line.status().brakes_kept && rig.is_held());
+    assert!(rig.roll_back(&latest, 12).is_held());
 }
 
 #[test]
@@ -155,30 +224,27 @@ fn a_backup_of_the_records_alone_needs_no_word() {
     let records = rig.backup();
     rig.halts();
     rig.keeper.unhalt(&mut rig.line).unwrap();
-    let edition = rig.cover_edition();
-    let mut rig = rig.restore(&records, 11);
-    rig.shows(9, 0);
-    rig.shows(10, edition);
-    assert_eq!(rig.submit(request("a", 0)), Ok(true));
+    rig.commit();
+    assert_eq!(rig.restore(&records, 9).submit(request("a", 0)), Ok(true));
 }
 
 #[test]
-fn a_folder_with_no_such_file_holds_only_if_its_key_has_run_beyond_its_records() {
-    let mut new = at_home();
-    new.line.mark.doubts.insert(Slot(0)..Slot(9));
-    new.commit();
-    let mut new = new.crash(12);
-    new.shows(3, 0);
-    assert!(new.line.status().held.is_some());
+fn a_folder_of_format_2_holds_only_if_its_key_has_run_beyond_its_records() {
+    for (last_packet, is_held) in [(11, false), (39, true)] {
+        let (of_format_2, mut rig) = (rig().backup(), at_home());
+        fs::remove_file(rig.line.home.join("brakes")).unwrap();
+        rig.ledger = crate::testing::Register { is_down: true, ..rig.ledger };
+        let rig = rig.restore(&of_format_2, 9).succeed(crate::testing::estate(40, 45), false);
+        let missed = crate::testing::missed(last_packet, "cover_edition", 0.into());
+        assert_eq!(rig.take_in(&[missed]).is_held(), is_held);
+    }
+}
 
-    let of_format_2 = rig().backup();
-    let rig = at_home();
-    fs::remove_file(rig.folder.path().join("home/brakes")).unwrap();
-    let mut rig = rig.restore(&of_format_2, 99);
-    (9..12).for_each(|slot| rig.shows(slot, 0));
-    assert_eq!(rig.line.status().held, None);
-    (12..40).for_each(|slot| rig.shows(slot, 0));
-    assert!(rig.line.status().held.is_some());
+#[test]
+fn a_new_folder_for_an_old_key_is_held() {
+    let (blank, rig) = (rig().backup(), at_home());
+    fs::remove_file(rig.line.home.join("brakes")).unwrap();
+    assert!(rig.restore(&blank, 12).is_held());
 }
 
 #[test]
@@ -208,28 +274,24 @@ fn records_of_format_2_are_held_just_if_other_limits_have_come_back_with_them() 
 }
 
 #[test]
-fn a_desk_that_lacks_slots_which_may_show_a_halt_takes_no_dated_id_until_it_has_them_or_its_owners_word() {
-    for (is_restarted, has_word) in [(true, true), (true, false), (false, true), (false, false)] {
-        let mut rig = if is_restarted { at_home().crash(20) } else { at_home() };
-        rig.sent(21);
+fn a_desk_that_lacks_slots_takes_no_id_before_the_ledgers_word_and_then_doubts_only_those_before_its_last_order() {
+    for (told_before, is_taken) in [(9, true), (10, false)] {
+        let mut rig = at_home();
+        (rig.ledger.word.told_before, rig.ledger.is_down) = (Slot(told_before), true);
+        let mut rig = rig.crash(20);
         rig.hear(Report::Missing(Slot(9)..Slot(18)));
         rig.idles(18..21);
         assert_eq!(rig.submit(request("after:20:a", 0)), Err(Code::NotReady));
-        if has_word {
-            rig.line.confirm_brakes().unwrap();
-            assert_eq!(rig.submit(request("undated", 0)), Err(Code::NotReady));
-        } else {
-            (9..18).for_each(|slot| rig.recover(slot, |_| {}));
-        }
+        rig.hear_last_word(20, true);
         assert_eq!(rig.submit(request("after:20:a", 0)), Ok(true));
+        assert_eq!(rig.submit(request("undated", 0)), if is_taken { Ok(true) } else { Err(Code::NotReady) });
     }
 }
 
 #[test]
 fn a_standby_that_ran_at_a_predecessor_holds_the_desk_at_the_successor() {
     for has_standby in [false, true] {
-        let rig = at_home();
-        let named = if has_standby { rig.cover_edition() % 100 + 1 } else { rig.cover_edition() };
+        let (rig, named) = (of_format_3(), if has_standby { 78 } else { 77 });
         let missed = crate::testing::missed(10, "cover_edition", named.into());
         let rig =
             rig.succeed(crate::testing::estate(12, 15), false).take_in(&[refused(9..10), missed, refused(11..13)]);
@@ -237,72 +299,98 @@ fn a_standby_that_ran_at_a_predecessor_holds_the_desk_at_the_successor() {
     }
 }
 
+/// No result has a packet from after the halt.
 #[test]
-fn a_halt_is_called_kept_only_once_a_result_has_held_cover_from_after_it() {
-    let mut rig = at_home();
-    rig.hear(Report::CoverEdition(rig.cover_edition()));
-    assert!(rig.line.status().brakes_kept);
-    let before = rig.cover_edition();
-    rig.halts();
-    // The numbers are drawn, and one in 32,767 is the last again.
-    assert_eq!(rig.line.status().brakes_kept, rig.cover_edition() == before);
-    rig.hear(Report::CoverEdition(rig.cover_edition()));
-    assert!(rig.line.status().brakes_kept);
+fn a_halt_is_confirmed_only_once_it_outlasts_a_snapshot_of_the_file_system() {
+    for is_down in [false, true] {
+        let mut rig = at_home();
+        let snapshot = rig.snapshot();
+        assert!(rig.line.status().brakes_kept);
+        rig.ledger.is_down = is_down;
+        rig.halts();
+        assert_eq!(rig.line.status().brakes_kept, !is_down);
+        rig.ledger.is_down = false;
+        assert_eq!(rig.roll_back(&snapshot, 9).submit(request("a", 0)).is_ok(), is_down);
+    }
 }
 
+/// The order never left the machine.
 #[test]
-fn a_desk_that_was_only_paused_while_its_standby_ran_is_held() {
-    let mut rig = at_home();
-    let own = rig.cover_edition();
-    rig.shows(20, own);
-    assert_eq!(rig.line.status().held, None);
-    rig.shows(21, own % 100 + 1);
-    assert!(rig.line.status().held.is_some());
-}
-
-/// M15, a known issue. No result holds a packet from after the halt, so nothing tells this from a crash just before it.
-#[test]
-#[should_panic(expected = "it trades again")]
-fn a_halt_that_no_result_shows_outlasts_a_snapshot_of_the_file_system() {
-    let mut rig = at_home();
-    let [brakes, halted, kept] = ["home/brakes", "home/halted", "kept"].map(|name| rig.folder.path().join(name));
-    let records = rig.backup();
-    fs::hard_link(&brakes, &kept).unwrap();
-    rig.halts();
-    fs::rename(kept, brakes).and_then(|()| fs::remove_file(halted)).unwrap();
-    assert!(rig.restore(&records, 9).submit(request("a", 0)).is_err(), "it trades again");
-}
-
-/// KN2, a known issue. The order never left the machine, so only the records knew of it.
-#[test]
-#[should_panic(expected = "it is taken as new")]
 fn an_order_that_was_taken_and_cancelled_after_the_backup_stays_cancelled() {
+    for is_carried in [false, true] {
+        let mut rig = at_home();
+        let snapshot = rig.snapshot();
+        rig.submit(request("a", 0)).unwrap();
+        rig.ledger.is_down = true;
+        rig.keeper.cancel(&mut rig.line, "a", "owner").unwrap();
+        rig.hear(Report::Cancelled(ME, Slot(10)));
+        let standing = |rig: &Rig<Blotter>| (rig.ticket("a").state, rig.ticket("a").cancel, rig.ticket("a").done);
+        assert_eq!(standing(&rig), (OrderState::Unfilled, Some(Cancel::Pending), false));
+        let mut rig = rig.crash(9);
+        assert_eq!(standing(&rig), (OrderState::Unfilled, Some(Cancel::Pending), false));
+        rig.ledger.is_down = false;
+        rig.hear_last_word(9, true);
+        assert_eq!(standing(&rig), (OrderState::Unfilled, Some(Cancel::Cancelled), true));
+        let label = rig.retired[0];
+        if is_carried {
+            rig.carries(10, label);
+        }
+
+        let mut rig = rig.roll_back(&snapshot, 11);
+        if is_carried {
+            rig.carries(10, label)
+        } else {
+            rig.idles(10..11)
+        }
+        let answers = [request("a", 0), other("a", 0), request("b", 0)].map(|it| rig.submit(it));
+        let expected =
+            if is_carried { [Err(Code::IdInUse), Err(Code::IdInUse), Ok(true)] } else { [Err(Code::NotReady); 3] };
+        assert_eq!(answers, expected);
+        assert_eq!(rig.submit(request("after:10:c", 0)), Ok(true));
+        let mut rig = rig.crash(12).roll_back(&snapshot, 12);
+        if is_carried {
+            rig.carries(10, label)
+        } else {
+            rig.idles(10..11)
+        }
+        assert!(rig.submit(request("a", 0)).is_err(), "a second restore forgets it");
+    }
+}
+
+#[test]
+fn a_backup_of_the_records_alone_knows_the_ids_that_cover_has_yet_to_carry_and_doubts_no_other() {
     let mut rig = at_home();
     let records = rig.backup();
     rig.submit(request("a", 0)).unwrap();
     rig.keeper.cancel(&mut rig.line, "a", "owner").unwrap();
-    rig.commit();
-    assert!(rig.restore(&records, 9).submit(request("a", 0)) != Ok(true), "it is taken as new");
+    rig.hear(Report::Cancelled(ME, Slot(10)));
+    let owed = rig.retired.clone();
+    let mut rig = rig.restore(&records, 9).restore(&records, 9).crash(9);
+    assert_eq!([request("a", 0), request("b", 0)].map(|it| rig.submit(it)), [Err(Code::IdInUse), Ok(true)]);
+    assert_eq!((owed.len(), rig.line.mark.said.owed.clone().count(), &rig.retired), (1, 1, &owed));
 }
 
-/// KN2, a known issue. Otherwise no named token could read or brake after any start, until the venue had been reached.
 #[test]
-#[should_panic(expected = "it is let in")]
 fn a_token_that_a_snapshot_brought_back_cannot_read_before_the_slots_have_come() {
-    let rig = at_home();
-    let [brakes, tokens, kept] = ["home/brakes", "home/tokens.json", "kept"].map(|name| rig.folder.path().join(name));
-    let token = rig.users().issue(Grant { name: "dana".into(), role: Role::Read, uid: None }).unwrap().token;
-    let (records, as_they_were) = (rig.backup(), fs::read(&tokens).unwrap());
-    fs::hard_link(&brakes, &kept).unwrap();
-    rig.users().revoke("dana").unwrap();
-    fs::rename(kept, brakes).and_then(|()| fs::write(tokens, as_they_were)).unwrap();
-    let rig = rig.restore(&records, 20);
-    assert!(rig.users().check(&rig.users().identify(&token, &[]).unwrap()).is_err(), "it is let in");
+    for is_revoked in [true, false] {
+        let mut rig = at_home();
+        let (token, snapshot) = (rig.add_dana(), rig.snapshot());
+        if is_revoked {
+            rig.users().revoke("dana").unwrap();
+            rig.commit();
+        }
+        rig.ledger.is_down = true;
+        let mut rig = rig.roll_back(&snapshot, 20);
+        let dana = rig.users().identify(&token, &[]).unwrap();
+        assert!(rig.users().check(&dana).is_err() && rig.users().check_for(&dana, true).is_ok());
+        rig.hear_last_word(20, false);
+        assert_eq!(rig.users().check(&dana).is_err(), is_revoked);
+    }
 }
 
 #[test]
 fn a_desk_that_lacks_a_predecessors_slots_takes_no_order_as_they_may_show_a_halt() {
-    let mut rig = at_home().succeed(crate::testing::estate(12, 15), false);
+    let mut rig = of_format_3().succeed(crate::testing::estate(12, 15), false);
     rig.idles(15..18);
     assert!(rig.submit(request("after:17:a", 0)).is_err(), "it trades");
     assert!(rig.line.status().held.unwrap().contains("confirm-brakes"));
@@ -312,7 +400,7 @@ fn a_desk_that_lacks_a_predecessors_slots_takes_no_order_as_they_may_show_a_halt
 
 #[test]
 fn a_desk_that_had_read_all_its_predecessors_results_trades_by_itself() {
-    let mut rig = at_home();
+    let mut rig = of_format_3();
     rig.idles(9..13);
     assert_eq!(rig.succeed(crate::testing::estate(12, 15), false).submit(request("a", 0)), Ok(true));
 }
@@ -322,15 +410,10 @@ fn a_flipped_bit_anywhere_in_the_file_of_brakes_has_the_daemon_hold() {
     let mut rig = at_home();
     rig.halts();
     let home = rig.folder.path().join("home");
-    let (file, kept) = (home.join("brakes"), home.join("kept"));
+    let file = home.join("brakes");
     let whole = fs::read(&file).unwrap();
-    // Each start replaces the file, and one with another inode would be taken for a copy.
-    fs::hard_link(&file, &kept).unwrap();
     let mut holds = |bytes: &[u8]| {
-        fs::write(&kept, bytes)
-            .and_then(|()| fs::remove_file(&file))
-            .and_then(|()| fs::hard_link(&kept, &file))
-            .unwrap();
+        fs::write(&file, bytes).unwrap();
         rig.line.check_folder(&home).unwrap();
         rig.line.hold.why().is_some()
     };
@@ -346,6 +429,6 @@ fn a_flipped_bit_anywhere_in_the_file_of_brakes_has_the_daemon_hold() {
 #[test]
 #[should_panic(expected = "it trades")]
 fn a_desk_that_is_carried_over_as_the_latest_takes_no_order_as_unread_slots_may_show_a_halt() {
-    let mut rig = at_home().succeed(crate::testing::estate(12, 15), true);
+    let mut rig = of_format_3().succeed(crate::testing::estate(12, 15), true);
     assert!(rig.submit(request("a", 0)).is_err(), "it trades");
 }

@@ -56,7 +56,7 @@ fn a_paused_desk_sends_no_resting_order_again_before_it_has_heard_whether_a_stan
         if has_standby {
             rig.hear(life(11, 15));
         }
-        rig.idles(13..18);
+        rig.idles(13..19);
         let expected = if has_standby { (OrderState::Unfilled, vec![10]) } else { (OrderState::Queued, vec![10, 19]) };
         assert_eq!((rig.ticket("a").state, rig.slots_ordered()), expected);
     }
@@ -87,7 +87,7 @@ fn back_from_a_pause(mut rig: Rig<Blotter>) -> Rig<Blotter> {
 }
 
 fn recovers(rig: &mut Rig<Blotter>, slot: u64, filled: Option<&str>) {
-    let (order, label) = (filled.and(the_order()), filled.map(|id| Label::of(id).short()));
+    let (order, label) = (filled.and(the_order()), filled.map(Label::of));
     let outcome = if filled.is_some() { FILLED } else { Outcome::unfilled(Status::Cover) };
     let own = TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None };
     rig.recover(slot, |settled| settled.traders.push(own));
@@ -195,15 +195,24 @@ fn a_desk_whose_verdicts_are_late_sends_an_order_at_once() {
     assert_eq!((rig.submit(request("a", 0)), rig.slots_ordered()), (Ok(true), vec![17]));
 }
 
-/// A known issue. Its sender heard no more of it, and gave it to a standby whose records lacked it.
+/// Its sender heard no more of it, and gave it to a standby whose records lacked it.
 #[test]
-#[should_panic(expected = "it ends unfilled")]
 fn an_order_that_a_standby_was_given_too_and_filled_does_not_end_unfilled() {
-    let mut rig = rig();
-    rig.idles(9..10);
-    rig.submit(request("a", 0)).unwrap();
-    rig.send_on_a_dead_link(10..17);
-    rig.idles(10..16);
-    rig.finds(16, "a", FILLED);
-    assert!(rig.ticket("a").state != OrderState::Unfilled, "it ends unfilled");
+    for (is_restarted, id) in [(false, "a"), (true, "a"), (false, "b"), (true, "b")] {
+        let mut rig = rig();
+        rig.idles(9..10);
+        rig.submit(request("a", 0)).unwrap();
+        if is_restarted {
+            rig = rig.crash(17);
+        } else {
+            rig.send_on_a_dead_link(10..17);
+        }
+        rig.idles(10..15);
+        rig.finds(15, id, Outcome::unfilled(Status::NoQuote));
+        assert_eq!(rig.ticket("a").state, OrderState::Unknown);
+        rig.finds(16, id, FILLED);
+        let (ticket, listed) = (rig.ticket("a"), rig.line.mark.entries);
+        let expected = if id == "a" { (OrderState::Filled, 16, 1) } else { (OrderState::Unfilled, 10, 3) };
+        assert_eq!((ticket.state, ticket.try_slot, listed), expected);
+    }
 }

@@ -81,7 +81,7 @@ pub(super) fn refused(slots: std::ops::Range<u64>) -> Value {
 }
 
 fn filled(slot: u64, id: &str) -> Value {
-    missed(slot, "trader", json!((the_order(), Label::of(id).short(), FILLED)))
+    missed(slot, "trader", json!((the_order(), Label::of(id), FILLED)))
 }
 
 #[test]

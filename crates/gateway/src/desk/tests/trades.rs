@@ -185,7 +185,7 @@ fn a_set_back_moves_no_earlier_fill_out_of_its_day_and_no_later_one() {
     let set_back = SetBack(3_600_000_000);
     let fill = |id: &'static str, set_back| {
         move |settled: &mut qm_client::Settled| {
-            let (order, label, outcome) = (the_order(), Some(Label::of(id).short()), FILLED);
+            let (order, label, outcome) = (the_order(), Some(Label::of(id)), FILLED);
             settled.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None });
             settled.set_back = Some(set_back);
         }

@@ -5,7 +5,7 @@ use crate::desk::intake::MAX_WAIT_SLOTS;
 
 /// Another id with the label of this one.
 pub fn twin_of(id: &str) -> String {
-    (0..).map(|salt| format!("twin-{salt}")).find(|twin| Label::of(twin).short() == Label::of(id).short()).unwrap()
+    label::slice_id(id, 0, 1)
 }
 
 fn replace(rig: &mut Rig<Blotter>, old: &str, new: OrderRequest) {
@@ -55,7 +55,7 @@ fn orders_with_the_same_terms_that_take_turns_each_get_their_own_fill_from_any_b
 #[test]
 fn twins_are_tried_within_the_bound_or_refused_at_once() {
     let mut rig = rig();
-    let mut ids = (0..).map(|salt| format!("twin-{salt}")).filter(|id| Label::of(id).short() == Label::default());
+    let mut ids = (0..).map(|nth| label::slice_id("a", 0, nth));
     let answers = Vec::from_iter((0..MAX_WORKING).map(|_| rig.submit(request(&ids.next().unwrap(), 0))));
     assert_eq!(answers, [vec![Ok(true); 24], vec![Err(Code::TooMany); 8]].concat());
     assert_eq!(serve_unfilled(&mut rig, 10..10 + MAX_WAIT_SLOTS).len(), 24);

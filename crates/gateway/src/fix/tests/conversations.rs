@@ -12,7 +12,7 @@ use crate::{Blotter, Code, OrderRequest};
 pub type Desk = crate::testing::Rig<Blotter>;
 
 pub const ME: TraderId = TraderId(0);
-const FILLED: Outcome = Outcome { status: Status::Filled, fill: Some(Fill { price: Price(10_010) }) };
+pub const FILLED: Outcome = Outcome { status: Status::Filled, fill: Some(Fill { price: Price(10_010) }) };
 const SECOND: Duration = Duration::from_secs(1);
 
 /// It has sent for slot 9, and its next order goes in slot 10.
@@ -42,7 +42,7 @@ pub fn request(id: &str, size: u32) -> OrderRequest {
 pub fn settle(desk: &mut Desk, slot: u64, filled: Option<(&str, u32)>) {
     let order: Option<Order> = filled.map(|(id, size)| request(id, size).order(&desk.line.listing).unwrap());
     let (label, outcome) =
-        (filled.map(|(id, _)| Label::of(id).short()), filled.map_or(Outcome::unfilled(Status::Cover), |_| FILLED));
+        (filled.map(|(id, _)| Label::of(id)), filled.map_or(Outcome::unfilled(Status::Cover), |_| FILLED));
     desk.settle(slot, |it| {
         it.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None })
     });
@@ -364,7 +364,7 @@ fn a_void_fill_that_a_backup_lacks_gets_one_trade_cancel_at_the_successor() {
         let mut desk = desk.succeed(halted, false);
         if is_read {
             let order = request("a", 1).order(&desk.line.listing).unwrap();
-            let fill = crate::testing::missed(10, "trader", serde_json::json!((order, Label::of("a").short(), FILLED)));
+            let fill = crate::testing::missed(10, "trader", serde_json::json!((order, Label::of("a"), FILLED)));
             desk = desk.take_in(&[serde_json::json!({"refused": 9..10}), fill, serde_json::json!({"refused": 11..13})]);
         }
         let told = [caller.log_on(&mut desk), caller.hear(&mut desk)].concat();
@@ -542,11 +542,11 @@ fn a_backup_flags_every_report_that_it_makes_again() {
 }
 
 /// What an engine is told of "a" when it resends that to a backup which lacks it, and what it had been told.
-fn resend_to_a_backup(habit: Habit, status: Status) -> [Message; 2] {
+fn resend_to_a_backup(habit: Habit, status: Status, is_carried: bool) -> [Message; 2] {
     let end = |desk: &mut Desk, is_remembered: bool| {
         let order =
             request("a", 1).order(&desk.line.listing).ok().filter(|_| is_remembered || status != Status::Missed);
-        let (label, outcome) = (Some(Label::of("a").short()), Outcome::unfilled(status));
+        let (label, outcome) = (Some(Label::of("a")), Outcome::unfilled(status));
         let own = TraderOutcome { trader: ME, order, label, outcome, receipts: 0, statement: None };
         desk.settle(10, |it| it.traders.push(own));
     };
@@ -555,9 +555,10 @@ fn resend_to_a_backup(habit: Habit, status: Status) -> [Message; 2] {
     let resend = format!("{}|97=Y|60={}", order("a", 1), timestamp(desk.now));
     caller.ask(&mut desk, &[&order("a", 1)]);
     end(&mut desk, true);
-    let before = caller.hear(&mut desk).pop().unwrap();
+    let (before, retired) = (caller.hear(&mut desk).pop().unwrap(), desk.retired.pop().filter(|_| is_carried));
     let mut desk = desk.restore(&backup, 13);
     end(&mut desk, false);
+    retired.into_iter().for_each(|label| desk.carries(11, label));
     (11..14).for_each(|slot| settle(&mut desk, slot, None));
     let mut told = [caller.log_on(&mut desk), caller.ask(&mut desk, &[&resend, &self::status("a")])].concat();
     told.retain(|it| it.get(11) == Some("a"));
@@ -570,29 +571,30 @@ fn resend_to_a_backup(habit: Habit, status: Status) -> [Message; 2] {
 fn an_order_that_a_backup_lacks_gets_its_status_and_no_second_ending_when_it_is_resent() {
     for habit in HABITS {
         for status in [Status::NoQuote, Status::Busy, Status::Unfunded] {
-            let [after, before] = resend_to_a_backup(habit, status);
+            let [after, before] = resend_to_a_backup(habit, status, false);
             assert_eq!(after.get(39), before.get(39), "{habit:?}, {status:?}");
         }
-        assert_eq!(show(&resend_to_a_backup(habit, Status::Missed)[0], &[150, 14, 151]), "8|150=I|14=0|151=0");
+        assert_eq!(show(&resend_to_a_backup(habit, Status::Missed, false)[0], &[150, 14, 151]), "8|150=I|14=0|151=0");
     }
 }
 
-/// The backup, the ledger and the resend are the same as for an order that was told Rejected.
+/// The next slot's cover has retired its id.
 #[test]
-#[should_panic(expected = "its status has changed")]
 fn an_order_that_a_backup_lacks_and_no_slot_held_keeps_its_status() {
-    let [after, before] = resend_to_a_backup(Habit::Asks, Status::Missed);
+    let [after, before] = resend_to_a_backup(Habit::Asks, Status::Missed, true);
     assert_eq!(after.get(39), before.get(39), "its status has changed");
 }
 
 /// The answer to a rejected order that comes again with no flag, at a backup that lacks the rejection.
-fn repeat_a_rejected_order(keeps_its_time: bool) -> Vec<String> {
+fn repeat_a_rejected_order(keeps_its_time: bool, is_carried: bool) -> Vec<String> {
     let mut desk = desk();
     let (mut caller, backup) = (Caller::logged_on(&mut desk, "FUND", Habit::Resets), desk.backup());
     let (dated, made) = (|id, size, time| format!("{}|60={}", order(id, size), timestamp(time)), desk.now);
     desk.hear(Report::Link(RelayId(0), false));
     assert_eq!(brief(&caller.ask(&mut desk, &[&dated("a", 1, made)]), &[39]), ["8|39=8"]);
+    let retired = desk.retired.pop().filter(|_| is_carried);
     let mut desk = desk.restore(&backup, 30);
+    retired.into_iter().for_each(|label| desk.carries(10, label));
     (10..31).for_each(|slot| settle(&mut desk, slot, None));
     caller.log_on(&mut desk);
     let others = [dated("fresh", 2, desk.now), dated("staged", 3, made - 600 * SECOND)];
@@ -603,14 +605,13 @@ fn repeat_a_rejected_order(keeps_its_time: bool) -> Vec<String> {
 
 #[test]
 fn a_rejected_order_that_a_backup_lacks_is_known_by_its_time_when_it_comes_with_no_flag() {
-    assert_eq!(repeat_a_rejected_order(true), ["8|150=8|39=8"]);
+    assert_eq!(repeat_a_rejected_order(true, false), ["8|150=8|39=8"]);
 }
 
-/// It is byte for byte a new order.
+/// It is byte for byte a new order, but cover has retired its id.
 #[test]
-#[should_panic(expected = "it is taken")]
 fn a_rejected_id_that_a_backup_lacks_is_rejected_with_no_flag_and_a_new_time() {
-    assert_eq!(repeat_a_rejected_order(false), ["8|150=8|39=8"], "it is taken");
+    assert_eq!(repeat_a_rejected_order(false, true), ["8|150=8|39=8"], "it is taken");
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub fn resting() -> (Desk, Caller) {
 
 pub fn no_quote(desk: &mut Desk, slot: u64) {
     let (order, outcome) = (request("a", 1).order(&desk.line.listing).ok(), Outcome::unfilled(Status::NoQuote));
-    let label = Some(qm_client::Label::of("a").short());
+    let label = Some(qm_client::Label::of("a"));
     desk.sent(slot);
     desk.settle(slot, |it| {
         it.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None })

@@ -143,15 +143,23 @@ fn the_cancel_of_an_order_that_a_backup_lacks_and_that_did_not_trade_leaves_it_c
 
 #[test]
 fn a_new_id_that_only_shares_an_old_fills_label_is_told_how_to_go_on_and_not_of_that_fill() {
-    let mut desk = desk().crash(11);
-    settle(&mut desk, 10, Some(("a", 1)));
+    let (mut desk, label) = (desk().crash(11), |id: &str| qm_client::Label::of(id).short());
+    let terms = request("a", 1).order(&desk.line.listing).ok();
+    let own = qm_client::TraderOutcome {
+        trader: conversations::ME,
+        order: terms,
+        label: Some(label("a")),
+        outcome: conversations::FILLED,
+        receipts: 7,
+        statement: None,
+    };
+    desk.settle(10, |it| it.traders.push(own));
     let mut desk = desk.crash(8 * 86_400);
     settle(&mut desk, 8 * 86_400, None);
-    let label = |id: &str| qm_client::Label::of(id).short();
     let id = (0..).map(|nth| format!("new-{nth}")).find(|id| label(id) == label("a")).unwrap();
     let told = Caller::logged_on(&mut desk, "NEW", Habit::Asks).ask(&mut desk, &[&order(&id, 2)]);
     assert_eq!(brief(&told, &[150, 39]), ["8|150=I|39=9"]);
-    assert!(told[0].get(58).unwrap().contains("quillmark trust-ids") && desk.commands.is_empty());
+    assert!(told[0].get(58).unwrap().contains("quillmark resume") && desk.commands.is_empty());
 }
 
 #[test]

@@ -116,16 +116,15 @@ fn a_pull_by_name_outlasts_rules_resets_and_a_restart() {
 }
 
 #[test]
-fn a_snapshot_that_lacks_a_pull_by_name_or_a_caps_halt_is_found_out_by_one_packet() {
+fn a_snapshot_that_lacks_a_pull_by_name_or_a_caps_halt_is_found_out_by_one_seal() {
     let stops: [fn(&mut Rig<Quoter>); 2] =
         [|rig| rig.set_pulled(Some("ACME"), None, true), Rig::reach_the_cap_in_slot_10];
     for stop in stops {
         let mut rig = rig(both(CAP));
         let snapshot = rig.snapshot();
         stop(&mut rig);
-        let edition = rig.edition();
         let mut rig = rig.roll_back(&snapshot, 14);
-        (9..15).for_each(|slot| rig.report_random(slot, (slot == 11).then_some(edition)));
+        (9..15).for_each(|slot| rig.report_absent(slot));
         assert_eq!(rig.sides(15), [false; 4]);
     }
 }

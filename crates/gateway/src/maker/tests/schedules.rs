@@ -89,9 +89,15 @@ impl Schedule {
                 0 | 1 => rig = it.restart(rig.crash(slot)),
                 2 => {
                     rig = rig.restore(&backup.0, slot);
-                    // Unless it says that it is halted, all that the owner was told must still hold.
+                    // Unless it says that it is halted, all that the owner was told must still hold. The stops that last do anyway.
+                    let Model { is_halted, pulled, streamed } = backup.1.clone();
+                    it.model.pulled.extend(pulled);
+                    it.model.is_halted |= is_halted;
                     if rig.line.mark.stops.halted.is_some() {
-                        it.model = Model { is_halted: true, ..backup.1.clone() };
+                        it.model.is_halted = true;
+                        for (told, old) in it.model.streamed.iter_mut().zip(streamed) {
+                            *told = told.filter(|told| told.stops).or(old);
+                        }
                     }
                     rig = it.restart(rig);
                     let first_unreported = it.unreported.front().map_or(slot, |&(first, _)| first);
@@ -235,8 +241,7 @@ impl Schedule {
         }
         assert!(self.in_window(slot) <= CAP_LOTS, "{place}: the cap is passed");
         let (statement, report) = (Word::from_u64(words[slot as usize % 4]), qm_market::Report { lines, short });
-        let outcome =
-            MakerOutcome { maker: ME, quotes: Some(packet), edition: Some(rig.edition()), prices, report, statement };
+        let outcome = MakerOutcome { maker: ME, quotes: Some(packet), edition: None, prices, report, statement };
         self.unreported.push_back((slot, outcome));
     }
 }

@@ -1,0 +1,112 @@
+//! Ids that have ended and that no result has served. Other records must not take them as new.
+//!
+//! Such an id is **owed** until a result holds cover that carries its label. Cover carries one at a time, and never takes an
+//! order's slot. Meanwhile the [word](crate::line) says that ids are owed, so records that lack them doubt all earlier ids.
+//! The folder has a copy of them, so a backup of `data/` alone has no such doubt.
+
+use qm_client::{Command, Label};
+use qm_market::TraderId;
+use serde::{Deserialize, Serialize};
+
+use super::label;
+use crate::StoreError;
+use crate::line::{Line, Said};
+use crate::store::Shelf;
+
+/// The folder has no copy of more than this many.
+const MOST_COPIED: usize = 1024;
+
+/// With no name, oldest first.
+const OWED: Shelf<Label> = Shelf::new("owed ids");
+/// Those that other records have retired. With no name, and by their labels with the mark 0.
+const RETIRED: Shelf<Retirement> = Shelf::new("retired ids");
+
+/// How an id ended.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Retirement {
+    /// No order was taken for it.
+    Rejected,
+    /// Its order ended, and no try of it was served.
+    Cancelled,
+}
+
+/// The folder's copy.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Owed {
+    said: Said,
+    labels: Vec<Label>,
+}
+
+impl Owed {
+    /// As they are on disk. Records that have never owed an id need none.
+    pub fn of(line: &Line) -> Result<Option<Self>, StoreError> {
+        let said = line.stored().said.clone();
+        if said.owed.end == 0 || said.owed.end - said.owed.start > MOST_COPIED as u64 {
+            return Ok(None);
+        }
+        let rows = OWED.range(&line.store, "", said.owed.start..=u64::MAX, MOST_COPIED)?;
+        Ok(Some(Self { said, labels: rows.into_iter().map(|(_, label)| label).collect() }))
+    }
+}
+
+/// Has records that are a backup owe what the later ones did.
+pub fn take_over(line: &mut Line) {
+    for label in
+        line.hold.owed().filter(|copy| line.mark.said.take_over(&copy.said)).into_iter().flat_map(|it| it.labels)
+    {
+        keep(line, label);
+        owe(line, label);
+    }
+}
+
+/// Gives the number that the word must [confirm](Line::has_confirmed_ids).
+pub fn retire(line: &mut Line, id: &str, how: Retirement) -> u64 {
+    owe(line, label::of(id).with_mark(how as u16))
+}
+
+fn owe(line: &mut Line, label: Label) -> u64 {
+    let owed = &mut line.mark.said.owed;
+    line.changes.push(OWED.put("", owed.end, &label));
+    owed.end += 1;
+    owed.end
+}
+
+/// Keeps the label of an id that other records have retired.
+fn keep(line: &mut Line, label: Label) {
+    let how = if label.mark() == Retirement::Cancelled as u16 { Retirement::Cancelled } else { Retirement::Rejected };
+    line.changes.push(RETIRED.put("", label.with_mark(0).bits(), &how));
+}
+
+/// How other records have ended this id, if a result shows that.
+pub fn find(line: &Line, id: &str) -> Result<Option<Retirement>, StoreError> {
+    RETIRED.get(&line.store, "", label::of(id).bits())
+}
+
+/// Has the client carry the owed ids.
+#[derive(Default)]
+pub struct Carrier {
+    /// The oldest, once the client has it.
+    given: Option<Label>,
+}
+
+impl Carrier {
+    /// Takes in a label that cover has retired.
+    pub fn note(&mut self, line: &mut Line, label: Label) {
+        if self.given.take_if(|given| *given == label).is_some() {
+            let owed = &mut line.mark.said.owed;
+            owed.start += 1;
+            line.changes.push(OWED.clear("", 0..owed.start));
+        } else {
+            keep(line, label);
+        }
+    }
+
+    pub fn tick(&mut self, line: &mut Line, trader: TraderId) -> Result<(), StoreError> {
+        let first = line.mark.said.owed.start;
+        if self.given.is_none() && line.stored().said.owed.contains(&first) && line.hold.why().is_none() {
+            self.given = OWED.get(&line.store, "", first)?;
+            line.prompt_commands.extend(self.given.map(|label| Command::Retire(trader, label)));
+        }
+        Ok(())
+    }
+}
