@@ -14,17 +14,14 @@ tests:
         eval_time: 29m
         exp_alerts: [exp_labels: { instance: up }, exp_labels: { instance: down }]
       - { alertname: Slashed, eval_time: 32m, exp_alerts: [] }
-  - name: NoAuditor fires until the auditor's first word, and AuditorBehind from a quarter of the limit
+  - name: AuditorBehind fires two minutes after the auditor has stopped
     interval: 1m
     input_series:
-      - { series: 'quillmark_audited{instance="node"}', values: 0x4 1x75 }
       - { series: 'quillmark_unaudited{instance="node"}', values: 0x4 0+60x70 5x4 }
-      - { series: 'quillmark_unaudited_limit{instance="node"}', values: 14400x80 }
+      - { series: 'quillmark_unaudited_alarm{instance="node"}', values: 120x80 }
     alert_rule_test:
-      - { alertname: NoAuditor, eval_time: 2m, exp_alerts: [exp_labels: {}] }
-      - { alertname: NoAuditor, eval_time: 5m, exp_alerts: [] }
-      - { alertname: AuditorBehind, eval_time: 64m, exp_alerts: [] }
-      - { alertname: AuditorBehind, eval_time: 65m, exp_alerts: [exp_labels: { instance: node }] }
+      - { alertname: AuditorBehind, eval_time: 6m, exp_alerts: [] }
+      - { alertname: AuditorBehind, eval_time: 7m, exp_alerts: [exp_labels: { instance: node }] }
       - { alertname: AuditorBehind, eval_time: 77m, exp_alerts: [] }
   - name: ProofsBehind fires above half of the venue's own limit
     interval: 1m

@@ -20,9 +20,6 @@ groups:
         expr: quillmark_audit_gaps > 0
       - alert: AuditFalsehood
         expr: quillmark_audit_falsehoods > 0
-      - alert: NoAuditor
-        expr: max(quillmark_audited) == 0
-        for: 1m
       - alert: UnknownDeposit
         expr: quillmark_unknown_deposit > 0
       - alert: NodeSilent
@@ -37,7 +34,7 @@ groups:
       - alert: ProofsBehind
         expr: 2 * quillmark_backlog > quillmark_backlog_limit
       - alert: AuditorBehind
-        expr: 4 * quillmark_unaudited >= quillmark_unaudited_limit
+        expr: quillmark_unaudited >= quillmark_unaudited_alarm
       - alert: SlotsRefused
         expr: quillmark_refusing == 1
         for: 5s

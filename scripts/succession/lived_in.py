@@ -172,6 +172,7 @@ class Venue:
         site.program = program.resolve()
         site.write("next.toml", 'predecessor = "estate.json"\n' + site.read("venue.toml").split("[[traders]]")[0])
         (site.root / "next.json").unlink(missing_ok=True)
+        site.name_auditor()
         site.run("genesis next.toml --out next.json")
         others = [*NODES, *RELAYS, "archive", "custodian", "prices", *DAEMONS]
         at_once(lambda name: site.run(f"succeed {name} --genesis next.json --check {copies * (name in VALIDATORS)}"), VALIDATORS + others)

@@ -119,7 +119,13 @@ class Site:
         head = f'predecessor = "estate.json"\naccept_unfinished = {[result["slot"] for result in unfinished]}\n'
         self.write("next.toml", f"{head}releases = {json.dumps([f'{name}.release' for name in releasers])}\n{description}")
         (self.root / "next.json").unlink(missing_ok=True)
+        self.name_auditor()
         self.run("genesis next.toml --out next.json")
+
+    def name_auditor(self) -> None:
+        """A custodian's card from before format 4 lacks its auditor. An earlier program refuses this, and needs none."""
+        if "auditor" not in json.loads(self.read("custodian/public.json"))["custodian"]:
+            self.attempt("keygen custodian custodian")
 
 
 def feed(process: subprocess.Popen[bytes]) -> None:

@@ -14,7 +14,7 @@ use qm_home::folder::{Folder, read_text};
 use qm_ledger::testing::{Stage, node};
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_net::FolderDisk;
-use qm_protocol::{AuditorKey, Command, Disk, Genesis, NewRelays, RelayId, Venue};
+use qm_protocol::{Command, Disk, Genesis, NewRelays, RelayId, Venue};
 use qm_record::{Record, Segment};
 use qm_serve::watch;
 use rand::rngs::StdRng;
@@ -120,6 +120,7 @@ fn custodians_files<'a>(stage: &'a Stage, home: PathBuf) -> Vec<(PathBuf, Rule, 
     fs::write(audit.0.join("unaccepted.json"), checked::document(&Numbers::from([0..=0]))).unwrap();
     audit.accept(venue, &Acceptance { first, last, by: "a".into(), reason: "b".into(), at: "c".into() }).unwrap();
 
+    let signer = audit.clone();
     let read_all = move || {
         let kept = books::open(&folder.0, venue)?;
         let paid = Vec::from_iter((0..100).filter(|&number| kept.has_paid(number)));
@@ -132,11 +133,9 @@ fn custodians_files<'a>(stage: &'a Stage, home: PathBuf) -> Vec<(PathBuf, Rule, 
         ("audit/unaccepted.json", Rule::Named),
     ];
     let mut files = Vec::from_iter(names.map(|(name, rule)| (home.join(name), rule, Box::new(read_all.clone()) as _)));
-    let key_file = home.join("auditor-key");
     let read_key = move || {
-        let bytes = qm_home::stored::read(&key_file)?.unwrap_or_default();
-        let key = AuditorKey::from_bytes(&bytes, &ledger.posts().custodian);
-        key.map_or(Ok(None), |key| shown(key.vouch(&venue.id, Slot(1))))
+        let key = signer.key().map(|key| key.public()).filter(|key| ledger.posts().auditors.contains(key));
+        key.map_or(Ok(None), shown)
     };
     files.push((home.join("auditor-key"), Rule::Replaceable, Box::new(read_key) as Reader));
     files

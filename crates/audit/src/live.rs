@@ -1,8 +1,9 @@
 //! A running venue, as a [`Source`].
 //!
-//! Blocks are streamed from one relay or validator at a time, and the stream is paused while the auditor is busy. A
+//! Blocks are streamed from one archive, relay or validator at a time, and the stream is paused while the auditor is busy. A
 //! checkpoint in place of blocks is taken only when nobody has them, so one hostile server cannot cause a gap. Proofs
-//! are asked of the relays in turn, and then of the nodes. Only the relays need be reachable, until there is a false proof
+//! are asked of the relays in turn, then of the nodes, and then of the validators, which keep a triple's. Archives come
+//! last, or first if the auditor is far behind. Only the relays need be reachable, until there is a false proof
 //! to bring to the validators. If none is, it also reads the newest headers, which say where the relays have gone.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,7 +13,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use qm_primitives::{ClockStep, Digest, NodeId, Time};
-use qm_protocol::{Action, Bulletin, Core, Endpoint, Epoch, Event, FinalBlock, LedgerMessage, Message, Peer};
+use qm_protocol::{
+    Action, ArchiveId, Bulletin, Core, Endpoint, Epoch, Event, FinalBlock, LedgerMessage, Message, Peer,
+};
 use qm_protocol::{Committee, FalseProof, RelayId, Snapshot, Transaction, ValidatorId, Venue, proof_digest};
 
 use crate::{Accuser, Fetched, Next, Source};
@@ -24,6 +27,10 @@ const BUFFERED_BLOCKS: u64 = 512;
 const SILENCE: Duration = Duration::from_secs(1);
 /// So does one that has had this long, unless its blocks are no older than this.
 const TURN: Duration = Duration::from_secs(5);
+/// An archive sends a batch at each asking. One that sends so many in its turn has another.
+const FULL_TURN_BLOCKS: u64 = 256;
+/// With blocks this old, it asks its archives for proofs first.
+const FAR_BEHIND: Duration = Duration::from_secs(60);
 /// A server has this long to answer before the next is asked as well.
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// A relay answers a guest sixteen times in a slot.
@@ -46,6 +53,7 @@ pub struct Live(Arc<Mutex<Feed>>);
 #[derive(Debug)]
 struct Feed {
     venue: Arc<Venue>,
+    archives: Vec<Endpoint>,
     now: Time,
     connected: BTreeSet<Peer>,
     /// The latest epoch whose nodes it dials.
@@ -62,13 +70,14 @@ struct Feed {
     /// Whose newest blocks it is reading meanwhile, and since when.
     scout: Option<(Peer, Time)>,
     last_streamer: Option<Peer>,
+    keeps_turn: bool,
     offer: Option<Offer>,
     fetches: BTreeMap<Digest, Fetch>,
     /// The fetches of the last slot's length, oldest first.
     sent: VecDeque<(Time, Peer)>,
     accuser: Accuser,
     /// What goes to the validators at the next event.
-    to_submit: Option<Transaction>,
+    to_submit: Vec<Transaction>,
 }
 
 #[derive(Debug)]
@@ -76,6 +85,7 @@ struct Stream {
     peer: Peer,
     began: Time,
     heard: Time,
+    blocks: u64,
 }
 
 /// The earliest checkpoint that has been offered in place of the next block.
@@ -102,7 +112,8 @@ impl Live {
     pub fn new(venue: Arc<Venue>) -> Self {
         Self(Arc::new(Mutex::new(Feed {
             accuser: Accuser::new(venue.clone()),
-            to_submit: None,
+            to_submit: Vec::new(),
+            archives: Vec::new(),
             venue,
             now: Time::default(),
             connected: BTreeSet::new(),
@@ -114,10 +125,18 @@ impl Live {
             stream: None,
             scout: None,
             last_streamer: None,
+            keeps_turn: false,
             offer: None,
             fetches: BTreeMap::new(),
             sent: VecDeque::new(),
         })))
+    }
+
+    /// Has it ask these too, for what the servers no longer keep.
+    #[must_use]
+    pub fn with_archives(self, archives: Vec<Endpoint>) -> Self {
+        self.feed().archives = archives;
+        self
     }
 
     fn feed(&self) -> MutexGuard<'_, Feed> {
@@ -163,7 +182,7 @@ impl Source for Live {
     }
 
     fn submit(&mut self, transaction: Transaction) {
-        self.feed().to_submit = Some(transaction);
+        self.feed().to_submit.push(transaction);
     }
 
     fn is_accusing(&self) -> bool {
@@ -202,6 +221,10 @@ fn dial(peer: Peer, endpoint: &Endpoint) -> Action<Infallible> {
     Action::Know { peer, endpoint: endpoint.clone(), dial: true }
 }
 
+fn is_archive(peer: &Peer) -> bool {
+    matches!(peer, Peer::Archive(_))
+}
+
 fn follow(peer: Peer, height: u64) -> Action<Infallible> {
     Action::Send(vec![peer], Message::Ledger(LedgerMessage::Follow(height)))
 }
@@ -221,19 +244,26 @@ impl Feed {
         let genesis = &self.venue.genesis;
         out.extend((0..).zip(&genesis.relays).map(|(id, relay)| dial(Peer::Relay(RelayId(id)), relay)));
         out.extend((0..).zip(&genesis.validators).map(|(id, it)| dial(Peer::Validator(ValidatorId(id)), it)));
+        out.extend((0..).zip(&self.archives).map(|(id, it)| dial(Peer::Archive(ArchiveId(id)), it)));
         out.extend(NodeId::all().zip(&genesis.nodes).map(|(id, node)| dial(Peer::Node(id), &node.endpoint)));
     }
 
     /// The relays pass it on, as the validators may be out of reach.
     fn submit(&mut self, out: &mut Out) {
-        if let Some(transaction) = self.to_submit.take() {
-            out.push(Action::Send(self.streamers().collect(), Message::Ledger(LedgerMessage::Submit(transaction))));
+        let servers = Vec::from_iter(self.streamers().filter(|peer| !is_archive(peer)));
+        for transaction in self.to_submit.drain(..) {
+            out.push(Action::Send(servers.clone(), Message::Ledger(LedgerMessage::Submit(transaction))));
         }
     }
 
-    /// The servers that have blocks, relays first.
+    /// Those that have blocks: archives, relays and validators, in that order. Archives only serve one that is behind.
     fn streamers(&self) -> impl Iterator<Item = Peer> {
-        self.connected.iter().rev().copied().filter(|peer| !matches!(peer, Peer::Node(_)))
+        let is_behind = self.now.since(self.latest) > TURN || self.offer.is_some();
+        self.connected
+            .iter()
+            .rev()
+            .copied()
+            .filter(move |peer| !matches!(peer, Peer::Node(_)) && (is_behind || !is_archive(peer)))
     }
 
     /// The first height that it does not hold.
@@ -260,7 +290,9 @@ impl Feed {
         if !is_next {
             return;
         }
-        self.stream.iter_mut().filter(|stream| stream.peer == peer).for_each(|stream| stream.heard = self.now);
+        if let Some(stream) = self.stream.as_mut().filter(|stream| stream.peer == peer) {
+            (stream.heard, stream.blocks) = (self.now, stream.blocks + 1);
+        }
         (self.latest, self.offer) = (header.time, None);
         self.blocks.push_back(block);
     }
@@ -291,7 +323,8 @@ impl Feed {
             let is_slow = now.since(stream.began) > TURN && now.since(self.latest) > TURN;
             is_slow || now.since(stream.heard) > SILENCE || buffered >= BUFFERED_BLOCKS
         };
-        if let Some(Stream { peer, .. }) = self.stream.take_if(is_over) {
+        if let Some(Stream { peer, blocks, .. }) = self.stream.take_if(is_over) {
+            self.keeps_turn = is_archive(&peer) && blocks >= FULL_TURN_BLOCKS;
             out.push(follow(peer, PAUSE));
             self.offer.iter_mut().for_each(|offer| _ = offer.tried.insert(peer));
         }
@@ -304,14 +337,17 @@ impl Feed {
         if self.stream.is_some() || self.scout.is_some() {
             return;
         }
-        let later = self.streamers().find(|&peer| self.last_streamer.is_none_or(|last| peer < last));
-        let next = later.or(self.streamers().next());
+        // An archive cannot be asked for the newest blocks.
+        let candidates = Vec::from_iter(self.streamers().filter(|peer| !(is_lost && is_archive(peer))));
+        let is_later =
+            |peer: &&Peer| self.last_streamer.is_none_or(|last| **peer < last || (self.keeps_turn && **peer == last));
+        let next = candidates.iter().find(is_later).or(candidates.first()).copied();
         if let Some(peer) = next.filter(|_| is_lost) {
             out.push(follow(peer, NEWEST));
             (self.scout, self.last_streamer) = (Some((peer, now)), Some(peer));
         } else if let Some((peer, height)) = next.zip(self.lacked()).filter(|_| !is_paused) {
             out.push(follow(peer, height));
-            (self.stream, self.last_streamer) = (Some(Stream { peer, began: now, heard: now }), Some(peer));
+            (self.stream, self.last_streamer) = (Some(Stream { peer, began: now, heard: now, blocks: 0 }), Some(peer));
         }
     }
 
@@ -325,14 +361,20 @@ impl Feed {
         let (now, slot) = (self.now, self.venue.genesis.terms.span(1));
         self.sent.retain(|(at, _)| now.since(*at) < slot);
         self.fetches.retain(|_, fetch| now.since(fetch.polled) < KEPT);
+        let rank = |peer| match peer {
+            Peer::Archive(_) if now.since(self.latest) > FAR_BEHIND => 0,
+            Peer::Relay(_) => 1,
+            Peer::Node(_) => 2,
+            Peer::Validator(_) => 3,
+            Peer::Archive(_) | Peer::Guest(_) => 4,
+        };
         let is_due = |fetch: &Fetch| fetch.body.is_none() && fetch.awaited.is_none_or(|(_, until)| until <= now);
         for (digest, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| is_due(fetch)) {
-            let holders = self.connected.iter().filter(|peer| !matches!(peer, Peer::Validator(_)));
-            let unasked = holders.copied().filter(|peer| !fetch.asked.contains(peer));
+            let unasked = self.connected.iter().copied().filter(|peer| !fetch.asked.contains(peer));
             fetch.is_missing = !fetch.asked.is_empty() && unasked.clone().next().is_none();
             let load = |peer: Peer| self.sent.iter().filter(|(_, to)| *to == peer).count();
             let free = unasked.filter(|&peer| load(peer) < FETCHES_PER_SLOT);
-            if let Some(peer) = free.min_by_key(|&peer| (matches!(peer, Peer::Node(_)), load(peer))) {
+            if let Some(peer) = free.min_by_key(|&peer| (rank(peer), load(peer))) {
                 out.push(Action::Send(vec![peer], Message::Fetch(*digest)));
                 fetch.asked.insert(peer);
                 fetch.awaited = Some((peer, now + PATIENCE));

@@ -176,9 +176,14 @@ impl Report {
         }
     }
 
-    /// The findings that no person has cleared. One that has mended itself is still among them.
+    /// The findings that no person has cleared. What the nodes did late stays among them. What the auditor could not
+    /// fetch, and has since verified, does not.
     pub fn alarms(&self) -> impl Iterator<Item = &Finding> {
-        self.findings.iter().filter(|finding| self.standing(finding) != Standing::Accepted)
+        self.findings.iter().filter(|finding| match self.standing(finding) {
+            Standing::Open => true,
+            Standing::Mended => !matches!(finding.kind, Kind::Gap | Kind::ProofMissing),
+            Standing::Accepted => false,
+        })
     }
 
     /// The first slot, from the venue's first, that is neither refused, verified nor accepted.

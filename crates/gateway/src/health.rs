@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qm_ledger::{Bond, Ledger, most_unaudited};
+use qm_ledger::{Bond, Ledger};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet};
 use qm_protocol::{Refusal, Verdict};
 use serde::Serialize;
@@ -62,9 +62,9 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     raise("StockLow", 2 * left < terms.stock_slots as usize, detail);
     let backlog = ledger.backlog();
     raise("ProofsBehind", 2 * backlog > terms.backlog_slots as usize, format!("{backlog} results have no proof"));
-    let (waiting, most) = (ledger.unaudited(), most_unaudited(ledger.venue()));
-    let detail = format!("{waiting} results await the custodian's auditor, and slots are refused at {most}");
-    raise("AuditorBehind", 4 * waiting >= most, detail);
+    let (waiting, most) = (ledger.unaudited(), ledger.venue().audits().unaudited_slots as usize);
+    let detail = format!("{waiting} results await an auditor, and slots are refused at {most}");
+    raise("AuditorBehind", waiting >= ledger.venue().unaudited_alarm(), detail);
     let listing = Listing::of(&ledger.venue().genesis);
     let is_stale = |asset| last.references.get(asset).is_none() || is_too_old(ledger, ledger.reference_slot(asset));
     let stale = listing.assets().filter(|&asset| is_stale(asset) && !ledger.measures().halted.contains(&asset));

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use qm_primitives::VerifyingKey;
 use qm_protocol::{AccountKeys, Endpoint, Operator, Secrets};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,8 @@ pub enum Party {
     Relay,
     Archive,
     Custodian,
+    /// A second one. The first comes with the custodian's keys
+    Auditor,
     Prices,
     Trustee,
     Trader,
@@ -30,11 +33,30 @@ pub enum Card {
     Validator(Endpoint),
     Relay(Endpoint),
     Archive(Endpoint),
-    Custodian(AccountKeys),
+    Custodian(CustodianKeys),
+    Auditor(AccountKeys),
     Prices(AccountKeys),
     Trustee(AccountKeys),
     Trader(AccountKeys),
     Maker(AccountKeys),
+}
+
+/// A custodian's public keys, and its own auditor's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CustodianKeys {
+    #[serde(flatten)]
+    pub own: AccountKeys,
+    /// A card from before format 4 has none.
+    auditor: Option<AccountKeys>,
+}
+
+impl CustodianKeys {
+    pub fn auditor(&self) -> Result<VerifyingKey> {
+        self.auditor.as_ref().map(|keys| keys.identity).context(
+            "the custodian's public.json does not name its auditor, as an earlier release wrote it. Have the custodian \
+             repeat `quillmark keygen custodian FOLDER` with this program, which writes a new one and changes no key",
+        )
+    }
 }
 
 impl Card {
@@ -50,7 +72,11 @@ impl Card {
             (_, Some(_)) => {
                 bail!("only a node, a validator, a relay or an archive has an address: leave out --address")
             }
-            (Party::Custodian, None) => Self::Custodian(secrets.account_keys()),
+            (Party::Custodian, None) => Self::Custodian(CustodianKeys {
+                own: secrets.account_keys(),
+                auditor: Some(secrets.auditor().account_keys()),
+            }),
+            (Party::Auditor, None) => Self::Auditor(secrets.account_keys()),
             (Party::Prices, None) => Self::Prices(secrets.account_keys()),
             (Party::Trustee, None) => Self::Trustee(secrets.account_keys()),
             (Party::Trader, None) => Self::Trader(secrets.account_keys()),

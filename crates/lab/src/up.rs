@@ -147,7 +147,7 @@ impl Up {
         tell!("  maker       http://{}/openapi.json", maker.address);
         tell!("  archive     {}, which `audit` reads", archive_folder.display());
         tell!("Their folders are `trader` and `maker`. `spare-trader` and `spare-maker` are funded, and yours to run.");
-        tell!("`custodian` and `trustee` have those keys. A withdrawal needs `--archive`, as no auditor is running.");
+        tell!("`custodian` and `trustee` have those keys. The custodian's auditor is running.");
         tell!(
             "\nIn another terminal:\n  export QUILLMARK_DAEMON={folder}/trader QUILLMARK_GENESIS={folder}/genesis.json"
         );
@@ -209,7 +209,6 @@ impl Up {
             qm_gateway::write_unlimited(&home.0)?;
             Folder::create(folder.join(format!("{prefix}maker")), &config, &[keyring.maker(maker)])?;
         }
-        Folder::create(folder.join("custodian"), &config, &[keyring.custodian()])?;
         Folder::create(folder.join("trustee"), &config, &[keyring.trustee()])?;
         Ok(std::fs::write(folder.join(RULES), include_str!("../../../examples/rules.toml"))?)
     }

@@ -44,7 +44,7 @@ pub use registry::{Ceremony, Consenters, EpochRecord, Instructed, LeftKeys, Pair
 pub use rejection::Rejection;
 pub use safety::{
     Attempt, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots, Proposal,
-    ProvedResult, Reserve, RunInputs, Signers, SlotRecord, StockItem, StockLevel, most_unaudited,
+    ProvedResult, Reserve, RunInputs, Signers, SlotRecord, StockItem, StockLevel, UnauditedState,
 };
 pub use scheduling::{AMPLE_ROOM, LEAST_ROOM};
 

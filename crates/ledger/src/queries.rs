@@ -395,12 +395,17 @@ impl Ledger {
         self.state.safety.keeps_state(tape)
     }
 
-    /// The first slot that the custodian's auditor has not vouched for, once it has spoken.
+    /// The first slot that no auditor has vouched for, unless the venue has none.
     pub fn audited_before(&self) -> Option<Slot> {
         self.state.safety.audited_before()
     }
 
-    /// How many states are kept until it has.
+    /// The states that are kept until one has.
+    pub fn unaudited_states(&self) -> impl Iterator<Item = crate::UnauditedState> {
+        self.state.safety.unaudited_states()
+    }
+
+    /// How many they are.
     pub fn unaudited(&self) -> usize {
         self.state.safety.unaudited()
     }

@@ -53,6 +53,8 @@ pub struct Stage {
     pub keeps_back: fn(&Says) -> bool,
     /// Whether the ledger's own scheduler runs. If not, only [`Stage::propose`] opens or ends a job.
     pub is_scheduled: bool,
+    /// Whether the custodian's auditor runs. It vouches for each result that is proved and released.
+    pub is_audited: bool,
     /// The traders below this send packets.
     pub senders: u32,
     /// How long its proofs are made, by zeros at their end.
@@ -107,6 +109,7 @@ impl Stage {
             hold: |_| false,
             keeps_back: |_| false,
             is_scheduled: true,
+            is_audited: false,
             proof_bytes: 8,
             covered: true,
             state: |tape| Digest::of("staged state", &tape),
@@ -118,6 +121,11 @@ impl Stage {
     /// The usual venue, with its keys and stock made, and slot 0 still open.
     pub fn opened() -> Self {
         Self::new(|_| {}).open()
+    }
+
+    /// Has the custodian's auditor run from now on.
+    pub fn with_auditor(self) -> Self {
+        Self { is_audited: true, ..self }
     }
 
     /// Goes on until the venue has opened.
@@ -161,6 +169,11 @@ impl Stage {
         let slot = self.ledger.next_seal();
         if self.ledger.schedule().is_some_and(|schedule| schedule.close(slot) <= self.now) {
             transactions.push(self.seal(slot, self.up));
+            let awaited = self.ledger.slots().find(|record| record.is_in_backlog());
+            let before = awaited.map_or(self.ledger.next_verdict(), |record| record.slot);
+            if self.is_audited && self.ledger.audited_before().is_some_and(|said| said < before) {
+                transactions.push(self.audited(before));
+            }
         }
         self.block(transactions)
     }
@@ -298,12 +311,12 @@ impl Stage {
 
     /// The word of the custodian's auditor that it has verified every slot before this one.
     pub fn audited(&self, before: Slot) -> Transaction {
-        qm_protocol::AuditorKey::of(&self.keyring.custodian()).vouch(&self.venue.id, before)
+        let key = self.keyring.auditor(0).identity;
+        Transaction::Audited(key.sign(&self.venue.id, qm_protocol::Audited { before, auditor: key.public() }))
     }
 
-    /// The auditor says its first word, and is then this many results behind.
+    /// Puts the auditor this many results behind.
     pub fn leave_unaudited(&mut self, results: usize) {
-        self.block(vec![self.audited(Slot(0))]);
         self.ledger.state.safety.pretend_unaudited(results as u64);
     }
 

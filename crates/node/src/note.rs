@@ -57,8 +57,8 @@ pub struct Status {
     pub epoch_age_slots: u64,
     /// The results that lack their proofs.
     pub backlog: usize,
-    /// Those that await the custodian's auditor, once it has followed the venue.
-    pub unaudited: Option<usize>,
+    /// Those that await an auditor.
+    pub unaudited: usize,
     /// The jobs that it is working on.
     pub jobs: usize,
     /// The most memory that those, and all else that it holds, may come to.

@@ -282,7 +282,7 @@ impl Recipient {
             (Self::Archive | Self::Reader, Peer::Node(_)) => kind == Fetched,
             (Self::Archive, Peer::Validator(_)) => is_for_followers || kind == Fetched,
             // A node calls as one of these while it takes its test.
-            (Self::Reader, Peer::Validator(_)) => is_for_followers || matches!(kind, PastNotice | Reached),
+            (Self::Reader, Peer::Validator(_)) => is_for_followers || matches!(kind, Fetched | PastNotice | Reached),
             (Self::Archive | Self::Reader, Peer::Relay(_)) => {
                 is_for_followers || matches!(kind, Fetched | ShortToClient | Reached)
             }

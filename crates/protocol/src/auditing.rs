@@ -1,80 +1,66 @@
-//! How the custodian's auditor tells the ledger what it has verified.
+//! A venue's auditors, and how they tell the ledger what they have verified.
 //!
-//! That auditor is a service on the network, so it must not hold the key that moves money. It has one of its own, which the
-//! custodian has signed for, and which can sign nothing else.
+//! The first is the custodian's own. It is a service on the network, so it must not hold the key that moves money, and has
+//! one that is derived from it. A second has a key of its own, and may be run by somebody else.
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{BadSignature, Digest, Signature, Signed, SigningKey, Statement, VerifyingKey};
-use zeroize::Zeroizing;
+use qm_matching::Matching;
+use qm_primitives::{Statement, VerifyingKey};
+use serde::{Deserialize, Serialize};
 
 use crate::secrets::derive;
-use crate::{Secrets, Transaction};
+use crate::{Secrets, Terms};
 
-/// An auditor is named when the custodian's key is made, before there is a venue, and serves its successors too.
-const EVERY_VENUE: Digest = Digest([0; 32]);
+/// Unless the founders say otherwise, no more states await an audit than this, nor more than take so many bytes.
+const USUAL_STATES: usize = 14_400;
+const USUAL_BYTES: usize = 16 << 30;
 
-/// A custodian's word that this is its auditor's key.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Auditor(VerifyingKey);
-
-impl Statement for Auditor {
-    const DOMAIN: &'static str = "quillmark custodian's auditor";
+/// What a genesis file says of audits.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Audits {
+    /// The custodian's own, and perhaps a second. With none, a false proof can be undone only for `challenge_slots`.
+    #[serde(with = "crate::json::hex_list")]
+    pub auditors: Vec<VerifyingKey>,
+    /// Slots are refused while this many results await an auditor.
+    pub unaudited_slots: u32,
 }
 
-/// The auditor's word that no halt will go back to before a slot.
+impl Audits {
+    /// How many auditors a venue can have.
+    pub const MOST_AUDITORS: usize = 2;
+
+    /// With the usual limit for a venue of this size.
+    pub fn new(auditors: Vec<VerifyingKey>, matching: &Matching, terms: &Terms) -> Self {
+        let affordable = (USUAL_BYTES / (matching.state_len() * size_of::<u32>())).min(USUAL_STATES) as u32;
+        Self { auditors, unaudited_slots: affordable.max(2 * terms.backlog_slots.max(terms.challenge_slots)) }
+    }
+
+    /// They end a genesis file's encoding, and a file from before format 4 has none. So that one keeps its hash.
+    pub(crate) fn serialize_last<W: io::Write>(audits: &Option<Self>, writer: &mut W) -> io::Result<()> {
+        audits.iter().try_for_each(|audits| BorshSerialize::serialize(audits, writer))
+    }
+}
+
+/// An auditor's word that no halt will go back to before a slot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Audited {
     /// The first slot that is not refused, verified or accepted.
     pub before: Slot,
-    auditor: Signed<Auditor>,
+    /// Its signer.
+    pub auditor: VerifyingKey,
 }
 
 impl Statement for Audited {
     const DOMAIN: &'static str = "quillmark slots audited";
 }
 
-impl Audited {
-    /// Checks that the signer is this custodian's auditor.
-    pub fn verify(signed: &Signed<Self>, venue: &Digest, custodian: &VerifyingKey) -> Result<(), BadSignature> {
-        let Auditor(key) = signed.body.auditor.verify(&EVERY_VENUE, custodian)?;
-        signed.verify(venue, key).map(drop)
-    }
-}
-
-/// An auditor's key, and the custodian's signature for it.
-pub struct AuditorKey {
-    seed: Zeroizing<[u8; 32]>,
-    custodians: Signature,
-}
-
-impl AuditorKey {
-    /// The key of this custodian's auditor. The custodian's own does not follow from it.
-    pub fn of(custodian: &Secrets) -> Self {
-        let seed = derive(custodian.seed(), &"auditor");
-        let custodians = custodian.identity.signature(&EVERY_VENUE, &Auditor(SigningKey::from_seed(&seed).public()));
-        Self { seed, custodians }
-    }
-
-    /// What its file holds.
-    pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
-        Zeroizing::new([&self.seed[..], &self.custodians.0].concat())
-    }
-
-    /// The reverse, if they are the key of this custodian's auditor.
-    pub fn from_bytes(bytes: &[u8], custodian: &VerifyingKey) -> Option<Self> {
-        let (seed, signature) = bytes.split_first_chunk()?;
-        let key = Self { seed: Zeroizing::new(*seed), custodians: Signature(signature.try_into().ok()?) };
-        key.auditor().verify(&EVERY_VENUE, custodian).is_ok().then_some(key)
-    }
-
-    /// Its word that every slot before this one is refused, verified or accepted.
-    pub fn vouch(&self, venue: &Digest, before: Slot) -> Transaction {
-        let audited = Audited { before, auditor: self.auditor() };
-        Transaction::Audited(SigningKey::from_seed(&self.seed).sign(venue, audited))
-    }
-
-    fn auditor(&self) -> Signed<Auditor> {
-        Signed { body: Auditor(SigningKey::from_seed(&self.seed).public()), signature: self.custodians }
+impl Secrets {
+    /// Those of this custodian's own auditor. The custodian's do not follow from them.
+    pub fn auditor(&self) -> Self {
+        Self::from_seed(&derive(self.seed(), &"auditor"))
     }
 }

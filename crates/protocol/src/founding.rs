@@ -4,14 +4,14 @@
 //! parts go into the genesis file.
 
 use qm_market::{Balances, Ladder, Limits};
-use qm_matching::Shape;
+use qm_matching::{Matching, Shape};
 use qm_primitives::NODES;
 use qm_proof::Params;
 use rayon::prelude::*;
 
 use crate::estate::FORMAT;
 use crate::secrets::derive;
-use crate::{AccountKeys, Build, Endpoint, Genesis, Secrets, Terms};
+use crate::{AccountKeys, Audits, Build, Endpoint, Genesis, Secrets, Terms};
 
 /// A genesis file without its keys.
 #[derive(Clone, Debug)]
@@ -26,6 +26,8 @@ pub struct Blueprint {
     pub proof: Params,
     /// The ledger's deadlines and penalties.
     pub terms: Terms,
+    /// How many auditors it has.
+    pub auditors: usize,
     /// Where each node listens.
     pub nodes: [String; NODES],
     /// Where each validator listens.
@@ -43,7 +45,7 @@ pub struct Blueprint {
 pub struct Keyring(Secrets);
 
 impl Blueprint {
-    /// A venue with no accounts yet, four validators, two relays, one-second slots, and addresses that are only names.
+    /// A venue with no accounts yet, four validators, two relays, an auditor, one-second slots, and addresses that are only names.
     pub fn new(limits: Limits, shape: Shape, proof: Params) -> Self {
         let names = |role, count| (0..count).map(|i| format!("{role}{i}:1")).collect();
         Self {
@@ -52,6 +54,7 @@ impl Blueprint {
             shape,
             proof,
             terms: Terms::new(1000),
+            auditors: 1,
             nodes: std::array::from_fn(|i| format!("node{i}:1")),
             validators: names("validator", 4),
             relays: names("relay", 2),
@@ -67,6 +70,12 @@ impl Blueprint {
         };
         let accounts = |role, balances: Vec<Balances>| -> Vec<(AccountKeys, Balances)> {
             balances.into_par_iter().enumerate().map(|(i, held)| (keyring.of(role, i).account_keys(), held)).collect()
+        };
+        let auditors = (0..self.auditors).map(|index| keyring.auditor(index).identity.public()).collect();
+        // A shape that does not fit is reported when the file is checked.
+        let audits = match Matching::new(self.shape, self.limits, self.ladder.clone()) {
+            Ok(matching) => Audits::new(auditors, &matching, &self.terms),
+            Err(_) => Audits { auditors, unaudited_slots: u32::MAX },
         };
         Genesis {
             format: FORMAT,
@@ -89,6 +98,7 @@ impl Blueprint {
             predecessor: None,
             conclusion: Default::default(),
             build: Build::default(),
+            audits: Some(audits),
         }
     }
 }
@@ -132,6 +142,11 @@ impl Keyring {
     /// The custodian's secrets.
     pub fn custodian(&self) -> Secrets {
         self.of("custodian", 0)
+    }
+
+    /// An auditor's secrets. The first is the custodian's own.
+    pub fn auditor(&self, index: usize) -> Secrets {
+        if index == 0 { self.custodian().auditor() } else { self.of("auditor", index) }
     }
 
     /// The price source's secrets.

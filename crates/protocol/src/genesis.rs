@@ -14,7 +14,7 @@ use qm_proof::Params;
 use serde::{Deserialize, Serialize};
 
 use crate::estate::Estate;
-use crate::{Conclusion, json};
+use crate::{Audits, Conclusion, json};
 
 /// Everything that is fixed when a venue is set up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -67,6 +67,10 @@ pub struct Genesis {
     pub conclusion: Conclusion,
     /// What every program that joins the venue must compute.
     pub build: Build,
+    /// Its auditors. Only a file from before format 4 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "Audits::serialize_last")]
+    pub audits: Option<Audits>,
 }
 
 /// The identity key that signs [decrees](crate::Decree).

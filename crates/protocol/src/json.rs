@@ -16,6 +16,23 @@ pub mod hex {
     }
 }
 
+/// Some keys, each as hex.
+pub mod hex_list {
+    use qm_primitives::VerifyingKey;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct Key(#[serde(with = "super::hex")] VerifyingKey);
+
+    pub fn serialize<S: Serializer>(keys: &[VerifyingKey], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(keys.iter().copied().map(Key))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<VerifyingKey>, D::Error> {
+        Ok(Vec::deserialize(deserializer)?.into_iter().map(|Key(key)| key).collect())
+    }
+}
+
 /// A long list, one item to a line.
 pub mod lines {
     use serde::ser::Error;

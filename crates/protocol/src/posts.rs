@@ -7,7 +7,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_primitives::{Statement, VerifyingKey};
 
-use crate::{Action, Endpoint, Genesis, Peer, RelayId};
+use crate::{Action, Endpoint, Genesis, Peer, RelayId, Secrets};
 
 /// The trustee's word. It is numbered apart from the custodian's instructions, so a thief of that key cannot hold it up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,9 +23,14 @@ pub struct Decree {
 #[allow(missing_docs, reason = "each is named after its post")]
 pub enum Appointment {
     PriceSource(VerifyingKey),
-    Custodian(VerifyingKey),
+    /// With the key of its own auditor, which takes the place of the last one's.
+    Custodian {
+        key: VerifyingKey,
+        auditor: VerifyingKey,
+    },
     Relay(RelayId, Endpoint),
     Trustee(VerifyingKey),
+    SecondAuditor(VerifyingKey),
 }
 
 /// Who holds each post.
@@ -37,6 +42,8 @@ pub struct Posts {
     pub trustee: Option<VerifyingKey>,
     /// Signs instructions and payments.
     pub custodian: VerifyingKey,
+    /// The custodian's own, and perhaps a second. Either's word lets nodes forget a state.
+    pub auditors: Vec<VerifyingKey>,
     /// Signs reference prices.
     pub price_source: VerifyingKey,
     /// Those that differ from the genesis file's.
@@ -59,11 +66,17 @@ impl Statement for Decree {
 }
 
 impl Appointment {
+    /// That of whoever has these secrets, as custodian.
+    pub fn of_custodian(secrets: &Secrets) -> Self {
+        Self::Custodian { key: secrets.identity.public(), auditor: secrets.auditor().identity.public() }
+    }
+
     /// The new holder's.
     pub fn key(&self) -> VerifyingKey {
         match *self {
             Self::PriceSource(key)
-            | Self::Custodian(key)
+            | Self::Custodian { key, .. }
+            | Self::SecondAuditor(key)
             | Self::Trustee(key)
             | Self::Relay(_, Endpoint { key, .. }) => key,
         }
@@ -74,7 +87,10 @@ impl fmt::Display for Decree {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let post = match &self.appointment {
             Appointment::PriceSource(_) => "the price source".into(),
-            Appointment::Custodian(_) => "the custodian".into(),
+            Appointment::Custodian { auditor, .. } => {
+                format!("the custodian, whose auditor is {},", hex::encode(auditor.0))
+            }
+            Appointment::SecondAuditor(_) => "the second auditor".into(),
             Appointment::Relay(id, endpoint) => format!("relay{}, at {:?},", id.0, endpoint.address),
             Appointment::Trustee(_) => "the trustee".into(),
         };

@@ -102,10 +102,12 @@ impl Genesis {
         need(self.symbols.starts_with(&estate.venue.symbols), "symbols: the predecessor's come first, in its order")?;
         need(self.cash_decimals == estate.venue.cash_decimals, "cash_decimals: keep the predecessor's")?;
         let relays = self.relays.iter().map(|relay| relay.key);
-        let mut holders = relays.chain([self.custodian, self.price_source]).chain(self.trustee.map(|it| it.0));
+        let auditors = self.audits.iter().flat_map(|audits| audits.auditors.iter().copied());
+        let mut holders =
+            relays.chain(auditors).chain([self.custodian, self.price_source]).chain(self.trustee.map(|it| it.0));
         need(
             holders.all(|key| !estate.since_format_1.revoked.contains(&key)),
-            "custodian, prices, relays, trustee: one has a key that a decree has replaced. Name the new one",
+            "custodian, prices, relays, trustee, second_auditor: one has a key that a decree has replaced. Name the new one",
         )?;
         let has_its_balances = |(accounts, held): (&Vec<(AccountKeys, Balances)>, &[Balances])| {
             let Some((first, later)) = accounts.split_at_checked(held.len()) else { return false };

@@ -12,7 +12,7 @@ use qm_proof::Setting;
 use rayon::prelude::*;
 
 use crate::estate::FORMAT;
-use crate::{AccountKeys, Endpoint, Genesis, TableLayout, Task, Terms};
+use crate::{AccountKeys, Audits, Endpoint, Genesis, TableLayout, Task, Terms};
 
 /// A checked genesis file, and what follows from it.
 #[derive(Debug)]
@@ -111,6 +111,12 @@ impl Genesis {
         }
         self.limits.validate()?;
         self.terms.check()?;
+        let audits = self.audits.as_ref().ok_or(GenesisError::Field("audits: it must say who audits the venue"))?;
+        need(audits.auditors.len() <= Audits::MOST_AUDITORS, "audits.auditors: at most two")?;
+        need(
+            audits.unaudited_slots / 2 >= self.terms.backlog_slots,
+            "terms.unaudited_slots: at least twice backlog_slots, as proofs may be that far behind",
+        )?;
         let assets = usize::from(self.limits.assets);
         let symbols: BTreeSet<_> = self.symbols.iter().filter(|symbol| !symbol.is_empty()).collect();
         need(symbols.len() == assets && self.symbols.len() == assets, "symbols: each asset needs one of its own")?;
@@ -136,6 +142,7 @@ impl Genesis {
         let mut keys: Vec<_> = self.endpoints().map(|endpoint| endpoint.key.0).chain(accounts).collect();
         keys.extend(self.nodes.iter().map(|node| node.exchange.0));
         keys.extend(self.trustee.iter().flat_map(|trustee| [trustee.0.0, self.custodian.0, self.price_source.0]));
+        keys.extend(audits.auditors.iter().map(|auditor| auditor.0));
         keys.sort_unstable();
         keys.windows(2).find(|two| two[0] == two[1]).map_or(Ok(()), |two| Err(GenesisError::SharedKey(two[0])))
     }
@@ -197,6 +204,17 @@ impl Venue {
         let accounts: Vec<_> = self.genesis.accounts().collect();
         let false_one = accounts.par_iter().find_first(|(_, (keys, _))| keys.verify().is_err());
         false_one.map_or(Ok(()), |&(account, _)| Err(GenesisError::Possession(account)))
+    }
+
+    /// Its first auditors, and how far behind they may be.
+    pub fn audits(&self) -> &Audits {
+        self.genesis.audits.as_ref().expect("a venue's genesis file has been checked")
+    }
+
+    /// With so many results awaiting them, its auditors are not keeping up: four backlogs, which is two minutes by the usual
+    /// terms, or half of the limit if that is less.
+    pub fn unaudited_alarm(&self) -> usize {
+        self.genesis.terms.backlog_slots.saturating_mul(4).min(self.audits().unaudited_slots / 2) as usize
     }
 
     /// How many validators make a certificate. Any two such sets share an honest validator.

@@ -94,11 +94,12 @@ impl Emergencies {
         let appointments = [
             Appointment::PriceSource(successor(&keyring.price_source()).identity.public()),
             Appointment::Relay(RelayId(0), keyring.relay(0).endpoint("elsewhere:1")),
-            Appointment::Custodian(successor(&keyring.custodian()).identity.public()),
+            Appointment::of_custodian(&successor(&keyring.custodian())),
         ];
         let due = appointments.into_iter().nth(number as usize).filter(|_| self.decrees + number <= slot.0);
         // A new custodian would drop the notices.
-        let due = due.filter(|it| !matches!(it, Appointment::Custodian(_)) || !ledger.measures().rekeyed.is_empty());
+        let due =
+            due.filter(|it| !matches!(it, Appointment::Custodian { .. }) || !ledger.measures().rekeyed.is_empty());
         let decree = due.map(|appointment| keyring.trustee().identity.sign(&venue.id, Decree { number, appointment }));
         let halt = Instruction::new(ledger.next_instruction(), Custody::Measure(Measure::HaltAsset(THIEFS_ASSET)));
         let forgeries = [

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use qm_audit::{Acceptance, Auditor, Event, Place, Report, Scope, Unverified};
 use qm_custody::{Numbers, checked};
-use qm_home::folder::{Folder, Via, read_venue};
+use qm_home::folder::{Folder, read_venue};
 use qm_home::status_line::StatusLine;
 use qm_home::stored;
 use qm_ledger::Ledger;
@@ -28,7 +28,7 @@ use qm_primitives::{Digest, Time, encode};
 use qm_protocol::{Disk, Succession, Venue};
 use qm_record::Record;
 
-use super::running::{STALL, live_source, run_to_end};
+use super::running::{Routes, STALL, live_source, run_to_end};
 use crate::operate::{books, wording};
 
 /// A crash loses no more work than this, and no finding.
@@ -126,9 +126,16 @@ impl AuditFolder {
         Ok([&*given, &*real].into_iter().filter_map(Path::parent).map(|it| Folder(it.into())).find(is_its_own))
     }
 
-    /// That custodian's `[via]`.
-    pub fn via(&self) -> Result<Via> {
-        self.custodian()?.map_or(Ok(Via::new()), |custodian| Ok(custodian.config()?.via))
+    /// The folder with its auditor's settings: that custodian's, or this one if `keygen auditor` made it.
+    pub fn home(&self) -> Result<Option<Folder>> {
+        let has_own = !stored::is_absent(&self.0.join("config.toml"));
+        Ok(self.custodian()?.or(has_own.then(|| Folder(self.0.clone()))))
+    }
+
+    /// The `[via]` and the `archives` that are set there.
+    pub fn routes(&self) -> Result<Routes> {
+        let Some(home) = self.home()? else { return Ok(Routes::default()) };
+        Ok(Routes { via: home.config()?.via, archives: home.archives()? })
     }
 
     /// The deposits that its auditor found that custodian's books to lack, and that no person has accepted since.
@@ -205,7 +212,7 @@ impl Tenancy {
         let mut report = folder.report(venue)?;
         // Money is paid only on every slot there has been, so one that has lost its report lacks its predecessor's.
         if let Some(estate) = venue.predecessor().filter(|_| report.asked.is_empty())
-            && folder.custodian()?.is_some()
+            && folder.home()?.is_some()
         {
             report.succeed(estate).map_err(|why| anyhow!(why))?;
         }
@@ -277,7 +284,7 @@ impl Tenancy {
     fn audit(mut self, venue: &Arc<Venue>, to: Slot, as_of: Time, archive: Option<&str>) -> Result<Report> {
         let scope = Scope { from: Slot(0), to: Some(to), as_of: Some(as_of), needs_every_proof: true };
         let (mut auditor, mut source) =
-            (self.resume(venue, scope)?, live_source(venue, self.folder.via()?, archive, &Meter::default())?);
+            (self.resume(venue, scope)?, live_source(venue, self.folder.routes()?, archive, &Meter::default())?);
         run_to_end(&mut auditor, &mut source, |auditor| {
             let events = auditor.take_events();
             self.keep(auditor, &events)

@@ -2,7 +2,7 @@
 //! goes on auditing meanwhile.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use qm_audit::{Auditor, Event, Scope, Step};
@@ -15,10 +15,14 @@ use tracing::{error, info, warn};
 
 use super::folder::{AuditFolder, Tenancy};
 use super::running::{BoxedSource, NAP, live_source, take_step};
-use super::vouching::{NO_KEY, Voucher};
+use super::vouching::{NO_KEY, Spokesman};
 
 /// An outage refuses all its slots at once. Up to this many get a line each in the log.
 const LOGGED_REFUSALS: u64 = 1000;
+
+/// An archive that was away may be back, so skipped blocks are asked for again: after this long, and then ever less often.
+const FIRST_RETRY: Duration = Duration::from_secs(20);
+const LONGEST_RETRY: Duration = Duration::from_secs(600);
 
 pub async fn follow(
     venue: Arc<Venue>,
@@ -30,30 +34,31 @@ pub async fn follow(
     let meter = Meter::default();
     let gauges = Gauges::serve(&venue, &meter, monitor)?;
     let scope = Scope { from, needs_every_proof: true, ..Scope::default() };
-    let mut voucher = None;
-    let (tenancy, auditor, via) = match folder {
+    let mut spokesman = None;
+    let (tenancy, auditor, routes) = match folder {
         Some(folder) => {
             let tenancy = wait_for(&folder).await?;
-            let via = folder.via()?;
+            let routes = folder.routes()?;
             match folder.custodian()? {
-                Some(custodian) => {
-                    info!(custodian = %custodian.0.display(), "comparing deposits with the books");
-                    voucher = Some(Voucher::new(custodian));
-                }
+                Some(custodian) => info!(custodian = %custodian.0.display(), "comparing deposits with the books"),
                 None => info!("this is no custodian's `audit`, so no deposit is compared with any books"),
             }
+            spokesman = folder.home()?.map(|_| Spokesman::new(folder.clone()));
             gauges.watch_disk(folder.0);
             let auditor = tenancy.resume(&venue, scope)?;
-            (Some(tenancy), auditor, via)
+            (Some(tenancy), auditor, routes)
         }
         None => {
             warn!("it has no folder, so a restart forgets its place and its findings");
             (None, Auditor::new(venue.clone(), scope, Vec::new()), Default::default())
         }
     };
-    let source = live_source(&venue, via, archive, &meter)?;
+    if spokesman.is_some() && routes.archives.is_empty() && archive.is_none() {
+        warn!("its config.toml names no `archives`, so after a long absence it could not catch up");
+    }
+    let source = live_source(&venue, routes, archive, &meter)?;
     info!(name = venue.genesis.name, venue = %venue.id, from = from.0, height = auditor.ledger().height(), "auditing");
-    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, voucher, &gauges)).await?
+    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, spokesman, &gauges)).await?
 }
 
 /// A custodian's command has the folder for as long as it is checking a withdrawal.
@@ -71,19 +76,26 @@ fn run(
     mut auditor: Auditor,
     mut source: BoxedSource,
     mut tenancy: Option<Tenancy>,
-    mut voucher: Option<Voucher>,
+    mut spokesman: Option<Spokesman>,
     gauges: &Gauges,
 ) -> Result<()> {
     auditor.use_every_thread();
+    let (mut whole_at, mut retry) = (Instant::now(), FIRST_RETRY);
     loop {
         let step = take_step(&mut auditor, &mut source);
+        if !auditor.has_skipped() {
+            (whole_at, retry) = (Instant::now(), FIRST_RETRY);
+        } else if whole_at.elapsed() > retry && !is_behind(&auditor) {
+            auditor.go_back(&mut *source)?;
+            (whole_at, retry) = (Instant::now(), LONGEST_RETRY.min(2 * retry));
+        }
         let events = auditor.take_events();
         tenancy.iter_mut().try_for_each(|tenancy| tenancy.keep(&mut auditor, &events))?;
         events.iter().for_each(|event| log(auditor.ledger().venue(), event));
-        if let Some(word) = voucher.as_mut().and_then(|voucher| voucher.word(auditor.ledger(), auditor.report())) {
-            source.submit(word);
+        if let Some(spokesman) = &mut spokesman {
+            spokesman.words(auditor.ledger(), auditor.report()).into_iter().for_each(|word| source.submit(word));
         }
-        let lacks_key = voucher.as_ref().is_some_and(|voucher| voucher.lacks_key);
+        let lacks_key = spokesman.as_ref().is_some_and(|spokesman| spokesman.lacks_key);
         show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), lacks_key, gauges);
         match step? {
             Step::Worked => {}
@@ -91,6 +103,11 @@ fn run(
             Step::Finished => bail!("the validators certified something other than the rules give: check the version"),
         }
     }
+}
+
+fn is_behind(auditor: &Auditor) -> bool {
+    let terms = &auditor.ledger().venue().genesis.terms;
+    Time::now().since(auditor.ledger().time()) > terms.span(terms.backlog_slots)
 }
 
 fn log(venue: &Venue, event: &Event) {
@@ -111,7 +128,6 @@ fn log(venue: &Venue, event: &Event) {
 
 fn show(auditor: &Auditor, has_unaccepted: bool, lacks_key: bool, gauges: &Gauges) {
     let (report, ledger) = (auditor.report(), auditor.ledger());
-    let (terms, lag) = (&ledger.venue().genesis.terms, Time::now().since(ledger.time()));
     let alarms = Vec::from_iter(report.alarms().map(|finding| finding.kind));
     let wrong = alarms.iter().filter(|kind| !kind.is_omission()).count();
     let readings = [
@@ -138,7 +154,7 @@ fn show(auditor: &Auditor, has_unaccepted: bool, lacks_key: bool, gauges: &Gauge
         Some("the ledger has a deposit that the custodian's books lack: pay nothing, and see `quillmark audit show`")
     } else if !alarms.is_empty() {
         Some("some slots were not verified in time: see `quillmark audit show`, and then `quillmark audit accept`")
-    } else if lag > terms.span(terms.backlog_slots) {
+    } else if is_behind(auditor) {
         Some("this auditor is far behind the venue")
     } else {
         lacks_key.then_some(NO_KEY)

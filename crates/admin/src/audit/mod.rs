@@ -29,9 +29,10 @@ use qm_record::Record;
 use qm_selftest::Extent;
 
 pub use self::folder::AuditFolder;
+pub use self::follow::follow;
 use self::predecessor::{Question, latest_genesis};
 use self::running::{BoxedSource, run_to_end};
-pub use self::running::{Watch, live_source};
+pub use self::running::{Routes, Watch, live_source};
 use self::tip::Tip;
 pub use self::viewing_key::MakeViewingKey;
 pub use self::vouching::issue_auditor_key;
@@ -57,7 +58,8 @@ pub struct Audit {
     #[arg(long, value_name = "SLOT", conflicts_with = "follow")]
     to: Option<u64>,
     // Lets an audit cover slots that the servers have pruned, by default after an hour. Off by default, as the genesis
-    // file lists no archive. Give one for an older range, or after a long absence. See journal/the-archive.md.
+    // file lists no archive. Give one for an older range. A venue's own auditors call the `archives` in their config.toml.
+    // See journal/the-archive.md.
     /// For a running venue, an archive that has what its servers no longer keep
     #[arg(long)]
     archive: Option<String>,
@@ -145,7 +147,7 @@ impl Audit {
             None if self.follow => {
                 let venue = read_venue(&self.genesis.context("give --genesis")?)?;
                 let folder = self.folder.map(|folder| AuditFolder(folder.into()));
-                follow::follow(venue, folder, Slot(self.from), self.archive.as_deref(), self.monitor.as_deref()).await
+                follow(venue, folder, Slot(self.from), self.archive.as_deref(), self.monitor.as_deref()).await
             }
             None => tokio::task::spawn_blocking(move || self.check()).await?,
         }

@@ -11,7 +11,7 @@ use qm_home::folder::Via;
 use qm_home::status_line::StatusLine;
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time, sharing_checks};
-use qm_protocol::{FalseProof, Recipient, Transaction, Venue};
+use qm_protocol::{Endpoint, FalseProof, Recipient, Transaction, Venue};
 use tokio::sync::mpsc;
 
 /// How long an auditor that is waiting for its source sleeps.
@@ -51,14 +51,21 @@ impl Source for Connected {
     }
 }
 
-/// Calls the venue's servers, as a guest.
-pub fn live_source(venue: &Arc<Venue>, via: Via, archive: Option<&str>, meter: &Meter) -> Result<BoxedSource> {
+/// How an auditor reaches a venue, besides by its genesis file.
+#[derive(Default)]
+pub struct Routes {
+    pub via: Via,
+    pub archives: Vec<Endpoint>,
+}
+
+/// Calls the venue's servers, as a guest. `archive` is one whose store it can read.
+pub fn live_source(venue: &Arc<Venue>, routes: Routes, archive: Option<&str>, meter: &Meter) -> Result<BoxedSource> {
     let settings = Settings {
         meter: meter.clone(),
-        via,
+        via: routes.via,
         ..Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Reader)
     };
-    let live = Live::new(venue.clone());
+    let live = Live::new(venue.clone()).with_archives(routes.archives);
     let connected = Connected { _links: Shell::start(live.clone(), settings)?, live };
     Ok(match archive {
         Some(archive) => {

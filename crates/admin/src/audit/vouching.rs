@@ -1,4 +1,4 @@
-//! The custodian's follower tells the ledger how far it has verified. Nodes keep every state from there on.
+//! One of the venue's own auditors tells the ledger how far it has verified. Nodes keep every state from there on.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -10,84 +10,116 @@ use qm_audit::Report;
 use qm_home::folder::Folder;
 use qm_home::stored;
 use qm_ledger::Ledger;
-use qm_protocol::{AuditorKey, Transaction};
+use qm_primitives::SigningKey;
+use qm_protocol::{Audited, Secrets, Transaction};
+use zeroize::Zeroizing;
+
+use super::AuditFolder;
 
 const KEY_FILE: &str = "auditor-key";
 /// A word that is lost is made good by the next.
 const VOUCH_EVERY: Duration = Duration::from_secs(5);
 
-pub const NO_KEY: &str = "the custodian's folder lacks its `auditor-key`, so nodes cannot be told which balances to keep: \
-                          run `quillmark custodian FOLDER transfers`, which writes it";
+pub const NO_KEY: &str = "it has no key that the ledger takes for an auditor's, so trading will stop in the end. In a \
+                          custodian's folder, `quillmark custodian FOLDER transfers` writes `auditor-key` again";
 
 /// Puts the auditor's key in a custodian's folder, unless it is there.
 pub fn issue_auditor_key(custodian: &Folder) -> Result<()> {
-    let (file, key) = (custodian.0.join(KEY_FILE), AuditorKey::of(&custodian.secrets()?).to_bytes());
-    if fs::read(&file).is_ok_and(|stored| stored == *key) {
+    let (file, auditor) = (custodian.0.join(KEY_FILE), custodian.secrets()?.auditor());
+    // Format 3 put a signature after it.
+    if fs::read(&file).is_ok_and(|stored| Zeroizing::new(stored).starts_with(auditor.seed())) {
         return Ok(());
     }
     // Every writer has the same bytes, and half a file is written again by the next.
     let opened = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&file);
-    let written = opened.and_then(|mut opened| opened.write_all(&key).and_then(|()| opened.sync_all()));
+    let written = opened.and_then(|mut opened| opened.write_all(auditor.seed()).and_then(|()| opened.sync_all()));
     written.with_context(|| format!("cannot write {}", file.display()))
 }
 
-/// Speaks for the auditor in this custodian's folder.
-pub struct Voucher {
-    custodian: Folder,
+impl AuditFolder {
+    /// What its auditor signs with: the custodian's `auditor-key`, or the key that `keygen auditor` has put here.
+    pub fn key(&self) -> Option<SigningKey> {
+        let secrets = match self.custodian().ok()? {
+            Some(custodian) => {
+                let bytes = Zeroizing::new(stored::read(&custodian.0.join(KEY_FILE)).ok()??);
+                Secrets::from_seed(bytes.first_chunk()?)
+            }
+            None => Folder(self.0.clone()).secrets().ok()?,
+        };
+        Some(secrets.identity)
+    }
+}
+
+/// Speaks for the auditor in a folder.
+pub struct Spokesman {
+    folder: AuditFolder,
     spoke: Option<Instant>,
     pub lacks_key: bool,
 }
 
-impl Voucher {
-    pub fn new(custodian: Folder) -> Self {
-        Self { custodian, spoke: None, lacks_key: false }
+impl Spokesman {
+    pub fn new(folder: AuditFolder) -> Self {
+        Self { folder, spoke: None, lacks_key: false }
     }
 
-    /// What to tell the validators now, if anything.
-    pub fn word(&mut self, ledger: &Ledger, report: &Report) -> Option<Transaction> {
-        // One that was started with `--from` will never get past the first slot, and must not have the venue wait for it.
-        if self.spoke.is_some_and(|spoke| spoke.elapsed() < VOUCH_EVERY) || !report.asked.contains(&0) {
-            return None;
+    /// What to tell the validators now.
+    pub fn words(&mut self, ledger: &Ledger, report: &Report) -> Vec<Transaction> {
+        let auditors = &ledger.posts().auditors;
+        if self.spoke.is_some_and(|spoke| spoke.elapsed() < VOUCH_EVERY) || auditors.is_empty() {
+            return Vec::new();
         }
         self.spoke = Some(Instant::now());
-        let bytes = stored::read(&self.custodian.0.join(KEY_FILE)).ok().flatten();
-        let key = bytes.and_then(|bytes| AuditorKey::from_bytes(&bytes, &ledger.posts().custodian));
+        let key = self.folder.key().filter(|key| auditors.contains(&key.public()));
         if !std::mem::replace(&mut self.lacks_key, key.is_none()) && key.is_none() {
             tracing::error!("{NO_KEY}");
         }
-        let before = report.first_unverified();
-        let is_news = ledger.audited_before() < Some(before) && ledger.halt().is_none();
-        key.filter(|_| is_news).map(|key| key.vouch(&ledger.venue().id, before))
+        let Some(key) = key else { return Vec::new() };
+        let audited = Audited { before: report.first_unverified(), auditor: key.public() };
+        let is_news = ledger.audited_before() < Some(audited.before) && ledger.halt().is_none();
+        Vec::from_iter(is_news.then(|| Transaction::Audited(key.sign(&ledger.venue().id, audited))))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use qm_home::folder::Config;
     use qm_ledger::testing::Stage;
     use qm_market::Slot;
 
     use super::*;
-    use qm_home::folder::Config;
+
+    fn verified(covered: &[std::ops::RangeInclusive<u64>]) -> Report {
+        Report { asked: [0..=4].into(), covered: covered.iter().cloned().collect(), ..Report::default() }
+    }
+
+    fn words(folder: &AuditFolder, stage: &Stage, report: &Report) -> (Vec<Transaction>, bool) {
+        let mut spokesman = Spokesman::new(folder.clone());
+        (spokesman.words(&stage.ledger, report), spokesman.lacks_key)
+    }
 
     #[test]
     fn the_ledger_hears_of_the_first_unverified_slot_once_the_auditor_has_a_sound_key() {
         let (mut stage, root) = (Stage::opened(), tempfile::tempdir().unwrap());
         stage.slots(6);
         let folder = Folder::create(root.path().join("it"), &Config::default(), &[stage.keyring.custodian()]).unwrap();
-        let (asked, covered) = ([0..=4].into_iter().collect(), [0..=1, 3..=4].into_iter().collect());
-        let report = Report { asked, covered, ..Report::default() };
-        let word = |report: &Report| {
-            let mut voucher = Voucher::new(Folder(folder.0.clone()));
-            (voucher.word(&stage.ledger, report), voucher.lacks_key)
-        };
-        assert_eq!(word(&report), (None, true));
-        fs::write(folder.0.join(KEY_FILE), &*AuditorKey::of(&stage.keyring.trader(0)).to_bytes()).unwrap();
-        assert_eq!(word(&report), (None, true));
+        let (audit, report) = (AuditFolder::of_custodian(&folder), verified(&[0..=1, 3..=4]));
+        fs::create_dir(&audit.0).unwrap();
+        assert_eq!(words(&audit, &stage, &report), (vec![], true));
+        fs::write(folder.0.join(KEY_FILE), stage.keyring.trader(0).auditor().seed()).unwrap();
+        assert_eq!(words(&audit, &stage, &report), (vec![], true));
 
         issue_auditor_key(&folder).unwrap();
-        assert_eq!(word(&Report { asked: [3..=4].into_iter().collect(), ..Report::default() }), (None, false));
-        let (said, _) = word(&report);
-        stage.block(Vec::from_iter(said));
+        assert_eq!(words(&audit, &stage, &Report { asked: [3..=4].into(), ..Report::default() }), (vec![], false));
+        stage.block(words(&audit, &stage, &report).0);
         assert_eq!(stage.ledger.audited_before(), Some(Slot(2)));
+    }
+
+    #[test]
+    fn a_second_auditor_speaks_with_the_key_in_its_own_folder() {
+        let (mut stage, root) = (Stage::new(|it| it.auditors = 2).open(), tempfile::tempdir().unwrap());
+        stage.slots(6);
+        let folder = Folder::create(root.path().join("it"), &Config::default(), &[stage.keyring.auditor(1)]).unwrap();
+        stage.block(words(&AuditFolder(folder.0), &stage, &verified(&[0..=1, 2..=3])).0);
+        assert_eq!(stage.ledger.audited_before(), Some(Slot(4)));
     }
 }

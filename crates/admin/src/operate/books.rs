@@ -159,7 +159,7 @@ mod tests {
 
     /// Instruction 0 is a withdrawal, and so many deposits follow it that the ledger forgets its verdict.
     fn busy_venue(folder: &Path) -> Stage {
-        let mut stage = Stage::new(|it| (it.terms.challenge_slots, it.shape.transfers) = (2, 32)).open();
+        let mut stage = Stage::new(|it| (it.terms.challenge_slots, it.shape.transfers) = (2, 32)).with_auditor().open();
         let (account, direction) = (Account::Trader(TraderId(0)), Direction::Withdrawal);
         let withdrawal = Command::Transfer(Transfer { account, holding: Holding::Cash, amount: 5, direction });
         stage.block(vec![stage.instruct(withdrawal, &[stage.keyring.trader(0)])]);

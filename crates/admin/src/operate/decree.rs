@@ -23,7 +23,7 @@ enum Step {
     Sign {
         /// The trustee's folder
         folder: PathBuf,
-        /// The public.json of the new price source, custodian, relay or trustee
+        /// The public.json of the new price source, custodian, second auditor, relay or trustee
         keys: PathBuf,
         /// For a relay, the place in the genesis file that it takes, from 0
         #[arg(long, value_name = "PLACE")]
@@ -56,13 +56,17 @@ impl Decrees {
 fn appointment(card: &Path, relay: Option<u16>) -> Result<Appointment> {
     Ok(match (Card::read(card)?, relay) {
         (Card::Prices(keys), None) => Appointment::PriceSource(keys.identity),
-        (Card::Custodian(keys), None) => Appointment::Custodian(keys.identity),
+        (Card::Custodian(keys), None) => Appointment::Custodian { key: keys.own.identity, auditor: keys.auditor()? },
+        (Card::Auditor(keys), None) => Appointment::SecondAuditor(keys.identity),
         (Card::Trustee(keys), None) => Appointment::Trustee(keys.identity),
         (Card::Relay(endpoint), Some(place)) => Appointment::Relay(RelayId(place), endpoint),
         (Card::Relay(_), None) => bail!("say which relay it replaces, with --relay"),
         (_, Some(_)) => bail!("{} is not a relay's", card.display()),
         (_, None) => {
-            bail!("a decree names a new price source, custodian, relay or trustee, and {} is none", card.display())
+            bail!(
+                "a decree names a new price source, custodian, second auditor, relay or trustee, and {} is none",
+                card.display()
+            )
         }
     })
 }
@@ -99,7 +103,8 @@ async fn post(file: &Path, genesis: &Path) -> Result<()> {
     let posts = reader.ledger.posts();
     let holds = match &decree.appointment {
         Appointment::PriceSource(key) => posts.price_source == *key,
-        Appointment::Custodian(key) => posts.custodian == *key,
+        Appointment::Custodian { key, .. } => posts.custodian == *key,
+        Appointment::SecondAuditor(key) => posts.auditors.contains(key),
         Appointment::Relay(id, endpoint) => posts.relays.replaced.get(id) == Some(endpoint),
         Appointment::Trustee(key) => posts.trustee == Some(*key),
     };

@@ -15,7 +15,7 @@ use qm_market::{BANDS, Balances, Ladder, Limits, Lots, Slot};
 use qm_matching::{Matching, Shape};
 use qm_primitives::{NODES, Word};
 use qm_proof::Params;
-use qm_protocol::{AccountKeys, Conclusion, FalseProof, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
+use qm_protocol::{AccountKeys, Audits, Conclusion, FalseProof, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
 use serde::Deserialize;
 
 use super::estate::read_estate;
@@ -64,6 +64,11 @@ struct Description {
     custodian: PathBuf,
     prices: PathBuf,
     trustee: Option<PathBuf>,
+    second_auditor: Option<PathBuf>,
+    // Lets a venue run with nobody checking its proofs. Off by default, as a false proof that is found after
+    // `challenge_slots` then leaves no balances. Set it only where no money is at stake. See journal/compulsory-audits.md.
+    #[serde(default)]
+    no_auditor: bool,
     capacity: Capacity,
     /// Those of [`Terms`] that are not the usual ones.
     #[serde(default)]
@@ -139,6 +144,11 @@ impl MakeGenesis {
                 tell!("  UNPROVED  slot {}, which is taken on its signers' word", result.slot);
             }
         }
+        let Audits { auditors, unaudited_slots } = venue.audits();
+        match auditors.len() {
+            0 => tell!("  auditors  NONE, so a false proof that is found late leaves no balances"),
+            count => tell!("  auditors  {count}. Slots are refused while {unaudited_slots} results await an audit"),
+        }
         if venue.genesis.trustee.is_none() {
             tell!(
                 "  trustee   none, so only a succession can replace a relay, the price source or the custodian's key"
@@ -212,7 +222,7 @@ impl LadderTable {
 }
 
 impl Description {
-    fn genesis(self, folder: &Path) -> Result<Genesis> {
+    fn genesis(mut self, folder: &Path) -> Result<Genesis> {
         let usual = Limits::default();
         let limits = Limits {
             assets: self.symbols.len().try_into().unwrap_or(u8::MAX),
@@ -242,6 +252,8 @@ impl Description {
         let releases = Vec::from_iter(self.releases.iter().map(|file| folder.join(file)));
         let nonces = estate.as_ref().map(|estate| gather_releases(estate, &releases)).transpose()?;
         let traders = estate.as_ref().map_or(self.traders.len(), |estate| estate.traders.len());
+        let unaudited_slots = self.terms.remove("unaudited_slots").map(toml::Value::try_into::<u32>).transpose();
+        let unaudited_slots = unaudited_slots.context("in [terms]: unaudited_slots")?;
         let terms = terms(self.terms, traders as u32).context("in [terms]")?;
         let ladder = self.ladder.ladder(&self.symbols)?;
         let shape =
@@ -253,12 +265,20 @@ impl Description {
         let trustee = self.trustee.map(|it| card!(folder.join(it), Trustee)).transpose()?;
         let nodes = each(&self.nodes, |it| card!(folder.join(it), Node))?;
         let Ok(nodes) = nodes.try_into() else { bail!("nodes: list exactly {NODES}") };
+        let custodian = card!(folder.join(&self.custodian), Custodian)?;
+        ensure!(!self.no_auditor || self.second_auditor.is_none(), "take out either no_auditor or second_auditor");
+        let mut auditors = if self.no_auditor { Vec::new() } else { vec![custodian.auditor()?] };
+        if let Some(second) = &self.second_auditor {
+            auditors.push(card!(folder.join(second), Auditor)?.identity);
+        }
+        let mut audits = Audits::new(auditors, &matching, &terms);
+        audits.unaudited_slots = unaudited_slots.unwrap_or(audits.unaudited_slots);
         let genesis = Genesis {
             format: qm_protocol::estate::FORMAT,
             nodes,
             validators: each(&self.validators, |it| card!(folder.join(it), Validator))?,
             relays: each(&self.relays, |it| card!(folder.join(it), Relay))?,
-            custodian: card!(folder.join(&self.custodian), Custodian)?.identity,
+            custodian: custodian.own.identity,
             price_source: card!(folder.join(&self.prices), Prices)?.identity,
             trustee: trustee.map(|keys| qm_protocol::Trustee(keys.identity)),
             traders: each(&self.traders, |it| it.account(card!(folder.join(&it.keys), Trader)?, &listing))?,
@@ -274,6 +294,7 @@ impl Description {
             predecessor: None,
             conclusion: Conclusion { accepted: self.accept_unfinished, nonces: nonces.unwrap_or_default() },
             build: Default::default(),
+            audits: Some(audits),
         };
         Ok(match estate {
             Some(estate) => genesis.succeeding(estate),

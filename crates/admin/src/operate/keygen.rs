@@ -1,7 +1,7 @@
 //! `quillmark keygen`: one party's folder, made on its own machine.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use qm_home::card::{Card, Party};
@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 pub struct Keygen {
     /// Whom the keys are for
     role: Party,
-    /// A new or empty folder. It gets key, which is secret, public.json and config.toml, and a trader's limits.toml
+    /// A new or empty folder, or a custodian's whose public.json is from before format 4. It gets key, which is secret, public.json and config.toml, and a trader's limits.toml
     folder: PathBuf,
     /// Where the others will call this server. A validator uses the port after it too
     #[arg(long, value_name = "HOST:PORT")]
@@ -31,6 +31,17 @@ pub struct Keygen {
 
 impl Keygen {
     pub fn run(self) -> Result<()> {
+        let path = self.folder.join("public.json");
+        if self.role == Party::Custodian
+            && let Ok(Card::Custodian(old)) = Card::read(&path)
+            && old.auditor().is_err()
+        {
+            let secrets = Folder(self.folder).secrets()?;
+            ensure!(secrets.identity.public() == old.own.identity, "{} is not for the key beside it", path.display());
+            write_card(&path, &Card::new(self.role, &secrets, None)?)?;
+            remark!("{} now names your auditor too. No key has changed. Hand it over again.", path.display());
+            return Ok(());
+        }
         let secrets = Secrets::from_seed(&Zeroizing::new(rand::random()));
         for address in [&self.address, &self.listen, &self.monitor].into_iter().flatten() {
             ensure!(
@@ -41,7 +52,7 @@ impl Keygen {
         if let (Party::Validator, Some(address)) = (self.role, &self.address) {
             qm_validator_process::callable_address(address)?;
         }
-        let card = serde_json::to_string_pretty(&Card::new(self.role, &secrets, self.address.as_deref())?)? + "\n";
+        let card = Card::new(self.role, &secrets, self.address.as_deref())?;
         let shown = self.folder.display();
         let is_unused = fs::read_dir(&self.folder).map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_unused, "{shown} is not empty, and keys are never overwritten: name a new folder");
@@ -59,9 +70,16 @@ impl Keygen {
         if matches!(self.role, Party::Custodian) {
             crate::audit::issue_auditor_key(&folder)?;
         }
-        qm_net::write_atomically(&self.folder.join("public.json"), &[card.as_bytes()])?;
-        output::print_done(&card);
+        write_card(&path, &card)?;
         remark!("Hand over {shown}/public.json, and show {shown}/key to nobody. Put genesis.json beside them.");
         Ok(())
     }
+}
+
+/// Also prints it.
+fn write_card(path: &Path, card: &Card) -> Result<()> {
+    let text = serde_json::to_string_pretty(card)? + "\n";
+    qm_net::write_atomically(path, &[text.as_bytes()])?;
+    output::print_done(&text);
+    Ok(())
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use qm_gateway::health::{self, Alarm};
 use qm_home::folder::read_venue;
 use qm_home::reader::Reader;
-use qm_ledger::{Ledger, most_unaudited};
+use qm_ledger::Ledger;
 use qm_primitives::{NodeId, NodeSet, Time};
 use qm_protocol::estate::Penalty;
 use qm_protocol::{Peer, RelayId, Task, ValidatorId};
@@ -74,9 +74,9 @@ struct Status {
     stock_wanted: u32,
     backlog: usize,
     backlog_limit: u32,
-    /// The results that await the custodian's auditor, once it has followed the venue.
+    /// The results that await an auditor, unless the venue has none.
     unaudited: Option<usize>,
-    unaudited_limit: usize,
+    unaudited_limit: u32,
     /// How long a node may be away or late, and the silence that is fined.
     tolerance_slots: u32,
     silence_slots: u32,
@@ -181,7 +181,7 @@ impl Status {
             backlog: ledger.backlog(),
             backlog_limit: venue.genesis.terms.backlog_slots,
             unaudited: ledger.audited_before().map(|_| ledger.unaudited()),
-            unaudited_limit: most_unaudited(venue),
+            unaudited_limit: venue.audits().unaudited_slots,
             tolerance_slots: venue.genesis.terms.tolerance_slots,
             silence_slots: venue.genesis.terms.silence_slots(),
             nodes: NodeId::all().map(|seat| Seat::of(ledger, seat)).collect(),
@@ -241,10 +241,11 @@ impl fmt::Display for Status {
         writeln!(f, "proofs    {} results await theirs. Slots are refused above {}", self.backlog, self.backlog_limit)?;
         let limit = self.unaudited_limit;
         match self.unaudited {
-            Some(count) => {
-                writeln!(f, "audit     {count} results await the custodian's auditor. Slots are refused at {limit}")?
-            }
-            None => writeln!(f, "audit     the custodian's auditor has never followed this venue. Start it")?,
+            Some(count) => writeln!(f, "audit     {count} results await an auditor. Slots are refused at {limit}")?,
+            None => writeln!(
+                f,
+                "audit     this venue has no auditor, so a false proof that is found late leaves no balances"
+            )?,
         }
         let Self { tolerance_slots, silence_slots, .. } = self;
         writeln!(f, "silence   the tolerance is {tolerance_slots} slots. A node is fined after {silence_slots}")?;
@@ -319,7 +320,7 @@ mod tests {
 
     #[test]
     fn a_replaced_operators_bond_is_shown_until_and_after_it_is_released() {
-        let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 2).open();
+        let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 2).with_auditor().open();
         let shown = |stage: &Stage| Status::of(&stage.ledger, false).to_string();
         assert!(!shown(&stage).contains("replaced"));
         let (newcomer, leaver) = (stage.keyring.node(7), stage.venue.genesis.nodes[6].endpoint.clone());
@@ -405,10 +406,10 @@ mod tests {
     fn an_absent_auditor_is_an_alarm_long_before_slots_are_refused_for_it() {
         let shown = |stage: &Stage| Status::of(&stage.ledger, false).to_string();
         let mut stage = Stage::opened();
-        assert!(shown(&stage).contains("auditor has never followed"), "{}", shown(&stage));
-        stage.leave_unaudited(3598);
+        assert!(shown(&Stage::new(|it| it.auditors = 0).open()).contains("has no auditor"));
+        stage.leave_unaudited(118);
         stage.slots(2);
-        assert!(shown(&stage).contains("3599 results await the custodian's auditor"), "{}", shown(&stage));
+        assert!(shown(&stage).contains("119 results await an auditor"), "{}", shown(&stage));
         assert!(!raises(&stage, "AuditorBehind"));
         stage.slots(2);
         assert!(raises(&stage, "AuditorBehind") && stage.refusals().is_empty());

@@ -6,7 +6,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use qm_protocol::estate::{Charter, End, Estate, SinceFormat1};
-use qm_protocol::{Endpoint, Genesis, Measures, Terms, Trustee};
+use qm_protocol::{Audits, Endpoint, Genesis, Measures, Terms, Trustee};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -18,6 +18,7 @@ pub struct Founding {
     relays: Vec<Endpoint>,
     terms: Map<String, Value>,
     trustee: Option<Trustee>,
+    audits: Option<Audits>,
 }
 
 impl Founding {
@@ -142,6 +143,24 @@ impl Changes {
         }
     }
 
+    /// Before format 4, the custodian's auditor was heard without being named.
+    fn of_audits(&mut self, old: Option<&Audits>, new: &Audits) {
+        match (old.map_or(1, |old| old.auditors.len()), new.auditors.len()) {
+            (1.., 0) => self.add("no_auditor", Effect::Weakens, "a false proof that is found late leaves no balances"),
+            (0, 1..) => self.add("no_auditor", Effect::Harmless, "there now is one"),
+            (2, 1) => self.add("second_auditor", Effect::Weakens, "there is none, so one auditor's word pays"),
+            _ => {}
+        }
+        if let Some(second) = new.auditors.get(1).filter(|key| old.is_none_or(|old| !old.auditors.contains(key))) {
+            self.add("second_auditor", Effect::Harmless, format!("now {}", hex::encode(second.0)));
+        }
+        // The usual limit follows the venue's size, and a halt could void that many results.
+        if let Some(old) = old {
+            let (old, new) = (old.unaudited_slots, new.unaudited_slots);
+            self.count("unaudited_slots", old, new, new > old);
+        }
+    }
+
     fn of_end(&mut self, end: &End, terms: &Terms) {
         let &End {
             floor,
@@ -195,6 +214,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         price_source,
         trustee,
         predecessor,
+        audits,
         // No venue is made with others than its predecessor's.
         cash_decimals: _,
         proof: _,
@@ -269,6 +289,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         _ => {}
     }
     changes.of_terms(&founding.terms(terms)?, terms, |name| founding.terms.contains_key(name));
+    changes.of_audits(founding.audits.as_ref(), audits.as_ref().context("it names no auditors")?);
     changes.of_end(end, terms);
     changes.of_measures(since_format_1, *old_slot_ms, terms);
     Ok(changes.0)
@@ -317,7 +338,9 @@ mod tests {
     #[test]
     fn a_weaker_term_is_refused_unless_the_description_names_it() {
         type Edit = fn(&mut Genesis, &mut Estate);
-        let edits: [(&str, Edit); 17] = [
+        let edits: [(&str, Edit); 19] = [
+            ("no_auditor", |new, _| new.audits.as_mut().unwrap().auditors.clear()),
+            ("unaudited_slots", |new, _| new.audits.as_mut().unwrap().unaudited_slots += 1),
             ("floor_traders", |_, old| old.end.floor = 4),
             ("floor_traders", |_, old| old.end.coming_floor = Some((Slot(99), 4))),
             ("floor_traders", |_, old| (old.end.floor, old.end.coming_floor) = (4, Some((Slot(99), 2)))),

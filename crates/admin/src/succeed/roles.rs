@@ -31,6 +31,7 @@ pub enum Role {
     Archive,
     Daemon(Account),
     Custodian,
+    SecondAuditor,
     /// The price source or the trustee.
     Signer,
 }
@@ -45,6 +46,7 @@ impl Role {
             genesis.relays.iter().any(|it| it.key == key).then_some(Self::Relay),
             account.map(|(account, _)| Self::Daemon(account)),
             (genesis.custodian == key).then_some(Self::Custodian),
+            venue.audits().auditors.contains(&key).then_some(Self::SecondAuditor),
             (genesis.price_source == key || genesis.trustee.is_some_and(|it| it.0 == key)).then_some(Self::Signer),
             matches!(Card::read(&folder.0.join("public.json")), Ok(Card::Archive(_))).then_some(Self::Archive),
         ];
@@ -65,6 +67,7 @@ impl Role {
                 let locks = books::Turn::take(&folder.0)?.zip(AuditFolder::of_custodian(folder).take()?);
                 Box::new(locks.context("stop the custodian's auditor, and any of its commands, first")?)
             }
+            Self::SecondAuditor => Box::new(AuditFolder(folder.0.clone()).take()?.context("stop the auditor first")?),
             Self::Validator | Self::Node | Self::Relay | Self::Archive => {
                 let nodes = estate.epochs.iter().flat_map(|keys| &keys.nodes).map(|node| &node.endpoint);
                 let listed = nodes.chain(&estate.venue.validators).chain(&estate.venue.relays).find(|it| it.key == key);
@@ -116,6 +119,7 @@ impl Role {
                 }
                 Ok(())
             }
+            Self::SecondAuditor => AuditFolder(folder.0.clone()).inherited_report(venue, party.successions).map(drop),
             Self::Relay | Self::Signer => Ok(()),
         }
     }
@@ -152,6 +156,7 @@ impl Role {
                 crate::audit::issue_auditor_key(folder)?;
             }
             Self::Archive => super::archive::carry_over(party)?,
+            Self::SecondAuditor => AuditFolder(folder.0.clone()).succeed(venue, party.successions)?,
             _ if moving.is_over() => {}
             Self::Validator => {
                 moving.set_aside(|_| false)?;

@@ -198,12 +198,9 @@ impl Auditor {
             }
         }
         if digests.iter().all(|digest| bodies.contains_key(digest)) {
-            self.finish_checks(0, source)?;
-            let mut again =
-                Self::resume(self.ledger.venue().clone(), self.scope, self.report.clone(), self.place.as_deref())?;
-            let shelf = Shelf { found: Some((slot, bodies)), left_at: self.ledger.height(), ..Shelf::default() };
-            std::mem::swap(&mut again.lanes, &mut self.lanes);
-            *self = Self { shelf, events: self.take_events(), ..again };
+            let left_at = self.ledger.height();
+            self.go_back(source)?;
+            self.shelf = Shelf { found: Some((slot, bodies)), left_at, ..Shelf::default() };
         }
         Ok(())
     }

@@ -32,7 +32,7 @@ use qm_protocol::{Certificate, Halt, Refusal, Slashing, Snapshot, Venue};
 use self::ahead::Ahead;
 use self::checks::{Check, Shelf};
 use self::lanes::Lanes;
-use crate::{Acceptance, Clerk, Dossier, Finding, Kind, ProofError, Report, Source, Viewer};
+use crate::{Acceptance, Clerk, Dossier, Finding, Kind, ProofError, Report, Source, Standing, Viewer};
 
 /// No block is read while this many results wait to be checked.
 const READ_AHEAD: usize = 16;
@@ -199,6 +199,23 @@ impl Auditor {
             auditor.reading = Reading::On;
         }
         Ok(auditor)
+    }
+
+    /// Goes back to its place, as a restart would, so that it reads again whatever it has not settled.
+    pub fn go_back(&mut self, source: &mut dyn Source) -> io::Result<()> {
+        self.finish_checks(0, source)?;
+        let venue = self.ledger.venue().clone();
+        let mut again = Self::resume(venue, self.scope, self.report.clone(), self.place.as_deref())?;
+        std::mem::swap(&mut again.lanes, &mut self.lanes);
+        *self = Self { events: self.take_events(), ..again };
+        Ok(())
+    }
+
+    /// Whether it has skipped blocks of this venue that it still needs.
+    pub fn has_skipped(&self) -> bool {
+        let is_open = |finding: &&Finding| self.report.standing(finding) == Standing::Open;
+        let mut open = self.report.findings.iter().filter(is_open);
+        open.any(|finding| finding.kind == Kind::Gap && finding.last >= self.scope.from)
     }
 
     /// All that it has covered and found so far.

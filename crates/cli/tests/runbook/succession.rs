@@ -57,12 +57,18 @@ fn stopped_specimen() -> (Site, Estate) {
             _ => json!(secrets.account_keys()),
         };
         site.write(&format!("{name}.json"), &json!({role: keys}).to_string());
+        if role == "custodian" {
+            site.write("custodian/public.json", &site.read("custodian.json"));
+        }
     }
     let described =
         site.read("venue.toml").replace("\"BOLT\"]", "\"BOLT\", \"CORK\"]").replace("traders = 8", "traders = 210");
     site.write("estate.json", &estate.to_json());
     let described = format!("predecessor = \"estate.json\"\n{}", described.split_once("\n[[traders]]").unwrap().0);
     site.write("venue.toml", &format!("predecessor_genesis = \"old.json\"\n{described}"));
+    site.refuses("genesis venue.toml", "repeat `quillmark keygen custodian FOLDER`");
+    site.write("custodian.json", &site.ok("keygen custodian custodian"));
+    site.refuses("keygen custodian custodian", "keys are never overwritten");
     site.refuses("genesis venue.toml", "rotation_slots: from 86400 s to");
     // Which of the last two is weaker depends on the length of this machine's slots.
     let accepted = r#"accept_weaker = ["rotation_slots", "floor_notice_slots", "tolerance_slots"]"#;

@@ -20,7 +20,7 @@ pub enum Role {
     Traders,
     /// Carries many simulated makers.
     Makers,
-    /// Signs reference prices.
+    /// Signs reference prices, and runs the custodian's auditor.
     Prices,
     /// Keeps the ledger's blocks and the proofs, for the record.
     Recorder,

@@ -4,7 +4,8 @@ use std::io::stdin;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use qm_admin::audit::{AuditFolder, follow};
 use qm_home::folder::Folder;
 use qm_home::resources::{allow_many_sockets, set_threads};
 use qm_market::Slot;
@@ -16,6 +17,7 @@ use qm_serve::server::Server;
 use qm_sim::adversary::{Colluder, Misbehaviour, Scripted, Tactic};
 use serde::{Deserialize, Serialize};
 
+use super::prepare::CUSTODIAN;
 use super::{Harm, Member, Part, Plan, Role, crowd, recorder};
 
 /// What a host writes to a process's standard input, as a line of JSON.
@@ -56,7 +58,14 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
             Role::Validator => server(Extent::WithCircuit)?.run_validator().await,
             Role::Relay => server(Extent::Protocol)?.run_relay(|relay| relay).await,
             Role::Node => run_node(server(Extent::WithCircuit)?.among(nodes_here(&plan)), &plan, member).await,
-            Role::Traders | Role::Makers | Role::Prices => crowd::play(&folder, member, &plan, &part, &meter).await,
+            Role::Traders | Role::Makers => crowd::play(&folder, member, &plan, &part, &meter).await,
+            Role::Prices => {
+                let audit = AuditFolder::of_custodian(&Folder(machine.join(CUSTODIAN)));
+                tokio::select! {
+                    played = crowd::play(&folder, member, &plan, &part, &meter) => played,
+                    failed = follow(folder.venue()?, Some(audit), Slot(0), None, None) => failed.context("the custodian's auditor"),
+                }
+            }
             Role::Recorder => recorder::record(folder.venue()?, &plan, &part, &meter).await,
         }
     };

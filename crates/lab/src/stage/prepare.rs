@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_admin::audit::issue_auditor_key;
 use qm_home::folder::{Config, Folder, read_text};
 use qm_market::{MakerId, TraderId};
 use qm_matching::{Matching, Shape};
@@ -20,6 +21,9 @@ use super::faults::stock_needed;
 use super::layout::Machine;
 use super::part::sync_tree;
 use super::{Cue, Fault, Layout, Member, Role, Workload};
+
+/// The custodian's folder, on the price source's machine. That process runs its auditor too.
+pub(super) const CUSTODIAN: &str = "custodian";
 
 /// All seven nodes may share one disk here, so they keep far less than the usual hour.
 const PROOF_MINUTES: u32 = 3;
@@ -182,6 +186,11 @@ pub fn prepare(
             };
             write_member(workload, layout, keyring, member, &config, &folder)?;
         }
+        if machine.members.iter().any(|member| member.role == Role::Prices) {
+            let archives = staging.archive.iter().cloned().collect();
+            let config = Config { genesis: "../genesis.json".into(), archives, ..Config::default() };
+            issue_auditor_key(&Folder::create(folder.join(CUSTODIAN), &config, &[keyring.custodian()])?)?;
+        }
         if plan.company.is_some() {
             sync_tree(&folder)?;
             File::open(into)?.sync_all()?;
@@ -214,6 +223,7 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
             keep_proofs_slots: if layout.count(Role::Recorder) > 0 { 10 } else { terms.keep_proofs_slots },
             ..terms
         },
+        auditors: 1,
         nodes: layout.addresses(Role::Node).try_into().ok().context("a venue has seven nodes")?,
         validators: layout.addresses(Role::Validator),
         relays: layout.addresses(Role::Relay),

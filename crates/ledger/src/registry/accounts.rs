@@ -266,6 +266,7 @@ impl Registry {
             || [posts.custodian, posts.price_source]
                 .iter()
                 .chain(&posts.trustee)
+                .chain(&posts.auditors)
                 .chain(&posts.revoked)
                 .any(|it| it == key)
             || self.all_account_keys(venue).any(|keys| keys.identity == *key)

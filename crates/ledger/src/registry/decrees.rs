@@ -17,6 +17,7 @@ pub(super) fn first_posts(venue: &Venue) -> Posts {
         next_decree: 0,
         trustee: genesis.trustee.map(|trustee| trustee.0),
         custodian: genesis.custodian,
+        auditors: venue.audits().auditors.clone(),
         price_source: genesis.price_source,
         relays: NewRelays::default(),
         revoked: venue.predecessor().map(|estate| estate.since_format_1.revoked.clone()).unwrap_or_default(),
@@ -38,6 +39,16 @@ impl Registry {
             valid_if(is_address, "the relay's address is not host:port")?;
             only_moves = holder.is_some_and(|holder| holder.key == endpoint.key);
         }
+        match appointment {
+            Appointment::Custodian { key, auditor } => {
+                valid_if(
+                    auditor != key && !self.key_is_taken(venue, auditor),
+                    "its auditor's key is in use, or has been",
+                )?;
+            }
+            Appointment::SecondAuditor(_) => valid_if(!posts.auditors.is_empty(), "the venue has no first auditor")?,
+            _ => {}
+        }
         valid_if(only_moves || !self.key_is_taken(venue, &appointment.key()), "that key is in use, or has been")
     }
 
@@ -49,7 +60,8 @@ impl Registry {
                 self.references.drop_unannounced();
                 Some(std::mem::replace(&mut posts.price_source, *key))
             }
-            Appointment::Custodian(key) => {
+            Appointment::Custodian { key, auditor } => {
+                posts.revoked.extend(posts.auditors.first_mut().map(|own| std::mem::replace(own, *auditor)));
                 Arc::make_mut(&mut self.measures).notices.clear();
                 Some(std::mem::replace(&mut posts.custodian, *key))
             }
@@ -59,6 +71,7 @@ impl Registry {
                 (posts.relays.edition, self.has_standing) = (posts.relays.edition + 1, true);
                 holder
             }
+            Appointment::SecondAuditor(key) => posts.auditors.splice(1.., [*key]).next(),
             Appointment::Trustee(key) => posts.trustee.replace(*key),
         };
         posts.revoked.extend(replaced.filter(|&key| key != appointment.key()));

@@ -10,7 +10,7 @@
 //! 6. No order is served among fewer traders than the floor (`attempts.rs`).
 //! 7. Once a proof has been shown to be false, no job is opened and no slot is served (`halt.rs`).
 //! 8. A pad serves one slot. Two packets under it would reveal the difference of their orders (`reserve.rs`).
-//! 9. The balances before a result are kept until the custodian's auditor has verified it (`unaudited.rs`).
+//! 9. The balances before a result are kept until an auditor has verified it (`unaudited.rs`).
 //!
 //! Two things change this state: signed transactions, and [`Proposal`]s. It reads only the registry.
 
@@ -49,7 +49,7 @@ pub use statements::{ProofError, ProvedResult, Signers};
 pub(crate) use stock::RESERVED_OPENINGS;
 pub use stock::{Making, StockItem, StockLevel};
 use unaudited::Unaudited;
-pub use unaudited::most_unaudited;
+pub use unaudited::UnauditedState;
 
 use crate::EpochRecord;
 use crate::context::{Context, Effect};
@@ -71,7 +71,7 @@ pub(crate) struct Safety {
     spares: BTreeMap<Slot, Spare>,
     /// The tapes of the latest proved states that have left the stock, in that order, with `seals` as it was then.
     past: VecDeque<(u64, StockItem)>,
-    /// `None` until the custodian's auditor has spoken.
+    /// `None` if the venue has no auditor.
     unaudited: Option<Arc<Unaudited>>,
     /// How many slots have been sealed. Nobody can bring evidence in an outage, and this leaves those out.
     pub seals: u64,
@@ -128,7 +128,7 @@ impl Safety {
             reserve: Arc::default(),
             spares: BTreeMap::new(),
             past: VecDeque::new(),
-            unaudited: None,
+            unaudited: Unaudited::opening(venue),
             seals,
             halt: None,
             jobs_opened,

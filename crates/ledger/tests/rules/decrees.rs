@@ -56,7 +56,7 @@ fn a_new_custodian_ends_the_old_keys_instructions_payments_and_notices() {
     let mut stage = Stage::opened();
     let [heir, thief] = [20, 21].map(|index| stage.keyring.trader(index));
     let notice = stage.measure(Measure::Rekey(Account::Trader(TraderId(0)), thief.account_keys()));
-    let decree = stage.decree(Appointment::Custodian(heir.identity.public()));
+    let decree = stage.decree(Appointment::of_custodian(&heir));
     [notice, decree].into_iter().for_each(|it| accept(&mut stage, it));
     assert!(stage.ledger.measures().notices.is_empty());
     assert!(is_invalid(&stage, &stage.instruct(Command::SetFloor(3), &[])) && is_invalid(&stage, &stage.payment(1)));

@@ -44,7 +44,7 @@ fn traders_who_cannot_yet_take_part_do_not_count_towards_the_floor() {
 
 #[test]
 fn the_balances_pass_to_a_new_epoch_below_the_floor_too() {
-    let mut stage = Stage::new(|blueprint| blueprint.terms.rotation_slots = 5).open();
+    let mut stage = Stage::new(|blueprint| blueprint.terms.rotation_slots = 5).open().with_auditor();
     stage.slots(2);
     stage.senders = 0;
     stage.until(|ledger| ledger.epochs_in_use().all(|record| record.epoch > FIRST));

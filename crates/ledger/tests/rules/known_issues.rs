@@ -208,15 +208,3 @@ fn three_nodes_use_the_whole_stock_after_an_outage_that_began_in_a_rotation() {
     stage.slots(1);
     assert!(stage.ledger.usable_stock().slots() >= 7, "the old epoch's stock is lost");
 }
-
-/// KN4. The custodian's auditor has never followed the venue, so states go by their age alone.
-#[test]
-#[should_panic(expected = "the balances before it are gone")]
-fn a_late_false_proof_leaves_the_balances_though_the_custodians_auditor_has_never_run() {
-    let mut stage = Stage::new(|it| it.terms.challenge_slots = 10).open();
-    let accusation = qm_protocol::Accusation::FalseProof(stage.false_proofs(qm_market::Slot(1)).remove(0)).into();
-    stage.slots(20);
-    stage.block([0, 1].map(|validator| stage.finding(validator, &accusation, true)).into());
-    let (_, tape) = stage.ledger.halt().and(stage.ledger.hidden_state().tape).unwrap();
-    assert!(stage.ledger.keeps_state(tape), "the balances before it are gone");
-}

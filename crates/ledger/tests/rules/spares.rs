@@ -23,7 +23,7 @@ fn spare_keys_are_taken_in_order_so_that_an_old_one_cannot_be_brought_back() {
 
 #[test]
 fn keys_are_left_only_for_a_member_that_missed_their_making_and_only_while_they_are_in_use() {
-    let (mut stage, next) = (Stage::opened(), Epoch(1));
+    let (mut stage, next) = (Stage::opened().with_auditor(), Epoch(1));
     stage.block(Vec::from_iter((0..3).map(|seat| stage.says(FIRST, node(seat), Says::SpareKey(1, spare(1))))));
     stage.up = nodes(2..7);
     stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]);

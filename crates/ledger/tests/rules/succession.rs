@@ -96,7 +96,7 @@ fn a_successor_goes_on_from_its_predecessors_numbers_state_and_money() {
 
 #[test]
 fn a_successor_rotates_its_keys_twice_and_then_needs_none_of_its_predecessors() {
-    let mut new = successor(&predecessor()).open();
+    let mut new = successor(&predecessor()).open().with_auditor();
     assert_eq!(Vec::from_iter(new.ledger.epochs_in_use().map(|record| record.epoch)), [Epoch(0), Epoch(1)]);
     new.until(|ledger| ledger.epochs_in_use().map(|record| record.epoch).eq([Epoch(2)]));
     new.slots(20);

@@ -91,6 +91,7 @@ impl Rig {
     pub fn listing(assets: u8, shape: Shape, traders: u32, weather: Weather) -> Self {
         let limits = Limits { assets, bands: [10, 20, 50, 100].map(Lots) };
         let (mut blueprint, keyring) = (Blueprint::new(limits, shape, qm_proof::Params::toy()), Keyring::new(&[7; 32]));
+        blueprint.auditors = 0;
         (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (3, 3);
         let rungs = vec![-20, -10, 0, 5, 10, 20, 30, 40];
         blueprint.ladder = Ladder { rungs, steps: vec![[1_000; 4]; assets.into()], most_fills: 4 };
