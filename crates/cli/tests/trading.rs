@@ -133,6 +133,8 @@ fn traders_and_makers_can_use_a_local_venue() {
     let _venue = open_venue(folder.path());
     let home = |name| Home(folder.path().join("local").join(name));
 
+    let fault = Home(folder.path().into()).command("up --fault 30,kill,node1,2 --dir .").output().unwrap();
+    assert!(String::from_utf8_lossy(&fault.stderr).contains("begun without that fault"));
     an_order_is_shown_placed_then_filled_then_proved(&home("trader"));
     a_script_gets_its_errors_in_json(&home("trader"));
     std::thread::scope(|all| {

@@ -21,7 +21,7 @@ use qm_trade::daemon::{
 };
 use qm_trade::pass::Pass;
 
-use crate::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
+use crate::stage::{Fault, Host, Layout, MarketSize, Plan, Staging, Workload, prepare};
 
 /// Held by the one trial that may use the usual addresses. Two that start at once would both find those free.
 const CLAIM_TO_THE_USUAL_ADDRESSES: &str = "127.0.0.1:7699";
@@ -48,7 +48,7 @@ pub struct Up {
     disk_gb: f64,
     // Shows how the venue takes a fault. None by default, as it really harms the process, and a lie costs a node its
     // bond. Give one to see a slashing in the console (docs/trading.md). journal/replay.md has how faults are staged.
-    /// Harm a process, as a row of a workload's faults.csv does: 30,lie,node3,2 makes node 3 lie in slots 30 and 31
+    /// Harm a process, as a row of a workload's faults.csv does: 30,lie,node3,2 makes node 3 lie in slots 30 and 31. A trial that goes on takes no new one
     #[arg(long = "fault", value_name = "SLOT,HARM,PROCESS,SLOTS", value_parser = parse_fault)]
     faults: Vec<Fault>,
 }
@@ -172,6 +172,16 @@ impl Up {
 
     fn start_or_resume(&self) -> Result<LocalVenue> {
         if let Some(folder) = self.dir.as_ref().map(|dir| dir.join("local")).filter(|it| it.join(RULES).exists()) {
+            let planned = Plan::read(&folder)?.faults;
+            anyhow::ensure!(
+                self.faults.iter().all(|fault| planned.contains(fault)),
+                "the trial in that folder was begun without that fault, and has no stock for it: give --fault with a new --dir"
+            );
+            let slot_ms = read_venue(&folder.join("genesis.json"))?.genesis.terms.slot_ms;
+            anyhow::ensure!(
+                self.slot_ms.is_none_or(|asked| asked == slot_ms),
+                "the trial in that folder has slots of {slot_ms} ms: leave out --slot-ms, or give a new --dir"
+            );
             tell!("Going on with the trial that is there, with the market and the slots that it had.");
             return LocalVenue::resume(folder);
         }

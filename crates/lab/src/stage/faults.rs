@@ -50,7 +50,7 @@ impl Harm {
 }
 
 /// What one row of `faults.csv` does to one process.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     /// When it starts.
     pub slot: Slot,
