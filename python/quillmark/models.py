@@ -127,6 +127,9 @@ class Order(Answer):
     tries: int
     receipts: int
     placed_before: bool = False
+    placed_ms: int | None = None
+    cancel_ms: int | None = None
+    cancel_came_first: bool = False
     reason: Literal["no_quote", "unfunded", "invalid", "busy", "missed", "expired", "refused", "cancelled"] | None
     why: str | None
     stopped: bool

@@ -29,7 +29,7 @@ from quillmark import (
 def order(number, state="filled", **changes):
     counts = dict.fromkeys(["size", "retry_slots", "taken_ms", "try_slot", "last_slot", "tries", "receipts"], 1)
     terms = {"id": f"o{number}", "side": "buy", "symbol": "ACME", "limit": "2", "stopped": False, "timed_out": False}
-    terms["placed_before"] = False
+    terms["placed_before"] = terms["cancel_came_first"] = False
     has_filled = state in ("filled", "void")
     outcome = {"state": state, "price": "1.50" if has_filled else None, "done": has_filled, "revision": 1}
     return dict.fromkeys(Order.model_fields) | counts | terms | outcome | {"number": number, "slot": number} | changes

@@ -228,8 +228,25 @@ impl Open {
         }
     }
 
+    /// Dates what has just happened, so that a report which is made later can say how things stood.
+    fn date(&mut self, line: &Line) {
+        let (ticket, told) = (&mut self.ticket, self.told.as_ref());
+        if ticket.was_placed() && !told.is_some_and(Ticket::was_placed) {
+            let slot =
+                if usize::from(ticket.receipts) >= SMALL_CREW { Slot(ticket.try_slot) } else { self.claim.ending.slot };
+            let is_inherited = ticket.receipts == 0 && self.claim.tries == 0 && ticket.replaces.is_some();
+            ticket.placed_ms =
+                line.close(slot).filter(|_| !is_inherited).map(|close| ticket.taken_ms.max(close.0 / 1000));
+        }
+        if ticket.cancel.is_some() && told.is_none_or(|told| told.cancel.is_none()) {
+            ticket.cancel_ms = Some(ticket.taken_ms.max(line.clock.0 / 1000));
+            ticket.cancel_came_first = !told.is_some_and(Ticket::was_placed);
+        }
+    }
+
     /// Writes and tells the ticket, if it has changed.
     pub fn publish(&mut self, line: &mut Line) {
+        self.date(line);
         let ticket = &mut self.ticket;
         let awaits_the_ledger = ticket.cancel.is_some() && self.retired.is_some_and(|end| !line.has_confirmed_ids(end));
         if ticket.state.is_working() {
@@ -266,6 +283,9 @@ pub fn new_ticket(line: &Line, now: Time, id: String, claim: &Claim, retry_slots
         tries: 1,
         receipts: 0,
         placed_before: false,
+        placed_ms: None,
+        cancel_ms: None,
+        cancel_came_first: false,
         reason: None,
         why: None,
         stopped: false,

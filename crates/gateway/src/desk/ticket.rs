@@ -110,6 +110,13 @@ pub struct Ticket {
     /// Whether a try before the latest was placed, or an order whose place it has taken.
     #[serde(default)]
     pub placed_before: bool,
+    /// When the slot of its first placed try closed, in milliseconds since 1970. Null in records of formats 1 to 3.
+    pub placed_ms: Option<u64>,
+    /// When a cancel, a stop, a replace or a halt first came for it, likewise.
+    pub cancel_ms: Option<u64>,
+    /// Whether that was before the daemon knew it to be placed.
+    #[serde(default)]
+    pub cancel_came_first: bool,
     /// Why it did not fill. While it is trying again, why the try before did not. After a restart it is null for an order
     /// that never reached the market, unless the records show why.
     pub reason: Option<Reason>,

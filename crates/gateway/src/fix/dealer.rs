@@ -346,8 +346,8 @@ impl Dealer {
                 let subject = Subject { ticket: &ticket, account: None, traded: now, notes, is_old: false };
                 turn.changes.push(NOTES.put(&id, 0, &subject.notes));
                 turn.send(match &old {
-                    Some(old) => reports::pending_replace(old, &ticket, now),
-                    None => reports::taken(&subject, now),
+                    Some(old) => reports::pending_replace(old, &ticket),
+                    None => reports::taken(&subject),
                 });
                 self.owed.watched.insert(id, Told::Taken);
                 replaced.iter().for_each(|old| self.watch(old));
@@ -383,9 +383,9 @@ impl Dealer {
             }
             Ok(ticket) => {
                 let in_force = Blotter::in_force(turn.line, &ticket)?;
-                let pending = reports::pending_cancel(&turn.subject(&in_force)?, &ticket, turn.now);
+                let cancelled = turn.blotter.cancel(turn.line, &ticket.id, &self.visitor.user.name)?;
+                let pending = reports::pending_cancel(&turn.subject(&in_force)?, &turn.subject(&cancelled)?);
                 let answer = amend::answering(pending, &id, &ticket);
-                turn.blotter.cancel(turn.line, &ticket.id, &self.visitor.user.name)?;
                 self.watch(&ticket);
                 match self.owed.cancels.insert(ticket.id, id) {
                     Some(_) => reports::restate(answer),
@@ -510,7 +510,7 @@ impl Dealer {
             }
             Some(old) if old.state == OrderState::Unfilled => {
                 let was_placed = old.was_placed();
-                due.push(reports::replaced(subject, was_placed, turn.now));
+                due.push(reports::replaced(subject, &turn.subject(&old)?));
                 due.extend(self.follow(turn, subject, if was_placed { Told::Placed } else { Told::Replaced })?);
             }
             Some(old) => {
@@ -551,7 +551,8 @@ impl Dealer {
                 (ticket.try_slot..=ticket.last_slot).filter(|&it| turn.line.is_void(Slot(it))).take(UNREAD_CANCELS),
             );
             slots.iter().for_each(|&slot| turn.note(slot, Fill::Undone));
-            reports::cancels_of_any_fill(subject, &slots, turn.now)
+            let dated = slots.iter().map(|&slot| (slot, turn.line.close(Slot(slot)).unwrap_or(subject.traded)));
+            reports::cancels_of_any_fill(subject, &Vec::from_iter(dated))
         } else {
             turn.follow_fill(subject)?;
             reports::due(told, subject, turn.now)

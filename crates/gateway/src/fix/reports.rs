@@ -1,4 +1,7 @@
 //! The application messages that the acceptor sends.
+//!
+//! An event's report is made from what the ticket has kept of that event, and from no clock. So its ExecID has one time and
+//! one state in every session, however late that hears of it.
 
 use qm_market::{Side, Slot};
 use qm_primitives::Time;
@@ -89,7 +92,7 @@ pub struct Subject<'a> {
     pub ticket: &'a Ticket,
     /// The account's alias. `None` for an order of format 1, which named a fill after its order.
     pub account: Option<String>,
-    /// When its slot closed.
+    /// When its slot closed. For one that did not fill, that is the last slot which its ending rests on.
     pub traded: Time,
     pub notes: Notes,
     /// An earlier life took the order, and may have reported anything of it, whatever the records say.
@@ -114,6 +117,24 @@ impl<'a> Subject<'a> {
         })
     }
 
+    fn taken_at(&self) -> Time {
+        Time(1000 * self.ticket.taken_ms)
+    }
+
+    /// Records of formats 1 to 3 lack this moment and the next.
+    fn placed_at(&self) -> Time {
+        self.ticket.placed_ms.map_or(self.taken_at(), |ms| Time(1000 * ms))
+    }
+
+    fn cancel_at(&self) -> Time {
+        self.ticket.cancel_ms.map_or(self.taken_at(), |ms| Time(1000 * ms))
+    }
+
+    /// Unless it filled.
+    fn ended_at(&self) -> Time {
+        self.traded.max(self.cancel_at())
+    }
+
     /// An account has one order in each slot. So records that have lost an order give its fill the same name.
     fn fill_id(&self, slot: u64) -> String {
         self.account.as_ref().map_or_else(|| exec_id(self.ticket, "end"), |account| format!("{account}-{slot}-end"))
@@ -125,37 +146,37 @@ fn exec_id(ticket: &Ticket, event: &str) -> String {
 }
 
 /// An order's first report.
-pub fn taken(subject: &Subject, now: Time) -> Message {
-    report(subject, exec_id(subject.ticket, "taken"), PENDING_NEW, PENDING_NEW, now)
+pub fn taken(subject: &Subject) -> Message {
+    report(subject, exec_id(subject.ticket, "taken"), PENDING_NEW, PENDING_NEW, subject.taken_at())
 }
 
 /// A replacement's first report. It has the terms of the `old` order, which may still fill.
-pub fn pending_replace(old: &Subject, new: &Ticket, now: Time) -> Message {
-    let report = report(old, exec_id(new, "taken"), PENDING_REPLACE, PENDING_REPLACE, now);
+pub fn pending_replace(old: &Subject, new: &Ticket) -> Message {
+    let report = report(old, exec_id(new, "taken"), PENDING_REPLACE, PENDING_REPLACE, Time(1000 * new.taken_ms));
     report.set(tag::CL_ORD_ID, &new.id).with(tag::ORIG_CL_ORD_ID, &old.ticket.id)
 }
 
-/// Says that an order has taken another's place, and whether either has been placed. That is the other's ending.
-pub fn replaced(subject: &Subject, was_placed: bool, now: Time) -> Message {
-    let ticket = subject.ticket;
-    report(subject, exec_id(ticket, "replaced"), REPLACED, if was_placed { NEW } else { PENDING_NEW }, now)
+/// Says that an order has taken the place of an `old` one, and whether that was placed. That is the old one's ending.
+pub fn replaced(subject: &Subject, old: &Subject) -> Message {
+    let (ticket, status) = (subject.ticket, if old.ticket.was_placed() { NEW } else { PENDING_NEW });
+    report(subject, exec_id(ticket, "replaced"), REPLACED, status, old.ended_at().max(subject.taken_at()))
         .with_any(tag::ORIG_CL_ORD_ID, ticket.replaces.as_ref())
         .set(tag::TEXT, format!("slot {}: replaced", ticket.slot))
 }
 
 /// The first answer to a request to cancel an order. It has the terms that are `in_force`, which may still fill.
-pub fn pending_cancel(in_force: &Subject, ticket: &Ticket, now: Time) -> Message {
-    report(in_force, exec_id(ticket, "cancel"), PENDING_CANCEL, PENDING_CANCEL, now)
+pub fn pending_cancel(in_force: &Subject, subject: &Subject) -> Message {
+    report(in_force, exec_id(subject.ticket, "cancel"), PENDING_CANCEL, PENDING_CANCEL, subject.cancel_at())
 }
 
 /// The reports that take a client from what it has been told to how the order stands, but for a [`trade_cancel`].
 pub fn due(told: Told, subject: &Subject, now: Time) -> Vec<Message> {
     let (ticket, stage) = (subject.ticket, Told::all_of(subject.ticket));
-    let event = |name: &str, status| report(subject, exec_id(ticket, name), status, status, now);
-    let mut reports = Vec::from_iter((told < Told::Taken).then(|| taken(subject, now)));
+    let event = |name: &str, status| report(subject, exec_id(ticket, name), status, status, subject.ended_at());
+    let mut reports = Vec::from_iter((told < Told::Taken).then(|| taken(subject)));
     if told < Told::Placed && ticket.was_placed() && stage != Told::Void {
-        let placed = event("placed", NEW);
-        reports.push(if ticket.cancel.is_some() { placed.set(tag::ORD_STATUS, pending(ticket)) } else { placed });
+        let placed = report(subject, exec_id(ticket, "placed"), NEW, NEW, subject.placed_at());
+        reports.push(if ticket.cancel_came_first { placed.set(tag::ORD_STATUS, pending(ticket)) } else { placed });
     }
     if told < Told::Outcome && ticket.state == OrderState::Filled {
         reports.push(fill(subject, ticket.slot));
@@ -181,8 +202,8 @@ pub fn fill(subject: &Subject, slot: u64) -> Message {
     report.with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, ticket.price.as_ref())
 }
 
-/// Undoes the fill that a report told of.
-pub fn trade_cancel(fill: &Message, slot: u64, now: Time) -> Message {
+/// Undoes the fill that a report told of. It keeps that fill's time, as a halt makes it void from the start.
+pub fn trade_cancel(fill: &Message, slot: u64) -> Message {
     let fill_id = fill.get(tag::EXEC_ID).unwrap_or_default();
     fill.clone()
         .set(tag::EXEC_ID, format!("{}void", fill_id.trim_end_matches("end")))
@@ -191,19 +212,19 @@ pub fn trade_cancel(fill: &Message, slot: u64, now: Time) -> Message {
         .set(tag::ORD_STATUS, CANCELED)
         .set(tag::CUM_QTY, 0)
         .set(tag::AVG_PX, 0)
-        .set(tag::TRANSACT_TIME, timestamp(now))
         .set(tag::TEXT, format!("slot {slot}: {VOID}"))
 }
 
-/// Ends an unfilled order that an earlier life may have reported as filled in any of these void slots.
-pub fn cancels_of_any_fill(subject: &Subject, slots: &[u64], now: Time) -> Vec<Message> {
+/// Ends an unfilled order that an earlier life may have reported as filled in any of these void slots, each with its close.
+pub fn cancels_of_any_fill(subject: &Subject, slots: &[(u64, Time)]) -> Vec<Message> {
     let ticket = subject.ticket;
-    let undo = |&slot: &u64| {
-        trade_cancel(&fill(subject, slot), slot, now).set(tag::EXEC_ID, exec_id(ticket, &format!("void-{slot}")))
+    let undo = |&(slot, close): &(u64, Time)| {
+        let fill = fill(subject, slot).set(tag::TRANSACT_TIME, timestamp(close));
+        trade_cancel(&fill, slot).set(tag::EXEC_ID, exec_id(ticket, &format!("void-{slot}")))
     };
     let mut reports = Vec::from_iter(slots.iter().map(undo));
     reports.dedup_by_key(|report| report.get(tag::EXEC_REF_ID).map(str::to_owned));
-    reports.push(report(subject, exec_id(ticket, "canceled"), CANCELED, CANCELED, now));
+    reports.push(report(subject, exec_id(ticket, "canceled"), CANCELED, CANCELED, subject.ended_at()));
     let text = format!("slot {}: the venue was halted, and any fill of this order is undone", ticket.try_slot);
     reports.into_iter().map(|report| report.set(tag::TEXT, &text)).collect()
 }
@@ -281,11 +302,11 @@ fn report(Subject { ticket, notes, is_old, .. }: &Subject, id: String, what: cha
         .with(tag::CUM_QTY, if status == FILLED { ticket.size } else { 0 })
         .with(tag::AVG_PX, ticket.price.as_deref().filter(|_| status == FILLED).unwrap_or("0"))
         .with(tag::TRANSACT_TIME, timestamp(now))
-        .with(tag::TEXT, format!("slot {}: {}", ticket.slot, explain(ticket, status)));
+        .with(tag::TEXT, format!("slot {}: {}", ticket.slot, explain(ticket, what, status)));
     notes.add_to(if *is_old && is_event(&report) { perhaps_again(report) } else { report })
 }
 
-fn explain(ticket: &Ticket, status: char) -> String {
+fn explain(ticket: &Ticket, what: char, status: char) -> String {
     let proof = match ticket.proof {
         Some(Proof::Proved) => "; proved",
         Some(Proof::Mismatch) => "; THE PROOF IS ABOUT ANOTHER ORDER OR OUTCOME: stop trading, and audit the venue",
@@ -293,6 +314,8 @@ fn explain(ticket: &Ticket, status: char) -> String {
         Some(Proof::Pending) | None => "",
     };
     match (status, ticket.reason) {
+        _ if what == PENDING_NEW => "queued".into(),
+        _ if what == NEW => "placed".into(),
         _ if ticket.state == OrderState::Unknown => "the answer is late. It may have filled: do not replace it".into(),
         _ if ticket.state == OrderState::Void => VOID.into(),
         (PENDING_NEW, _) => "queued".into(),

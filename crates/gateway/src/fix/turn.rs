@@ -113,7 +113,7 @@ impl<'a> Turn<'a> {
     }
 
     pub fn undo(&mut self, slot: u64, fill: &Message) {
-        let cancel = reports::trade_cancel(fill, slot, self.now);
+        let cancel = reports::trade_cancel(fill, slot);
         self.send(if self.line.precedes_this_life(Slot(slot)) { reports::perhaps_again(cancel) } else { cancel });
         self.note(slot, Fill::Undone);
     }

@@ -2,6 +2,7 @@
 
 mod chains;
 mod conversations;
+mod copies;
 mod crowds;
 mod management;
 mod restores;
@@ -360,6 +361,9 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
         tries: 1,
         receipts,
         placed_before: false,
+        placed_ms: None,
+        cancel_ms: None,
+        cancel_came_first: false,
         reason,
         why: None,
         stopped: false,
@@ -416,7 +420,7 @@ fn the_reports_are_the_same_whether_a_client_follows_an_order_or_comes_back_to_i
 fn two_orders_that_a_restore_gave_one_number_share_no_order_id_and_no_exec_id() {
     let ids = |id: &str, taken_ms, now| {
         let order = Ticket { id: id.into(), taken_ms, slot: taken_ms / 1000, ..ticket(OrderState::Filled, 7, None) };
-        let undone = reports::trade_cancel(&reports::fill(&subject(&order), order.slot), order.slot, now);
+        let undone = reports::trade_cancel(&reports::fill(&subject(&order), order.slot), order.slot);
         let reports = [due(Told::Nothing, &order, now), vec![undone]];
         Vec::from_iter(
             reports.iter().flatten().flat_map(|it| [37, 17, 19].map(|tag| it.get(tag).map(str::to_owned))).flatten(),
