@@ -274,12 +274,15 @@ class BandOffer(Answer):
     ask_fills: int
     wanted_bid: Decimal | None
     wanted_ask: Decimal | None
+    bid_bps: float | None
+    ask_bps: float | None
 
 
 class Offer(Answer):
     symbol: str
     reference: Decimal | None
     bands: list[BandOffer]
+    widened: list[str]
 
 
 class Standing(Answer):
@@ -288,6 +291,7 @@ class Standing(Answer):
     stopped: bool
     offer: Offer
     withheld: str | None
+    waits: bool = False
     reduced: list[str]
     in_force: bool
 

@@ -98,6 +98,29 @@ impl Listing {
         units.map(Price).ok_or_else(|| bad(range()))
     }
 
+    /// What the ladder comes to, in a line for each set of assets that share their steps.
+    pub fn ladder_in_words(&self) -> Vec<String> {
+        let (Ladder { rungs, steps, .. }, mut lines) = (&self.ladder, Vec::new());
+        for (_, own) in steps.iter().enumerate().filter(|&(at, own)| !steps[..at].contains(own)) {
+            let symbols =
+                Vec::from_iter(self.assets().filter(|it| steps[it.index()] == *own).map(|it| self.symbol(it)));
+            let by_band =
+                |count: i32| own.map(|step| (f64::from(count) * f64::from(step) / 100.0).to_string()).join("/");
+            let gap = rungs.windows(2).filter(|pair| pair[0] >= 0).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
+            let (end, gap) = (by_band(rungs.last().copied().unwrap_or(0)), by_band(gap));
+            lines.push(format!(
+                "{}: by band, it ends {end} bps out, and its rungs are up to {gap} apart",
+                symbols.join(" ")
+            ));
+        }
+        let [unit, dear, cheap] = [1u32, 10_000, 100].map(|units| self.cash(units));
+        lines.push(format!(
+            "Quotes are also rounded to {unit}, against the trader. That adds up to 1 bps at a price of {dear}, 100 at {cheap}, and \
+             10000 at {unit}: give a cheap asset larger lots, or raise cash_decimals, which can never change"
+        ));
+        lines
+    }
+
     /// Writes a price, or any other amount of cash units.
     pub fn cash(&self, units: impl Into<u64>) -> String {
         let (units, places, one) = (units.into(), usize::from(self.decimals), 10u64.pow(self.decimals.into()));
@@ -128,6 +151,15 @@ mod tests {
             assert_eq!(listing.price(text), Ok(Price(units)));
             assert_eq!(listing.price(&listing.cash(units)), Ok(Price(units)));
         }
+    }
+
+    #[test]
+    fn the_ladder_is_told_for_each_set_of_steps_with_what_rounding_adds() {
+        let mut listing = Listing::example();
+        assert!(listing.ladder_in_words()[0].starts_with("ACME BOLT: by band, it ends 117.5/235/352.5/470 bps out"));
+        listing.ladder.steps[1] = [100; 4];
+        let lines = listing.ladder_in_words();
+        assert!(lines[1].starts_with("BOLT: by band, it ends 470/470/470/470") && lines[2].contains("100 at 1.00"));
     }
 
     #[test]

@@ -115,6 +115,7 @@ impl MakeGenesis {
         tell!("{out} is the genesis file of {name}");
         tell!("  servers   {NODES} nodes, {} validators, {} relays", validators.len(), relays.len());
         tell!("  assets    {}", symbols.join(" "));
+        tell!("  ladder    {}", Listing::of(&venue.genesis).ladder_in_words().join("\n            "));
         tell!(
             "  accounts  {} of {} traders, {} of {} makers",
             traders.len(),

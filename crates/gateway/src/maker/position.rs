@@ -9,6 +9,8 @@ use super::rule::{Cut, Rule};
 use super::spec::{Cap, OnLapse, Sides};
 use crate::line::Line;
 
+const TAKEN_UP: &str = "its cap is taken up by quotes whose reports have not come";
+
 pub(super) struct Position {
     pub asset: Asset,
     /// The file's.
@@ -121,13 +123,18 @@ impl Position {
         if self.caps().any(|(cap, _)| is_used(cap)) {
             if_none_is_left(quotes, "its cap has no room left for one fill of any band that it quotes");
         }
-        if_none_is_left(quotes, "its cap is taken up by quotes whose reports have not come");
+        if_none_is_left(quotes, TAKEN_UP);
 
         // The file's cap and a streamed one may say the same.
         cuts.sort();
         cuts.dedup();
         self.cuts = cuts;
         withheld.map_or(Ok(()), |why| Err(why.to_owned()))
+    }
+
+    /// Whether the packet for this slot is empty only while the one before it, which had quotes, is unreported.
+    pub fn waits(&self, slot: Slot) -> bool {
+        self.withheld.as_deref() == Some(TAKEN_UP) && self.exposure.is_out(Slot(slot.0.saturating_sub(1)))
     }
 
     /// For each side that is meant to be quoted, why the next packet has no quote there, if it turns out to have none.

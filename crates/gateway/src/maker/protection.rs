@@ -151,6 +151,11 @@ impl Exposure {
         }
     }
 
+    /// Whether this slot had quotes, and has not been reported.
+    pub fn is_out(&self, slot: Slot) -> bool {
+        self.unreported.contains_key(&slot)
+    }
+
     /// Every slot before `next` has been reported.
     pub fn reported(&mut self, next: Slot) {
         self.unreported = self.unreported.split_off(&next);

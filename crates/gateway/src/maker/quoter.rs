@@ -340,6 +340,7 @@ impl Quoter {
                 stopped: position.is_stopped(stops),
                 offer: rule.offer(&line.listing, &references, position.held(line), quotes.unwrap_or_default()),
                 withheld: withheld.map(str::to_owned),
+                waits: cut_off.is_none() && slot.is_some_and(|slot| position.waits(slot)),
                 reduced: position.cuts.iter().map(|(_, why)| why.clone()).collect(),
                 in_force: position.in_force && cut_off.is_none(),
             })

@@ -16,9 +16,13 @@ use super::view::{BandOffer, Offer};
 use crate::{Code, Listing, Problem};
 
 const MILLION: i128 = 1_000_000;
+const UNIT: i128 = MILLION * MILLION;
 const MILLIONTHS_IN_A_BASIS_POINT: f64 = 100.0;
 /// A program's arithmetic leaves errors below this part of a unit, and they round nothing up.
 const NOISE: f64 = 1e-6;
+/// Rounding is remarked on once it adds more than this many basis points to a quote, and this share of what was asked.
+const MARKEDLY_WIDER: (f64, f64) = (2.0, 0.1);
+const NEXT_RUNG: &str = "that is the ladder's next rung";
 const LIFE_SLOTS: RangeInclusive<u32> = 1..=3600;
 pub(super) const WINDOW_SLOTS: RangeInclusive<u32> = 1..=3600;
 /// References are announced two slots ahead, so none is younger than that.
@@ -223,23 +227,26 @@ impl Rule {
 
     /// The worst price that a maker accepts who holds this many lots, or is on its target.
     fn worst(&self, target: &Target, references: &ReferencePrices, held: Option<u64>) -> Option<Price> {
+        let exact = self.exact_worst(target, references, held)?;
+        let worst = if target.book.side == Side::Buy { -(-exact).div_euclid(UNIT) } else { exact.div_euclid(UNIT) };
+        u32::try_from(worst).ok().map(Price)
+    }
+
+    /// The same before it is rounded, with [`UNIT`] for a cash unit.
+    fn exact_worst(&self, target: &Target, references: &ReferencePrices, held: Option<u64>) -> Option<i128> {
         let reference = references.get(self.asset).map(|price| i128::from(price.0) * MILLION);
         let centre = target.own.map(|own| own.0.into()).or(reference)?;
         let raise = self.spec.inventory.zip(held).map_or(0, |(inventory, held)| {
             let range = i64::from(inventory.range_lots);
             self.inventory_skew * (i64::from(inventory.target_lots) - held as i64).clamp(-range, range) / range
         });
-        let worst = match target.book.side {
-            Side::Buy => {
-                let ask = -(-centre * (MILLION + i128::from(raise + target.distance))).div_euclid(MILLION * MILLION);
-                ask.max(self.floor.map_or(0, |floor| floor.0.into()))
-            }
+        let exactly = |price: Price| i128::from(price.0) * UNIT;
+        Some(match target.book.side {
+            Side::Buy => (centre * (MILLION + i128::from(raise + target.distance))).max(self.floor.map_or(0, exactly)),
             Side::Sell => {
-                let bid = (centre * (MILLION + i128::from(raise - target.distance))).div_euclid(MILLION * MILLION);
-                bid.min(self.ceiling.map_or(i128::MAX, |ceiling| ceiling.0.into()))
+                (centre * (MILLION + i128::from(raise - target.distance))).min(self.ceiling.map_or(i128::MAX, exactly))
             }
-        };
-        u32::try_from(worst).ok().map(Price)
+        })
     }
 
     /// Writes its books' quotes, and says which the ladder has no rung for.
@@ -274,10 +281,29 @@ impl Rule {
 
     /// Its asset's part of a maker's quotes.
     pub fn offer(&self, listing: &Listing, references: &ReferencePrices, held: Option<u64>, quotes: &[Quote]) -> Offer {
-        let quoted = |book: Book| {
+        let priced = |book: Book| {
             let quote = quotes.get(book.index()).filter(|quote| quote.fills > 0)?;
-            let price = listing.ladder.prices(book, references)?.prices[usize::from(quote.rung)];
-            Some((listing.cash(price.0), quote.fills))
+            Some((listing.ladder.prices(book, references)?.prices[usize::from(quote.rung)], quote.fills))
+        };
+        let quoted = |book| priced(book).map(|(price, fills)| (listing.cash(price.0), fills));
+        let bps = |book: Book, exact: i128| {
+            let above = exact as f64 / (i128::from(references.get(self.asset)?.0) * UNIT) as f64 - 1.0;
+            Some(
+                (1e6 * if book.side == Side::Buy { above } else { -above }).round() / MILLIONTHS_IN_A_BASIS_POINT + 0.0,
+            )
+        };
+        let charged = |book| bps(book, i128::from(priced(book)?.0.0) * UNIT);
+        let remark = |target: &Target| {
+            let (book, Some(_)) = (target.book, references.get(self.asset)) else {
+                return self.remark_on_rung(target, listing);
+            };
+            let asked = bps(book, self.exact_worst(target, references, held)?)?;
+            let cause = if priced(book)?.0 == self.worst(target, references, held)? {
+                format!("prices go in steps of {}", listing.cash(1u32))
+            } else {
+                NEXT_RUNG.into()
+            };
+            widening(&name(book, listing), asked, charged(book)?, &cause)
         };
         let wanted = |book| {
             let target = self.targets.iter().find(|target| target.book == book)?;
@@ -288,14 +314,30 @@ impl Rule {
             let [(bid, bid_fills), (ask, ask_fills)] = books.map(|book| quoted(book).unzip());
             let [bid_fills, ask_fills] = [bid_fills, ask_fills].map(Option::unwrap_or_default);
             let [wanted_bid, wanted_ask] = books.map(wanted);
-            BandOffer { up_to: largest.0, bid, bid_fills, ask, ask_fills, wanted_bid, wanted_ask }
+            let [bid_bps, ask_bps] = books.map(charged);
+            BandOffer { up_to: largest.0, bid, bid_fills, ask, ask_fills, wanted_bid, wanted_ask, bid_bps, ask_bps }
         };
         Offer {
             symbol: self.spec.symbol.clone(),
             reference: references.get(self.asset).map(|price| listing.cash(price.0)),
             bands: (0..).zip(listing.limits.bands).map(band).collect(),
+            widened: self.targets.iter().filter_map(remark).collect(),
         }
     }
+
+    /// With no reference, only the ladder's part of the rounding is known, and only for a quote that stands on the reference.
+    fn remark_on_rung(&self, &Target { book, own, distance, .. }: &Target, listing: &Listing) -> Option<String> {
+        let quote = Some(listing.ladder.quote_at_spread(book, distance as i32, 1)).filter(|_| own.is_none())?;
+        let [asked, charged] = [distance as f64, listing.ladder.spread(book, quote.rung).into()]
+            .map(|it| it / MILLIONTHS_IN_A_BASIS_POINT);
+        widening(&name(book, listing), asked, charged, NEXT_RUNG)
+    }
+}
+
+fn widening(quote: &str, asked_bps: f64, charged_bps: f64, cause: &str) -> Option<String> {
+    let (least, share) = MARKEDLY_WIDER;
+    (charged_bps - asked_bps > least.max(share * asked_bps.abs()))
+        .then(|| format!("{quote} is {charged_bps} bps out where the rule asks for {asked_bps}, as {cause}"))
 }
 
 /// Such as "the ask for up to 100 lots".

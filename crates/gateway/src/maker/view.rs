@@ -67,6 +67,9 @@ pub struct Standing {
     pub offer: Offer,
     /// Why that is nothing.
     pub withheld: Option<String>,
+    /// Whether that is only because the last packet's quotes take up its cap. Their report usually comes before the next packet goes.
+    #[serde(default)]
+    pub waits: bool,
     /// Each reason why a side or a band has less than the rule asks for.
     #[serde(default)]
     pub reduced: Vec<String>,
@@ -92,6 +95,9 @@ pub struct Offer {
     pub reference: Option<String>,
     /// From the smallest sizes to the largest.
     pub bands: Vec<BandOffer>,
+    /// In words, each quote that rounding has made markedly wider than the rule asks for.
+    #[serde(default)]
+    pub widened: Vec<String>,
 }
 
 /// A maker's prices for a range of sizes.
@@ -111,4 +117,8 @@ pub struct BandOffer {
     pub wanted_bid: Option<String>,
     /// The ask that the rule asks for. `ask` is the nearest rung at or above it.
     pub wanted_ask: Option<String>,
+    /// How far `bid` is below the reference, in basis points.
+    pub bid_bps: Option<f64>,
+    /// How far `ask` is above it.
+    pub ask_bps: Option<f64>,
 }

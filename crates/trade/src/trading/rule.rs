@@ -177,7 +177,9 @@ fn in_words(Checked { prices, needs, left_out }: &Checked) -> String {
     );
     text.extend(left_out.iter().map(|why| format!("NOT QUOTED: {why}.\n")));
     for Offer { symbol, .. } in prices.iter().filter(|asset| asset.reference.is_none()) {
-        text += &format!("Bids for {symbol} need cash that is not counted here: give --reference {symbol}=PRICE.\n");
+        text += &format!(
+            "Bids for {symbol} need cash that is not counted here, and its prices will be rounded to whole cash units: give --reference {symbol}=PRICE.\n"
+        );
     }
     text
 }

@@ -62,8 +62,9 @@ pub fn indication(quotes: &Quotes) -> String {
     format!("Slot {}'s references. Bids and asks are at the spreads of your own recent fills.\n{table}", quotes.slot)
 }
 
-pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer>) -> String {
-    let rows = offers.flat_map(|offer| {
+pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer> + Clone) -> String {
+    let bps = |bps: Option<f64>| bps.map_or("-".into(), |bps| format!("{bps:.2}"));
+    let rows = offers.clone().flat_map(|offer| {
         let bands = offer.bands.iter().map(|band| {
             let (bid, ask, none) = (or_dash(&band.bid), or_dash(&band.ask), String::new);
             let row = [
@@ -71,8 +72,10 @@ pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer>) -> String {
                 none(),
                 band.up_to.to_string(),
                 bid,
+                bps(band.bid_bps),
                 band.bid_fills.to_string(),
                 ask,
+                bps(band.ask_bps),
                 band.ask_fills.to_string(),
                 format!("{} / {}", or_dash(&band.wanted_bid), or_dash(&band.wanted_ask)),
             ];
@@ -80,7 +83,9 @@ pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer>) -> String {
         });
         by_band(&offer.symbol, &offer.reference, bands)
     });
-    table(["<symbol", "reference", "lots up to", "bid", "fills", "ask", "fills", "<wanted"], rows)
+    let widened = offers.flat_map(|offer| offer.widened.iter().map(|why| format!("WIDER: {}: {why}.\n", offer.symbol)));
+    table(["<symbol", "reference", "lots up to", "bid", "bps", "fills", "ask", "bps", "fills", "<wanted"], rows)
+        + &String::from_iter(widened)
 }
 
 /// Records of format 1 have only the reason.
@@ -148,11 +153,12 @@ pub fn fills(fills: &[Fill]) -> String {
 }
 
 pub fn quoting(quoting: &Quoting) -> String {
-    let row = |Standing { rule, lapses, stopped, withheld, in_force, .. }: &Standing| {
+    let row = |Standing { rule, lapses, stopped, withheld, waits, in_force, .. }: &Standing| {
         let [spread, widen, skew] = [rule.spread_bps, Some(rule.widen_bps), Some(rule.skew_bps)]
             .map(|bps| or_dash(&bps.map(|bps| bps.to_string())));
         let life = lapses.map_or("from the file".into(), |slot| format!("lapses in slot {slot}"));
-        let state = format!("{}, {life}", if *in_force && withheld.is_none() { "in force" } else { "not in force" });
+        let is_live = *in_force && (withheld.is_none() || *waits);
+        let state = format!("{}, {life}", if is_live { "in force" } else { "not in force" });
         let state = if *stopped { "stopped".into() } else { state };
         [rule.symbol.clone(), spread, widen, skew, format!("{:?}", rule.fills), rule.sides.name().into(), state]
     };
@@ -162,7 +168,8 @@ pub fn quoting(quoting: &Quoting) -> String {
     if let Some(slot) = quoting.slot.filter(|_| all_halted.is_none() && !quoting.rules.is_empty()) {
         text += &format!("\nFor slot {slot}:\n{}", offers(quoting.rules.iter().map(|standing| &standing.offer)));
     }
-    let remarks = |Standing { rule, withheld, reduced, .. }: &Standing| match withheld {
+    let remarks = |Standing { rule, withheld, waits, reduced, .. }: &Standing| match withheld {
+        Some(why) if *waits => Some(format!("REDUCED: {}'s next quotes wait, as {why}.\n", rule.symbol)),
         Some(why) => Some(format!("NOT QUOTED: {}, as {why}.\n", rule.symbol)),
         None => (!reduced.is_empty()).then(|| format!("REDUCED: {}, as {}.\n", rule.symbol, reduced.join(", and "))),
     };
