@@ -51,6 +51,7 @@ await stranger.getByText("needs the daemon's token").waitFor();
 await stranger.close();
 
 const trader = await open(traderUrl);
+trader.on("dialog", (dialog) => dialog.accept());
 async function order(side, size, limit, retrySlots) {
   await trader.getByLabel(side, { exact: true }).check();
   for (const [name, value] of Object.entries({ size, limit, retry_slots: retrySlots })) await trader.fill(`[name=${name}]`, value);

@@ -63,6 +63,7 @@ def blank(browser):
 def load(page):
     page.goto(run(TRADER, "page").strip())
     expect(page.locator("#worth")).to_contain_text("The reference is")
+    expect(page.locator("#balances")).to_contain_text("cash")
     return page
 
 
@@ -269,6 +270,48 @@ def test_a_double_click_on_halt_only_halts_and_its_notice_goes_with_the_halt(pag
     assert (asked, page.locator("#brake").is_visible()) == ([], False)
 
 
+def test_the_focus_stays_near_an_order_that_is_cancelled_by_keyboard(page, trader):
+    orders = rest(trader, 81, 82)
+    line(page, 82).get_by_role("button", name="cancel").press("Enter")
+    expect(line(page, 82)).to_have_count(0)
+    page.keyboard.press("Enter")
+    page.keyboard.press("Tab")
+    expect(line(page, 81).get_by_role("button", name="cancel")).to_be_focused()
+    assert cancelled(trader, orders) == [82]
+
+
+def test_a_phone_shows_the_result_of_cancel_all_where_it_was_pressed(page, trader):
+    page.set_viewport_size({"width": 390, "height": 600})
+    rest(trader, 91, 92, 93)
+    expect(line(page, 93)).to_be_visible()
+    button = page.locator("#cancel-all")
+    button.evaluate("(it) => it.scrollIntoView({ block: 'end' })")
+    button.press("Enter")
+    expect(page.get_by_text("The cancel was taken")).to_be_in_viewport()
+
+
+def test_a_rule_whose_cap_has_room_for_one_slots_quotes_is_shown_as_quoting_while_their_report_is_awaited(blank):
+    waits, why = False, "its cap is taken up by quotes whose reports have not come"
+
+    def pass_on(route):
+        quoting = route.fetch().json()
+        for it in quoting["rules"] if waits else []:
+            bands = [band | {"bid": None, "ask": None} for band in it["offer"]["bands"]]
+            it |= {"waits": True, "withheld": why, "offer": it["offer"] | {"bands": bands}}
+        route.fulfill(json=quoting)
+
+    blank.route("**/v1/rules", pass_on)
+    blank.goto(run(MAKER, "page").strip())
+    card = blank.locator("#assets section").first
+    expect(card.locator(".pill")).to_have_text("quoting")
+    waits = True
+    for _ in range(3):
+        with blank.expect_response("**/v1/rules"):
+            pass
+    assert (card.locator(".pill").inner_text(), card.locator("td b").count() > 0) == ("quoting", True)
+    blank.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_makers_page_says_pulled_only_until_quoting_resumes(blank):
     blank.goto(run(MAKER, "page").strip())
     try:
@@ -286,9 +329,15 @@ CONTRAST = """(pill) => {
     const [red, green, blue] = [...paint.getImageData(0, 0, 1, 1).data].map((byte) => ((byte / 255 + 0.055) / 1.055) ** 2.4);
     return 0.05 + 0.2126 * red + 0.7152 * green + 0.0722 * blue;
   };
-  const [own, card] = [pill, pill.closest(".card")].map((node) => getComputedStyle(node));
+  const [own, card] = [pill, pill.closest(".card, body")].map((node) => getComputedStyle(node));
   return light(card.backgroundColor, own.backgroundColor) / light(own.color);
 }"""
+
+
+def test_the_headers_pill_is_legible_in_each_tone(page):
+    for tone in ["good", "warn", "bad"]:
+        contrast = f"(it) => ((it.className = 'pill {tone}'), ({CONTRAST})(it))"
+        assert page.locator("#link").evaluate(contrast) >= 4.5, tone
 
 
 def test_a_phone_lists_working_orders_oldest_first_with_legible_states_and_large_targets(blank, trader):

@@ -58,7 +58,8 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     let answering = states.iter().filter(|&&state| state == "answering").count();
     raise("SmallCrew", answering < FULL_CREW, format!("{answering} nodes answer, so no stock is being made"));
     let (left, made) = (ledger.usable_stock().slots(), ledger.stock_joined_by(NodeSet::EMPTY).slots());
-    let detail = format!("the stock will last five nodes {made} slots, and the worst three {left}");
+    let detail =
+        format!("there is preprocessing for {made} more slots, but for only {left} if just three nodes are left");
     raise("StockLow", 2 * left < terms.stock_slots as usize, detail);
     let backlog = ledger.backlog();
     raise("ProofsBehind", 2 * backlog > terms.backlog_slots as usize, format!("{backlog} results have no proof"));

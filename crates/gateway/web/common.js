@@ -39,6 +39,19 @@ export function rows(id, cells, ifEmpty) {
   fill($(id).tBodies[0], cells.length ? cells.map(row) : [empty]);
 }
 
+const focus = (line) => Object.assign(line, { tabIndex: -1 }).focus({ preventScroll: true });
+
+/** Call it before a line loses its buttons. If one has the focus, the line takes it, so that the next Tab stays near. */
+export function holdFocus(line) {
+  if (line.contains(document.activeElement)) focus(line);
+}
+
+/** Gives a line's focus to a neighbour, and never to a button, which a second Enter would press. */
+export function removeLine(line) {
+  if (line.contains(document.activeElement)) focus(line.nextElementSibling ?? line.previousElementSibling ?? line.parentElement);
+  line.remove();
+}
+
 /** How long a person may take between seeing a button and pressing it. */
 const AIM_MS = 1000;
 

@@ -51,9 +51,12 @@ export function showNotices(status) {
 }
 
 // Says why the page cannot follow the daemon.
-export function showFailure(problem) {
+export function showFailure(problem, me = {}) {
   if (problem?.error === "unauthorized") {
-    showLink("bad", "no token", "This page needs the daemon's token, which changes at each start. Run “quillmark page”, and open the address that it prints.");
+    const own = "This page needs the daemon's token, which changes at each start. Run “quillmark page”, and open the address that it prints.";
+    const ask = "has been revoked. Ask the daemon's owner for another.";
+    if (me.role && me.role !== "owner") showLink("bad", "token revoked", `The token of ${me.name} ${ask}`);
+    else showLink("bad", "no token", me.role || !sessionStorage.token ? own : `${own} If yours is a named token, it ${ask}`);
   } else if (problem?.error) {
     showLink("bad", problem.error === "too_many" ? "the daemon has too many calls" : "the daemon refuses", `The daemon says: ${problem.message}.`);
   } else {

@@ -17,6 +17,8 @@ const pulling = new Set();
 let answers = 0;
 // What was pulled and halted by the last command's answer, while the page says what that command did.
 let doneAt = null;
+// By symbol: how each rule stood when its next packet last waited for no report.
+const steady = new Map();
 // Draws the rules anew, beside what the last look found.
 let showRules = () => {};
 
@@ -95,21 +97,35 @@ function showAsset(symbol, quoting, activity) {
   });
 
   const bands = standing?.offer.bands.filter((_, band) => standing.rule.fills[band]) ?? [];
-  const isQuoted = !standing?.withheld && bands.some((band) => band.bid || band.ask);
+  const isQuoted = isLive(standing);
   const source = !standing ? "no rule" : standing.stopped ? "stopped" : standing.lapses == null ? "from the file" : "streamed";
   const live = activity && `bid live in ${share(activity.bid_slots, activity.slots)} of slots, ask in ${share(activity.ask_slots, activity.slots)}`;
   const facts = [`reference ${standing?.offer.reference ?? "–"}`, source, live].filter(Boolean).join(" · ");
   fill(card.section.querySelector(".note"), [isQuoted ? pill("good", "quoting") : pill("bad", "not quoting"), el("span", "", ` ${facts}`)]);
 
-  const price = (text) => (isQuoted && text ? el("b", "", text) : "–");
+  const price = (text, bps) => (isQuoted && text ? el("span", "", el("b", "", text), el("small", "faint", `${bps.toFixed(1)} bps`)) : "–");
   const count = (fills) => (isQuoted && fills) || "–";
   const cells = (it) => [
-    grouped(it.up_to), count(it.bid_fills), price(it.bid), price(it.ask), count(it.ask_fills), `${it.wanted_bid ?? "–"}\u00a0/ ${it.wanted_ask ?? "–"}`,
+    grouped(it.up_to), count(it.bid_fills), price(it.bid, it.bid_bps), price(it.ask, it.ask_bps), count(it.ask_fills), `${it.wanted_bid ?? "–"}\u00a0/ ${it.wanted_ask ?? "–"}`,
   ];
   rows(`quotes-${symbol}`, bands.map(cells), "No band has fills.");
-  const reasons = standing?.withheld ? [`Not quoted, as ${standing.withheld}.`] : standing?.reduced.map((why) => `Reduced, as ${why}.`);
-  fill(card.section.lastElementChild, [...(reasons ?? []), ...shortfalls(quoting, symbol, "asks", "lots")].map((text) => el("p", "warn", text)));
+  const widened = isQuoted ? standing.offer.widened.map((why) => `Rounded: ${why}.`) : [];
+  const reasons = standing?.withheld && !standing.waits ? [`Not quoted, as ${standing.withheld}.`] : standing?.reduced.map((why) => `Reduced, as ${why}.`);
+  fill(card.section.lastElementChild, [...(reasons ?? []), ...widened, ...shortfalls(quoting, symbol, "asks", "lots")].map((text) => el("p", "warn", text)));
 }
+
+// A tight cap leaves the next packet empty in each slot until the last report comes. Meanwhile the quotes that are out are shown.
+function steadied(quoting) {
+  const rules = quoting.rules.map((standing) => {
+    const { symbol } = standing.rule;
+    if (!standing.waits) steady.set(symbol, standing);
+    const last = steady.get(symbol);
+    return standing.waits && last && !last.withheld ? last : standing;
+  });
+  return { ...quoting, rules };
+}
+
+const isLive = (standing) => !!standing && (standing.waits || (!standing.withheld && standing.offer.bands.some((band) => band.bid || band.ask)));
 
 function showQuoting(quoting, activity) {
   const symbols = new Set([...quoting.rules.map((it) => it.rule.symbol), ...quoting.pulled.map((it) => it.symbol)]);
@@ -165,7 +181,7 @@ function showSpells(activity) {
 }
 
 function showFigures(quoting, { cash }, activity) {
-  const quoted = quoting.rules.filter((it) => !it.withheld && it.offer.bands.some((band) => band.bid || band.ask));
+  const quoted = quoting.rules.filter(isLive);
   const total = (key) => grouped(activity.reduce((sum, it) => sum + it[key], 0));
   fill($("figures"), [
     figure("Assets quoted", `${quoted.length} of ${quoting.rules.length}`, quoting.slot == null ? "no packet yet" : `for slot ${grouped(quoting.slot)}`),
@@ -190,7 +206,7 @@ async function look() {
   $("book").hidden = $("figures").hidden = false;
   showRules = (latest) => {
     showFigures(latest, balances, activity);
-    showQuoting(latest, activity);
+    showQuoting(steadied(latest), activity);
   };
   showRules(quoting);
   showFills(fills);
@@ -200,7 +216,7 @@ async function look() {
 
 for (;;) {
   const problem = await look().then(() => null, (problem) => problem);
-  if (problem) showFailure(problem);
+  if (problem) showFailure(problem, me);
   if (problem?.error === "unauthorized") break;
   await pause(500);
 }

@@ -1,6 +1,6 @@
 // The trader's page. It loads how things stand each time that its stream opens, and then follows the events.
 
-import { $, el, grouped, guardAim, lines, pill, rows, showLink } from "./common.js";
+import { $, el, grouped, guardAim, holdFocus, lines, pill, removeLine, rows, showLink } from "./common.js";
 import { NO_ANSWER, call, doubt, exchange, isRefusal, list, pause, say, showFailure, showNotices } from "./daemon.js";
 
 const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", void: "bad", mismatch: "bad" };
@@ -8,6 +8,10 @@ const SHOWN_ORDERS = 50;
 const CURRENT_SLOTS = 10;
 // The page asks before it sends a limit that is further than this from the reference.
 const FAR_PERCENT = 3;
+// And before it sends an order that takes more than this of the cash, or of the asset's lots.
+const LARGE_PERCENT = 10;
+// The most orders that one call lists.
+const LONGEST_LIST = 1000;
 // An order's line stays this long after its end, so that the buttons under it do not move at once.
 const LINGER_MS = 3000;
 const LARGEST_NUMBER = 2 ** 32 - 1;
@@ -34,6 +38,9 @@ let lastSent = null;
 let quotes = null;
 // By symbol: the last reference that came, however old.
 const lastReferences = new Map();
+// By "cash" or symbol: the last balance that was known.
+const lastBalances = new Map();
+let isInTouch = false;
 // The token's name and role, once they are known.
 let me = {};
 // The order that the ticket is to replace.
@@ -45,6 +52,7 @@ const isShort = { working: false, orders: false };
 const isWorking = (order) => ["queued", "placed", "unknown"].includes(order.state);
 const withId = (id) => [...orders.values()].find((order) => order.id === id);
 const named = (order) => `${order.side} ${grouped(order.size)} ${order.symbol}`;
+const isDecimal = (text) => /^(\d+\.?\d*|\.\d+)$/.test(text);
 
 function newId() {
   const date = settled === null ? "" : `after:${settled}:`;
@@ -70,6 +78,7 @@ function showUnanswered() {
       forget(terms, own);
       say("refusal");
       showUnanswered();
+      showSend();
     };
     const order = withId(own.id);
     const news = order ? `did get through, and is ${order.state}` : "has had no answer, and may have got through";
@@ -96,6 +105,7 @@ function showStatus(status) {
   else if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
   showNotices(status);
+  isInTouch = status.ready;
   takesOrders = status.ready && !status.desk_halt;
   showSend();
   if (!form.symbol.length) form.symbol.append(...status.symbols.map((symbol) => el("option", "", symbol)));
@@ -112,17 +122,18 @@ function showTraffic(slots) {
 
 function showBalances({ cash, lots }) {
   const cells = ([name, amount]) => [name, amount == null ? el("span", "faint", "not known yet") : grouped(amount)];
-  rows("balances", [["cash", cash], ...Object.entries(lots)].map(cells), "");
+  const all = [["cash", cash], ...Object.entries(lots)];
+  for (const [name, amount] of all) if (amount != null) lastBalances.set(name, amount);
+  rows("balances", all.map(cells), "");
 }
 
 function takeQuotes(latest) {
   quotes = { ...latest, lapses: performance.now() + CURRENT_SLOTS * slotMs };
   for (const { symbol, reference } of latest.assets) if (reference) lastReferences.set(symbol, reference);
   showQuotes();
-  showWorth();
 }
 
-const freshReference = (symbol) => performance.now() < quotes?.lapses && quotes.assets.find((it) => it.symbol === symbol)?.reference;
+const freshReference = (symbol) => isInTouch && performance.now() < quotes?.lapses && quotes.assets.find((it) => it.symbol === symbol)?.reference;
 
 // Some phones' number pads have a comma and no point. Before three digits it may mean thousands, and the daemon refuses it.
 function readTicket() {
@@ -134,19 +145,33 @@ function showWorth() {
   const { symbol, size, limit } = readTicket();
   const reference = freshReference(symbol);
   const worth = size * limit > 0 && size * limit < 1e21 ? ` At its limit it comes to about ${grouped(Math.round(size * limit))}.` : "";
-  $("worth").textContent = (reference ? `The reference is ${reference}.` : "There is no fresh reference.") + worth;
+  const text = (reference ? `The reference is ${reference}.` : "There is no fresh reference.") + worth;
+  if ($("worth").textContent !== text) $("worth").textContent = text;
 }
 
-// Asks the person, if the limit is far from the reference, or there is no fresh one to tell by.
-function isMeant(order) {
-  const [isFresh, reference] = [freshReference(order.symbol), lastReferences.get(order.symbol)];
-  const question = `Do you mean to ${named(order)} with it?`;
-  if (!reference) return confirm(`There is no reference to check the limit ${order.limit} against. ${question}`);
-  const percent = (100 * (order.limit - reference)) / reference;
-  // The daemon refuses a limit that is no number.
-  if (Number.isNaN(percent) || (isFresh && Math.abs(percent) <= FAR_PERCENT)) return true;
+function doubtLimit({ symbol, limit }) {
+  const [isFresh, reference] = [freshReference(symbol), lastReferences.get(symbol)];
+  if (!reference) return `There is no reference to check the limit ${limit} against.`;
+  const percent = (100 * (limit - reference)) / reference;
+  if (isFresh && Math.abs(percent) <= FAR_PERCENT) return null;
   const distance = `${Math.abs(percent).toFixed(1)}% ${percent > 0 ? "above" : "below"}`;
-  return confirm(`The limit ${order.limit} is ${distance} the ${isFresh ? "reference" : "last reference, which is stale"}, ${reference}. ${question}`);
+  return `The limit ${limit} is ${distance} the ${isFresh ? "reference" : "last reference, which is stale"}, ${reference}.`;
+}
+
+function doubtSize({ side, size, symbol, limit }) {
+  if (replacing?.side === side && size <= replacing.size) return null;
+  const [holding, taken] = side === "buy" ? ["cash", size * limit] : [symbol, size];
+  const held = lastBalances.get(holding);
+  if (held === undefined) return `Your ${holding} is not known yet, so the size cannot be checked against it.`;
+  const percent = (100 * taken) / held;
+  if (percent <= LARGE_PERCENT) return null;
+  return `It takes ${percent <= 100 ? `${Math.round(percent)}% of` : "more than"} your ${holding}, which is ${grouped(held)}.`;
+}
+
+// Asks the person, if the limit or the size looks like a slip, or there is nothing to tell by.
+function isMeant(order) {
+  const doubts = [doubtLimit(order), doubtSize(order)].filter(Boolean);
+  return !doubts.length || confirm(`${doubts.join(" ")} Do you mean to ${named(order)}, limit ${order.limit}?`);
 }
 
 // The ticket never turns into a new order's by itself, as the person may be about to send it.
@@ -157,7 +182,29 @@ function showSend() {
   const textContent = !old ? "Send" : hasEnded ? `${named(old)} ${ending}, and cannot be replaced` : `Replace ${named(old)}, limit ${old.limit}`;
   if ($("send").textContent !== textContent) $("send").textContent = textContent;
   $("send").disabled = !takesOrders || hasEnded;
-  $("keep").hidden = !old;
+  // An order whose replacement has been sent cannot be left as it is.
+  const sent = old && [...unanswered.values()].find((own) => own.replaces === old.id);
+  const way = sent || hasEnded || old?.replaced_by ? "Start a new order" : "Leave that order as it is";
+  if ($("keep").textContent !== way) $("keep").textContent = way;
+  $("keep").hidden = !old || sent?.awaited > 0;
+}
+
+// Gives a function that readies the ticket for a new order, unless the person has since begun another on it.
+// The form cannot be sent without a size, so a double click places no second order.
+function clearer() {
+  const draft = () => JSON.stringify([replacing?.id, readTicket()]);
+  const sent = draft();
+  return () => {
+    if (draft() !== sent) return;
+    edit(null);
+    form.size.value = form.slice.value = "";
+  };
+}
+
+// Says what a press achieved, beside its button.
+function report(id, text) {
+  say(id, text);
+  $(id).scrollIntoView({ block: "nearest" });
 }
 
 function edit(order) {
@@ -171,20 +218,20 @@ function edit(order) {
 }
 
 // Sends a halt or a cancel of all orders, and says what it achieved.
-async function brake(path, what) {
-  say("brake", `${what} is on its way…`);
+async function brake(path, what, place) {
+  report(place, `${what} is on its way…`);
   try {
     const results = (await exchange(path, {}, 3 * slotMs)).value.map((it) => it.result);
     const counts = [["cancelled", "cancelled"], ["too_late", "too late"], ["pending", "may still fill"]]
       .map(([result, words]) => [results.filter((it) => it === result).length, words]).filter(([count]) => count);
-    say("brake", [`${what} was taken`, counts.map((it) => it.join(" ")).join(", ")].filter(Boolean).join(": ") + ".");
+    say(place, [`${what} was taken`, counts.map((it) => it.join(" ")).join(", ")].filter(Boolean).join(": ") + ".");
   } catch (problem) {
-    say("brake", problem.error ? problem.message : `${NO_ANSWER} ${what} may not have got through: press again.`);
+    say(place, problem.error ? problem.message : `${NO_ANSWER} ${what} may not have got through: press again.`);
   }
 }
 
-$("halt").onclick = () => brake("halt", "The halt");
-$("cancel-all").onclick = () => brake("cancel", "The cancel");
+$("halt").onclick = () => brake("halt", "The halt", "brake");
+$("cancel-all").onclick = () => brake("cancel", "The cancel", "cancelled");
 $("unhalt").onclick = () => {
   if (!confirm("Take orders again, from every user and program?")) return;
   call("unhalt", {}).then(() => say("brake"), (problem) => say("brake", problem.error ? problem.message : NO_ANSWER));
@@ -205,6 +252,7 @@ function showQuotes() {
   const prices = (it) => (it.bid || it.ask ? `${side(it.bid, it.bid_spread_bps)} / ${side(it.ask, it.ask_spread_bps)}` : "–");
   const cells = (it) => [el("b", "", it.symbol), it.reference ?? el("span", "faint", "stale"), ...it.bands.map(prices)];
   rows("quotes", assets.map(cells), `No references have come in the last ${CURRENT_SLOTS} slots.`);
+  showWorth();
 }
 
 function outcome(order) {
@@ -261,8 +309,9 @@ function showWorking(all) {
     if (all.some((order) => order.id === id)) continue;
     const order = withId(id);
     line.news.textContent = order ? story(order) : "It is working no more.";
+    holdFocus(line.row);
     for (const button of line.buttons) button.disabled = true;
-    setTimeout(() => line.row.remove(), LINGER_MS);
+    setTimeout(() => removeLine(line.row), LINGER_MS);
     working.delete(id);
   }
   for (const order of all) {
@@ -270,23 +319,38 @@ function showWorking(all) {
     working.get(order.id).news.textContent = [`${order.state} for slot ${grouped(order.slot)}`, outcome(order)].filter(Boolean).join(": ");
   }
   $("none-working").hidden = all.length > 0 || isShort.working;
-  $("cancel-all").hidden = !all.length || me.role === "read";
+  showCancelAll();
+}
+
+function showCancelAll() {
+  const isAnyWorking = working.size > 0 || [...parents.values()].some((line) => !line.button.hidden);
+  $("cancel-all").hidden = !isAnyWorking || me.role === "read";
 }
 
 function showParent(parent) {
   if (!parents.has(parent.id)) {
-    const [button, news] = [el("button", "", "cancel"), el("p", "note")];
-    const failed = (problem) => say("brake", problem.error ? problem.message : `${NO_ANSWER} Press again.`);
-    button.onclick = () => call(`parents/${parent.id}/cancel`, {}).then(showParent, failed);
-    $("parents").append(el("li", "", el("b", "", parent.legs.map((leg) => named(leg.terms)).join(", ")), button, news));
-    parents.set(parent.id, { button, news, revision: 0 });
+    const [button, news, trouble] = [el("button", "", "cancel"), el("p", "note"), Object.assign(el("p", "bad"), { hidden: true })];
+    const tell = (text) => Object.assign(trouble, { textContent: text ?? "", hidden: !text });
+    const failed = (problem) => tell(problem.error ? problem.message : `${NO_ANSWER} Press again.`);
+    button.onclick = () => call(`parents/${parent.id}/cancel`, {}).then((answer) => (tell(), showParent(answer)), failed);
+    const row = el("li", "", el("b", "", parent.legs.map((leg) => named(leg.terms)).join(", ")), button, news, trouble);
+    $("parents").append(row);
+    parents.set(parent.id, { row, button, news, revision: 0 });
   }
   const line = parents.get(parent.id);
   if (parent.revision < line.revision) return;
   const legs = parent.legs.map((it) => `${grouped(it.filled)} of ${grouped(it.terms.size)} ${it.terms.symbol}${it.average ? ` at ${it.average}` : ""}`);
   line.revision = parent.revision;
   line.news.textContent = [`${parent.state}: ${legs.join(", ")}`, parent.why].filter(Boolean).join("; ");
+  if (parent.state !== "working") holdFocus(line.row);
   line.button.hidden = parent.state !== "working" || me.role === "read";
+  showCancelAll();
+}
+
+// Of a parent's slices that did not fill, only the latest is worth a row. `latest` has the newest order first.
+function withoutOldMisses(latest) {
+  const seen = new Set();
+  return latest.filter(({ parent, state }) => !parent || state !== "unfilled" || (!seen.has(parent) && seen.add(parent)));
 }
 
 function showOrders(...changed) {
@@ -295,11 +359,12 @@ function showOrders(...changed) {
   }
   const latest = [...orders.values()].sort((a, b) => b.number - a.number);
   // An old order that has just ended stays, so that its ending can be read.
-  for (const [at, order] of latest.entries()) {
+  const shown = withoutOldMisses(latest).filter((order, at) => {
     if (at >= SHOWN_ORDERS && isWorking(order)) outlasted.add(order.id);
-    else if (at >= SHOWN_ORDERS && !outlasted.has(order.id)) orders.delete(order.number);
-  }
-  const shown = latest.filter((order) => orders.has(order.number));
+    return at < SHOWN_ORDERS || outlasted.has(order.id);
+  });
+  // The chart marks the slots of the latest orders, whether they have rows or not.
+  for (const order of latest.slice(SHOWN_ORDERS)) if (!shown.includes(order)) orders.delete(order.number);
   const cells = (it) => [
     el("span", "faint", new Date(it.taken_ms).toLocaleTimeString("en-GB")), grouped(it.slot), named(it),
     it.limit, pill(TONES[it.state] ?? "faint", it.state), outcome(it), it.proof ? pill(TONES[it.proof] ?? "faint", it.proof) : "", it.user ?? "",
@@ -331,13 +396,15 @@ form.addEventListener("submit", async (event) => {
   say("answer");
   try {
     [size, retry_slots] = [whole("Lots", typed.size), whole("The slots to try again for", typed.retry_slots || "0")];
+    if (!limit) throw "The limit is blank: give the worst price that will do. Nothing was sent.";
     slice = typed.slice?.trim() ? whole("The largest slice", typed.slice) : null;
     if (slice !== null && replacing) throw "A block cannot replace an order. Nothing was sent.";
     if (slice !== null && !retry_slots) throw "A block needs the slots to try for. Nothing was sent.";
   } catch (advice) {
     return say("refusal", advice);
   }
-  if (!isMeant({ side, size, symbol, limit })) return say("refusal", "Nothing was sent.");
+  // The daemon refuses a limit that is no number, and says how to write it.
+  if (isDecimal(limit) && !isMeant({ side, size, symbol, limit })) return say("refusal", "Nothing was sent.");
   // An order that is typed anew is the same, however its numbers are written and however long it may try.
   const terms = `${side} ${size} ${symbol}, limit ${Number(limit)}${slice === null ? "" : ", as a block"}`;
   recall(terms);
@@ -351,10 +418,13 @@ form.addEventListener("submit", async (event) => {
   }
   unanswered.set(terms, own);
   own.sends++;
-  lastSent = own.id;
-  say("refusal");
-  say("brake");
-  say("answer", "Sending…");
+  own.awaited = (own.awaited ?? 0) + 1;
+  const [clear, isRepeat, isPlain] = [clearer(), own.isOverdue, !replacing];
+  // A plain ticket may repeat a replacement from long ago, whose story is not this ticket's.
+  lastSent = isPlain && own.replaces ? null : own.id;
+  for (const place of ["refusal", "brake", "cancelled"]) say(place);
+  report("answer", "Sending…");
+  showSend();
   try {
     const order = { id: own.id, side, size, symbol, limit, retry_slots };
     const block = { id: own.id, legs: [{ side, size, symbol, limit: order.limit, slice }], slots: retry_slots };
@@ -366,17 +436,18 @@ form.addEventListener("submit", async (event) => {
     } else {
       showOrders(...(value.replacement ? [value.order, value.replacement] : [value]));
     }
-    edit(null);
+    clear();
     forget(terms, own);
-    // The form cannot be sent without a size, so a double click places no second order.
-    form.size.value = form.slice.value = "";
     // Both presses of a double click may be sent before either is answered.
-    own.isNew ||= status === 201;
-    if (own.isNew || value.replacement) {
+    own.isNew ||= status === 201 || (!!value.replacement && !isRepeat && !isPlain);
+    if (own.isNew) {
       say("refusal");
     } else {
-      const taken = value.taken_ms ? `, on ${new Date(value.taken_ms).toLocaleString("en-GB")}` : "";
-      say("refusal", `That order did get through${taken}, and is ${value.state}. Nothing new was sent. For a second order, enter it again.`);
+      const { taken_ms, state } = value.replacement ?? value;
+      const taken = taken_ms ? `, on ${new Date(taken_ms).toLocaleString("en-GB")}` : "";
+      const news = value.replacement ? "That repeats a replacement whose answer was lost. It was taken" : "That order did get through";
+      if (!lastSent) say("answer");
+      say("refusal", `${news}${taken}, and is ${state}. Nothing new was sent. For a second order, enter it again.`);
     }
   } catch (problem) {
     if (!withId(lastSent)) say("answer");
@@ -385,18 +456,25 @@ form.addEventListener("submit", async (event) => {
     if (!isInDoubt && --own.sends === 0) forget(terms, own);
     if (problem.error === "id_in_use" && own.sends > 0) {
       forget(terms, own);
-      form.size.value = "";
+      clear();
       say("refusal", "That order did get through: see the blotter. Nothing new was sent. For a second order, enter it again.");
+    } else if (problem.error === "too_late" && own.sends > 0 && !withId(own.id)) {
+      // The daemon lacks the replacement, and can never take it now.
+      forget(terms, own);
+      say("refusal", `That repeats a replacement whose answer was lost, and which was never taken: ${problem.message}. Nothing new was sent. For a new order, send it again.`);
     } else {
       own.isOverdue = true;
       say("refusal", problem.error ? problem.message : `${NO_ANSWER} It is safe to send the same order again from this browser, at ${location.host}.`);
     }
   }
+  own.awaited--;
   showUnanswered();
+  showSend();
 });
 
 async function loadOrders() {
-  const [history, open] = await Promise.all([list(`orders?count=${SHOWN_ORDERS}`), list("working")]);
+  let [history, open] = await Promise.all([list(`orders?count=${SHOWN_ORDERS}`), list("working")]);
+  if (history.all.length === SHOWN_ORDERS && withoutOldMisses(history.all).length < SHOWN_ORDERS) history = await list(`orders?count=${LONGEST_LIST}`);
   Object.assign(isShort, { orders: history.isShort, working: open.isShort });
   showOrders(...history.all, ...open.all);
 }
@@ -450,9 +528,9 @@ setInterval(showQuotes, 500);
 guardAim("#halt, #send");
 for (;;) {
   const problem = await follow().catch((problem) => problem);
-  takesOrders = false;
+  takesOrders = isInTouch = false;
   showSend();
-  showFailure(problem);
+  showFailure(problem, me);
   if (problem?.error === "unauthorized") break;
   $("halt").hidden = me.role === "read";
   // No bound on calls applies to this one, nor to a cancel or a halt.

@@ -9,18 +9,18 @@ const source = require("node:fs").readFileSync(0, "utf8").replace(/^(import .*$|
 function open(localStorage = {}, account = "trader0", more = {}) {
   const [elements, calls, nothing] = [{}, [], () => {}];
   const $ = (id) => (elements[id] ??= {
-    addEventListener: (_, handle) => (elements[id].handle = handle), replaceChildren: (...children) => (elements[id].children = children),
+    scrollIntoView: nothing, addEventListener: (_, handle) => (elements[id].handle = handle), replaceChildren: (...children) => (elements[id].children = children),
     side: {}, limit: { focus: nothing }, retry_slots: {}, size: {}, slice: {}, symbol: [0], rows: [], append: (row) => (row.remove = () => (row.isGone = true), elements[id].rows.push(row)),
   });
   let typed;
   const globals = {
     $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: (id, cells, ifEmpty) => Object.assign($(id), { cells, ifEmpty }), showLink: (...shown) => ($("link").shown = shown), addEventListener: nothing,
-    confirm: () => true, location: {}, localStorage, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
+    holdFocus: nothing, removeLine: (row) => row.remove(), confirm: () => true, location: {}, localStorage, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
     FormData: function () { return Object.entries({ side: "buy", size: "1", symbol: "ACME", limit: "1", retry_slots: "0", ...typed }); },
     fetch: (path, { body }) => new Promise((resolve, reject) => body && calls.push({ ...JSON.parse(body), path, resolve, reject })),
     ...more,
   };
-  const page = new Function(...Object.keys(globals), `${source}; return { edit, follow, showStatus, showOrders, takeQuotes, showQuotes, showFailure }`)(...Object.values(globals));
+  const page = new Function(...Object.keys(globals), `${source}; return { edit, follow, showStatus, showOrders, takeQuotes, showQuotes, showFailure, showBalances }`)(...Object.values(globals));
   const { showStatus } = page;
   let settled = 0;
   showStatus({ settled, account });
@@ -30,10 +30,10 @@ function open(localStorage = {}, account = "trader0", more = {}) {
     showStatus({ settled: ++settled, account, slot_ms: 1000 });
     const handled = elements.ticket.handle({ preventDefault: nothing });
     const { id, size, limit, path, resolve, reject } = calls.pop() ?? {};
-    const answer = async (error) => {
+    const answer = async (error, value = {}) => {
       const status = { taken: 201, known: 200 }[error];
       if (error === "silence") reject(new TypeError());
-      else resolve({ ok: !!status, status, json: async () => (status ? {} : { error, message: error }) });
+      else resolve({ ok: !!status, status, json: async () => (status ? value : { error, message: error }) });
       await handled;
       return elements.refusal.textContent;
     };
@@ -181,6 +181,78 @@ async function checkUnansweredReplacement() {
   assert.equal(tab().path, "v1/orders");
 }
 
+const resting = (id, size) => ({ id, state: "queued", side: "buy", size, symbol: "ACME", limit: "0.9" });
+
+async function checkTicketThatHasMovedOn() {
+  const tab = open();
+  tab.edit(resting("a", 1));
+  const first = tab();
+  assert.ok(tab.$("keep").hidden, "it offers to leave an order whose replacement is on its way");
+  tab.edit(resting("b", 2));
+  await first.answer("taken");
+  assert.deepEqual([tab.size.value, tab.$("keep").hidden], [2, false]);
+  const second = tab();
+  assert.equal(second.path, "v1/orders/b/replace", "the answer for one order made another's replacement a new order");
+  await second.answer("silence");
+  assert.deepEqual([tab.$("keep").hidden, tab.$("keep").textContent], [false, "Start a new order"]);
+}
+
+async function checkPlainOrderLikeALostReplacement() {
+  const ended = (id, number) => ({ ...resting(id, 1), number, revision: 2, state: "filled", price: "1", taken_ms: 1 });
+  for (const answer of ["known", "too_late"]) {
+    const storage = {};
+    const tab = open(storage);
+    tab.edit(resting("old", 1));
+    const first = tab();
+    await first.answer("silence");
+    const later = open(storage);
+    assert.match(await later().answer(answer, { order: ended("old", 1), replacement: ended(first.id, 2) }), /Nothing new was sent/);
+    assert.ok(later.$("answer").hidden, "an old order's ending passes for this one's");
+    assert.equal(later().path, "v1/orders");
+  }
+}
+
+function checkQuestions() {
+  const asked = [];
+  const tab = open({}, "trader0", { grouped: String, confirm: (question) => !asked.push(question) });
+  tab.takeQuotes({ slot: 5, assets: [{ symbol: "ACME", reference: "100", bands: [] }] });
+  const question = (changes) => (tab({ limit: "100", ...changes }), asked.pop() ?? "");
+  assert.match(question({ size: "250" }), /cash is not known/);
+  tab.showBalances({ cash: "10000000.00", lots: { ACME: 10000 } });
+  assert.match(question({ size: "25000" }), /25% of your cash/);
+  assert.match(question({ side: "sell", size: "2500" }), /25% of your ACME/);
+  for (const side of ["buy", "sell"]) assert.doesNotMatch(question({ side, size: "250" }), /your/i);
+  assert.equal(question({ limit: " " }), "");
+  assert.match(tab.$("refusal").textContent, /limit is blank/);
+}
+
+function checkTicketsReference() {
+  let now = 0;
+  const tab = open({}, "trader0", { performance: { now: () => now } });
+  const worth = (ready) => (tab.showStatus({ ready, slot_ms: 1000 }), tab.showQuotes(), tab.$("worth").textContent);
+  worth(true);
+  tab.takeQuotes({ slot: 5, assets: [{ symbol: "ACME", reference: "100", bands: [] }] });
+  assert.match(worth(true), /reference is 100/);
+  assert.match(worth(false), /no fresh reference/);
+  now = 10_000;
+  assert.match(worth(true), /no fresh reference/);
+}
+
+function checkBlockThatCannotFill() {
+  const tab = open({}, "trader0", { grouped: String });
+  const order = (number, state, parent) => ({ ...resting(`o${number}`, number), number, revision: 1, state, parent, why: "" });
+  tab.showOrders(order(1, "filled"), order(2, "unfilled"), order(3, "filled", "block"));
+  for (let number = 4; number <= 200; number++) tab.showOrders(order(number, "unfilled", "block"));
+  assert.deepEqual(tab.$("blotter").cells.map((row) => row[2]), [200, 3, 2, 1].map((size) => `buy ${size} ACME`));
+}
+
+function checkLostTokens() {
+  const tab = open();
+  const said = (me) => (tab.showFailure({ error: "unauthorized" }, me), tab.$("link").shown[2]);
+  assert.match(said({ name: "ann", role: "trade" }), /^The token of ann has been revoked/);
+  assert.match(said({ name: "owner", role: "owner" }), /changes at each start/);
+}
+
 // Follows a daemon that gives these answers, on a clock that only `pass` moves.
 async function following(answer) {
   let [now, timers, socket, hasEnded] = [0, [], null, false];
@@ -255,6 +327,12 @@ function checkReferences() {
   checkNumbers();
   checkBadNews();
   checkReferences();
+  checkQuestions();
+  checkTicketsReference();
+  checkBlockThatCannotFill();
+  checkLostTokens();
+  await checkTicketThatHasMovedOn();
+  await checkPlainOrderLikeALostReplacement();
   await checkStops();
   await checkUnsavedStop();
   await checkUnansweredReplacement();
