@@ -32,6 +32,7 @@ from .models import (
     Status,
     Trade,
 )
+from .numerals import decimal
 
 A = TypeVar("A", bound=Answer)
 
@@ -41,7 +42,7 @@ def each(kind: type[A], rows: list[Any]) -> list[A]:
 
 
 def in_json(requests: Iterable[Request]) -> list[Any]:
-    return [request.model_dump(mode="json", exclude_none=True) for request in requests]
+    return [request.model_dump(exclude_none=True) for request in requests]
 
 
 def id_of(named: str | Order | Parent) -> str:
@@ -89,7 +90,7 @@ class AsyncTrader(AsyncDaemon):
         self, side: Side, size: int, symbol: str, *, limit: Number, retry_slots: int = 0, id: str | None = None
     ) -> Order:
         """Sends an order, and returns once it is on the daemon's disk. From then on it may fill."""
-        terms = {"side": side, "size": size, "symbol": symbol, "limit": str(limit), "retry_slots": retry_slots}
+        terms = {"side": side, "size": size, "symbol": symbol, "limit": decimal(limit), "retry_slots": retry_slots}
         return Order.model_validate(await self._link.place("orders", terms, id))
 
     async def order(self, order: str | Order) -> Order:
@@ -132,13 +133,16 @@ class AsyncTrader(AsyncDaemon):
         since, path = time.monotonic(), path_of("orders", id_of(order))
         id = await self._link.new_id(since) if id is None else id
         old = Order.model_validate(await self._link.insist(lambda: self._link.once("GET", path), id, since))
-        changes = {"size": size, "limit": None if limit is None else str(limit), "retry_slots": retry_slots}
+        changes = {"size": size, "limit": None if limit is None else decimal(limit), "retry_slots": retry_slots}
         new = old.model_dump(mode="json", include={"side", "symbol", *changes})
         new |= {name: value for name, value in changes.items() if value is not None}
         return Cancellation.model_validate(await self._link.place(f"{path_of('orders', old.id)}/replace", new, id, since))
 
     async def preview(self, *legs: Leg) -> Preview:
-        """Checks a block or a list, and gives its worst prices and the cash needed. Nothing is sent."""
+        """Checks a block or a list, and gives its limits and the cash needed. Only a `limit` is a worst price.
+
+        Nothing is sent.
+        """
         return Preview.model_validate(await self._link.post("preview", {"id": "preview", "legs": in_json(legs)}))
 
     async def send_parent(self, *legs: Leg, slots: int = 60, id: str | None = None) -> Parent:

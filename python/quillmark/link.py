@@ -16,6 +16,7 @@ import aiohttp
 from yarl import URL
 
 from .errors import InDoubt, QuillmarkError, Refused, Unreachable
+from .numerals import plain
 
 T = TypeVar("T")
 
@@ -67,8 +68,8 @@ class Link:
 
     async def once(self, method: str, path: str, body: Any = None, **query: str | int | None) -> Any:
         url, headers = found = self._find()
-        params = {name: value for name, value in query.items() if value is not None}
-        data = None if body is None else aiohttp.JsonPayload(body)
+        params = {name: plain(value) for name, value in query.items() if value is not None}
+        data = None if body is None else aiohttp.JsonPayload(plain(body))
         try:
             # As it stands: an id such as ".." must not be taken for a step in the path.
             target = URL(f"{URL(url)}/v1/{path}", encoded=True)

@@ -3,9 +3,12 @@
 from dataclasses import dataclass
 from datetime import datetime
 from decimal import Decimal
-from typing import Literal
+from numbers import Real
+from typing import Any, Literal
 
-from pydantic import BaseModel, ConfigDict
+from pydantic import BaseModel, ConfigDict, field_validator
+
+from .numerals import decimal
 
 Side = Literal["buy", "sell"]
 Sides = Literal["both", "bid", "ask"]
@@ -24,6 +27,15 @@ class Request(BaseModel):
     """A misspelt field goes to the daemon, which refuses it by name."""
 
     model_config = ConfigDict(frozen=True, extra="allow", allow_inf_nan=False)
+
+    @field_validator("*", mode="before")
+    @classmethod
+    def _take_any_number(cls, value: Any) -> Any:
+        """Such as numpy's, which pydantic would refuse, or round through a float."""
+        if hasattr(value, "__iter__") and not isinstance(value, str | bytes | dict | BaseModel):
+            return [cls._take_any_number(item) for item in value]
+        is_foreign = type(value) not in (bool, int, float) and isinstance(value, Real)
+        return Decimal(decimal(value)) if is_foreign else value
 
 
 class Status(Answer):
@@ -222,13 +234,16 @@ class LegPreview(Answer):
     band: int
     slices: int
     reference: Decimal | None
-    worst_price: Decimal
-    value: Decimal
+    limit_now: Decimal
+    value_now: Decimal
+    worst_price: Decimal | None
+    value: Decimal | None
 
 
 class Preview(Answer):
     legs: list[LegPreview]
-    cash_needed: Decimal
+    cash_now: Decimal
+    cash_needed: Decimal | None
     warning: str
 
 

@@ -2,9 +2,11 @@
 
 import asyncio
 import fcntl
+import numbers
 import sys
 from contextlib import asynccontextmanager
 from decimal import Decimal
+from fractions import Fraction
 from pathlib import Path
 from unittest import mock
 
@@ -18,6 +20,7 @@ from quillmark import (
     Execution,
     Fill,
     InDoubt,
+    Leg,
     Order,
     Refused,
     Rule,
@@ -186,7 +189,7 @@ async def test_a_folder_that_cannot_be_read_for_now_is_out_of_reach(daemon, fold
 @scripted
 async def test_an_order_that_cannot_be_encoded_is_not_in_doubt(daemon, folder):
     with pytest.raises(TypeError):
-        await AsyncTrader(folder, patience=0).send("buy", Decimal(5), "ACME", limit=1)
+        await AsyncTrader(folder, patience=0).send("buy", object(), "ACME", limit=1)
     assert daemon.posted == []
 
 
@@ -226,6 +229,40 @@ async def test_a_makers_prices_are_never_sent_late(daemon, folder):
     with pytest.raises(Refused):
         await AsyncMaker(folder).quote(Rule(symbol="ACME", bid=[1, None, None, None], fills=[1, 0, 0, 0]))
     assert [body["rule"][0]["bid"] for body in daemon.posted] == [[1, None, None, None]]
+
+
+@numbers.Integral.register
+class Whole:
+    """An integer that is no `int`, as a data frame has them."""
+
+    def __index__(self):
+        return 5
+
+
+@scripted
+async def test_a_number_of_any_type_is_written_exactly_and_with_no_exponent(daemon, folder):
+    trader, five = AsyncTrader(folder, patience=0), Whole()
+    daemon.records, daemon.answers = [order(1, "queued")], ["bad_size"] * 100
+    for limit, text in [(Decimal("1E+1"), "10"), (1e-7, "0.0000001"), (Fraction(81, 8), "10.125"), (five, "5")]:
+        leg = Leg(side="buy", size=five, symbol="ACME", limit=limit, slice=five)
+        for call in [
+            trader.send("buy", five, "ACME", limit=limit, retry_slots=five),
+            trader.replace("o1", size=five, limit=limit),
+            trader.send_parent(leg, slots=five),
+        ]:
+            with pytest.raises(Refused):
+                await call
+            terms = daemon.posted[-1].get("legs", daemon.posted)[-1]
+            assert (terms["size"], terms["limit"]) == (5, text)
+    with pytest.raises(Refused):
+        await AsyncMaker(folder).quote(Rule(symbol="ACME", fair=Decimal("1E+2"), fills=(five, 0, 0, 0)), life_slots=five)
+    assert daemon.posted[-1] | daemon.posted[-1]["rule"][0] == daemon.posted[-1] | {
+        "life_slots": 5,
+        "symbol": "ACME",
+        "fair": "100",
+        "fills": [5, 0, 0, 0],
+    }
+    assert len(await trader.history(five)) == 1
 
 
 def test_a_price_that_is_no_number_is_not_sent_as_none():

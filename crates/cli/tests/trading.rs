@@ -157,6 +157,8 @@ fn an_order_is_shown_placed_then_filled_then_proved(trader: &Home) {
     assert_eq!(trader.run("order buy 1 ACME --limit 1 --no-proof").0, Some(3));
     fs::write(trader.0.join("thousand.csv"), "side;size;symbol;limit\nsell;1;ACME;1.000\n").unwrap();
     assert_eq!(["list thousand.csv", "order sell 1 ACME --limit 1.000"].map(|it| trader.run(it).0), [Some(1); 2]);
+    let padded = trader.json("block buy 25.000 ACME --limit 101.250 --slots 060. --preview");
+    assert_eq!(padded["cash_needed"], "2531.25");
     assert_eq!(trader.run("viewing-key key.view --epochs 0").0, Some(0));
     assert!(qm_protocol::ViewingKeys::from_text(&fs::read_to_string(trader.0.join("key.view")).unwrap()).is_some());
 }

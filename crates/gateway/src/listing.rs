@@ -3,7 +3,7 @@
 use qm_market::{Asset, Holding, Ladder, Limits, PRICE_BOUND, Price};
 use qm_protocol::Genesis;
 
-use crate::{Code, Problem, check_typed_amount};
+use crate::{Code, Numeral, Problem, check_typed_amount};
 
 /// How a venue's assets and amounts are written.
 #[derive(Clone, Debug)]
@@ -69,11 +69,8 @@ impl Listing {
         let decimals = if holding == Holding::Cash { self.decimals } else { 0 };
         check_typed_amount(text, decimals)?;
         let places = usize::from(decimals);
-        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-        let fraction = fraction.trim_end_matches('0');
-        let is_plain = !whole.is_empty() && whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
-        let units = format!("{whole}{fraction:0<places$}").parse().ok();
-        units.filter(|&units| is_plain && fraction.len() <= places && units < holding.bound()).ok_or_else(|| {
+        let units = Numeral::read(text).and_then(|numeral| numeral.units(places));
+        units.filter(|&units| units < holding.bound()).ok_or_else(|| {
             let (name, most) = (self.holding(holding), self.amount(holding, holding.bound() - 1));
             Code::BadSize.because(format!(
                 "{text:?} is not an amount of {name}: write a plain number up to {most}, with at most {places} decimals"
@@ -83,17 +80,15 @@ impl Listing {
 
     /// Reads a price. It is never rounded.
     pub fn price(&self, text: &str) -> Result<Price, Problem> {
-        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-        let (fraction, places) = (fraction.trim_end_matches('0'), usize::from(self.decimals));
+        let places = usize::from(self.decimals);
         let bad = |advice: String| Code::BadPrice.because(format!("{text:?} {advice}"));
-        if whole.is_empty() || !whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit()) {
+        let Some(numeral) = Numeral::read(text) else {
             return Err(bad(format!("is not a price: write a plain decimal, such as {}", self.cash(10_125u32))));
-        }
-        if fraction.len() > places {
+        };
+        if numeral.decimals() > places {
             return Err(bad(format!("has too many decimals: this venue's prices have at most {places}")));
         }
-        let units =
-            format!("{whole}{fraction:0<places$}").parse().ok().filter(|units| (1..PRICE_BOUND).contains(units));
+        let units = numeral.units(places).filter(|units| (1..PRICE_BOUND).contains(units));
         let range = || format!("is out of range: prices go from {} to {}", self.cash(1u32), self.cash(PRICE_BOUND - 1));
         units.map(Price).ok_or_else(|| bad(range()))
     }
@@ -147,7 +142,16 @@ mod tests {
     #[test]
     fn prices_are_read_exactly() {
         let listing = Listing::example();
-        for (text, units) in [("101.25", 10_125), ("101.2", 10_120), ("101", 10_100), ("0.01", 1), ("1.2500", 125)] {
+        for (text, units) in [
+            ("101.25", 10_125),
+            ("101.2", 10_120),
+            ("101", 10_100),
+            ("0.01", 1),
+            ("1.2500", 125),
+            (".5", 50),
+            ("101.", 10_100),
+            ("000000000101.250", 10_125),
+        ] {
             assert_eq!(listing.price(text), Ok(Price(units)));
             assert_eq!(listing.price(&listing.cash(units)), Ok(Price(units)));
         }
@@ -180,7 +184,7 @@ mod tests {
     fn a_price_that_would_need_rounding_or_guessing_is_refused() {
         let message = |text| Listing::example().price(text).unwrap_err().message;
         assert!(message("101.255").contains("at most 2"));
-        for text in ["", "-1", "+1", "1e3", "1,5", ".5", "1.2.3", "١"] {
+        for text in ["", "-1", "+1", "1e3", "1,5", ".", "1.2.3", "١"] {
             assert!(message(text).contains("such as 101.25"), "{text}");
         }
         for text in ["0", "671088.64", "99999999999999999999"] {

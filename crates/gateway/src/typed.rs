@@ -1,11 +1,9 @@
-//! Reads the files and amounts that people type.
+//! Reads the files that people type.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-
-use crate::{Code, Problem};
 
 /// Reads a file that may be left out. It gives nothing only if the file's folder is there, and has no such name in it. A link
 /// to nothing, as to a share that is not mounted, is an error.
@@ -27,9 +25,11 @@ pub fn unless_absent<T>(file: &Path, read: io::Result<T>) -> io::Result<Option<T
 /// The error shows the line. It also names a character there that only looks like a space, a quote or a minus, as a word
 /// processor or a web page leaves them.
 pub fn read_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    let text = &String::from_iter(text.split_inclusive('\n').map(quote_symbol));
     let read = toml::from_str(text).map_err(|error| {
         let number = error.span().and_then(|span| text.get(..span.start)).map(|before| before.matches('\n').count());
-        let advice = number.and_then(|number| text.lines().nth(number)?.split('#').next()?.chars().find_map(advice));
+        let line = number.and_then(|number| text.lines().nth(number)?.split('#').next());
+        let advice = line.and_then(|line| line.chars().find_map(advice).or_else(|| advice_on_key(line)));
         format!("{}{}", error.to_string().trim_end(), advice.unwrap_or_default())
     })?;
     // That passes over what follows the last item of a list of fixed length. This does not, but can name no line.
@@ -46,25 +46,64 @@ fn advice(character: char) -> Option<&'static str> {
     }
 }
 
-/// Refuses an amount such as `1.500` where amounts have fewer than three decimals, as much of Europe writes 1,500 so.
-pub fn check_typed_amount(text: &str, decimals: u8) -> Result<(), Problem> {
-    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-    let may_be_thousands = (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3;
-    if may_be_thousands && decimals < 3 {
-        let advice = format!("write {whole}{fraction} if it does, and otherwise at most {decimals} decimals");
-        return Err(Code::BadPrice.because(format!("the point in {text:?} may mark thousands: {advice}")));
+/// Refuses a setting whose point may mark thousands, which a number no longer shows once it is parsed. `decimals` gives those
+/// that a key's values have, unless it takes any.
+pub(crate) fn check_points(text: &str, decimals: impl Fn(&str) -> Option<u8>) -> Result<(), String> {
+    let settings = text.lines().filter_map(|line| line.split('#').next()).flat_map(|line| line.split([',', '{', '}']));
+    for (key, value) in settings.filter_map(|setting| setting.rsplit_once('=')) {
+        let (key, value) = (key.trim(), value.trim().trim_matches(['+', '"', '\'']));
+        let checked = decimals(key).map_or(Ok(()), |decimals| crate::check_typed_amount(value, decimals));
+        checked.map_err(|problem| format!("{key}: {problem}"))?;
     }
     Ok(())
 }
 
+/// TOML would refuse `[asset.BTC/USD]`, and read `[asset.BRK.B]` as a table in another.
+fn quote_symbol(line: &str) -> String {
+    let quoted = || {
+        let rest = line.trim_start_matches('\u{feff}').trim_start().strip_prefix("[asset.")?;
+        let is_end = |at: &usize| rest[at + 1..].trim_start().chars().next().is_none_or(|next| next == '#');
+        let end = rest.match_indices(']').map(|(at, _)| at).find(is_end)?;
+        let symbol = rest[..end].trim();
+        let is_bare = !symbol.starts_with(['"', '\'']) && symbol.bytes().all(|byte| byte.is_ascii_graphic());
+        is_bare.then(|| format!("[asset.{symbol:?}{}", &rest[end..]))
+    };
+    quoted().unwrap_or_else(|| line.into())
+}
+
+fn advice_on_key(line: &str) -> Option<&'static str> {
+    let keys = line.split(['{', ',']).filter_map(|setting| Some(setting.rsplit_once('=')?.0.trim()));
+    let is_odd = |key: &str| {
+        !key.contains(['"', '\'', ' ']) && key.contains(|it: char| it.is_ascii_punctuation() && !"-_".contains(it))
+    };
+    keys.into_iter()
+        .any(is_odd)
+        .then_some("\nIf a name on that line is a symbol, put it in double quotes, as in \"BRK.B\" = ...")
+}
+
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
 
+    type Assets = BTreeMap<String, BTreeMap<String, BTreeMap<String, u32>>>;
+
     #[test]
-    fn a_point_that_may_mark_thousands_is_refused() {
-        let refused = |text, decimals| check_typed_amount(text, decimals).is_err();
-        assert!(refused("1.000", 2) && refused("101.250", 2) && !refused("1.000", 3));
-        assert!(!["1000", "1.00", "1.0000", "0.500", "1000.000"].into_iter().any(|text| refused(text, 2)));
+    fn a_table_is_named_by_any_symbol_with_quotes_or_without() {
+        for symbol in ["ACME", "BRK.B", "BTC/USD", "EUR=X", "X:AB", "0700", "a-b", "^GSPC", "A#1", "A]B", "A\\B", "O'R"]
+        {
+            for name in [symbol.to_owned(), format!("{symbol:?}")] {
+                let read: Assets = read_toml(&format!("[asset.{name}]  # a [note]\r\nlots = 1\r\n")).unwrap();
+                assert_eq!(Vec::from_iter(read["asset"].keys()), [symbol]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_symbol_that_needs_quotes_as_a_key_is_said_to() {
+        for text in ["BRK.B = 1", "BTC/USD = 1", "EUR=X = 1"] {
+            assert!(read_toml::<BTreeMap<String, u32>>(text).unwrap_err().contains("double quotes"), "{text}");
+        }
     }
 }

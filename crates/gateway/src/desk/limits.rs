@@ -82,12 +82,15 @@ impl Kind {
         let text = match value {
             Value::String(text) => text.trim().to_owned(),
             Value::Integer(number) => number.to_string(),
-            Value::Float(number) if self.is_cash() => number.to_string(),
+            Value::Float(number) => number.to_string(),
             _ => String::new(),
         };
         match self.is_cash() {
             true => listing.read_amount(Holding::Cash, &text).map_err(|problem| problem.message),
-            false => text.parse().map_err(|_| "write a whole number that is not negative, such as 5000".into()),
+            false => {
+                crate::check_typed_amount(&text, 0).map_err(|problem| problem.message)?;
+                crate::read_whole(&text).ok_or("write a whole number that is not negative, such as 5000".into())
+            }
         }
     }
 }
@@ -177,13 +180,8 @@ impl RiskLimits {
                 return Err(format!("{}'s min_position is above its max_position", listing.symbol(asset)));
             }
         }
-        // A number that has been parsed no longer shows how it was typed.
-        let settings = text.lines().filter_map(|line| line.split('#').next());
-        for word in settings.flat_map(|line| line.split([' ', '\t', '=', '+', ',', '}'])) {
-            if word.parse::<f64>().is_ok() {
-                crate::check_typed_amount(word, listing.decimals).map_err(|problem| problem.message)?;
-            }
-        }
+        let decimals = |key: &str| Some(if key.ends_with("value") { listing.decimals } else { 0 });
+        crate::typed::check_points(text, decimals)?;
         match (limits.bounds.is_empty(), is_unlimited) {
             (true, false) => Err(format!("it sets no limit: {SET_OR_WAIVE}")),
             (false, true) => Err("it sets limits, and says `unlimited = true` too: remove that line".into()),

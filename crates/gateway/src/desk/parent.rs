@@ -21,7 +21,7 @@ pub struct ParentRequest {
     /// One for each asset. Nothing is bought until every sale has filled.
     pub legs: Vec<LegRequest>,
     /// For how many slots it works. What is left then is not sent.
-    #[serde(default = "usual_slots")]
+    #[serde(default = "usual_slots", deserialize_with = "crate::numeral::whole")]
     #[schema(default = 60)]
     pub slots: u32,
 }
@@ -38,14 +38,17 @@ pub struct LegRequest {
     #[schema(value_type = String, pattern = "^(buy|sell)$")]
     pub side: Side,
     /// In whole lots.
+    #[serde(deserialize_with = "crate::numeral::whole")]
     pub size: u32,
     /// The asset.
     pub symbol: String,
     /// The worst price, as a decimal in a string.
     pub limit: Option<String>,
     /// The worst price, in basis points from the latest reference as each slice is made.
+    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
     pub limit_bps: Option<u32>,
     /// The largest slice. By default, the venue's largest order. One that finds no quote is followed by a smaller.
+    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
     pub slice: Option<u32>,
 }
 
@@ -173,8 +176,10 @@ pub struct Leg {
 pub struct Preview {
     /// In the request's order.
     pub legs: Vec<LegPreview>,
-    /// The purchases less the sales, at their worst prices, or zero.
-    pub cash_needed: String,
+    /// The purchases less the sales, at their limits now, or zero.
+    pub cash_now: String,
+    /// The most that this can come to. A sale with no worst price counts for nothing. Null if a purchase has none.
+    pub cash_needed: Option<String>,
     /// What working it costs in privacy.
     pub warning: String,
 }
@@ -190,10 +195,14 @@ pub struct LegPreview {
     pub slices: u32,
     /// Null if it is not fresh.
     pub reference: Option<String>,
-    /// By that reference, for a `limit_bps`.
-    pub worst_price: String,
+    /// The limit of a slice that is made now. With a `limit_bps` it moves with the reference.
+    pub limit_now: String,
     /// All of it at that price.
-    pub value: String,
+    pub value_now: String,
+    /// No slice fills beyond it. Null without a `limit`.
+    pub worst_price: Option<String>,
+    /// All of it at that price.
+    pub value: Option<String>,
 }
 
 impl Preview {
@@ -213,20 +222,31 @@ impl Preview {
                     .because(format!("it needs {needed} {name}, and the account has {held}. Nothing was sent")));
             }
         }
+        let at_worst = |(terms, order): (&LegRequest, &Order)| {
+            Some(Order { limit: listing.price(terms.limit.as_deref()?).ok()?, ..*order })
+        };
+        let worst_values = |side| {
+            legs.iter().zip(orders).filter(move |(leg, _)| leg.side == side).map(|leg| Some(value(&at_worst(leg)?)))
+        };
+        let most_paid = worst_values(Side::Buy).sum::<Option<u64>>();
+        let most_cash = most_paid.map(|paid| paid.saturating_sub(worst_values(Side::Sell).flatten().sum()));
         let leg = |(terms, order): (&LegRequest, &Order)| {
-            let slice = terms.largest_slice(listing);
+            let (slice, worst) = (terms.largest_slice(listing), at_worst((terms, order)));
             LegPreview {
                 terms: terms.clone(),
                 band: listing.limits.bands.iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice),
                 slices: terms.size.div_ceil(slice),
                 reference: line.reference(order.asset).map(|price| listing.cash(price.0)),
-                worst_price: listing.cash(order.limit.0),
-                value: listing.cash(value(order)),
+                limit_now: listing.cash(order.limit.0),
+                value_now: listing.cash(value(order)),
+                worst_price: worst.map(|worst| listing.cash(worst.limit.0)),
+                value: worst.map(|worst| listing.cash(value(&worst))),
             }
         };
         Ok(Self {
             legs: legs.iter().zip(orders).map(leg).collect(),
-            cash_needed: listing.cash(cash),
+            cash_now: listing.cash(cash),
+            cash_needed: most_cash.map(|most| listing.cash(most)),
             warning: WARNING.into(),
         })
     }

@@ -27,6 +27,7 @@ pub struct OrderRequest {
     pub side: Side,
     /// In whole lots.
     #[schema(example = 250)]
+    #[serde(deserialize_with = "crate::numeral::whole")]
     pub size: u32,
     /// The asset.
     #[schema(example = "ACME")]
@@ -38,7 +39,7 @@ pub struct OrderRequest {
     // can trade later than it was meant to. Set it if a later fill will do. See journal/the-order-desk.md.
     /// For how many slots after its first it may try again, not counting up to 128 that go to the account's other orders. It
     /// still fills at most once.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "crate::numeral::whole")]
     pub retry_slots: u32,
 }
 

@@ -97,7 +97,7 @@ fn check_field(tag: u32, value: &str) -> Result<(), Flaw> {
     if !is_formed {
         return Err(Why::Format.at(tag, format!("must be {advice}")));
     }
-    let is_list = *form == Form::List;
+    let (is_list, value) = (*form == Form::List, if *form == Form::Whole { tag::unpadded(value) } else { value });
     if !values.is_empty() && !value.split(|it| is_list && it == ' ').all(|part| values.contains(&part)) {
         return Err(Why::OutOfRange.at(tag, "has a value that FIX 4.4 does not list for it"));
     }

@@ -77,7 +77,7 @@ pub fn security_list(message: &Message, listing: &Listing, profile: &Profile, no
     let list = echo(Message::new(kind::SECURITY_LIST), message, &[tag::SECURITY_REQ_ID])
         .with(tag::SECURITY_RESPONSE_ID, now.0);
     let names_one = message.get(tag::SYMBOL).or(message.get(tag::SECURITY_ID)).is_some();
-    let symbols = match message.get(tag::SECURITY_LIST_REQUEST_TYPE) {
+    let symbols = match message.get(tag::SECURITY_LIST_REQUEST_TYPE).map(tag::unpadded) {
         Some("0") if names_one => Vec::from_iter(profile.symbol(message).ok().filter(|it| listing.asset(it).is_ok())),
         Some("0" | "4") => listing.symbols.clone(),
         _ => return list.with(tag::SECURITY_REQUEST_RESULT, UNSUPPORTED),

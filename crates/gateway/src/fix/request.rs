@@ -10,9 +10,9 @@ use super::market;
 use super::profile::Profile;
 use super::reports::{self, Refusal};
 use super::tag::{self, kind};
-use super::wire::{Flaw, Message, Why, digits, read_time};
+use super::wire::{Flaw, Message, Why, read_time};
 use crate::line::DAY_US;
-use crate::{Code, Listing, OrderRequest, Problem, Selection};
+use crate::{Code, Listing, OrderRequest, Problem, Selection, read_whole};
 
 /// A refusal names up to this many.
 const NAMED_FIELDS: usize = 8;
@@ -125,9 +125,7 @@ fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
             [check_honoured(message).err(), profile.check(message).err(), expires.clone().err(), symbol.clone().err()];
         together(faults.into_iter().flatten())?;
         let (expires, symbol, size) = (expires?, symbol?, lots(size.unwrap_or_default())?);
-        if message.get(tag::MIN_QTY).is_some_and(|least| !least.parse().is_ok_and(|least: f64| least <= size.into())) {
-            return Err(Code::BadSize.because("MinQty (110) must be at most OrderQty (38)"));
-        }
+        check_least(message, size)?;
         let limit = limit.ok_or_else(|| Code::BadPrice.because("a limit order needs a Price (44)"))?.into();
         let request = OrderRequest { id: id.into(), side, size, symbol, limit, retry_slots: 0 };
         request.order(listing).map(|_| Request::Order { request, first_sent, expires })
@@ -136,6 +134,19 @@ fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
         let why = if code == Code::Malformed { Refusal::Unsupported } else { code.into() };
         Request::BadOrder { id: id.into(), why, advice }
     }))
+}
+
+/// A MinQty below the size asks for a fill in part, unless the order also says that it takes none. Zero stands for no MinQty.
+fn check_least(message: &Message, size: u32) -> Result<(), Problem> {
+    let is_all_or_none = message.get(tag::TIME_IN_FORCE) == Some("4")
+        || message.get(tag::EXEC_INST).is_some_and(|all| all.split(' ').any(|it| it == "G"));
+    match message.get(tag::MIN_QTY).map_or(Some(0), read_whole::<u32>).filter(|&least| least <= size) {
+        None => Err(Code::BadSize.because("MinQty (110) must be a whole number, and at most OrderQty (38)")),
+        Some(least) if (1..size).contains(&least) && !is_all_or_none => Err(Code::Malformed.because(
+            "MinQty (110) asks for a fill in part, and orders here fill whole or not at all: leave it out, or make it OrderQty (38)",
+        )),
+        Some(_) => Ok(()),
+    }
 }
 
 /// An order fills whole or not at all, so immediate-or-cancel is fill-or-kill.
@@ -233,7 +244,6 @@ fn side(text: &str) -> Result<Result<Side, Problem>, Flaw> {
 
 /// A quantity is a decimal, so `250.00` will do.
 fn lots(text: &str) -> Result<u32, Problem> {
-    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-    let lots = digits(whole.as_bytes()).filter(|&lots| lots > 0 && fraction.bytes().all(|byte| byte == b'0'));
+    let lots = read_whole(text).filter(|&lots| lots > 0);
     lots.ok_or_else(|| Code::BadSize.because("OrderQty (38) must be a whole number of lots, such as 250"))
 }

@@ -135,11 +135,20 @@ const USUAL: [(u32, &str); 5] = [
     (QUOTE_TYPE, "0"),
 ];
 
+/// An integer may have zeros before it.
+pub fn unpadded(value: &str) -> &str {
+    let rest = value.trim_start_matches('0');
+    if rest.is_empty() && !value.is_empty() { "0" } else { rest }
+}
+
 /// Whether the venue does all that this field of a request can mean.
 pub fn is_honoured(tag: u32, value: &str) -> bool {
     // Not held, held, and all or none.
     let is_usual_instruction = tag == EXEC_INST && value.split(' ').all(|it| ["1", "5", "G"].contains(&it));
-    UNDERSTOOD.contains(&tag) || PARTIES.contains(&tag) || USUAL.contains(&(tag, value)) || is_usual_instruction
+    UNDERSTOOD.contains(&tag)
+        || PARTIES.contains(&tag)
+        || USUAL.contains(&(tag, unpadded(value)))
+        || is_usual_instruction
 }
 
 /// The repeating group Parties.

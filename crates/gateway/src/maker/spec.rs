@@ -11,7 +11,7 @@ use crate::{Code, Problem};
 #[serde(deny_unknown_fields)]
 pub struct RuleSet {
     /// For how many packets they stand, if they are streamed, but one with no fills stands until it is replaced. A daemon's own file stands for as long as it runs.
-    #[serde(default = "usual_life")]
+    #[serde(default = "usual_life", deserialize_with = "crate::numeral::whole")]
     #[schema(default = 20, minimum = 1, maximum = 3600)]
     pub life_slots: u32,
     // `stop` keeps a maker from falling back to the reference when the program that knows better has died. It is off by
@@ -68,6 +68,7 @@ pub struct RuleSpec {
     pub skew_bps: f64,
     /// For each of the four bands, how many orders each side takes in a slot. Zero quotes nothing.
     #[schema(value_type = Vec<u32>, min_items = 4, max_items = 4)]
+    #[serde(deserialize_with = "crate::numeral::four_wholes")]
     pub fills: [u32; BANDS],
     /// Which sides are quoted.
     #[serde(default)]
@@ -90,7 +91,7 @@ pub struct RuleSpec {
     #[schema(default = 500)]
     pub max_jump_bps: f64,
     /// Without `fair`, the asset is not quoted on a reference that is older than this. A fresh one is two slots old.
-    #[serde(default = "usual_age")]
+    #[serde(default = "usual_age", deserialize_with = "crate::numeral::whole")]
     #[schema(default = 5, minimum = 2, maximum = 3600)]
     pub max_reference_age_slots: u32,
     // Leans prices so as to bring the holding back to a target. Off by default, as only the maker can give the target.
@@ -111,8 +112,10 @@ pub struct RuleSpec {
 #[serde(deny_unknown_fields)]
 pub struct Inventory {
     /// The holding at which there is no skew.
+    #[serde(deserialize_with = "crate::numeral::whole")]
     pub target_lots: u32,
     /// How far from the target the skew reaches its full size. Up to there it is in proportion.
+    #[serde(deserialize_with = "crate::numeral::whole")]
     pub range_lots: u32,
     /// Its full size.
     #[serde(deserialize_with = "number")]
@@ -126,15 +129,19 @@ pub struct Inventory {
 pub struct Cap {
     /// The window's length.
     #[schema(minimum = 1, maximum = 3600)]
+    #[serde(deserialize_with = "crate::numeral::whole")]
     pub window_slots: u32,
     /// The most lots bought plus lots sold.
+    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
     pub lots: Option<u32>,
     /// The most by which the position may move, either way.
+    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
     pub net_lots: Option<u32>,
     // Lets an asset go on with nobody watching. Off by default, as a cap is usually reached because something is wrong. Set
     // it if the cap is only there to pace trading. See journal/a-makers-controls.md.
     /// The halt ends by itself after so many slots, once the window has room again.
     #[schema(minimum = 1, maximum = 3600)]
+    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
     pub pause_slots: Option<u32>,
 }
 
@@ -256,7 +263,8 @@ impl RuleSet {
 
     /// Reads a rule file.
     pub fn from_toml(text: &str) -> Result<Self, Problem> {
-        crate::read_toml(text).map_err(|why| match text.contains('=') {
+        let counts = |key: &str| (key.ends_with("lots") || key.ends_with("slots")).then_some(0);
+        crate::typed::check_points(text, counts).and_then(|()| crate::read_toml(text)).map_err(|why| match text.contains('=') {
             true => Code::Malformed.because(why),
             false => Code::Malformed.because(format!(
                 "rules are written in TOML, and not in CSV or JSON: write a line [[rule]] for each asset, and its fields \

@@ -4,9 +4,10 @@ use anyhow::Result;
 use qm_gateway::{Cancel, Cancellation, Code, Limit, OrderRequest, Problem, Status, Ticket};
 use serde_json::json;
 
-use super::order::{check_limit, new_id, parse_size};
+use super::order::new_id;
 use super::remote::{Owner, Target};
 use super::show;
+use super::typed::{Count, LARGEST_ORDER, check_limits};
 
 const NOT_CANCELLED: i32 = 3;
 
@@ -37,14 +38,14 @@ pub enum Controls {
         /// The order's id
         id: String,
         /// In whole lots [default: as it was]
-        #[arg(long, group = "change", value_parser = parse_size)]
-        size: Option<u32>,
+        #[arg(long, group = "change")]
+        size: Option<Count>,
         /// The worst price that will do [default: as it was]
         #[arg(long, group = "change")]
         limit: Option<String>,
         /// For how many slots from now it may try again, but never past its expiry [default: as many as it had]
         #[arg(long, group = "change")]
-        retry_slots: Option<u32>,
+        retry_slots: Option<Count>,
         /// The new order's id. The same command with the same id changes nothing more [default: a new one]
         #[arg(long)]
         new_id: Option<String>,
@@ -90,8 +91,10 @@ impl Controls {
             Self::Replace { id, size, limit, retry_slots, new_id: own_id, target } => {
                 OrderRequest::check_id(&id)?;
                 let remote = target.trader()?;
-                limit.iter().try_for_each(|limit| check_limit(&remote, limit))?;
+                let meant = |count: Option<Count>, most| count.map(|it| it.meant(most, limit.as_deref())).transpose();
+                let (size, retry_slots) = (meant(size, LARGEST_ORDER)?, meant(retry_slots, u32::MAX)?);
                 let old: Ticket = remote.get(&format!("/v1/orders/{id}"))?;
+                check_limits(&remote, limit.as_deref().map(|limit| (&*old.symbol, limit)))?;
                 let request = OrderRequest {
                     id: own_id.map_or_else(|| new_id(&remote), Ok)?,
                     side: old.side,

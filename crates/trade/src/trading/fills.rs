@@ -73,11 +73,11 @@ fn in_csv(trades: Vec<Trade>) -> Result<String> {
     let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(HEADER));
     for mut trade in trades {
         // A spreadsheet would take it for a formula.
-        [&mut trade.id, &mut trade.parent]
+        [trade.id.as_mut(), trade.parent.as_mut(), Some(&mut trade.symbol)]
             .into_iter()
             .flatten()
-            .filter(|id| id.starts_with('-'))
-            .for_each(|id| id.insert(0, '\''));
+            .filter(|text| text.starts_with(['-', '=', '+', '@']))
+            .for_each(|text| text.insert(0, '\''));
         table.serialize(trade)?;
     }
     Ok(String::from_utf8(table.into_inner()?)?)
@@ -119,6 +119,14 @@ mod tests {
     #[should_panic(expected = "0012")]
     fn the_csv_has_no_id_that_a_spreadsheet_takes_for_a_number() {
         assert!(!in_csv(vec![trade("0012")]).unwrap().contains(",0012,"));
+    }
+
+    #[test]
+    fn the_csv_has_each_symbol_as_it_is_unless_it_would_be_a_formula() {
+        for (symbol, cell) in [("EUR=X", "EUR=X"), ("BTC/USD", "BTC/USD"), ("=A1", "'=A1"), ("@ES", "'@ES")] {
+            let text = in_csv(vec![Trade { symbol: symbol.into(), ..trade("a") }]).unwrap();
+            assert!(text.contains(&format!(",{cell},")), "{text}");
+        }
     }
 
     #[test]

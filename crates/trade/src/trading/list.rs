@@ -1,9 +1,11 @@
 //! A list's legs, from CSV as a spreadsheet saves it.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use qm_gateway::LegRequest;
 use qm_market::Side;
+
+use super::typed::{TypedLeg, parse_bps};
 
 /// The last three are not read. Any other may be a limit that is misspelt.
 const COLUMNS: [&str; 9] = ["side", "size", "symbol", "limit", "limit_bps", "slice", "notes", "remarks", "comment"];
@@ -49,27 +51,23 @@ fn leg(names: &[String], row: &StringRecord) -> Result<LegRequest> {
         row.len()
     );
     let cell = |name| names.iter().position(|it| it == name).map(|at| &row[at]).filter(|cell| !cell.is_empty());
-    let whole = |name| {
-        let read = |text: &str| {
-            // Three zeros may be a thousand.
-            let digits = text.strip_suffix(".0").or(text.strip_suffix(".00")).unwrap_or(text);
-            digits.parse().ok().with_context(|| format!("its {name} is {text:?}: write a whole number in digits alone"))
-        };
-        cell(name).map(read).transpose()
-    };
+    let blame = |name, text: &str, advice| anyhow!("its {name} is {text:?}: {advice}");
+    let count = |name| cell(name).map(|text| text.parse().map_err(|advice| blame(name, text, advice))).transpose();
+    let bps = cell("limit_bps").map(|text| parse_bps(text).map_err(|advice| blame("limit_bps", text, advice)));
     let side = match &*cell("side").context("it has no side")?.to_lowercase() {
         "buy" => Side::Buy,
         "sell" => Side::Sell,
         other => bail!("its side is {other:?}: write buy or sell"),
     };
-    Ok(LegRequest {
+    let leg = TypedLeg {
         side,
-        size: whole("size")?.context("it has no size")?,
+        size: count("size")?.context("it has no size")?,
         symbol: cell("symbol").context("it has no symbol")?.into(),
         limit: cell("limit").map(str::to_owned),
-        limit_bps: whole("limit_bps")?,
-        slice: whole("slice")?,
-    })
+        limit_bps: bps.transpose()?,
+        slice: count("slice")?,
+    };
+    leg.meant()
 }
 
 #[cfg(test)]
@@ -90,6 +88,19 @@ mod tests {
         };
         for text in [CLEAN, "\u{feff}Symbol;Side; Size ;Limit\r\n\r\n\"ACME\";BUY;1500.0;101.25\r\n;;;"] {
             assert!(read(text).unwrap() == [leg.clone()], "{text}");
+        }
+    }
+
+    #[test]
+    fn a_list_that_a_program_has_padded_with_zeros_is_read_with_any_symbol() {
+        for symbol in ["BRK.B", "BTC/USD", "EUR=X", "X:ab", "0700"] {
+            let legs =
+                read(&format!("side,size,symbol,limit,limit_bps,slice\nbuy,250.000,{symbol},101.250,5.000,050."))
+                    .unwrap();
+            assert_eq!(
+                (legs[0].size, &*legs[0].symbol, legs[0].limit_bps, legs[0].slice),
+                (250, symbol, Some(5), Some(50))
+            );
         }
     }
 

@@ -10,6 +10,7 @@ pub mod remote;
 mod rule;
 pub mod show;
 mod token;
+mod typed;
 
 use anyhow::Result;
 use qm_gateway::{Code, Fill, OrderRequest, Quotes, Status, Ticket};

@@ -3,13 +3,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use qm_gateway::{Code, OrderRequest, OrderState, Problem, Proof, Status, Ticket, check_typed_amount};
+use qm_gateway::{Code, OrderRequest, OrderState, Problem, Proof, Status, Ticket};
 use qm_home::status_line::meanwhile;
 use qm_market::Side;
 use qm_primitives::SMALL_CREW;
 
 use super::remote::{Remote, Target};
 use super::show;
+use super::typed::{Count, LARGEST_ORDER, check_limits};
 
 const NOT_FILLED: i32 = 3;
 
@@ -19,8 +20,7 @@ pub struct Order {
     #[arg(value_parser = ["buy", "sell"])]
     side: String,
     /// In whole lots
-    #[arg(value_parser = parse_size)]
-    size: u32,
+    size: Count,
     /// The asset, such as ACME
     symbol: String,
     /// The worst price that will do, such as 101.25
@@ -29,8 +29,8 @@ pub struct Order {
     // Gives an order that did not fill more tries, with no risk of a second fill. Zero by default, as with it an order
     // can trade later than it was meant to. Set it if a later fill will do. See journal/the-order-desk.md.
     /// If it does not fill, try again for this many slots, besides those that your other orders take. It still fills at most once
-    #[arg(long, default_value_t = 0)]
-    retry_slots: u32,
+    #[arg(long, default_value = "0")]
+    retry_slots: Count,
     /// Your own name for it. The same command with the same id shows that order, and sends nothing [default: a new one]
     #[arg(long)]
     id: Option<String>,
@@ -43,21 +43,15 @@ pub struct Order {
     target: Target,
 }
 
-/// Fails if a limit that a person has typed may be meant as thousands. Only such a one needs the venue's decimals.
-pub fn check_limit(remote: &Remote, limit: &str) -> Result<()> {
-    if check_typed_amount(limit, 0).is_err() {
-        check_typed_amount(limit, remote.get::<Status>("/v1/status")?.decimals)?;
-    }
-    Ok(())
-}
-
 impl Order {
     pub fn run(self) -> Result<()> {
         let remote = self.target.trader()?;
-        check_limit(&remote, &self.limit)?;
+        let size = self.size.meant(LARGEST_ORDER, Some(&self.limit))?;
+        let retry_slots = self.retry_slots.meant(u32::MAX, Some(&self.limit))?;
+        check_limits(&remote, [(&*self.symbol, &*self.limit)])?;
         let id = self.id.map_or_else(|| new_id(&remote), Ok)?;
         let side = if self.side == "buy" { Side::Buy } else { Side::Sell };
-        let Self { size, symbol, limit, retry_slots, .. } = self;
+        let Self { symbol, limit, .. } = self;
         let request = OrderRequest { id: id.clone(), side, size, symbol, limit, retry_slots };
         let may_fill = format!("the order may still fill. To find out safely, run this again with --id {id}");
         let advise = |error: anyhow::Error| match error.downcast_ref::<Problem>() {
@@ -106,10 +100,6 @@ impl Order {
 pub fn new_id(remote: &Remote) -> Result<String> {
     let (status, own) = (remote.get::<Status>("/v1/status")?, hex::encode(rand::random::<[u8; 6]>()));
     Ok(status.settled.map_or(own.clone(), |settled| OrderRequest::dated_id(settled, &own)))
-}
-
-pub fn parse_size(size: &str) -> Result<u32, &'static str> {
-    size.parse().map_err(|_| "give a whole number of lots above zero, such as 250")
 }
 
 /// All that has happened in an order's latest try. A step that passed between two looks is still told.

@@ -9,9 +9,10 @@ use qm_home::folder::read_text;
 use qm_market::Side;
 
 use super::lists;
-use super::order::{check_limit, new_id, parse_size};
+use super::order::new_id;
 use super::remote::{Owner, Remote, Target};
 use super::show::table;
+use super::typed::{Count, TypedLeg, check_limits, parse_bps};
 
 const NOT_DONE: i32 = 3;
 
@@ -25,19 +26,18 @@ pub enum Parents {
         #[arg(value_parser = ["buy", "sell"])]
         side: String,
         /// In whole lots
-        #[arg(value_parser = parse_size)]
-        size: u32,
+        size: Count,
         /// The asset, such as ACME
         symbol: String,
         /// The worst price that will do, such as 101.25
         #[arg(long, group = "price")]
         limit: Option<String>,
         /// The same, in basis points from the reference as each slice is made. With both, the tighter holds
-        #[arg(long, group = "price")]
+        #[arg(long, group = "price", value_parser = parse_bps)]
         limit_bps: Option<u32>,
         /// The largest slice [default: the venue's largest order]
         #[arg(long)]
-        slice: Option<u32>,
+        slice: Option<Count>,
         #[command(flatten)]
         how: How,
     },
@@ -56,12 +56,12 @@ pub enum Parents {
 #[derive(clap::Args)]
 pub struct How {
     /// For how many slots to work it
-    #[arg(long, default_value_t = 60)]
-    slots: u32,
+    #[arg(long, default_value = "60")]
+    slots: Count,
     /// Your own name for it. The same command with the same id shows it, and sends nothing [default: a new one]
     #[arg(long)]
     id: Option<String>,
-    /// Only check it, and show its bands, its worst prices and the cash that it needs
+    /// Only check it, and show its bands, its limits and the cash that it needs
     #[arg(long)]
     preview: bool,
     #[command(flatten)]
@@ -89,7 +89,7 @@ impl Parents {
         match self {
             Self::Block { side, size, symbol, limit, limit_bps, slice, how } => {
                 let side = if side == "buy" { Side::Buy } else { Side::Sell };
-                how.work(vec![LegRequest { side, size, symbol, limit, limit_bps, slice }])
+                how.work(vec![TypedLeg { side, size, symbol, limit, limit_bps, slice }.meant()?])
             }
             Self::List { file, how } => {
                 how.work(super::list::read(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?)
@@ -129,8 +129,9 @@ impl Parents {
 impl How {
     fn work(self, legs: Vec<LegRequest>) -> Result<()> {
         let (remote, target) = (self.target.trader()?, &self.target);
-        legs.iter().flat_map(|leg| &leg.limit).try_for_each(|limit| check_limit(&remote, limit))?;
-        let request = ParentRequest { id: self.id.map_or_else(|| new_id(&remote), Ok)?, legs, slots: self.slots };
+        let slots = self.slots.meant(u32::MAX, legs.iter().find_map(|leg| leg.limit.as_deref()))?;
+        check_limits(&remote, legs.iter().filter_map(|leg| Some((&*leg.symbol, leg.limit.as_deref()?))))?;
+        let request = ParentRequest { id: self.id.map_or_else(|| new_id(&remote), Ok)?, legs, slots };
         if self.preview {
             return target.print(&remote.post("/v1/preview", &request)?, preview);
         }
@@ -190,18 +191,26 @@ fn in_words(parent: &Parent) -> String {
     format!("{} is {state}{why}\n{}", parent.id, table(["<leg", "filled", "average", "value"], rows))
 }
 
-fn preview(Preview { legs, cash_needed, warning }: &Preview) -> String {
+fn preview(Preview { legs, cash_now, cash_needed, warning }: &Preview) -> String {
     let rows = legs.iter().map(|leg| {
-        let reference = leg.reference.clone().unwrap_or("-".into());
         [
             named(&leg.terms),
             leg.band.to_string(),
             leg.slices.to_string(),
-            reference,
-            leg.worst_price.clone(),
-            leg.value.clone(),
+            leg.reference.clone().unwrap_or("-".into()),
+            leg.limit_now.clone(),
+            leg.value_now.clone(),
+            leg.worst_price.clone().unwrap_or("none".into()),
         ]
     });
-    let table = table(["<leg", "band up to", "slices", "reference", "worst price", "value"], rows);
-    format!("{table}It needs {cash_needed} in cash. Nothing was sent. Mind that {warning}.\n")
+    let table = table(["<leg", "band up to", "slices", "reference", "limit now", "value now", "worst price"], rows);
+    let cash = match cash_needed {
+        Some(most) if most == cash_now => format!("It needs at most {most} in cash."),
+        Some(most) => format!("It needs {cash_now} in cash at these references, and at most {most}."),
+        None => format!("It needs {cash_now} in cash at these references, and more if they rise."),
+    };
+    let is_unbounded = legs.iter().any(|leg| leg.worst_price.is_none());
+    let advice =
+        if is_unbounded { " A limit in bps follows the reference: for a worst price, give a limit too." } else { "" };
+    format!("{table}{cash}{advice} Nothing was sent. Mind that {warning}.\n")
 }

@@ -156,7 +156,7 @@ impl Check {
         let current =
             quotes.into_iter().flat_map(|quotes| quotes.assets).filter_map(|it| Some(Ok((it.symbol, it.reference?))));
         let given = self.references.iter().map(|text| {
-            let (symbol, price) = text.split_once('=').context("write a reference as SYMBOL=PRICE")?;
+            let (symbol, price) = text.rsplit_once('=').context("write a reference as SYMBOL=PRICE")?;
             anyhow::Ok((symbol.to_owned(), price.to_owned()))
         });
         let read = |(symbol, price): (String, String)| Ok((listing.asset(&symbol)?, listing.price(&price)?));

@@ -16,6 +16,20 @@ fn block() -> ParentRequest {
     }
 }
 
+#[test]
+fn a_preview_gives_a_worst_price_and_the_most_cash_only_where_a_fixed_limit_bounds_them() {
+    let rig = limited("order_lots = 1000");
+    let preview = |limit: Option<&str>| {
+        let legs = vec![LegRequest { limit: limit.map(str::to_owned), ..leg(Side::Buy, 10, "ACME") }];
+        let (mut preview, ..) = rig.keeper.preview(&rig.line, rig.now, &ParentRequest { legs, ..block() }).unwrap();
+        let leg = preview.legs.remove(0);
+        assert_eq!([leg.limit_now, preview.cash_now], ["100.20", "1002.00"]);
+        [leg.worst_price, preview.cash_needed]
+    };
+    assert_eq!(preview(None), [None, None]);
+    assert_eq!(preview(Some("105")), ["105.00", "1050.00"].map(|it| Some(it.into())));
+}
+
 impl Rig<Blotter> {
     pub(super) fn work(&mut self, request: ParentRequest) -> Result<bool, Problem> {
         let taken = self.keeper.take_parent(&mut self.line, self.now, request, "ann");
