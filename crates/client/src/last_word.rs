@@ -74,6 +74,9 @@ impl Client {
     }
 
     pub(crate) fn take_words(&mut self, relay: RelayId, openings: &Openings) -> Result<(), RelayFault> {
+        if !self.wants_words() {
+            return Ok(());
+        }
         let (slot, root, inbox) = self.speech.offered.entry(relay).or_default();
         if (*slot, *root) != (openings.slot, openings.root) {
             (*slot, *root, *inbox) = (openings.slot, openings.root, Inbox::default());

@@ -77,6 +77,11 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
         ("bonds", (&own.bonds, &own.penalties) == (&named.bonds, &named.penalties)),
         ("measures", (&later.measures, &later.revoked) == (&named_later.measures, &named_later.revoked)),
         ("payments", later.payments == named_later.payments),
+        // Each seal encrypts them afresh.
+        (
+            "last words",
+            own.end.seals != named.end.seals || own.since_format_3.last_words == named.since_format_3.last_words,
+        ),
         ("halt", own.end.void_from == named.end.void_from),
         ("last block", own.end.height != named.end.height),
     ];
