@@ -59,12 +59,6 @@ pub enum Command {
         /// One for each book, in the order of [`Book::index`](qm_market::Book::index).
         quotes: Vec<Quote>,
     },
-    /// Puts a number below 2^30 in a maker's packets from the next on, in place of zero. Only the maker can
-    /// [read it back](MakerOutcome::edition), in any life. It is answered only if it is [declined](Report::Declined).
-    Edition(MakerId, u32),
-    /// Puts a number below [`COVER_EDITIONS`](crate::COVER_EDITIONS) in the traders' cover from the next packet on, but for
-    /// that which tells of a [`Life`]. Only they can [read it back](Settled::cover_editions). It is not answered.
-    CoverEdition(u16),
     /// Has an account's packets give this number for its [brakes](LastWord::brakes), from the next freeze on. It counts only if
     /// it answers the latest [final report](LastWords::is_final), so it never overwrites a word that the embedder has not seen.
     Word {
@@ -115,8 +109,6 @@ pub enum Report {
     Bounded(Slot),
     /// A result holds cover that says when its life was cleared. It is said before that slot's [`Report::Settled`].
     Life(Life),
-    /// A result holds this life's cover with another [edition](Command::CoverEdition) than the last that did.
-    CoverEdition(u16),
     /// What the ledger remembers. It is said at each seal, from a start or a displacement until it is final.
     LastWords(LastWords),
     /// A certified seal holds this life's packet, so the ledger has this word, and no other life can say another without
@@ -355,9 +347,6 @@ pub struct Settled {
     pub traders: Vec<TraderOutcome>,
     /// One for each of its makers that took part, in their order. None did in a refused slot.
     pub makers: Vec<MakerOutcome>,
-    /// For each packet of its traders that the result holds, and that this life does not remember making, the
-    /// [number](Command::CoverEdition) in it, or zero.
-    pub cover_editions: Vec<u16>,
     /// Each packet of its accounts that the result holds, if it [keeps words](crate::Config::keeps_words).
     pub packets: Vec<Said>,
 }
@@ -422,8 +411,6 @@ pub struct MakerOutcome {
     /// By book, its quotes as the slot held them. `None` if its packet was not in the slot, or was out of bounds, as it is
     /// for a slot that could not be quoted in.
     pub quotes: Option<Vec<Quote>>,
-    /// The [number](Command::Edition) in its packet, if that was in the slot.
-    pub edition: Option<u32>,
     /// By book, the price of the rung that it quoted. Zero in a closed book, or if it had no quotes.
     pub prices: Vec<Price>,
     /// What its quotes traded.
@@ -460,9 +447,7 @@ pub enum Declined {
     Uncleared(Slot),
     #[error("slot {0} carried cover, because this machine's clock is seconds ahead of the ledger's: check the clock")]
     Early(Slot),
-    #[error(
-        "slot {0} carried cover, because the ledger was not known to have got near it, or to name a new edition: try a later slot"
-    )]
+    #[error("slot {0} carried cover, because the ledger was not known to have got near it: try a later slot")]
     Stalled(Slot),
     #[error("slot {0} carried cover, because another process has sent with this account's key: stop one of the two")]
     Displaced(Slot),

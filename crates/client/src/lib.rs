@@ -26,7 +26,6 @@
 mod api;
 mod clearance;
 mod client;
-mod edition;
 mod feed;
 mod fence;
 mod gaps;
@@ -65,6 +64,5 @@ pub use recall::RecallWork;
 pub use tally::Tally;
 pub use timetable::Timetable;
 pub use veto::Veto;
-pub use words::COVER_EDITIONS;
 
 type Out = Vec<qm_protocol::Action<Note>>;

@@ -16,8 +16,8 @@ use qm_protocol::{PacketWords, Pad, QuotePacket};
 use rayon::prelude::*;
 
 use crate::Declined;
-use crate::keys::{EpochKeys, Wallet};
-use crate::words::{self, Filler, LabelKey, SaltKey};
+use crate::keys::EpochKeys;
+use crate::words::{self, Filler, SaltKey};
 
 /// The ledger announces two slots ahead. Only a client whose clock is slow hears of more than that.
 const MAX_DRAFTS: usize = 8;
@@ -27,21 +27,13 @@ pub(crate) struct QuoteDrafts {
     makers: Vec<MakerId>,
     /// Every maker's words, for each announced slot that has not been sent.
     drafts: BTreeMap<Slot, Shares>,
-    /// By maker, its key and the [edition](crate::Command::Edition) for its next packet.
-    editions: Vec<(LabelKey, u32)>,
     salt_key: SaltKey,
     filler: Filler,
 }
 
 impl QuoteDrafts {
-    pub fn new(matching: Matching, wallet: &Wallet, salt_key: SaltKey, filler: Filler) -> Self {
-        let editions = wallet.secrets[wallet.traders.len()..].iter().map(|it| (LabelKey::new(it), 0)).collect();
-        Self { matching, makers: wallet.makers.clone(), drafts: BTreeMap::new(), editions, salt_key, filler }
-    }
-
-    /// For the maker with this index among the client's makers.
-    pub fn set_edition(&mut self, maker: usize, edition: u32) {
-        self.editions[maker].1 = edition;
+    pub fn new(matching: Matching, makers: Vec<MakerId>, salt_key: SaltKey, filler: Filler) -> Self {
+        Self { matching, makers, drafts: BTreeMap::new(), salt_key, filler }
     }
 
     /// Whether [`Self::open`] would start a draft.
@@ -90,44 +82,27 @@ impl QuoteDrafts {
         let draft = self.drafts.remove(&slot);
         let (is_drafted, mut plain) = (draft.is_some(), draft.unwrap_or_else(|| self.no_quotes()));
         let (len, first) = (self.matching.quote_packet_words(), keys.parties.len() - self.makers.len());
-        let makers =
-            (plain.par_chunks_mut(len), &keys.parties[first..], &keys.macs[first..], &self.makers, &self.editions);
-        let packets = makers.into_par_iter().with_min_len(2).enumerate().map(
-            |(nth, (plain, party, macs, &maker, (key, edition)))| {
-                let (quotes, last_row) = plain.split_at_mut(len - QUOTE_WORDS);
-                if !is_drafted {
-                    self.filler.fill_quotes(maker, slot, quotes);
-                }
-                last_row.copy_from_slice(&self.salt_key.last_row(key, maker, slot, *edition, quotes));
-                let pad = party.pad(under.0, len);
-                let words = plain
-                    .chunks(QUOTE_WORDS)
-                    .zip(pad.chunks(QUOTE_WORDS))
-                    .map(|(plain, pad)| words::padded(plain, pad));
-                let mut rows = Vec::from_iter(words);
-                let ends = close(first + nth, rows[0]);
-                rows[0] = ends[0];
-                rows.push(ends[1]);
-                QuotePacket::new(macs, keys.committee.epoch, slot, under, maker, rows.into())
-            },
-        );
+        let makers = (plain.par_chunks_mut(len), &keys.parties[first..], &keys.macs[first..], &self.makers);
+        let packets = makers.into_par_iter().with_min_len(2).enumerate().map(|(nth, (plain, party, macs, &maker))| {
+            let (quotes, spare_row) = plain.split_at_mut(len - QUOTE_WORDS);
+            if !is_drafted {
+                self.filler.fill_quotes(maker, slot, quotes);
+            }
+            spare_row.copy_from_slice(&self.salt_key.spare_row(maker, slot, quotes));
+            let pad = party.pad(under.0, len);
+            let pairs = plain.chunks(QUOTE_WORDS).zip(pad.chunks(QUOTE_WORDS));
+            let mut rows = Vec::from_iter(pairs.map(|(plain, pad)| words::padded(plain, pad)));
+            let [first_row, last_row] = close(first + nth, rows[0]);
+            rows[0] = first_row;
+            rows.push(last_row);
+            QuotePacket::new(macs, keys.committee.epoch, slot, under, maker, rows.into())
+        });
         packets.collect()
     }
 
-    fn key(&self, maker: MakerId) -> Option<&LabelKey> {
-        Some(&self.editions[self.makers.binary_search(&maker).ok()?].0)
-    }
-
-    /// The edition in a packet's plain words.
-    pub fn edition(&self, maker: MakerId, slot: Slot, plain: &[Word]) -> Option<u32> {
-        Some(self.key(maker)?.edition(slot, *plain.last_chunk()?))
-    }
-
-    /// Whether they were made under this client's salt key.
+    /// Whether a packet's plain words were made under this client's salt key.
     pub fn has_own_salt(&self, maker: MakerId, slot: Slot, plain: &[Word]) -> bool {
-        plain.split_last_chunk().zip(self.key(maker)).is_some_and(|((quotes, &last_row), key)| {
-            last_row == self.salt_key.last_row(key, maker, slot, key.edition(slot, last_row), quotes)
-        })
+        plain.split_last_chunk().is_some_and(|(quotes, &row)| row == self.salt_key.spare_row(maker, slot, quotes))
     }
 
     /// Whether they are this life's random words.

@@ -77,3 +77,28 @@ impl Tails {
         LastWord { brakes, told_before: before(as_of, told) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qm_market::{Account, TraderId};
+    use qm_protocol::Secrets;
+
+    use super::*;
+
+    /// A successor's daemon reads the word that its earlier release left.
+    #[test]
+    fn a_row_is_made_as_it_always_was_and_is_read_back_when_slots_have_outgrown_32_bits() {
+        let wallet = Wallet::new(vec![(Account::Trader(TraderId(6)), Secrets::from_seed(&[1; 32]))]);
+        let (mut tails, label, first) = (Tails::new(&wallet, &[2; 32]), Label::of("2027-0001").with_mark(5), [3, 4, 5]);
+        for slot in [Slot(9), Slot((1 << 32) + 9)] {
+            tails.words[0].brakes = 8;
+            tails.note(0, Slot(slot.0 - 2), true);
+            let word = LastWord { brakes: 8, told_before: Slot(slot.0 - 1) };
+            let [_, last] = tails.close(0, slot, first, label, false);
+            assert_eq!((label.bits(), last), (98526793629, [39643389, 3713271201, 1379920487]));
+            assert_eq!(tails.open(0, slot, [first, last]), Some((word, label.rest())));
+            let remembered = Remembered::Said { slot: 9, nonce: first[0], word: [last[0], last[1]] };
+            assert_eq!(tails.read(0, Slot(slot.0 + 1_000_000), remembered), word);
+        }
+    }
+}

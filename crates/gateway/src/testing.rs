@@ -300,7 +300,6 @@ pub fn result(slot: u64, heard: Time) -> Settled {
         heard,
         traders: vec![],
         makers: vec![],
-        cover_editions: vec![],
         packets: vec![],
     }
 }

@@ -187,15 +187,18 @@ fn a_backup_from_before_a_lost_journal_raises_no_alarm() {
 }
 
 #[test]
-fn the_edition_of_a_standby_with_another_journal_is_read_too() {
+fn the_word_of_a_standby_with_another_journal_is_read_too() {
     let (mut rig, disk) = (Rig::new(), qm_protocol::MemoryDisk::default());
-    let alice = rig.alice(Config::default(), Some(&disk));
+    let config = Config { keeps_words: true, ..Config::default() };
+    let alice = rig.alice(config.clone(), Some(&disk));
     rig.run_to(10, 0);
-    rig.start(alice, rig.traders(0..1), Config::default(), None);
-    rig.tell(alice, qm_client::Command::CoverEdition(77));
+    rig.start(alice, rig.traders(0..1), config.clone(), None);
+    rig.say(alice, 77);
     rig.run_to(22, 0);
-    rig.start(alice, rig.traders(0..1), Config { resume: Some(Slot(10)), ..Config::default() }, Some(&disk));
+    rig.reports.clear();
+    rig.start(alice, rig.traders(0..1), Config { resume: Some(Slot(10)), ..config }, Some(&disk));
     rig.run_to(30, 0);
     assert!(rig.troubles(alice).iter().any(|trouble| trouble.alarm().is_some()));
-    assert!(rig.settled(alice).iter().any(|settled| settled.cover_editions == [77]));
+    let is_the_standbys = |said: &qm_client::Said| said.word.is_some_and(|word| word.brakes == 77);
+    assert!(rig.settled(alice).iter().any(|settled| settled.packets.iter().any(is_the_standbys)));
 }

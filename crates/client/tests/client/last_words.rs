@@ -90,11 +90,6 @@ impl Life {
         panic!("it never has its turn");
     }
 
-    fn say(&self, rig: &mut Rig, brakes: u32) {
-        let (as_of, _) = *self.finals(rig).last().unwrap();
-        rig.tell(self.machine, Command::Word { account: self.account, as_of, brakes });
-    }
-
     fn sealed(&self, rig: &Rig) -> Vec<(u64, u32)> {
         rig.picked(self.machine, |it| match *it {
             Report::WordSealed { slot, brakes, .. } => Some((slot.0, brakes)),
@@ -118,13 +113,13 @@ fn a_life_with_no_disk_learns_the_last_word_from_relays_that_know_only_a_checkpo
         let mut rig = Rig::new();
         let first = Life::first(&mut rig, account, keeping_words());
         assert_eq!(first.learn(&mut rig), word(LastWord::NO_BRAKES, 0));
-        first.say(&mut rig, 7);
+        rig.say(first.machine, 7);
         (account == TRADER).then(|| rig.order(first.machine, 8, buy(1)));
         // A maker quotes two slots ahead.
         rig.run_to(6, 400);
         rig.program = Program::Silent;
         rig.run_to(9, 400);
-        first.say(&mut rig, 8);
+        rig.say(first.machine, 8);
         rig.run_to(11, 400);
         assert!(first.sealed(&rig).ends_with(&[(8, 7), (9, 7), (10, 8), (11, 8)]));
 
@@ -145,7 +140,7 @@ fn a_life_that_has_not_answered_or_keeps_no_words_leaves_the_brakes_as_they_are(
     let mut rig = Rig::new();
     let first = Life::first(&mut rig, TRADER, keeping_words());
     first.learn(&mut rig);
-    first.say(&mut rig, 7);
+    rig.say(first.machine, 7);
     rig.run_to(6, 400);
 
     let silent = first.next(&mut rig, keeping_words());
@@ -172,12 +167,12 @@ fn a_word_is_confirmed_and_kept_though_its_slot_is_refused_and_not_while_its_pac
     first.learn(&mut rig);
     rig.run_to(6, 400);
     rig.backstage().nodes.conduct.stall = true;
-    first.say(&mut rig, 7);
+    rig.say(first.machine, 7);
     rig.run_to(7, 900);
     assert_eq!(first.sealed(&rig).last(), Some(&(7, 7)), "the seal is enough");
     rig.run_to(8, 400);
     first.drop_packets(true);
-    first.say(&mut rig, 8);
+    rig.say(first.machine, 8);
     rig.run_to(20, 400);
     assert!(rig.backstage().verdict(Slot(7)).unwrap().refusal().is_some());
     assert_eq!(first.sealed(&rig).last(), Some(&(8, 7)));
@@ -194,7 +189,7 @@ fn labels_are_read_back_whole_and_retired_ones_wait_for_cover_and_go_again_until
     let mut rig = Rig::new();
     let first = Life::first(&mut rig, TRADER, keeping_words());
     first.learn(&mut rig);
-    first.say(&mut rig, 7);
+    rig.say(first.machine, 7);
     rig.run_to(6, 400);
     let [label, lost, other] = ["a", "b", "c"].map(|name| Label::of(name).with_mark(Label::MARKS - 1));
     rig.tell(first.machine, Command::Order { trader: ALICE, order: buy(1), label, slot: Some(Slot(8)) });
@@ -230,12 +225,12 @@ fn rows_differ_uniformly_between_two_lives_with_one_journal_and_from_slot_to_slo
         let machines = [if account == MAKER { rig.lone_maker() } else { rig.machine() }, rig.machine()];
         let first = Life::start(&mut rig, machines[0], account, on_relay(0), &disk);
         first.learn(&mut rig);
-        first.say(&mut rig, 7);
+        rig.say(first.machine, 7);
         rig.run_to(6, 400);
         first.drop_packets(true);
         let second = Life::start(&mut rig, machines[1], account, on_relay(1), &copy(&disk));
         second.learn(&mut rig);
-        second.say(&mut rig, 7);
+        rig.say(second.machine, 7);
         rig.run_to(80, 400);
 
         let spoke = [&first, &second].map(Life::spoke_in);
@@ -267,10 +262,10 @@ fn a_restore_has_the_same_traffic_and_marks_whatever_was_said_after_the_backup_a
         rig.world.tap();
         let first = Life::start(&mut rig, machine, TRADER, config.clone(), &disk);
         first.learn(&mut rig);
-        first.say(&mut rig, 7);
+        rig.say(first.machine, 7);
         rig.run_to(6, 400);
         let backup = copy(&disk);
-        first.say(&mut rig, brakes);
+        rig.say(first.machine, brakes);
         if has_later_order {
             rig.order(machine, 8, buy(1));
             rig.tell(machine, Command::Retire(ALICE, Label::of("a")));
@@ -278,7 +273,7 @@ fn a_restore_has_the_same_traffic_and_marks_whatever_was_said_after_the_backup_a
         rig.run_to(12, 400);
         let second = Life::start(&mut rig, machine, TRADER, Config { resume: Some(Slot(7)), ..config }, &backup);
         assert_eq!(second.learn(&mut rig), word(brakes, if has_later_order { 9 } else { 0 }));
-        answers.then(|| second.say(&mut rig, 9));
+        answers.then(|| rig.say(second.machine, 9));
         rig.order(machine, 20, buy(1));
         rig.run_to(22, 400);
         assert_eq!(rig.statuses(machine).contains(&(20, Status::Filled)), answers);
@@ -316,7 +311,7 @@ fn relays_cannot_pass_an_older_word_off_as_the_last_and_one_cannot_hold_a_start_
         let mut rig = Rig::new();
         let first = Life::first(&mut rig, TRADER, keeping_words());
         first.learn(&mut rig);
-        first.say(&mut rig, 7);
+        rig.say(first.machine, 7);
         rig.run_to(6, 400);
         let old = {
             let stage = rig.backstage();
@@ -326,7 +321,7 @@ fn relays_cannot_pass_an_older_word_off_as_the_last_and_one_cannot_hold_a_start_
             let path = qm_protocol::Openings::cut(&rig.venue, Slot(6), Subject::Words, &pages, [TRADER]);
             [ToClient::Openings(path), ToClient::Certificate(block.certificate.clone().into())].map(Message::ToClient)
         };
-        first.say(&mut rig, 8);
+        rig.say(first.machine, 8);
         rig.run_to(7, 400);
         for relay in 0..corrupt {
             let old = old.clone();
@@ -357,16 +352,16 @@ fn a_life_that_returns_reads_its_standbys_very_last_word_before_it_says_anything
         }
         let first = Life::first(&mut rig, account, on_relay(0));
         first.learn(&mut rig);
-        first.say(&mut rig, 7);
+        rig.say(first.machine, 7);
         rig.run_to(6, 400);
         first.drop_packets(true);
         let machine = rig.machine();
         let standby = Life::start(&mut rig, machine, account, on_relay(1), &MemoryDisk::default());
         assert_eq!(standby.learn(&mut rig).brakes, 7);
-        standby.say(&mut rig, 8);
+        rig.say(standby.machine, 8);
         rig.run_to(14, 400);
-        first.say(&mut rig, 99);
-        standby.say(&mut rig, 9);
+        rig.say(first.machine, 99);
+        rig.say(standby.machine, 9);
         for (slot, is_the_standbys, mute) in [(15, false, Some(1)), (16, true, Some(1)), (17, false, Some(0))] {
             first.drop_packets(is_the_standbys);
             standby.drop_packets(!is_the_standbys);
@@ -394,7 +389,7 @@ fn an_order_from_a_copy_of_the_journal_is_an_alarm_unless_a_standby_was_declared
         let disk = if is_copy { copy(&disk) } else { MemoryDisk::default() };
         let second = Life::start(&mut rig, machines[1], TRADER, on_relay(1), &disk);
         second.learn(&mut rig);
-        second.say(&mut rig, 8);
+        rig.say(second.machine, 8);
         rig.order(second.machine, 15, buy(1));
         rig.run_to(17, 400);
         let by = if is_copy { Author::ThisJournal } else { Author::Stranger };
@@ -416,7 +411,7 @@ fn a_life_that_has_left_costs_its_standby_no_slot_and_reads_its_word_when_it_is_
     let machine = rig.machine();
     let standby = Life::start(&mut rig, machine, TRADER, keeping_words(), &MemoryDisk::default());
     standby.learn(&mut rig);
-    standby.say(&mut rig, 8);
+    rig.say(standby.machine, 8);
     rig.run_to(20, 400);
     assert!(standby.sealed(&rig).iter().map(|it| it.0).eq(standby.spoke_in()[0]..=20));
     assert!(rig.reports[&first.machine].iter().any(|it| matches!(it, Report::Silent(Silence::Left))));

@@ -467,23 +467,26 @@ fn a_lifes_cover_tells_later_lives_when_it_was_cleared_until_a_result_has_shown_
 }
 
 #[test]
-fn a_makers_edition_is_in_all_its_packets_and_is_read_back_with_any_disk() {
+fn a_makers_word_is_in_all_its_packets_but_the_idle_and_is_read_back_with_any_disk() {
     let mut rig = Rig::new();
     let machine = machine_for(&mut rig, MAKER);
     rig.run_to(2, 0);
-    live(&mut rig, machine, MAKER, &Packets::default());
-    rig.tell(machine, qm_client::Command::Edition(qm_market::MakerId(0), (1 << 30) - 1));
+    rig.has_secrets = true;
+    let config = Config { keeps_words: true, ..Config::default() };
+    rig.start(machine, vec![(MAKER, rig.keyring.maker(0))], config.clone(), Some(&MemoryDisk::default()));
+    rig.run_to(6, 400);
+    rig.say(machine, u32::MAX - 1);
     rig.run_to(8, 400);
     assert!(rig.troubles(machine).is_empty());
     rig.reports.clear();
-    let config = Config { resume: Some(Slot(2)), ..Config::default() };
-    rig.start(machine, vec![(MAKER, rig.keyring.maker(0))], config, None);
+    rig.start(machine, vec![(MAKER, rig.keyring.maker(0))], Config { resume: Some(Slot(2)), ..config }, None);
     rig.run_to(9, 400);
-    let read = rig.settled(machine).into_iter().map(|it| (it.makers[0].edition, it.makers[0].quotes.is_some()));
-    let mut read = Vec::from_iter(read);
+    let brakes = |it: &qm_client::Settled| it.packets.first().map(|said| said.word.map(|word| word.brakes));
+    let mut read =
+        Vec::from_iter(rig.settled(machine).into_iter().map(|it| (brakes(it), it.makers[0].quotes.is_some())));
     read.dedup();
-    let given = Some((1 << 30) - 1);
-    assert_eq!(read, [(Some(0), true), (None, false), (given, false), (given, true), (None, false)]);
+    let [first, given] = [0, u32::MAX - 1].map(|brakes| (Some(Some(brakes)), true));
+    assert_eq!(read, [first, (None, false), (Some(None), false), given, (None, false)]);
 }
 
 /// Has the relays drop a life's packets while a flag is set. They see them all the same.

@@ -141,7 +141,6 @@ impl MissedResult {
                 MakerOutcome {
                     maker,
                     quotes: has_quotes.then(Vec::new),
-                    edition: None,
                     prices: limits.books().map(price).collect(),
                     report: qm_market::Report { lines: fills.iter().map(|it| it.0).collect(), short: Vec::new() },
                     statement: Word::new(0),
@@ -161,7 +160,6 @@ impl MissedResult {
             heard: Time(0),
             traders,
             makers,
-            cover_editions: Vec::new(),
             packets: vec![Said { account, by: Author::Stranger, word: None, retired: self.retired }],
         };
         Recalled { settled, lives, alarms: Vec::new(), proof }

@@ -225,6 +225,15 @@ impl Rig {
         self.world.tell(machine, Note::Command(command), Duration::ZERO);
     }
 
+    /// Answers a client's last final report of its accounts' words.
+    pub fn say(&mut self, machine: MachineId, brakes: u32) {
+        self.run_for(1);
+        let heard =
+            self.picked(machine, |it| if let Report::LastWords(heard) = it { Some(heard.clone()) } else { None });
+        let qm_client::LastWords { as_of, words, .. } = heard.into_iter().rfind(|heard| heard.is_final).unwrap();
+        words.into_iter().for_each(|(account, _)| self.tell(machine, Command::Word { account, as_of, brakes }));
+    }
+
     /// Publishes the custodian's first instruction.
     pub fn instruct(&mut self, command: qm_protocol::Command) {
         let custodian = Feed::new(&self.venue, self.keyring.custodian().identity);

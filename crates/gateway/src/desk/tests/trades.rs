@@ -135,7 +135,6 @@ fn the_log_alone_gives_a_makers_proofs_and_mark_outs_in_whatever_order_the_slots
         settled.makers.push(qm_client::MakerOutcome {
             maker: MakerId(0),
             quotes: None,
-            edition: None,
             prices: vec![Price(10_010); book.index() + 1],
             report: qm_market::Report { lines, short: Vec::new() },
             statement: qm_primitives::Word::new(0),

@@ -241,7 +241,7 @@ impl Schedule {
         }
         assert!(self.in_window(slot) <= CAP_LOTS, "{place}: the cap is passed");
         let (statement, report) = (Word::from_u64(words[slot as usize % 4]), qm_market::Report { lines, short });
-        let outcome = MakerOutcome { maker: ME, quotes: Some(packet), edition: None, prices, report, statement };
+        let outcome = MakerOutcome { maker: ME, quotes: Some(packet), prices, report, statement };
         self.unreported.push_back((slot, outcome));
     }
 }
