@@ -19,7 +19,7 @@ def put_right(venue, case):
     began = time.monotonic()
     ready = venue.until(lambda: venue.gauge("node0", "next_seal") > before + 100 and all(venue.health(it) == "ok" for it in DAEMONS), 30)
     assert ready, {name: venue.health(name) for name in ALL}
-    subprocess.run([venue.program, "prices", "prices"], input="ACME 100.00\n", text=True, cwd=venue.folder, check=True, capture_output=True)
+    subprocess.run([venue.program, "prices", "prices"], input=f"ACME 100.00 {time.time()}\n", text=True, cwd=venue.folder, check=True, capture_output=True)
     orders = [subprocess.Popen([venue.program, *f"order buy 1 ACME --limit 101.00 --retry-slots 10 --daemon {name}".split()],
                                cwd=venue.folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) for name in DAEMONS[:2]]
     told = [next((line.strip() for line in order.stdout if " bought " in line), None) for order in orders]

@@ -20,7 +20,7 @@ def timed(what: str, holds: Callable[[], object], seconds: int = 300) -> None:
 
 
 def fills() -> bool:
-    subprocess.run([venue.program, "prices", "prices"], input=b"ACME 100.00\n", cwd=venue.folder, capture_output=True, check=False)
+    subprocess.run([venue.program, "prices", "prices"], input=f"ACME 100.00 {time.time()}\n".encode(), cwd=venue.folder, capture_output=True, check=False)
     return " bought " in venue.command("order", "buy", 1, "ACME", "--limit", "101.00", "--retry-slots", 10, "--daemon", "trader0").stdout
 
 

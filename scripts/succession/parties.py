@@ -14,6 +14,8 @@ NODES = [f"node{i}" for i in range(7)]
 VALIDATORS = [f"validator{i}" for i in range(4)]
 RELAYS = ["relay0", "relay1"]
 PRICES = b"ACME 100.00\nBOLT 25.00\n"
+# The first format whose price lines have a time.
+FIRST_WITH_TIMES = 4
 BEGAN = time.monotonic()
 
 
@@ -94,7 +96,8 @@ class Site:
                     [str(self.program), *words], cwd=self.root, stdin=subprocess.PIPE, stdout=log, stderr=log, bufsize=0
                 )
             if name == "prices":
-                threading.Thread(target=feed, args=[self.running[name]], daemon=True).start()
+                is_dated = json.loads(self.read("prices/genesis.json")).get("format", 1) >= FIRST_WITH_TIMES
+                threading.Thread(target=feed, args=[self.running[name], is_dated], daemon=True).start()
 
     def stop(self, *names: str, kill: bool = False) -> None:
         processes = [self.running.pop(name) for name in names if name in self.running]
@@ -128,10 +131,10 @@ class Site:
             self.attempt("keygen custodian custodian")
 
 
-def feed(process: subprocess.Popen[bytes]) -> None:
+def feed(process: subprocess.Popen[bytes], is_dated: bool) -> None:
     try:
         while process.stdin and process.poll() is None:
-            process.stdin.write(PRICES)
+            process.stdin.write(PRICES.replace(b"\n", f" {time.time()}\n".encode()) if is_dated else PRICES)
             time.sleep(0.5)
     except BrokenPipeError:
         pass

@@ -282,7 +282,7 @@ async fn a_validator_cannot_have_prices_signed_for_a_slot_that_is_long_past() {
     let mut prices = tokio::process::Command::new(env!("CARGO_BIN_EXE_quillmark"));
     let (input, mut feed) = std::io::pipe().unwrap();
     let _prices = prices.args(["prices", "."]).current_dir(&folder).stdin(input).kill_on_drop(true).spawn().unwrap();
-    writeln!(feed, "{} 10", stage.venue.genesis.symbols[0]).unwrap();
+    writeln!(feed, "{} 10 {}", stage.venue.genesis.symbols[0], Time::now().0).unwrap();
     let slot = tokio::time::timeout(Duration::from_secs(120), validators[1].report()).await.unwrap().unwrap();
     let open = stage.ledger.schedule().unwrap().open_slot(stage.ledger.time());
     assert!(slot >= open, "it signed for slot {slot}, and not {open}");

@@ -181,10 +181,8 @@ pub enum Report {
     /// only its word.
     Rejected(Digest, String),
     /// The references that a coming slot will be matched on, whatever the price source says from now on. Its makers may
-    /// now give their [quotes](Command::Quotes) for that slot. Only a client that has makers is told.
+    /// now give their [quotes](Command::Quotes) for that slot. A trader is told before that slot can hold an order.
     References(Announced),
-    /// The same for every client, if some of them [are old](Announced::is_old).
-    OldReferences(Announced),
     /// Something that an operator should look into. The client carries on.
     Trouble(Trouble),
 }

@@ -22,7 +22,7 @@ impl Feed {
 
     /// Publishes reference prices for the slot `from` and those after it, until they go stale.
     pub fn references(&self, from: Slot, prices: Vec<(Asset, Price)>) -> Command {
-        Command::Submit(Box::new(Transaction::References(self.key.sign(&self.venue, References { from, prices }))))
+        Command::Submit(Box::new(Transaction::References(self.key.sign(&self.venue, References::fresh(from, prices)))))
     }
 
     /// Publishes an instruction. `consents` are signatures on the same instruction: the owner's for a withdrawal, or

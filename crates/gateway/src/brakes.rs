@@ -23,7 +23,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use qm_client::Veto;
-use qm_market::{Asset, Book, Side, Slot};
+use qm_market::{Asset, Book, Price, Side, Slot};
 
 use crate::{Listing, Problem};
 
@@ -88,6 +88,8 @@ pub struct Try {
     pub(crate) forebears: Arc<[Name]>,
     /// Its asset and side. A slice also has those of its parent's other legs.
     pub(crate) books: Vec<(Asset, Side)>,
+    /// See [`Veto::ceiling`].
+    pub(crate) ceiling: Option<(Book, Price)>,
 }
 
 /// See the module. Its lock is never held over a wait.
@@ -146,6 +148,10 @@ impl Veto for Brakes {
         let state = self.state();
         let is_stopped = |given| state.pressed.values().any(|brake| brake.stops(given));
         state.is_unattended() || state.tries.get(&slot).is_some_and(is_stopped)
+    }
+
+    fn ceiling(&self, slot: Slot) -> Option<(Book, Price)> {
+        self.state().tries.get(&slot)?.ceiling
     }
 
     fn stopped_books(&self, mut books: Vec<Book>) -> Vec<Book> {

@@ -74,10 +74,10 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     alarms
 }
 
-/// Whether makers' usual rules would not quote on a price that was signed for this slot, in the last slot to be announced.
-pub fn is_too_old(ledger: &Ledger, signed_for: Option<qm_market::Slot>) -> bool {
+/// Whether makers' usual rules would not quote on a price that was seen in this slot, in the last slot to be announced.
+pub fn is_too_old(ledger: &Ledger, seen_in: Option<qm_market::Slot>) -> bool {
     let oldest = crate::maker::usual_age().min(ledger.venue().genesis.terms.reference_life_slots.saturating_sub(1));
-    signed_for.is_none_or(|slot| slot.0 + u64::from(oldest) < ledger.next_seal().next().0)
+    seen_in.is_none_or(|slot| slot.0 + u64::from(oldest) < ledger.next_seal().next().0)
 }
 
 /// The traders that had a packet in the last slot.

@@ -28,7 +28,7 @@ pub struct Quotes {
 pub struct AssetQuotes {
     /// The asset.
     pub symbol: String,
-    /// Null if the venue has none, or it was signed over ten slots before.
+    /// Null if the venue has none, or it was seen over ten slots before.
     pub reference: Option<String>,
     /// From the smallest sizes to the largest.
     pub bands: Vec<BandQuote>,

@@ -122,8 +122,8 @@ pub struct Line {
     references: Option<(Slot, ReferencePrices)>,
     /// The uptime at which they came.
     references_at: Duration,
-    /// For the coming slots that have old ones.
-    old_references: BTreeMap<Slot, Announced>,
+    /// Those of the later slots, as far as they have been announced.
+    announced: BTreeMap<Slot, Announced>,
     stored: Mark,
     /// An outage's slots come a thousand at once, and hearing one again changes nothing. They get no write each.
     is_in_outage: bool,
@@ -206,7 +206,7 @@ impl Line {
             is_trouble_a_gap: false,
             references: None,
             references_at: Duration::ZERO,
-            old_references: BTreeMap::new(),
+            announced: BTreeMap::new(),
             stored: mark.clone(),
             is_in_outage: false,
             told: None,

@@ -277,6 +277,12 @@ pub fn missed(slot: u64, field: &str, value: serde_json::Value) -> serde_json::V
     serde_json::json!({"result": {"slot": slot, "digest": digest, "references": references, "proof": "proved", field: value}})
 }
 
+/// Both assets have this reference, and it is fresh.
+pub fn announced(slot: u64, price: u32) -> qm_protocol::Announced {
+    let prices = [Some(qm_market::Price(price)); 2].into_iter().collect();
+    qm_protocol::Announced { slot: Slot(slot), prices, ages: vec![2; 2] }
+}
+
 /// One with no outcomes.
 pub fn result(slot: u64, heard: Time) -> Settled {
     let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });
@@ -289,7 +295,7 @@ pub fn result(slot: u64, heard: Time) -> Settled {
         roster,
         packets: digest,
         outcomes: digest,
-        references: [Some(qm_market::Price(10_000)); 2].into_iter().collect(),
+        references: announced(slot, 10_000).into(),
         transferred: Box::default(),
     };
     Settled {

@@ -151,6 +151,7 @@ impl Ledger {
             self.hidden_state().slot.into_iter().for_each(|slot| self.state.lineage.note_result(slot));
         }
 
+        self.state.registry.references.repeat_in(&mut self.bulletins);
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());
         let header = Header {
             height: self.state.height,

@@ -169,9 +169,9 @@ impl Ledger {
         self.state.registry.references.signed_for(from, asset)
     }
 
-    /// The slot that an asset's last announced price was signed for.
+    /// The slot in which an asset's last announced price was seen.
     pub fn reference_slot(&self, asset: qm_market::Asset) -> Option<Slot> {
-        self.state.registry.references.standing_from(asset)
+        self.state.registry.references.seen_in(asset)
     }
 
     /// The latest retractions of payments, and the last for each withdrawal that has not been paid since.

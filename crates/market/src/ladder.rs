@@ -156,13 +156,18 @@ impl Ladder {
         Some(Rungs { side: book.side, scale, prices: self.rungs.iter().map(price).collect::<Option<_>>()? })
     }
 
+    /// The most that a trader can get for a lot in a book of sales, unless that is closed.
+    pub fn highest_bid(&self, book: Book, references: &ReferencePrices) -> Option<Price> {
+        self.prices(book, references).map(|rungs| rungs.prices[0])
+    }
+
     /// The most that one fill can cost a maker, in [`Book::maker_pays`]. Cash is reckoned at the highest bid, as the
     /// rung that was quoted is secret.
     pub fn worst_fill(&self, limits: &Limits, book: Book, references: &ReferencePrices) -> u64 {
         let lots = u64::from(limits.sizes(book).1.0);
         match book.side {
             Side::Buy => lots,
-            Side::Sell => self.prices(book, references).map_or(0, |rungs| lots * u64::from(rungs.prices[0].0)),
+            Side::Sell => self.highest_bid(book, references).map_or(0, |bid| lots * u64::from(bid.0)),
         }
     }
 

@@ -132,7 +132,8 @@ pub enum Bulletin {
     Accused(Arc<Bench>),
     /// A node has lost some or all of its bond.
     Slashed(Slashing),
-    /// A coming slot's references are fixed.
+    /// A coming slot's references are fixed. Until it is sealed, the seal and the verdict of the slot
+    /// [before last](crate::ANNOUNCED_AHEAD) repeat this.
     References(Announced),
     /// A proof has been shown to be false. This comes again if an earlier one is.
     Halted(Halt),

@@ -5,7 +5,7 @@ use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_mpc::{JobId, Reveal};
 use qm_primitives::{Digest, NodeId, Pages, Signature, Statement, Words, encode};
 
-use crate::Epoch;
+use crate::{Announced, Epoch};
 
 /// What came of one attempt. A node has the new state on disk before it signs this.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,7 +83,7 @@ pub enum Verdict {
         /// The Merkle root of the masked outcomes.
         outcomes: Digest,
         /// The references that it was matched on, as they were announced.
-        references: ReferencePrices,
+        references: Box<Announced>,
         /// The balances that had a deposit or a withdrawal in it, covered or not. Their owners must learn them afresh.
         transferred: Box<[(Account, Holding)]>,
     },
@@ -94,6 +94,11 @@ pub enum Verdict {
 impl Verdict {
     /// The references that the slot was matched on, unless it was refused.
     pub fn references(&self) -> Option<&ReferencePrices> {
+        self.announced().map(|announced| &announced.prices)
+    }
+
+    /// The same, with their ages.
+    pub fn announced(&self) -> Option<&Announced> {
         match self {
             Self::Result { references, .. } => Some(references),
             Self::Refused(_) => None,

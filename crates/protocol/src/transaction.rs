@@ -114,10 +114,16 @@ pub struct Finding {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct References {
     /// They stand from this slot, or from the first that is not yet [announced](crate::Announced) if that is later.
-    /// Their age counts from this one.
     pub from: Slot,
-    /// The new prices.
-    pub prices: Vec<(Asset, Price)>,
+    /// The new prices, each with its age in that slot: how many whole slots before it was seen.
+    pub prices: Vec<(Asset, Price, u32)>,
+}
+
+impl References {
+    /// Prices that were all seen in the slot `from`.
+    pub fn fresh(from: Slot, prices: Vec<(Asset, Price)>) -> Self {
+        Self { from, prices: prices.into_iter().map(|(asset, price)| (asset, price, 0)).collect() }
+    }
 }
 
 /// One of the custodian's instructions.

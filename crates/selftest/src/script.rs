@@ -65,7 +65,7 @@ fn deal_falsely(stage: &mut Stage) -> Option<()> {
 /// Prices, a new account and transfers, each also in a form that is refused.
 fn trade(stage: &mut Stage) {
     let (venue, keyring) = (stage.venue.id, stage.keyring.clone());
-    let references = References { from: Slot(0), prices: vec![(Asset(0), Price(400)), (Asset(1), Price(90))] };
+    let references = References::fresh(Slot(0), vec![(Asset(0), Price(400)), (Asset(1), Price(90))]);
     for signer in [keyring.maker(0), keyring.price_source()] {
         stage.block(vec![Transaction::References(signer.identity.sign(&venue, references.clone()))]);
     }

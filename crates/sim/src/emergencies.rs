@@ -126,7 +126,7 @@ pub(crate) fn signed_anew(cast: &Cast, ledger: &Ledger, command: Command) -> Com
     let feed = |first, named| Feed::new(&cast.venue, holder(first, named).identity);
     match &**transaction {
         Transaction::References(it) => feed(cast.keyring.price_source(), ledger.posts().price_source)
-            .references(it.body.from, it.body.prices.clone()),
+            .references(it.body.from, it.body.prices.iter().map(|&(asset, price, _)| (asset, price)).collect()),
         Transaction::Instruction { instruction, consents } => {
             let mut consents = consents.clone();
             if let (Custody::Transfer(out), [consent]) = (&instruction.body.command, &mut consents[..])

@@ -79,7 +79,7 @@ impl Cluster {
     }
 
     fn references(&self, asset: u8) -> Transaction {
-        let references = References { from: Slot(0), prices: vec![(Asset(asset), Price(100))] };
+        let references = References::fresh(Slot(0), vec![(Asset(asset), Price(100))]);
         Transaction::References(self.keyring.price_source().identity.sign(&self.venue.id, references))
     }
 

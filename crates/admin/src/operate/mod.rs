@@ -14,7 +14,7 @@ mod in_force;
 mod keygen;
 mod last_resort;
 mod post;
-mod price_file;
+mod price_feed;
 mod price_lines;
 mod prices;
 mod relays;

@@ -1,7 +1,7 @@
 //! `quillmark prices`: signs reference prices, and puts them on the ledger.
 //!
-//! Each price that is read is signed once. It is never repeated, because going stale is what protects the makers when
-//! the feed behind this command stops. Nor is it made to look newer than it is: see [`super::unsigned`].
+//! Each price is signed with its age, by the time that its line states. So it goes stale when the feed behind this command stops
+//! or lags, which is what protects the makers. See [`super::unsigned`].
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -19,17 +19,20 @@ use qm_protocol::{References, Transaction};
 use tracing::{info, warn};
 
 use super::post::Post;
-use super::price_lines::{LOOK_EVERY, parse, read_lines};
+use super::price_feed::{LOOK_EVERY, Lines, read_lines};
 use super::unsigned::{Moment, Unsigned};
 
 /// While the ledger is down, newer prices replace older ones here, and do not pile up behind it.
 const MAX_PENDING: usize = 4;
+/// A long file may be wrong in every line. Only its last errors are logged.
+const LOGGED_ERRORS: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Prices {
     /// The price source's folder
     folder: PathBuf,
-    /// Read this file each time that it is replaced, and not standard input. Either has lines such as "ACME 101.25"
+    /// Read this file whenever it changes, and not standard input. Either has lines with a symbol, a price and when that was
+    /// seen, such as "ACME 101.25 2027-01-04T09:30:00.250Z", or with Unix time
     #[arg(long)]
     file: Option<PathBuf>,
 }
@@ -42,7 +45,7 @@ struct Source {
     has_been_at_tip: bool,
     unsigned: Unsigned,
     pending: BTreeMap<Digest, References>,
-    /// For each asset, the last slot whose price the ledger took.
+    /// For each asset, the slot in which the last price that the ledger took was seen.
     taken: BTreeMap<Asset, Slot>,
     /// Lines that could not be read, and prices that the ledger did not take.
     failures: u64,
@@ -74,7 +77,7 @@ impl Prices {
         while !(has_ended && source.unsigned.is_empty() && source.pending.is_empty()) {
             tokio::select! {
                 read = lines.recv(), if !has_ended => match read {
-                    Some((lines, read)) => lines.into_iter().for_each(|line| source.read(line, read)),
+                    Some(lines) => source.read(lines),
                     None => has_ended = true,
                 },
                 () = search.finish(), if !source.has_been_at_tip => {
@@ -103,15 +106,16 @@ impl Prices {
 }
 
 impl Source {
-    fn read(&mut self, line: Result<String>, read: Moment) {
-        match line.and_then(|line| parse(&self.listing, &line)) {
-            Ok(Some((asset, price))) => self.unsigned.put(asset, price, read),
-            Ok(None) => {}
-            Err(why) => {
-                self.failures += 1;
-                warn!("{why:#}");
+    fn read(&mut self, lines: Lines) {
+        let terms = &self.reader.ledger.venue().genesis.terms;
+        let errors = match lines {
+            Ok(lines) => {
+                self.unsigned.read(&self.listing, terms.span(terms.reference_life_slots), &lines, Moment::now())
             }
-        }
+            Err(why) => vec![why],
+        };
+        self.failures += errors.len() as u64;
+        errors.iter().rev().take(LOGGED_ERRORS).rev().for_each(|why| warn!("{why:#}"));
     }
 
     async fn sign(&mut self) -> Result<()> {
@@ -119,11 +123,6 @@ impl Source {
         self.unsigned.see_set_back(ledger.set_back());
         self.unsigned.see_ledger(ledger.time(), now);
         let Some(schedule) = ledger.schedule() else { return Ok(()) };
-        let dropped = self.unsigned.drop_too_old(schedule, now);
-        if dropped > 0 {
-            self.failures += 1;
-            warn!(assets = dropped, "prices are too old for any slot that can still be signed for");
-        }
         if self.pending.len() >= MAX_PENDING || !self.has_been_at_tip {
             return Ok(());
         }
@@ -142,8 +141,8 @@ impl Source {
         // The ledger takes an update if it wants any one of its prices.
         let (taken, dropped): (Vec<_>, Vec<_>) = prices
             .into_iter()
-            .partition(|&(asset, price)| self.reader.ledger.signed_reference(slot, asset) == Some(price));
-        for &(asset, _) in &dropped {
+            .partition(|&(asset, price, _)| self.reader.ledger.signed_reference(slot, asset) == Some(price));
+        for &(asset, ..) in &dropped {
             self.failures += 1;
             let symbol = self.listing.symbol(asset);
             warn!(%slot, symbol, "a price was not taken, as the ledger has another: is a second source running?");
@@ -151,7 +150,7 @@ impl Source {
         if !taken.is_empty() {
             info!(%slot, assets = taken.len(), "the ledger took the prices");
         }
-        self.taken.extend(taken.into_iter().map(|(asset, _)| (asset, slot)));
+        self.taken.extend(taken.into_iter().map(|(asset, _, age)| (asset, Slot(slot.0.saturating_sub(age.into())))));
     }
 
     fn show(&self, gauges: &Gauges) {
@@ -181,8 +180,7 @@ mod tests {
     use super::*;
 
     fn post(stage: &mut Stage, from: Slot, prices: &[(u8, u32)]) -> (Digest, References) {
-        let references =
-            References { from, prices: prices.iter().map(|&(it, price)| (Asset(it), Price(price))).collect() };
+        let references = References::fresh(from, prices.iter().map(|&(it, price)| (Asset(it), Price(price))).collect());
         let signed = stage.keyring.price_source().identity.sign(&stage.venue.id, references.clone());
         let transaction = Transaction::References(signed);
         assert_eq!(stage.block(vec![transaction.clone()]).rejected, []);

@@ -1,14 +1,18 @@
-//! The prices that have been read and not yet signed, and the slots that they may be signed for.
+//! The prices that have been read and not yet signed.
 //!
-//! The ledger reckons a reference's age from the slot that it is signed for, and makers go by that age. So a price is
-//! signed for the slot in which it was read, however long it has had to wait. Whatever is in doubt makes it look older.
+//! They are signed once in each slot, each with its age, which makers go by. That counts from the time that its line states,
+//! however long the line or the price has had to wait. Whatever is in doubt makes it look older.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use anyhow::{Error, anyhow};
+use qm_gateway::Listing;
 use qm_market::{Asset, Price, Slot};
 use qm_primitives::Time;
 use qm_protocol::{References, Schedule, SetBack};
+
+use super::price_lines::{Tick, parse};
 
 /// Blocks take a while to come, so the clock may seem this far ahead of the ledger's, or a slot if that is longer.
 const LEAST_TOLERANCE: Duration = Duration::from_secs(1);
@@ -25,7 +29,7 @@ impl Moment {
         Self { time: Time::now(), steady: Instant::now() }
     }
 
-    pub fn earlier_by(self, span: Duration) -> Self {
+    fn earlier_by(self, span: Duration) -> Self {
         Self { time: self.time - span, steady: self.steady - span }
     }
 
@@ -42,8 +46,10 @@ impl Moment {
 
 #[derive(Default)]
 pub struct Unsigned {
-    /// The latest price of each asset, and a moment before it came.
+    /// The latest price of each asset, and when it was seen.
     prices: BTreeMap<Asset, (Price, Moment)>,
+    /// When each asset's latest price was seen, whether or not it has been signed since.
+    latest: BTreeMap<Asset, Time>,
     /// The ledger takes one price for an asset and a slot.
     last_slot: Option<Slot>,
     /// The time of the block that came soonest after it was made, and when it came.
@@ -56,8 +62,33 @@ impl Unsigned {
         self.prices.is_empty()
     }
 
-    pub fn put(&mut self, asset: Asset, price: Price, read: Moment) {
-        self.prices.insert(asset, (price, read));
+    /// Takes each asset's latest price in these lines, unless that is older than `life`. It says what was wrong with any.
+    pub fn read(&mut self, listing: &Listing, life: Duration, lines: &[String], now: Moment) -> Vec<Error> {
+        let (mut ticks, mut errors) = (Vec::new(), Vec::new());
+        for line in lines {
+            match parse(listing, line, now.time) {
+                Ok(tick) => ticks.extend(tick),
+                Err(why) => errors.push(why),
+            }
+        }
+        ticks.sort_by_key(|tick| tick.seen);
+        let mut newest = BTreeMap::new();
+        newest.extend(ticks.into_iter().map(|tick| (tick.asset, tick)));
+        for Tick { asset, price, seen } in newest.into_values() {
+            let age = now.time.since(seen);
+            // A time that is yet to come is from before the clock was set back.
+            let is_outdated = self.latest.get(&asset).is_some_and(|&latest| seen < latest && latest <= now.time);
+            if age >= life {
+                let (symbol, age) = (listing.symbol(asset), age.as_secs());
+                errors.push(anyhow!(
+                    "{symbol}'s price is {age} s old, and was not signed: check the feed, and its clock"
+                ));
+            } else if !is_outdated {
+                self.latest.insert(asset, seen);
+                self.prices.insert(asset, (price, now.earlier_by(age)));
+            }
+        }
+        errors
     }
 
     /// Forgets the ledger's time, if that has been set back.
@@ -80,118 +111,28 @@ impl Unsigned {
         self.ledger_clock.is_none_or(|clock| clock.carried_to(now) + tolerance < now.time)
     }
 
-    /// Drops the prices that came too long before the first slot to be signed for it, once that slot is due, and those
-    /// whose own slot and the next have both been signed for.
-    pub fn drop_too_old(&mut self, schedule: Schedule, now: Moment) -> usize {
-        let (first, count) = (schedule.send_time(Slot(0)), self.prices.len());
-        if now.time >= first {
-            self.prices.retain(|_, (_, read)| read.earliest(now) + schedule.slot_length() >= first);
-        }
-        self.prices.retain(|_, (_, read)| self.last_slot <= Some(schedule.open_slot(read.earliest(now))));
-        count - self.prices.len()
-    }
-
-    /// Takes out the prices of the earliest slot, if that is due. They are signed half a slot before its close, to be
-    /// on the ledger by the seal. One that came after its slot's signing goes with the next.
+    /// Takes out the prices that are due. They are signed half a slot before its close, to be on the ledger by the seal. One
+    /// that came after its slot's signing goes with the next.
     pub fn take_due(&mut self, schedule: Schedule, now: Moment) -> Option<References> {
-        let first_free = self.last_slot.map_or(Slot(0), Slot::next);
-        let slot_of = |read: Moment| schedule.open_slot(read.earliest(now)).max(first_free);
-        let from = self.prices.values().map(|&(_, read)| slot_of(read)).min()?;
-        if now.time < schedule.send_time(from) || self.is_ahead_of_ledger(schedule, now) {
+        let open = schedule.open_slot(now.time);
+        let from = if now.time < schedule.send_time(open) { Slot(open.0.checked_sub(1)?) } else { open };
+        if self.last_slot >= Some(from) || self.is_ahead_of_ledger(schedule, now) {
+            return None;
+        }
+        let age = |seen: Moment| {
+            let slots =
+                schedule.send_time(from).since(seen.earliest(now)).as_micros() / schedule.slot_length().as_micros();
+            u32::try_from(slots).unwrap_or(u32::MAX)
+        };
+        let due = self.prices.extract_if(.., |_, (_, seen)| seen.earliest(now) < schedule.close(from));
+        let prices = Vec::from_iter(due.map(|(asset, (price, seen))| (asset, price, age(seen))));
+        if prices.is_empty() {
             return None;
         }
         self.last_slot = Some(from);
-        let due = self.prices.extract_if(.., |_, &mut (_, read)| slot_of(read) == from);
-        Some(References { from, prices: due.map(|(asset, (price, _))| (asset, price)).collect() })
+        Some(References { from, prices })
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::LazyLock;
-
-    use super::*;
-
-    /// Slot `n` closes at second `100 + n`.
-    const SCHEDULE: Schedule = Schedule::new(Time(100_000_000), 1000);
-
-    /// At this many true ms, on a clock that is `error_ms` ahead.
-    fn off(ms: u64, error_ms: u64) -> Moment {
-        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-        Moment { time: Time(1000 * (ms + error_ms)), steady: *START + Duration::from_millis(ms) }
-    }
-
-    fn at(ms: u64) -> Moment {
-        off(ms, 0)
-    }
-
-    #[test]
-    fn a_clock_that_stays_ahead_after_a_set_back_is_noticed() {
-        let mut unsigned = Unsigned::default();
-        unsigned.see_ledger(off(0, 60_000).time, off(0, 60_000));
-        unsigned.see_set_back(SetBack(1));
-        unsigned.see_ledger(at(1000).time, off(1000, 60_000));
-        assert!(unsigned.is_ahead_of_ledger(SCHEDULE, off(1000, 60_000)));
-    }
-
-    fn in_touch() -> Unsigned {
-        let mut unsigned = Unsigned::default();
-        unsigned.see_ledger(at(900).time, at(1000));
-        unsigned
-    }
-
-    /// The slot and the assets of what is signed.
-    fn sign(unsigned: &mut Unsigned, now: Moment) -> Option<(u64, Vec<u8>)> {
-        let References { from, prices } = unsigned.take_due(SCHEDULE, now)?;
-        Some((from.0, prices.iter().map(|(asset, _)| asset.0).collect()))
-    }
-
-    #[test]
-    fn prices_are_signed_once_a_slot_when_traders_send() {
-        let mut unsigned = in_touch();
-        unsigned.put(Asset(0), Price(1), at(104_200));
-        assert_eq!([104_400, 104_500].map(|ms| sign(&mut unsigned, at(ms))), [None, Some((5, vec![0]))]);
-        unsigned.put(Asset(0), Price(2), at(104_600));
-        unsigned.put(Asset(1), Price(2), at(105_100));
-        assert_eq!([105_200, 105_500].map(|ms| sign(&mut unsigned, at(ms))), [None, Some((6, vec![0, 1]))]);
-    }
-
-    #[test]
-    fn a_price_that_has_waited_out_a_stall_is_signed_for_the_slot_in_which_it_was_read() {
-        let mut unsigned = in_touch();
-        unsigned.put(Asset(0), Price(1), at(113_200));
-        unsigned.put(Asset(1), Price(1), at(190_200));
-        let signed = [(); 3].map(|()| sign(&mut unsigned, at(190_600)));
-        assert_eq!(signed, [Some((14, vec![0])), Some((91, vec![1])), None]);
-    }
-
-    /// The process was stopped, and now signs in between the lines that waited in its pipe.
-    #[test]
-    fn lines_that_waited_together_do_not_each_take_a_later_slot() {
-        let (mut unsigned, now) = (in_touch(), at(125_600));
-        let signed = [0, 1, 2, 3].map(|asset| {
-            unsigned.put(Asset(asset), Price(1), at(113_200));
-            unsigned.drop_too_old(SCHEDULE, now);
-            sign(&mut unsigned, now).map(|(slot, _)| slot)
-        });
-        assert_eq!(signed, [Some(14), Some(15), None, None]);
-        assert!(unsigned.is_empty());
-    }
-
-    #[test]
-    fn a_fast_clock_makes_no_price_look_newer() {
-        let mut unsigned = in_touch();
-        unsigned.put(Asset(0), Price(1), off(104_200, 30_000));
-        assert_eq!(sign(&mut unsigned, off(104_600, 30_000)), None);
-        assert_eq!(sign(&mut unsigned, at(140_600)), Some((5, vec![0])));
-    }
-
-    #[test]
-    fn a_price_from_long_before_the_opening_is_dropped() {
-        let mut unsigned = in_touch();
-        unsigned.put(Asset(0), Price(1), at(20_000));
-        unsigned.put(Asset(1), Price(1), at(99_000));
-        assert_eq!([99_100, 99_500].map(|ms| unsigned.drop_too_old(SCHEDULE, at(ms))), [0, 1]);
-        assert_eq!(sign(&mut unsigned, at(99_500)), Some((0, vec![1])));
-    }
-}
+mod tests;

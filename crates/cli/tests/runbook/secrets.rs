@@ -16,7 +16,7 @@ const AMOUNTS: [&str; 3] = ["99992.49", "9999249", "9876543"];
 pub fn none_reach_a_log_or_a_metric(site: &Site) {
     site.write("bolt.toml", "life_slots = 60\n[[rule]]\nsymbol = 'BOLT'\nspread_bps = 2\nmax_reference_age_slots = 30\nfills = [1, 0, 0, 0]");
     site.ok("rule send bolt.toml --daemon maker");
-    assert!(site.run("prices prices", "BOLT 7.50\n").0);
+    site.post_prices(&["BOLT 7.50"]);
     let before = series(site);
     let mut own = site.ok(&format!("{ORDER} alice"));
     own += &site.run(&format!("{ORDER} bob"), "").1;

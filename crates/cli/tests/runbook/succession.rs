@@ -111,7 +111,7 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
     site.start_clients();
 
     site.ok("rule reset --daemon maker");
-    assert!(site.run("prices prices", "ACME 100.00\nBOLT 25.00\n").0);
+    site.post_prices(&["ACME 100.00", "BOLT 25.00"]);
     let order = |terms: &str| -> Value {
         let told = site.ok(&format!("order {terms} --daemon alice --json"));
         serde_json::Deserializer::from_str(&told).into_iter().last().unwrap().unwrap()

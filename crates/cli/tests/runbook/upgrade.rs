@@ -133,7 +133,7 @@ impl Drop for Ends<'_> {
 impl Load {
     fn feed_prices(&self, site: &Path) {
         while !self.is_over.load(Relaxed) {
-            std::fs::write(site.join("feed/next"), "ACME 100.00\nBOLT 7.50\n").unwrap();
+            std::fs::write(site.join("feed/next"), crate::site::seen_now(&["ACME 100.00", "BOLT 7.50"])).unwrap();
             std::fs::rename(site.join("feed/next"), site.join("feed/prices")).unwrap();
             std::thread::sleep(Duration::from_millis(500));
         }

@@ -7,7 +7,7 @@ use crate::site::Site;
 fn publish(site: &Site, price: &str) -> Value {
     let acme =
         || serde_json::from_str::<Value>(&site.ok("rule show --daemon maker --json")).unwrap()["rules"][0].take();
-    assert!(site.run("prices prices", &format!("ACME {price}\n")).0);
+    site.post_prices(&[&format!("ACME {price}")]);
     site.until("the maker to see the reference", || acme()["offer"]["reference"] == price);
     acme()
 }

@@ -113,7 +113,7 @@ fn a_flood_is_cut_off_after_a_bounded_answer_and_costs_others_nothing() {
 fn a_reference_that_is_out_of_bounds_or_badly_signed_is_rejected_with_its_reason() {
     let mut rig = Rig::new();
     rig.run_to(0, 0);
-    let references = |price| References { from: Slot(5), prices: vec![(Asset(0), Price(price))] };
+    let references = |price| References::fresh(Slot(5), vec![(Asset(0), Price(price))]);
     let zero = rig.keyring.price_source().identity.sign(&rig.venue.id, references(0));
     let forged = qm_primitives::Signed { body: references(1), signature: Signature([1; 64]) };
     for (signed, reason) in [(zero, "at least 1"), (forged, "not signed")] {

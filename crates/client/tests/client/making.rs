@@ -106,7 +106,9 @@ fn a_maker_from_whom_the_relays_keep_the_references_quotes_nothing() {
     rig.run_to(3, -700);
     quote(&mut rig, maker, 3, quotes(1, USUAL));
     rig.run_to(4, 400);
-    assert_eq!(outcomes(&rig, alice), [Outcome::filled(ASK), NO_QUOTE, Outcome::filled(ASK)]);
+    // The relays must keep a verdict from everybody to do so.
+    let served = Vec::from_iter(rig.backstage().nodes.served.values().map(|&(_, outcome)| outcome));
+    assert_eq!(served, [Outcome::filled(ASK), NO_QUOTE, Outcome::filled(ASK)]);
 }
 
 /// The source says 10 for 1,000, at the last moment before a close. A maker that prices from a fair value of its own

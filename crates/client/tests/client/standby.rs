@@ -99,23 +99,29 @@ fn a_first_relay_that_withholds_whenever_it_serves_alone_gets_ever_fewer_chances
     assert_eq!(Vec::from_iter((0..waits.len()).filter(|&slot| waits[slot] > usual)), [0, 4, 12, 28, 60]);
 }
 
-fn told_old(rig: &Rig, client: MachineId) -> Vec<u64> {
-    let mut told = rig.picked(client, |it| if let Report::OldReferences(it) = it { Some(it.slot.0) } else { None });
-    told.sort();
-    told
+/// The ages that each slot's verdict gave. The rig's one reference is signed for slot 0.
+fn ages(rig: &Rig, client: MachineId) -> Vec<(u64, u32)> {
+    rig.settled(client).iter().filter_map(|it| Some((it.slot.0, it.verdict.announced()?.ages[0]))).collect()
 }
 
 #[test]
-fn a_first_relay_cannot_pass_an_old_reference_off_as_fresh() {
-    let mut rig = Rig::new();
-    let announces = |it: &qm_protocol::Bulletin| matches!(it, qm_protocol::Bulletin::References(_));
-    rig.corrupt_relay(
-        0,
-        withholding(move |it| matches!(it, ToClient::Certificate(it) if it.header.bulletins.iter().any(announces))),
-    );
-    let alice = rig.alice(Config::default(), None);
-    rig.run_to(11, 400);
-    assert_eq!(told_old(&rig, alice), [11, 12, 13]);
+fn no_relays_can_pass_an_old_reference_off_as_fresh() {
+    for corrupt in [1, 2] {
+        let mut rig = Rig::new();
+        let only_announces = |it: &qm_protocol::Header| {
+            it.bulletins.iter().any(|it| matches!(it, qm_protocol::Bulletin::References(it) if it.slot.0 > 2))
+                && it.verdicts().next().is_none()
+        };
+        for relay in 0..corrupt {
+            rig.corrupt_relay(
+                relay,
+                withholding(move |it| matches!(it, ToClient::Certificate(it) if only_announces(&it.header))),
+            );
+        }
+        let alice = rig.alice(Config::default(), None);
+        rig.run_to(13, 400);
+        assert_eq!(ages(&rig, alice)[10..], [(10, 10), (11, 11), (12, 12), (13, 13)]);
+    }
 }
 
 #[test]
@@ -124,5 +130,34 @@ fn a_trader_that_was_away_when_an_old_reference_was_announced_is_told_of_it_with
     rig.run_to(11, 400);
     let alice = rig.alice(Config { resume: Some(Slot(10)), ..Config::default() }, None);
     rig.run_to(13, 400);
-    assert_eq!(told_old(&rig, alice), [11, 12, 13, 14, 15]);
+    assert_eq!(ages(&rig, alice), [(10, 10), (11, 11), (12, 12), (13, 13)]);
+}
+
+#[test]
+fn a_trader_has_a_slots_references_before_that_can_hold_an_order_though_verdicts_are_late_or_withheld() {
+    let mut rig = Rig::new();
+    rig.has_secrets = true;
+    let has_slot_16 =
+        |it: &qm_protocol::Bulletin| matches!(it, qm_protocol::Bulletin::References(it) if it.slot.0 == 16);
+    for relay in 0..2 {
+        let is_withheld =
+            move |it: &ToClient| matches!(it, ToClient::Certificate(it) if it.header.bulletins.iter().any(has_slot_16));
+        rig.corrupt_relay(relay, withholding(is_withheld));
+    }
+    let alice = rig.alice(Config::default(), None);
+    for (until, is_stalled) in [(8, false), (11, true), (16, false)] {
+        rig.backstage().nodes.conduct.stall = is_stalled;
+        rig.run_to(until, 0);
+    }
+    let (mut told, mut held_back, mut free) = (Vec::new(), None, Vec::new());
+    for report in &rig.reports[&alice] {
+        match *report {
+            Report::References(ref announced) => told.push(announced.slot),
+            Report::HeldBack(slot, _) => held_back = Some(slot),
+            Report::Sent(slot) if held_back != Some(slot) => free.push((slot.0, told.contains(&slot))),
+            _ => {}
+        }
+    }
+    assert!(free.iter().all(|&(_, was_told)| was_told), "{free:?}");
+    assert!(free.ends_with(&Vec::from_iter((6..16).map(|slot| (slot, true)))), "{free:?}");
 }

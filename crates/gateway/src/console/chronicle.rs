@@ -291,7 +291,7 @@ mod tests {
         stage.slots(2);
         assert_eq!(shows(&stage, 0, "ReferenceStale"), (false, true));
         let prices = vec![(Asset(0), Price(10_000)), (Asset(1), Price(10_000))];
-        let references = References { from: stage.ledger.next_seal(), prices };
+        let references = References::fresh(stage.ledger.next_seal(), prices);
         stage.block(vec![Transaction::References(
             stage.keyring.price_source().identity.sign(&stage.venue.id, references),
         )]);

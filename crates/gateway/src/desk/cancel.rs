@@ -136,7 +136,8 @@ impl Blotter {
 
     /// The order's try, if it has one out. A brake must stop it just if the cancel that follows that will.
     pub(super) fn try_of(&self, open: &Open) -> Option<Try> {
-        let forebears = open.sending.as_ref().filter(|sending| sending.is_out)?.forebears.clone();
+        let sending = open.sending.as_ref().filter(|sending| sending.is_out)?;
+        let (forebears, ceiling) = (sending.forebears.clone(), sending.ceiling);
         let (mut names, mut orders) = (vec![Name::order(&open.ticket.id)], vec![open.claim.order]);
         names.extend(open.ticket.user.as_deref().map(Name::user));
         if let Some(parent) = &open.ticket.parent {
@@ -144,7 +145,7 @@ impl Blotter {
             names.extend(slices.map(|slice| Name::order(&slice.ticket.id)).chain([Name::parent(parent)]));
             orders.extend(self.legs_left(parent));
         }
-        Some(Try { names, forebears, books: orders.iter().map(|order| (order.asset, order.side)).collect() })
+        Some(Try { names, forebears, ceiling, books: orders.iter().map(|order| (order.asset, order.side)).collect() })
     }
 
     /// How a cancel of this order stands, by what is on disk.

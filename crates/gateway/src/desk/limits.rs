@@ -4,13 +4,17 @@
 //! checked refuses the order.
 //!
 //! References, balances and the file change while an order rests, so each try is checked too, and is skipped if it fails.
+//!
+//! A sale's packet bounds its price only from below, so it is valued at the ladder's highest bid. A try is often handed to the
+//! client before its slot's references are known. So it goes with a **ceiling**, a price at which it keeps to the limits, and
+//! counts at that price. The client, which has the references by the freeze, sends cover if the ladder reaches higher.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use qm_market::{Asset, Holding, Order, Price, Side, Slot};
+use qm_market::{Asset, Book, Holding, Order, Price, Side, Slot};
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
@@ -29,6 +33,9 @@ unlimited = true
 const SET_OR_WAIVE: &str = "set one, such as `order_lots = 5000`, or write `unlimited = true`";
 /// The venue's time can be set back.
 const KEPT_DAYS: usize = 3;
+/// Until its slot's references come, a try may keep this share more of `day_value` than its value. A smaller rise then does
+/// not have to wait for the office.
+const SLACK_PART: i128 = 100;
 
 /// A limit that is in force.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -218,14 +225,25 @@ impl RiskLimits {
 
     /// The same for one try. A collar bars none whose limit the market has moved away from, as that makes no price worse.
     fn check_try(&self, line: &Line, slot: Slot, order: Order, out: &[Order]) -> Result<(), Problem> {
-        let is_away = line.reference(order.asset).is_some_and(|it| order.side.cost(order.limit) <= order.side.cost(it));
-        self.check_kinds(
-            Kind::ALL.into_iter().filter(|&kind| kind != Kind::CollarBps || !is_away),
-            line,
-            slot,
-            order,
-            out,
-        )
+        let reference = Exposure { line, slot, orders: Vec::new() }.reference(order.asset);
+        let is_away = reference.is_ok_and(|it| order.side.cost(order.limit) <= order.side.cost(it));
+        let kinds = Kind::ALL.into_iter().filter(|&kind| kind != Kind::CollarBps || !is_away);
+        self.check_kinds(kinds, line, slot, order, out)
+    }
+
+    /// For a try that has passed those checks, if it needs one. Its slack is from the room that all other working orders leave.
+    fn ceiling(&self, others: &Exposure, order: Order) -> Result<Option<(Book, Price)>, String> {
+        let [alone, daily] = [Kind::OrderValue, Kind::DayValue].map(|kind| Some(self.bound(order.asset, kind)?.1));
+        let book = others.line.listing.limits.book_of(&order).ok().filter(|_| order.side == Side::Sell);
+        let Some(book) = book.filter(|_| alone.or(daily).is_some()) else { return Ok(None) };
+        let mut most = alone.unwrap_or(i128::MAX);
+        if let Some(daily) = daily {
+            let is_exact = others.line.announced_by(others.slot).is_some_and(|it| it.slot == others.slot);
+            let value = others.value(order)?;
+            let room = daily - others.day_value(&self.stated)? - value;
+            most = most.min(value + if is_exact { 0 } else { room.clamp(0, value / SLACK_PART) });
+        }
+        Ok(Some((book, Price(u32::try_from(most / i128::from(order.size.0)).unwrap_or(u32::MAX)))))
     }
 
     fn check_kinds(
@@ -274,8 +292,11 @@ struct Exposure<'a> {
 }
 
 impl Exposure<'_> {
+    /// The slot's own, or else the latest that is known.
     fn reference(&self, asset: Asset) -> Result<Price, String> {
-        self.line.reference(asset).ok_or_else(|| "a reference price is not fresh".into())
+        let last = self.line.reference(asset);
+        let latest = self.line.announced_by(self.slot).map_or(last, |announced| announced.current().get(asset));
+        last.and(latest).ok_or_else(|| "a reference price is not fresh".into())
     }
 
     /// Rounded up.
@@ -284,10 +305,15 @@ impl Exposure<'_> {
         Ok((10_000 * u64::from(order.limit.0.abs_diff(reference))).div_ceil(reference.into()).into())
     }
 
-    /// A sale's limit only bounds its price from below.
+    /// The most that it can come to.
     fn value(&self, order: Order) -> Result<i128, String> {
-        let price =
-            if order.side == Side::Buy { order.limit.0 } else { order.limit.0.max(self.reference(order.asset)?.0) };
+        let (Listing { limits, ladder, .. }, mut price) = (&self.line.listing, order.limit.0);
+        if order.side == Side::Sell {
+            let reference = self.reference(order.asset)?;
+            let references = (0..=order.asset.0).map(|_| Some(reference)).collect();
+            let highest = limits.book_of(&order).ok().and_then(|book| ladder.highest_bid(book, &references));
+            price = price.max(highest.unwrap_or(reference).0);
+        }
         Ok(i128::from(price) * i128::from(order.size.0))
     }
 
@@ -341,6 +367,11 @@ impl Open {
     fn valued(&self, line: &Line) -> Order {
         valued(self.claim.order, self.ticket.arrival.as_deref().and_then(|price| line.listing.price(price).ok()))
     }
+
+    /// The same, with a sale's limit raised to the ceiling of its try.
+    fn at_its_ceiling(&self, line: &Line) -> Order {
+        valued(self.valued(line), self.sending.as_ref().and_then(|sending| Some(sending.ceiling?.1)))
+    }
 }
 
 impl Blotter {
@@ -363,28 +394,37 @@ impl Blotter {
         working.map(|(_, open)| open.valued(line)).chain(unsent).collect()
     }
 
-    /// Why the limits bar a try of the order at `index` in this slot, beside the others that may have filled before `end`.
-    /// Those that have no try out do not count, as their own tries will be checked.
-    pub(super) fn why_barred(&self, line: &Line, index: usize, slot: Slot, end: Slot) -> Option<String> {
-        if self.limits.bounds.is_empty() {
-            return None;
+    /// Gives a try of the order at `index` in this slot its ceiling, or says why the limits bar it, beside the others that may
+    /// have filled before `end`. Those that have no try out do not count, as their own tries will be checked.
+    pub(super) fn judge_try(&mut self, line: &Line, index: usize, slot: Slot, end: Slot) -> Result<(), String> {
+        let mut ceiling = None;
+        if !self.limits.bounds.is_empty() {
+            let counts = |open: &&Open| match &open.sending {
+                Some(sending) => sending.is_out && Slot(open.ticket.try_slot) < end,
+                None => open.ticket.state.is_working(),
+            };
+            let order = self.open[index].claim.order;
+            let mut orders = Vec::from_iter(self.open.iter().filter(counts).map(|open| open.at_its_ceiling(line)));
+            self.limits.check_try(line, slot, order, &orders).map_err(|breach| breach.message)?;
+            let is_waiting =
+                |&(at, open): &(usize, &Open)| at != index && open.ticket.state.is_working() && !counts(&open);
+            orders.extend(self.open.iter().enumerate().filter(is_waiting).map(|(_, open)| open.valued(line)));
+            ceiling = self.limits.ceiling(&Exposure { line, slot, orders }, order)?;
         }
-        let counts = |open: &Open| match &open.sending {
-            Some(sending) => sending.is_out && Slot(open.ticket.try_slot) < end,
-            None => open.ticket.state.is_working(),
-        };
-        let out = Vec::from_iter(self.open.iter().filter(|open| counts(open)).map(|open| open.valued(line)));
-        self.limits.check_try(line, slot, self.open[index].claim.order, &out).err().map(|breach| breach.message)
+        self.open[index].sending.iter_mut().for_each(|sending| sending.ceiling = ceiling);
+        Ok(())
     }
 
-    /// The client is given a try many slots ahead. This calls back those that the limits have come to bar since.
+    /// The client is given a try many slots ahead. This judges each again, and calls back those that the limits have come to bar.
     pub(super) fn call_back_barred(&mut self, line: &mut Line, now: Time) {
-        for index in 0..self.open.len() {
+        let mut by_slot = Vec::from_iter(0..self.open.len());
+        by_slot.sort_by_key(|&index| self.open[index].ticket.try_slot);
+        for index in by_slot {
             let Open { ticket, sending, .. } = &self.open[index];
             let slot = Slot(ticket.try_slot);
             if sending.as_ref().is_some_and(|sending| sending.is_out && !sending.is_called_back)
                 && slot >= line.first_open(now)
-                && let Some(why) = self.why_barred(line, index, slot, slot)
+                && let Err(why) = self.judge_try(line, index, slot, slot)
             {
                 let open = &mut self.open[index];
                 open.call_back(line, self.trader);

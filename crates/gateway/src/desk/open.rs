@@ -39,6 +39,8 @@ pub struct Sending {
     pub is_stopped: bool,
     /// Why the limits barred its latest try, if they did.
     pub barred: Option<String>,
+    /// For a sale under a limit on value, the try's book and the highest price that the limits leave it.
+    pub ceiling: Option<(qm_market::Book, qm_market::Price)>,
     /// It is given for no slot from this one on.
     pub end: Slot,
     /// By this [uptime](Line::uptime) the last of its slots has closed, whatever the wall clock says.

@@ -189,14 +189,12 @@ impl Line {
                 self.status.settled = Some(settled.slot.0);
                 self.note_verdict(settled);
                 self.mark.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
-                self.old_references = self.old_references.split_off(&settled.slot);
-                if let Some(references) = settled.verdict.references() {
-                    let is_old = |asset| self.old_references.get(&settled.slot).is_some_and(|it| it.is_old(asset));
-                    let current = self.listing.assets().map(|asset| references.get(asset).filter(|_| !is_old(asset)));
-                    (self.references, self.references_at) = (Some((settled.slot, current.collect())), self.uptime);
+                self.announced = self.announced.split_off(&settled.slot.next());
+                if let Some(announced) = settled.verdict.announced() {
+                    (self.references, self.references_at) = (Some((settled.slot, announced.current())), self.uptime);
                 }
             }
-            Report::OldReferences(announced) => _ = self.old_references.insert(announced.slot, announced.clone()),
+            Report::References(announced) => _ = self.announced.insert(announced.slot, announced.clone()),
             Report::Halted(halt) if self.mark.void_from.is_none_or(|from| halt.void_from < from) => {
                 let why = Refusal::Halted(*halt).to_string();
                 error!("{why}");

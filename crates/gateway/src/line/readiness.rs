@@ -161,6 +161,11 @@ impl Line {
         self.fresh_references().ok()?.1.get(asset)
     }
 
+    /// The references of this slot, or else of the last before it that is still to be settled, if any have come.
+    pub(crate) fn announced_by(&self, slot: Slot) -> Option<&qm_protocol::Announced> {
+        self.announced.range(..=slot).next_back().map(|(_, announced)| announced)
+    }
+
     pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
         self.fresh_references().map(|(slot, references)| self.spreads.indication(&self.listing, slot, references))
     }

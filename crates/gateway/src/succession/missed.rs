@@ -12,7 +12,7 @@ use qm_client::{
 };
 use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReportLine, Slot};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Epoch, Roster, SetBack, Venue, Verdict};
+use qm_protocol::{Announced, Epoch, Roster, SetBack, Venue, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::Earlier;
@@ -104,10 +104,11 @@ impl MissedResult {
         self.cover_edition.map(Named::Cover).or(self.maker.as_ref().and_then(quotes))
     }
 
-    /// The reverse. It leaves blank what records never use of a slot that is past: roots, quotes and statements.
+    /// The reverse. It leaves blank what records never use of a slot that is past: roots, ages, quotes and statements.
     fn recalled(self, account: Account, limits: &Limits) -> Recalled {
         let verdict = Verdict::Result {
-            references: self.references.into_iter().collect(),
+            references: Announced { slot: self.slot, prices: self.references.into_iter().collect(), ages: Vec::new() }
+                .into(),
             below_floor: false,
             claim: Box::default(),
             epoch: Epoch(0),

@@ -30,7 +30,7 @@ impl History {
         let copy = Record::create(&record.to_string_lossy(), venue)?;
         let mut ledger = Ledger::new(venue.clone());
         let (mut blocks, mut proofs) = (Writer::new(copy.clone(), &ledger), LastProofs::default());
-        let (mut clerk, mut references) = (Clerk::new(venue), ReferencePrices::default());
+        let (mut clerk, mut references, mut unannounced) = (Clerk::new(venue), ReferencePrices::default(), 0);
         let mut market = table(record, "market", "slot,asset,reference")?;
         let mut slashings = table(record, "slashings", "slot,node,offence,amount,evidence")?;
         let (mut verdicts, mut proved, mut packets) = (Vec::new(), BTreeMap::<Slot, Time>::new(), 0);
@@ -48,12 +48,12 @@ impl History {
             verdicts.extend(in_workload.map(|(slot, verdict)| (slot, verdict.clone())));
             for bulletin in header.bulletins {
                 match bulletin {
-                    Bulletin::References(Announced { slot, prices, .. }) if slot.0 < slots => {
+                    Bulletin::References(Announced { slot, prices, .. }) if (unannounced..slots).contains(&slot.0) => {
                         let assets = (0..venue.genesis.limits.assets).map(Asset);
                         for asset in assets.filter(|&asset| prices.get(asset) != references.get(asset)) {
                             market.serialize((slot, asset, prices.get(asset).unwrap_or(Price(0))))?;
                         }
-                        references = prices;
+                        (references, unannounced) = (prices, slot.0 + 1);
                     }
                     Bulletin::Sealed { slot, .. } if slot.0 < slots => {
                         packets += ledger.slot(slot).map_or(0, |record| record.packets.count())

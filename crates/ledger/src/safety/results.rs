@@ -10,7 +10,7 @@ use std::sync::Arc;
 use qm_market::Slot;
 use qm_mpc::{JobId, Mode, PAIRS, PairKeys, Purpose, Reveal, Revealed};
 use qm_primitives::{FULL_CREW, NodeSet, SMALL_CREW};
-use qm_protocol::{Bulletin, Claim, Epoch, Refusal, SlotResult, Verdict, outcome_pages};
+use qm_protocol::{Announced, Bulletin, Claim, Epoch, Refusal, SlotResult, Verdict, outcome_pages};
 
 use super::Safety;
 use crate::context::{Context, Effect};
@@ -118,7 +118,8 @@ impl Safety {
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
-        let (claim, references) = (claim.digest().into(), attempt.references.clone());
+        let announced = Announced { slot, prices: attempt.references.clone(), ages: self.slots[&slot].ages.clone() };
+        let (claim, references) = (claim.digest().into(), announced.into());
         let transferred = attempt.transfers.iter().map(|it| (it.transfer.account, it.transfer.holding)).collect();
         self.give_verdict(
             cx,

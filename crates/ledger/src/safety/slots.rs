@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{ReferencePrices, Slot};
 use qm_mpc::{Crew, PairSet, Reveal};
 use qm_primitives::{NodeSet, SMALL_CREW, Signed, Time};
-use qm_protocol::{Bulletin, Epoch, PacketTable, Pad, Receipt, Refusal, Seal, SlotResult, Verdict};
+use qm_protocol::{Announced, Bulletin, Epoch, PacketTable, Pad, Receipt, Refusal, Seal, SlotResult, Verdict};
 
 use super::Safety;
 use crate::context::{Context, Effect};
@@ -33,6 +33,8 @@ pub struct SlotRecord {
     pub pad: Pad,
     /// The references that were announced for it.
     pub references: ReferencePrices,
+    /// Their ages, by asset.
+    pub(crate) ages: Vec<u32>,
     /// The attempt that is under way, or that succeeded.
     pub attempt: Option<Arc<Attempt>>,
     /// What that attempt's crew signed. Until there is a verdict it is only a candidate.
@@ -151,6 +153,7 @@ impl Safety {
         );
         out.extend(self.spares.range(slot.next()..).map(|(_, &spare)| Bulletin::Spare(spare).into()));
         (self.next_seal, self.seals) = (slot.next(), self.seals + 1);
+        let Announced { prices: references, ages, .. } = cx.registry.references.announced(slot);
         let record = SlotRecord {
             slot,
             epoch,
@@ -158,7 +161,8 @@ impl Safety {
             receipts,
             packets: Arc::clone(&seal.packets),
             pad: self.pad_of(slot),
-            references: cx.registry.references.announced(slot),
+            references,
+            ages,
             attempt: None,
             result: None,
             verdict: None,

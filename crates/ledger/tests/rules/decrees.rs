@@ -8,7 +8,7 @@ use qm_protocol::*;
 use crate::{accept, is_early, is_invalid};
 
 fn price(stage: &Stage, source: &Secrets, from: u64, price: u16) -> Transaction {
-    let references = References { from: Slot(from), prices: vec![(Asset(0), Price(price.into()))] };
+    let references = References::fresh(Slot(from), vec![(Asset(0), Price(price.into()))]);
     Transaction::References(source.identity.sign(&stage.venue.id, references))
 }
 

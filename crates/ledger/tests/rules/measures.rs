@@ -38,7 +38,7 @@ fn has_new_key(stage: &Stage) -> bool {
 #[test]
 fn a_halted_asset_has_no_reference_until_it_is_resumed_and_the_others_keep_theirs() {
     let mut stage = opened();
-    let references = References { from: Slot(0), prices: vec![(Asset(0), Price(400)), (Asset(1), Price(90))] };
+    let references = References::fresh(Slot(0), vec![(Asset(0), Price(400)), (Asset(1), Price(90))]);
     let references = stage.keyring.price_source().identity.sign(&stage.venue.id, references);
     accept(&mut stage, Transaction::References(references));
     assert!(is_invalid(&stage, &stage.measure(Measure::HaltAsset(Asset(2)))));

@@ -8,7 +8,7 @@ use qm_protocol::{Announced, Bulletin, FullReceipt, PacketTable, References, Row
 use crate::*;
 
 fn signed(stage: &Stage, from: u64, asset: u8, price: u32) -> Transaction {
-    let references = References { from: Slot(from), prices: vec![(Asset(asset), Price(price))] };
+    let references = References::fresh(Slot(from), vec![(Asset(asset), Price(price))]);
     Transaction::References(stage.keyring.price_source().identity.sign(&stage.venue.id, references))
 }
 
@@ -17,6 +17,7 @@ fn post(stage: &mut Stage, from: u64, price: u32) {
     accept(stage, references);
 }
 
+/// Each slot's once, as what is repeated must be the same.
 fn announced(stage: &Stage) -> Vec<(u64, Option<u32>, u32)> {
     let bulletins = stage.blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
     let announced = bulletins.filter_map(|bulletin| match bulletin {
@@ -25,7 +26,8 @@ fn announced(stage: &Stage) -> Vec<(u64, Option<u32>, u32)> {
         }
         _ => None,
     });
-    announced.collect()
+    let mut seen = std::collections::BTreeSet::new();
+    announced.filter(|&it| seen.insert(it)).collect()
 }
 
 #[test]
@@ -51,6 +53,54 @@ fn a_seal_that_is_half_a_slot_late_does_not_hold_up_the_references() {
     }
     stage.slots(5);
     assert_eq!(Vec::from_iter(announced(&stage).iter().map(|it| it.0)), Vec::from_iter(0..7));
+}
+
+#[test]
+fn a_price_is_as_old_as_its_source_says_in_its_announcement_and_in_its_verdict() {
+    let mut stage = Stage::new(|it| it.terms.reference_life_slots = 9);
+    let prices = vec![(Asset(0), Price(5), u32::MAX), (Asset(1), Price(700), 7)];
+    let signed = stage.keyring.price_source().identity.sign(&stage.venue.id, References { from: Slot(0), prices });
+    accept(&mut stage, Transaction::References(signed));
+    let mut stage = stage.open();
+    stage.until(|ledger| ledger.next_verdict() > Slot(1));
+    assert_eq!(announced(&stage)[..3], [(0, Some(700), 7), (1, Some(700), 8), (2, None, 0)]);
+    let in_verdict = stage.ledger.slot(Slot(1)).unwrap().verdict.as_ref().unwrap().announced().unwrap();
+    assert_eq!((in_verdict.prices.get(Asset(0)), in_verdict.ages[1]), (None, 8));
+}
+
+/// A trader sends no order without one of those, and so never without its slot's references.
+#[test]
+fn a_header_that_seals_or_ends_a_slot_has_the_references_of_the_slot_after_next_until_that_is_sealed() {
+    let mut stage = Stage::opened();
+    // Seals are late by nothing, by enough for the announcements to go ahead of them, and by an outage.
+    for late_ms in [0, 1600, 0, 600_000, 0] {
+        stage.now = stage.now + std::time::Duration::from_millis(late_ms);
+        stage.block(Vec::new());
+        stage.slots(3);
+    }
+    let (mut next_seal, mut checked) = (Slot(0), [0; 3]);
+    for header in stage.blocks.iter().map(|block| &block.certificate.header) {
+        let shown = header.bulletins.iter().filter_map(|bulletin| match bulletin {
+            Bulletin::Sealed { slot, .. } => Some((0, *slot..slot.next())),
+            Bulletin::Verdict(slot, _) => Some((1, *slot..slot.next())),
+            Bulletin::Skipped(slots) => Some((2, slots.clone())),
+            _ => None,
+        });
+        next_seal = shown.clone().map(|(_, slots)| slots.end).fold(next_seal, Slot::max);
+        for (kind, slots) in shown {
+            for slot in (slots.start.0 + 2).max(next_seal.0)..slots.end.0 + 2 {
+                let announces = |it: &&Bulletin| matches!(it, Bulletin::References(it) if it.slot.0 == slot);
+                assert_eq!(
+                    header.bulletins.iter().filter(announces).count(),
+                    1,
+                    "slot {slot}, block {}",
+                    header.height
+                );
+                checked[kind] += 1;
+            }
+        }
+    }
+    assert!(checked.iter().all(|&count| count > 1), "{checked:?}");
 }
 
 /// Otherwise a wrong reference could move the prices of quotes that have already been sent.

@@ -24,7 +24,7 @@ fn bench(keep_slots: Option<u64>) -> Bench {
 }
 
 fn references(bench: &Bench, key: &SigningKey, price: u32) -> Transaction {
-    let references = References { from: Slot(0), prices: vec![(Asset(0), Price(price))] };
+    let references = References::fresh(Slot(0), vec![(Asset(0), Price(price))]);
     Transaction::References(key.sign(&bench.venue.id, references))
 }
 

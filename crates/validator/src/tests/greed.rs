@@ -22,7 +22,7 @@ fn full_size() -> (History, Arc<Snapshot>, FinalBlock) {
     let mut stage = Stage::new(|_| {});
     stage.step();
     let mut block = stage.blocks[0].clone();
-    let prices = References { from: Slot(0), prices: vec![(Asset(0), Price(1)); 100] };
+    let prices = References::fresh(Slot(0), vec![(Asset(0), Price(1)); 100]);
     let filler = Transaction::References(stage.keyring.price_source().identity.sign(&stage.venue.id, prices));
     let count = 3 * MEGABYTE / 2 / borsh::object_length(&filler).unwrap();
     block.block = Arc::new(Block { time: START, transactions: vec![filler; count] });

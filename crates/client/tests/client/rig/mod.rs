@@ -75,6 +75,8 @@ pub struct Rig {
     pub gauges: Vec<qm_relay::Status>,
     backstage: Arc<Mutex<Backstage>>,
     links: Vec<SigningKey>,
+    /// The machines whose latest clients have a maker.
+    quoting: Mutex<BTreeMap<MachineId, bool>>,
 }
 
 impl Rig {
@@ -124,6 +126,7 @@ impl Rig {
             gauges,
             backstage,
             links,
+            quoting: Mutex::default(),
         };
         (0..2).for_each(|relay| rig.start_relay(relay, qm_relay::Config::default()));
 
@@ -197,6 +200,7 @@ impl Rig {
         config: Config,
         disk: Option<&MemoryDisk>,
     ) -> Client {
+        self.quoting.lock().unwrap().insert(machine, accounts.iter().any(|it| matches!(it.0, Account::Maker(_))));
         let config = Config { has_no_secrets: !self.has_secrets, ..config };
         let disk = disk.map(|disk| Arc::new(disk.clone()) as Arc<dyn Disk>);
         let entropy = qm_primitives::Digest::of("entropy", &(self.world.now(), machine.0)).0;
@@ -284,7 +288,9 @@ impl Rig {
                     }
                     Happening::Report(machine, note) => match note.downcast::<Note>().map(|note| *note) {
                         Ok(Note::Report(report)) => {
-                            if let Report::References(announced) = &report {
+                            if let Report::References(announced) = &report
+                                && self.quoting.lock().unwrap().get(&machine) == Some(&true)
+                            {
                                 self.quote(machine, announced);
                             }
                             self.reports.entry(machine).or_default().push(report);

@@ -95,6 +95,8 @@ pub struct Daemon {
     pub held_up: Vec<Time>,
     pub office: Option<Office>,
     pub folder: TempDir,
+    /// For a test that gives them to the client.
+    pub brakes: std::sync::Arc<crate::brakes::Brakes>,
 }
 
 pub struct Office {
@@ -137,6 +139,7 @@ impl Daemon {
             words,
             held_up,
             office: None,
+            brakes: Default::default(),
             folder,
         }
     }
@@ -273,6 +276,7 @@ impl Daemon {
                 continue;
             }
             office.blotter.tick(&mut office.line, clock).unwrap();
+            self.brakes.set_tries(office.blotter.tries());
             for command in office.line.prompt_commands.drain(..) {
                 if let Command::Order { order, slot: Some(slot), .. } = command {
                     self.words.given.push((slot, order, office.blotter.id_out_in(slot)));

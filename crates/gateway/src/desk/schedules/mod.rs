@@ -19,6 +19,7 @@ mod rig;
 mod rollbacks;
 mod starts;
 mod traffic;
+mod values;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};

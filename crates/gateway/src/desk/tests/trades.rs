@@ -17,7 +17,7 @@ fn a_stopped_daemons_folder_gives_each_fill_with_its_time_costs_and_mark_outs() 
         rig.sent(slot);
         rig.settle(slot, |it| {
             let Verdict::Result { references, .. } = &mut it.verdict else { unreachable!() };
-            *references = [Some(Price(reference)); 2].into_iter().collect();
+            references.prices = [Some(Price(reference)); 2].into_iter().collect();
             let outcome = order.map_or(Outcome::unfilled(Status::Cover), |_| FILLED);
             it.traders.push(TraderOutcome { trader: ME, order, label: None, outcome, receipts: 7, statement: None });
         });

@@ -19,7 +19,7 @@ impl Rig<Quoter> {
     pub(super) fn read_reference(&mut self, slot: u64, price: u32) {
         self.settle(slot, |settled| {
             let Verdict::Result { references: stated, .. } = &mut settled.verdict else { unreachable!() };
-            *stated = references(price);
+            stated.prices = references(price);
         });
     }
 
