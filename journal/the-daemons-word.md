@@ -11,7 +11,7 @@
 | 1 | the records have ids that cover has yet to carry, or streamed rules | a trader takes only dated ids, and a maker halts |
 
 - A halt, a pull, new limits or a revocation acts at once, and is answered when a seal names it.
-- Versions are counted, so a folder that is only behind is always found out, unless it is 131,070 changes behind. Each life first skips a drawn number. So once two lives have both changed the brakes, they agree by chance once in 131,070 for each version that is remembered. Format 3's chance for a trader was up to 32 in 32,767.
+- Versions are counted, so a folder that is only behind is always found out, unless it is 131,070 changes behind. Each life first skips a drawn number. So once two lives have both changed the brakes, they agree by chance once in 131,070 for each version that is remembered. Format 3's chance for a trader was up to 32 in 32,767. The records' 14 bits agree once in 16,382, which matters only while the last bit is set.
 - Each life makes a version of the records. A life that sees a number which it has not given has been replaced, and hangs up.
 - An order with no served try ends only once the daemon has read its absences, and has no rival. Meanwhile it adopts any try with its label and terms.
 

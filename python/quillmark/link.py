@@ -27,7 +27,7 @@ PAUSE_SECONDS = 0.2
 
 
 def may_pass(error: QuillmarkError) -> bool:
-    return not isinstance(error, Refused) or error.code in ("not_ready", "too_many", "too_slow")
+    return not isinstance(error, Refused) or error.code in ("not_ready", "not_saved", "too_many", "too_slow")
 
 
 def path_of(collection: str, id: str) -> str:

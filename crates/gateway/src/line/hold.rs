@@ -98,6 +98,8 @@ struct State {
     on_disk: Kept,
     /// The ledger's word has been compared with it in this life.
     is_checked: bool,
+    /// The version that this life began with.
+    first_version: u64,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -133,7 +135,7 @@ impl Hold {
         if kept.versions.latest() == 0 || !kept.has_same_brakes(&on_disk) {
             kept.advance(0);
         }
-        let state = State { kept, on_disk, is_checked: false }.into();
+        let state = State { first_version: kept.versions.latest(), kept, on_disk, is_checked: false }.into();
         let shared = Shared { home: home.into(), state, writing: Mutex::default(), sealed: watch::Sender::new(0) };
         let hold = Self(Some(shared.into()));
         hold.save().map(|()| hold)
@@ -236,6 +238,11 @@ impl Hold {
 
     pub(super) fn set_checked(&self) {
         self.0.iter().for_each(|shared| lock(&shared.state).is_checked = true);
+    }
+
+    /// Whether a brake has changed in this life.
+    pub(super) fn has_changed(&self) -> bool {
+        self.read(|state| state.kept.versions.latest() > state.first_version)
     }
 
     /// Whether the ledger has the brakes as they are now.

@@ -127,7 +127,7 @@ impl Line {
         let why_not = self.hold.why().or(self.silence.map(|why| why.to_string())).or(bar);
         let lost_ids = self.mark.said.lost_ids_before.map(|_| LOST_IDS);
         let doubt = self.doubts_ids().then_some(IN_DOUBT).or(lost_ids).map(str::to_owned);
-        let ready = ready && self.is_word_read() && !self.expects_an_archive();
+        let ready = ready && !self.expects_an_archive();
         Status {
             ready: ready && !self.is_behind && self.journal_fails_until.is_none() && why_not.is_none(),
             trouble: why_not.or(doubt).or_else(|| self.status.trouble.clone()).or_else(|| self.why_cut_off()),

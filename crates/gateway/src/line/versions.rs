@@ -58,7 +58,7 @@ impl<const BITS: u32> Versions<BITS> {
         match self.runs.last_mut().filter(|_| self.has_own_run) {
             Some(run) => run.end += 1,
             None => {
-                let first = latest + rand::random_range(1..Self::TAGS);
+                let first = latest + draw(1..Self::TAGS);
                 self.runs.push(first..first + 1);
             }
         }
@@ -66,6 +66,19 @@ impl<const BITS: u32> Versions<BITS> {
         self.runs.retain(|run| run.end > sealed);
         self.runs.iter_mut().for_each(|run| run.start = run.start.max(sealed));
     }
+}
+
+#[cfg(not(test))]
+fn draw(range: Range<u64>) -> u64 {
+    rand::random_range(range)
+}
+
+/// A seeded test must go the same way each time.
+#[cfg(test)]
+fn draw(range: Range<u64>) -> u64 {
+    use rand::{RngExt, SeedableRng};
+    thread_local!(static DICE: std::cell::RefCell<rand_chacha::ChaCha8Rng> = rand_chacha::ChaCha8Rng::seed_from_u64(0).into());
+    DICE.with_borrow_mut(|dice| dice.random_range(range))
 }
 
 #[cfg(test)]

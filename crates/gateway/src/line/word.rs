@@ -337,10 +337,11 @@ impl Line {
         Ok(self.status())
     }
 
-    /// Has the brakes sealed even in a hold. It gives what keeps them from the ledger, if that is known.
+    /// Has a new brake sealed even in a hold, which then holds every other folder too. It gives what keeps them from the ledger, if that is known.
     pub(crate) fn insist(&mut self) -> Option<String> {
-        self.exchange.insists = true;
-        self.why_cut_off().or(self.why_unread().map(str::to_owned))
+        self.exchange.insists |= self.hold.has_changed();
+        let held = self.hold.why().filter(|_| !self.exchange.insists);
+        self.why_cut_off().or(held).or(self.why_unread().map(str::to_owned))
     }
 }
 

@@ -124,9 +124,11 @@ impl Controls {
                 target.print_done(&status, |_| "Trading is not halted.\n".into())
             }
             Self::Limits { reload, target } => {
-                let remote = target.trader()?;
-                let limits: Vec<Limit> =
-                    if reload { remote.post("/v1/limits/reload", &()) } else { remote.get("/v1/limits") }?;
+                let limits: Vec<Limit> = if reload {
+                    target.lasting_brake(Owner::Trader, |remote| remote.post("/v1/limits/reload", &()))?
+                } else {
+                    target.trader()?.get("/v1/limits")?
+                };
                 let row = |it: &Limit| [it.name.clone(), it.bound.clone(), it.used.clone().unwrap_or_default()];
                 target.print(&limits, |limits| match limits.is_empty() {
                     true => "There are no limits. Set some in limits.toml in the daemon's folder, and run `quillmark limits --reload`.\n".into(),

@@ -22,6 +22,7 @@ const NOT_A_MAKER: &str = "that is a trader's daemon: name a maker's folder with
 pub enum Owner {
     Trader,
     Maker,
+    Either,
 }
 
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@ use anyhow::Result;
 use qm_gateway::{Grant, Issued};
 use serde_json::json;
 
-use super::remote::Target;
+use super::remote::{Owner, Target};
 use super::show::table;
 
 #[derive(clap::Subcommand)]
@@ -49,7 +49,7 @@ impl Token {
             Self::Revoke { name, keep_working, target } => {
                 Grant::check_name(&name)?;
                 let path = format!("/v1/tokens/{name}/revoke?keep_working={keep_working}");
-                target.print_done(&target.connect()?.post(&path, &())?, show)
+                target.print_done(&target.lasting_brake(Owner::Either, |remote| remote.post(&path, &()))?, show)
             }
         }
     }

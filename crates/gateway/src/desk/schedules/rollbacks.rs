@@ -60,7 +60,9 @@ impl Owner {
     }
 
     fn brake(&mut self) {
-        let [halts, unhalts, tightens, revokes] = [12, 3, 15, 10].map(|slots| self.trader.once_in(slots));
+        let [halts, unhalts, tightens, revokes] = [6, 3, 15, 10].map(|slots| self.trader.once_in(slots));
+        // Half of them never end a halt.
+        let unhalts = unhalts && self.trader.daemon.trader.0 % 8 < 4;
         let (Some(users), applied) = (self.users(), &mut self.applied) else { return };
         let Daemon { office: Some(office), folder, .. } = &mut self.trader.daemon else { return };
         if halts || unhalts {

@@ -209,7 +209,11 @@ fn a_halt_that_is_confirmed_in_a_hold_outlasts_the_folder_that_the_ledger_knew()
     rig.users().revoke("dana").unwrap();
     rig.commit();
     let latest = rig.snapshot();
+    let word = rig.ledger.word;
     let mut rig = rig.roll_back(&old, 11);
+    assert!(rig.line.insist().unwrap().contains("confirm-brakes"));
+    rig.commit();
+    assert_eq!(rig.ledger.word, word, "a reload that changes nothing holds the right folder");
     rig.halts();
     assert!(!rig.line.status().brakes_kept);
     rig.line.insist();
