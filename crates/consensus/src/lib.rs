@@ -15,6 +15,7 @@ mod clock;
 mod desk;
 mod door;
 mod entry;
+mod folder;
 mod kept;
 mod leap;
 mod links;
@@ -129,11 +130,15 @@ pub enum Stopped {
     Storage(String),
 }
 
+type SetAside = Box<dyn FnOnce() -> std::io::Result<()> + Send>;
+
 /// Takes part in consensus on behalf of the core behind `desk`, for as long as it can.
-async fn run<E: Runtime, B: Payload>(context: E, config: Config, desk: Desk<B>) -> Stopped {
+///
+/// Files that are [damaged](Config::damaged) are given to `set_aside` once the others have gone on without them.
+async fn run<E: Runtime, B: Payload>(context: E, config: Config, desk: Desk<B>, set_aside: SetAside) -> Stopped {
     // commonware reports a failing disk by panicking.
     log_storage_panics();
-    let started = std::panic::AssertUnwindSafe(start(&context, &config, desk)).catch_unwind().await;
+    let started = std::panic::AssertUnwindSafe(start(&context, &config, desk, set_aside)).catch_unwind().await;
     match started {
         Ok(Ok(stopped) | Err(stopped)) => stopped,
         Err(_) => Stopped::Storage("it could not be opened".into()),
@@ -147,7 +152,7 @@ fn log_storage_panics() {
         let usual = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             let file = panic.location().map_or("", |location| location.file());
-            if file.contains("commonware-consensus-") || file.contains("commonware-storage-") {
+            if ["consensus", "storage", "runtime"].iter().any(|part| file.contains(&format!("commonware-{part}-"))) {
                 tracing::error!(cause = panic.payload_as_str(), "a task of consensus has failed");
             } else {
                 usual(panic);
@@ -156,7 +161,12 @@ fn log_storage_panics() {
     });
 }
 
-async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<B>) -> Result<Stopped, Stopped> {
+async fn start<E: Runtime, B: Payload>(
+    context: &E,
+    config: &Config,
+    desk: Desk<B>,
+    set_aside: SetAside,
+) -> Result<Stopped, Stopped> {
     let (signer, scheme) = signer(config)?;
     let (links, network) = Links::start(context, config, signer)?;
     let Links { oracle, votes, certificates, missing_certificates, status, leap, blocks } = links;
@@ -191,6 +201,7 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
     // The blocks that it keeps end at an old tip, which it must not take for the ledger's.
     let mut least_view = 0;
     if config.damaged {
+        set_aside().map_err(storage::failed)?;
         partitions.wipe(context).await?;
     } else if entrance.afresh {
         least_view = entrance.floor.as_ref().map_or(0, |floor| floor.view().get());

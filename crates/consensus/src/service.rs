@@ -1,6 +1,6 @@
 //! Consensus on real sockets and a real disk.
 
-use std::io::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use futures::future::{FutureExt, select_all};
 use qm_protocol::Block;
 
 use super::clock::Steady;
-use super::{Config, Desk, MAX_BLOCK_BYTES, Payload, Stopped, run};
+use super::folder::{forget_cached, set_aside, try_writing};
+use super::{Config, Desk, Payload, Stopped, log_storage_panics, run};
 
 /// Enough for a block to be hashed or decoded while votes pass.
 const THREADS: usize = 3;
@@ -24,6 +25,9 @@ const SOUND_BLOCKS: u64 = 8;
 /// How long it waits to enter without its files, before it tries them again. That doubles, as slow links need longer.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(80);
+/// How often in a row the runtime may fail to start, and how long each failure is given to pass.
+const FALSE_STARTS: u32 = 10;
+const START_AGAIN: Duration = Duration::from_millis(500);
 
 /// Consensus, running on threads of its own. Dropping this stops it.
 pub struct Service {
@@ -75,17 +79,27 @@ impl Drop for Service {
 ///
 /// commonware does not say whether the disk failed for a moment, or the files are damaged. So they are taken for damaged only
 /// if they fail twice with no blocks in between, though the disk takes writes. Even then they are kept until the others
-/// have gone on without them, and are tried again for as long as the others do not.
+/// have gone on without them, and are tried again for as long as the others do not. Then they are set aside.
 fn serve<B: Payload>(
     mut config: Config,
     folder: &Path,
     desk: &Desk<B>,
     mut stop_asked: oneshot::Receiver<()>,
 ) -> Option<Stopped> {
-    let (mut failed_at, mut patience) = (None, FIRST_PATIENCE);
+    let (mut failed_at, mut patience, mut false_starts) = (None, FIRST_PATIENCE, 0);
     loop {
-        let stopped = match live(&config, folder, desk, patience, &mut stop_asked) {
+        let end = live(&config, folder, desk, patience, &mut stop_asked);
+        false_starts = if matches!(end, End::NotStarted(_)) { false_starts + 1 } else { 0 };
+        let stopped = match end {
             End::Asked => return None,
+            End::NotStarted(why) if false_starts == FALSE_STARTS => {
+                return Some(Stopped::Storage(format!("{why}. Check the disk that has {}", folder.display())));
+            }
+            End::NotStarted(_) => {
+                std::thread::sleep(START_AGAIN);
+                stop_asked.try_recv().ok()?;
+                continue;
+            }
             End::NotEntered => {
                 tracing::warn!("the others do not go on without it: trying the files in {} again", folder.display());
                 (config.damaged, patience) = (false, LONGEST_PATIENCE.min(2 * patience));
@@ -114,6 +128,9 @@ fn serve<B: Payload>(
 /// How one start of consensus ends.
 enum End {
     Asked,
+    /// The runtime syncs the whole volume first, so any file on it that could not be written makes it fail, once. That says
+    /// nothing of these files.
+    NotStarted(String),
     /// It was without its files, and the others did not go on in time.
     NotEntered,
     Stopped(Stopped),
@@ -131,24 +148,21 @@ fn live<B: Payload>(
         .with_catch_panics(true)
         .with_read_write_timeout(SILENT_LINK)
         .with_storage_directory(folder);
-    tokio::Runner::new(runtime).start(|context| async {
+    let take_part = move |context: tokio::Context| async move {
+        forget_cached(folder);
         let waited = context.sleep(patience);
         let not_entered = async {
             waited.await;
             if config.damaged && !desk.has_entered() { End::NotEntered } else { std::future::pending().await }
         };
-        let stopped = run(Steady::monotonic(context), config.clone(), desk.clone()).map(End::Stopped);
+        let own = folder.to_owned();
+        let set_aside = Box::new(move || set_aside(&own));
+        let stopped = run(Steady::monotonic(context), config.clone(), desk.clone(), set_aside).map(End::Stopped);
         let asked = stop_asked.map(|_| End::Asked);
         select_all([stopped.boxed_local(), asked.boxed_local(), not_entered.boxed_local()]).await.0
+    };
+    log_storage_panics();
+    catch_unwind(AssertUnwindSafe(|| tokio::Runner::new(runtime).start(take_part))).unwrap_or_else(|panic| {
+        End::NotStarted(panic.downcast::<String>().map_or_else(|_| "it could not be opened".into(), |why| *why))
     })
-}
-
-fn try_writing(folder: &Path) -> io::Result<()> {
-    let path = folder.join("room");
-    let written = fs::File::create(&path).and_then(|mut file| {
-        file.write_all(&vec![0; MAX_BLOCK_BYTES])?;
-        file.sync_all()
-    });
-    let removed = fs::remove_file(&path);
-    written.and(removed)
 }

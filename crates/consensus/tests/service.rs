@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "a test")]
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,6 +61,11 @@ struct Venue {
 
 impl Venue {
     async fn start() -> Self {
+        Self::start_after(|_| {}).await
+    }
+
+    /// `prepare` is given each validator's folder first.
+    async fn start_after(prepare: impl Fn(&Path)) -> Self {
         let (folder, partitions, highest) =
             (tempfile::tempdir().unwrap(), watch::Sender::new(()), watch::Sender::new(0));
         let secrets = [0, 1, 2, 3].map(|index| Secrets::from_seed(&[index; 32]));
@@ -89,8 +94,9 @@ impl Venue {
             let (ask, requests) = mpsc::unbounded_channel();
             let desk = Desk::new(move |request| drop(ask.send(request)));
             tokio::spawn(core(desk.clone(), requests, highest.clone()));
-            Service::start(config, folder.path().join(listen.port().to_string()), desk, Box::new(|why| panic!("{why}")))
-                .unwrap()
+            let own = folder.path().join(listen.port().to_string());
+            prepare(&own);
+            Service::start(config, own, desk, Box::new(|why| panic!("{why}"))).unwrap()
         };
         let _services = Vec::from_iter(secrets.into_iter().zip(listens).map(start));
 
@@ -113,20 +119,54 @@ async fn links_that_have_gone_silent_are_ended_and_dialled_again() {
     assert!(venue.goes_on().await, "consensus is still waiting on its dead links");
 }
 
-/// The journal has a file for each view. Folders take the next names for a while, which harms nothing that is written.
+/// The journal has a file for each view. Folders take the next names, which harms nothing that is written.
+fn obstruct(journal: &Path) -> Vec<PathBuf> {
+    let names = std::fs::read_dir(journal).unwrap().map(|file| file.unwrap().file_name());
+    let last = names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok()).max().unwrap();
+    let next_names = (last + 1..last + 200).map(|view| journal.join(format!("{view:016x}")));
+    next_names.filter(|path| std::fs::create_dir(path).is_ok()).collect()
+}
+
 #[tokio::test]
 async fn two_validators_whose_writes_fail_for_a_moment_go_on_from_their_journals() {
     let mut venue = Venue::start().await;
-    let next_names = |journal: &Path| {
-        let names = std::fs::read_dir(journal).unwrap().map(|file| file.unwrap().file_name());
-        let last = names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok()).max().unwrap();
-        Vec::from_iter((last + 1..last + 200).map(|view| journal.join(format!("{view:016x}"))))
-    };
     let journals = [0, 1].map(|nth| venue.folder.path().join(format!("{}/simplex-votes", venue.ports.port(nth))));
-    let mut obstacles = journals.map(|journal| next_names(&journal)).concat();
-    obstacles.retain(|path| std::fs::create_dir(path).is_ok());
+    let obstacles = journals.map(|journal| obstruct(&journal)).concat();
     let stands_still = async { while timeout(Duration::from_secs(2), venue.height.changed()).await.is_ok() {} };
     timeout(PATIENCE, stands_still).await.expect("no write has failed");
     obstacles.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
     assert!(venue.goes_on().await, "they have disowned their journals");
+}
+
+#[tokio::test]
+async fn files_that_keep_failing_are_set_aside_and_not_deleted() {
+    let mut venue = Venue::start().await;
+    let own = venue.folder.path().join(venue.ports.port(0).to_string());
+    let obstacles = obstruct(&own.join("simplex-votes"));
+    let has_new_journal = async {
+        while obstacles.iter().any(|path| path.is_dir()) || !own.join("simplex-votes").exists() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(2 * PATIENCE, has_new_journal).await.expect("it does not go on without its files");
+    for partition in ["simplex-votes", "simplex-blocks-value"] {
+        let files = std::fs::read_dir(own.join("set-aside").join(partition)).expect("they are gone");
+        assert!(files.map(|file| file.unwrap().metadata().unwrap()).any(|file| file.is_file() && file.len() > 0));
+    }
+    assert!(venue.goes_on().await);
+}
+
+/// The runtime panics as it starts if it cannot take its lock, as it does if it cannot sync the volume.
+#[tokio::test]
+async fn validators_whose_storage_fails_as_they_start_try_again() {
+    let mut venue = Venue::start_after(|folder| {
+        let lock = folder.join(".hold");
+        std::fs::create_dir_all(&lock).unwrap();
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(1)).await;
+            std::fs::remove_dir(lock).unwrap();
+        });
+    })
+    .await;
+    assert!(venue.goes_on().await);
 }

@@ -68,6 +68,8 @@ impl FolderDisk {
                 keep_private(&path)?;
             }
         }
+        // The last life may have ended between a file's renaming and the sync of that. This one takes the file for safe.
+        File::open(&folder)?.sync_all()?;
         Ok(Self { folder, ahead: Mutex::default() })
     }
 

@@ -70,6 +70,7 @@ impl Postscript {
     fn latest(beside: &Path, base: Digest) -> io::Result<Option<Version>> {
         let mut latest = None;
         for path in Self::paths(beside) {
+            crate::forget_cached(&path);
             let file = match fs::read(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 file => file?,

@@ -1,10 +1,26 @@
-//! Writing long files past the kernel's cache.
+//! Going past the kernel's cache.
 //!
 //! A node writes tens of megabytes in each slot, and hardly ever reads them. The cache would take, clear and fill fresh
 //! pages for all of that.
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
+
+/// Has a file read from the disk next, if it can be opened. Call it before reading one that is changed in place.
+///
+/// After a failed sync Linux keeps the pages that it could not write, and calls them clean. Whoever read them would build on
+/// what the next power cut takes away, though every later sync succeeds.
+pub fn forget_cached(path: &Path) {
+    #[cfg(target_os = "linux")]
+    if let Ok(file) = File::open(path) {
+        // Only clean pages are dropped. Those that this fails to write are clean afterwards.
+        let _ = file.sync_data();
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = path;
+}
 
 /// Writes the first whole pages of `bytes` straight from memory, if they are many and the file system can, and says how many
 /// bytes that was. The caller writes the rest, and syncs as usual.

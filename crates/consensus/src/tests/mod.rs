@@ -146,7 +146,7 @@ impl Venue {
         life.spawn(move |context| async move {
             let core = desk.clone();
             context.child("core").spawn(move |context| count_blocks(context, index, record, core, inbox));
-            run(context.child("consensus"), config, desk).await
+            run(context.child("consensus"), config, desk, Box::new(|| Ok(()))).await
         })
     }
 
