@@ -120,6 +120,7 @@ impl Signer {
             Transaction::Evidence(_, evidence) => self.evidence(evidence),
             // One validator may be corrupt, and no more.
             Transaction::Finding(finding) => self.sign(Some(&self.keyring.validator(0).identity), finding),
+            Transaction::KeptProof(kept) => self.sign(Some(&self.keyring.validator(0).identity), kept),
             Transaction::Payment(payment) => self.sign(Some(&self.keyring.custodian().identity), payment),
             Transaction::Decree(decree) => self.sign(Some(&self.keyring.trustee().identity), decree),
             Transaction::Veto(veto) => self.sign(Some(&self.keyring.trader(0).identity), veto),

@@ -116,6 +116,7 @@ impl Ledger {
             Transaction::Decree(decree) => registry.check_decree(cx.venue, decree),
             Transaction::Veto(veto) => registry.check_veto(cx.venue, veto),
             Transaction::Audited(audited) => safety.check_audited(cx, audited),
+            Transaction::KeptProof(kept) => safety.check_kept(cx, kept),
             Transaction::SetBack => valid_if(false, "only a leader sets the time back, in a block of its own"),
             Transaction::Nonce(_) => valid_if(false, "a nonce is only for validators"),
         }
@@ -197,6 +198,7 @@ impl Ledger {
             Transaction::Decree(decree) => self.state.registry.record_decree(&self.venue, &decree.body.appointment),
             Transaction::Veto(veto) => self.state.registry.record_veto(&veto.body),
             Transaction::Audited(audited) => safety.record_audited(audited.body.before),
+            Transaction::KeptProof(kept) => safety.record_kept(cx, &kept.body, out),
             Transaction::SetBack | Transaction::Nonce(_) => {}
         }
         self.dispatch();

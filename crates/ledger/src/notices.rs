@@ -1,7 +1,7 @@
 //! What nodes say. This only checks who said it, and hands it to the rule that it concerns.
 
 use qm_primitives::Signed;
-use qm_protocol::{Notice, Says};
+use qm_protocol::{Notice, Product, Says};
 
 use crate::Ledger;
 use crate::ledger::State;
@@ -41,11 +41,13 @@ impl Ledger {
             Says::Hears(slot, heard) => scheduler.check_hears(self, (epoch, node), *slot, *heard),
             Says::Room(life, _) => scheduler.check_room(self, (epoch, node), *life),
             Says::Busy(job) => scheduler.check_busy(self, (epoch, node), *job),
+            Says::NoRoom(slot) => scheduler.check_no_room(self, (epoch, node), *slot),
         }
     }
 
     pub(crate) fn record_notice(&mut self, signed: &Signed<Notice>) {
         let Notice { epoch, node, ref says } = signed.body;
+        let are_few = matches!(says, Says::Done(_, Product::Proof { .. })) && self.are_few_linked();
         let (cx, safety, accountability, out) = self.parts();
         match says {
             Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) | Says::Ready => {
@@ -58,7 +60,7 @@ impl Ledger {
             }
             Says::Leave(seat, handover) => self.state.registry.spares.record_handover(epoch, node, *seat, handover),
             Says::AskPermit(job, transcript) => safety.record_ask(node, *job, *transcript),
-            Says::Done(job, product) => safety.record_done(cx, node, *job, product, out),
+            Says::Done(job, product) => safety.record_done(cx, (node, *job), product, are_few, out),
             Says::Failed(job, failure) => safety.record_failure(cx, node, *job, *failure),
             Says::Release(slot, reveal) => {
                 safety.record_release(cx, *slot, reveal, out);
@@ -73,7 +75,7 @@ impl Ledger {
                 accountability.record_answer(cx, safety, (epoch, node), *call, header.is_some(), out);
             }
             Says::Accuse(evidence) => accountability.record_accusation(epoch, node, evidence),
-            Says::Hears(..) | Says::Room(..) | Says::Busy(_) => {}
+            Says::Hears(..) | Says::Room(..) | Says::Busy(_) | Says::NoRoom(_) => {}
         }
         self.with_scheduler(|scheduler, ledger| scheduler.on_notice(ledger, &signed.body));
     }

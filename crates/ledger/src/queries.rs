@@ -265,6 +265,11 @@ impl Ledger {
         })
     }
 
+    /// The proofs that wait for the validators' disks, oldest first.
+    pub fn scarce_proofs(&self) -> impl Iterator<Item = crate::ScarceProof<'_>> {
+        self.jobs().filter_map(OpenJob::scarce_proof)
+    }
+
     /// The attempts that have no verdict, in slot order, each with its slot's record.
     pub fn chain(&self) -> impl DoubleEndedIterator<Item = (&SlotRecord, &Arc<Attempt>)> + Clone {
         self.state.safety.chain()

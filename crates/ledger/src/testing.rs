@@ -51,6 +51,8 @@ pub struct Stage {
     pub hold: fn(&Job) -> bool,
     /// No node posts the notices that this picks.
     pub keeps_back: fn(&Says) -> bool,
+    /// The validators below this say that they keep each proof that waits for them.
+    pub keepers: u8,
     /// Whether the ledger's own scheduler runs. If not, only [`Stage::propose`] opens or ends a job.
     pub is_scheduled: bool,
     /// Whether the custodian's auditor runs. It vouches for each result that is proved and released.
@@ -108,6 +110,7 @@ impl Stage {
             mute: NodeSet::EMPTY,
             hold: |_| false,
             keeps_back: |_| false,
+            keepers: 4,
             is_scheduled: true,
             is_audited: false,
             proof_bytes: 8,
@@ -461,7 +464,20 @@ impl Stage {
         let salvaged = salvaged.filter_map(|work| self.ledger.state.safety.salvaged_by(work));
         let exposed = salvaged.flat_map(|work| (work.job.crew.members & self.miscommitters).iter());
         let evidence = exposed.map(|node| self.equivocation(node));
-        evidence.chain(said.into_iter().map(|(epoch, node, says)| self.says(epoch, node, says))).collect()
+        let said = said.into_iter().map(|(epoch, node, says)| self.says(epoch, node, says));
+        evidence.chain(said).chain(self.keep_proofs()).collect()
+    }
+
+    /// The word of as many `keepers` as it takes, for each proof that waits for them.
+    pub fn keep_proofs(&self) -> Vec<Transaction> {
+        let words = self.ledger.scarce_proofs().flat_map(|it| {
+            let silent = (0..self.keepers).map(ValidatorId).filter(move |id| !it.keepers.contains(id));
+            let needed = silent.take(self.venue.quorum() - it.keepers.len());
+            needed.map(move |validator| KeptProof { validator, job: it.job, proof: it.digest })
+        });
+        let sign =
+            |word: KeptProof| self.keyring.validator(word.validator.0.into()).identity.sign(&self.venue.id, word);
+        words.map(sign).map(Transaction::KeptProof).collect()
     }
 
     /// Evidence against a node. Nothing is committed to here, so it stands in for a salvage's too.

@@ -1,14 +1,14 @@
 //! Refusing slots while history that no archive has is about to fill the servers' disks.
 //!
 //! A server that is [short of room](qm_protocol::Room::Short) says so to the nodes every few seconds. Once more nodes or
-//! more validators say so than can be corrupt, each node signs for no packets. The ledger then refuses every slot for its
-//! floor, and history nearly stops growing. The venue can do without fewer servers than that, so they stop no trading.
+//! more validators say so than can be corrupt, each node signs for no packets, and tells the ledger why. That refuses
+//! every slot, and history nearly stops growing. The venue can do without fewer servers than that, so they stop no trading.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qm_primitives::{ClockStep, MAX_CORRUPT, Time};
-use qm_protocol::{Message, PacketBatch, Peer};
+use qm_protocol::{Message, PacketBatch, Peer, Says};
 
 use crate::context::Context;
 
@@ -43,6 +43,15 @@ impl Shortage {
         let nodes = short.clone().filter(|(peer, _)| matches!(peer, Peer::Node(_))).count();
         let (validators, venue) = (short.count() - nodes, &cx.own.venue);
         nodes > MAX_CORRUPT || validators > venue.genesis.validators.len() - venue.quorum()
+    }
+
+    /// Tells the ledger why the next slot will be empty, or it would blame the traders.
+    pub fn pass(&self, cx: &mut Context) {
+        let (ledger, slot) = (cx.ledger, cx.ledger.next_seal());
+        let is_news = ledger.schedule().is_some() && !ledger.has_said_no_room(cx.seat, slot);
+        if self.is_dire(cx) && is_news && cx.serves(ledger.epoch_of(slot)) {
+            cx.say(ledger.epoch_of(slot).epoch, Says::NoRoom(slot));
+        }
     }
 
     /// What the node is to take of a batch.

@@ -95,7 +95,6 @@ pub enum Kind {
     Transit,
     NoRoom,
     Earlier,
-    Lodged,
 }
 
 impl Kind {
@@ -146,7 +145,6 @@ impl Kind {
             [22, ..] => Self::Kept,
             [23, ..] => Self::Transit,
             [24, ..] => Self::NoRoom,
-            [25, ..] => Self::Lodged,
             _ => return None,
         })
     }
@@ -235,7 +233,6 @@ impl Message {
             Self::Kept(..) => Kind::Kept,
             Self::Transit(_) => Kind::Transit,
             Self::NoRoom => Kind::NoRoom,
-            Self::Lodged(_) => Kind::Lodged,
         }
     }
 }
@@ -255,13 +252,13 @@ impl Recipient {
             (Self::Node, Peer::Validator(_)) => {
                 is_for_followers
                     || matches!(kind, Abridged | Forerunner | Missed | Wanted | PastNotice | Fetch | Fetched)
-                    || matches!(kind, Kept | Lodged)
+                    || kind == Kept
             }
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
             (Self::Node, Peer::Guest(_) | Peer::Archive(_)) => kind == Fetch,
 
             (Self::Validator, Peer::Node(_)) => {
-                is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote | Proof | Fetch | Fetched)
+                is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote | Fetch | Fetched)
             }
             (Self::Validator, Peer::Validator(_)) => {
                 is_for_validators || matches!(kind, Receipt | Attest | Block | Snapshot | Fetch | Fetched | Kept)
@@ -386,7 +383,6 @@ impl Admission {
             Missed if is_between_nodes => crate::Certificate::SHORT_BYTES,
             Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Transit | NoRoom => 0,
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
-            Lodged => 0,
             Rejected => REASON_BYTES,
             Kept => usize::from(u8::MAX) * (1 + size_of::<Signature>()),
             Seen => crate::Certificate::SHORT_BYTES,
@@ -406,7 +402,7 @@ impl Admission {
             // The slot that takes an answer over its bound is still given whole.
             Recalled => RECALL_BYTES + sizes.openings + CERTIFICATE_BYTES,
             Proof => PROOF_BYTES,
-            Fetched if recipient == Recipient::Validator => sizes.masked_state,
+            Fetched if recipient == Recipient::Validator => sizes.masked_state.max(PROOF_BYTES),
             // A job's record is sent in pieces that are shorter than a proof may be.
             Fetched | Work => PROOF_BYTES + sizes.job,
             Snapshot => CERTIFICATE_BYTES + sizes.state,

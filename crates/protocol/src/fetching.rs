@@ -1,6 +1,6 @@
 //! Asking one peer after another for something that the ledger knows by its hash.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qm_primitives::{ClockStep, Digest, Time};
@@ -12,6 +12,7 @@ use crate::{Action, Message, Peer};
 const PATIENCE: Duration = Duration::from_millis(400);
 /// That is 25 MB/s. Were it left out, a busy node would have all six peers send it the same tape, and be busier still.
 const WORD_TIME: Duration = Duration::from_nanos(160);
+const MOST_DOUBLINGS: usize = 3;
 
 /// Whom to ask next, and when. Its owner checks the answers, and drops it once one is right.
 #[derive(Debug)]
@@ -21,7 +22,9 @@ pub struct Fetching {
     awaited: BTreeSet<Peer>,
     /// Who has been asked in this round of asking.
     asked: BTreeSet<Peer>,
+    first_asked: BTreeMap<Peer, Time>,
     patience: Duration,
+    backs_off: bool,
     ask_at: Time,
     has_asked_all: bool,
 }
@@ -30,7 +33,14 @@ impl Fetching {
     /// For something of about this many words.
     pub fn new(now: Time, digest: Digest, words: usize) -> Self {
         let patience = PATIENCE + WORD_TIME * words.try_into().unwrap_or(u32::MAX);
-        Self { digest, awaited: BTreeSet::new(), asked: BTreeSet::new(), patience, ask_at: now, has_asked_all: false }
+        let (awaited, asked, first_asked) = Default::default();
+        Self { digest, awaited, asked, first_asked, patience, backs_off: false, ask_at: now, has_asked_all: false }
+    }
+
+    /// For a link that may be slow: it waits at least this long, and twice as long for each answer that is owed already.
+    #[must_use]
+    pub fn backing_off(self, patience: Duration) -> Self {
+        Self { patience: self.patience.max(patience), backs_off: true, ..self }
     }
 
     /// Asks a peer if that is due, and says when it next will be. `sources` are groups of peers, the likeliest first.
@@ -39,7 +49,8 @@ impl Fetching {
     /// give other traffic with other orders.
     pub fn ask<N>(&mut self, now: Time, sources: &[Vec<Peer>], turn: usize, out: &mut Vec<Action<N>>) -> Time {
         if now >= self.ask_at {
-            self.ask_at = now + self.patience;
+            let doublings = if self.backs_off { self.awaited.len().min(MOST_DOUBLINGS) } else { 0 };
+            self.ask_at = now + self.patience * (1 << doublings);
             let unasked =
                 |group: &Vec<Peer>| Vec::from_iter(group.iter().copied().filter(|it| !self.asked.contains(it)));
             match sources.iter().map(unasked).find(|group| !group.is_empty()) {
@@ -47,6 +58,7 @@ impl Fetching {
                     let peer = group[turn % group.len()];
                     self.asked.insert(peer);
                     self.awaited.insert(peer);
+                    self.first_asked.entry(peer).or_insert(now);
                     out.push(Action::Send(vec![peer], Message::Fetch(self.digest)));
                 }
                 None => (self.asked, self.has_asked_all) = (BTreeSet::new(), true),
@@ -64,6 +76,16 @@ impl Fetching {
         was_owed
     }
 
+    /// Who has been asked, and when first.
+    pub fn first_asked(&self) -> impl Iterator<Item = (Peer, Time)> {
+        self.first_asked.iter().map(|(&peer, &at)| (peer, at))
+    }
+
+    /// How many who have been asked have yet to answer.
+    pub fn answers_owed(&self) -> usize {
+        self.awaited.len()
+    }
+
     /// Whether a whole round of asking has been in vain.
     pub fn has_asked_all(&self) -> bool {
         self.has_asked_all
@@ -71,6 +93,6 @@ impl Fetching {
 
     /// Follows a step of the machine's clock.
     pub fn clock_set(&mut self, step: ClockStep) {
-        step.shift([&mut self.ask_at]);
+        step.shift(self.first_asked.values_mut().chain([&mut self.ask_at]));
     }
 }

@@ -66,8 +66,6 @@ pub enum Message {
     Transit(u32),
     /// From a node or a validator to the nodes, every few seconds while it is [short of room](crate::Room::Short).
     NoRoom,
-    /// From a validator to a prover: its copy of the slot's [proof](Message::Proof) has come.
-    Lodged(Slot),
 }
 
 /// A node's request for the keys that it was dealt.
@@ -183,7 +181,6 @@ impl Message {
             | Self::Kept(..)
             | Self::Transit(_)
             | Self::NoRoom
-            | Self::Lodged(_)
             | Self::Wanted(_) => None,
             Self::KeysWanted(_) | Self::Handover(..) => None,
             Self::ToArchive(_) | Self::FromArchive(_) => None,

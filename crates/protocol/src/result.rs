@@ -154,4 +154,7 @@ pub enum Refusal {
     /// Nodes keep the balances before each result that the custodian's auditor has yet to verify, and may keep no more.
     #[error("the custodian's auditor is too far behind")]
     Unaudited,
+    /// Nodes took no packets, so that history which no archive has would not fill the servers' disks.
+    #[error("the servers have no room for history that no archive has")]
+    NoRoom,
 }

@@ -50,6 +50,8 @@ pub enum Transaction {
     Nonce(u128),
     /// Signed by the custodian's auditor.
     Audited(Signed<crate::Audited>),
+    /// Signed by a validator that has a triple's proof on disk.
+    KeptProof(Signed<KeptProof>),
 }
 
 impl Transaction {
@@ -97,6 +99,21 @@ pub enum Accusation {
     },
     /// Anybody may bring one to a validator.
     FalseProof(FalseProof),
+}
+
+/// A validator's word that a proof which only its three provers had is on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeptProof {
+    /// The signer.
+    pub validator: ValidatorId,
+    /// The job that made the proof.
+    pub job: JobId,
+    /// Its hash.
+    pub proof: Digest,
+}
+
+impl Statement for KeptProof {
+    const DOMAIN: &'static str = "quillmark keeping a triple's proof";
 }
 
 /// What came of one validator's check of an accusation.
@@ -233,6 +250,8 @@ pub enum Says {
     Room(u64, u8),
     /// Its own part in this background job has taken longer than it would wait for others, so it is short of cores.
     Busy(JobId),
+    /// It takes no packets for this slot, as servers are short of room for history that no archive has.
+    NoRoom(Slot),
 }
 
 impl Statement for References {

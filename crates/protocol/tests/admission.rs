@@ -126,6 +126,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Node, VALIDATOR, kept_by_all()),
         (Validator, VALIDATOR, kept_by_all()),
         (Relay, Peer::Node(node), Message::Proof(slot, false_proof.proof.clone())),
+        (Validator, Peer::Node(node), Message::Fetched(root, Some(false_proof.proof.clone()))),
         (Reader, RELAY, Message::Fetched(root, Some(false_proof.proof.clone()))),
         (Validator, GUEST, Message::Ledger(LedgerMessage::Accuse(false_proof.into()))),
         (Node, VALIDATOR, block.clone()),
@@ -160,7 +161,6 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Archive, ARCHIVE, Message::FromArchive(FromArchive::Earlier(earlier(), Some(vec![0; 16 << 20])))),
         (Node, Peer::Node(node), Message::NoRoom),
         (Node, Peer::Validator(ValidatorId(0)), Message::NoRoom),
-        (Node, Peer::Validator(ValidatorId(0)), Message::Lodged(slot)),
     ];
     messages.extend(openings.map(|openings| (Client, RELAY, Message::ToClient(openings))));
     messages

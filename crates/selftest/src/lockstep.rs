@@ -185,6 +185,7 @@ impl Lockstep {
     /// that are `sealed`.
     pub fn next_block(&mut self, more: Vec<Transaction>, sealed: impl Fn(Slot) -> Sealed) -> Arc<Block> {
         let mut transactions = Vec::from_iter(std::mem::take(&mut self.notices).into_values().chain(more));
+        transactions.extend(self.stage.keep_proofs());
         let votes = Vec::from_iter(std::mem::take(&mut self.votes).into_values());
         if let Some(first) = votes.first() {
             let signatures = votes.iter().flat_map(|vote| vote.signatures.clone()).collect();

@@ -97,7 +97,7 @@ pub struct Plan {
     pub stale_entropy: bool,
     // Tests the copies of a lone triple's proofs. Off by default, as no archive runs here, so nothing would be pruned.
     // Turn it on to test what outlasts a triple's disks. See journal/bugs/R1a-a-triples-proofs-on-three-disks.md.
-    /// If servers keep proofs for archives: how many milliseconds one takes to reach a validator. Other messages pass it.
+    /// If servers keep proofs for archives: for how many milliseconds each fills a validator's link.
     pub proof_travel_ms: Option<u64>,
     /// The bound on each node's memory, in bytes.
     pub node_memory: u64,
@@ -131,7 +131,7 @@ pub enum Harm {
     SplitFromNodes(usize),
     /// Its link to this one process is down.
     CutFrom(Role),
-    /// It takes this many milliseconds longer to read or write a state or a tape.
+    /// It takes this many milliseconds longer to read or write a state, a tape or a proof.
     SlowDisk(u64),
     /// Each such read or write hangs for just this many milliseconds, however many others are under way.
     HungDisk(u64),
@@ -139,6 +139,8 @@ pub enum Harm {
     SlowCores(u32),
     /// All that it sends arrives this many milliseconds late.
     Lag(u64),
+    /// A validator's link takes this many milliseconds for each proof, and carries one at a time.
+    Narrow(u64),
     /// Its clock is off by this many milliseconds.
     Skew(i64),
     /// Its disk is full. If it halts, it is started again at the end.
@@ -176,7 +178,7 @@ impl Harm {
     pub(crate) fn silences(self) -> bool {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
-            Self::SplitFromNodes(_) | Self::Lag(_) | Self::Skew(_) | Self::Tamper(_) => false,
+            Self::SplitFromNodes(_) | Self::Lag(_) | Self::Narrow(_) | Self::Skew(_) | Self::Tamper(_) => false,
             Self::CutFrom(_) | Self::SlowDisk(_) | Self::HungDisk(_) | Self::SlowCores(_) | Self::Overlap => false,
             Self::Misbehave(how) => {
                 matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk | Misbehaviour::Quit)

@@ -291,6 +291,7 @@ impl Run {
             Harm::HungDisk(ms) => _ = self.world.load.hung_disks.insert(machine, Duration::from_millis(ms)),
             Harm::SlowCores(times) => _ = self.world.load.slow_cores.insert(machine, times),
             Harm::Lag(ms) => self.world.set_lag(machine, Duration::from_millis(ms)),
+            Harm::Narrow(ms) => self.world.set_narrow(machine, Some(Duration::from_millis(ms))),
             Harm::Skew(ms) => self.world.set_skew(machine, ms * 1000),
             Harm::FullDisk => self.cast.disk(role).set_full(true),
             Harm::Tamper(how) => self.start_tampered(role, how.circuit(&self.cast.venue).0),
@@ -319,6 +320,7 @@ impl Run {
             Harm::HungDisk(_) => _ = self.world.load.hung_disks.remove(&machine),
             Harm::SlowCores(_) => _ = self.world.load.slow_cores.remove(&machine),
             Harm::Lag(_) => self.world.set_lag(machine, Duration::ZERO),
+            Harm::Narrow(_) => self.world.set_narrow(machine, None),
             Harm::Skew(_) => self.world.set_skew(machine, 0),
             Harm::Tamper(_) | Harm::Misbehave(Misbehaviour::Tilt) => {
                 self.cast.tampered.remove(&role);

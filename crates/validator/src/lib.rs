@@ -28,6 +28,7 @@ mod intake;
 mod judging;
 mod leading;
 mod marks;
+mod paces;
 mod pool;
 mod proofs;
 mod reading;

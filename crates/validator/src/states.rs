@@ -22,11 +22,11 @@ use crate::{Note, Out};
 pub(crate) const KEEPER: WorkerId = WorkerId(u64::MAX);
 const PREFIX: &str = "state-";
 /// A triple is told again this often, as any message may be lost.
-const TELL_AGAIN: Duration = Duration::from_millis(200);
-/// No peer is sent states more often than this.
+pub(crate) const TELL_AGAIN: Duration = Duration::from_millis(200);
+/// No node is sent states more often than this, nor a colleague the same one.
 const ANSWER_AGAIN: Duration = Duration::from_secs(1);
 /// A validator whose ledger is this old is catching up. It would have a triple send every state that it passes.
-const CATCHING_UP: Duration = Duration::from_secs(10);
+pub(crate) const CATCHING_UP: Duration = Duration::from_secs(10);
 
 /// A state's slot and tape. Its hash would order the same faults' traffic by the orders.
 type Key = (Slot, JobId);
@@ -74,7 +74,7 @@ pub(crate) struct States {
     wanted: BTreeMap<Key, Wanted>,
     /// Who sent the last one. It is asked first, so a member that never answers is waited for only once.
     supplier: Option<Peer>,
-    answered: BTreeMap<Peer, Time>,
+    answered: BTreeMap<(Peer, Option<Key>), Time>,
     wake_at: Option<Time>,
 }
 
@@ -116,11 +116,13 @@ impl States {
 
     /// Answers a node or a colleague. One that is told that there is nothing asks elsewhere, and later here again.
     pub fn on_fetch(&mut self, now: Time, from: Peer, digest: Digest, out: &mut Out) {
-        let is_too_soon = self.answered.get(&from).is_some_and(|&at| (at..at + ANSWER_AGAIN).contains(&now));
+        self.answered.retain(|_, at| (*at..*at + ANSWER_AGAIN).contains(&now));
         let kept = self.wanted.iter().find(|(_, wanted)| wanted.digest == digest && wanted.fetching.is_none());
-        out.push(match kept.filter(|_| !is_too_soon) {
+        // A colleague that reaches no member needs every candidate's state from here, however short the slots are.
+        let turn = |key| (from, matches!(from, Peer::Validator(_)).then_some(key));
+        out.push(match kept.filter(|&(&key, _)| !self.answered.contains_key(&turn(key))) {
             Some((&key, _)) => {
-                self.answered.insert(from, now);
+                self.answered.insert(turn(key), now);
                 Action::Tell(KEEPER, Errand::Serve(key, digest, from).into())
             }
             None => Action::Send(vec![from], Message::Fetched(digest, None)),

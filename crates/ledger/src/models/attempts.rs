@@ -9,7 +9,9 @@ use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_matching::Seating;
 use qm_mpc::{JobId, Mode};
 use qm_primitives::{Digest, NodeSet, Words, encode};
-use qm_protocol::{Bulletin, Claim, Command, Failure, Seal, SlotResult, Task, Transaction, Verdict};
+use qm_protocol::{
+    Bulletin, Claim, Command, Failure, KeptProof, Seal, SlotResult, Task, Transaction, ValidatorId, Verdict,
+};
 use stateright::{Checker, Model, Property};
 
 use crate::testing::{Stage, nodes};
@@ -44,6 +46,8 @@ enum Event {
     Votes(JobId),
     Permit(JobId),
     Proved(JobId),
+    /// A quorum of validators has the proof on disk.
+    Kept(JobId),
     /// This many of the crew give up.
     GiveUp(JobId, usize),
 }
@@ -87,7 +91,14 @@ impl Attempts {
                 let (product, (cx, safety, _, out)) = (self.stage.product(&work), world.ledger.parts());
                 for node in work.job.crew.members.iter() {
                     safety.check_done(work.job.epoch, node, id, &product).ok()?;
-                    safety.record_done(cx, node, id, &product, out);
+                    safety.record_done(cx, (node, id), &product, false, out);
+                }
+            }
+            Event::Kept(job) => {
+                let proof = open(job)?.scarce_proof()?.digest;
+                let (cx, safety, _, out) = world.ledger.parts();
+                for validator in (0..cx.venue.quorum() as u8).map(ValidatorId) {
+                    safety.record_kept(cx, &KeptProof { validator, job, proof }, out);
                 }
             }
             Event::GiveUp(id, count) => {
@@ -162,9 +173,14 @@ impl Model for Attempts {
         let due = self.seals.iter().enumerate().filter(|(_, seal)| seal.slot == ledger.next_seal() && seal.slot < open);
         events.extend(due.map(|(at, _)| Event::Seal(at)).chain(world.attempts.keys().copied().map(Event::Votes)));
         // The proofs of final results settle nothing, and would only multiply the orders.
-        for OpenJob { job, permit, .. } in
+        for OpenJob { job, permit, keepers, .. } in
             ledger.jobs().filter(|it| it.attempt.is_some() && it.job.slot >= ledger.next_verdict())
         {
+            if keepers.is_some() {
+                // All its members have reported.
+                events.push(Event::Kept(job.id));
+                continue;
+            }
             if matches!(job.task, Task::Prove(_)) {
                 events.push(if permit.is_some() { Event::Proved(job.id) } else { Event::Permit(job.id) });
             }
@@ -247,10 +263,15 @@ impl Model for Attempts {
             Property::always("a triple's result is proved first", |_, world: &World| {
                 world.settled().all(|(attempt, proved)| proved || attempt.crew.mode == Mode::Vouched)
             }),
-            Property::always("a sealed slot has its verdict by the deadline", |model: &Self, world: &World| {
-                let waiting = world.ledger.next_verdict();
-                waiting == world.ledger.next_seal() || model.open_slot(world).0 <= waiting.0 + u64::from(DEADLINE_SLOTS)
-            }),
+            Property::always(
+                "a sealed slot has its verdict by the deadline, unless its proof lacks only the validators' word",
+                |model: &Self, world: &World| {
+                    let waiting = world.ledger.next_verdict();
+                    waiting == world.ledger.next_seal()
+                        || model.open_slot(world).0 <= waiting.0 + u64::from(DEADLINE_SLOTS)
+                        || world.ledger.scarce_proofs().any(|proof| proof.slot == waiting)
+                },
+            ),
             Property::sometimes("a triple settles a slot that a disjoint one began", |_, world: &World| {
                 let began = |slot| world.attempts.values().any(|it| it.slot == slot && it.crew.members == nodes(0..3));
                 world.settled().any(|(it, _)| it.crew.members == nodes(4..7) && began(it.slot))

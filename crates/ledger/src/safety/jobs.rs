@@ -3,13 +3,13 @@
 //! A product is taken when the whole crew reports the same, or five of them do, so an honest node is always among
 //! those who vouch for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
-use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task};
+use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task, ValidatorId};
 
 use super::permits::opens_columns;
 use super::{Safety, Signers};
@@ -40,6 +40,8 @@ pub struct OpenJob {
     pub done: BTreeMap<NodeId, Product>,
     /// Why each member gave up. One that has only [waited long](Failure::Stalled) works on, and may yet be done.
     pub gave_up: BTreeMap<NodeId, Failure>,
+    /// Once its proof [waits for the validators](Self::scarce_proof): those that keep it.
+    pub(crate) keepers: Option<BTreeSet<ValidatorId>>,
     /// When the first member said that it was done, or had given up.
     pub(crate) first_report: Option<Time>,
     /// When the first gave up, or said whom it was waiting for.
@@ -116,6 +118,7 @@ impl Safety {
             permit: None,
             done: BTreeMap::new(),
             gave_up: BTreeMap::new(),
+            keepers: None,
             first_report: None,
             first_complaint: None,
             last_complaint: None,
@@ -147,11 +150,24 @@ impl Safety {
         }
     }
 
-    pub fn record_done(&mut self, cx: Context, node: NodeId, id: JobId, product: &Product, out: &mut Vec<Effect>) {
+    /// `are_few` says that under five nodes reach each other.
+    pub fn record_done(
+        &mut self,
+        cx: Context,
+        (node, id): (NodeId, JobId),
+        product: &Product,
+        are_few: bool,
+        out: &mut Vec<Effect>,
+    ) {
         let work = self.jobs.get_mut(&id).expect("the report was checked");
         work.done.insert(node, product.clone());
         work.first_report.get_or_insert(cx.time);
-        if work.product().is_some_and(|(_, by)| by == work.job.crew.members) {
+        if work.product().is_none_or(|(_, by)| by != work.job.crew.members) {
+            return;
+        }
+        if matches!(work.job.task, Task::Prove(slot) if are_few || slot >= self.next_verdict) {
+            work.keepers = Some(BTreeSet::new());
+        } else {
             self.finish(cx, id, out);
         }
     }

@@ -11,6 +11,7 @@
 //! 7. Once a proof has been shown to be false, no job is opened and no slot is served (`halt.rs`).
 //! 8. A pad serves one slot. Two packets under it would reveal the difference of their orders (`reserve.rs`).
 //! 9. The balances before a result are kept until an auditor has verified it (`unaudited.rs`).
+//! 10. A three-node result is final only once a quorum of validators has its proof on disk (`keeping.rs`).
 //!
 //! Two things change this state: signed transactions, and [`Proposal`]s. It reads only the registry.
 
@@ -21,6 +22,7 @@ mod inheritance;
 mod inputs;
 mod inquiries;
 mod jobs;
+mod keeping;
 mod permits;
 mod proofs;
 mod reserve;
@@ -38,6 +40,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use failures::FailedJob;
 pub use inputs::{ProofInputs, RunInputs};
 pub use jobs::OpenJob;
+pub use keeping::ScarceProof;
 pub use proofs::{ProofRecord, ProofRoots};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
@@ -156,7 +159,9 @@ impl Safety {
             Proposal::Prove(slot, triple) => self.start_proof(cx, slot, triple),
             Proposal::Inquire(failed, crew) => self.start_inquiry(cx, failed, crew),
             Proposal::Accept(job) => {
-                valid_if(self.known_job(job)?.product().is_some(), "too few members report the same")?;
+                let work = self.known_job(job)?;
+                valid_if(work.product().is_some(), "too few members report the same")?;
+                valid_if(work.scarce_proof().is_none(), "too few validators keep the proof")?;
                 self.finish(cx, job, out);
                 Ok(())
             }

@@ -1,7 +1,7 @@
-use qm_ledger::testing::Stage;
+use qm_ledger::testing::{Stage, node};
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_primitives::Digest;
-use qm_protocol::{Bulletin, Command, Floor, Refusal};
+use qm_protocol::{Bulletin, Command, Floor, Refusal, Says};
 
 use crate::*;
 
@@ -71,4 +71,22 @@ fn a_new_floor_is_announced_and_holds_only_after_the_notice() {
     stage.slots(5);
     let below = vec![Some(Refusal::BelowFloor); 6];
     assert_eq!(unserved(&stage), [vec![None; 3], below, vec![None]].concat());
+}
+
+#[test]
+fn an_empty_slot_is_put_down_to_the_servers_disks_only_on_three_nodes_word_and_no_word_refuses_a_slot() {
+    let mut stage = Stage::opened();
+    for (senders, short) in [(0, 2), (0, 3), (0, 0), (6, 7)] {
+        let slot = stage.ledger.next_seal();
+        for seat in 0..short {
+            let word = |slot| stage.says(FIRST, node(seat), Says::NoRoom(slot));
+            assert!(is_early(&stage, &word(slot.next())));
+            let word = word(slot);
+            accept(&mut stage, word);
+        }
+        stage.senders = senders;
+        stage.until(|ledger| ledger.next_verdict() > slot);
+        assert!(is_obsolete(&stage, &stage.says(FIRST, node(6), Says::NoRoom(slot))));
+    }
+    assert_eq!(unserved(&stage), [Some(Refusal::BelowFloor), Some(Refusal::NoRoom), Some(Refusal::BelowFloor), None]);
 }

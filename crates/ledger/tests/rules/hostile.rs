@@ -201,6 +201,11 @@ fn hostile_schedules(uses_reserve: bool) -> usize {
             }
             stage.step();
             witness.look(&stage.ledger);
+            // As a rule the validators are quicker than the scheduler, which would end nearly every candidate's proof.
+            if stage.ledger.scarce_proofs().next().is_some() && block % 8 > 0 {
+                stage.block(stage.keep_proofs());
+                witness.look(&stage.ledger);
+            }
         }
         results += witness.verdicts.iter().filter(|it| matches!(it, Verdict::Result { .. })).count();
         on_spares +=

@@ -15,6 +15,7 @@ mod false_proofs;
 mod floor;
 mod follower;
 mod hostile;
+mod keeping;
 mod known_issues;
 mod measures;
 mod openings;

@@ -7,7 +7,6 @@
 mod gather;
 mod hush;
 mod kept;
-mod lodging;
 mod member;
 mod post;
 mod program;
@@ -25,7 +24,6 @@ pub(crate) use member::{Order, Progress};
 pub(crate) use post::Post;
 use program::{Bench, Made, Plan};
 use qm_ledger::{AwayMark, OpenJob};
-use qm_market::Slot;
 use qm_mpc::{Inquiry, JobId, Message, Mode, Patience, Session, Setup};
 use qm_primitives::{ClockStep, Digest, NodeId, NodeSet};
 use qm_protocol::{Body, Peer, Says, Step, Task, Urgency};
@@ -60,7 +58,6 @@ pub(crate) struct Jobs {
 impl Jobs {
     pub fn clock_set(&mut self, step: ClockStep) {
         step.shift(self.posts.values_mut().flat_map(|post| post.closed.iter_mut().chain(&mut post.called)));
-        self.posts.values_mut().flat_map(|post| &mut post.lodging).for_each(|lodging| lodging.clock_set(step));
     }
 
     pub fn post(&self, job: JobId) -> Option<&Post> {
@@ -122,20 +119,13 @@ impl Jobs {
         self.posts.values().find_map(|post| post.vote_for(root)).map(|vote| Body::Outcomes(vote.outcomes.clone()))
     }
 
-    /// A validator has this node's copy of the slot's proof.
-    pub fn on_lodged(&mut self, slot: Slot) {
-        for post in self.posts.values_mut() {
-            post.lodging.take_if(|lodging| lodging.slot == slot);
-        }
-    }
-
     pub fn on_wanted(&mut self, cx: &mut Context, from: Peer, root: &Digest) {
         self.posts.values_mut().for_each(|post| post.on_wanted(cx, from, root));
     }
 
-    /// A validator may have lost a vote or a proof with its link.
-    pub fn send_again(&mut self, validator: Peer) {
-        self.posts.values_mut().for_each(|post| post.send_again(validator));
+    /// A validator may have lost a vote with its link.
+    pub fn send_again(&mut self) {
+        self.posts.values_mut().for_each(Post::send_again);
     }
 
     pub fn pass(

@@ -57,8 +57,9 @@ impl Store {
         };
         if self.serving.has_room_for(from) {
             let (goods, disk) = (held.map(|(_, goods)| goods.clone()), cx.own.disk.clone());
-            // Without the state a node is out of the crew, and a triple has no verdict, so that cannot wait for spare time.
-            let urgency = if label.kind == Kind::State { Urgency::Now } else { Urgency::Background };
+            // Without the state a node is out of the crew, and without its copies a triple has no verdict.
+            let is_awaited = label.kind == Kind::State || matches!(from, Peer::Validator(_));
+            let urgency = if is_awaited { Urgency::Now } else { Urgency::Background };
             let bytes = cx.disk_chore(urgency, move || match goods {
                 Some(goods) => Ok(Some(goods.encode())),
                 // No caller can halt the node by what it asks for.

@@ -67,6 +67,7 @@ fn no_packet_is_taken_while_more_nodes_or_validators_than_can_be_corrupt_have_no
         short.iter().for_each(|&peer| bench.give(Event::Message(peer, Message::NoRoom)));
         let mut takes_a_packet = |slot| {
             bench.run_to(bench.close(slot) - Duration::from_millis(300));
+            assert_eq!(bench.stage.ledger.has_said_no_room(seat(), Slot(slot)), is_refusing && slot == 3);
             let packet = tagged(&bench, slot, 0, [1, 2, 3]);
             forward(&mut bench, slot, vec![packet]);
             bench.run(1000);

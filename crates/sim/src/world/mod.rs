@@ -241,6 +241,12 @@ impl World {
         self.network.proof_travel = time;
     }
 
+    /// Each proof fills a validator's link for this long, or else for the usual time.
+    pub fn set_narrow(&mut self, id: MachineId, time: Option<Duration>) {
+        self.network.narrow.remove(&id);
+        self.network.narrow.extend(time.map(|time| (id, time)));
+    }
+
     /// Sets a machine's clock ahead of the true time, or behind it.
     pub fn set_skew(&mut self, id: MachineId, skew_us: i64) {
         let machine = &mut self.machines[id.0];

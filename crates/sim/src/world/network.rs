@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qm_primitives::{Time, VerifyingKey};
-use qm_protocol::{Message, Peer};
+use qm_protocol::{Message, Peer, proof_digest};
 use rand::RngExt;
 
 use super::MachineId;
@@ -78,8 +78,12 @@ pub struct Network {
     pub cuts: BTreeMap<(MachineId, MachineId), bool>,
     /// How much later than others' a machine's messages arrive.
     pub lags: BTreeMap<MachineId, Duration>,
-    /// How much longer a proof takes to reach a validator. Later messages pass it, as in the real links' lanes.
+    /// For how long a proof fills any validator's link. Other goods wait behind it, and the rest pass, as in the real lanes.
     pub proof_travel: Duration,
+    /// The same for the validators whose links are narrow.
+    pub narrow: BTreeMap<MachineId, Duration>,
+    /// Until when each validator's link is filled, by all its peers together.
+    filled: BTreeMap<MachineId, Time>,
     links_made: u64,
     /// Ends that were closed by their own side, which has yet to be told.
     closed: Vec<(MachineId, Peer)>,
@@ -87,7 +91,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(weather: Weather) -> Self {
-        let (known, ends, names, sides, cliques, cuts, lags, proof_travel, closed) = Default::default();
+        let (known, ends, names, sides, cliques, cuts, lags, proof_travel, narrow, filled, closed) = Default::default();
         Self {
             weather,
             trace: None,
@@ -99,6 +103,8 @@ impl Network {
             cuts,
             lags,
             proof_travel,
+            narrow,
+            filled,
             links_made: 0,
             closed,
         }
@@ -133,6 +139,7 @@ impl Network {
         self.ends.retain(|&(owner, _), _| owner != id);
         self.names.retain(|&(_, owner), _| owner != id);
         self.closed.retain(|&(owner, _)| owner != id);
+        self.filled.remove(&id);
     }
 
     /// Who `to` takes a message on this link to be from, if its end is still open.
@@ -164,8 +171,15 @@ impl Network {
         }
         let delay = Duration::from_micros(weather.delay_us + rng.random_range(0..=weather.jitter_us));
         let sent = now + self.lags.get(&from).copied().unwrap_or_default();
-        if let (Peer::Validator(_), Message::Proof(..)) = (peer, message) {
-            return vec![(sent + delay + self.proof_travel, to, link)];
+        let travel = self.narrow.get(&to).copied().unwrap_or(self.proof_travel);
+        if let (Peer::Validator(_), Message::Fetched(digest, Some(goods))) = (peer, message) {
+            let filled = self.filled.entry(to).or_default();
+            if proof_digest(goods) == *digest {
+                *filled = sent.max(*filled) + travel;
+            }
+            if *filled > sent {
+                return vec![(*filled + delay, to, link)];
+            }
         }
         let held_back = sent + delay * 10;
         if rng.random_bool(weather.reordering) {

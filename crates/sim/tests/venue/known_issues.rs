@@ -132,13 +132,6 @@ fn three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_wri
     assert!(has_finished_one, "three nodes finish nothing: {}", record.strip());
 }
 
-/// R1a: a validator has the proof only in memory until it has applied the block that names it.
-#[test]
-#[should_panic(expected = "the triple's proof is gone")]
-fn a_lone_triples_proof_outlasts_its_disks_though_every_validator_restarts_as_it_is_recorded() {
-    assert!(crate::proofs_kept::a_lone_triples_proof_is_kept(50, 4, 4), "the triple's proof is gone");
-}
-
 /// To everyone else it is a dead node.
 #[test]
 #[should_panic(expected = "an honest node is fined")]

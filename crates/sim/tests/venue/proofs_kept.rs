@@ -1,6 +1,7 @@
 //! The proofs that an archive has yet to copy stay on some node's disk.
 
 use qm_market::Slot;
+use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Costs, Role};
 
 use crate::*;
@@ -37,7 +38,7 @@ fn a_slots_proof_outlasts_all_three_of_its_provers_from_the_moment_that_it_is_re
 
 /// Three nodes trade alone. They lose their disks, and some validators restart, `after_ms` after the date of the block that
 /// records a proof of theirs.
-pub fn a_lone_triples_proof_is_kept(travel_ms: u64, after_ms: u64, restarted: usize) -> bool {
+fn a_lone_triples_proof_is_kept(travel_ms: u64, after_ms: u64, restarted: usize) -> bool {
     let plan = || Plan { proof_travel_ms: Some(travel_ms), ..durability::three_alone(6) };
     let whole = simulate(&plan());
     situations::assert_a_triple_traded(&whole);
@@ -56,7 +57,12 @@ fn a_lone_triples_proof_outlasts_its_disks_from_the_moment_that_it_is_recorded()
     assert!(a_lone_triples_proof_is_kept(800, 1, 0));
 }
 
-/// Each proof waits a third of a slot for validators that are out of reach.
+#[test]
+fn a_lone_triples_proof_outlasts_its_disks_though_every_validator_restarts_as_it_is_recorded() {
+    assert!(a_lone_triples_proof_is_kept(50, 4, 4), "the triple's proof is gone");
+}
+
+/// The others fetch each from that one.
 #[test]
 fn a_triple_that_reaches_only_one_validator_leaves_its_proofs_there_and_loses_no_slot() {
     let (stock_slots, costs, proof_travel_ms) = (24, Some(Costs::MAIN_JOB), Some(90));
@@ -66,4 +72,44 @@ fn a_triple_that_reaches_only_one_validator_leaves_its_proofs_there_and_loses_no
     let record = keeps_its_promises(&Role::nodes(4..7).fold(plan, cut));
     situations::assert_a_triple_traded(&record);
     assert_eq!(record.refused(), [], "{}", record.timeline());
+}
+
+/// Nodes 4 to 6 are alone for 30 slots. In slots 6 to 17 every validator's link takes this long for a proof.
+fn behind_narrow_links(proof_ms: u64) -> Plan {
+    Plan { stock_slots: 40, proof_travel_ms: Some(20), ..Plan::calm(3, 30) }
+        .with(1500..30_000, Role::nodes(0..4), KILL)
+        .with(5500..17_500, (0..4).map(Role::Validator), Harm::Narrow(proof_ms))
+}
+
+/// A proof of 735 kB at 3.7 Mbit/s takes four fifths of a slot of two seconds.
+#[test]
+fn three_nodes_lose_no_slot_to_links_that_can_just_carry_each_proof_once() {
+    let record = keeps_its_promises(&behind_narrow_links(800));
+    situations::assert_a_triple_traded(&record);
+    assert_eq!(record.refused(), [], "{}", record.timeline());
+}
+
+#[test]
+fn three_nodes_trade_on_once_links_that_were_too_slow_for_their_proofs_have_healed() {
+    for proof_ms in [1600, 3000, 6000] {
+        let record = keeps_its_promises(&behind_narrow_links(proof_ms));
+        let served = Vec::from_iter(record.results_ms().map(|(slot, _)| slot.0));
+        assert!([6, 26, 27, 28, 29].iter().all(|slot| served.contains(slot)), "{proof_ms} ms: {}", record.timeline());
+    }
+}
+
+/// Two of the three report each proof, and serve it to nobody.
+#[test]
+fn provers_that_report_a_proof_and_withhold_it_hold_no_answer_up_even_if_the_third_dies_with_it() {
+    let plan = Plan { stock_slots: 24, proof_travel_ms: Some(600), ..Plan::calm(2, 14) }
+        .with(1500..14_000, Role::nodes(0..4), KILL)
+        .with(0..14_000, Role::nodes(4..6), Harm::Misbehave(Misbehaviour::Hoard));
+    let record = keeps_its_promises(&plan);
+    assert_eq!(record.refused(), [], "{}", record.timeline());
+
+    // The third loses its disk while its copies are on their way.
+    let record = keeps_its_promises(&plan.with(8400..14_000, Role::nodes([6]), Harm::Kill(Leftovers::Nothing)));
+    let was_reported = |line: &str| line.contains("Prove(Slot(8))") && line.contains("done {4, 5, 6}");
+    assert_arose(&record, record.timeline().lines().any(was_reported), "a reported proof is given up");
+    assert!(record.refused().contains(&Slot(8)), "{}", record.timeline());
 }
