@@ -44,3 +44,5 @@ We kept the wait, as the bounded one loses proofs on just those links, and a sto
 
 **What is left.** A validator answers from memory, and writes only what the ledger names, which bounds what a corrupt node can have written. So the proof is lost if those that have it restart in between, and the three disks go too. An answer from disk would put a second write into each of a triple's slots, and [slow disks already cost it slots](R1-a-state-on-three-disks.md).
 By reading, a validator with `no_archive` answers too, and keeps nothing.
+
+That wait has since been [replaced](../proofs-wait-for-validators.md), which ends both.

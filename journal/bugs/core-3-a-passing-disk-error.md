@@ -11,3 +11,4 @@
 **Test.** `two_validators_whose_writes_fail_for_a_moment_go_on_from_their_journals`, on a real disk. The case that showed it passed (one run of six tries).
 
 **What is left.** Two such failures in a row still cost a sound `consensus/` if the others go on meanwhile.
+They are now [set aside](../consensus-and-its-disk.md), and not deleted.
