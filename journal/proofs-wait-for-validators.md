@@ -37,6 +37,7 @@ A validator sent a colleague at most one state a second, which is just the rate 
 
 ## Cost
 - A triple's verdict takes a block or two, a fetch and a write more.
+- So slow disks at the validators count twice. With a whole slot for each write of a state a triple refuses none of ten slots. When the simulator slowed the proofs' writes as much, it refused two (one run). Its slow disks still spare proofs, and writing several at once was not tried.
 - On a link that cannot keep up, the answer may come after the deadline and two slots, which traders see as `unknown`. Daemons that are so far behind mark their cover idle.
 - While it lasts, a corrupt member can still choose between the result and a refusal, by going silent. It does so blind, but up to four deadlines later than it could.
 - A venue with `no_archive` now moves and writes these proofs too, as the ledger cannot know the setting.

@@ -131,7 +131,7 @@ pub enum Harm {
     SplitFromNodes(usize),
     /// Its link to this one process is down.
     CutFrom(Role),
-    /// It takes this many milliseconds longer to read or write a state, a tape or a proof.
+    /// It takes this many milliseconds longer to read or write a state or a tape.
     SlowDisk(u64),
     /// Each such read or write hangs for just this many milliseconds, however many others are under way.
     HungDisk(u64),

@@ -50,7 +50,7 @@ impl Load {
         effects: &[Effect],
     ) -> Option<Time> {
         let chore = self.chores.iter().find(|(it, _)| *it == name && !effects.is_empty()).map(|&(_, cost)| cost);
-        let is_on_disk = matches!(name, "disk" | "states" | "proofs") && !effects.is_empty();
+        let is_on_disk = matches!(name, "disk" | "states") && !effects.is_empty();
         if let Some(until) = self.hung_disks.get(&machine).filter(|_| is_on_disk).map(|&hang| now + hang) {
             self.busy.insert((machine, worker), (urgency, until));
             return Some(until);
