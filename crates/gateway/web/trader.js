@@ -473,10 +473,11 @@ form.addEventListener("submit", async (event) => {
 });
 
 async function loadOrders() {
-  let [history, open] = await Promise.all([list(`orders?count=${SHOWN_ORDERS}`), list("working")]);
-  if (history.all.length === SHOWN_ORDERS && withoutOldMisses(history.all).length < SHOWN_ORDERS) history = await list(`orders?count=${LONGEST_LIST}`);
+  const [history, open] = await Promise.all([list(`orders?count=${SHOWN_ORDERS}`), list("working")]);
   Object.assign(isShort, { orders: history.isShort, working: open.isShort });
   showOrders(...history.all, ...open.all);
+  const hasRoom = history.all.length === SHOWN_ORDERS && withoutOldMisses(history.all).length < SHOWN_ORDERS;
+  if (hasRoom) showOrders(...(await list(`orders?count=${LONGEST_LIST}`)).all);
 }
 
 // Returns once the stream has closed or missed a slot, and fails once the daemon does not answer.
