@@ -453,7 +453,7 @@ def test_a_model_client_of_every_door_keeps_books_that_agree_with_the_ledger(tmp
             ledger = audited_fills(tmp_path, call("status")["settled"])
             for door in [copy, *(door for door in doors if door is not fix)]:
                 until(lambda it=door: sorted(it.books()) == ledger, lambda it=door: f"{it} has {sorted(it.books())} for {ledger}")
-            # A session hears of its own orders, of those that it has changed, and of those that were found.
+            # A session hears of its own orders, found or not, and of those that it has changed.
             until(lambda: {fill for fill in ledger if fill[0] in fix.own} <= set(fix.books()), "FIX lacks a fill")
             until(lambda: ("Fix", "unfilled", last[-1]["size"]) in said, "FIX lacks an ending")
             assert sorted(fix.books()) == [fill for fill in ledger if fill in fix.books()]

@@ -118,7 +118,7 @@ impl Blotter {
         let slots_left = last.map_or(MAX_RETRY_SLOTS, |last| (last.0 + 1 - first.0) as u32);
         let asked_slots = if rests_until_it_expires { slots_left } else { request.retry_slots };
         request.retry_slots = asked_slots.min(slots_left);
-        let label = label::of(&request.id).with_mark(session.as_deref().map_or(0, label::session_mark));
+        let label = label::of(&request.id).with_mark(session.as_deref().map_or(0, crate::fix::session_mark));
         let start = first.max(self.twins_end(order, label));
         let slot = self.free_slot(index, start);
         if slot.0 >= first.0 + MAX_WAIT_SLOTS {

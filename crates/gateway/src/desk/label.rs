@@ -3,7 +3,6 @@
 //! An order has its id's [`Label`], and a slice its parent's. The label's mark says which FIX session sent it.
 
 use qm_client::Label;
-use qm_primitives::Digest;
 
 use crate::line::Line;
 use crate::store::Shelf;
@@ -39,14 +38,7 @@ pub fn agree(one: Label, other: Label) -> bool {
     }
 }
 
-/// The mark of this session's orders. Those of no session have 0.
-pub fn session_mark(session: &str) -> u16 {
-    let hash = u16::from_le_bytes(Digest::of("quillmark session mark", &session).0.as_chunks().0[0]);
-    1 + hash % (Label::MARKS - 1)
-}
-
-/// That of the found order with this number. Packets of formats 1 to 3 had none.
-#[allow(dead_code)]
+/// The mark of the found order with this number. Packets of formats 1 to 3 had none.
 pub fn session_of(line: &Line, number: u64) -> Result<Option<u16>, StoreError> {
     SESSIONS.get(&line.store, "", number)
 }

@@ -209,8 +209,7 @@ impl Conversation {
 
     /// Tells what is due, and then hears messages until one has changed what the next would read in the records.
     fn converse(&mut self, blotter: &mut Blotter, line: &mut Line, now: Time) -> Result<Next, Problem> {
-        let mut turn = Turn::new(blotter, line, &mut self.session, &mut self.changes, now);
-        turn.is_copy = self.dealer.is_copy();
+        let mut turn = Turn::new(blotter, line, &mut self.session, &mut self.changes, &self.dealer.visitor, now);
         let (mut is_told, mut is_first) = (false, true);
         loop {
             self.waiting =

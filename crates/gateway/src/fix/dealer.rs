@@ -102,7 +102,7 @@ impl Visitor {
 
 /// See the module.
 pub struct Dealer {
-    visitor: Visitor,
+    pub visitor: Visitor,
     /// The desk's own halt, as this connection was last told.
     desk_halt: Option<String>,
     owed: Owed,
@@ -197,7 +197,7 @@ impl Dealer {
             if self.owed.watched.contains_key(&ticket.id) {
                 self.tell(turn, &turn.subject(ticket)?)?;
             } else {
-                turn.tell_find(ticket)?;
+                turn.tell_find(ticket, false)?;
             }
         }
         // Even an engine that keeps its numbers resends nothing if the records are from before its last reset.

@@ -86,7 +86,7 @@ pub fn deny(
     };
     // A fill with other terms is most likely another id's, and may be older than the ExecIDs that the client keeps.
     if !suspects.have_other_terms {
-        suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket))?;
+        suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket, true))?;
     }
     let doubt = reports::doubt(rejection, terms.map(|order| order.size.0), &problem);
     let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);

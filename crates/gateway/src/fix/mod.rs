@@ -7,7 +7,7 @@
 //! | `dictionary` | holds them against the standard |
 //! | `request`, `profile` | read what a client asks |
 //! | `reports`, `amend`, `market`, `notes` | word the answers |
-//! | `dealer`, `turn`, `denial` | carry requests out at the desk, and work out which reports are due |
+//! | `dealer`, `turn`, `denial`, `finds` | carry requests out at the desk, and work out which reports are due |
 //! | `conversation` | joins those into turns, for one connection |
 //! | `tables` | what they keep, in the desk's own records |
 //! | `acceptor` | the only part with a socket or a clock |
@@ -27,6 +27,7 @@ mod denial;
 mod dictionary;
 #[cfg(test)]
 pub(crate) mod engine;
+mod finds;
 mod format1;
 mod lookout;
 mod market;
@@ -49,6 +50,7 @@ pub use conversation::FixSettings;
 pub(crate) use conversation::{Conversation, Next};
 #[cfg(test)]
 pub(crate) use dealer::Visitor;
+pub(crate) use finds::session_mark;
 pub(crate) use format1::take_over_journal;
 pub(crate) use notes::pass_on_notes;
 pub use profile::Profile;

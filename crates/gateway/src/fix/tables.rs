@@ -22,6 +22,8 @@ pub const TRADERS: Shelf<()> = Shelf::new("fix trading sessions");
 pub const SENT: Shelf<Sent> = Shelf::new("fix sent");
 /// By slot, as an account has one order in each.
 pub const FILLS: Shelf<Fill> = Shelf::new("fix fills");
+/// With no name, and by slot, the trading session that was told of each found fill.
+pub const BOOKERS: Shelf<String> = Shelf::new("fix bookers");
 /// By the [key](PutOff::key) of a ClOrdID.
 pub const PUT_OFF: Shelf<PutOff> = Shelf::new("fix put off");
 /// By the [key](PutOff::key) of a cancel's ClOrdID, that of its order.

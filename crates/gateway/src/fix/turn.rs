@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use qm_market::Slot;
 use qm_primitives::Time;
 
+use super::dealer::Visitor;
+use super::finds;
 use super::notes::reroute;
 use super::reports::{self, Subject};
 use super::session::Session;
@@ -13,7 +15,7 @@ use super::tag::{self, kind};
 use super::wire::Message;
 use crate::line::Line;
 use crate::store::Change;
-use crate::{Blotter, OrderState, StoreError, Ticket};
+use crate::{Blotter, OrderState, StoreError, Ticket, Users};
 
 /// What a dealer has to hand in one turn.
 pub struct Turn<'a> {
@@ -28,6 +30,8 @@ pub struct Turn<'a> {
     pub route: Option<Vec<(u32, String)>>,
     /// The session is a drop copy.
     pub is_copy: bool,
+    /// All the named tokens.
+    pub users: Users,
 }
 
 impl<'a> Turn<'a> {
@@ -36,9 +40,11 @@ impl<'a> Turn<'a> {
         line: &'a mut Line,
         session: &'a mut Session,
         changes: &'a mut Vec<Change>,
+        visitor: &Visitor,
         now: Time,
     ) -> Self {
-        Self { session, line, blotter, changes, fills: BTreeMap::new(), now, route: None, is_copy: false }
+        let (is_copy, users) = (visitor.is_copy(), visitor.users.clone());
+        Self { session, line, blotter, changes, fills: BTreeMap::new(), now, route: None, is_copy, users }
     }
 
     /// Whether the records are behind what this turn has done, so that it must answer nothing more.
@@ -101,10 +107,11 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    /// A packet holds only a label of its ClOrdID, and nothing of its session. So the fill of an order that was found is
-    /// told under the id it was found by.
-    pub fn tell_find(&mut self, ticket: &Ticket) -> Result<(), StoreError> {
-        if ticket.state == OrderState::Filled && self.fill(ticket.slot)?.is_none() {
+    /// A packet holds only a label of its ClOrdID. So the fill of an order that was found is told under the id it was found
+    /// by, to drop copies and to [one trading session](finds).
+    pub fn tell_find(&mut self, ticket: &Ticket, is_named: bool) -> Result<(), StoreError> {
+        let is_news = ticket.state == OrderState::Filled && self.fill(ticket.slot)?.is_none();
+        if is_news && (self.is_copy || finds::claim(self, ticket, is_named)?) {
             let report = reports::fill(&self.subject(ticket)?, ticket.slot);
             self.send(report.clone());
             self.note(ticket.slot, Fill::Stands(report));

@@ -269,7 +269,7 @@ impl Firm {
         let standing = Vec::from_iter(fills.iter().filter(|(slot, _)| !is_void(**slot)).map(|(_, (id, _))| *id));
         require!(BTreeSet::from_iter(&standing).len() == standing.len(), "one of {standing:?} filled twice");
 
-        let mut names = BTreeMap::new();
+        let (mut names, mut finders) = (BTreeMap::new(), BTreeMap::new());
         for Caller { engine, .. } in &self.callers {
             for answer in &engine.told {
                 let dead = match (answer.get(150), answer.get(434), answer.get(102)) {
@@ -301,6 +301,9 @@ impl Firm {
                 let time = timestamp(schedule.close(slot)).to_string();
                 require!(report.get(60) == Some(&time), "{}, and it traded at {time}", said());
                 require!(*names.entry(slot).or_insert(name) == name, "{}, which has another ExecID too", said());
+                let is_a_traders_find = id != *filled && engine.name != COPY;
+                let finder = is_a_traders_find.then(|| *finders.entry(slot).or_insert(&engine.name));
+                require!(finder.is_none_or(|finder| *finder == engine.name), "{}, and so was {finder:?}", said());
                 let is_undone = engine.told.iter().any(|it| it.get(150) == Some("H") && it.get(19) == Some(name));
                 require!(is_undone == is_void(slot), "{}, with a Trade Cancel: {is_undone}", said());
                 let copies = engine.told.iter().filter(|it| it.get(17) == Some(name));

@@ -38,11 +38,13 @@ pub fn request(id: &str, size: u32) -> OrderRequest {
     OrderRequest { id: id.into(), side: Side::Buy, size, symbol: "ACME".into(), limit: "101.25".into(), retry_slots: 0 }
 }
 
-/// The slot held cover, or the order with this id and size, which filled.
+/// The slot held cover, or FUND's order with this id and size, which filled.
 pub fn settle(desk: &mut Desk, slot: u64, filled: Option<(&str, u32)>) {
     let order: Option<Order> = filled.map(|(id, size)| request(id, size).order(&desk.line.listing).unwrap());
-    let (label, outcome) =
-        (filled.map(|(id, _)| Label::of(id)), filled.map_or(Outcome::unfilled(Status::Cover), |_| FILLED));
+    let (label, outcome) = (
+        filled.map(|(id, _)| Label::of(id).with_mark(session_mark("FUND"))),
+        filled.map_or(Outcome::unfilled(Status::Cover), |_| FILLED),
+    );
     desk.settle(slot, |it| {
         it.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None })
     });

@@ -162,6 +162,42 @@ fn a_new_id_that_only_shares_an_old_fills_label_is_told_how_to_go_on_and_not_of_
     assert!(told[0].get(58).unwrap().contains("quillmark resume") && desk.commands.is_empty());
 }
 
+/// A backup has these trading sessions and a drop copy, and finds the fill of "a" under this label. Gives those that book it
+/// unasked, and those that have once each in turn has asked after "a".
+fn bookers(names: [&'static str; 2], label: qm_client::Label) -> [Vec<&'static str>; 2] {
+    let (mut desk, names) = (desk(), [names[0], names[1], "RISK"]);
+    let mut callers = names.map(|name| match name {
+        "RISK" => call(&mut desk, name, || visitor(Role::Read)),
+        _ => Caller::logged_on(&mut desk, name, Habit::Asks),
+    });
+    let backup = desk.backup();
+    let mut desk = desk.restore(&backup, 13);
+    let (order, outcome) = (request("a", 1).order(&desk.line.listing).ok(), conversations::FILLED);
+    let (trader, label) = (conversations::ME, Some(label));
+    let own = qm_client::TraderOutcome { trader, order, label, outcome, receipts: 7, statement: None };
+    desk.settle(10, |it| it.traders.push(own));
+    (11..14).for_each(|slot| settle(&mut desk, slot, None));
+    [false, true].map(|asks| {
+        for caller in &mut callers {
+            call_until_taken(caller, &mut desk);
+            caller.ask(&mut desk, if asks { &["H|11=a|55=ACME|54=1"] } else { &[] });
+        }
+        let fills = names.iter().zip(&callers).flat_map(|(&name, it)| vec![name; of_type(&booked(it), "F").len()]);
+        fills.collect()
+    })
+}
+
+#[test]
+fn a_fill_that_a_backup_lacks_is_booked_by_one_trading_session_at_most_and_by_each_drop_copy() {
+    let (label, mark) = (qm_client::Label::of("a"), session_mark("FUND"));
+    assert_eq!(bookers(["OTHER", "FUND"], label.with_mark(mark)), [["FUND", "RISK"]; 2]);
+    assert_eq!(bookers(["OTHER", "FUND"], label), [["RISK"]; 2], "it came by another door");
+    let twin = (0..).map(|nth| format!("TWIN{nth}")).find(|name| session_mark(name) == mark).unwrap();
+    for (other, label) in [(&*twin.leak(), label.with_mark(mark)), ("OTHER", label.short())] {
+        assert_eq!(bookers(["FUND", other], label), [vec!["RISK"], vec!["FUND", "RISK"]]);
+    }
+}
+
 #[test]
 fn a_drop_copy_whose_first_connection_is_cut_at_once_misses_no_fill() {
     let (mut desk, _) = resting();
