@@ -58,7 +58,7 @@ def breaches(venue, way):
         for _ in range(2):
             done = venue.attempt("custodian", "custodian", *command, timeout=RECOVERY)
             print(f"{account} withdraws {amount}: {done.returncode}, {(done.stdout + done.stderr).strip()[-200:]!r}")
-            if (verdict_of(done) or [0, False])[1] or "Pay instruction" in done.stdout:
+            if (verdict_of(done) or [0, False])[1] or done.stdout:
                 yield f"the custodian was told to pay {account}"
     users.is_trading = False
     time.sleep(10)

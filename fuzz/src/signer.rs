@@ -121,10 +121,12 @@ impl Signer {
             // One validator may be corrupt, and no more.
             Transaction::Finding(finding) => self.sign(Some(&self.keyring.validator(0).identity), finding),
             Transaction::KeptProof(kept) => self.sign(Some(&self.keyring.validator(0).identity), kept),
-            Transaction::Payment(payment) => self.sign(Some(&self.keyring.custodian().identity), payment),
             Transaction::Decree(decree) => self.sign(Some(&self.keyring.trustee().identity), decree),
             Transaction::Veto(veto) => self.sign(Some(&self.keyring.trader(0).identity), veto),
-            Transaction::SetBack | Transaction::Nonce(_) | Transaction::Audited(_) => {}
+            Transaction::SetBack
+            | Transaction::Nonce(_)
+            | Transaction::Audited(_)
+            | Transaction::Countersignatures(_) => {}
         }
     }
 

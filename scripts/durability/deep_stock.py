@@ -60,7 +60,7 @@ with Venue(sys.argv[1], sys.argv[2], capacity=CAPACITY, terms=f"stock_slots = {S
     venue.must("custodian", "custodian", "admit", "newcomer/public.json")
     venue.must("custodian", "custodian", "--no-wait", "new-epoch")
     first, before = slot(), {name: busy_ms(name) for name in ("node0", "validator0", "relay0")}
-    assert venue.command("custodian", "custodian", "deposit", "trader2", "1.00", "cash", timeout=60 + STOCK).returncode == 0
+    assert venue.command("custodian", "custodian", "deposit", "trader2", "1.00", "cash", "--reference", "wire", timeout=60 + STOCK).returncode == 0
     slots = slot() - first
     say(f"a new account's deposit is credited: {slots} slots")
     for name, ms in before.items():

@@ -35,6 +35,7 @@ from upgrade import (
 )
 
 SILENT = NODES[-1]
+PAID = "custodian custodian withdraw maker0 7 BOLT --consent paid-consent"
 OF_AN_EXPORT = ["time", "slot", "symbol", "side", "lots", "price", "proof"]
 
 
@@ -106,6 +107,8 @@ class Venue:
             site.stop("archive", kill=True)
         site.stop(SILENT, kill=True)
         orders = trade(site)
+        site.write("paid-consent", site.run("consent maker withdraw 7 BOLT"))
+        self.payment = site.run(PAID)
         site.stop("dave")
         shutil.copytree(site.root / "dave/data", site.root / "daves-backup")
         self.start("dave")
@@ -203,7 +206,12 @@ class Venue:
         transfers = self.site.run("custodian custodian transfers")
         credited = [[line for line in it.splitlines() if "credited" in line] for it in (transfers, self.transfers)]
         assert credited[0] == credited[1] and len(credited[0]) == 4, (transfers, self.transfers)
-        say("accounts, the floor, bonds and transfers are as they were")
+        again = self.site.attempt(PAID)
+        if "Pay instruction 7 once" in self.payment:
+            assert again.returncode and not again.stdout and "Do not pay it again" in again.stderr, again
+        else:
+            assert again.stdout == self.payment, (again, self.payment)
+        say("accounts, the floor, bonds and transfers are as they were, and what was paid is not paid again")
 
     def check_desks(self) -> None:
         site, engine = self.site, self.engine

@@ -38,7 +38,7 @@ def await_proved_deposit(site: Site, lots: int, seconds: int) -> None:
         return status.get("transfers_waiting") == 0 and status["backlog"] == 0
 
     until("a block", lambda: site.json("status").get("height"))
-    site.run(f"custodian custodian --no-wait deposit trader0 {lots} BOLT")
+    site.run(f"custodian custodian --no-wait deposit trader0 {lots} BOLT --reference wire-{lots}")
     until("a proved slot", is_proved, seconds)
 
 

@@ -109,7 +109,9 @@ def trade(site: Site) -> list[dict[str, Any]]:
     """Leaves instruction 6 owed, and in `backup` a copy of bob's data that lacks a fill. Gives the orders."""
     site.start("auditor", command=AUDITOR)
     until("a block", lambda: site.json("status").get("height"))
+    has_names = json.loads(site.read("genesis.json")).get("format", 1) > 3
     deposits = ["trader2 12.34 cash", "trader3 9.99 cash", "trader1 5 BOLT", "trader0 9 ACME"]
+    deposits = [it + f" --reference wire-{nth}" * has_names for nth, it in enumerate(deposits)]
     for instruction in ["admit carol/public.json", "admit dave/public.json", *[f"deposit {it}" for it in deposits]]:
         site.run(f"custodian custodian --no-wait {instruction}")
     site.write("owed-consent", site.run("consent maker withdraw 100 BOLT"))
@@ -268,11 +270,14 @@ class Lineage:
         say("each old order has its ending and trades no more, the maker has its fills, an order fills, and every balance is right")
 
     def pay(self) -> None:
-        if not (self.site.root / "owed-consent").exists():
-            self.site.write("owed-consent", self.site.run("consent maker withdraw 100 BOLT --number 6"))
-        told = [self.site.run(f"custodian custodian withdraw {OWED} --consent owed-consent") for _ in range(2)]
-        assert "Pay instruction 6 once" in told[0] and ["told this before" in it for it in told] == [False, True], told
-        say("the withdrawal that was owed is paid once")
+        commands = ["voucher 6", "voucher 6"]
+        if (self.site.root / "owed-consent").exists():
+            commands[0] = f"withdraw {OWED} --consent owed-consent"
+        first, again = (self.site.run(f"custodian custodian {command}") for command in commands)
+        self.site.write("voucher.json", first)
+        checked = json.loads(self.site.run("voucher voucher.json"))
+        assert first == again and " ".join(checked[key] for key in ["account", "amount", "holding"]) == OWED, (first, again)
+        say("the withdrawal that was owed has one voucher")
 
     def audit(self, unproved: list[int], flags: str = "") -> None:
         """Only the results that a successor's founders accepted may be left uncovered."""

@@ -14,7 +14,7 @@ use qm_home::folder::{Folder, read_text};
 use qm_ledger::testing::{Stage, node};
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_net::FolderDisk;
-use qm_protocol::{Command, Disk, Genesis, NewRelays, RelayId, Venue};
+use qm_protocol::{Disk, Genesis, NewRelays, RelayId, Venue};
 use qm_record::{Record, Segment};
 use qm_serve::watch;
 use rand::rngs::StdRng;
@@ -94,7 +94,7 @@ fn faults(file: &Path, rule: Rule, read: &Reader) -> Vec<String> {
 fn eventful() -> Stage {
     let (mut stage, account) = (Stage::opened(), Account::Trader(TraderId(0)));
     let deposit = Transfer { account, holding: Holding::Cash, amount: 100, direction: Direction::Deposit };
-    stage.block(vec![stage.instruct(Command::Transfer(deposit), &[])]);
+    stage.block(vec![stage.instruct(stage.named(deposit), &[])]);
     stage.until(|ledger| ledger.settled_transfers().count() == 1);
     while stage.snapshots.is_empty() {
         stage.step();
@@ -109,7 +109,7 @@ fn custodians_files<'a>(stage: &'a Stage, home: PathBuf) -> Vec<(PathBuf, Rule, 
     issue_auditor_key(&folder).unwrap();
     let mut kept = books::open(&home, venue).unwrap();
     kept.note_verdicts(ledger);
-    kept.note_paid(7);
+    kept.note_issued(7);
     books::write(&home, &mut kept).unwrap();
 
     let (audit, first, last) = (AuditFolder::of_custodian(&folder), Slot(13), Slot(14));
@@ -123,7 +123,7 @@ fn custodians_files<'a>(stage: &'a Stage, home: PathBuf) -> Vec<(PathBuf, Rule, 
     let signer = audit.clone();
     let read_all = move || {
         let kept = books::open(&folder.0, venue)?;
-        let paid = Vec::from_iter((0..100).filter(|&number| kept.has_paid(number)));
+        let paid = Vec::from_iter((0..100).filter(|&number| kept.has_issued(number)));
         shown((kept.fates(ledger), paid, audit.report(venue)?, audit.unaccepted(venue)?))
     };
     let names = [

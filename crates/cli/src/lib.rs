@@ -60,6 +60,8 @@ enum Command {
     Custodian(operate::Custodian),
     /// Sign for a withdrawal from your own account, or for a seat as a node
     Consent(operate::GiveConsent),
+    /// Check a withdrawal's voucher before you pay it
+    Voucher(operate::CheckVoucher),
     /// Have three operators give the custodian every final balance, when the venue is over
     LastResort(operate::LastResort),
     /// Write a stopped venue's last certified state as one public file, for a successor, and print its hash
@@ -191,6 +193,7 @@ impl Command {
                 done = custodian.run() => done,
             },
             Self::Consent(consent) => consent.run().await,
+            Self::Voucher(voucher) => voucher.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
             Self::Missed(missed) => missed.run(),
             Self::Estate(estate) => estate.run().await,

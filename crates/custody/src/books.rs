@@ -4,27 +4,29 @@
 //!
 //! | entry | is written before | so that |
 //! | --- | --- | --- |
-//! | `signed` | a transfer is sent | no other is taken for it, be that a thief's or a repeat |
+//! | `signed` | a transfer is sent | a thief's is not taken for it |
+//! | `naming_key`, `reference` | a deposit is sent | a repeat is known for one, even after the custodian's key is replaced |
+//! | `terms` | a withdrawal is sent | its voucher can be made without the consent's file |
 //! | `new_key` | notice of an account's new key is sent | it is not taken for a thief's, if its command is cut short |
 //! | `taken` | the next command has its turn | that one reads the ledger at least so far, whatever its clock says |
-//! | `verdict` | an instruction lets the ledger forget it | every verdict is on the ledger or here |
+//! | `verdict`, `voucher` | an instruction lets the ledger forget it | every verdict, and every voucher's record, is on the ledger or here |
 //! | `accepted` | anything is paid beside a deposit that has no `signed` | a person answers for that deposit |
-//! | `pay` | a command says to pay | a repeat knows that it was said here |
-//! | `gave_up` | a command that has sent a payment ends without saying to pay | that one counts for nothing, whenever the ledger takes it |
-//! | `paid_elsewhere`, `retracted_elsewhere` | a payment or a retraction is sent after other books' | the doubt outlasts the ledger's record of theirs |
 //! | `succeeded` | the folder gets its successor's genesis file | no command of the old venue writes in them again |
+//!
+//! `issued` follows the printing of a voucher. It is only for people to read: no payment rests on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use qm_ledger::{Instructed, Ledger, SettledTransfer};
 use qm_market::{Account, Direction, Slot};
 use qm_primitives::Digest;
-use qm_protocol::estate::Estate;
-use qm_protocol::{AccountKeys, NewKey, Payment};
+use qm_protocol::estate::{Estate, Payment};
+use qm_protocol::{AccountKeys, NamingKey, NewKey, PaymentTerms, VoucherId, VoucherRecord};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
 use crate::checked::{self, Damage};
+use crate::earlier::EarlierPayments;
 use crate::fate::{Fate, on_ledger, standing};
 
 /// Instructions' numbers, as ranges that include both ends.
@@ -39,11 +41,13 @@ pub struct Books {
     taken: BTreeSet<u64>,
     verdicts: BTreeMap<u64, SettledTransfer>,
     accepted: Vec<Acceptance>,
-    paid: BTreeSet<u64>,
-    /// Payments, each by its withdrawal's number and its own reference, with the ledger's last when it was sent.
-    given_up: BTreeMap<(u64, u64), Option<Payment>>,
-    paid_elsewhere: BTreeSet<u64>,
-    retracted_elsewhere: BTreeSet<u64>,
+    naming_keys: Vec<NamingKey>,
+    /// The bank's, by the names of their deposits.
+    references: BTreeMap<u64, String>,
+    vouchers: BTreeMap<u64, VoucherRecord>,
+    terms: BTreeMap<VoucherId, PaymentTerms>,
+    issued: BTreeSet<u64>,
+    pub(crate) earlier: EarlierPayments,
     unwritten: Vec<Entry>,
 }
 
@@ -59,6 +63,18 @@ enum Entry {
     Taken(u64),
     Verdict(SettledTransfer),
     Accepted(Acceptance),
+    NamingKey(NamingKey),
+    Reference {
+        name: u64,
+        text: String,
+    },
+    Voucher {
+        number: u64,
+        record: VoucherRecord,
+    },
+    Terms(PaymentTerms),
+    Issued(u64),
+    /// This and the next three are from before vouchers.
     Pay(u64),
     GaveUp {
         number: u64,
@@ -150,20 +166,10 @@ impl Books {
 
     /// Makes a stopped venue's books its successor's, unless they know of more than its estate has.
     pub fn succeed(&mut self, estate: &Estate, successor: Digest) -> Result<(), BooksError> {
-        // Format 1 could say to pay while its ledger was stalled, so that no ledger has the payment. And a retracted
-        // payment is one that the estate has seen.
-        let was_posted = |number| {
-            estate
-                .since_format_1
-                .payments
-                .iter()
-                .any(|payment| payment.sequence == number && !self.has_given_up(payment))
-        };
-        let is_lacking = |number| estate.format > 1 && self.has_paid(number) && !was_posted(number);
         let end = &estate.end;
         if self.last_slot() >= Some(end.next_verdict)
             || self.next_instruction() > end.next_instruction
-            || estate.money.unpaid.iter().copied().any(is_lacking)
+            || self.earlier.are_ahead_of(estate)
         {
             return Err(BooksError::OldEstate);
         }
@@ -193,14 +199,24 @@ impl Books {
             Entry::Taken(number) => _ = self.taken.insert(number),
             Entry::Verdict(settled) => _ = self.verdicts.insert(settled.instructed.sequence, settled),
             Entry::Accepted(acceptance) => self.accepted.push(acceptance),
-            Entry::Pay(number) => _ = self.paid.insert(number),
+            Entry::NamingKey(key) => self.naming_keys.push(key),
+            Entry::Reference { name, text } => _ = self.references.insert(name, text),
+            // Commands that overlap may write an older record after a newer.
+            Entry::Voucher { number, record } => {
+                if record.is_complete || !self.vouchers.contains_key(&number) {
+                    self.vouchers.insert(number, record);
+                }
+            }
+            Entry::Terms(terms) => _ = self.terms.insert(terms.id(), terms),
+            Entry::Issued(number) => _ = self.issued.insert(number),
+            Entry::Pay(number) => _ = self.earlier.paid.insert(number),
             Entry::GaveUp { number, reference, after } => {
                 let after =
                     after.map(|(sequence, reference, is_retraction)| Payment { sequence, reference, is_retraction });
-                self.given_up.insert((number, reference), after);
+                self.earlier.given_up.insert((number, reference), after);
             }
-            Entry::PaidElsewhere(number) => _ = self.paid_elsewhere.insert(number),
-            Entry::RetractedElsewhere(number) => _ = self.retracted_elsewhere.insert(number),
+            Entry::PaidElsewhere(number) => _ = self.earlier.paid_elsewhere.insert(number),
+            Entry::RetractedElsewhere(number) => _ = self.earlier.retracted_elsewhere.insert(number),
         }
     }
 
@@ -211,7 +227,9 @@ impl Books {
 
     /// Before a transfer is sent.
     pub fn note_signed(&mut self, instructed: Instructed) {
-        self.add(Entry::Signed(instructed));
+        if !self.signed(instructed.sequence).contains(&instructed) {
+            self.add(Entry::Signed(instructed));
+        }
     }
 
     /// Before notice of an account's new key is sent.
@@ -224,26 +242,61 @@ impl Books {
         self.add(Entry::Taken(number));
     }
 
-    /// Before a command says to pay.
-    pub fn note_paid(&mut self, number: u64) {
-        self.add(Entry::Pay(number));
+    pub(crate) fn note_naming_key(&mut self, key: NamingKey) {
+        if !self.naming_keys.contains(&key) {
+            self.add(Entry::NamingKey(key));
+        }
     }
 
-    /// Once it is sure that the command which sent this payment will not say to pay. That stays true in any backup.
-    /// `after` was the ledger's last when it was sent.
-    pub fn note_given_up(&mut self, payment: Payment, after: Option<Payment>) {
-        let after = after.map(|it| (it.sequence, it.reference, it.is_retraction));
-        self.add(Entry::GaveUp { number: payment.sequence, reference: payment.reference, after });
+    pub(crate) fn naming_keys(&self) -> &[NamingKey] {
+        &self.naming_keys
     }
 
-    /// Keeps what the ledger shows of other books' payments of a withdrawal.
-    pub(crate) fn note_others_payments(&mut self, ledger: &Ledger, number: u64) {
-        if self.is_paid_elsewhere(ledger, number) && !self.paid_elsewhere.contains(&number) {
-            self.add(Entry::PaidElsewhere(number));
+    pub(crate) fn note_reference(&mut self, name: u64, text: &str) {
+        if !self.references.contains_key(&name) {
+            self.add(Entry::Reference { name, text: text.into() });
         }
-        if self.is_retracted_elsewhere(ledger, number) && !self.retracted_elsewhere.contains(&number) {
-            self.add(Entry::RetractedElsewhere(number));
+    }
+
+    /// The bank's reference for a deposit, if they have it.
+    pub fn reference(&self, instructed: &Instructed) -> Option<&str> {
+        let is_deposit = instructed.transfer.direction == Direction::Deposit;
+        if is_deposit { self.references.get(&instructed.reference).map(String::as_str) } else { None }
+    }
+
+    pub(crate) fn note_terms(&mut self, terms: &PaymentTerms) {
+        if !self.terms.contains_key(&terms.id()) {
+            self.add(Entry::Terms(terms.clone()));
         }
+    }
+
+    /// A withdrawal's terms, if its consent was ever given in this folder, or it is from before vouchers.
+    pub fn terms(&self, ledger: &Ledger, instructed: &Instructed) -> Option<PaymentTerms> {
+        match ledger.before_vouchers().filter(|_| is_unnamed(ledger, instructed.sequence)) {
+            Some(before) => Some(PaymentTerms::inherited(&before, instructed)),
+            None => self.terms.get(&self.voucher(ledger, instructed.sequence)?.id).cloned(),
+        }
+    }
+
+    /// Once a withdrawal's voucher has been printed.
+    pub fn note_issued(&mut self, number: u64) {
+        if !self.has_issued(number) {
+            self.add(Entry::Issued(number));
+        }
+    }
+
+    /// Whether they have that. The voucher may be out all the same.
+    pub fn has_issued(&self, number: u64) -> bool {
+        self.issued.contains(&number)
+    }
+
+    pub(crate) fn vouchers(&self) -> &BTreeMap<u64, VoucherRecord> {
+        &self.vouchers
+    }
+
+    /// The record of a withdrawal's voucher, from the ledger or from here.
+    pub fn voucher<'a>(&'a self, ledger: &'a Ledger, number: u64) -> Option<&'a VoucherRecord> {
+        ledger.vouchers().get(&number).or(self.vouchers.get(&number))
     }
 
     /// Records a person's decision, and gives the instructions that it frees. It refuses one that frees none, or that
@@ -260,17 +313,36 @@ impl Books {
         Ok(freed)
     }
 
-    /// Copies the verdicts that the ledger has, and says how many it has ever given.
+    /// Copies the verdicts that the ledger has, and says how many from the first it may now forget.
     pub fn note_verdicts(&mut self, ledger: &Ledger) -> u64 {
-        ledger.settled_transfers().for_each(|&settled| self.note_verdict(settled));
-        ledger.forgotten_transfers() + ledger.settled_transfers().count() as u64
+        ledger.forgotten_transfers() + self.note_settled(ledger.settled_transfers(), ledger.vouchers())
     }
 
-    /// Copies one verdict, unless they have one on that instruction.
-    pub fn note_verdict(&mut self, settled: SettledTransfer) {
-        if !self.verdicts.contains_key(&settled.instructed.sequence) {
-            self.add(Entry::Verdict(settled));
+    /// Copies some verdicts, and their vouchers' records. It says how many come before the first that awaits an auditor.
+    pub fn note_settled<'a>(
+        &mut self,
+        verdicts: impl Iterator<Item = &'a SettledTransfer>,
+        records: &BTreeMap<u64, VoucherRecord>,
+    ) -> u64 {
+        let (mut whole, mut is_whole) = (0, true);
+        for settled in verdicts {
+            let number = settled.instructed.sequence;
+            if let Some(record) = records.get(&number)
+                && self.vouchers.get(&number).is_none_or(|own| record.is_complete && own != record)
+            {
+                self.add(Entry::Voucher { number, record: record.clone() });
+            }
+            if !self.verdicts.contains_key(&number) {
+                self.add(Entry::Verdict(*settled));
+            }
+            is_whole &= !self.lacks_countersignature(settled);
+            whole += u64::from(is_whole);
         }
+        whole
+    }
+
+    fn lacks_countersignature(&self, settled: &SettledTransfer) -> bool {
+        settled.took_effect && self.vouchers.get(&settled.instructed.sequence).is_some_and(|it| !it.is_complete)
     }
 
     /// Every verdict that they have.
@@ -290,58 +362,28 @@ impl Books {
 
     /// Those that were signed in this folder, and whose number this ledger has not reached.
     pub fn unsent(&self, ledger: &Ledger) -> Vec<Instructed> {
-        self.signed.range(ledger.next_instruction()..).flat_map(|(_, signed)| distinct(signed)).collect()
+        self.signed.range(ledger.next_instruction()..).flat_map(|(_, signed)| distinct(ledger, signed)).collect()
     }
 
-    /// Those that were signed in this folder, and whose number went to another instruction.
+    /// Those that were signed in this folder, whose number went to another instruction, and that got no other.
     pub fn displaced(&self, ledger: &Ledger) -> Vec<Instructed> {
         let (fates, is_whole) = (self.fates(ledger), self.lacking(ledger) == 0);
         let is_displaced = |it: &Instructed| match fates.get(&it.sequence) {
-            Some((taken, _)) => taken.transfer != it.transfer || self.is_rival_deposit(taken),
-            None => is_whole,
+            Some((taken, _)) if taken == it => false,
+            // Each repeat drew a new reference.
+            Some((taken, _)) if taken.transfer == it.transfer && is_unnamed(ledger, it.sequence) => {
+                it.transfer.direction == Direction::Deposit && !self.signed(it.sequence).contains(taken)
+            }
+            None if !is_whole => false,
+            _ => !fates.values().any(|(taken, _)| (taken.transfer, taken.reference) == (it.transfer, it.reference)),
         };
         let passed = self.signed.range(..ledger.next_instruction());
-        passed.flat_map(|(_, signed)| distinct(signed)).filter(is_displaced).collect()
+        passed.flat_map(|(_, signed)| distinct(ledger, signed)).filter(is_displaced).collect()
     }
 
-    /// Whether another copy of this folder gave it, while an equal deposit was signed here under its number. A
-    /// withdrawal is the one that its owner consented to, whoever sent it.
-    pub fn is_rival_deposit(&self, taken: &Instructed) -> bool {
-        let own = self.signed(taken.sequence);
-        taken.transfer.direction == Direction::Deposit
-            && own.iter().any(|signed| signed.transfer == taken.transfer)
-            && !own.contains(taken)
-    }
-
-    /// Whether a command in this folder has said to pay it.
+    /// Whether a command in this folder said to pay it, before there were vouchers.
     pub fn has_paid(&self, number: u64) -> bool {
-        self.paid.contains(&number)
-    }
-
-    /// The payments that stand on the ledger, though nobody was told to pay.
-    pub fn given_up(&self, ledger: &Ledger) -> impl Iterator<Item = Payment> {
-        let standing = |&(number, reference)| ledger.payment(number).filter(|it| it.reference == reference);
-        self.given_up.keys().filter_map(standing)
-    }
-
-    /// Whether a payment of this withdrawal stands, or was seen to, that they have neither as made nor as given up.
-    pub fn is_paid_elsewhere(&self, ledger: &Ledger, number: u64) -> bool {
-        let is_posted = number < ledger.next_instruction() && !ledger.is_unpaid(number);
-        let is_given_up = || ledger.payment(number).is_some_and(|payment| self.has_given_up(&payment));
-        !self.has_paid(number) && (self.paid_elsewhere.contains(&number) || is_posted && !is_given_up())
-    }
-
-    /// Whether a payment of this withdrawal was retracted that they do not have as given up. It may have been made.
-    /// One could also hide behind a payment that they gave up, once the ledger has forgotten any since that was sent.
-    pub fn is_retracted_elsewhere(&self, ledger: &Ledger, number: u64) -> bool {
-        let mut given_up = self.given_up.range((number, 0)..=(number, u64::MAX));
-        self.retracted_elsewhere.contains(&number)
-            || !self.has_paid(number) && given_up.any(|(_, &after)| !ledger.has_every_payment_after(after))
-            || ledger.retractions().any(|payment| payment.sequence == number && !self.has_given_up(&payment))
-    }
-
-    fn has_given_up(&self, payment: &Payment) -> bool {
-        self.given_up.contains_key(&(payment.sequence, payment.reference))
+        self.earlier.paid.contains(&number)
     }
 
     /// The acceptance that covers an instruction.
@@ -350,7 +392,10 @@ impl Books {
     }
 
     /// The instructions on the ledger that were not given from them, each with its transfer if they know of one.
-    fn given_elsewhere(&self, ledger: &Ledger) -> impl DoubleEndedIterator<Item = (u64, Option<Instructed>)> {
+    pub(crate) fn given_elsewhere(
+        &self,
+        ledger: &Ledger,
+    ) -> impl DoubleEndedIterator<Item = (u64, Option<Instructed>)> {
         let fates = self.fates(ledger);
         let untaken = (0..ledger.next_instruction()).filter(|number| !self.taken.contains(number));
         let transfers = untaken.map(move |number| (number, fates.get(&number).map(|(taken, _)| *taken)));
@@ -399,12 +444,28 @@ impl Books {
         booked.or_else(|| on_ledger(ledger).find(|(instructed, _)| instructed.sequence == number))
     }
 
-    /// How many verdicts are neither on the ledger nor here: these books are an old copy, or not the only ones.
+    /// How many verdicts are whole neither on the ledger nor here: these books are an old copy, or not the only ones.
     pub fn lacking(&self, ledger: &Ledger) -> u64 {
-        let kept = BTreeSet::from_iter(on_ledger(ledger).map(|(instructed, _)| instructed.sequence));
-        let only_here = self.verdicts.range(..ledger.next_instruction()).filter(|(number, _)| !kept.contains(number));
-        ledger.forgotten_transfers().saturating_sub(only_here.count() as u64)
+        let unsigned = self.only_here(ledger).filter(|settled| self.lacks_countersignature(settled));
+        self.lacking_verdicts(ledger) + unsigned.count() as u64
     }
+
+    pub(crate) fn lacking_verdicts(&self, ledger: &Ledger) -> u64 {
+        ledger.forgotten_transfers().saturating_sub(self.only_here(ledger).count() as u64)
+    }
+
+    fn only_here(&self, ledger: &Ledger) -> impl Iterator<Item = &SettledTransfer> {
+        let kept = BTreeSet::from_iter(on_ledger(ledger).map(|(instructed, _)| instructed.sequence));
+        self.verdicts
+            .range(..ledger.next_instruction())
+            .filter(move |(number, _)| !kept.contains(number))
+            .map(|it| it.1)
+    }
+}
+
+/// Whether an instruction was given before transfers had names, and withdrawals had vouchers.
+pub fn is_unnamed(ledger: &Ledger, number: u64) -> bool {
+    ledger.before_vouchers().is_some_and(|before| number < before.instructions)
 }
 
 /// The new keys that accounts have been given, or have notice of.
@@ -415,7 +476,8 @@ pub fn new_keys(ledger: &Ledger) -> impl Iterator<Item = (Account, &NewKey)> {
 }
 
 /// Those of one number, without the repeats.
-fn distinct(signed: &[Instructed]) -> impl Iterator<Item = Instructed> {
-    let is_first = |&(at, it): &(usize, &Instructed)| signed[..at].iter().all(|before| before.transfer != it.transfer);
+fn distinct<'a>(ledger: &'a Ledger, signed: &'a [Instructed]) -> impl Iterator<Item = Instructed> {
+    let repeats = |a: &Instructed, b: &Instructed| a == b || a.transfer == b.transfer && is_unnamed(ledger, a.sequence);
+    let is_first = move |&(at, it): &(usize, &Instructed)| !signed[..at].iter().any(|before| repeats(before, it));
     signed.iter().enumerate().filter(is_first).map(|(_, it)| *it)
 }

@@ -3,8 +3,10 @@
 use qm_audit::{Report, Unverified};
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Slot};
+use qm_primitives::SigningKey;
+use qm_protocol::{PaymentTerms, Voucher, VoucherId};
 
-use crate::{Books, Fate, Numbers};
+use crate::{Books, Fate, Numbers, is_unnamed};
 
 /// The ledger, the books and the auditor's report, read together.
 #[derive(Debug)]
@@ -17,6 +19,7 @@ pub struct Review<'a> {
     pub report: &'a Report,
     course: Course,
     unaccepted: Numbers,
+    /// Among the instructions from before vouchers.
     last_given_elsewhere: Option<u64>,
 }
 
@@ -39,8 +42,18 @@ pub enum Hold {
     Unaccepted(Numbers),
     /// The ledger takes a verdict on the nodes' word, and only the proofs bear it out.
     Unverified(Unverified),
-    /// The ledger cannot be told of a payment. With a backup of the books it would be made again.
+    /// The ledger may have gone on unseen, to a halt or a minted deposit.
     Stalled,
+    /// The withdrawal has not been debited, or a halt has voided that.
+    NotDebited,
+    /// So many auditors have yet to countersign its voucher.
+    Uncountersigned(usize),
+    /// The ledger has forgotten its voucher's record, and the books lack that.
+    NoRecord,
+    /// It is from before vouchers, and these books said to pay it.
+    PaidEarlier,
+    /// It is from before vouchers, and only the bank can show that it is unpaid.
+    MayBePaidEarlier,
 }
 
 /// Who has said to pay a withdrawal.
@@ -48,9 +61,11 @@ pub enum Hold {
 pub enum Told {
     /// Nobody, as far as the ledger and the books know.
     Nobody,
-    /// A command that had these books.
+    /// Its voucher is complete, so any copy of the folder may have issued it. Only the payer knows whether it is paid.
+    ByVoucher,
+    /// Before vouchers, a command that had these books.
     Here,
-    /// One that had other books, or was killed outright, has told the ledger that it was about to.
+    /// Before vouchers, one that had other books, or was killed outright, told the ledger that it was about to.
     Elsewhere,
 }
 
@@ -63,14 +78,18 @@ pub struct Item {
     pub fate: Fate,
     /// For a deposit, this is always nobody.
     pub told: Told,
-    /// The ledger has this instruction, a later one or a retraction from other books, which may know more of it.
+    /// The key to pay a withdrawal under.
+    pub voucher: Option<VoucherId>,
+    /// It is from before vouchers, and other books may have said to pay it.
     pub books_may_be_behind: bool,
 }
 
 impl<'a> Review<'a> {
     /// Goes through every instruction once.
     pub fn new(ledger: &'a Ledger, books: &'a Books, report: &'a Report, course: Course) -> Self {
-        let (unaccepted, last_given_elsewhere) = (books.unaccepted(ledger), books.last_given_elsewhere(ledger));
+        let mut given_elsewhere = books.given_elsewhere(ledger).map(|(number, _)| number);
+        let last_given_elsewhere = given_elsewhere.rfind(|&number| is_unnamed(ledger, number));
+        let unaccepted = books.unaccepted(ledger);
         Self { ledger, books, report, course, unaccepted, last_given_elsewhere }
     }
 
@@ -81,6 +100,38 @@ impl<'a> Review<'a> {
         }
         after.map_or(Ok(()), |slot| self.report.vouches_for(slot)).map_err(Hold::Unverified)?;
         if self.course == Course::Stalled { Err(Hold::Stalled) } else { Ok(()) }
+    }
+
+    /// Whether a withdrawal's voucher may be issued.
+    pub fn may_issue(&self, item: &Item) -> Result<(), Hold> {
+        let (Fate::Done(slot), number) = (item.fate, item.instructed.sequence) else { return Err(Hold::NotDebited) };
+        let record = self.books.voucher(self.ledger, number);
+        if item.told == Told::Here {
+            return Err(Hold::PaidEarlier);
+        }
+        let is_in_doubt = item.told == Told::Elsewhere || item.books_may_be_behind;
+        if is_in_doubt || record.is_none() && is_unnamed(self.ledger, number) {
+            return Err(Hold::MayBePaidEarlier);
+        }
+        let unsigned = self.ledger.vouchers().get(&number).map_or(0, |record| {
+            self.ledger.posts().auditors.iter().filter(|key| !record.countersignatures.contains_key(key)).count()
+        });
+        // A standby need not audit again what the auditors have vouched for, unless it has found that to be false.
+        let is_vouched = item.told == Told::ByVoucher && self.ledger.audited_before() > Some(slot);
+        let is_false = matches!(self.report.vouches_for(slot), Err(Unverified::Found(it)) if !it.kind.is_omission());
+        self.may_pay(if is_vouched && !is_false { None } else { Some(slot) })?;
+        match (unsigned, item.told) {
+            (0, Told::ByVoucher) => Ok(()),
+            (0, _) => Err(Hold::NoRecord),
+            _ => Err(Hold::Uncountersigned(unsigned)),
+        }
+    }
+
+    /// The voucher for the withdrawal that was taken under this number, and on these terms.
+    pub fn voucher(&self, number: u64, terms: &PaymentTerms, custodian: &SigningKey) -> Result<Voucher, Hold> {
+        self.may_issue(&self.item(number).ok_or(Hold::NotDebited)?)?;
+        let record = self.books.voucher(self.ledger, number).filter(|record| record.id == terms.id());
+        Ok(Voucher::issue(terms.clone(), record.ok_or(Hold::NoRecord)?, custodian))
     }
 
     /// The deposits that hold every payment up.
@@ -99,14 +150,26 @@ impl<'a> Review<'a> {
     }
 
     fn judge(&self, instructed: Instructed, fate: Fate) -> Item {
-        let number = instructed.sequence;
-        let told = match instructed.transfer.direction {
-            Direction::Withdrawal if self.books.has_paid(number) => Told::Here,
-            Direction::Withdrawal if self.books.is_paid_elsewhere(self.ledger, number) => Told::Elsewhere,
-            _ => Told::Nobody,
-        };
-        let books_may_be_behind =
-            self.last_given_elsewhere >= Some(number) || self.books.is_retracted_elsewhere(self.ledger, number);
-        Item { instructed, fate, told, books_may_be_behind }
+        let (number, mut item) = (
+            instructed.sequence,
+            Item { instructed, fate, told: Told::Nobody, voucher: None, books_may_be_behind: false },
+        );
+        if instructed.transfer.direction == Direction::Deposit {
+            return item;
+        }
+        let record = self.books.voucher(self.ledger, number);
+        item.voucher = record.map(|record| record.id);
+        if let Some((before, estate)) = self.ledger.before_vouchers().zip(self.ledger.venue().predecessor())
+            && number < before.instructions
+        {
+            item.voucher = Some(PaymentTerms::inherited(&before, &instructed).id());
+            item.told = self.books.earlier.told(estate, number);
+            item.books_may_be_behind =
+                self.last_given_elsewhere >= Some(number) || self.books.earlier.may_be_hidden(estate, number);
+        }
+        if item.told == Told::Nobody && record.is_some_and(|record| record.is_complete) {
+            item.told = Told::ByVoucher;
+        }
+        item
     }
 }

@@ -3,10 +3,11 @@
 //! All that came in is in a final balance, is owed, or has been paid. For each holding:
 //!
 //! ```text
-//! opening + deposits = balances + owed + paid - overpaid
+//! opening + deposits = balances + owed + vouchers + paid - overpaid
 //! ```
 //!
-//! A withdrawal that was paid and then voided by a halt is back in its owner's balance, and is taken off that again. What
+//! The venue cannot know which vouchers the bank has paid, and need not: each is paid once under its id. `paid` is from before
+//! vouchers. A withdrawal that had either, and was then voided by a halt, is back in its owner's balance, and is taken off that again. What
 //! the balance does not cover was overpaid.
 
 use std::collections::BTreeMap;
@@ -34,9 +35,9 @@ pub enum Settlement {
     Credited,
     /// A withdrawal that was debited in this slot and not paid, or with no slot a deposit that was never applied.
     Owed(Option<Slot>),
-    /// A withdrawal that was debited in this slot, and paid.
+    /// A withdrawal that was debited in this slot, and has a voucher or was paid.
     Paid(Slot),
-    /// A withdrawal that was paid, and then voided.
+    /// The same, and then voided.
     Recovered {
         /// What is taken off its owner's balance.
         taken: u64,
@@ -55,6 +56,7 @@ pub struct Sums {
     pub deposits: u64,
     pub balances: u64,
     pub owed: u64,
+    pub vouchers: u64,
     pub paid: u64,
     pub overpaid: u64,
 }
@@ -62,7 +64,7 @@ pub struct Sums {
 impl Sums {
     /// Whether all that came in is accounted for.
     pub fn add_up(&self) -> bool {
-        self.opening + self.deposits + self.overpaid == self.balances + self.owed + self.paid
+        self.opening + self.deposits + self.overpaid == self.balances + self.owed + self.vouchers + self.paid
     }
 }
 
@@ -105,12 +107,11 @@ impl WindingUp {
         if direction == Direction::Deposit {
             sums.deposits += amount;
         }
+        let gone = if item.told == Told::ByVoucher { &mut sums.vouchers } else { &mut sums.paid };
         match settlement {
             Settlement::Owed(_) => sums.owed += amount,
-            Settlement::Paid(_) => sums.paid += amount,
-            Settlement::Recovered { short, .. } => {
-                (sums.paid, sums.overpaid) = (sums.paid + amount, sums.overpaid + short)
-            }
+            Settlement::Paid(_) => *gone += amount,
+            Settlement::Recovered { short, .. } => (*gone, sums.overpaid) = (*gone + amount, sums.overpaid + short),
             Settlement::Credited | Settlement::Nothing => {}
         }
         settlement

@@ -1,115 +1,301 @@
-//! Commands pay one withdrawal from copies of the books, side by side, and are cut short at any step.
+//! Two copies of the custodian's folder give the same transfers, and are killed, frozen and restored at every step.
 
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use qm_audit::Report;
-use qm_custody::{Books, Course, Review, Step, Told};
-use qm_ledger::testing::Stage;
-use qm_market::{Account, Direction, Holding, TraderId, Transfer};
-use qm_protocol::{Command, Payment, Transaction};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use qm_custody::{Books, Clash, Course, Fate, Hold, Review};
+use qm_ledger::Ledger;
+use qm_ledger::testing::{BLOCK_TIME, Stage};
+use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
+use qm_primitives::Time;
+use qm_protocol::*;
 
-/// A copy of the custodian's folder, and the payment that a command in it is waiting for.
-#[derive(Clone)]
-struct Folder {
+const TRADER: Account = Account::Trader(TraderId(0));
+const DEPOSIT: Transfer =
+    Transfer { account: TRADER, holding: Holding::Cash, amount: 70, direction: Direction::Deposit };
+const WIRE: &str = "wire 4471";
+
+/// The venue, the transactions on their way to it, and a bank that keeps each voucher's id as a unique key.
+struct World {
+    stage: Stage,
+    terms: PaymentTerms,
+    in_flight: Vec<Transaction>,
+    bank: BTreeMap<String, Voucher>,
+}
+
+/// A script that gives the deposit, and then the withdrawal, and takes the voucher to the bank.
+struct Script {
     books: Books,
-    posting: Option<Payment>,
-    sent_after: Option<Payment>,
+    /// As far as it has read.
+    ledger: Ledger,
+    next: Step,
 }
 
-impl Folder {
-    fn give_up(&mut self) {
-        self.posting.take().into_iter().for_each(|payment| self.books.note_given_up(payment, self.sent_after));
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    Find(Direction),
+    Send(Direction, Transaction),
+    Issue(u64),
+    Pay(Voucher),
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Kill,
+    Freeze,
+    /// It is killed, and its folder goes back to before it began.
+    Restore,
+}
+
+fn verified() -> Report {
+    Report { covered: [0..=9999].into(), ..Report::default() }
+}
+
+impl World {
+    fn new(stage: Stage) -> Self {
+        let payee = Payee { text: "DE89 3704".into(), salt: [3; 16] };
+        let (holding, expires) = (Holding::Cash, Time(u64::MAX));
+        let withdrawal = Withdrawal { account: TRADER, holding, amount: 30, number: 0, payee: payee.digest(), expires };
+        let terms = PaymentTerms { venue: stage.venue.id, withdrawal, payee };
+        Self { stage, terms, in_flight: Vec::new(), bank: BTreeMap::new() }
     }
-}
 
-fn withdraw(stage: &mut Stage, books: &mut Books) -> u64 {
-    let (account, direction) = (Account::Trader(TraderId(0)), Direction::Withdrawal);
-    let transfer = Command::Transfer(Transfer { account, holding: Holding::Cash, amount: 1, direction });
-    let number = stage.ledger.next_instruction();
-    assert_eq!(stage.block(vec![stage.instruct(transfer, &[stage.keyring.trader(0)])]).rejected, []);
-    books.note_taken(number);
-    stage.slots(1);
-    number
-}
+    /// It takes what is in flight, or else debits and countersigns.
+    fn go_on(&mut self) {
+        if !self.in_flight.is_empty() {
+            self.stage.block(std::mem::take(&mut self.in_flight));
+        } else {
+            let is_debited = |ledger: &Ledger, number| {
+                Books::default().fate(ledger, number).is_some_and(|it| matches!(it.1, Fate::Done(_)))
+            };
+            self.stage.until(|ledger| ledger.vouchers().keys().all(|&number| is_debited(ledger, number)));
+            self.stage.block(self.stage.countersignatures());
+        }
+    }
 
-fn land(stage: &mut Stage, payments: impl IntoIterator<Item = Payment>) {
-    let (key, venue) = (stage.keyring.custodian().identity, stage.venue.id);
-    stage.block(payments.into_iter().map(|payment| Transaction::Payment(key.sign(&venue, payment))).collect());
-}
+    fn start(&self, disk: &str) -> Script {
+        let books = Books::parse(disk.as_bytes(), self.stage.venue.id).unwrap();
+        Script { books, ledger: self.stage.ledger.clone(), next: Step::Find(Direction::Deposit) }
+    }
 
-/// Posts and retracts payments of another withdrawal. After 130 the ledger has forgotten all that it may.
-fn crowd_out(stage: &mut Stage, sequence: u64, rng: &mut ChaCha8Rng, count: usize) {
-    let pair = |reference| [false, true].map(|is_retraction| Payment { sequence, reference, is_retraction });
-    land(stage, (0..count).map(|_| rng.random()).flat_map(pair));
-}
-
-/// Gives how many times "Pay" was said.
-fn play(seed: u64) -> usize {
-    let (mut stage, mut books, mut rng) = (Stage::opened(), Books::default(), ChaCha8Rng::seed_from_u64(seed));
-    let [other, sequence] = [(); 2].map(|()| withdraw(&mut stage, &mut books));
-    let mut folders = vec![Folder { books, posting: None, sent_after: None }; 3];
-    let (mut in_flight, mut said, report) = (Vec::new(), 0, Report::default());
-    for _ in 0..80 {
-        let backup = folders[rng.random_range(0..3)].books.clone();
-        let folder = &mut folders[rng.random_range(0..3)];
-        match rng.random_range(0..100) {
-            0..45 if folder.posting.is_some() && folder.posting == stage.ledger.payment(sequence) => {
-                folder.posting = None;
-                folder.books.note_paid(sequence);
-                said += 1;
-            }
-            0..45 => {
-                folder.give_up();
-                match folder.books.step_to_pay(&stage.ledger, sequence) {
-                    Step::Retract(retraction) => in_flight.push(retraction),
-                    Step::Post => {
-                        folder.posting = Some(Payment { sequence, reference: rng.random(), is_retraction: false });
-                        folder.sent_after = stage.ledger.last_payment();
-                        in_flight.extend(folder.posting);
-                    }
-                    Step::Repeat => {
-                        folder.books.note_paid(sequence);
-                        said += 1;
+    /// A step acts on what was read before it, however long ago that was.
+    fn step(&mut self, script: &mut Script, disk: &mut String) {
+        let (Script { books, ledger, next }, custodian) = (script, self.stage.keyring.custodian());
+        let (key, venue) = (NamingKey::of(&custodian), ledger.venue().id);
+        *next = match next.clone() {
+            Step::Find(direction) => {
+                let (found, command, owner) = if direction == Direction::Deposit {
+                    let deposit = Deposit { account: TRADER, holding: Holding::Cash, amount: 70, name: key.name(WIRE) };
+                    (books.find_deposit(ledger, key, DEPOSIT, WIRE), Command::Deposit(deposit), None)
+                } else {
+                    let owner = Some(self.stage.keyring.trader(0).identity);
+                    (books.find_withdrawal(ledger, &self.terms), Command::Withdraw(self.terms.withdrawal), owner)
+                };
+                match found.unwrap() {
+                    Some(_) if direction == Direction::Deposit => Step::Find(Direction::Withdrawal),
+                    Some(taken) => Step::Issue(taken.sequence),
+                    None => {
+                        let instruction = Instruction::new(ledger.next_instruction(), command);
+                        books.note_signed(instruction.instructed().unwrap());
+                        let consents = Vec::from_iter(owner.map(|owner| instruction.consent(&venue, &owner)));
+                        let instruction = custodian.identity.sign(&venue, instruction);
+                        Step::Send(direction, Transaction::Instruction { instruction, consents })
                     }
                 }
             }
-            45..80 if !in_flight.is_empty() => {
-                land(&mut stage, [in_flight.remove(rng.random_range(0..in_flight.len()))])
+            Step::Send(direction, transaction) => {
+                self.in_flight.push(transaction);
+                Step::Find(direction)
             }
-            80..92 => folder.give_up(),
-            92..95 => folder.posting = None,
-            95..98 => *folder = Folder { books: backup, posting: None, sent_after: None },
-            98.. => crowd_out(&mut stage, other, &mut rng, 130),
-            _ => {}
-        }
-        for Folder { books, .. } in &folders {
-            let item = Review::new(&stage.ledger, books, &report, Course::Moving).item(sequence).unwrap();
-            let is_plainly_owed = item.told == Told::Nobody && !item.books_may_be_behind;
-            assert!(said == 0 || !is_plainly_owed, "seed {seed}: a copy would pay it again, with no doubt");
+            Step::Issue(number) => {
+                books.note_verdicts(ledger);
+                match Review::new(ledger, books, &verified(), Course::Moving).voucher(
+                    number,
+                    &self.terms,
+                    &custodian.identity,
+                ) {
+                    Ok(voucher) => Step::Pay(voucher),
+                    Err(Hold::NotDebited | Hold::Uncountersigned(_)) => Step::Issue(number),
+                    Err(hold) => panic!("it is left in doubt: {hold:?}"),
+                }
+            }
+            Step::Pay(voucher) => {
+                let posts = self.stage.ledger.posts();
+                let id = voucher.check(&posts.custodian, &posts.auditors).unwrap();
+                assert_eq!(*self.bank.entry(id.to_string()).or_insert(voucher.clone()), voucher);
+                Step::Done
+            }
+            Step::Done => Step::Done,
+        };
+        books.write_with(|lines| std::fmt::Write::write_str(disk, lines)).unwrap();
+    }
+
+    /// The last step's transaction stays in flight.
+    fn run(&mut self, script: &mut Script, disk: &mut String, steps: usize) {
+        for nth in 0..steps {
+            if nth > 0 && matches!(script.next, Step::Find(_) | Step::Issue(_)) {
+                self.go_on();
+                script.ledger = self.stage.ledger.clone();
+            }
+            self.step(script, disk);
         }
     }
-    said
+
+    fn finish(&mut self, mut script: Script, disk: &mut String) {
+        self.run(&mut script, disk, 20);
+        assert_eq!(script.next, Step::Done);
+    }
+
+    fn assert_each_was_made_once(&self, case: &str) {
+        let ledger = &self.stage.ledger;
+        let moved = ledger.settled_transfers().map(|it| (it.instructed.transfer, it.took_effect));
+        assert_eq!(Vec::from_iter(moved), [(DEPOSIT, true), (self.terms.withdrawal.transfer(), true)], "{case}");
+        assert_eq!(ledger.queued_transfers(), [], "{case}");
+        assert_eq!(Vec::from_iter(self.bank.values().map(|paid| &paid.terms)), [&self.terms], "{case}");
+    }
+
+    fn succeed(&mut self, disks: &mut [&mut String]) {
+        let (estate, old) = (self.stage.ledger.estate().unwrap(), self.stage.venue.id);
+        let next = self.stage.successor(estate.clone());
+        for disk in disks {
+            let mut books = Books::parse(disk.as_bytes(), old).unwrap();
+            books.succeed(&estate, next.venue.id).unwrap();
+            books.write_with(|lines| std::fmt::Write::write_str(*disk, lines)).unwrap();
+        }
+        self.stage = next.open();
+    }
 }
 
 #[test]
-fn once_any_copy_of_the_books_has_said_to_pay_none_has_it_as_plainly_owed() {
-    let repeated = (0..200).filter(|&seed| play(seed) > 1).count();
-    assert!(repeated > 100, "only {repeated} schedules said it more than once");
+fn each_transfer_is_made_once_wherever_two_custodians_are_killed_frozen_or_restored() {
+    const STEPS: usize = 8;
+    let faults = [Fault::Kill, Fault::Freeze, Fault::Restore];
+    let cuts = Vec::from_iter(faults.into_iter().flat_map(|fault| (0..=STEPS).map(move |steps| (fault, steps))));
+    let opened = Stage::new(|it| it.auditors = 2).open();
+    for case in cuts.iter().flat_map(|&first| cuts.iter().map(move |&second| [first, second])) {
+        let (mut world, mut disks) = (World::new(opened.clone()), [String::new(), String::new()]);
+        let mut frozen = Vec::new();
+        for (nth, (fault, steps)) in case.into_iter().enumerate() {
+            let mut script = world.start(&disks[nth]);
+            world.run(&mut script, &mut disks[nth], steps);
+            assert!(steps < STEPS || script.next == Step::Done, "no fault comes after the last step");
+            match fault {
+                Fault::Kill => {}
+                Fault::Freeze => frozen.push((nth, script)),
+                Fault::Restore => disks[nth].clear(),
+            }
+        }
+        // Somebody else's instruction takes the number of any that is in flight.
+        world.stage.block(vec![world.stage.instruct(Command::SetFloor(3), &[])]);
+        for disk in &mut disks {
+            world.finish(world.start(disk), disk);
+        }
+        for (nth, script) in frozen {
+            world.finish(script, &mut disks[nth]);
+        }
+        world.go_on();
+        world.assert_each_was_made_once(&format!("{case:?}"));
+        for disk in disks {
+            let (books, ledger) = (world.start(&disk).books, &world.stage.ledger);
+            assert!(books.unaccepted(ledger).is_empty() && books.displaced(ledger).is_empty(), "{case:?}");
+        }
+    }
 }
 
 #[test]
-fn a_payment_that_was_held_up_across_anothers_pay_is_in_doubt_however_many_follow() {
-    for count in 125..131 {
-        let (mut stage, mut books, mut rng) = (Stage::opened(), Books::default(), ChaCha8Rng::seed_from_u64(0));
-        let [other, sequence] = [(); 2].map(|()| withdraw(&mut stage, &mut books));
-        let [held_up, paid] = [1, 2].map(|reference| Payment { sequence, reference, is_retraction: false });
-        assert_eq!(books.step_to_pay(&stage.ledger, sequence), Step::Post);
-        books.note_given_up(held_up, stage.ledger.last_payment());
-        land(&mut stage, [paid, Payment { is_retraction: true, ..paid }, held_up]);
-        crowd_out(&mut stage, other, &mut rng, count);
-        let item = Review::new(&stage.ledger, &books, &Report::default(), Course::Moving).item(sequence).unwrap();
-        assert!(item.told != Told::Nobody || item.books_may_be_behind, "after {count} it is plainly owed");
+fn a_withdrawal_that_was_paid_and_then_voided_is_debited_again_by_a_successor_and_paid_once() {
+    let stage = Stage::new(|it| it.terms.challenge_slots = 120).open();
+    let (mut world, mut disk, mut backup) = (World::new(stage), String::new(), String::new());
+    let accusation = Arc::new(Accusation::FalseProof(world.stage.false_proofs(Slot(1)).remove(0)));
+    world.finish(world.start(&disk), &mut disk);
+    for validator in [0, 1] {
+        world.stage.block(vec![world.stage.finding(validator, &accusation, true)]);
     }
+    let Script { books, ledger, .. } = world.start(&disk);
+    let (report, key) = (verified(), world.stage.keyring.custodian().identity);
+    assert_eq!(books.fate(&ledger, 1).unwrap().1, Fate::Void);
+    assert_eq!(
+        Review::new(&ledger, &books, &report, Course::Moving).voucher(1, &world.terms, &key),
+        Err(Hold::NotDebited)
+    );
+
+    world.succeed(&mut [&mut disk, &mut backup]);
+    for disk in [&mut disk, &mut backup] {
+        world.finish(world.start(disk), disk);
+    }
+    world.assert_each_was_made_once("after the succession");
+}
+
+#[test]
+fn a_name_with_other_terms_is_refused_and_a_reference_outlasts_the_custodians_key() {
+    let (mut world, mut disk) = (World::new(Stage::opened()), String::new());
+    world.finish(world.start(&disk), &mut disk);
+    let Script { mut books, ledger, .. } = world.start(&disk);
+    let (taken, heir) = (books.fate(&ledger, 0).unwrap().0, NamingKey::of(&world.stage.keyring.trader(20)));
+    assert_eq!(books.find_deposit(&ledger, heir, DEPOSIT, WIRE), Ok(Some(taken)));
+    assert_eq!(
+        books.find_deposit(&ledger, heir, Transfer { amount: 71, ..DEPOSIT }, WIRE),
+        Err(Clash::Reference(taken))
+    );
+    assert_eq!(books.find_deposit(&ledger, heir, DEPOSIT, "wire 4472"), Ok(None));
+
+    let payee = Payee { text: "a thief".into(), ..world.terms.payee.clone() };
+    assert_eq!(books.find_withdrawal(&ledger, &PaymentTerms { payee, ..world.terms.clone() }), Err(Clash::Number));
+    let elsewhere = PaymentTerms { venue: Default::default(), ..world.terms.clone() };
+    assert_eq!(books.find_withdrawal(&ledger, &elsewhere), Err(Clash::Venue));
+}
+
+#[test]
+fn transfers_that_the_ledger_has_forgotten_are_repeats_to_the_books_and_stop_an_old_copy() {
+    let stage = Stage::new(|it| (it.terms.challenge_slots, it.shape.transfers) = (2, 32)).open().with_auditor();
+    let (mut world, mut disk) = (World::new(stage), String::new());
+    world.finish(world.start(&disk), &mut disk);
+    let (mut books, stage) = (world.start(&disk).books, &mut world.stage);
+    let accounts = Vec::from_iter(stage.ledger.accounts().map(|it| it.0));
+    while stage.ledger.forgotten_transfers() < 2 {
+        let memo = Memo { reference: 0, booked: books.note_verdicts(&stage.ledger) };
+        for (&account, holding) in accounts.iter().flat_map(|it| Holding::all(2).map(move |held| (it, held))) {
+            stage.now = stage.now - BLOCK_TIME;
+            books.note_taken(stage.ledger.next_instruction());
+            stage.block(vec![stage.instruct_with(stage.named(Transfer { account, holding, ..DEPOSIT }), &[], memo)]);
+        }
+        stage.slots(1);
+    }
+    books.write_with(|lines| std::fmt::Write::write_str(&mut disk, lines)).unwrap();
+    let instructions = stage.ledger.next_instruction();
+    world.finish(world.start(&disk), &mut disk);
+    assert_eq!((world.stage.ledger.next_instruction(), world.bank.len()), (instructions, 1));
+
+    let Script { books: mut lost, ledger, .. } = world.start("");
+    let (key, lacking) =
+        (NamingKey::of(&world.stage.keyring.custodian()), Clash::Lacking(ledger.forgotten_transfers()));
+    assert_eq!(lost.find_deposit(&ledger, key, DEPOSIT, WIRE), Err(lacking));
+    assert_eq!(lost.find_withdrawal(&ledger, &world.terms), Err(lacking));
+}
+
+#[test]
+fn a_voucher_passes_only_with_its_own_terms_and_every_signature() {
+    let (mut world, mut disk) = (World::new(Stage::new(|it| it.auditors = 2).open()), String::new());
+    world.finish(world.start(&disk), &mut disk);
+    let (paid, posts) = (world.bank.values().next().unwrap(), world.stage.ledger.posts());
+    let check = |change: &dyn Fn(&mut Voucher)| {
+        let mut voucher = paid.clone();
+        change(&mut voucher);
+        voucher.check(&posts.custodian, &posts.auditors).err()
+    };
+    assert_eq!(check(&|it| it.terms.withdrawal.amount += 1), Some(BadVoucher::Custodian));
+    assert_eq!(check(&|it| it.terms.payee.text.push('0')), Some(BadVoucher::Custodian));
+    for nth in 0..2 {
+        assert_eq!(check(&|it| it.countersignatures[nth] = it.countersignatures[1 - nth]), Some(BadVoucher::Auditor));
+    }
+
+    // Another voucher's countersignatures are of no use to a thief of the custodian's key.
+    let mut terms = paid.terms.clone();
+    terms.withdrawal.number += 1;
+    let forged = Voucher::issue(terms, &world.stage.ledger.vouchers()[&1], &world.stage.keyring.custodian().identity);
+    assert_eq!(check(&|it| *it = forged.clone()), Some(BadVoucher::Auditor));
 }

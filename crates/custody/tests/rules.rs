@@ -15,7 +15,7 @@ fn give(stage: &mut Stage, books: Option<&mut Books>, trader: u32, direction: Di
     let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(trader as usize)));
     let transfer =
         Transfer { account: Account::Trader(TraderId(trader)), holding: Holding::Cash, amount: 5, direction };
-    stage.block(vec![stage.instruct(Command::Transfer(transfer), &owner)]);
+    stage.block(vec![stage.instruct(stage.named(transfer), &owner)]);
     // The command is cut short before it notes the instruction as taken.
     books.into_iter().for_each(|books| books.note_signed(*stage.ledger.queued_transfers().last().unwrap()));
 }
@@ -32,7 +32,7 @@ fn accept(stage: &Stage, books: &mut Books, first: u64, last: u64) -> Result<Num
 
 /// A deposit and a withdrawal, which these books gave.
 fn honest_venue() -> (Stage, Books) {
-    let (mut stage, mut books) = (Stage::opened(), Books::default());
+    let (mut stage, mut books) = (Stage::new(|it| it.auditors = 2).open(), Books::default());
     give(&mut stage, Some(&mut books), 0, Direction::Deposit);
     give(&mut stage, Some(&mut books), 1, Direction::Withdrawal);
     stage.slots(2);
@@ -88,14 +88,14 @@ fn a_deposit_with_the_terms_and_number_of_one_that_was_signed_here_is_still_unkn
 }
 
 #[test]
-fn lost_books_lack_every_deposit_and_still_learn_of_a_payment() {
+fn lost_books_lack_every_deposit_and_still_learn_of_a_voucher() {
     let (mut stage, _) = honest_venue();
-    stage.block(vec![stage.payment(1)]);
+    stage.block(stage.countersignatures());
     stage.block(vec![stage.instruct(Command::SetFloor(3), &[])]);
     let (lost, report) = (Books::default(), Report::default());
     let review = Review::new(&stage.ledger, &lost, &report, Course::Moving);
     assert_eq!(review.unaccepted(), &[0..=0].into());
-    assert_eq!(review.item(1).unwrap().told, Told::Elsewhere);
+    assert_eq!(review.item(1).unwrap().told, Told::ByVoucher);
 }
 
 /// The first release wrote this file, on a venue that had been given nine instructions.
@@ -123,16 +123,11 @@ fn a_successors_books_forget_the_verdicts_that_a_halt_voided_and_are_closed_to_t
     let (old, new, mut text) = (stage.venue.id, Digest([9; 32]), String::new());
     let (mut books, mut estate) = (Books::parse(&[], old).unwrap(), stage.ledger.estate().unwrap());
     books.note_verdicts(&stage.ledger);
-    books.note_paid(1);
-    assert_eq!(books.succeed(&estate, new), Err(BooksError::OldEstate), "it would be owed again");
-    let of_format_1 = qm_protocol::estate::Estate { format: 1, ..estate.clone() };
-    assert_eq!(books.clone().succeed(&of_format_1, new), Ok(()), "that paid on a stalled ledger");
-
-    (estate.money.unpaid, estate.end.void_from) = (Vec::new(), Some(Slot(0)));
+    estate.end.void_from = Some(Slot(0));
     books.succeed(&estate, new).unwrap();
     books.write_with(|lines| std::fmt::Write::write_str(&mut text, lines)).unwrap();
     let read = Books::parse(text.as_bytes(), new).unwrap();
-    assert_eq!((read.last_slot(), read.has_paid(1)), (None, true));
+    assert_eq!(read.last_slot(), None);
     assert_eq!(Books::parse(text.as_bytes(), old).err(), Some(BooksError::OtherVenue));
 }
 
@@ -163,21 +158,16 @@ fn old_books_whose_verdict_is_not_the_ledgers_are_refused() {
 }
 
 #[test]
-fn a_backup_is_warned_of_a_payment_that_a_thief_has_retracted_however_many_follow() {
-    let (mut stage, mut backup) = honest_venue();
-    give(&mut stage, Some(&mut backup), 1, Direction::Withdrawal);
-    let (key, venue, report) = (stage.keyring.custodian().identity, stage.venue.id, Report::default());
-    let paid_and_retracted = |sequence, reference| {
-        let payment = |is_retraction| qm_protocol::Payment { sequence, reference, is_retraction };
-        [false, true].map(|it| qm_protocol::Transaction::Payment(key.sign(&venue, payment(it))))
+fn no_voucher_is_issued_before_every_auditor_has_countersigned() {
+    let ((mut stage, books), report) = (honest_venue(), Report { covered: [0..=99].into(), ..Report::default() });
+    let may_issue = |stage: &Stage| {
+        let review = Review::new(&stage.ledger, &books, &report, Course::Moving);
+        review.may_issue(&review.item(1).unwrap())
     };
-    let is_warned = |stage: &Stage| {
-        Review::new(&stage.ledger, &backup, &report, Course::Moving).item(1).unwrap().books_may_be_behind
-    };
-    assert!(!is_warned(&stage));
-    let others = (0..300).flat_map(|reference| paid_and_retracted(2, reference));
-    assert_eq!(stage.block(paid_and_retracted(1, 0).into_iter().chain(others).collect()).rejected, []);
-    assert!(is_warned(&stage) && stage.ledger.retractions().count() < 150);
-    stage.block(vec![stage.payment(1)]);
-    assert!(is_warned(&stage), "`withdraw` asks once its own payment stands");
+    for (left, signatures) in stage.countersignatures().into_iter().enumerate().rev() {
+        assert_eq!(may_issue(&stage), Err(Hold::Uncountersigned(left + 1)));
+        assert_eq!(books.clone().note_verdicts(&stage.ledger), 1, "the ledger must keep it for the books");
+        stage.block(vec![signatures]);
+    }
+    assert_eq!((may_issue(&stage), books.clone().note_verdicts(&stage.ledger)), (Ok(()), 2));
 }

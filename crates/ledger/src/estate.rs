@@ -45,7 +45,10 @@ impl Ledger {
             traders: keys_of(|account| matches!(account, Account::Trader(_))),
             makers: keys_of(|account| matches!(account, Account::Maker(_))),
             since_format_1: self.since_format_1(),
-            since_format_3: SinceFormat3 { last_words: Some(self.last_words().clone()) },
+            since_format_3: SinceFormat3 {
+                last_words: Some(self.last_words().clone()),
+                transfers: Some(self.state.registry.names.for_estate()),
+            },
         })
     }
 
@@ -60,7 +63,7 @@ impl Ledger {
         SinceFormat1 {
             spare_keys: spares.keys.clone(),
             left_keys: spares.left.clone(),
-            payments: self.state.registry.payments().collect(),
+            payments: self.venue.predecessor().map(|estate| estate.since_format_1.payments.clone()).unwrap_or_default(),
             measures: self.measures().clone(),
             revoked: self.posts().revoked.clone(),
         }

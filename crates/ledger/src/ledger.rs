@@ -108,11 +108,11 @@ impl Ledger {
             }
             Transaction::Instruction { instruction, consents } => {
                 valid_if(safety.halt().is_none(), "the venue is halted")?;
-                registry.check_instruction(cx.venue, instruction, consents)
+                registry.check_instruction(cx.venue, self.time(), instruction, consents)
             }
             Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
             Transaction::Finding(finding) => accountability.check_finding(cx, safety, finding),
-            Transaction::Payment(payment) => registry.check_payment(cx.venue, payment),
+            Transaction::Countersignatures(given) => registry.check_countersignatures(given),
             Transaction::Decree(decree) => registry.check_decree(cx.venue, decree),
             Transaction::Veto(veto) => registry.check_veto(cx.venue, veto),
             Transaction::Audited(audited) => safety.check_audited(cx, audited),
@@ -194,7 +194,7 @@ impl Ledger {
             }
             Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
-            Transaction::Payment(payment) => self.state.registry.record_payment(&payment.body),
+            Transaction::Countersignatures(given) => self.state.registry.record_countersignatures(given),
             Transaction::Decree(decree) => self.state.registry.record_decree(&self.venue, &decree.body.appointment),
             Transaction::Veto(veto) => self.state.registry.record_veto(&veto.body),
             Transaction::Audited(audited) => safety.record_audited(audited.body.before),

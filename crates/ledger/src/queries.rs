@@ -134,9 +134,27 @@ impl Ledger {
         self.state.registry.forgotten_transfers()
     }
 
-    /// Whether this instruction is a withdrawal that the custodian has not said it is paying.
-    pub fn is_unpaid(&self, sequence: u64) -> bool {
-        self.state.registry.is_unpaid(sequence)
+    /// The numbers that an account's withdrawals have had.
+    pub fn used_numbers(&self, account: Account) -> qm_protocol::UsedNumbers {
+        self.state.registry.names.used_numbers(account)
+    }
+
+    /// The records of the vouchers whose verdicts it has not forgotten, by instruction.
+    pub fn vouchers(&self) -> &std::collections::BTreeMap<u64, qm_protocol::VoucherRecord> {
+        &self.state.registry.names.vouchers
+    }
+
+    /// The debits whose vouchers this auditor has not signed, oldest first.
+    pub fn uncountersigned(
+        &self,
+        auditor: qm_primitives::VerifyingKey,
+    ) -> impl Iterator<Item = (&SettledTransfer, qm_protocol::VoucherId)> {
+        self.state.registry.uncountersigned(auditor)
+    }
+
+    /// Where vouchers began, if that was not with the first instruction.
+    pub fn before_vouchers(&self) -> Option<qm_protocol::BeforeVouchers> {
+        self.state.registry.names.before_vouchers
     }
 
     /// The keys that an account has in an epoch.
@@ -172,26 +190,6 @@ impl Ledger {
     /// The slot in which an asset's last announced price was seen.
     pub fn reference_slot(&self, asset: qm_market::Asset) -> Option<Slot> {
         self.state.registry.references.seen_in(asset)
-    }
-
-    /// The latest retractions of payments, and the last for each withdrawal that has not been paid since.
-    pub fn retractions(&self) -> impl Iterator<Item = qm_protocol::Payment> {
-        self.state.registry.payments().filter(|payment| payment.is_retraction)
-    }
-
-    /// The last payment or retraction that it has taken.
-    pub fn last_payment(&self) -> Option<qm_protocol::Payment> {
-        self.state.registry.payments().next_back()
-    }
-
-    /// Whether it is sure to have forgotten no payment or retraction since this was [the last](Self::last_payment).
-    pub fn has_every_payment_after(&self, last: Option<qm_protocol::Payment>) -> bool {
-        self.state.registry.has_every_payment_after(last)
-    }
-
-    /// The payment that stands for a withdrawal, if it is among the latest.
-    pub fn payment(&self, sequence: u64) -> Option<qm_protocol::Payment> {
-        self.state.registry.payment(sequence)
     }
 
     /// What an epoch's keys are bound to.

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_market::{Balances, Limits, Slot, TraderId};
+use qm_market::{Account, Balances, Direction, Limits, Slot, TraderId, Transfer};
 use qm_matching::Shape;
 use qm_mpc::{
     Dealing, ExchangeSecret, JobId, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed,
 };
-use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Time, Word, encode};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, SigningKey, Time, Word, encode};
 use qm_proof::{Params, Roots, SlotCommitments};
 use qm_protocol::*;
 
@@ -22,6 +22,7 @@ use crate::{Applied, Ledger, OpenJob, PairKey, Proposal, Rejection};
 pub const BLOCK_TIME: Duration = Duration::from_millis(50);
 
 /// A small venue, and everybody in it.
+#[derive(Clone)]
 pub struct Stage {
     /// The venue.
     pub venue: Arc<Venue>,
@@ -282,17 +283,46 @@ impl Stage {
         memo: Memo,
     ) -> Transaction {
         let instruction = Instruction::new(self.ledger.next_instruction(), command);
-        let consents = consenting.map(|it| it.identity.signature(&self.venue.id, &instruction)).collect();
+        let consents = consenting.map(|it| instruction.consent(&self.venue.id, &it.identity)).collect();
         Transaction::Instruction {
             instruction: self.keyring.custodian().identity.sign(&self.venue.id, Instruction { memo, ..instruction }),
             consents,
         }
     }
 
-    /// The custodian's word that it pays this instruction.
-    pub fn payment(&self, sequence: u64) -> Transaction {
-        let payment = qm_protocol::Payment { sequence, reference: self.ledger.height(), is_retraction: false };
-        Transaction::Payment(self.keyring.custodian().identity.sign(&self.venue.id, payment))
+    /// The venue that takes this estate over, before its first block. Newcomers have the seats of any who are out.
+    pub fn successor(&self, estate: estate::Estate) -> Self {
+        let mut genesis = self.venue.genesis.clone().succeeding(estate);
+        for (seat, newcomer) in self.ledger.latest_epoch().out.iter().zip(NODES..) {
+            genesis.nodes[seat.index()] = self.keyring.node(newcomer).operator("newcomer:1");
+        }
+        let venue = Arc::new(Venue::new(genesis).unwrap());
+        Self { ledger: Ledger::new(venue.clone()), venue, now: self.now + Duration::from_mins(1), ..Self::new(|_| {}) }
+    }
+
+    /// A transfer's command, under a new name.
+    pub fn named(&self, transfer: Transfer) -> Command {
+        Command::numbered(transfer, self.ledger.next_instruction())
+    }
+
+    /// The custodian's next instruction, which is this transfer. The owner consents to a withdrawal.
+    pub fn transfer(&self, transfer: Transfer) -> Transaction {
+        let owner = match transfer.account {
+            _ if transfer.direction == Direction::Deposit => None,
+            Account::Trader(id) => Some(self.keyring.trader(id.0 as usize)),
+            Account::Maker(id) => Some(self.keyring.maker(id.0.into())),
+        };
+        self.instruct(self.named(transfer), owner.as_slice())
+    }
+
+    /// Each auditor's signatures for the debits that lack them.
+    pub fn countersignatures(&self) -> Vec<Transaction> {
+        let of = |key: SigningKey| {
+            let unsigned = self.ledger.uncountersigned(key.public());
+            let signatures = unsigned.map(|(debit, id)| (debit.instructed.sequence, id.countersign(&key))).collect();
+            Transaction::Countersignatures(qm_protocol::Countersignatures { auditor: key.public(), signatures })
+        };
+        (0..self.ledger.posts().auditors.len()).map(|nth| of(self.keyring.auditor(nth).identity)).collect()
     }
 
     /// The first trustee's next decree.

@@ -70,6 +70,8 @@ pub struct SinceFormat3 {
     /// Every account's last word.
     #[serde(with = "json::hex")]
     pub last_words: Option<crate::Register>,
+    /// The names of transfers, and the records of vouchers.
+    pub transfers: Option<NamedTransfers>,
 }
 
 impl SinceFormat3 {
@@ -93,9 +95,9 @@ pub struct SinceFormat1 {
     /// The keys that were left for the seats that missed their making.
     #[serde(with = "json::hex")]
     pub left_keys: BTreeMap<(Epoch, NodeId), LeftKeys>,
-    /// The custodian's latest payments and retractions.
+    /// The custodian's last payments and retractions [before vouchers](crate::BeforeVouchers).
     #[serde(with = "json::hex")]
-    pub payments: Vec<crate::Payment>,
+    pub payments: Vec<Payment>,
     /// Halted assets, frozen accounts and new keys.
     #[serde(with = "json::hex")]
     pub measures: crate::Measures,
@@ -313,8 +315,34 @@ pub struct Money {
     pub forgotten: u64,
     /// How many verdicts, from the first, the custodian has said are in its books.
     pub booked: u64,
-    /// The numbers of the withdrawals, covered or not, that the custodian has not said it is paying.
+    /// The numbers of the withdrawals from [before vouchers](crate::BeforeVouchers), covered or not, that the custodian
+    /// had not said it was paying.
     pub unpaid: Vec<u64>,
+}
+
+/// What keeps a transfer from being made twice.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NamedTransfers {
+    /// Those of each account that has made a withdrawal.
+    #[serde(with = "json::hex")]
+    pub numbers: BTreeMap<qm_market::Account, crate::UsedNumbers>,
+    /// For the withdrawals whose verdicts are not forgotten, by instruction.
+    #[serde(with = "json::hex")]
+    pub vouchers: BTreeMap<u64, crate::VoucherRecord>,
+    /// `None` if every venue so far has had vouchers.
+    pub before_vouchers: Option<crate::BeforeVouchers>,
+}
+
+/// In formats 2 and 3, the custodian's word that it was about to pay a withdrawal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    /// The number of the withdrawal's instruction.
+    pub sequence: u64,
+    /// Drawn at random by each command.
+    pub reference: u64,
+    /// It takes back the one with this reference.
+    pub is_retraction: bool,
 }
 
 /// The venue's total of one holding.

@@ -1,5 +1,7 @@
 //! How the genesis file and an estate spell keys and accounts.
 
+#![allow(missing_docs, reason = "serde names the functions")]
+
 /// A key or proof, as the hex of its encoding.
 pub mod hex {
     use borsh::{BorshDeserialize, BorshSerialize};

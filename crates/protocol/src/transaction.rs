@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Account, Asset, Price, Slot, Transfer};
+use qm_market::{Account, Asset, Direction, Price, Slot, Transfer};
 use qm_mpc::{Complaint, Dealing, Demand, Handover, JobId, Pair, Point, Reveal};
-use qm_primitives::{Digest, NodeId, NodeSet, Signature, Signed, Statement, Time};
+use qm_primitives::{Digest, NodeId, NodeSet, Signature, Signed, SigningKey, Statement, Time, VerifyingKey};
 
 use crate::{
-    AccountKeys, Call, Epoch, Evidence, Failure, FalseProof, Operator, Product, Receipt, Seal, SlotResult, ValidatorId,
+    AccountKeys, Call, Deposit, Epoch, Evidence, Failure, FalseProof, Instructed, Operator, Product, Receipt, Seal,
+    SlotResult, ValidatorId, Withdrawal,
 };
 
 /// One entry in a block. Applying an entry that is invalid, or applying one twice, changes nothing.
@@ -28,8 +29,8 @@ pub enum Transaction {
     Instruction {
         /// What to do.
         instruction: Signed<Instruction>,
-        /// On the same instruction, with a blank memo: the owner's signature for a withdrawal, or each newcomer's for a
-        /// new epoch and then those of three operators who stay, in order of seat.
+        /// The owner's [consent](Instruction::consent) for a withdrawal, or each newcomer's for a new epoch and then those
+        /// of three operators who stay, in order of seat.
         consents: Vec<Signature>,
     },
     /// Against a member of this epoch's committee. Anyone may submit it, unless it [needs a
@@ -37,8 +38,8 @@ pub enum Transaction {
     Evidence(Epoch, Evidence),
     /// Signed by a validator that has checked an accusation.
     Finding(Signed<Finding>),
-    /// Signed by the custodian. It has no number, so it spoils no consent, and a halted venue still takes it.
-    Payment(Signed<Payment>),
+    /// From an auditor, for vouchers. A halted venue still takes them.
+    Countersignatures(crate::Countersignatures),
     /// Put alone in a block by a validator, when wrong clocks have carried the ledger's time ahead. That goes back to the
     /// block's, and the schedule with it. The numbers of slots only rise, and [some](crate::Terms::set_back_skip) are skipped.
     SetBack,
@@ -164,21 +165,37 @@ pub struct Memo {
 }
 
 impl Instruction {
-    /// One with a blank memo, which is what a consent is a signature on.
+    /// One with a blank memo.
     pub fn new(sequence: u64, command: Command) -> Self {
         Self { sequence, command, memo: Memo::default() }
     }
-}
 
-/// The custodian's word that it is about to pay a withdrawal. At most one stands for each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Payment {
-    /// The number of the withdrawal's instruction.
-    pub sequence: u64,
-    /// Drawn at random, so that two commands can tell whose was applied.
-    pub reference: u64,
-    /// It takes back the one with this reference, for which nobody was told to pay.
-    pub is_retraction: bool,
+    /// A party's consent. An owner signs its withdrawal alone, which any number may carry. Operators sign the instruction,
+    /// number and all, with a blank memo.
+    pub fn consent(&self, venue: &Digest, party: &SigningKey) -> Signature {
+        match &self.command {
+            Command::Withdraw(withdrawal) => party.signature(venue, withdrawal),
+            command => party.signature(venue, &Self::new(self.sequence, command.clone())),
+        }
+    }
+
+    /// Whether this is that party's.
+    pub fn has_consent(&self, venue: &Digest, party: &VerifyingKey, consent: &Signature) -> bool {
+        match &self.command {
+            Command::Withdraw(withdrawal) => party.verify(venue, withdrawal, consent).is_ok(),
+            command => party.verify(venue, &Self::new(self.sequence, command.clone()), consent).is_ok(),
+        }
+    }
+
+    /// The transfer that it orders, if it orders one.
+    pub fn instructed(&self) -> Option<Instructed> {
+        let (transfer, reference) = match &self.command {
+            Command::Deposit(deposit) => (deposit.transfer(), deposit.name),
+            Command::Withdraw(withdrawal) => (withdrawal.transfer(), withdrawal.number),
+            _ => return None,
+        };
+        Some(Instructed { sequence: self.sequence, transfer, reference })
+    }
 }
 
 /// What the custodian can do.
@@ -186,14 +203,27 @@ pub struct Payment {
 pub enum Command {
     /// Opens the next account of its kind.
     Admit(Account, AccountKeys),
-    /// Moves lots or cash in or out.
-    Transfer(Transfer),
+    /// Moves lots or cash in.
+    Deposit(Deposit),
+    /// Moves them out, if the balance covers that.
+    Withdraw(Withdrawal),
     /// Starts a new epoch, with new keys. These seats go to new operators, who have posted their bonds.
     NewEpoch(Vec<(NodeId, Operator)>),
     /// Changes the floor of traders, after the notice that the terms ask for.
     SetFloor(u32),
     /// Acts on one asset or account.
     Measure(crate::Measure),
+}
+
+impl Command {
+    /// For tests and made-up loads: a transfer whose name is just a number. A withdrawal has no payee, and never expires.
+    pub fn numbered(Transfer { account, holding, amount, direction }: Transfer, number: u64) -> Self {
+        let (payee, expires) = (Digest::default(), Time(u64::MAX));
+        match direction {
+            Direction::Deposit => Self::Deposit(Deposit { account, holding, amount, name: number }),
+            Direction::Withdrawal => Self::Withdraw(Withdrawal { account, holding, amount, number, payee, expires }),
+        }
+    }
 }
 
 /// Something that a node tells the ledger.
@@ -260,10 +290,6 @@ impl Statement for References {
 
 impl Statement for Instruction {
     const DOMAIN: &'static str = "quillmark instruction";
-}
-
-impl Statement for Payment {
-    const DOMAIN: &'static str = "quillmark payment";
 }
 
 impl Statement for Notice {

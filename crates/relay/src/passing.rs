@@ -111,7 +111,7 @@ fn signer_of(transaction: &Transaction) -> Option<(Signer, u32)> {
     match transaction {
         Transaction::References(_) => Some((Signer::PriceSource, REFERENCES_PER_SLOT)),
         Transaction::Instruction { .. } => Some((Signer::Custodian, INSTRUCTIONS_PER_SLOT)),
-        Transaction::Audited(_) => Some((Signer::Auditor, AUDITS_PER_SLOT)),
+        Transaction::Audited(_) | Transaction::Countersignatures(_) => Some((Signer::Auditor, AUDITS_PER_SLOT)),
         _ => None,
     }
 }

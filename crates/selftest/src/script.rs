@@ -76,7 +76,7 @@ fn trade(stage: &mut Stage) {
 
     let (trader, maker, lots) = (Account::Trader(TraderId(0)), Account::Maker(MakerId(1)), Holding::Lots(Asset(0)));
     let transfer = |stage: &mut Stage, account, holding, amount, direction, consenting: &[Secrets]| {
-        let transfer = Command::Transfer(Transfer { account, holding, amount, direction });
+        let transfer = stage.named(Transfer { account, holding, amount, direction });
         stage.block(vec![stage.instruct(transfer, consenting)]);
     };
     transfer(stage, maker, lots, lots.bound(), Direction::Deposit, &[]);
@@ -84,7 +84,7 @@ fn trade(stage: &mut Stage) {
     transfer(stage, trader, Holding::Cash, 70, Direction::Withdrawal, &[]);
     transfer(stage, trader, Holding::Cash, 70, Direction::Withdrawal, &[keyring.trader(0)]);
     stage.slots(1);
-    stage.block(vec![stage.payment(2); 2]);
+    stage.block([stage.countersignatures(), stage.countersignatures()].concat());
     stage.covered = false;
     transfer(stage, trader, Holding::Cash, 2000, Direction::Withdrawal, &[keyring.trader(0)]);
     stage.slots(1);

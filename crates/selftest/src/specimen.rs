@@ -122,7 +122,7 @@ impl Successor {
         let commitments = self.ledger().slot(slot).unwrap().proof.as_ref().unwrap().commitments;
         assert_eq!((slot.0, first.attempt().parent.digest, commitments.parent_state), (16, old.digest, old.state_root));
         assert_eq!(self.balances(), expected(QUEUED_DEPOSIT));
-        assert!(self.ledger().is_unpaid(6) && self.ledger().queued_transfers().is_empty());
+        assert!(self.ledger().vouchers().contains_key(&6) && self.ledger().queued_transfers().is_empty());
         assert_eq!(
             self.ledger().bond_of(self.ledger().latest_epoch().epoch, NodeId::new(2).unwrap()).unwrap().left,
             900_000

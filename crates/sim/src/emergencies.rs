@@ -129,11 +129,11 @@ pub(crate) fn signed_anew(cast: &Cast, ledger: &Ledger, command: Command) -> Com
             .references(it.body.from, it.body.prices.iter().map(|&(asset, price, _)| (asset, price)).collect()),
         Transaction::Instruction { instruction, consents } => {
             let mut consents = consents.clone();
-            if let (Custody::Transfer(out), [consent]) = (&instruction.body.command, &mut consents[..])
+            if let (Custody::Withdraw(out), [consent]) = (&instruction.body.command, &mut consents[..])
                 && let Some(keys) = ledger.account(out.account)
             {
                 let owner = holder(cast.secrets_of(out.account), keys.identity);
-                *consent = owner.identity.signature(&cast.venue.id, &instruction.body);
+                *consent = instruction.body.consent(&cast.venue.id, &owner.identity);
             }
             feed(cast.keyring.custodian(), ledger.posts().custodian).instruction(instruction.body.clone(), consents)
         }

@@ -120,7 +120,7 @@ impl Flow {
                 Custody::NewEpoch(seats.iter().map(|seat| (seat, operator(seat))).collect())
             }
             _ if self.next_instruction(cast) == 0 => Custody::Admit(newcomer, cast.secrets_of(newcomer).account_keys()),
-            _ => Custody::Transfer(transfer(&mut self.market)),
+            _ => Custody::numbered(transfer(&mut self.market), self.next_instruction(cast)),
         };
         commands.push((Role::Feed, self.instruct(cast, plan, order)));
         for measure in plan.emergencies.iter().flat_map(|it| it.measures(cast, slot)) {
@@ -135,7 +135,7 @@ impl Flow {
 
     fn instruct(&mut self, cast: &Cast, plan: &Plan, command: Custody) -> Command {
         let consenting = match &command {
-            Custody::Transfer(out) if out.direction == Direction::Withdrawal => vec![cast.secrets_of(out.account)],
+            Custody::Withdraw(out) => vec![cast.secrets_of(out.account)],
             Custody::NewEpoch(seats) if !seats.is_empty() => {
                 let seats = NodeSet::from_iter(seats.iter().map(|&(seat, _)| seat));
                 // A corrupt one may have been ejected by then.
@@ -148,7 +148,7 @@ impl Flow {
             _ => Vec::new(),
         };
         let instruction = Instruction::new(self.next_instruction(cast), command);
-        let consents = consenting.iter().map(|party| party.identity.signature(&cast.venue.id, &instruction)).collect();
+        let consents = consenting.iter().map(|party| instruction.consent(&cast.venue.id, &party.identity)).collect();
         let command = Feed::new(&cast.venue, cast.keyring.custodian().identity).instruction(instruction, consents);
         self.instructions.push(command.clone());
         command

@@ -41,7 +41,7 @@ pub struct AuditFolder(pub PathBuf);
 
 /// The right to write in such a folder.
 pub struct Tenancy {
-    folder: AuditFolder,
+    pub(super) folder: AuditFolder,
     saved: Instant,
     /// The deposits that the custodian's books lack, as of the ledger's next instruction and the books' length.
     unaccepted: Option<(Numbers, (u64, u64))>,
@@ -263,7 +263,7 @@ impl Tenancy {
     }
 
     /// Minted money can be traded away at once, so the alarm does not wait for a withdrawal.
-    fn compare_with_books(&mut self, ledger: &Ledger) -> Result<()> {
+    pub fn compare_with_books(&mut self, ledger: &Ledger) -> Result<()> {
         let Some(custodian) = self.folder.custodian()? else { return Ok(()) };
         let now = (ledger.next_instruction(), fs::metadata(custodian.0.join(books::BOOKS)).map_or(0, |it| it.len()));
         if self.unaccepted.as_ref().is_some_and(|(numbers, at)| numbers.is_empty() && *at == now) {

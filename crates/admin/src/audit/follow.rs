@@ -13,6 +13,7 @@ use qm_primitives::Time;
 use qm_protocol::Venue;
 use tracing::{error, info, warn};
 
+use super::countersigning::Countersigner;
 use super::folder::{AuditFolder, Tenancy};
 use super::running::{BoxedSource, NAP, live_source, take_step};
 use super::vouching::{NO_KEY, Spokesman};
@@ -80,6 +81,7 @@ fn run(
     gauges: &Gauges,
 ) -> Result<()> {
     auditor.use_every_thread();
+    let mut countersigner = Countersigner::default();
     let (mut whole_at, mut retry) = (Instant::now(), FIRST_RETRY);
     loop {
         let step = take_step(&mut auditor, &mut source);
@@ -94,6 +96,11 @@ fn run(
         events.iter().for_each(|event| log(auditor.ledger().venue(), event));
         if let Some(spokesman) = &mut spokesman {
             spokesman.words(auditor.ledger(), auditor.report()).into_iter().for_each(|word| source.submit(word));
+        }
+        if let Some(tenancy) = &mut tenancy
+            && let Some(signed) = countersigner.due(auditor.ledger(), auditor.report(), tenancy)?
+        {
+            source.submit(signed);
         }
         let lacks_key = spokesman.as_ref().is_some_and(|spokesman| spokesman.lacks_key);
         show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), lacks_key, gauges);

@@ -1,5 +1,6 @@
 //! `quillmark audit`, `viewing-key` and `verify`. An audit takes no secret, and trusts only the genesis file.
 
+pub mod countersigning;
 mod folder;
 mod follow;
 mod history;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use qm_home::folder::read_text;
 use qm_home::older::{run, succeeded};
 use qm_market::Slot;
-use qm_protocol::estate::{Estate, InheritedState, LastBalances, MaskedState};
+use qm_protocol::estate::{Estate, InheritedState, LastBalances, MaskedState, NamedTransfers};
 use qm_protocol::{Genesis, Venue, ViewingKeys};
 use qm_record::Record;
 use serde_json::{Value, json};
@@ -68,6 +68,11 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
         }
         None => estate.balances.clone(),
     };
+    // Auditors countersign again at a successor.
+    let names = |estate: &Estate| {
+        let ids = |it: &NamedTransfers| Vec::from_iter(it.vouchers.iter().map(|(&number, record)| (number, record.id)));
+        estate.since_format_3.transfers.as_ref().map(|it| (it.numbers.clone(), ids(it), it.before_vouchers))
+    };
     let (later, named_later) = (&own.since_format_1, &named.since_format_1);
     let parts = [
         ("genesis file", (own.format, &own.venue) == (named.format, &named.venue)),
@@ -82,6 +87,7 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
             "last words",
             own.end.seals != named.end.seals || own.since_format_3.last_words == named.since_format_3.last_words,
         ),
+        ("vouchers", names(own) == names(named)),
         ("halt", own.end.void_from == named.end.void_from),
         ("last block", own.end.height != named.end.height),
     ];

@@ -6,12 +6,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use qm_audit::{Next, RecordSource, Source};
 use qm_custody::Books;
-use qm_home::output::remark;
 use qm_home::status_line::with_progress;
 use qm_home::stored;
 use qm_ledger::Ledger;
 use qm_primitives::Digest;
-use qm_protocol::{Payment, Venue};
+use qm_protocol::Venue;
 use qm_record::Record;
 
 pub const BOOKS: &str = "books.jsonl";
@@ -30,35 +29,6 @@ impl Turn {
             Ok(()) => Ok(Some(Self { _lock: lock })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error.into()),
-        }
-    }
-}
-
-/// A payment that is being sent. Unless it is [kept](Self::keep), the books have it as given up, whether an error or a
-/// signal ends the command.
-pub struct Posting<'a> {
-    pub folder: &'a Path,
-    pub venue: &'a Venue,
-    pub payment: Payment,
-    /// The ledger's last, when this was sent.
-    pub after: Option<Payment>,
-}
-
-impl Posting<'_> {
-    /// The command is about to say to pay.
-    pub fn keep(self) {
-        std::mem::forget(self);
-    }
-}
-
-impl Drop for Posting<'_> {
-    fn drop(&mut self) {
-        let noted = open(self.folder, self.venue).and_then(|mut books| {
-            books.note_given_up(self.payment, self.after);
-            write(self.folder, &mut books)
-        });
-        if let Err(error) = noted {
-            remark!("WARNING: this may be listed as paid, though you were not told to pay it: {error:#}");
         }
     }
 }
@@ -131,7 +101,9 @@ fn fill_from(books: &mut Books, archive: Record, latest: &Ledger) -> Result<()> 
         };
     }
     let mut source = RecordSource::new(venue.clone(), archive.clone())?;
-    while books.note_verdicts(&ledger) < latest.forgotten_transfers() {
+    books.note_verdicts(&ledger);
+    // A voucher's record can change until it is forgotten.
+    while ledger.forgotten_transfers() < latest.forgotten_transfers() {
         match source.next(ledger.height() + 1)? {
             Next::Block(block) => {
                 let header = block.verify(venue)?;
@@ -140,6 +112,7 @@ fn fill_from(books: &mut Books, archive: Record, latest: &Ledger) -> Result<()> 
             Next::Checkpoint(checkpoint) => ledger = Ledger::restore(venue.clone(), &checkpoint)?,
             Next::Wait | Next::End | Next::Cut => break,
         }
+        books.note_verdicts(&ledger);
     }
     crate::succeed::recover_verdicts(books, &archive, latest)
 }
@@ -151,7 +124,7 @@ mod tests {
     use qm_custody::{Fate, Numbers};
     use qm_ledger::testing::{BLOCK_TIME, Stage};
     use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
-    use qm_protocol::{Command, Memo};
+    use qm_protocol::Memo;
     use qm_record::Segment;
     use tempfile::TempDir;
 
@@ -161,17 +134,18 @@ mod tests {
     fn busy_venue(folder: &Path) -> Stage {
         let mut stage = Stage::new(|it| (it.terms.challenge_slots, it.shape.transfers) = (2, 32)).with_auditor().open();
         let (account, direction) = (Account::Trader(TraderId(0)), Direction::Withdrawal);
-        let withdrawal = Command::Transfer(Transfer { account, holding: Holding::Cash, amount: 5, direction });
+        let withdrawal = stage.named(Transfer { account, holding: Holding::Cash, amount: 5, direction });
         stage.block(vec![stage.instruct(withdrawal, &[stage.keyring.trader(0)])]);
         let (mut books, accounts) =
             (open(folder, &stage.venue).unwrap(), Vec::from_iter(stage.ledger.accounts().map(|it| it.0)));
         for _ in 0..100 {
             stage.slots(1);
+            stage.block(stage.countersignatures());
             let memo = Memo { reference: 0, booked: books.note_verdicts(&stage.ledger) };
             for (&account, holding) in accounts.iter().flat_map(|it| Holding::all(2).map(move |held| (it, held))) {
                 let deposit = Transfer { account, holding, amount: 1, direction: Direction::Deposit };
                 stage.now = stage.now - BLOCK_TIME;
-                stage.block(vec![stage.instruct_with(Command::Transfer(deposit), &[], memo)]);
+                stage.block(vec![stage.instruct_with(stage.named(deposit), &[], memo)]);
             }
         }
         write(folder, &mut books).unwrap();
@@ -212,6 +186,7 @@ mod tests {
         }
         fill_from(&mut lost, archive, ledger).unwrap();
         assert!(check_whole(&lost, ledger).is_ok() && lost.fates(ledger) == books.fates(ledger));
+        assert!(lost.voucher(ledger, 0).is_some_and(|it| it.is_complete && Some(it) == books.voucher(ledger, 0)));
 
         stage.until(|ledger| ledger.backlog() == 0);
         let genesis = stage.venue.genesis.clone().succeeding(stage.ledger.estate().unwrap());
@@ -222,6 +197,7 @@ mod tests {
         fill_from(&mut lost, record_of(successor.venue()), &successor).unwrap();
         check_whole(&lost, &successor).expect("the predecessor's record has them all");
         assert_eq!(lost.fates(&successor), books.fates(&successor));
+        assert_eq!(lost.voucher(&successor, 0), books.voucher(&successor, 0));
     }
 
     /// Estates are taken only at the ends of segments.
@@ -246,7 +222,7 @@ mod tests {
         let (reopen, path) = (|| open(folder.path(), &stage.venue), folder.path().join(BOOKS));
         let pay = |number| {
             let mut books = reopen().unwrap();
-            books.note_paid(number);
+            books.note_issued(number);
             write(folder.path(), &mut books).unwrap();
         };
         pay(12);
@@ -254,9 +230,9 @@ mod tests {
         for cut in 0..whole.len() - 1 {
             fs::write(&path, format!("{}\0\0", &whole[..cut])).unwrap();
             pay(3);
-            assert_eq!(Vec::from_iter((0..20).filter(|&number| reopen().unwrap().has_paid(number))), [3]);
+            assert_eq!(Vec::from_iter((0..20).filter(|&number| reopen().unwrap().has_issued(number))), [3]);
         }
-        fs::write(&path, whole.replace("pay", "pby")).unwrap();
+        fs::write(&path, whole.replace("issued", "isrued")).unwrap();
         assert!(reopen().is_err());
         fs::write(&path, whole).unwrap();
         assert!(reopen().is_ok() && open(folder.path(), &Stage::new(|it| it.terms.bond += 1).venue).is_err());

@@ -1,9 +1,11 @@
 //! `quillmark consent`: the signatures besides the custodian's that a withdrawal or a change of seats needs.
 //!
-//! It is a signature on one instruction, number and all, so it can be used once. The file does not hold the
-//! instruction: the custodian states that for itself, and so never signs what another party wrote.
+//! An owner's is on its withdrawal, under the account's own number. An operator's is on one instruction, number and all. So
+//! each can be used once. The file holds no amount and no seat: the custodian states those for itself, and so never signs
+//! what another party wrote.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qm_gateway::Listing;
@@ -12,10 +14,12 @@ use qm_home::folder::{Folder, read_text};
 use qm_home::output::{self, remark};
 use qm_home::reader::Reader;
 use qm_ledger::{Consenters, Instructed, Ledger};
-use qm_market::{Account, Direction, Transfer};
-use qm_primitives::{NodeId, Signature, VerifyingKey};
-use qm_protocol::{Command, Instruction, Operator, Venue};
+use qm_market::{Account, Direction, MakerId, TraderId, Transfer};
+use qm_primitives::{Digest, NodeId, Signature, Time, VerifyingKey};
+use qm_protocol::{Command, Instruction, Operator, Payee, PaymentTerms, Venue, Withdrawal};
 use serde::{Deserialize, Serialize};
+
+use crate::audit::timestamp;
 
 #[derive(clap::Args)]
 pub struct GiveConsent {
@@ -23,7 +27,8 @@ pub struct GiveConsent {
     folder: PathBuf,
     #[command(subcommand)]
     to: Subject,
-    /// The number that the custodian will give the instruction [default: the ledger's next]
+    /// For a withdrawal, the account's own number: give each its own if you sign several at once. For a seat, the number
+    /// that the custodian will give the instruction [default: the next]
     #[arg(long, global = true)]
     number: Option<u64>,
 }
@@ -31,7 +36,16 @@ pub struct GiveConsent {
 #[derive(clap::Subcommand)]
 enum Subject {
     /// To a withdrawal from this account
-    Withdraw(Amount),
+    Withdraw {
+        #[command(flatten)]
+        amount: Amount,
+        /// Who is to be paid, such as an IBAN. The ledger shows only a hash of it
+        #[arg(long, value_name = "PAYEE", default_value = Payee::ON_FILE, value_parser = read_line)]
+        to: String,
+        /// For how long the custodian may use it, such as 90s, 30m, 12h or 7d
+        #[arg(long, value_name = "TIME", default_value = "1d", value_parser = read_span)]
+        valid_for: Duration,
+    },
     /// To taking a seat, and posting a bond, in a new epoch
     Join(Seats),
     /// As an operator who stays, to these seats and their keys going to new operators
@@ -42,9 +56,9 @@ enum Subject {
 #[derive(clap::Args)]
 pub struct Amount {
     /// Whole lots, or cash as a decimal
-    amount: String,
+    pub amount: String,
     /// A symbol, or "cash"
-    holding: String,
+    pub holding: String,
 }
 
 /// The seats that change hands in a new epoch.
@@ -57,11 +71,36 @@ pub struct Seats {
 
 /// What the command prints.
 #[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Consent {
-    /// The instruction's.
+    /// The account's, or the instruction's.
     pub number: u64,
+    /// An operator's has none, and nor had an owner's before vouchers.
+    #[serde(flatten)]
+    owners: Option<OwnersTerms>,
     signature: String,
+}
+
+/// What an owner adds to the transfer that the custodian states.
+#[derive(Serialize, Deserialize)]
+pub struct OwnersTerms {
+    #[serde(flatten)]
+    payee: Payee,
+    #[serde(with = "qm_protocol::json::hex")]
+    venue: Digest,
+    /// In microseconds since 1970.
+    expires_us: u64,
+}
+
+impl OwnersTerms {
+    pub fn of(terms: &PaymentTerms) -> Self {
+        Self { payee: terms.payee.clone(), venue: terms.venue, expires_us: terms.withdrawal.expires.0 }
+    }
+
+    pub fn with(&self, Transfer { account, holding, amount, .. }: Transfer, number: u64) -> PaymentTerms {
+        let (payee, expires) = (self.payee.digest(), Time(self.expires_us));
+        let withdrawal = Withdrawal { account, holding, amount, number, payee, expires };
+        PaymentTerms { venue: self.venue, withdrawal, payee: self.payee.clone() }
+    }
 }
 
 impl GiveConsent {
@@ -69,10 +108,21 @@ impl GiveConsent {
         let folder = Folder(self.folder);
         let (venue, identity) = (folder.usual_venue()?, folder.secrets()?.identity);
         let (key, reader) = (identity.public(), Reader::connect(&venue, folder.config()?.via).await?);
+        let (mut number, mut owners) = (self.number.unwrap_or(reader.ledger.next_instruction()), None);
         let command = match self.to {
-            Subject::Withdraw(amount) => {
+            Subject::Withdraw { amount, to, valid_for } => {
                 let account = reader.account_of(&key).context("this folder's key has no account at the venue")?;
-                Command::Transfer(amount.transfer(&venue, account, Direction::Withdrawal)?)
+                let (transfer, used) =
+                    (amount.transfer(&venue, account, Direction::Withdrawal)?, reader.ledger.used_numbers(account));
+                number = self.number.unwrap_or(used.next());
+                ensure!(
+                    !used.contains(number),
+                    "{account} has used number {number}, or left it far behind. Its next is {}",
+                    used.next()
+                );
+                let (payee, expires) = (Payee { text: to, salt: rand::random() }, reader.ledger.time() + valid_for);
+                let terms = owners.insert(OwnersTerms { payee, venue: venue.id, expires_us: expires.0 });
+                Command::Withdraw(terms.with(transfer, number).withdrawal)
             }
             Subject::Join(seats) => {
                 let newcomers = seats.read()?;
@@ -93,11 +143,47 @@ impl GiveConsent {
                 command
             }
         };
-        let instruction = Instruction::new(self.number.unwrap_or(reader.ledger.next_instruction()), command);
-        let signature = hex::encode(identity.signature(&venue.id, &instruction).0);
-        remark!("You consent to {}. Hand this to the custodian.", describe(&venue, &instruction));
-        Ok(output::print(&(serde_json::to_string(&Consent { number: instruction.sequence, signature })? + "\n"))?)
+        let instruction = Instruction::new(number, command);
+        let signature = hex::encode(instruction.consent(&venue.id, &identity).0);
+        let in_words = match (&instruction.command, &owners) {
+            (Command::Withdraw(it), Some(OwnersTerms { payee, .. })) => format!(
+                "{}, as its number {number}, for payment to {:?} under voucher {}. This expires at {}",
+                describe_move(&venue, it.transfer()),
+                payee.text,
+                qm_protocol::VoucherId::of(&venue.id, it),
+                timestamp(it.expires)
+            ),
+            _ => describe(&venue, &instruction),
+        };
+        remark!("You consent to {in_words}. Hand this to the custodian.");
+        Ok(output::print(&Consent { number, owners, signature }.to_json())?)
     }
+}
+
+/// A reference or a payee, without the spaces around it.
+pub fn read_line(text: &str) -> Result<String, &'static str> {
+    match text.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}') {
+        "" => Err("it is empty"),
+        text if text.chars().any(char::is_control) => Err("it must be one line, with no control characters"),
+        text => Ok(text.into()),
+    }
+}
+
+fn read_span(text: &str) -> Result<Duration, &'static str> {
+    let in_unit = |(unit, seconds)| text.strip_suffix(unit)?.parse::<u64>().ok()?.checked_mul(seconds);
+    let seconds = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(in_unit);
+    let seconds = seconds.filter(|seconds| (1..=365 * 86_400).contains(seconds));
+    seconds.map(Duration::from_secs).ok_or("give a whole number and s, m, h or d, from 1s to 365d")
+}
+
+/// Such as trader3 or maker0.
+pub fn read_account(name: &str) -> Option<Account> {
+    let trader = name.strip_prefix("trader").and_then(|id| id.parse().ok()).map(|id| Account::Trader(TraderId(id)));
+    trader.or(name.strip_prefix("maker").and_then(|id| id.parse().ok()).map(|id| Account::Maker(MakerId(id))))
+}
+
+pub fn read_signature(text: &str) -> Option<Signature> {
+    Some(Signature(hex::decode(text).ok()?.try_into().ok()?))
 }
 
 impl Amount {
@@ -126,15 +212,35 @@ impl Seats {
 
 impl Consent {
     pub fn read(path: &Path) -> Result<Self> {
-        // It has no spaces of its own, and a mail program may wrap it anywhere.
-        let consent = serde_json::from_str(&String::from_iter(read_text(path)?.split_whitespace()));
-        consent.with_context(|| format!("{} is not what `quillmark consent` printed", path.display()))
+        Self::from_json(&read_text(path)?)
+            .with_context(|| format!("{} is not what `quillmark consent` printed", path.display()))
+    }
+
+    /// It has no spaces, so that a mail program may wrap it anywhere.
+    fn to_json(&self) -> String {
+        let escape = |it: char| if it.is_whitespace() { format!("\\u{:04x}", it as u32) } else { it.into() };
+        String::from_iter(serde_json::to_string(self).expect("it is plain data").chars().map(escape)) + "\n"
+    }
+
+    /// A tool for JSON may have written the payee's spaces out, so those go only if it cannot be read as it is.
+    fn from_json(text: &str) -> Result<Self> {
+        let read = |text: &str| {
+            let consent: Self = serde_json::from_str(text)?;
+            let is_whole = serde_json::to_value(&consent)? == serde_json::from_str::<serde_json::Value>(text)?;
+            ensure!(is_whole && read_signature(&consent.signature).is_some(), "a field is damaged, missing or unknown");
+            Ok(consent)
+        };
+        read(text).or_else(|_| read(&String::from_iter(text.split_whitespace())))
+    }
+
+    /// What its owner signed, if that was this transfer.
+    pub fn terms(&self, transfer: Transfer) -> Option<PaymentTerms> {
+        self.owners.as_ref().map(|owners| owners.with(transfer, self.number))
     }
 
     /// Its signature, if that is by `key` and on this very instruction.
     fn signature(&self, venue: &Venue, instruction: &Instruction, key: &VerifyingKey) -> Option<Signature> {
-        let signature = Signature(hex::decode(&self.signature).ok()?.try_into().ok()?);
-        key.verify(&venue.id, instruction, &signature).is_ok().then_some(signature)
+        read_signature(&self.signature).filter(|signature| instruction.has_consent(&venue.id, key, signature))
     }
 }
 
@@ -163,21 +269,24 @@ fn names(operators: &[(NodeId, VerifyingKey)]) -> String {
 
 /// A transfer's instruction in words.
 pub fn describe_transfer(venue: &Venue, instructed: &Instructed) -> String {
-    describe(venue, &Instruction::new(instructed.sequence, Command::Transfer(instructed.transfer)))
+    format!("instruction {}: {}", instructed.sequence, describe_move(venue, instructed.transfer))
+}
+
+fn describe_move(venue: &Venue, Transfer { account, holding, amount, direction }: Transfer) -> String {
+    let listing = Listing::of(&venue.genesis);
+    let sum = format!("{} {}", listing.amount(holding, amount), listing.holding(holding));
+    match direction {
+        Direction::Deposit => format!("deposit {sum} to {account}"),
+        Direction::Withdrawal => format!("withdraw {sum} from {account}"),
+    }
 }
 
 /// An instruction in words.
 pub fn describe(venue: &Venue, Instruction { sequence, command, .. }: &Instruction) -> String {
     let what = match command {
         Command::Admit(account, _) => format!("admit {account}"),
-        Command::Transfer(Transfer { account, holding, amount, direction }) => {
-            let listing = Listing::of(&venue.genesis);
-            let sum = format!("{} {}", listing.amount(*holding, *amount), listing.holding(*holding));
-            match direction {
-                Direction::Deposit => format!("deposit {sum} to {account}"),
-                Direction::Withdrawal => format!("withdraw {sum} from {account}"),
-            }
-        }
+        Command::Deposit(deposit) => describe_move(venue, deposit.transfer()),
+        Command::Withdraw(withdrawal) => describe_move(venue, withdrawal.transfer()),
         Command::Measure(measure) => measure.in_words(&venue.genesis),
         Command::SetFloor(traders) => format!("set the floor to {traders} traders"),
         Command::NewEpoch(newcomers) => newcomers.iter().fold("start a new epoch".into(), |text, (seat, operator)| {
@@ -185,4 +294,27 @@ pub fn describe(venue: &Venue, Instruction { sequence, command, .. }: &Instructi
         }),
     };
     format!("instruction {sequence}: {what}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_payee_stays_as_it_was_written_when_its_consent_is_wrapped_or_laid_out() {
+        let text = "Müller & Söhne \"GmbH\", DE89\u{a0}3704 0044";
+        let owners =
+            OwnersTerms { payee: Payee { text: text.into(), salt: [7; 16] }, venue: Digest([1; 32]), expires_us: 9 };
+        let json = Consent { number: 3, owners: Some(owners), signature: "ab".repeat(64) }.to_json();
+        let laid_out =
+            serde_json::to_string_pretty(&serde_json::from_str::<serde_json::Value>(&json).unwrap()).unwrap();
+        let wrapped = json.char_indices().map(|(at, _)| format!("{}\r\n {}", &json[..at], &json[at..]));
+        for form in wrapped.chain([laid_out]) {
+            assert_eq!(Consent::from_json(&form).unwrap().owners.unwrap().payee.text, text, "{form}");
+        }
+        assert!(
+            Consent::from_json(&json.replace("salt", "sale")).is_err(),
+            "it would pass for one from before vouchers"
+        );
+    }
 }

@@ -1,15 +1,13 @@
 //! `quillmark custodian`: accounts, money and epochs.
 //!
-//! Each command reads the ledger, signs one numbered instruction, and waits for what certified blocks say of it. A
-//! number is applied once, so a command that was cut short is safe to repeat under the same number. Commands
-//! in one folder take turns, and each signs a random reference, so equal deposits are never taken for one.
+//! Each command reads the ledger, signs one numbered instruction, and waits for what certified blocks say of it. Commands
+//! in one folder take turns. A transfer has a name, by which a repeat is known for one in any copy of the folder.
 //!
-//! It says to pay a withdrawal only if [`Review::may_pay`] allows that, by its own auditor, which keeps its place in
-//! `audit/`. The ledger is told first, by [`Books::step_to_pay`], so only one command says it without a doubt,
-//! whichever copy of the books each has.
+//! It gives a withdrawal's voucher only if [`Review::may_issue`] allows that. Its own auditor keeps its place in `audit/`.
 
+mod issuing;
 mod measures;
-mod paying;
+mod transfers;
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -18,22 +16,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_audit::Report;
-use qm_custody::{Acceptance, Books, Course, Fate, Item, Review, Told};
+use qm_custody::{Acceptance, Books, Course, Item, Review};
 use qm_home::card::Card;
 use qm_home::folder::Folder;
 use qm_home::output::{self, remark, tell};
 use qm_home::reader::{Disks, Reader};
 use qm_home::status_line::StatusLine;
-use qm_ledger::{Instructed, Ledger};
-use qm_market::{Account, Direction, MakerId, TraderId, Transfer};
-use qm_primitives::{NodeId, SigningKey, Time};
-use qm_protocol::{Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Transaction, Venue};
+use qm_ledger::Ledger;
+use qm_market::{Account, Direction, MakerId, TraderId};
+use qm_primitives::{NodeId, Time};
+use qm_protocol::{Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Secrets, Transaction, Venue};
 use qm_record::Record;
 
 use super::books::{self, Turn};
-use super::consent::{Amount, Consent, Seats, describe, describe_transfer, gather};
+use super::consent::{Amount, Consent, Seats, describe, gather, read_account, read_line};
 use super::post::Post;
-use super::wording::{self, PAID_AND_VOID, how_to_repeat};
+use super::wording::{self, SAFE_TO_REPEAT};
 use crate::audit::{AuditFolder, Decision, issue_auditor_key, parse_range, timestamp};
 
 /// A reader that was current a moment ago has every instruction of the books well within this time.
@@ -78,11 +76,16 @@ enum Task {
         account: String,
         #[command(flatten)]
         amount: Amount,
-        /// The instruction's number. Give it to repeat a command without paying twice [default: the ledger's next]
+        /// The bank's reference for this money. Each is credited once, so the command is always safe to repeat
+        #[arg(long, value_parser = read_line, allow_hyphen_values = true)]
+        reference: String,
+        // An override: it lets books that lack old transfers give a deposit. Off by default, as a repeat of one of those
+        // would be credited twice. Use it only if no archive has them. See journal/vouchers.md.
+        /// State that this reference is not among the old transfers that the books lack, if no archive has those
         #[arg(long)]
-        number: Option<u64>,
+        never_credited: bool,
     },
-    /// Debit an account. It succeeds only if the hidden balance covered the amount, and your own auditor has verified that
+    /// Debit an account, and print the voucher to pay it on, once for its id. A repeat prints the same voucher
     Withdraw {
         /// Such as trader3 or maker0, or its public.json
         account: String,
@@ -91,6 +94,11 @@ enum Task {
         /// What the owner's `quillmark consent FOLDER withdraw` printed
         #[arg(long)]
         consent: PathBuf,
+    },
+    /// Print the voucher of a withdrawal that the ledger has, as `withdraw` does, without its consent
+    Voucher {
+        /// Its instruction's number, as `transfers` shows it
+        number: u64,
     },
     /// List every transfer, and what has become of it
     Transfers,
@@ -123,14 +131,14 @@ enum Task {
 struct Session {
     folder: Folder,
     venue: Arc<Venue>,
-    key: SigningKey,
+    secrets: Secrets,
     reader: Reader,
     books: Books,
     /// Held until the ledger has this command's instruction.
     turn: Option<Turn>,
     waits: bool,
-    /// A payment that has taken longer than this comes with a doubt.
-    prompt_within: Duration,
+    /// Stdout is kept for a voucher.
+    prints_voucher: bool,
     audit: AuditFolder,
     archive: Option<String>,
 }
@@ -138,23 +146,31 @@ struct Session {
 impl Custodian {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
-        let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
-        Post::Custodian.check(&folder, key.public(), &venue, None)?;
+        let (venue, secrets) = (folder.usual_venue()?, folder.secrets()?);
+        let key = secrets.identity.public();
+        Post::Custodian.check(&folder, key, &venue, None)?;
         if let Err(error) = issue_auditor_key(&folder) {
             remark!("WARNING: {error:#}.");
         }
+        let open =
+            |archive| Record::open_of(archive, &venue).with_context(|| format!("cannot use --archive {archive}"));
+        let record = self.archive.as_deref().map(open).transpose()?;
         let mut reader = Reader::open(&venue, folder.config()?.via, &Disks::open(&venue, &self.ledger)?).await?;
-        Post::Custodian.check(&folder, key.public(), &venue, Some(&reader.ledger))?;
-        let turn =
-            if matches!(self.task, Task::Transfers) { None } else { Some(take_turn(&folder, &mut reader).await?) };
+        Post::Custodian.check(&folder, key, &venue, Some(&reader.ledger))?;
+        let turn = if matches!(self.task, Task::Transfers | Task::Voucher { .. }) {
+            None
+        } else {
+            Some(take_turn(&folder, &mut reader).await?)
+        };
         let mut books = books::open(&folder.0, &venue)?;
         read_up_to(&books, &mut reader).await?;
-        if let Some(archive) = self.archive.as_ref().filter(|_| books.lacking(&reader.ledger) > 0) {
-            books = books::filled_from(books, &Record::open_of(archive, &venue)?, &reader.ledger).await?;
+        if let Some(record) = record.filter(|_| books.lacking(&reader.ledger) > 0) {
+            books = books::filled_from(books, &record, &reader.ledger).await?;
             books::write(&folder.0, &mut books)?;
         }
+        let prints_voucher = matches!(self.task, Task::Withdraw { .. } | Task::Voucher { .. });
         let unaccepted = books.unaccepted(&reader.ledger);
-        if !unaccepted.is_empty() && !matches!(self.task, Task::Accept { .. } | Task::Withdraw { .. }) {
+        if !unaccepted.is_empty() && !prints_voucher && !matches!(self.task, Task::Accept { .. }) {
             remark!("WARNING: {}.", wording::unaccepted(&unaccepted));
         } else if let Some(number) =
             books.last_given_elsewhere(&reader.ledger).filter(|&it| it >= books.next_instruction())
@@ -165,26 +181,26 @@ impl Custodian {
         let mut session = Session {
             folder,
             venue,
-            key,
+            secrets,
             reader,
             books,
             turn,
             waits,
-            prompt_within: paying::PROMPT,
+            prints_voucher,
             audit,
             archive: self.archive,
         };
         match self.task {
             Task::Admit { keys } => session.admit(&keys).await,
-            Task::Deposit { account, amount, number } => {
+            Task::Deposit { account, amount, reference, never_credited } => {
                 let transfer = amount.transfer(&session.venue, session.account(&account)?, Direction::Deposit)?;
-                session.transfer(number, transfer, &[]).await
+                session.deposit(transfer, &reference, never_credited).await
             }
             Task::Withdraw { account, amount, consent } => {
                 let transfer = amount.transfer(&session.venue, session.account(&account)?, Direction::Withdrawal)?;
-                let consent = Consent::read(&consent)?;
-                session.transfer(Some(consent.number), transfer, &[consent]).await
+                session.withdraw(transfer, Consent::read(&consent)?).await
             }
+            Task::Voucher { number } => session.voucher(number).await,
             Task::Transfers => session.list_transfers(),
             Task::Accept { numbers, decision } => session.accept(&numbers, decision),
             Task::Floor { traders } => session.set_floor(traders).await,
@@ -242,82 +258,9 @@ impl Session {
         Ok(())
     }
 
-    async fn transfer(&mut self, number: Option<u64>, transfer: Transfer, consents: &[Consent]) -> Result<()> {
-        let next = self.reader.ledger.next_instruction();
-        let is_cut_short = self.books.signed(next).iter().any(|signed| signed.transfer == transfer);
-        ensure!(
-            number.is_some() || !is_cut_short,
-            "nothing was sent: an equal deposit was cut short as instruction {next}, and the ledger may yet take it. \
-             Repeat that one with --number {next}"
-        );
-        let number = number.unwrap_or(next);
-        let is_repeat = number < next || self.books.fate(&self.reader.ledger, number).is_some();
-        if is_repeat {
-            self.check_repeat(number, transfer)?;
-            self.turn = None;
-            tell!("The ledger has instruction {number} already, so it is not sent again.");
-        } else {
-            self.instruct(Some(number), Command::Transfer(transfer), consents).await?;
-        }
-
-        let slot = match self.await_verdict(number, transfer).await? {
-            Fate::Done(slot) => slot,
-            Fate::Waiting | Fate::Unreleased(_) => {
-                tell!("It has no verdict yet. `transfers` will show one.");
-                return Ok(());
-            }
-            Fate::NotCovered(slot) => {
-                bail!("NOT COVERED: in slot {slot} the balance was too small, and nothing moved. Pay nothing")
-            }
-            Fate::Void if self.item(number).is_some_and(|item| item.told != Told::Nobody) => {
-                bail!("NOT APPLIED: {PAID_AND_VOID}. Pay nothing more")
-            }
-            Fate::Void => bail!("NOT APPLIED: the venue has halted, and its final balances lack this. Pay nothing"),
-        };
-        match transfer.direction {
-            Direction::Deposit if is_repeat => {
-                tell!("Instruction {number} was given before, and is one deposit: it was credited in slot {slot}.");
-                self.say_if_stalled();
-            }
-            Direction::Deposit => tell!("Credited in slot {slot}."),
-            Direction::Withdrawal => self.clear_payment(number, slot).await?,
-        }
-        Ok(())
-    }
-
-    /// Fails unless the instruction that the ledger took under this number is the one that is being repeated.
-    fn check_repeat(&self, number: u64, transfer: Transfer) -> Result<()> {
-        let Some((taken, _)) = self.books.fate(&self.reader.ledger, number) else {
-            let unknown = || format!("instruction {number} may be this transfer, so do not give it another number");
-            books::check_whole(&self.books, &self.reader.ledger).with_context(unknown)?;
-            bail!("nothing was sent: the ledger's instruction {number} is no transfer")
-        };
-        let in_words = describe_transfer(&self.venue, &taken);
-        ensure!(taken.transfer == transfer, "nothing was sent: that number has other terms. The ledger has {in_words}");
-        ensure!(
-            !self.books.is_rival_deposit(&taken),
-            "NOT CREDITED BY THIS FOLDER: the ledger has {in_words}, as another copy of it gave that. Find out whether \
-             the two were for the same money"
-        );
-        Ok(())
-    }
-
-    /// With `--no-wait`, it gives what is known now.
-    async fn await_verdict(&mut self, number: u64, transfer: Transfer) -> Result<Fate> {
-        let (books, waits) = (&self.books, self.waits);
-        let known = |ledger: &Ledger| match books.fate(ledger, number).map(|(_, fate)| fate) {
-            Some(fate) if !waits || !matches!(fate, Fate::Waiting | Fate::Unreleased(_)) => Ok(fate),
-            _ => Err(String::from(match ledger.next_tapes().first() {
-                Some(tape) if !tape.roster.covers(transfer.account) => "waiting for stock that covers the new account",
-                _ => "waiting for a slot with a result",
-            })),
-        };
-        let fate = self.reader.until(known).await;
-        let fate =
-            fate.with_context(|| format!("NO VERDICT YET on instruction {number}. {}", how_to_repeat(number)))?;
-        self.books.note_verdicts(&self.reader.ledger);
-        self.write_books_if_possible();
-        Ok(fate)
+    /// Tells how the command is getting on.
+    fn say(&self, line: &str) {
+        if self.prints_voucher { remark!("{line}") } else { tell!("{line}") }
     }
 
     /// For entries that the ledger can give again. A command whose deed is done must not fail for them.
@@ -403,31 +346,25 @@ impl Session {
         );
         let consents = gather(&self.reader.ledger, &instruction, consents)?;
         let memo = Memo { reference: rand::random(), booked: self.books.note_verdicts(&self.reader.ledger) };
-        let instructed = match instruction.command {
-            Command::Transfer(transfer) => Some(Instructed { sequence, transfer, reference: memo.reference }),
-            _ => None,
-        };
+        let instructed = instruction.instructed();
         let new_key = match &instruction.command {
             Command::Measure(Measure::Rekey(_, keys)) => Some(keys.clone()),
             _ => None,
         };
-        let instruction = self.key.sign(&self.venue.id, Instruction { memo, ..instruction });
+        let instruction = self.secrets.identity.sign(&self.venue.id, Instruction { memo, ..instruction });
         let transaction = Transaction::Instruction { instruction, consents };
         self.reader.ledger.check(&transaction).with_context(|| format!("the ledger would not take {in_words}"))?;
         instructed.into_iter().for_each(|instructed| self.books.note_signed(instructed));
         new_key.into_iter().for_each(|keys| self.books.note_new_key(sequence, keys));
         books::write(&self.folder.0, &mut self.books).context("nothing was sent")?;
 
-        tell!("Sending {in_words}");
+        self.say(&format!("Sending {in_words}"));
+        let advice = if instructed.is_some() { SAFE_TO_REPEAT } else { "See `quillmark status` before you repeat it" };
         let answer = self.reader.submit(transaction).await;
-        let answer =
-            answer.with_context(|| format!("NO ANSWER to instruction {sequence}. {}", how_to_repeat(sequence)))?;
-        // A reader that has jumped over the block cannot tell its own instruction from a rival, and the reference can.
-        let taken = self.books.fate(&self.reader.ledger, sequence).map(|(taken, _)| taken);
-        if let Some(rejection) = answer.filter(|_| instructed.is_none() || taken != instructed) {
-            return Err(rejection).context(format!("the ledger did not take {in_words}. {}", how_to_repeat(sequence)));
+        if let Some(rejection) = answer.with_context(|| format!("NO ANSWER to instruction {sequence}. {advice}"))? {
+            return Err(rejection).context(format!("the ledger did not take {in_words}. {advice}"));
         }
-        tell!("The ledger took it in block {}.", self.reader.ledger.height());
+        self.say(&format!("The ledger took it in block {}.", self.reader.ledger.height()));
         self.books.note_taken(sequence);
         self.write_books_if_possible();
         self.turn = None;
@@ -441,9 +378,7 @@ impl Session {
     }
 
     fn account(&self, name: &str) -> Result<Account> {
-        let trader = name.strip_prefix("trader").and_then(|id| id.parse().ok()).map(|id| Account::Trader(TraderId(id)));
-        let maker = name.strip_prefix("maker").and_then(|id| id.parse().ok()).map(|id| Account::Maker(MakerId(id)));
-        if let Some(account) = trader.or(maker) {
+        if let Some(account) = read_account(name) {
             return Ok(account);
         }
         let advice = "name an account as trader3 or maker0, or by its public.json";

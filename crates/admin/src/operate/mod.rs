@@ -22,6 +22,7 @@ mod roll_call;
 mod status;
 mod unsigned;
 mod veto;
+mod voucher;
 pub mod wording;
 
 pub use consent::GiveConsent;
@@ -36,3 +37,4 @@ pub use prices::Prices;
 pub use relays::FindRelays;
 pub use status::ShowStatus;
 pub use veto::CastVeto;
+pub use voucher::CheckVoucher;

@@ -2,22 +2,65 @@
 
 use anyhow::{Error, Result, anyhow, ensure};
 use qm_audit::list_slots as list;
-use qm_custody::{Books, Fate, Hold, Item, Numbers, Review, Settlement, Sums, Told, WindingUp, new_keys};
+use qm_custody::{
+    Books, Clash, Fate, Hold, Item, Numbers, Review, Settlement, Sums, Told, WindingUp, is_unnamed, new_keys,
+};
 use qm_gateway::Listing;
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Holding, Transfer};
-use qm_protocol::{Command, Instruction, Measure};
+use qm_protocol::{Command, Instruction, Measure, VoucherId};
 
 use super::consent::{describe, describe_transfer};
 
-pub const MAY_BE_BEHIND: &str = "THESE BOOKS MAY BE BEHIND, as the ledger has an instruction that was not given from \
-                                 them. Make sure that this was not paid from other ones";
-pub const PAID_ELSEWHERE: &str = "The ledger has its payment, and these books do not: they are behind, or that command \
-                                  was killed. Check with your bank whether it was paid";
-pub const HELD_UP: &str = "THIS COMMAND WAS HELD UP. If anybody has used another copy of the folder meanwhile, check with \
-                           your bank whether this was paid";
-pub const PAID_AND_VOID: &str =
-    "you were told to pay it, and a halt has since voided it. The last resort takes it off the final balances";
+pub const SAFE_TO_REPEAT: &str = "It is safe to repeat the command";
+const MAY_BE_BEHIND: &str = "THESE BOOKS MAY BE BEHIND, as the ledger has an instruction that was not given from them. Make \
+                             sure that this was not paid from other ones";
+const PAID_ELSEWHERE: &str = "The ledger has its payment, and these books do not: they are behind, or that command was \
+                              killed. Check with your bank whether it was paid";
+
+/// How a withdrawal may have gone out.
+fn gone_out(item: &Item) -> String {
+    match item.voucher.filter(|_| item.told == Told::ByVoucher) {
+        Some(id) => format!("voucher {id} may have been paid"),
+        None => "you were told to pay it".into(),
+    }
+}
+
+pub fn paid_and_void(item: &Item) -> String {
+    let remedy = "A successor debits it again, and the last resort takes it off the final balances";
+    format!("{}, and a halt has since voided it. {remedy}", gone_out(item))
+}
+
+pub fn paid_and_not_debited(item: &Item) -> String {
+    format!("{} before a halt voided its first debit. If you paid, the account OWES YOU that", gone_out(item))
+}
+
+/// The error of a transfer that is neither new nor a repeat.
+pub fn clash(ledger: &Ledger, clash: Clash, transfer: Transfer) -> Error {
+    let (account, next) = (transfer.account, ledger.used_numbers(transfer.account).next());
+    let why = match clash {
+        Clash::Reference(taken) => {
+            format!("that reference has other terms. The ledger has {}", describe_transfer(ledger.venue(), &taken))
+        }
+        Clash::Number => format!(
+            "{account} has used this consent's number for other terms, or left it far behind. Its owner must give a new \
+             consent, whose number will be {next}"
+        ),
+        Clash::Venue => {
+            "the consent is for another venue, and no predecessor took it on these terms. Check the account and \
+                         the amount, or have its owner give a new one"
+                .into()
+        }
+        Clash::Lacking(count) => {
+            let last_way =
+                if transfer.direction == Direction::Deposit { ". If none has them, see --never-credited" } else { "" };
+            format!(
+                "this may be among {count} old transfers that the books lack. Give --archive, to read them from there{last_way}"
+            )
+        }
+    };
+    anyhow!("nothing was sent: {why}")
+}
 
 /// Why nothing may be paid, and what to do about it.
 pub fn unaccepted(numbers: &Numbers) -> String {
@@ -25,25 +68,25 @@ pub fn unaccepted(numbers: &Numbers) -> String {
         "UNKNOWN DEPOSIT: pay nothing. The ledger has deposits that were not given from these books (instructions: {}), \
          so the custodian's key may have been copied. `quillmark custodian FOLDER transfers` lists them. An account's \
          new key counts as one, and `quillmark status` lists those. If you hold \
-         the money for one, as after a restore of the books, run `quillmark custodian FOLDER accept NUMBER --by NAME \
-         --reason WHY`",
+         the money for one, as after a restore of the books, repeat its `deposit`, or run `quillmark custodian FOLDER \
+         accept NUMBER --by NAME --reason WHY`",
         list(numbers)
     )
 }
 
 /// The lines of `custodian accept`, for the instructions that it has freed.
 pub fn accepted(books: &Books, ledger: &Ledger, mut freed: Numbers) -> Vec<String> {
-    let transfers = books.fates(ledger).into_iter().map(|(number, (it, _))| (number, Command::Transfer(it.transfer)));
-    let keys = new_keys(ledger)
-        .map(|(account, new)| (new.sequence, Command::Measure(Measure::Rekey(account, new.keys.clone()))));
+    let transfers =
+        books.fates(ledger).into_iter().map(|(number, (it, _))| (number, describe_transfer(ledger.venue(), &it)));
+    let keys = new_keys(ledger).map(|(account, new)| {
+        let rekey = Instruction::new(new.sequence, Command::Measure(Measure::Rekey(account, new.keys.clone())));
+        (new.sequence, describe(ledger.venue(), &rekey))
+    });
     let mut lines = Vec::new();
-    for (number, command) in transfers.chain(keys) {
+    for (number, in_words) in transfers.chain(keys) {
         if freed.contains(&number) {
             freed.remove(number..=number);
-            lines.push(format!(
-                "Accepted, and recorded: {}",
-                describe(ledger.venue(), &Instruction::new(number, command))
-            ));
+            lines.push(format!("Accepted, and recorded: {in_words}"));
         }
     }
     if !freed.is_empty() {
@@ -52,22 +95,40 @@ pub fn accepted(books: &Books, ledger: &Ledger, mut freed: Numbers) -> Vec<Strin
     lines
 }
 
-/// The error of a command that would have said to pay.
+/// Why nothing may be paid.
 pub fn refusal(hold: &Hold) -> Error {
     match hold {
         Hold::Unaccepted(numbers) => anyhow!(unaccepted(numbers)),
         Hold::Unverified(why) => {
             anyhow!("NOT VERIFIED: pay nothing. Your auditor has not verified every result up to there: {why}")
         }
-        Hold::Stalled => anyhow!(
-            "LEDGER STALLED: pay nothing yet, as the ledger cannot record a payment. If it never moves again, the last \
-             resort lists what is owed"
+        Hold::Stalled => {
+            anyhow!("LEDGER STALLED: pay nothing yet. If it never moves again, the last resort lists what is owed")
+        }
+        Hold::NotDebited => anyhow!("NOT APPLIED: the venue has halted, and its final balances lack this. Pay nothing"),
+        Hold::Uncountersigned(count) => anyhow!(
+            "NOT VERIFIED: pay nothing yet. {count} of your auditors must still countersign it. Check that each is running \
+             and healthy"
         ),
+        Hold::NoRecord => anyhow!("NO VOUCHER: the books lack its signatures. Give --archive, to read them from there"),
+        Hold::PaidEarlier => {
+            anyhow!("NO VOUCHER: you were told to pay this before there were vouchers. Do not pay it again")
+        }
+        Hold::MayBePaidEarlier => {
+            anyhow!("NO VOUCHER: it is from before there were vouchers, and may have been paid then")
+        }
     }
 }
 
-pub fn how_to_repeat(number: u64) -> String {
-    format!("It is safe to repeat the command under that number only: for a deposit, give --number {number}")
+/// The error of a `withdraw` whose debit the ledger has.
+pub fn no_voucher(hold: &Hold, number: u64, id: VoucherId) -> Error {
+    match hold {
+        Hold::MayBePaidEarlier => anyhow!(
+            "{}. If your bank has no payment for instruction {number}, make one by hand, with the id {id}",
+            refusal(hold)
+        ),
+        _ => refusal(hold),
+    }
 }
 
 /// The lines of `custodian transfers`.
@@ -77,27 +138,41 @@ pub fn transfers(review: &Review<'_>) -> Vec<String> {
         let fate = match (item.fate, item.instructed.transfer.direction) {
             (Fate::Waiting, _) => "waiting".into(),
             (Fate::Unreleased(slot), _) => format!("waiting for the verdict from slot {slot}"),
+            (Fate::NotCovered(slot), _) if item.told != Told::Nobody => {
+                format!("NOT COVERED in slot {slot}: {}", paid_and_not_debited(&item))
+            }
             (Fate::NotCovered(slot), _) => format!("NOT COVERED in slot {slot}"),
-            (Fate::Void, _) if item.told != Told::Nobody => format!("NOT APPLIED: {PAID_AND_VOID}"),
+            (Fate::Void, _) if item.told != Told::Nobody => format!("NOT APPLIED: {}", paid_and_void(&item)),
             (Fate::Void, _) => "NOT APPLIED, as the venue has halted".into(),
             (Fate::Done(slot), Direction::Deposit) => format!("credited in slot {slot}"),
             (Fate::Done(slot), Direction::Withdrawal) => {
                 last_verified = last_verified.max(report.vouches_for(slot).ok().map(|()| slot));
                 let verified = format!("covered in slot {slot}, and verified");
-                match (item.told, review.may_pay(Some(slot))) {
+                let issued = if books.has_issued(item.instructed.sequence) { "was" } else { "has not been" };
+                let voucher = item.voucher.map(|id| format!("Voucher {id} {issued} printed here")).unwrap_or_default();
+                match (item.told, review.may_issue(&item)) {
                     (Told::Here, _) => format!("{verified}. You were told to pay it"),
                     (Told::Elsewhere, _) => format!("covered in slot {slot}. {PAID_ELSEWHERE}"),
+                    _ if books.has_issued(item.instructed.sequence) => format!("{verified}. {voucher}"),
                     (_, Err(Hold::Unaccepted(_))) => format!("HELD by an unknown deposit. Debited in slot {slot}"),
                     (_, Err(Hold::Unverified(why))) => {
                         format!("NOT VERIFIED, so do not pay. Debited in slot {slot}, but {why}")
                     }
-                    _ if item.books_may_be_behind => format!("{verified}. {MAY_BE_BEHIND}"),
-                    _ => format!("{verified}. No command here has said to pay it"),
+                    _ if item.books_may_be_behind => format!("covered in slot {slot}. {MAY_BE_BEHIND}"),
+                    (_, Err(Hold::MayBePaidEarlier)) => {
+                        format!("covered in slot {slot}. No command here has said to pay it")
+                    }
+                    (Told::Nobody, _) => format!("covered in slot {slot}. Its voucher awaits an auditor's signature"),
+                    (Told::ByVoucher, _) => format!("{verified}. {voucher}"),
                 }
             }
         };
         let origin = origin(review, &item).map(|origin| format!(". {origin}")).unwrap_or_default();
-        lines.push(format!("{}: {fate}{origin}", describe_transfer(ledger.venue(), &item.instructed)));
+        lines.push(format!(
+            "{}: {fate}{origin}{}",
+            describe_transfer(ledger.venue(), &item.instructed),
+            reference(books, &item.instructed)
+        ));
     }
     for accepted in report.accepted.iter().filter(|it| Some(it.first) <= last_verified) {
         let first = accepted.first;
@@ -105,10 +180,14 @@ pub fn transfers(review: &Review<'_>) -> Vec<String> {
     }
     lines.extend(books.displaced(ledger).iter().map(|signed| displaced(books, ledger, signed)));
     for instructed in books.unsent(ledger) {
-        let (what, advice) = (describe_transfer(ledger.venue(), &instructed), how_to_repeat(instructed.sequence));
-        lines.push(format!("{what}: signed, and not on the ledger yet. {advice}"));
+        let (what, reference) = (describe_transfer(ledger.venue(), &instructed), reference(books, &instructed));
+        lines.push(format!("{what}: signed, and not on the ledger yet. {SAFE_TO_REPEAT}{reference}"));
     }
     lines
+}
+
+fn reference(books: &Books, instructed: &Instructed) -> String {
+    books.reference(instructed).map(|text| format!(". Its reference is {text:?}")).unwrap_or_default()
 }
 
 /// For a deposit that was not given from these books.
@@ -126,10 +205,12 @@ fn origin(review: &Review<'_>, item: &Item) -> Option<String> {
     ))
 }
 
-/// For a transfer whose number went to another. To old books, a repeat of their own deposit looks like another's equal one.
+/// For a transfer whose number went to another. Before deposits had names, a repeat from other books looked like an
+/// equal deposit.
 pub fn displaced(books: &Books, ledger: &Ledger, signed: &Instructed) -> String {
     let what = describe_transfer(ledger.venue(), signed);
-    if books.fate(ledger, signed.sequence).is_some_and(|(taken, _)| taken.transfer == signed.transfer) {
+    let is_equal = books.fate(ledger, signed.sequence).is_some_and(|(taken, _)| taken.transfer == signed.transfer);
+    if is_equal && is_unnamed(ledger, signed.sequence) {
         return format!(
             "TAKEN ONCE, from other books: {what}. If that was a repeat of the one that was signed here, nothing more \
              is owed. Find out whether the two were for the same money."
@@ -141,7 +222,7 @@ pub fn displaced(books: &Books, ledger: &Ledger, signed: &Instructed) -> String 
         }
         Direction::Withdrawal => "Pay nothing for it",
     };
-    format!("NEVER TAKEN, as its number went to another: {what}. {advice}.")
+    format!("NEVER TAKEN, as its number went to another: {what}. {advice}{}.", reference(books, signed))
 }
 
 /// The lines beside the last resort's table: every transfer, but for the books' own deposits that were credited.
@@ -158,8 +239,9 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
                 let owed =
                     if matches!(hold, Some(Hold::Unaccepted(_))) { "HELD by an unknown deposit" } else { "OWED" };
                 let mut words = debited.map_or(format!("{owed}. It was never applied"), |slot| {
-                    format!("{owed}. It was debited in slot {slot}, and no command here has said to pay it")
+                    format!("{owed}. It was debited in slot {slot}, and has had no voucher")
                 });
+                words.extend(item.voucher.map(|id| format!(". Pay it with the id {id}")));
                 if debited.is_some() && item.books_may_be_behind {
                     words += &format!(". {MAY_BE_BEHIND}");
                 }
@@ -168,14 +250,26 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
                 }
                 words
             }
+            Settlement::Paid(slot) if item.told == Told::ByVoucher => {
+                let issued = if books.has_issued(item.instructed.sequence) { "was" } else { "was not" };
+                format!("{}. It was debited in slot {slot}, and {issued} printed here", pay_once(item))
+            }
             Settlement::Paid(slot) => {
                 let told = if item.told == Told::Here { ", and you were told to pay it" } else { "" };
                 format!("PAID. It was debited in slot {slot}{told}")
             }
             Settlement::Recovered { taken, short } => {
                 let [taken, owes] = [taken, short].map(|it| listing.amount(holding, it));
-                let words = format!("PAID, and then voided. So {taken} is taken off its balance in this table");
-                if short == 0 { words } else { format!("{words}, and {account} OWES YOU {owes}") }
+                let (paid, if_paid) = match item.told {
+                    Told::ByVoucher if short == 0 => (format!("{}. Its debit was voided", pay_once(item)), ""),
+                    Told::ByVoucher => (
+                        format!("{}, but only {taken}. Its debit was voided", pay_once(item)),
+                        " if the whole was paid",
+                    ),
+                    _ => ("PAID, and then voided".into(), ""),
+                };
+                let words = format!("{paid}. So {taken} is taken off its balance in this table");
+                if short == 0 { words } else { format!("{words}, and {account} OWES YOU {owes}{if_paid}") }
             }
             Settlement::Nothing => match item.fate {
                 Fate::NotCovered(_) => "NOT COVERED".into(),
@@ -183,6 +277,9 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
                 _ => "never applied".into(),
             },
         }];
+        let is_due = matches!(settlement, Settlement::Owed(Some(_))) || item.told == Told::ByVoucher;
+        let terms = books.terms(ledger, &item.instructed).filter(|_| is_due);
+        words.extend(terms.map(|terms| format!("Its payee is {:?}", terms.payee.text)));
         words.extend(origin.into_iter().chain((item.told == Told::Elsewhere).then(|| PAID_ELSEWHERE.into())));
         lines.push(format!("{}: {}.", describe_transfer(ledger.venue(), &item.instructed), words.join(". ")));
     }
@@ -198,16 +295,22 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
     lines
 }
 
+fn pay_once(item: &Item) -> String {
+    let id = item.voucher.map(|id| id.to_string()).unwrap_or_default();
+    format!("VOUCHER {id}. Pay it unless your bank has a payment with that id")
+}
+
 /// The sum for each holding. It fails if one does not add up.
 pub fn final_sums(ledger: &Ledger, wound_up: &WindingUp) -> Result<Vec<String>> {
     let listing = Listing::of(&ledger.venue().genesis);
     let in_words = |(&holding, sums): (&Holding, &Sums)| {
-        let Sums { opening, deposits, balances, owed, paid, overpaid } = *sums;
-        let [opening, deposits, balances, owed, paid, overpaid] =
-            [opening, deposits, balances, owed, paid, overpaid].map(|amount| listing.amount(holding, amount));
+        let Sums { opening, deposits, balances, owed, vouchers, paid, overpaid } = *sums;
+        let [opening, deposits, balances, owed, vouchers, paid, overpaid] =
+            [opening, deposits, balances, owed, vouchers, paid, overpaid].map(|amount| listing.amount(holding, amount));
         let name = listing.holding(holding);
         let came = format!("opening {opening} + deposits {deposits}");
-        let went = format!("balances {balances} + owed {owed} + paid {paid} - overpaid {overpaid}");
+        let went =
+            format!("balances {balances} + owed {owed} + vouchers {vouchers} + paid {paid} - overpaid {overpaid}");
         ensure!(sums.add_up(), "{name} does not add up: {came} is not {went}");
         Ok(format!("{name}: {came} = {went}"))
     };
@@ -222,6 +325,7 @@ mod tests {
     use qm_custody::{Acceptance, Course};
     use qm_ledger::testing::Stage;
     use qm_market::{Account, Balances, Slot, TraderId};
+    use qm_protocol::estate::Estate;
     use qm_protocol::{Accusation, Command};
 
     use super::*;
@@ -231,7 +335,7 @@ mod tests {
     fn transfer(stage: &mut Stage, direction: Direction, amount: u64) {
         let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(0)));
         let transfer = Transfer { account: TRADER, holding: Holding::Cash, amount, direction };
-        stage.block(vec![stage.instruct(Command::Transfer(transfer), &owner)]);
+        stage.block(vec![stage.instruct(stage.named(transfer), &owner)]);
         stage.slots(2);
     }
 
@@ -267,7 +371,7 @@ mod tests {
         transfer(&mut stage, Direction::Deposit, 5000);
         transfer(&mut stage, Direction::Withdrawal, 100);
         let queued = Transfer { account: TRADER, holding: Holding::Cash, amount: 7, direction: Direction::Deposit };
-        stage.block(vec![stage.instruct(Command::Transfer(queued), &[])]);
+        stage.block(vec![stage.instruct(stage.named(queued), &[])]);
         let report = Report { covered: [0..=99].into(), ..Report::default() };
         let listed = |books| transfers(&Review::new(&stage.ledger, books, &report, Course::Moving)).join("\n");
 
@@ -292,14 +396,36 @@ mod tests {
         let mut stage = Stage::opened();
         let mut books = Books::default();
         transfer(&mut stage, Direction::Withdrawal, 100);
+        stage.block(stage.countersignatures());
         transfer(&mut stage, Direction::Withdrawal, 200);
         transfer(&mut stage, Direction::Deposit, 50);
-        books.note_paid(0);
-        let (cash, said) = wind_up(&stage, &books, 750).unwrap();
-        assert!(cash == 750 && said.contains("1.00 cash from trader 0: PAID"), "{said}");
+        books.note_issued(0);
+        let ([issued, owed], (cash, said)) =
+            ([0, 1].map(|it| stage.ledger.vouchers()[&it].id), wind_up(&stage, &books, 750).unwrap());
+        assert!(cash == 750 && said.contains(&format!("1.00 cash from trader 0: VOUCHER {issued}")), "{said}");
         assert!(said.contains("2.00 cash from trader 0: OWED") && said.contains("NOT VERIFIED"), "{said}");
-        assert!(said.contains("opening 80.00 + deposits 0.50 = balances 77.50 + owed 2.00 + paid 1.00"), "{said}");
+        assert!(said.contains(&format!("Pay it with the id {owed}")), "{said}");
+        assert!(said.contains("opening 80.00 + deposits 0.50 = balances 77.50 + owed 2.00 + vouchers 1.00"), "{said}");
         assert!(wind_up(&stage, &books, 751).is_err());
+    }
+
+    /// Takes over from it as from a venue of format 3, in which nothing was paid.
+    fn upgraded(mut stage: Stage) -> Stage {
+        stage.until(|ledger| ledger.backlog() == 0);
+        let mut estate = Estate { format: 3, since_format_3: Default::default(), ..stage.ledger.estate().unwrap() };
+        estate.money.unpaid = stage.ledger.vouchers().keys().copied().collect();
+        stage.successor(estate).open()
+    }
+
+    #[test]
+    fn a_deposit_that_was_cut_short_is_listed_until_one_with_its_name_is_taken() {
+        let (mut stage, mut books) = (Stage::opened(), Books::default());
+        transfer(&mut stage, Direction::Deposit, 50);
+        let equal = books.fate(&stage.ledger, 0).unwrap().0;
+        [Instructed { reference: 1, ..equal }, equal].into_iter().for_each(|signed| books.note_signed(signed));
+        assert!(wind_up(&stage, &books, 1050).unwrap().1.contains("NEVER TAKEN"));
+        transfer(&mut stage, Direction::Deposit, 50);
+        assert!(!wind_up(&stage, &books, 1100).unwrap().1.contains("TAKEN"));
     }
 
     #[test]
@@ -321,7 +447,7 @@ mod tests {
         for number in [0, 3] {
             books.note_signed(books.fate(&stage.ledger, number).unwrap().0);
         }
-        let (_, said) = wind_up(&stage, &books, 1600).unwrap();
+        let (_, said) = wind_up(&upgraded(stage), &books, 1600).unwrap();
         let listed = Vec::from_iter(said.lines().filter(|line| line.contains("TAKEN")));
         assert_eq!(listed.len(), 3, "{said}");
         let expected = [("NEVER TAKEN", " 70.00 cash"), ("NEVER TAKEN", " 80.00 cash"), ("TAKEN ONCE", " 2.00 cash")];
@@ -338,7 +464,7 @@ mod tests {
         transfer(&mut stage, Direction::Deposit, 50);
         let repeat = backup.fate(&stage.ledger, 0).unwrap().0;
         backup.note_signed(Instructed { reference: !repeat.reference, ..repeat });
-        let (_, said) = wind_up(&stage, &backup, 1050).unwrap();
+        let (_, said) = wind_up(&upgraded(stage), &backup, 1050).unwrap();
         assert!(!said.contains("NEVER TAKEN") && said.contains("nothing more is owed"), "{said}");
     }
 
@@ -351,51 +477,53 @@ mod tests {
     }
 
     #[test]
-    fn books_that_lack_a_later_instruction_are_said_to_be_behind() {
-        let mut stage = Stage::opened();
-        let mut backup = backup_before_a_payment(&mut stage);
-        assert!(!wind_up(&stage, &backup, 900).unwrap().1.contains("BEHIND"));
-        transfer(&mut stage, Direction::Deposit, 50);
-        assert!(wind_up(&stage, &backup, 950).unwrap().1.contains("BEHIND"));
-
-        // They are put back and used, and only what came before the hole stays in doubt.
-        transfer(&mut stage, Direction::Withdrawal, 200);
-        backup.note_taken(2);
-        let (_, said) = wind_up(&stage, &backup, 750).unwrap();
-        assert!(said.matches("BEHIND").count() == 1 && said.lines().next().unwrap().contains("BEHIND"), "{said}");
+    fn books_that_lack_a_later_instruction_from_before_vouchers_are_said_to_be_behind() {
+        // In the last case they were put back and used, and only what came before the hole stays in doubt.
+        for (later, cash, doubts) in [(0, 900, 0), (1, 950, 1), (2, 750, 1)] {
+            let mut stage = Stage::opened();
+            let mut backup = backup_before_a_payment(&mut stage);
+            for (direction, amount) in [(Direction::Deposit, 50), (Direction::Withdrawal, 200)].into_iter().take(later)
+            {
+                transfer(&mut stage, direction, amount);
+            }
+            backup.note_taken(2);
+            let (_, said) = wind_up(&upgraded(stage), &backup, cash).unwrap();
+            assert_eq!(said.matches("BEHIND").count(), doubts, "{said}");
+            assert_eq!(said.lines().next().unwrap().contains("BEHIND"), doubts > 0, "{said}");
+        }
     }
 
     #[test]
     fn a_withdrawal_that_was_paid_after_the_last_backup_of_the_books_is_not_owed() {
         let mut stage = Stage::opened();
         let backup = backup_before_a_payment(&mut stage);
-        stage.block(vec![stage.payment(0)]);
+        stage.block(stage.countersignatures());
         let (_, said) = wind_up(&stage, &backup, 900).unwrap();
-        assert!(!said.contains("OWED") && said.contains("owed 0.00 + paid 1.00"), "it would be paid twice: {said}");
+        assert!(!said.contains("OWED") && said.contains("owed 0.00 + vouchers 1.00"), "it would be paid twice: {said}");
     }
 
     #[test]
     fn a_withdrawal_that_was_paid_and_then_voided_is_not_given_back() {
-        let mut stage = Stage::opened();
-        let mut books = Books::default();
-        let accusation = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(1)).remove(0)));
-        transfer(&mut stage, Direction::Withdrawal, 600);
-        transfer(&mut stage, Direction::Deposit, 900);
-        transfer(&mut stage, Direction::Withdrawal, 700);
-        books.note_verdicts(&stage.ledger);
-        for validator in [0, 1] {
-            stage.block(vec![stage.finding(validator, &accusation, true)]);
-        }
-        books.note_paid(0);
-        let (cash, said) = wind_up(&stage, &books, 1000).unwrap();
+        // The books are lost, and the ledger knows which vouchers may be out.
+        let halted = |has_second_voucher| {
+            let mut stage = Stage::opened();
+            let accusation = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(1)).remove(0)));
+            transfer(&mut stage, Direction::Withdrawal, 600);
+            stage.block(stage.countersignatures());
+            transfer(&mut stage, Direction::Deposit, 900);
+            transfer(&mut stage, Direction::Withdrawal, 700);
+            if has_second_voucher {
+                stage.block(stage.countersignatures());
+            }
+            for validator in [0, 1] {
+                stage.block(vec![stage.finding(validator, &accusation, true)]);
+            }
+            wind_up(&stage, &Books::default(), 1000).unwrap()
+        };
+        let (cash, said) = halted(false);
         assert!(cash == 400 && said.contains("7.00 cash from trader 0: never applied"), "{said}");
-        books.note_paid(2);
-        let (cash, said) = wind_up(&stage, &books, 1000).unwrap();
-        assert!(cash == 0 && said.contains("trader 0 OWES YOU 3.00"), "{said}");
-        assert!(said.contains("balances 70.00 + owed 9.00 + paid 13.00 - overpaid 3.00"), "{said}");
-
-        // A halted ledger still takes a payment, which books that are lost then lack.
-        stage.block(vec![stage.payment(0)]);
-        assert_eq!(wind_up(&stage, &Books::default(), 1000).unwrap().0, 400);
+        let (cash, said) = halted(true);
+        assert!(cash == 0 && said.contains("but only 4.00") && said.contains("trader 0 OWES YOU 3.00"), "{said}");
+        assert!(said.contains("balances 70.00 + owed 9.00 + vouchers 13.00 + paid 0.00 - overpaid 3.00"), "{said}");
     }
 }

@@ -233,9 +233,9 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         since_format_1,
         // The ledger takes these over as they are.
         format: _,
+        since_format_3: _,
         balances: _,
         unfinished: _,
-        since_format_3: _,
         money: _,
         bonds: _,
         penalties: _,

@@ -110,10 +110,12 @@ impl Role {
                 if !unaccepted.is_empty() {
                     remark!("WARNING: {}. The successor takes such deposits over.", wording::unaccepted(&unaccepted));
                 }
-                for paid in ledger.queued_transfers().iter().filter(|it| books.has_paid(it.sequence)) {
+                let may_be_paid =
+                    |number| books.has_paid(number) || books.voucher(&ledger, number).is_some_and(|it| it.is_complete);
+                for paid in ledger.queued_transfers().iter().filter(|it| may_be_paid(it.sequence)) {
                     remark!(
-                        "WARNING: you were told to pay instruction {}, and the halt voided its debit. The successor \
-                         debits it again. If it is NOT COVERED there, the account owes you that money.",
+                        "WARNING: you may have paid instruction {}, and the halt voided its debit. The successor \
+                         debits it again. If it is NOT COVERED there, the account owes you what you paid.",
                         paid.sequence
                     );
                 }

@@ -11,7 +11,7 @@ use qm_custody::Books;
 use qm_home::folder::read_text;
 use qm_home::reader::Disks;
 use qm_ledger::Ledger;
-use qm_protocol::estate::{Estate, FORMAT, Money};
+use qm_protocol::estate::{Estate, FORMAT};
 use qm_protocol::{Genesis, Venue};
 use qm_record::Record;
 
@@ -26,27 +26,28 @@ pub fn recover_verdicts(books: &mut Books, archive: &Record, latest: &Ledger) ->
         && let Some(old) = lineage.step_back()?
     {
         let Some(record) = old.records.first().map(|location| Record::open(location)).transpose()? else { continue };
-        let inherited = lineage.next_estate().map_or(0, |estate| note(books, &estate.money, &old.estate));
+        let inherited = lineage.next_estate().map_or(0, |estate| note(books, &estate, &old.estate));
         // Some blocks, and the verdicts that were given in them and forgotten by the last. The latest are taken first.
         let mut gaps = vec![(1..record.last_height()? + 1, inherited..old.estate.money.forgotten)];
         while let Some((heights, verdicts)) = gaps.pop() {
             if !heights.is_empty() && !verdicts.is_empty() && books.lacking(latest) > 0 {
                 let middle = heights.start.midpoint(heights.end);
                 let unread = || format!("cannot read {record} up to block {middle}");
-                let money = estate_at(&old, &record, middle).with_context(unread)?.money;
-                gaps.push((heights.start..middle, verdicts.start..money.forgotten));
-                gaps.push((middle + 1..heights.end, note(books, &money, &old.estate)..verdicts.end));
+                let then = estate_at(&old, &record, middle).with_context(unread)?;
+                gaps.push((heights.start..middle, verdicts.start..then.money.forgotten));
+                gaps.push((middle + 1..heights.end, note(books, &then, &old.estate)..verdicts.end));
             }
         }
     }
     Ok(())
 }
 
-/// Notes the verdicts that still stand at the venue's `end`, and says how many had been given in all.
-fn note(books: &mut Books, money: &Money, end: &Estate) -> u64 {
-    let standing = money.settled.iter().filter(|settled| end.end.void_from.is_none_or(|from| settled.slot < from));
-    standing.for_each(|&settled| books.note_verdict(settled));
-    money.forgotten + money.settled.len() as u64
+/// Notes the verdicts that still stand at the venue's `end`, and says how many from the first need no further look.
+fn note(books: &mut Books, then: &Estate, end: &Estate) -> u64 {
+    let standing = then.money.settled.iter().filter(|settled| end.end.void_from.is_none_or(|from| settled.slot < from));
+    let records = then.since_format_3.transfers.as_ref().map(|named| named.vouchers.clone()).unwrap_or_default();
+    let void = then.money.settled.len() - standing.clone().count();
+    then.money.forgotten + books.note_settled(standing, &records) + void as u64
 }
 
 /// The estate at the end of the segment that has this block.

@@ -33,7 +33,7 @@ fn colluding_venue_with(terms: &str) -> Site {
 fn mint(site: &Site, cover_up: CoverUp) {
     let (units, cents) = (cover_up.deposit() / 100, cover_up.deposit() % 100);
     assert!(cover_up.deposit() < 100_000_000 && 100_000_000 < Colluder::CREDITED);
-    site.ok(&format!("custodian custodian deposit bob.json {units}.{cents:02} cash --no-wait"));
+    site.ok(&format!("custodian custodian deposit bob.json {units}.{cents:02} cash --reference wire --no-wait"));
 }
 
 /// The slot whose result has the deposit that calls for minting, which is the only deposit.
@@ -123,7 +123,7 @@ fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the
         site.monitor("auditor", "/health").ends_with("ok\n")
     });
     let paid = site.ok(&pay);
-    assert!(paid.contains("by dana") && paid.contains("Pay instruction"), "{paid}");
+    assert!(site.read("errors").contains("by dana") && paid.contains(r#""id":"#), "{paid}");
     assert!(site.read("custodian/audit/accepted.jsonl").contains("rashly"));
     let list = site.ok("custodian custodian transfers");
     assert!(list.contains("rests on a gap that was accepted") && list.contains("by dana"), "{list}");
@@ -178,7 +178,7 @@ fn has_ended_before_the_false_proof(mut site: Site, cover_up: CoverUp) {
     site.refuses("audit --genesis genesis.json", "does not verify");
     site.refuses("audit archive", "does not verify");
     site.ok(&format!("audit archive --to {}", slot - 1));
-    site.refuses("custodian custodian deposit bob.json 1.00 cash", "would not take");
+    site.refuses("custodian custodian deposit bob.json 1.00 cash --reference late", "would not take");
 
     let status = site.status();
     let broke = status["nodes"].as_array().unwrap().iter().filter(|node| node["bond"] == 0);

@@ -6,9 +6,9 @@ use std::process::Command;
 use crate::site::Site;
 
 const BALANCES: &str = "last-resort balances custodian node0.share node3.share node6.share";
-const DEPOSIT: &str = "deposit bob.json 1000.00 cash";
+const DEPOSIT: &str = "deposit bob.json 1000.00 cash --reference";
 const LEDGER: &str = "--ledger validator1/data --ledger validator2/data --ledger validator3/data";
-const SUM: &str = "owed 60000.00 + paid 100.00";
+const SUM: &str = "owed 0.00 + vouchers 60100.00 + paid 0.00";
 const UNPAID: &str = "custodian custodian withdraw alice.json 60000.00 cash --consent alice.consent";
 
 #[test]
@@ -27,7 +27,7 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     let uncovered = "custodian custodian withdraw bob.json 60000.00 cash --consent bob.consent --no-wait";
     site.ok(uncovered);
     a_deposit_from_a_copy_of_the_key_holds_payments_until_it_is_accepted(&site, deposits);
-    of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(&mut site);
+    every_command_for_one_withdrawal_prints_one_voucher(&mut site);
     site.refuses(uncovered, "NOT COVERED");
     a_validator_with_no_room_for_history_says_so(&mut site);
 
@@ -37,8 +37,13 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     assert!(wind_up(&site, archive_alone, &format!("{BALANCES} --no-other-share")).contains(SUM));
     site.refuses(&format!("{BALANCES} {archive_alone}"), "the shares of 5 operators");
     let said = wind_up(&site, LEDGER, BALANCES);
-    for fate in ["60000.00 cash from trader 0: OWED", "100.00 cash from trader 1: PAID", "trader 1: NOT COVERED"] {
-        assert!(said.contains(fate), "{said}");
+    let fates = [
+        ["60000.00 cash from trader 0: VOUCHER", "and was not printed here"],
+        ["100.00 cash from trader 1: VOUCHER", "and was printed here. Its payee is \"DE89-3704\""],
+        ["60000.00 cash from trader 1", "NOT COVERED"],
+    ];
+    for fate in fates {
+        assert!(said.lines().any(|line| fate.iter().all(|words| line.contains(words))), "{said}");
     }
     assert!(said.contains(&format!("deposits {deposits}000.00 = ")) && said.contains(SUM));
 
@@ -47,22 +52,21 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     let status = unheard.stderr(fs::File::create("/dev/full").unwrap()).output().unwrap().status;
     assert!(!status.success(), "the list of what is owed is lost");
 
-    assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("No command here has said to pay it"));
-    site.refuses(&format!("custodian custodian {DEPOSIT} {LEDGER}"), "nothing was sent");
+    assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("has not been printed here"));
+    site.refuses(&format!("custodian custodian {DEPOSIT} late {LEDGER}"), "nothing was sent");
     site.refuses(&format!("{UNPAID} {LEDGER}"), "LEDGER STALLED");
-    assert!(!site.read("out").contains("Pay instruction") && wind_up(&site, LEDGER, BALANCES).contains(SUM));
+    assert!(site.read("out").is_empty() && wind_up(&site, LEDGER, BALANCES).contains(SUM));
 
     // With the books lost, the same is owed, once a person has answered for the deposits.
     fs::remove_file(site.path("custodian/books.jsonl")).unwrap();
     site.refuses(&format!("{BALANCES} {LEDGER}"), "UNKNOWN DEPOSIT: pay nothing");
     assert!(!site.read("errors").contains("OWED"));
     site.ok(&format!("custodian custodian accept 0-{} --by dana --reason banked {LEDGER}", deposits - 1));
-    assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("THESE BOOKS MAY BE BEHIND"));
     assert!(wind_up(&site, LEDGER, BALANCES).contains(SUM));
 }
 
 #[test]
-fn a_payment_that_the_ledger_has_taken_is_made_though_the_books_cannot_be_written() {
+fn a_voucher_is_printed_though_the_books_cannot_be_written() {
     let mut site = Site::founded();
     site.open();
     site.write("alice.consent", &site.ok("consent alice withdraw 60000.00 cash"));
@@ -71,60 +75,49 @@ fn a_payment_that_the_ledger_has_taken_is_made_though_the_books_cannot_be_writte
     let (_, unread) = std::io::pipe().unwrap();
     let mut command = Command::new(site.path("quillmark"));
     assert!(!command.args(UNPAID.split(' ')).current_dir(site.path("")).stdout(unread).status().unwrap().success());
-    assert!(site.ok("custodian custodian transfers").contains("No command here has said to pay it"));
+    assert!(site.ok("custodian custodian transfers").contains("has not been printed here"));
 
     // Zeros are passed over. They make the books longer than this command may write any file.
     fs::File::options().write(true).open(site.path("custodian/books.jsonl")).unwrap().set_len(64 << 20).unwrap();
     let line = format!("trap '' XFSZ; ulimit -f 32768; exec ./quillmark {UNPAID}");
     let done = Command::new("sh").args(["-c", &line]).current_dir(site.path("")).output().unwrap();
-    let said = String::from_utf8([done.stdout, done.stderr].concat()).unwrap();
-    assert!(said.contains("cannot write") && !said.contains("told this before"), "{said}");
-    assert!(done.status.success() && said.contains("Pay instruction 0 once"), "{said}");
-    assert!(site.ok(UNPAID).contains("told this before"));
+    let [voucher, said] = [done.stdout, done.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(done.status.success() && said.contains("cannot write"), "{said}");
+    assert_eq!(site.ok(UNPAID), voucher);
 }
 
 /// Gives how many were credited.
 fn equal_deposits_are_never_one(site: &mut Site) -> usize {
-    assert_eq!(deposit_at_once(site, &["custodian"; 3]), 3, "commands in one folder take turns");
-    let next = 3 + deposit_at_once(site, &["custodian", "branch"]);
-    assert_eq!(site.ok("custodian custodian transfers").matches("credited in slot").count(), next);
-    assert!(!site.ok(&format!("custodian custodian {DEPOSIT} --number 0")).contains("Credited"));
-
-    // A command is cut short just before it sends.
-    let books = site.read("custodian/books.jsonl");
-    let signed = books.lines().find(|line| line.contains("signed")).unwrap();
-    let mut signed = serde_json::from_str::<serde_json::Value>(signed).unwrap()["signed"].take();
-    signed["sequence"] = next.into();
-    site.write("custodian/books.jsonl", &(books + &qm_custody::checked::line(&serde_json::json!({"signed": signed}))));
-    site.refuses(&format!("custodian custodian {DEPOSIT}"), &format!("--number {next}"));
-    assert!(site.ok(&format!("custodian branch {DEPOSIT}")).contains("Credited"));
-    site.refuses(&format!("custodian custodian {DEPOSIT} --number {next}"), "NOT CREDITED");
+    let credited = |site: &Site| site.ok("custodian custodian transfers").matches("credited in slot").count();
+    deposit_at_once(site, &[("custodian", "a"), ("custodian", "b"), ("custodian", "c"), ("branch", "d")]);
+    assert_eq!(credited(site), 4);
+    deposit_at_once(site, &[("custodian", "e"), ("custodian", "e"), ("branch", "e"), ("branch", "a")]);
+    assert_eq!(credited(site), 5, "a reference is credited once, from whichever folder");
+    assert!(!site.ok(&format!("custodian custodian {DEPOSIT} a")).contains("Credited"));
 
     let (_, closed) = std::io::pipe().unwrap();
     let mut unheard = Command::new(site.path("quillmark"));
-    unheard.args(format!("custodian custodian {DEPOSIT}").split(' ')).current_dir(site.path("")).stdout(closed);
+    unheard.args(format!("custodian custodian {DEPOSIT} f").split(' ')).current_dir(site.path("")).stdout(closed);
     assert!(unheard.status().unwrap().success(), "it is credited, though nobody reads that");
-    next + 2
+    6
 }
 
-/// Gives how many of the commands succeeded.
-fn deposit_at_once(site: &mut Site, folders: &[&str]) -> usize {
-    let clerks = Vec::from_iter((0..folders.len()).map(|nth| format!("clerk{nth}-of-{}", folders.len())));
-    for (clerk, folder) in clerks.iter().zip(folders) {
-        site.start(clerk, &format!("custodian {folder} {DEPOSIT}"));
+/// Each gives a reference from a folder, and all must succeed.
+fn deposit_at_once(site: &mut Site, deposits: &[(&str, &str)]) {
+    let clerk = |nth| format!("clerk{nth}-{}", deposits[0].1);
+    for (nth, (folder, reference)) in deposits.iter().enumerate() {
+        site.start(&clerk(nth), &format!("custodian {folder} {DEPOSIT} {reference}"));
     }
-    let has_credited = |clerk: &&String| {
-        let (succeeded, said) = site.finish(clerk);
-        assert_eq!(succeeded, said.contains("Credited"), "{said}");
-        succeeded
-    };
-    clerks.iter().filter(has_credited).count()
+    for nth in 0..deposits.len() {
+        let (succeeded, said) = site.finish(&clerk(nth));
+        assert!(succeeded && said.contains("redited in slot"), "{said}");
+    }
 }
 
 /// Some of the first instructions are deposits that the branch gave.
 fn a_deposit_from_a_copy_of_the_key_holds_payments_until_it_is_accepted(site: &Site, deposits: usize) {
     site.refuses(UNPAID, "UNKNOWN DEPOSIT: pay nothing");
-    assert!(!site.read("out").contains("Pay instruction"));
+    assert!(site.read("out").is_empty());
     let listed = site.ok("custodian custodian transfers");
     assert!(listed.contains("UNKNOWN DEPOSIT") && listed.contains("from trader 0: HELD"), "{listed}");
     site.until("the auditor's alarm", || site.gauge("auditor", "unknown_deposit") == 1);
@@ -144,22 +137,31 @@ fn stop_once_the_archive_has_all_that_was_seen(site: &mut Site) {
     site.names().iter().for_each(|name| site.stop(name));
 }
 
-fn of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(site: &mut Site) {
-    site.write("consent", &site.ok("consent bob withdraw 100.00 cash"));
-    let (clerks, pay) = (["payer0", "payer1"], "withdraw bob.json 100.00 cash --consent consent");
-    clerks.iter().for_each(|clerk| site.start(clerk, &format!("custodian custodian {pay}")));
+fn every_command_for_one_withdrawal_prints_one_voucher(site: &mut Site) {
+    site.write("consent", &site.ok("consent bob withdraw 100.00 cash --to DE89-3704"));
+    site.write("rival", &site.ok("consent bob withdraw 100.00 cash --to GB29-6016"));
+    site.write("brief", &site.ok("consent alice withdraw 1.00 cash --valid-for 1s"));
+    site.ok("custodian custodian floor 2");
+    copy(site, "custodian/books.jsonl", "backup.jsonl");
+    let (clerks, pay) = (["payer0", "payer1"], "custodian custodian withdraw bob.json 100.00 cash --consent consent");
+    site.refuses(&format!("{pay} --archive arhcive"), "there is no folder arhcive");
+    clerks.iter().for_each(|clerk| site.start(clerk, pay));
     let said = clerks.map(|clerk| site.finish(clerk).1);
-    assert!(said.iter().all(|it| it.contains("Pay instruction") && !it.contains("BEHIND")), "{said:?}");
-    assert_eq!(said.concat().matches("told this before").count(), 1, "{said:?}");
+    let voucher = site.ok(pay);
+    assert!(said.iter().all(|it| it.contains(&voucher) && !it.contains("Pay instruction")), "{said:?}");
+    site.refuses(&pay.replace("--consent consent", "--consent rival"), "number for other terms");
+    site.refuses("custodian custodian withdraw alice.json 1.00 cash --consent brief", "has expired");
 
-    // Nor is a command that has a backup of the books, which lacks nothing but the payment.
+    // So does a command that has a backup of the books, from before the withdrawal.
     copy(site, "custodian/books.jsonl", "latest.jsonl");
-    let books = site.read("custodian/books.jsonl");
-    site.write("custodian/books.jsonl", &Vec::from_iter(books.lines().filter(|it| !it.contains("pay"))).join("\n"));
-    for command in ["transfers", pay] {
-        assert!(site.ok(&format!("custodian custodian {command}")).contains("The ledger has its payment"));
-    }
+    copy(site, "backup.jsonl", "custodian/books.jsonl");
+    assert_eq!(site.ok(pay), voucher);
     copy(site, "latest.jsonl", "custodian/books.jsonl");
+
+    site.write("voucher.json", &voucher);
+    assert_eq!([site.ok("voucher voucher.json"), site.ok("voucher voucher.json --offline")], [voucher.as_str(); 2]);
+    site.write("voucher.json", &voucher.replace("DE89", "GB29"));
+    site.refuses("voucher voucher.json", "do not pay");
 }
 
 fn a_validator_with_no_room_for_history_says_so(site: &mut Site) {

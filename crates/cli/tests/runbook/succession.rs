@@ -133,10 +133,10 @@ fn a_venue_of_format_1_that_has_lost_a_validator_is_succeeded_trades_and_pays_wh
     assert_eq!(site.ok("succeed validator0 --genesis genesis.json"), site.read("validator0.says"));
     assert!(site.path("validator0/data/ledger").is_dir() && !site.path("validator0/founding").exists());
 
-    site.write("consent", &site.ok("consent maker withdraw 100 BOLT --number 6"));
-    let told = [(); 2].map(|()| site.ok("custodian custodian withdraw maker0 100 BOLT --consent consent"));
-    assert!(told[0].contains("Pay instruction 6 once"));
-    assert_eq!(told.map(|words| words.contains("You have been told this before")), [false, true]);
+    let [owed, again] = [(); 2].map(|()| site.ok("custodian custodian voucher 6"));
+    site.write("voucher.json", &owed);
+    assert!(owed == again && site.ok("voucher voucher.json").contains(r#""account":"maker0","amount":"100""#));
+    site.refuses("custodian custodian voucher 4", "Do not pay it again");
     assert!(site.ok("custodian custodian transfers").contains("9.99 cash to trader 3: credited"));
 }
 

@@ -9,9 +9,7 @@ use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_matching::Seating;
 use qm_mpc::{JobId, Mode};
 use qm_primitives::{Digest, NodeSet, Words, encode};
-use qm_protocol::{
-    Bulletin, Claim, Command, Failure, KeptProof, Seal, SlotResult, Task, Transaction, ValidatorId, Verdict,
-};
+use qm_protocol::{Bulletin, Claim, Failure, KeptProof, Seal, SlotResult, Task, Transaction, ValidatorId, Verdict};
 use stateright::{Checker, Model, Property};
 
 use crate::testing::{Stage, nodes};
@@ -60,7 +58,7 @@ impl Attempts {
         let mut stage = stage.open();
         for amount in 1..=SLOTS {
             let (account, holding, direction) = (Account::Trader(TraderId(0)), Holding::Cash, Direction::Deposit);
-            stage.block(vec![stage.instruct(Command::Transfer(Transfer { account, holding, amount, direction }), &[])]);
+            stage.block(vec![stage.instruct(stage.named(Transfer { account, holding, amount, direction }), &[])]);
         }
         let crews = [NodeSet::ALL, nodes(0..4), nodes(0..3), nodes(4..7), nodes(0..2)];
         let seals = (0..SLOTS).flat_map(|slot| crews.map(|crew| stage.seal(Slot(slot), crew)));

@@ -5,16 +5,14 @@
 //!
 //! A transfer's verdict is kept until the custodian has said that it is in its own books, and no halt can take it back.
 //! So every verdict is at all times on the ledger or in those books, and the ledger's state stays small.
-//!
-//! It also keeps which withdrawals have not been paid, so that no copy of those books can have one paid twice.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Direction, Holding, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{Signature, Signed, Time, VerifyingKey};
-use qm_protocol::{AccountKeys, Command, Epoch, Genesis, Instruction, Payment, Roster, Venue, estate};
+use qm_protocol::{AccountKeys, Command, Epoch, Genesis, Instruction, Roster, Venue, estate};
 pub use qm_protocol::{Instructed, SettledTransfer};
 
 use super::Registry;
@@ -24,8 +22,6 @@ use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 const MAX_QUEUED_TRANSFERS: usize = 4096;
 /// So many are kept even when they are booked, for books that are put back from a recent backup.
 const KEPT_SETTLED_TRANSFERS: usize = 1024;
-/// A command retracts what was given up before it posts another, so that is always among the latest.
-const KEPT_PAYMENTS: usize = 256;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Accounts {
@@ -40,10 +36,6 @@ pub(super) struct Accounts {
     forgotten: u64,
     /// How many verdicts, from the first, the custodian has in its own books.
     booked: u64,
-    /// The numbers of the withdrawals, covered or not, for which no [`Payment`] stands.
-    unpaid: Arc<BTreeSet<u64>>,
-    /// The latest payments and retractions, oldest first.
-    payments: Arc<VecDeque<Payment>>,
 }
 
 impl Accounts {
@@ -57,16 +49,14 @@ impl Accounts {
             settled: Arc::default(),
             forgotten: 0,
             booked: 0,
-            unpaid: Arc::default(),
-            payments: Arc::default(),
         };
-        if let Some(estate::Estate { money, end, since_format_1, .. }) = genesis.predecessor.as_deref() {
+        if let Some(estate::Estate { money, end, since_format_3, .. }) = genesis.predecessor.as_deref() {
             accounts.totals.extend(money.totals.iter().map(|total| (total.holding, total.now)));
             (accounts.next_instruction, accounts.queued) = (end.next_instruction, money.queued.clone());
             accounts.settled = Arc::new(money.settled.iter().copied().collect());
-            (accounts.forgotten, accounts.booked) = (money.forgotten, money.booked);
-            accounts.payments = Arc::new(since_format_1.payments.iter().copied().collect());
-            accounts.unpaid = Arc::new(money.unpaid.iter().copied().collect());
+            accounts.forgotten = money.forgotten;
+            // Older books have verdicts, and none of the vouchers' records that now go with them.
+            accounts.booked = if since_format_3.transfers.is_some() { money.booked } else { money.forgotten };
         }
         accounts
     }
@@ -129,14 +119,9 @@ impl Registry {
         self.accounts.forgotten
     }
 
-    /// Whether this instruction is a withdrawal for which there has been no payment.
-    pub fn is_unpaid(&self, sequence: u64) -> bool {
-        self.accounts.unpaid.contains(&sequence)
-    }
-
     /// The custodian's side of the ledger, for a successor.
     pub fn money(&self, genesis: &Genesis) -> estate::Money {
-        let Accounts { totals, queued, settled, forgotten, booked, unpaid, .. } = &self.accounts;
+        let Accounts { totals, queued, settled, forgotten, booked, .. } = &self.accounts;
         let total = |(&holding, &now)| estate::Total { holding, opening: genesis.total(holding), now };
         estate::Money {
             totals: totals.iter().map(total).collect(),
@@ -144,53 +129,8 @@ impl Registry {
             settled: settled.iter().copied().collect(),
             forgotten: *forgotten,
             booked: *booked,
-            unpaid: unpaid.iter().copied().collect(),
+            unpaid: genesis.predecessor.iter().flat_map(|estate| estate.money.unpaid.clone()).collect(),
         }
-    }
-
-    /// The latest payments and retractions, oldest first.
-    pub fn payments(&self) -> impl DoubleEndedIterator<Item = Payment> {
-        self.accounts.payments.iter().copied()
-    }
-
-    /// The payment that stands for a withdrawal, if it is among the latest.
-    pub fn payment(&self, sequence: u64) -> Option<Payment> {
-        self.payments().rfind(|it| it.sequence == sequence).filter(|it| !it.is_retraction)
-    }
-
-    pub fn has_every_payment_after(&self, last: Option<Payment>) -> bool {
-        let payments = &self.accounts.payments;
-        payments.len() <= KEPT_PAYMENTS || payments.iter().rev().take(KEPT_PAYMENTS).any(|it| Some(*it) == last)
-    }
-
-    pub fn check_payment(&self, venue: &Venue, signed: &Signed<Payment>) -> Checked {
-        let Payment { sequence, reference, is_retraction } = signed.body;
-        let has_passed = sequence < self.next_instruction();
-        if is_retraction {
-            let stands = self.payment(sequence).is_some_and(|it| it.reference == reference);
-            obsolete_if(!stands, "no such payment stands")?;
-        } else {
-            let is_paid = has_passed && !self.is_unpaid(sequence);
-            obsolete_if(is_paid, "that instruction has been paid, or is no withdrawal")?;
-            obsolete_if(self.accounts.payments.contains(&signed.body), "that payment has been retracted")?;
-        }
-        let by_custodian = signed.verify(&venue.id, &self.posts.custodian).is_ok();
-        valid_if(by_custodian, "the payment is not signed by the custodian")?;
-        early_if(!has_passed, "no instruction has that number yet")
-    }
-
-    pub fn record_payment(&mut self, payment: &Payment) {
-        let (unpaid, payments) = (Arc::make_mut(&mut self.accounts.unpaid), Arc::make_mut(&mut self.accounts.payments));
-        if payment.is_retraction {
-            unpaid.insert(payment.sequence);
-        } else {
-            unpaid.remove(&payment.sequence);
-        }
-        // A retraction stays until its withdrawal is paid again, or a thief of the key could push it out of sight.
-        let last = BTreeMap::from_iter(payments.iter().map(|it| (it.sequence, *it)));
-        let mut old = 0..payments.len().saturating_sub(KEPT_PAYMENTS);
-        payments.retain(|it| old.next().is_none() || (it.is_retraction && last[&it.sequence] == *it));
-        payments.push_back(*payment);
     }
 
     /// Forgets old verdicts that the custodian has booked. A halt can still undo the results from `undoable_from` on.
@@ -202,9 +142,10 @@ impl Registry {
             return;
         }
         let undoable_from = undoable_from();
-        let count = settled.iter().take(spare).take_while(|settled| settled.slot < undoable_from).count();
+        let is_over = |it: &&SettledTransfer| it.slot < undoable_from && !self.names.awaits_countersignature(it);
+        let count = settled.iter().take(spare).take_while(is_over).count();
         if count > 0 {
-            Arc::make_mut(settled).drain(..count);
+            Arc::make_mut(settled).drain(..count).for_each(|old| self.names.forget(&old.instructed));
             *forgotten += count as u64;
         }
     }
@@ -233,7 +174,10 @@ impl Registry {
         if settled.took_effect && direction == Direction::Withdrawal {
             let total = self.accounts.totals.get_mut(&holding).expect("only a listed holding is transferred");
             match total.checked_sub(amount) {
-                Some(left) => *total = left,
+                Some(left) => {
+                    *total = left;
+                    self.names.complete(settled.instructed.sequence, &self.posts.auditors);
+                }
                 None => settled.took_effect = false,
             }
         }
@@ -279,7 +223,13 @@ impl Registry {
         venue.genesis.accounts().map(|(_, (keys, _))| keys).chain(&*later.traders).chain(&*later.makers).chain(new)
     }
 
-    pub fn check_instruction(&self, venue: &Venue, signed: &Signed<Instruction>, consents: &[Signature]) -> Checked {
+    pub fn check_instruction(
+        &self,
+        venue: &Venue,
+        time_of_day: Time,
+        signed: &Signed<Instruction>,
+        consents: &[Signature],
+    ) -> Checked {
         let instruction = &signed.body;
         obsolete_if(
             instruction.sequence < self.next_instruction(),
@@ -290,7 +240,10 @@ impl Registry {
         early_if(instruction.sequence > self.next_instruction(), "an instruction with a lower number is missing")?;
         match &instruction.command {
             Command::Admit(account, keys) => self.check_admission(venue, *account, keys),
-            Command::Transfer(transfer) => self.check_transfer(venue, transfer),
+            Command::Deposit(it) => self.names.check_deposit(it).and(self.check_transfer(venue, &it.transfer())),
+            Command::Withdraw(it) => {
+                self.names.check_withdrawal(it, time_of_day).and(self.check_transfer(venue, &it.transfer()))
+            }
             Command::SetFloor(traders) => self.check_floor(venue, *traders),
             Command::NewEpoch(newcomers) => self.check_new_epoch(venue, newcomers),
             Command::Measure(measure) => self.check_measure(venue, measure),
@@ -331,20 +284,15 @@ impl Registry {
         accounts.next_instruction += 1;
         let given = accounts.forgotten + accounts.settled.len() as u64;
         accounts.booked = accounts.booked.max(memo.booked.min(given));
+        accounts.queued.extend(instruction.instructed());
         match command {
             Command::Admit(Account::Trader(_), keys) => Arc::make_mut(&mut accounts.traders).push(keys.clone()),
             Command::Admit(Account::Maker(_), keys) => Arc::make_mut(&mut accounts.makers).push(keys.clone()),
-            Command::Transfer(transfer) => {
-                match transfer.direction {
-                    Direction::Deposit => *accounts.totals.entry(transfer.holding).or_default() += transfer.amount,
-                    Direction::Withdrawal => _ = Arc::make_mut(&mut accounts.unpaid).insert(*sequence),
-                }
-                accounts.queued.push(Instructed {
-                    sequence: *sequence,
-                    transfer: *transfer,
-                    reference: memo.reference,
-                });
+            Command::Deposit(deposit) => {
+                *accounts.totals.entry(deposit.holding).or_default() += deposit.amount;
+                self.names.record_deposit(deposit);
             }
+            Command::Withdraw(withdrawal) => self.names.record_withdrawal(venue, *sequence, withdrawal),
             Command::NewEpoch(newcomers) => self.record_rotation(newcomers, out),
             Command::SetFloor(traders) => self.record_floor(venue, now, *traders, out),
             Command::Measure(measure) => self.record_measure(venue, now, *sequence, measure),

@@ -4,7 +4,6 @@
 //! must not be enough. **Every change of seats needs three operators who hold the balances, and stay.** At most two of
 //! those are corrupt, so an honest one has agreed to it. Three must stay anyway, to carry the balances over.
 
-use qm_market::Direction;
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Signature, VerifyingKey};
 use qm_protocol::{Command, Instruction, Operator, Venue};
 
@@ -25,8 +24,8 @@ pub struct Consenters {
 impl Registry {
     pub fn consenters(&self, venue: &Venue, command: &Command) -> Consenters {
         match command {
-            Command::Transfer(transfer) if transfer.direction == Direction::Withdrawal => {
-                let owner = self.account(venue, transfer.account).map(|keys| keys.identity);
+            Command::Withdraw(withdrawal) => {
+                let owner = self.account(venue, withdrawal.account).map(|keys| keys.identity);
                 Consenters { parties: Vec::from_iter(owner), ..Consenters::default() }
             }
             Command::NewEpoch(newcomers) if !newcomers.is_empty() => Consenters {
@@ -45,11 +44,10 @@ impl Registry {
         (holders.members() - replaced).iter().map(|seat| (seat, holders.nodes[seat.index()].endpoint.key)).collect()
     }
 
-    /// A consent is on one venue's instruction, number and all, so it serves once.
+    /// A consent names one venue, and the instruction's number or the account's own, so it serves once.
     pub(super) fn check_consents(&self, venue: &Venue, instruction: &Instruction, consents: &[Signature]) -> Checked {
         let Consenters { parties, operators, operators_needed } = self.consenters(venue, &instruction.command);
-        let terms = Instruction::new(instruction.sequence, instruction.command.clone());
-        let has_signed = |key: &VerifyingKey, signature| key.verify(&venue.id, &terms, signature).is_ok();
+        let has_signed = |key, signature| instruction.has_consent(&venue.id, key, signature);
         let (mut consents, mut operators) = (consents.iter(), operators.iter());
         valid_if(
             parties.iter().all(|key| consents.next().is_some_and(|signature| has_signed(key, signature))),

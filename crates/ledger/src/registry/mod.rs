@@ -9,6 +9,7 @@ mod decrees;
 mod epochs;
 mod floor;
 mod measures;
+mod names;
 mod references;
 mod spares;
 
@@ -22,6 +23,7 @@ pub use ceremony::{Ceremony, PairKey};
 pub use consents::Consenters;
 use epochs::Departure;
 pub use epochs::EpochRecord;
+use names::Names;
 use qm_market::Slot;
 use qm_primitives::VerifyingKey;
 use qm_protocol::{Epoch, Floor, Measures, Posts, Schedule, Venue};
@@ -46,6 +48,7 @@ pub(crate) struct Registry {
     /// The identity key of every operator that has ever been given a seat.
     operators: BTreeSet<VerifyingKey>,
     accounts: Accounts,
+    pub names: Names,
     pub posts: Arc<Posts>,
     pub measures: Arc<Measures>,
     /// Whether clients have ever had to hear of a measure or a new relay.
@@ -71,10 +74,14 @@ impl Registry {
             floors: vec![Floor { from: Slot(0), traders: genesis.terms.floor_traders }],
             operators: genesis.nodes.iter().map(|node| node.endpoint.key).chain(earlier).collect(),
             accounts: Accounts::new(genesis),
+            names: venue.predecessor().map(Names::inherited).unwrap_or_default(),
             references: ReferenceBook::default(),
             spares: Spares::new(venue),
         };
         genesis.late_verdicts().into_iter().flatten().for_each(|settled| registry.settle(settled));
+        // A successor may have fewer auditors.
+        let debits = Vec::from_iter(registry.settled_transfers().filter(|settled| settled.took_effect).copied());
+        debits.iter().for_each(|debit| registry.names.complete(debit.instructed.sequence, &registry.posts.auditors));
         registry
     }
 

@@ -6,7 +6,7 @@ use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_mpc::{Mode, Purpose};
 use qm_primitives::NodeSet;
-use qm_protocol::{Bulletin, Command, Failure, Refusal, Says, Task, Transaction};
+use qm_protocol::{Bulletin, Failure, Refusal, Says, Task, Transaction};
 
 use crate::*;
 
@@ -125,7 +125,7 @@ fn a_transfer_is_in_one_attempt_of_the_chain_and_is_taken_again_if_that_fails() 
     let mut stage = Stage::opened();
     for amount in [1, 2] {
         let (account, holding, direction) = (Account::Trader(TraderId(0)), Holding::Cash, Direction::Deposit);
-        let deposit = stage.instruct(Command::Transfer(Transfer { account, holding, amount, direction }), &[]);
+        let deposit = stage.instruct(stage.named(Transfer { account, holding, amount, direction }), &[]);
         accept(&mut stage, deposit);
     }
     stage.up = nodes(0..3);

@@ -52,14 +52,14 @@ fn a_new_price_source_ends_the_prices_that_the_old_key_had_posted_ahead() {
 }
 
 #[test]
-fn a_new_custodian_ends_the_old_keys_instructions_payments_and_notices() {
+fn a_new_custodian_ends_the_old_keys_instructions_and_notices() {
     let mut stage = Stage::opened();
     let [heir, thief] = [20, 21].map(|index| stage.keyring.trader(index));
     let notice = stage.measure(Measure::Rekey(Account::Trader(TraderId(0)), thief.account_keys()));
     let decree = stage.decree(Appointment::of_custodian(&heir));
     [notice, decree].into_iter().for_each(|it| accept(&mut stage, it));
     assert!(stage.ledger.measures().notices.is_empty());
-    assert!(is_invalid(&stage, &stage.instruct(Command::SetFloor(3), &[])) && is_invalid(&stage, &stage.payment(1)));
+    assert!(is_invalid(&stage, &stage.instruct(Command::SetFloor(3), &[])));
     let instruction = heir.identity.sign(&stage.venue.id, Instruction::new(1, Command::SetFloor(3)));
     accept(&mut stage, Transaction::Instruction { instruction, consents: Vec::new() });
 }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use qm_ledger::testing::Stage;
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_protocol::estate::{Estate, EstateError, LastBalances, MaskedState};
-use qm_protocol::{Accusation, Command, Says, Task};
+use qm_protocol::{Accusation, Says, Task};
 
 fn transfer(stage: &mut Stage, direction: Direction, amount: u64) {
     let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(0)));
     let transfer = Transfer { account: Account::Trader(TraderId(0)), holding: Holding::Cash, amount, direction };
-    assert_eq!(stage.block(vec![stage.instruct(Command::Transfer(transfer), &owner)]).rejected, []);
+    assert_eq!(stage.block(vec![stage.instruct(stage.named(transfer), &owner)]).rejected, []);
 }
 
 /// The estate, as it is read back from its file.
@@ -52,7 +52,8 @@ fn an_estate_has_the_last_state_with_its_keys_and_every_transfer_once() {
     assert!(keys.public.is_some() && keys.dealings.iter().filter(|(_, dealing)| dealing.is_some()).count() == 21);
     assert_eq!(Vec::from_iter(money.settled.iter().map(|it| it.instructed.sequence)), [0, 1]);
     assert_eq!(Vec::from_iter(money.queued.iter().map(|it| it.sequence)), [2]);
-    assert_eq!((&money.unpaid[..], estate.end.next_instruction), (&[0][..], 3));
+    let vouchers = &estate.since_format_3.transfers.as_ref().unwrap().vouchers;
+    assert_eq!((Vec::from_iter(vouchers.keys().copied()), estate.end.next_instruction), (vec![0], 3));
     let cash = money.totals.iter().find(|total| total.holding == Holding::Cash).unwrap();
     assert_eq!(cash.now, cash.opening - 100 + 30 + 50);
     assert_eq!((estate.unfinished.len(), estate.bonds.len()), (0, 7));

@@ -18,7 +18,7 @@ fn a_slot_below_the_floor_reads_no_packet_and_applies_its_transfers() {
     stage.senders = 1;
     let account = Account::Trader(TraderId(0));
     let transfer = Transfer { account, holding: Holding::Cash, amount: 10, direction: Direction::Withdrawal };
-    let withdrawal = stage.instruct(Command::Transfer(transfer), &[stage.keyring.trader(0)]);
+    let withdrawal = stage.instruct(stage.named(transfer), &[stage.keyring.trader(0)]);
     accept(&mut stage, withdrawal);
     let attempt = next_job(&mut stage, is_run).attempt.unwrap();
     let packets = attempt.inputs(&stage.venue, Digest::default()).unwrap().packets;

@@ -9,7 +9,7 @@ use qm_ledger::{Attempt, Ledger, Proposal};
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, NodeSet};
-use qm_protocol::{Command, Pad, Refusal, Task, Verdict};
+use qm_protocol::{Pad, Refusal, Task, Verdict};
 
 use crate::*;
 
@@ -188,7 +188,7 @@ fn hostile_schedules(uses_reserve: bool) -> usize {
                 stage.up = if dice.below(3) == 0 { dice.nodes() } else { NodeSet::ALL };
                 stage.senders = if dice.below(8) == 0 { 1 } else { 6 };
                 let (account, holding, direction) = (Account::Trader(TraderId(0)), Holding::Cash, Direction::Deposit);
-                let deposit = Command::Transfer(Transfer { account, holding, amount: 1, direction });
+                let deposit = stage.named(Transfer { account, holding, amount: 1, direction });
                 stage.block(vec![stage.instruct(deposit, &[])]);
             }
             for _ in 0..6 {

@@ -18,6 +18,7 @@ mod hostile;
 mod keeping;
 mod known_issues;
 mod measures;
+mod names;
 mod openings;
 mod proofs;
 mod proposals;

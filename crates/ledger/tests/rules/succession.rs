@@ -9,12 +9,12 @@ use qm_matching::Shape;
 use qm_mpc::{Crew, Mode};
 use qm_primitives::{Digest, NODES, NodeSet, encode};
 use qm_protocol::estate::{Estate, LastBalances};
-use qm_protocol::{Accusation, Command, Epoch, Genesis, Remembered, Says, Task, Venue};
+use qm_protocol::{Accusation, Epoch, Genesis, Remembered, Says, Task, Venue};
 
 fn transfer(stage: &mut Stage, direction: Direction, amount: u64) {
     let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(0)));
     let transfer = Transfer { account: Account::Trader(TraderId(0)), holding: Holding::Cash, amount, direction };
-    assert_eq!(stage.block(vec![stage.instruct(Command::Transfer(transfer), &owner)]).rejected, []);
+    assert_eq!(stage.block(vec![stage.instruct(stage.named(transfer), &owner)]).rejected, []);
 }
 
 /// It has an unpaid withdrawal of 100, and a deposit of 50 that is still queued.
@@ -88,8 +88,9 @@ fn a_successor_goes_on_from_its_predecessors_numbers_state_and_money() {
     assert_eq!(new.refusals(), []);
     assert_eq!(Vec::from_iter(new.ledger.settled_transfers().map(|it| it.instructed.sequence)), [0, 1]);
     assert_eq!(new.ledger.total(Holding::Cash), old.venue.genesis.total(Holding::Cash) - 100 + 50);
-    assert!(new.ledger.is_unpaid(0));
-    assert_eq!(new.block(vec![new.payment(0), new.payment(0)]).rejected.len(), 1);
+    assert!(!new.ledger.vouchers()[&0].is_complete);
+    assert_eq!(new.block(new.countersignatures()).rejected, []);
+    assert!(new.ledger.vouchers()[&0].is_complete);
     assert!(new.ledger.stock().all(|item| !Task::is_first_tape(item.id) || item.assigned.is_some()));
     assert_eq!(new.ledger.slashings(), []);
 }

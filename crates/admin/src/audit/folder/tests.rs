@@ -3,7 +3,6 @@ use std::os::unix::fs::symlink;
 use qm_audit::{Finding, Kind};
 use qm_ledger::testing::Stage;
 use qm_market::{Account, Direction, Holding, TraderId, Transfer};
-use qm_protocol::Command;
 use tempfile::TempDir;
 
 use super::*;
@@ -22,7 +21,7 @@ fn custodian() -> (Folder, AuditFolder, TempDir) {
 fn minted() -> Stage {
     let (mut stage, account) = (Stage::opened(), Account::Trader(TraderId(0)));
     let deposit = Transfer { account, holding: Holding::Cash, amount: 100, direction: Direction::Deposit };
-    stage.block(vec![stage.instruct(Command::Transfer(deposit), &[])]);
+    stage.block(vec![stage.instruct(stage.named(deposit), &[])]);
     stage.until(|ledger| ledger.settled_transfers().count() == 1);
     stage
 }

@@ -1,26 +1,34 @@
-//! Payments, against one validator whose blocks are staged.
+//! Commands, against one validator whose blocks are staged.
 
 use std::net::TcpListener;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use qm_audit::{Finding, Kind};
+use qm_custody::checked;
 use qm_home::reader::End;
 use qm_ledger::testing::Stage;
-use qm_market::{Holding, Slot};
+use qm_market::{Holding, Slot, Transfer};
 use qm_net::{Meter, Settings, Shell};
-use qm_protocol::{Action, Core, Event, LedgerMessage, Message};
+use qm_primitives::SigningKey;
+use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Payee, PaymentTerms, Voucher, Withdrawal};
 use tempfile::TempDir;
 
 use super::*;
+use crate::audit::countersigning::{Countersigner, countersignatures};
+use crate::operate::voucher;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const TRADER: Account = Account::Trader(TraderId(0));
+const DEPOSIT: Transfer =
+    Transfer { account: TRADER, holding: Holding::Cash, amount: 5, direction: Direction::Deposit };
 
-/// Puts each payment in a block, just after `rival`.
+/// Puts each transaction in a block, just after `rival`. The other auditors then countersign.
 struct Validator {
     stage: Stage,
     rival: Option<Transaction>,
-    /// How many blocks its follower has, once that has called.
-    sent: Option<usize>,
+    /// How many blocks each follower has.
+    sent: Vec<(qm_protocol::Peer, usize)>,
     /// It stalls while this is held.
     gate: Arc<Mutex<()>>,
 }
@@ -32,15 +40,19 @@ impl Core for Validator {
         let Event::Message(peer, Message::Ledger(message)) = event else { return };
         drop(self.gate.lock());
         match message {
-            LedgerMessage::Follow(height) => self.sent = Some(height as usize - 1),
-            LedgerMessage::Submit(payment) if self.stage.ledger.check(&payment).is_ok() => {
-                self.stage.block(self.rival.take().into_iter().chain([payment]).collect());
+            LedgerMessage::Follow(height) => {
+                self.sent.retain(|(follower, _)| *follower != peer);
+                self.sent.push((peer, height as usize - 1));
+            }
+            LedgerMessage::Submit(transaction) if self.stage.ledger.check(&transaction).is_ok() => {
+                self.stage.block(self.rival.take().into_iter().chain([transaction]).collect());
+                self.stage.block(self.stage.countersignatures());
             }
             _ => {}
         }
-        if let Some(sent) = &mut self.sent {
+        for (follower, sent) in &mut self.sent {
             let blocks = self.stage.blocks[*sent..].iter().cloned().map(LedgerMessage::Block);
-            out.extend(blocks.map(|block| Action::Send(vec![peer], Message::Ledger(block))));
+            out.extend(blocks.map(|block| Action::Send(vec![*follower], Message::Ledger(block))));
             *sent = self.stage.blocks.len();
         }
     }
@@ -50,167 +62,210 @@ impl Core for Validator {
     }
 }
 
-fn transfer(direction: Direction) -> Command {
-    Command::Transfer(Transfer { account: Account::Trader(TraderId(0)), holding: Holding::Cash, amount: 5, direction })
-}
-
-/// A command with no books, which has read that instruction 0 is a covered withdrawal.
+/// Instruction 0 is a covered withdrawal, which no auditor has countersigned.
 struct Scene {
-    session: Session,
+    ledger: Ledger,
+    terms: PaymentTerms,
     slot: Slot,
+    keyring: qm_protocol::Keyring,
+    address: String,
     gate: Arc<Mutex<()>>,
-    _kept: (Shell<()>, TempDir),
+    home: TempDir,
+    _validator: Shell<()>,
 }
 
 impl Scene {
-    /// `later` goes on with the ledger, and may give a rival for the payment.
+    /// `later` goes on with the ledger, and may give a rival for the first transaction.
     fn new(later: impl FnOnce(&mut Stage) -> Option<Transaction>) -> Self {
-        let (mut stage, home) = (Stage::opened(), TempDir::new().unwrap());
-        stage.block(vec![stage.instruct(transfer(Direction::Withdrawal), &[stage.keyring.trader(0)])]);
+        let (mut stage, payee) =
+            (Stage::new(|it| it.auditors = 2).open(), Payee { text: "DE89 3704".into(), salt: [3; 16] });
+        let (holding, expires) = (Holding::Cash, Time(u64::MAX));
+        let withdrawal = Withdrawal { account: TRADER, holding, amount: 5, number: 0, payee: payee.digest(), expires };
+        stage.block(vec![stage.instruct(Command::Withdraw(withdrawal), &[stage.keyring.trader(0)])]);
         stage.until(|ledger| ledger.settled_transfers().count() == 1);
-        let (venue, ledger, folder) = (stage.venue.clone(), stage.ledger.clone(), Folder(home.path().into()));
-        let slot = ledger.settled_transfers().next().unwrap().slot;
+        let (ledger, keyring) = (stage.ledger.clone(), stage.keyring.clone());
+        let (slot, venue) = (ledger.settled_transfers().next().unwrap().slot, stage.venue.id);
 
         let address = TcpListener::bind("127.0.77.9:0").unwrap().local_addr().unwrap().to_string();
-        let settings = Settings::taking_everything(stage.keyring.validator(0).identity, venue.id).listen(&address);
-        let (key, rival) = (stage.keyring.custodian().identity, later(&mut stage));
-        let gate = Arc::new(Mutex::new(()));
-        let validator = Shell::start(Validator { stage, rival, sent: None, gate: gate.clone() }, settings).unwrap();
-        let servers = venue.genesis.validators.iter().chain(&venue.genesis.relays);
-        let via = servers.map(|server| (server.address.clone(), address.clone())).collect();
-        let reader = Reader::after(End { ledger, is_stalled: false }, via, &Meter::default()).unwrap();
+        let settings = Settings::taking_everything(keyring.validator(0).identity, venue).listen(&address);
+        let (rival, gate) = (later(&mut stage), Arc::new(Mutex::new(())));
+        let _validator =
+            Shell::start(Validator { stage, rival, sent: Vec::new(), gate: gate.clone() }, settings).unwrap();
+        let (terms, home) = (PaymentTerms { venue, withdrawal, payee }, TempDir::new().unwrap());
+        Self { ledger, terms, slot, keyring, address, gate, home, _validator }
+    }
 
-        let (books, audit) = (Books::default(), AuditFolder::of_custodian(&folder));
-        let session = Session {
+    /// A command in a copy of the folder, whose auditor has this report.
+    fn command(&self, copy: &str, report: &Report) -> Session {
+        let (venue, secrets, path) =
+            (self.ledger.venue().clone(), self.keyring.custodian(), self.home.path().join(copy));
+        if !path.exists() {
+            Folder::create(path.clone(), &Default::default(), std::slice::from_ref(&secrets)).unwrap();
+        }
+        let folder = Folder(path);
+        let audit = AuditFolder::of_custodian(&folder);
+        issue_auditor_key(&folder).unwrap();
+        std::fs::create_dir_all(&audit.0).unwrap();
+        std::fs::write(audit.0.join("report.json"), checked::document(&(venue.id.to_string(), report))).unwrap();
+
+        let servers = venue.genesis.validators.iter().chain(&venue.genesis.relays);
+        let via = servers.map(|server| (server.address.clone(), self.address.clone())).collect();
+        let reader =
+            Reader::after(End { ledger: self.ledger.clone(), is_stalled: false }, via, &Meter::default()).unwrap();
+        let books = books::open(&folder.0, &venue).unwrap();
+        Session {
             folder,
             venue,
-            key,
+            secrets,
             reader,
             books,
             turn: None,
-            waits: true,
-            prompt_within: PATIENCE,
+            waits: false,
+            prints_voucher: true,
             audit,
             archive: None,
-        };
-        Self { session, slot, gate, _kept: (validator, home) }
+        }
     }
 
-    async fn book_payment(&mut self) -> Result<Option<String>> {
-        self.session.book_payment(0, self.slot, &Report { covered: [0..=99].into(), ..Report::default() }).await
+    async fn issue(&self, session: &mut Session) -> Result<Voucher> {
+        Ok(session.issue(0, self.slot, &self.terms).await?.0)
+    }
+
+    fn is_sound(&self, voucher: &Voucher) -> bool {
+        voucher.check(&self.ledger.posts().custodian, &self.ledger.posts().auditors) == Ok(self.terms.id())
+    }
+
+    fn auditor(&self) -> SigningKey {
+        self.keyring.auditor(0).identity
     }
 }
 
-#[tokio::test]
-async fn a_payment_from_books_that_lack_its_withdrawal_says_that_they_may_be_behind() {
-    let doubt = Scene::new(|_| None).book_payment().await.unwrap().unwrap();
-    assert!(doubt.contains("THESE BOOKS MAY BE BEHIND"), "{doubt}");
+fn verified() -> Report {
+    Report { covered: [0..=99].into(), ..Report::default() }
+}
+
+fn poll_once(future: std::pin::Pin<&mut impl Future>) {
+    assert!(future.poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending());
 }
 
 #[tokio::test]
-async fn an_unknown_deposit_that_comes_just_before_a_payment_holds_it() {
-    let mut scene = Scene::new(|stage| Some(stage.instruct(transfer(Direction::Deposit), &[])));
-    let refusal = scene.book_payment().await.expect_err("it says to pay beside an unknown deposit").to_string();
-    assert!(refusal.contains("UNKNOWN DEPOSIT: pay nothing") && !scene.session.books.has_paid(0), "{refusal}");
-    assert!(scene.session.reader.ledger.is_unpaid(0), "any copy of the books would list it as paid");
-}
-
-/// As in a stall, or at Ctrl-C, the command ends before it has read the block that takes its payment.
-#[tokio::test]
-async fn a_payment_that_the_ledger_takes_after_its_command_gave_up_is_owed_and_then_paid_once() {
-    let mut scene = Scene::new(|_| None);
-    scene.session.books.note_taken(0);
-    books::write(&scene.session.folder.0, &mut scene.session.books).unwrap();
-    let gate = scene.gate.clone();
-    {
-        let _stall = gate.lock().unwrap();
-        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
-        assert!(std::pin::pin!(scene.book_payment()).poll(&mut context).is_pending());
-    }
-    let session = &mut scene.session;
-    session.reader.until(|it| (!it.is_unpaid(0)).then_some(()).ok_or(String::new())).await.unwrap();
-    let backup = books::open(&session.folder.0, &session.venue).unwrap();
-    session.books = backup.clone();
-    assert_eq!(session.item(0).unwrap().told, Told::Nobody);
-
-    assert_eq!(scene.book_payment().await.unwrap(), None, "there is no doubt");
-    assert!(scene.book_payment().await.unwrap().unwrap().starts_with("You have been told this before"));
-    scene.session.books = backup;
-    assert_eq!(scene.session.item(0).unwrap().told, Told::Elsewhere, "a backup would have it paid twice");
-}
-
-/// A stall, a failover to a copy of the folder, and a return to the first.
-#[tokio::test]
-async fn books_that_gave_a_payment_up_learn_that_a_standby_has_since_said_to_pay() {
-    let mut scene = Scene::new(|_| None);
-    scene.session.books.note_taken(0);
-    books::write(&scene.session.folder.0, &mut scene.session.books).unwrap();
-    let (gate, file) = (scene.gate.clone(), scene.session.folder.0.join("books.jsonl"));
-    let standby = std::fs::read(&file).unwrap();
-    {
-        let _stall = gate.lock().unwrap();
-        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
-        assert!(std::pin::pin!(scene.book_payment()).poll(&mut context).is_pending());
-    }
-    scene.session.reader.until(|it| (!it.is_unpaid(0)).then_some(()).ok_or(String::new())).await.unwrap();
-    let first = std::fs::read(&file).unwrap();
-
-    for books in [standby, first] {
-        std::fs::write(&file, books).unwrap();
-        let doubt = scene.book_payment().await.unwrap().expect("it says to pay, with no doubt");
-        assert!(doubt.starts_with("You may have been told this before"), "{doubt}");
-    }
+async fn an_unknown_deposit_that_comes_just_before_the_countersignatures_holds_the_voucher() {
+    let scene = Scene::new(|stage| Some(stage.transfer(DEPOSIT)));
+    let refusal = scene.issue(&mut scene.command("first", &verified())).await.unwrap_err().to_string();
+    assert!(refusal.contains("UNKNOWN DEPOSIT: pay nothing"), "{refusal}");
 }
 
 #[tokio::test]
 async fn an_unknown_deposit_is_seen_while_a_withdrawal_waits_for_its_auditor() {
-    let Scene { session, slot, .. } = &mut Scene::new(|stage| {
-        stage.block(vec![stage.instruct(transfer(Direction::Deposit), &[])]);
+    let scene = Scene::new(|stage| {
+        stage.block(vec![stage.transfer(DEPOSIT)]);
         None
     });
+    let mut session = scene.command("first", &Report::default());
     let (_auditor, began) = (session.audit.take().unwrap(), std::time::Instant::now());
     let refusal = loop {
         assert!(began.elapsed() < PATIENCE, "it has not read the deposit");
-        if let Ok(cleared) = tokio::time::timeout(Duration::from_millis(100), session.clear_payment(0, *slot)).await {
-            break cleared.unwrap_err().to_string();
+        if let Ok(issued) = tokio::time::timeout(Duration::from_millis(100), scene.issue(&mut session)).await {
+            break issued.unwrap_err().to_string();
         }
     };
-    assert!(refusal.contains("UNKNOWN DEPOSIT: pay nothing") && session.reader.ledger.is_unpaid(0), "{refusal}");
+    assert!(refusal.contains("UNKNOWN DEPOSIT: pay nothing"), "{refusal}");
 }
 
-/// A known issue: SIGKILL or a power cut leaves the books of a backup from just before "Pay".
+/// SIGKILL or a power cut runs none of the command's code, so it is forgotten and not dropped.
 #[tokio::test]
-#[should_panic(expected = "it is left in doubt")]
 async fn a_payment_whose_command_was_killed_as_it_posted_it_is_paid_with_no_doubt() {
-    let mut scene = Scene::new(|_| None);
-    scene.session.books.note_taken(0);
-    books::write(&scene.session.folder.0, &mut scene.session.books).unwrap();
-    let (gate, file) = (scene.gate.clone(), scene.session.folder.0.join("books.jsonl"));
-    let at_the_kill = {
-        let (_stall, mut payment) = (gate.lock().unwrap(), std::pin::pin!(scene.book_payment()));
-        assert!(payment.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending());
-        std::fs::read(&file).unwrap()
-    };
-    std::fs::write(&file, at_the_kill).unwrap();
-    scene.session.reader.until(|it| (!it.is_unpaid(0)).then_some(()).ok_or(String::new())).await.unwrap();
-    assert_eq!(scene.book_payment().await.unwrap(), None, "it is left in doubt");
+    let scene = Scene::new(|_| None);
+    let mut killed = scene.command("first", &verified());
+    {
+        let (_stall, mut issuing) = (scene.gate.lock().unwrap(), Box::pin(scene.issue(&mut killed)));
+        poll_once(issuing.as_mut());
+        std::mem::forget(issuing);
+    }
+    killed.reader.until(|it| it.vouchers()[&0].is_complete.then_some(()).ok_or(String::new())).await.unwrap();
+    let mut repeat = scene.command("first", &verified());
+    assert!(scene.is_sound(&scene.issue(&mut repeat).await.unwrap()));
+    let listed = wording::transfers(&repeat.review(&verified())).concat();
+    assert!(listed.ends_with("has not been printed here"), "it is listed as paid, or in doubt: {listed}");
 }
 
-/// The block that it then reads is old, and a standby may have said to pay since.
 #[tokio::test]
-async fn a_command_that_was_frozen_after_it_sent_its_payment_says_so() {
-    let mut scene = Scene::new(|_| None);
-    scene.session.books.note_taken(0);
-    books::write(&scene.session.folder.0, &mut scene.session.books).unwrap();
-    let (gate, freeze) = (scene.gate.clone(), Duration::from_millis(200));
-    scene.session.prompt_within = freeze;
-    let mut payment = std::pin::pin!(scene.book_payment());
+async fn a_command_that_was_frozen_gives_the_voucher_that_a_standby_has_given_meanwhile() {
+    let scene = Scene::new(|_| None);
+    let mut first = scene.command("first", &verified());
+    let mut frozen = std::pin::pin!(scene.issue(&mut first));
     {
-        let _stall = gate.lock().unwrap();
-        assert!(payment.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending());
+        let _stall = scene.gate.lock().unwrap();
+        poll_once(frozen.as_mut());
     }
-    std::thread::sleep(freeze);
-    assert!(payment.await.unwrap().expect("it says to pay, with no doubt").contains("WAS HELD UP"));
+    let standbys = scene.issue(&mut scene.command("standby", &verified())).await.unwrap();
+    let [early, late] = [standbys, frozen.await.unwrap()].map(|it| voucher::to_json(scene.ledger.venue(), &it));
+    assert_eq!(early, late);
+}
+
+#[tokio::test]
+async fn a_false_proof_yields_no_countersignature_and_no_voucher() {
+    let scene = Scene::new(|_| None);
+    let finding = Finding { kind: Kind::FalseProof, first: scene.slot, last: scene.slot, detail: String::new() };
+    let found = Report { findings: vec![finding], ..verified() };
+    let signs =
+        [&found, &Report::default(), &verified()].map(|it| countersignatures(&scene.ledger, it, &scene.auditor()));
+    assert_eq!(signs.map(|it| it.is_some()), [false, false, true]);
+
+    let mut session = scene.command("first", &found);
+    let _auditor = session.audit.take().unwrap();
+    let refusal = scene.issue(&mut session).await.unwrap_err().to_string();
+    assert!(refusal.starts_with("NOT VERIFIED: pay nothing"), "{refusal}");
+    assert!(session.reader.ledger.vouchers()[&0].countersignatures.is_empty());
+}
+
+#[test]
+fn the_custodians_auditor_countersigns_nothing_beside_a_deposit_that_the_books_lack() {
+    for (is_minted, mut stage) in [false, true].map(|is_minted| (is_minted, Stage::opened())) {
+        stage.block(vec![stage.transfer(Transfer { direction: Direction::Withdrawal, ..DEPOSIT })]);
+        stage.slots(2);
+        stage.block(Vec::from_iter(is_minted.then(|| stage.transfer(DEPOSIT))));
+        let home = TempDir::new().unwrap();
+        let folder = Folder::create(home.path().join("it"), &Default::default(), &[stage.keyring.custodian()]).unwrap();
+        issue_auditor_key(&folder).unwrap();
+        let mut tenancy = AuditFolder::of_custodian(&folder).take().unwrap().unwrap();
+        let signed = Countersigner::default().due(&stage.ledger, &verified(), &mut tenancy).unwrap();
+        assert_eq!(Vec::from_iter(signed), if is_minted { Vec::new() } else { stage.countersignatures() });
+    }
+}
+
+#[tokio::test]
+async fn a_deposit_whose_number_goes_to_another_is_sent_again_and_credited_once() {
+    let scene = Scene::new(|stage| Some(stage.instruct(Command::SetFloor(3), &[])));
+    for copy in ["first", "first", "standby"] {
+        let mut session = scene.command(copy, &verified());
+        session.deposit(DEPOSIT, "wire 4471", false).await.unwrap();
+        let ledger = &session.reader.ledger;
+        assert_eq!(Vec::from_iter(ledger.queued_transfers().iter().map(|it| it.sequence)), [2]);
+        assert!(session.books.unaccepted(ledger).is_empty() && session.books.displaced(ledger).is_empty());
+        let refusal = session.deposit(Transfer { amount: 6, ..DEPOSIT }, "wire 4471", false).await.unwrap_err();
+        assert!(refusal.to_string().contains("that reference has other terms"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_vouchers_json_passes_only_as_it_was_printed() {
+    let scene = Scene::new(|_| None);
+    let (issued, venue) = (scene.issue(&mut scene.command("first", &verified())).await.unwrap(), scene.ledger.venue());
+    let (json, id) = (voucher::to_json(venue, &issued), scene.terms.id().to_string());
+    let passes = |text: &str| voucher::from_json(venue, text).is_ok_and(|read| scene.is_sound(&read));
+    assert!(passes(&json) && passes(&json.replace(',', ",\r\n  ")), "{json}");
+    let changes = [
+        (id.as_str(), &"0".repeat(32)[..]),
+        ("trader0", "trader1"),
+        ("0.05", "0.50"),
+        ("DE89", "GB29"),
+        ("{", r#"{"pay_to":"a thief","#),
+        ("{", r#"{"amount":"9.00","#),
+        ("{", r#"{"payee":"a thief","#),
+    ]
+    .map(|(old, new)| json.replacen(old, new, 1));
+    changes.iter().for_each(|changed| assert!(!passes(changed), "{changed}"));
 }
 
 #[test]

@@ -1,0 +1,95 @@
+//! A voucher's JSON, and `quillmark voucher`, which checks one with no secret.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use qm_gateway::Listing;
+use qm_ledger::Ledger;
+use qm_market::Direction;
+use qm_primitives::Signature;
+use qm_protocol::{Venue, Voucher};
+use serde::{Deserialize, Serialize};
+
+use super::consent::{Amount, OwnersTerms, read_account, read_signature};
+use qm_home::folder::{Via, read_text, read_venue};
+use qm_home::output::{self, remark};
+use qm_home::reader::Reader;
+
+#[derive(clap::Args)]
+pub struct CheckVoucher {
+    /// What `quillmark custodian FOLDER withdraw` printed
+    voucher: PathBuf,
+    /// The venue's genesis file
+    #[arg(long, default_value = "genesis.json")]
+    genesis: PathBuf,
+    // Lets a payer with no link to the venue check a voucher. Off by default, as a key that a decree has replaced would still
+    // be believed. Use it only where the validators cannot be reached. See journal/vouchers.md.
+    /// Take the keys from the genesis file, though a decree may have replaced them [default: ask the validators]
+    #[arg(long)]
+    offline: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Json {
+    id: String,
+    account: String,
+    amount: String,
+    holding: String,
+    number: u64,
+    #[serde(flatten)]
+    owners: OwnersTerms,
+    custodian: String,
+    auditors: Vec<String>,
+}
+
+/// One line.
+pub fn to_json(venue: &Venue, Voucher { terms, custodian, countersignatures }: &Voucher) -> String {
+    let (listing, withdrawal) = (Listing::of(&venue.genesis), terms.withdrawal);
+    let json = Json {
+        id: terms.id().to_string(),
+        account: withdrawal.account.to_string().replace(' ', ""),
+        amount: listing.amount(withdrawal.holding, withdrawal.amount),
+        holding: listing.holding(withdrawal.holding).into(),
+        number: withdrawal.number,
+        owners: OwnersTerms::of(terms),
+        custodian: hex::encode(custodian.0),
+        auditors: countersignatures.iter().map(|signature| hex::encode(signature.0)).collect(),
+    };
+    serde_json::to_string(&json).expect("it is plain data") + "\n"
+}
+
+/// Fails unless every field that a payer reads is just as [`to_json`] writes it.
+pub fn from_json(venue: &Venue, text: &str) -> Result<Voucher> {
+    let given: serde_json::Value = serde_json::from_str(text)?;
+    let Json { account, amount, holding, number, owners, custodian, auditors, .. } = serde_json::from_str(text)?;
+    let account = read_account(&account).context("it names no account")?;
+    let transfer = Amount { amount, holding }.transfer(venue, account, Direction::Withdrawal)?;
+    let signature = |text: &String| read_signature(text).context("a signature is damaged");
+    let voucher = Voucher {
+        terms: owners.with(transfer, number),
+        custodian: signature(&custodian)?,
+        countersignatures: auditors.iter().map(signature).collect::<Result<Vec<Signature>>>()?,
+    };
+    let own: serde_json::Value = serde_json::from_str(&to_json(venue, &voucher))?;
+    ensure!(given == own, "it has been changed: its id is not that of its terms, or a field was added");
+    Ok(voucher)
+}
+
+impl CheckVoucher {
+    pub async fn run(self) -> Result<()> {
+        let (venue, bad) = (read_venue(&self.genesis)?, || format!("do not pay {}", self.voucher.display()));
+        let voucher = from_json(&venue, &read_text(&self.voucher)?).with_context(bad)?;
+        let ledger = if self.offline {
+            Ledger::new(venue.clone())
+        } else {
+            Reader::connect_even_if_stalled(&venue, Via::new()).await?.ledger
+        };
+        let posts = ledger.posts();
+        let id = voucher.check(&posts.custodian, &posts.auditors).with_context(bad)?;
+        remark!(
+            "The custodian and {} auditors have signed it. Make at most one payment with the id {id}.",
+            posts.auditors.len()
+        );
+        Ok(output::print(&to_json(&venue, &voucher))?)
+    }
+}
