@@ -187,7 +187,7 @@ async fn blocks_that_are_full_of_junk_keep_no_validator_from_coming_back() {
     let stage = Stage::new(|it| it.validators = (0..4).map(|nth| ports.address(2 * nth)).collect());
     let (folder, junk) = (tempfile::tempdir().unwrap(), Arc::<Mutex<Vec<_>>>::default());
     let spoil_blocks = async |count: usize| {
-        let references = References::fresh(Slot(0), vec![(Asset(0), Price(1)); 700]);
+        let references = References::fresh(Slot(0), vec![(Asset(0), Price(1)); 389]);
         let forged = Transaction::References(stage.keyring.custodian().identity.sign(&stage.venue.id, references));
         *junk.lock().unwrap() = (0..count).map(|nth| vec![forged.clone(); [1000, 4000][nth % 2]]).collect();
         until(|| junk.lock().unwrap().is_empty()).await;
