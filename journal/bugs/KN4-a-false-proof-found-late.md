@@ -25,6 +25,8 @@ The ledger keeps 17 bytes for each state. Whole tapes would have added megabytes
 A slot that a person accepts counts as verified. A node with a new disk does not fetch the earlier states (core 2).
 At first [nothing warned of the limit](KN4b-a-stop-with-no-warning.md).
 
+Format 4 closes what is left: see [compulsory audits](../compulsory-audits.md).
+
 ## An attempt for a venue that the auditor has never followed
 We started the rule at the opening: `Safety::new` had `unaudited` from the first slot, and an auditor's word could name that slot. We then ran 65 of the ledger's tests, those of epochs, spares, accounts and false proofs among them.
 

@@ -18,6 +18,7 @@ use crate::fetching::{Need, WRITERS};
 use crate::proofs::Proofs;
 use crate::recall::Cache;
 use crate::serving::{Reader, SERVERS, Serving};
+use crate::states::{Chore, KEEPER, Keeper, States};
 use crate::stock::Change;
 use crate::stocktaking::{Findings, Stocktaking, Tip};
 use crate::walk::Step;
@@ -35,6 +36,10 @@ pub enum Errand {
     Store(Digest, Arc<Vec<u8>>),
     /// That proof is in the record.
     Stored(Digest),
+    /// What to do with a state that awaits an auditor.
+    Keep(Chore),
+    /// Whether the record has that state.
+    Kept(Digest, bool),
     /// A guest's request.
     Serve(Peer, Box<Message>),
     /// This worker has answered one.
@@ -60,6 +65,7 @@ pub struct Archive {
     config: Config,
     copier: Copier,
     proofs: Proofs,
+    states: States,
     serving: Serving,
     cache: Cache,
     /// Whom it knows as the holder of each seat.
@@ -82,6 +88,7 @@ impl Archive {
         let copier = Copier::open(venue.clone(), record.clone(), config.clone(), (u64::MAX, u64::MAX), dissent)?;
         Ok(Self {
             proofs: Proofs::open(record.clone(), config.keep_proofs)?,
+            states: States::default(),
             serving: Serving::default(),
             cache: Cache::default(),
             relays_known: 0,
@@ -110,6 +117,7 @@ impl Archive {
             let earlier = Earlier::new(venue.clone(), record.clone(), self.config.clone());
             out.push(Action::Spawn(EARLIER, Urgency::Background, Box::new(earlier)));
         }
+        out.push(Action::Spawn(KEEPER, Urgency::Background, Box::new(Keeper(record.clone()))));
         out.extend(WRITERS.map(|id| Action::Spawn(id, Urgency::Now, Box::new(ProofWriter(self.record.clone())))));
         for id in SERVERS {
             let reader = Reader { id, venue: self.venue.clone(), record: self.record.clone(), cache: cache.clone() };
@@ -133,8 +141,9 @@ impl Archive {
 
     fn current_holdings(&self) -> Holdings {
         // Servers delete on this word, and its store may be a copy that lacks something.
+        let states_before = self.states.held_before();
         if !self.findings.has_checked_recent {
-            return Holdings::default();
+            return Holdings { states_before, ..Holdings::default() };
         }
         let blocks = Watermark { height: self.copier.stored.0, time: self.copier.stored.1 };
         let (mut holes, listed) = (self.findings.holes.clone(), self.findings.listed);
@@ -148,7 +157,7 @@ impl Archive {
             let slots = listed.next_seal..self.copier.ledger().next_seal().next();
             holes.push(Hole { heights: listed.height + 1..self.copier.jumped_to + 1, slots });
         }
-        Holdings::new(blocks, holes, self.proofs.watermarks(blocks))
+        Holdings { states_before, ..Holdings::new(blocks, holes, self.proofs.watermarks(blocks)) }
     }
 
     fn last_missing_proof(&self) -> io::Result<Option<Loss>> {
@@ -167,6 +176,7 @@ impl Archive {
             progress: self.progress(),
             proofs_wanted: self.proofs.fetching.count(Need::Awaited),
             proofs_missing: self.proofs.fetching.count(Need::Missing) as u64,
+            states_lacking: self.states.lacking().count() as u64,
             holes: findings.holes.iter().map(|hole| hole.heights.clone()).collect(),
             loss: findings.loss.clone().max(self.earlier_loss.clone().flatten()).max(self.last_missing_proof()?),
             has_checked_recent: findings.has_checked_recent && is_listed,
@@ -206,11 +216,16 @@ impl Archive {
             Event::Start => self.start(out),
             Event::ClockSet(step) => {
                 self.proofs.clock_set(*step);
+                self.states.clock_set(*step);
                 step.shift([&mut self.status_at]);
             }
-            Event::Connected { peer, .. } => self.proofs.fetching.connected(*peer),
+            Event::Connected { peer, .. } => {
+                self.proofs.fetching.connected(*peer);
+                self.states.connected(*peer);
+            }
             Event::Disconnected(peer) => {
                 self.proofs.fetching.disconnected(*peer);
+                self.states.disconnected(*peer);
                 self.serving.forget(*peer);
             }
             _ => {}
@@ -226,6 +241,10 @@ impl Archive {
                 ));
             }
             Event::Message(peer, message) if Serving::is_request(&message) => self.serving.ask(peer, message, out),
+            Event::Message(peer, Message::Fetched(digest, bytes)) if self.states.seeks(&digest) => {
+                self.states.fetched(now, peer, bytes, out)
+            }
+            Event::Note(Note::Internal(Errand::Kept(digest, is_sound))) => self.states.checked(now, digest, is_sound),
             Event::Message(peer, Message::Fetched(digest, bytes)) => {
                 self.proofs.fetching.fetched(peer, digest, bytes, out)
             }
@@ -253,9 +272,12 @@ impl Archive {
             if let Some(height) = self.copier.unfiled.take_if(|height| *height <= self.findings.listed.height) {
                 self.cache.suspect(height);
             }
+            self.states.review(now, self.copier.ledger());
+            self.states.sweep(now, self.copier.ledger(), out);
             self.holdings = self.current_holdings();
             out.push(Action::Report(Note::Status(self.status()?)));
         }
+        self.states.advance(now, out);
         Ok(())
     }
 }
@@ -270,7 +292,11 @@ impl Core for Archive {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        [self.copier.wake_at(), self.proofs.wake_at()].into_iter().flatten().chain([self.status_at]).min()
+        [self.copier.wake_at(), self.proofs.wake_at(), self.states.wake_at()]
+            .into_iter()
+            .flatten()
+            .chain([self.status_at])
+            .min()
     }
 }
 

@@ -8,6 +8,7 @@
 //! | `copier` | follows the ledger, and writes blocks, checkpoints and evidence |
 //! | [`Filler`] | a second copier, with links of its own, for a hole |
 //! | `proofs` | knows which proofs the stored blocks and the `stock` need. `fetching` asks for them, and `expiry` deletes them again |
+//! | `states` | keeps the masked states that have long awaited an auditor |
 //! | `stocktaking` | has all history checked again and again by a `walk`, which mends what it can and reports the rest |
 //! | `earlier` | does the same for the venue's predecessors, and copies what they lack from other archives |
 //! | `serving` | answers guests, and `recall` works out what a relay would have sent a client |
@@ -28,6 +29,7 @@ mod filler;
 mod proofs;
 mod recall;
 mod serving;
+mod states;
 mod stock;
 mod stocktaking;
 mod walk;
@@ -84,6 +86,8 @@ pub struct Status {
     pub proofs_wanted: usize,
     /// The proofs that nobody has supplied, and that have yet to expire.
     pub proofs_missing: u64,
+    /// The states that have long awaited an auditor, and that it does not hold.
+    pub states_lacking: u64,
     /// The blocks that the record lacks, for a [`Filler`].
     pub holes: Vec<Range<u64>>,
     /// The latest of all that it lacks, but for the proofs that it is fetching.

@@ -80,7 +80,10 @@ pub(crate) struct Reader {
 impl Reader {
     fn answer(&self, request: Message) -> io::Result<Vec<Message>> {
         Ok(match request {
-            Message::Fetch(digest) => vec![Message::Fetched(digest, self.record.proof(&digest)?)],
+            Message::Fetch(digest) => {
+                let state = || self.record.unaudited_state(&digest).map(|state| state.map(Arc::new));
+                vec![Message::Fetched(digest, self.record.proof(&digest)?.map_or_else(state, |it| Ok(Some(it)))?)]
+            }
             Message::Ledger(LedgerMessage::Follow(height)) => {
                 self.blocks(height.max(1))?.into_iter().map(Message::Ledger).collect()
             }

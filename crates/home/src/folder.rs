@@ -235,7 +235,15 @@ impl Folder {
 
     /// Reads the cards of the archives that the configuration names.
     pub fn archives(&self) -> Result<Vec<Endpoint>> {
-        self.config()?.archives.iter().map(|card| crate::card::read_archive(&self.0.join(card))).collect()
+        let mut archives = Vec::<Endpoint>::new();
+        for card in &self.config()?.archives {
+            let archive = crate::card::read_archive(&self.0.join(card))?;
+            // One that is named twice must not pass for two.
+            if archives.iter().all(|other| other.key != archive.key) {
+                archives.push(archive);
+            }
+        }
+        Ok(archives)
     }
 
     /// Reads the key file: a seed in hex on each line. A server has one, and a process of simulated traders has many.

@@ -408,7 +408,24 @@ impl Ledger {
         self.state.safety.unaudited_states()
     }
 
-    /// How many they are.
+    /// The results before this slot have waited for an auditor for longer than they usually do.
+    pub fn audit_due_before(&self) -> Slot {
+        Slot(self.next_verdict().0.saturating_sub(self.venue().genesis.terms.backlog_slots.into()))
+    }
+
+    /// The states that those started from, oldest first. They may be kept for long, so they must outlast nodes' disks.
+    pub fn overdue_states(&self) -> Vec<crate::UnauditedState> {
+        let mut states = Vec::from_iter(self.unaudited_states().filter(|it| it.parent_of < self.audit_due_before()));
+        states.sort_by_key(|state| state.parent_of);
+        states
+    }
+
+    /// Whether a tape's state is kept though no auditor needs it.
+    pub fn has_recent_state(&self, tape: JobId) -> bool {
+        self.state.safety.has_recent_state(tape)
+    }
+
+    /// How many states are kept for the auditors.
     pub fn unaudited(&self) -> usize {
         self.state.safety.unaudited()
     }

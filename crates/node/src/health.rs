@@ -21,7 +21,7 @@ pub enum Shortfall {
     Receipts,
     /// It could serve under half as many slots from the stock as a node that had missed no making.
     Joins,
-    /// Its disk lacks the state, or a tape or proof of the stock.
+    /// Its disk lacks the state, one that awaits an auditor, or a tape or proof of the stock.
     Files,
     /// It has asked every peer for such a tape or proof in vain.
     LostFiles,
@@ -38,7 +38,9 @@ impl Shortfall {
             Self::Memory => "this node puts work off to keep within `memory_gb`: give it more cores or memory",
             Self::Receipts => "this node's receipts are not reaching the ledger, and its bond is at risk",
             Self::Joins => "this node has joined under half of the stock so far",
-            Self::Files => "this node is still checking or fetching the stock and its proofs: stop no other node yet",
+            Self::Files => {
+                "this node is still checking or fetching the stock and its proofs, or balances that await an auditor: stop no other node yet"
+            }
             Self::LostFiles => {
                 "no peer supplies part of the stock: bring back any node that is down. If all are up and this lasts, have the \
                  custodian run `new-epoch`"

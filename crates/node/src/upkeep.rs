@@ -54,15 +54,17 @@ pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
 }
 
 /// Fetches what this node lacks of the stock, oldest first: the tapes, so that any three nodes can go on with all of them,
-/// and beside them the proofs, which must outlast their makers' disks for results to be checked.
+/// and beside them the proofs, which must outlast their makers' disks for results to be checked. After the tapes, and
+/// as if they were some, come the states that await an auditor.
 ///
 /// A tape is about as long as all that a node sends in a run, so its fetch starts only well clear of one. Where runs leave
 /// no such time, one tape a slot is fetched all the same.
 pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store, shelves: &mut Shelves) {
     let (ledger, mut missing) = (cx.ledger, missing(cx, store, cx.ledger.stock()));
     missing.extend(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE));
+    missing.extend(store.lacking_unaudited().take(RESERVE_AT_ONCE));
     missing.retain(|label| !store.has(&label.digest));
-    let (tapes, proofs): (Vec<_>, Vec<_>) = missing.into_iter().partition(|label| label.kind == Kind::Tape);
+    let (tapes, proofs): (Vec<_>, Vec<_>) = missing.into_iter().partition(|label| label.kind != Kind::Proof);
     let is_clear = |schedule: Schedule| schedule.open_slot(cx.now + cx.slots(1) / 4) <= ledger.next_verdict();
     let now = ledger.steady_time();
     let is_time = ledger.schedule().is_none_or(is_clear) || now.since(shelves.tapes_wait_since) >= cx.slots(1);
@@ -108,8 +110,10 @@ pub(crate) fn inventory(cx: &Context, store: &Store, shelves: &Shelves) -> Inven
     let working = missing(cx, store, cx.ledger.stock().filter(is_unspent));
     let lacks_state = Label::of_state(cx.ledger.hidden_state()).is_some_and(|state| !store.is_on_disk(&state.digest));
     let mut sought = working.iter().chain(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE));
+    // After a halt no auditor will come, and the state that counts is the ledger's own.
+    let unaudited = store.lacking_unaudited().filter(|_| cx.ledger.halt().is_none()).count();
     Inventory {
-        lacking: working.len() + shelves.lacking.len() + store.unchecked() + usize::from(lacks_state),
+        lacking: working.len() + shelves.lacking.len() + unaudited + store.unchecked() + usize::from(lacks_state),
         has_loss: sought.any(|label| store.is_lost(&label.digest)),
     }
 }

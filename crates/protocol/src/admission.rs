@@ -255,7 +255,8 @@ impl Recipient {
                     || kind == Kept
             }
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
-            (Self::Node, Peer::Guest(_) | Peer::Archive(_)) => kind == Fetch,
+            (Self::Node, Peer::Guest(_)) => kind == Fetch,
+            (Self::Node, Peer::Archive(_)) => matches!(kind, Fetch | Fetched),
 
             (Self::Validator, Peer::Node(_)) => {
                 is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote | Fetch | Fetched)
@@ -276,7 +277,8 @@ impl Recipient {
                 matches!(kind, Carry | TradersPackets | MakersPackets | Position | Submit | Follow | HowFar | Fetch)
             }
 
-            (Self::Archive | Self::Reader, Peer::Node(_)) => kind == Fetched,
+            (Self::Archive, Peer::Node(_)) => matches!(kind, Fetch | Fetched),
+            (Self::Reader, Peer::Node(_)) => kind == Fetched,
             (Self::Archive, Peer::Validator(_)) => is_for_followers || kind == Fetched,
             // A node calls as one of these while it takes its test.
             (Self::Reader, Peer::Validator(_)) => is_for_followers || matches!(kind, Fetched | PastNotice | Reached),
@@ -402,7 +404,9 @@ impl Admission {
             // The slot that takes an answer over its bound is still given whole.
             Recalled => RECALL_BYTES + sizes.openings + CERTIFICATE_BYTES,
             Proof => PROOF_BYTES,
-            Fetched if recipient == Recipient::Validator => sizes.masked_state.max(PROOF_BYTES),
+            Fetched if matches!(recipient, Recipient::Validator | Recipient::Archive) => {
+                sizes.masked_state.max(PROOF_BYTES)
+            }
             // A job's record is sent in pieces that are shorter than a proof may be.
             Fetched | Work => PROOF_BYTES + sizes.job,
             Snapshot => CERTIFICATE_BYTES + sizes.state,

@@ -2,6 +2,8 @@
 //!
 //! A server deletes a block or a proof only once every archive that it names has said that it holds it. So one archive
 //! that lies, or loses its store, costs no history. When the server's disk is nearly full, one archive's word is enough.
+//!
+//! A state that awaits an auditor is money, and not history. A node lets go of one only on the word of two archives.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -21,6 +23,8 @@ pub struct Holdings {
     pub holes: Vec<Hole>,
     /// By seat. It has every proof that its blocks up to here name, but for those that this node has said that it lacks.
     pub proofs: [Watermark; NODES],
+    /// It has the state that each unaudited result before this slot started from.
+    pub states_before: Slot,
 }
 
 /// A block up to which something holds.
@@ -51,7 +55,7 @@ impl Holdings {
         if let Some(oldest) = oldest {
             (holes[0].heights.start, holes[0].slots.start) = (oldest.heights.start, oldest.slots.start);
         }
-        Self { blocks, holes, proofs }
+        Self { blocks, holes, proofs, states_before: Slot(0) }
     }
 
     fn has_blocks(&self, heights: &RangeInclusive<u64>) -> bool {
@@ -95,6 +99,13 @@ impl Archived {
     /// Whether a node may delete a proof that it `filed` in some slot, and that no block after `named_by` names.
     pub fn has_proof(&self, node: NodeId, filed: Slot, named_by: u64) -> bool {
         self.is_agreed(self.room, |holdings| holdings.has_proof(node, filed, named_by))
+    }
+
+    /// Two archives have the state that each unaudited result before this slot started from.
+    pub fn states_before(&self) -> Slot {
+        let mut words = Vec::from_iter(self.holdings.iter().map(|holdings| holdings.states_before));
+        words.sort_unstable();
+        words.into_iter().nth_back(1).unwrap_or_default()
     }
 
     fn is_agreed(&self, room: Room, has: impl Fn(&Holdings) -> bool) -> bool {

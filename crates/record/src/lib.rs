@@ -10,8 +10,10 @@
 //! | `committees/<epoch>` | a certificate that announces that epoch's committee |
 //! | `proofs/<hash>` | a proof, named by the hash that the ledger has for it |
 //! | `states/<slot>-<tape>` | only in format 1: a triple's recent masked state, for the last resort |
+//! | `unaudited/<hash>` | a masked state that has long awaited an auditor, until one has passed it |
 //! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing. A node's second for that offence in that block has `<offence>.2` |
 //! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that nobody has supplied |
+//! | `writer` | at the top of a bucket: which process writes to it |
 //! | `damaged/<name>` | an object that failed an archive's check. Nothing reads it |
 //! | `ends/<height>`, `finished/<height>`, `sums/<folder>` | once the venue has a successor: how far the record reached, that no result came later, and if it is of an earlier format, its objects' hashes |
 //!
@@ -21,13 +23,16 @@
 //! **Most methods check nothing that they read.** Names only say where to look. A reader that holds the genesis file
 //! verifies certificates and hashes itself, so whoever keeps a record can withhold history and cannot alter it.
 
+mod advice;
 mod expired;
 mod index;
+mod lease;
 mod manifest;
 mod objects;
 mod place;
 mod record;
 mod replay;
+mod root;
 mod store;
 mod writer;
 

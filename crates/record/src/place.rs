@@ -11,6 +11,7 @@ use qm_primitives::Digest;
 use qm_protocol::estate::FORMAT;
 use qm_protocol::{Genesis, GenesisError, Venue};
 
+use crate::lease::RENEW_EVERY;
 use crate::objects::{GENESIS, MANIFEST, if_sound};
 use crate::store::Store;
 use crate::{Manifest, Record};
@@ -37,6 +38,9 @@ impl Record {
     pub fn open(location: &str) -> io::Result<Self> {
         if let Some(rest) = location.strip_prefix("s3://") {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+            if bucket.is_empty() || bucket.contains(|it: char| !it.is_ascii_alphanumeric() && !".-_".contains(it)) {
+                return Err(io::Error::other(format!("{location} names no bucket: write s3://BUCKET/PREFIX")));
+            }
             return Ok(Self::top_of(Store::s3(bucket, prefix)?, location));
         }
         if location.contains("://") {
@@ -94,12 +98,34 @@ impl Record {
         })
     }
 
-    /// Opens a record of `venue` for its one writer, and starts it if it is new.
+    /// Opens a record of `venue` for writing, and starts it if it is new.
     pub fn create(location: &str, venue: &Venue) -> io::Result<Self> {
+        Self::make(location)?.record_of(venue)
+    }
+
+    /// The same for an archive, which keeps any other out of the store. At a bucket that takes some seconds.
+    pub fn claim(location: &str, venue: &Venue) -> io::Result<Self> {
+        let top = Self::make(location)?;
+        Self { store: top.store.claim(RENEW_EVERY)?, ..top }.record_of(venue)
+    }
+
+    /// Whether there is no record at this location, nor a trace of one.
+    pub fn is_vacant_at(location: &str) -> io::Result<bool> {
+        match Self::open(location) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+            top => top?.is_vacant(),
+        }
+    }
+
+    fn make(location: &str) -> io::Result<Self> {
         if !location.contains("://") {
             fs::create_dir_all(location)?;
         }
-        let top = Self::open(location)?;
+        Self::open(location)
+    }
+
+    fn record_of(self, venue: &Venue) -> io::Result<Self> {
+        let top = self;
         let record = match top.folder_of(venue.id)? {
             Some(folder) => folder,
             None if top.is_labelled(venue.id, FORMAT)? || top.has_blocks_of(venue)? || top.is_vacant()? => top,

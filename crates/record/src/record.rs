@@ -1,5 +1,6 @@
 //! Reading and writing each kind of object.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::{fmt, io};
@@ -16,6 +17,7 @@ use crate::store::Store;
 
 const WANTED: &str = "wanted";
 const MISSING: &str = "missing";
+const UNAUDITED: &str = "unaudited";
 
 /// A record's object store. Clones share it, and every call blocks.
 #[derive(Clone, Debug)]
@@ -213,6 +215,24 @@ impl Record {
     /// What is filed as the masked state that a slot left under a tape. Only an archive of format 1 has any.
     pub fn state(&self, slot: Slot, tape: u64) -> io::Result<Option<Words>> {
         self.read(&state_name(slot, tape))
+    }
+
+    /// What is filed as the encoding of the masked state with this hash, which awaits an auditor.
+    pub fn unaudited_state(&self, digest: &Digest) -> io::Result<Option<Vec<u8>>> {
+        self.store.get(&format!("{UNAUDITED}/{digest}"))
+    }
+
+    /// Files one.
+    pub fn put_unaudited_state(&self, digest: &Digest, bytes: Vec<u8>) -> io::Result<()> {
+        self.store.put(&format!("{UNAUDITED}/{digest}"), bytes)
+    }
+
+    /// Deletes all but these.
+    pub fn retain_unaudited_states(&self, kept: &[Digest]) -> io::Result<()> {
+        let kept = BTreeSet::from_iter(kept.iter().map(Digest::to_string));
+        let names = self.store.list(UNAUDITED)?;
+        let mut others = names.iter().filter(|name| !kept.contains(*name));
+        others.try_for_each(|name| self.store.remove(&format!("{UNAUDITED}/{name}")))
     }
 
     /// Files a list of proofs to fetch.

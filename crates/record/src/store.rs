@@ -1,18 +1,21 @@
 //! Blocking calls on an [`ObjectStore`]. Its callers are workers and auditors, which have threads of their own.
 
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ListResult, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ListResult, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::runtime::Runtime;
+
+use crate::advice::{PLAIN_HTTP, advise, advise_on_condition};
+use crate::lease::Lease;
+use crate::root::Root;
 
 /// Requests run here, so that a caller may be inside any other runtime, or none.
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
@@ -23,31 +26,14 @@ static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
 pub(crate) struct Store {
     objects: Arc<dyn ObjectStore>,
     medium: Medium,
+    lease: Option<Arc<Lease>>,
 }
 
 #[derive(Clone, Debug)]
 enum Medium {
-    Bucket,
+    Bucket { has_conditions: bool },
     Folder(Arc<Root>),
     Memory,
-}
-
-/// The folder of a local store. The library makes any missing folder at each write, so if this one were unmounted or
-/// moved, history would go to whatever took its place. Holding it open also keeps its volume busy.
-#[derive(Debug)]
-struct Root {
-    path: PathBuf,
-    held: File,
-}
-
-impl Root {
-    fn check(&self) -> io::Result<()> {
-        let held = self.held.metadata()?;
-        if fs::metadata(&self.path).is_ok_and(|found| (found.dev(), found.ino()) == (held.dev(), held.ino())) {
-            return Ok(());
-        }
-        Err(io::Error::other(format!("{} has been unmounted, moved or replaced", self.path.display())))
-    }
 }
 
 impl Store {
@@ -57,33 +43,51 @@ impl Store {
     }
 
     fn bucket(settings: AmazonS3Builder, prefix: &str) -> io::Result<Self> {
-        let setting = |key| settings.get_config_value(&key).unwrap_or_default();
+        let setting = |key| settings.get_config_value(&key);
         // The library would fail each request, and say only "builder error".
-        let endpoint = setting(AmazonS3ConfigKey::Endpoint);
-        if endpoint.starts_with("http://") && setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)) == "false"
-        {
-            return Err(io::Error::other(format!(
-                "{endpoint} is not encrypted: use https, or set AWS_ALLOW_HTTP=true"
-            )));
+        if let Some(endpoint) = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint)) {
+            let allows_http =
+                setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)).is_some_and(|it| it != "false");
+            match endpoint.split_once("://") {
+                Some(("http", _)) if !allows_http => return Err(io::Error::other(format!("{endpoint}: {PLAIN_HTTP}"))),
+                Some(("http" | "https", host)) if !host.is_empty() && !host.contains(char::is_whitespace) => {}
+                _ => {
+                    return Err(io::Error::other(format!(
+                        "AWS_ENDPOINT must be as https://HOST:PORT, and is {endpoint:?}"
+                    )));
+                }
+            }
         }
-        Ok(Self { objects: Arc::new(PrefixStore::new(settings.build()?, prefix)), medium: Medium::Bucket })
+        let has_conditions = setting(AmazonS3ConfigKey::ConditionalPut).is_none_or(|it| it.trim() != "disabled");
+        // Objects are deleted one at a time, and some services lack the call for many.
+        let bucket = settings.with_disable_bulk_delete(true).build().map_err(advise)?;
+        Ok(Self {
+            objects: Arc::new(PrefixStore::new(bucket, prefix)),
+            medium: Medium::Bucket { has_conditions },
+            lease: None,
+        })
     }
 
     pub fn folder(folder: PathBuf) -> io::Result<Self> {
         let objects = Arc::new(LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true));
-        Ok(Self {
-            objects,
-            medium: Medium::Folder(Arc::new(Root { held: File::open(&folder)?, path: folder.canonicalize()? })),
-        })
+        Ok(Self { objects, medium: Medium::Folder(Arc::new(Root::open(&folder)?)), lease: None })
+    }
+
+    /// Makes this process its only writer, for as long as what this gives or a part of that lasts.
+    pub fn claim(self, renew_every: Duration) -> io::Result<Self> {
+        match &self.medium {
+            Medium::Folder(root) => root.claim().map(|()| self),
+            _ => Ok(Self { lease: Some(Lease::take(self.clone(), renew_every)?.into()), ..self }),
+        }
     }
 
     pub fn in_memory() -> Self {
-        Self { objects: Arc::new(InMemory::new()), medium: Medium::Memory }
+        Self { objects: Arc::new(InMemory::new()), medium: Medium::Memory, lease: None }
     }
 
     /// The objects in one of its folders.
     pub fn within(&self, folder: &str) -> Self {
-        Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), folder)), medium: self.medium.clone() }
+        Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), folder)), ..self.clone() }
     }
 
     pub fn get(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -108,19 +112,47 @@ impl Store {
 
     /// Once this returns the object survives a power cut.
     pub fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
-        if let Medium::Folder(root) = &self.medium {
-            root.check()?;
-        }
+        self.check_lease()?;
         self.run(name, |store, path| async move { store.put(&path, bytes.into()).await }).map(drop)
+    }
+
+    /// An object, and what a [conditional write](Self::put_if) knows it by.
+    pub fn get_versioned(&self, name: &str) -> io::Result<Option<(Vec<u8>, UpdateVersion)>> {
+        if_found(self.run(name, |store, path| async move {
+            let found = store.get(&path).await?;
+            let version = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: found.meta.version.clone() };
+            Ok((found.bytes().await?.into(), version))
+        }))
+    }
+
+    /// Writes an object if it is still at this version, or still absent, and says whether it was.
+    pub fn put_if(&self, name: &str, bytes: Vec<u8>, version: Option<UpdateVersion>) -> io::Result<bool> {
+        let mode = match self.medium {
+            Medium::Bucket { has_conditions: false } => PutMode::Overwrite,
+            _ => version.map_or(PutMode::Create, PutMode::Update),
+        };
+        let written = self.run(name, |store, path| async move {
+            match store.put_opts(&path, bytes.into(), mode.into()).await {
+                Err(object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. }) => Ok(false),
+                written => written.map(|_| true),
+            }
+        });
+        written.map_err(advise_on_condition)
+    }
+
+    fn check_lease(&self) -> io::Result<()> {
+        self.lease.as_deref().map_or(Ok(()), Lease::check)
     }
 
     /// Does nothing if there is no such object.
     pub fn rename(&self, name: &str, to: &str) -> io::Result<()> {
+        self.check_lease()?;
         let to = Path::from(to);
         if_found(self.run(name, |store, path| async move { store.rename(&path, &to).await })).map(drop)
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
+        self.check_lease()?;
         if_found(self.run(name, |store, path| async move { store.delete(&path).await })).map(drop)
     }
 
@@ -145,12 +177,19 @@ impl Store {
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
         let request = request(self.objects.clone(), Path::from(name));
-        if let Medium::Memory = self.medium {
-            return Ok(futures_executor::block_on(request)?);
+        let answer = |request| {
+            let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+            io::Result::Ok(futures_executor::block_on(tokio::task::unconstrained(runtime.spawn(request)))?)
+        };
+        match &self.medium {
+            Medium::Memory => Ok(futures_executor::block_on(request)?),
+            Medium::Bucket { .. } => answer(request)?.map_err(advise),
+            Medium::Folder(root) => {
+                let answer = root.check().and_then(|()| answer(request))?;
+                // It may have gone meanwhile.
+                root.check().and(answer.map_err(Into::into))
+            }
         }
-        let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
-        let answer = runtime.spawn(request);
-        Ok(futures_executor::block_on(tokio::task::unconstrained(answer))??)
     }
 }
 
@@ -162,24 +201,4 @@ fn if_found<T>(answer: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_objects_start_is_read_however_short_the_object_is() {
-        let store = Store::in_memory();
-        for (whole, start) in [(&b"abcdef"[..], &b"abcd"[..]), (b"ab", b"ab"), (b"", b"")] {
-            store.put("object", whole.into()).unwrap();
-            assert_eq!(store.get_start("object", 4).unwrap().unwrap(), start);
-        }
-        assert_eq!(store.get_start("absent", 4).unwrap(), None);
-    }
-
-    #[test]
-    fn a_plain_endpoint_is_refused_with_the_setting_that_allows_it() {
-        let settings = AmazonS3Builder::new().with_bucket_name("bucket").with_endpoint("http://127.0.0.1:1");
-        let settings = settings.with_access_key_id("dummy").with_secret_access_key("dummy");
-        assert!(Store::bucket(settings.clone(), "").unwrap_err().to_string().contains("AWS_ALLOW_HTTP=true"));
-        assert!(Store::bucket(settings.with_allow_http(true), "").is_ok());
-    }
-}
+mod tests;

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use crate::server::check_key_is_unused;
+use crate::store::open_store;
 
 /// Every client of a relay may call at once.
 const GUESTS: usize = 16_384;
@@ -52,13 +53,14 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
         gauges.watch_disk(location.clone().into());
     }
     info!(role = "archive", address, store = location, venue = %venue.id, "starting");
-    let opening = (venue.clone(), choices.clone(), location.clone());
+    let opening = (venue.clone(), choices.clone(), location.clone(), folder.clone());
     let opened = spawn_blocking(move || {
-        let (venue, choices, location) = opening;
-        let record = Record::create(&location, &venue)?;
-        Archive::new(venue, record.clone(), choices).map(|archive| (record, archive))
+        let (venue, choices, location, folder) = opening;
+        let record = open_store(&folder, &location, &venue)?;
+        anyhow::Ok((record.clone(), Archive::new(venue, record, choices)?))
     });
-    let (record, archive) = opened.await?.with_context(|| format!("cannot use {location}"))?;
+    let (record, archive) =
+        opened.await?.with_context(|| format!("cannot use {location}, which is the archive's `store`"))?;
 
     let via = settings.via.clone();
     let mut shell = Shell::start(archive, settings)?;
@@ -148,6 +150,11 @@ fn show(gauges: &Gauges, status: &Status, now: Time) {
         ("proofs_behind_seconds", "The age of the oldest proof that is awaited", proofs.as_secs()),
         ("proofs_wanted", "Proofs that are being fetched", status.proofs_wanted as u64),
         ("proofs_missing", "Proofs that nobody has supplied, and that have yet to expire", status.proofs_missing),
+        (
+            "states_lacking",
+            "Balances that have long awaited an auditor, and that it does not hold",
+            status.states_lacking,
+        ),
     ];
     let found = [
         ("blocks_missing", "Blocks before its last that the archive lacks", blocks_missing),

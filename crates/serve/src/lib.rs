@@ -7,4 +7,5 @@
 pub mod archive;
 pub mod server;
 pub mod slack;
+mod store;
 pub mod watch;

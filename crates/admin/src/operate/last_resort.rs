@@ -186,9 +186,9 @@ fn put_together(ledger: &Ledger, shares: &[BalanceShare], disks: &Disks) -> Resu
         read = tries.find(|read| !matches!(read, Err(BalancesError::NoState))).unwrap_or(read);
     }
     match read {
-        Err(BalancesError::NoState) => {
-            read.context("get a share from another operator, or add --ledger for another validator's data")
-        }
+        Err(BalancesError::NoState) => read.context(
+            "get a share from another operator, or add --ledger for an archive, or for another validator's data",
+        ),
         read => read.context("get a share from another operator"),
     }
 }

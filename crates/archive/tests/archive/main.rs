@@ -3,7 +3,9 @@
 
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
+mod auditors;
 mod mending;
+mod states;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -599,7 +601,7 @@ fn a_missing_proof_is_kept_by_the_node_that_may_have_it_and_is_fetched_whenever_
     let ((machine, endpoint), record) = (scene.machine(), scene.record());
     scene.start(machine, &record, &scene.config());
     scene.run_for(3 * 3_600_000);
-    let Holdings { blocks, holes, proofs } = scene.holdings(&endpoint);
+    let Holdings { blocks, holes, proofs, .. } = scene.holdings(&endpoint);
     assert_eq!((blocks.height, holes), (scene.stage.ledger.height(), vec![]));
     assert_eq!((proofs[0], proofs[1].time, proofs[6]), (blocks, proved, blocks));
 

@@ -16,7 +16,10 @@ fn colluding_venue() -> Site {
 }
 
 fn colluding_venue_with(terms: &str) -> Site {
-    let mut site = Site::founded_with(&format!("backlog_slots = 8\n{terms}"));
+    open_colluding(Site::founded_with(&format!("backlog_slots = 8\n{terms}")))
+}
+
+fn open_colluding(mut site: Site) -> Site {
     for (role, name) in servers() {
         if role == "node" {
             site.start(&name, &format!("--log-json collude {name}"))
@@ -155,7 +158,6 @@ fn a_false_proof_halts_the_venue_though_its_nonces_are_kept_back() {
     has_ended_before_the_false_proof(site, CoverUp::KeepNoncesBack);
 }
 
-/// KN4.
 #[test]
 fn the_balances_outlast_a_false_proof_that_is_found_long_after_challenge_slots() {
     let mut site = colluding_venue_with("challenge_slots = 10");
@@ -168,6 +170,51 @@ fn the_balances_outlast_a_false_proof_that_is_found_long_after_challenge_slots()
     site.until("thirty more slots", || next_slot() >= late);
     site.start_auditor();
     site.until("the venue to halt", || site.status()["void_from"].is_u64());
+    has_ended_before_the_false_proof(site, CoverUp::None);
+}
+
+/// Nodes hand the states over to two archives. Each then gets a new disk, one archive loses its store, and the auditor comes
+/// back. No new disk has the false proof either.
+#[test]
+fn the_balances_outlast_an_absent_auditor_seven_new_disks_and_a_lost_archive() {
+    let mut site = Site::founded_with("backlog_slots = 8\nchallenge_slots = 10");
+    site.keygen("archive", "spare");
+    site.hand_genesis_to("spare");
+    let nodes = Vec::from_iter(servers().filter(|(role, _)| *role == "node").map(|(_, name)| name));
+    for name in nodes.iter().map(String::as_str).chain(["custodian"]) {
+        let config = format!("{name}/config.toml");
+        site.write(&config, &site.read(&config).replace("archive.json\"", "archive.json\", \"../spare.json\""));
+    }
+    site.start_unit("archive", "spare");
+    let mut site = open_colluding(site);
+    site.stop("auditor");
+    mint(&site, CoverUp::None);
+    site.until("the false proof", || site.run("audit archive", "").1.contains("is false"));
+
+    let names = |site: &Site, folder: &str| {
+        let files = std::fs::read_dir(site.path(folder)).into_iter().flatten().flatten();
+        Vec::from_iter(files.map(|file| file.file_name().to_string_lossy().into_owned()))
+    };
+    let late = site.status()["slots_decided"].as_u64().unwrap() + 20;
+    site.until("twenty more slots", || site.status()["slots_decided"].as_u64() >= Some(late));
+    site.until("a node to leave states to the archives", || {
+        let own = names(&site, "node0/data").concat();
+        names(&site, "spare/data/unaudited").iter().filter(|state| !own.contains(*state)).count() > 5
+    });
+    for name in &nodes {
+        site.stop(name);
+        std::fs::remove_dir_all(site.path(name).join("data")).unwrap();
+        site.start(name, &format!("--log-json collude {name}"));
+        site.until_healthy(name);
+    }
+    site.stop("spare");
+    std::fs::remove_dir_all(site.path("spare/data")).unwrap();
+
+    site.start_auditor();
+    site.until("the venue to halt", || site.status()["void_from"].is_u64());
+    let (_, tape) = crate::erasure::ledger(&site).hidden_state().tape.unwrap();
+    let state = format!("state-{:012}-", tape.0);
+    site.until("the balances to come back", || names(&site, "node0/data").iter().any(|it| it.starts_with(&state)));
     has_ended_before_the_false_proof(site, CoverUp::None);
 }
 

@@ -23,7 +23,7 @@ pub struct EpochSecrets {
     pieces: HashMap<Piece, &'static str>,
 }
 
-fn ledger(site: &Site) -> Ledger {
+pub fn ledger(site: &Site) -> Ledger {
     let venue = Arc::new(Venue::from_json(&site.read("genesis.json")).unwrap());
     qm_validator_process::read_ledger(&venue, &site.path("validator0/data")).unwrap()
 }

@@ -54,7 +54,10 @@ impl Disks {
 
     /// What each has filed as this masked state, unchecked.
     pub fn states(&self, state: &HiddenState) -> impl Iterator<Item = Words> {
-        let archived = |archive: &Record| Some(archive.state(state.slot?, state.tape?.1.0));
+        let archived = |archive: &Record| match archive.unaudited_state(&state.digest) {
+            Ok(None) => Some(archive.state(state.slot?, state.tape?.1.0)),
+            read => Some(read.map(|bytes| borsh::from_slice(&bytes?).ok())),
+        };
         let filed = self.folders.iter().map(|data| qm_validator_process::read_state(data, state));
         let filed = filed.chain(self.archives.iter().filter_map(archived));
         filed.filter_map(|state| state.inspect_err(|error| remark!("WARNING: {error}.")).ok()?)

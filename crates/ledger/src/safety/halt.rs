@@ -22,11 +22,14 @@ impl Safety {
         self.halt.is_some_and(|halt| halt.void_from <= slot)
     }
 
-    /// Whether nodes must keep the balances that were left under a tape, in case the venue goes back to them.
+    /// Whether the balances that were left under a tape must be kept, in case the venue goes back to them.
     pub fn keeps_state(&self, tape: JobId) -> bool {
-        self.unaudited_openings(tape).is_some()
-            || self.stock_item(tape).is_some_and(|item| item.state_root.is_some())
-            || self.past().any(|item| item.id == tape)
+        self.unaudited_openings(tape).is_some() || self.has_recent_state(tape)
+    }
+
+    /// Whether they are kept by their age alone.
+    pub fn has_recent_state(&self, tape: JobId) -> bool {
+        self.stock_item(tape).is_some_and(|item| item.state_root.is_some()) || self.past().any(|item| item.id == tape)
     }
 
     /// No halt can go back to balances from before this slot.

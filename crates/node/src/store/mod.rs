@@ -9,6 +9,7 @@ mod goods;
 mod proofs;
 mod search;
 mod serve;
+mod unaudited;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -48,6 +49,9 @@ pub(crate) struct Store {
     expected: BTreeSet<JobId>,
     /// The validators that have said that a state, which is in memory here, is on their disks.
     kept_by: BTreeMap<Digest, BTreeSet<ValidatorId>>,
+    /// The named archives that have called.
+    pub archives: BTreeSet<Peer>,
+    unaudited: unaudited::Unaudited,
     serving: serve::Serving,
     checkup: checkup::Checkup,
 }
@@ -107,7 +111,7 @@ impl Store {
         }
         let on_disk = self.on_disk.contains_key(&label.digest);
         let search = self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, on_disk));
-        let found = search.advance(cx);
+        let found = search.advance(cx, &self.archives);
         if !search.is_on_disk() {
             self.on_disk.remove(&label.digest);
         }
@@ -248,11 +252,13 @@ impl Store {
             }
             return;
         }
-        let is_kept =
-            |label: &Label| live(label) || (label.kind == Kind::State && cx.ledger.keeps_state(JobId(label.number)));
+        let sifts = cx.ledger.height().abs_diff(self.sifted) >= SIFTING_BLOCKS;
+        if sifts {
+            self.review_unaudited(cx);
+        }
+        let is_kept = |label: &Label| live(label) || (label.kind == Kind::State && self.unaudited.is_kept(cx, label));
         let is_held =
             |digest: &Digest| wanted.contains(digest) || self.held.as_ref().is_some_and(|it| it.contains(digest));
-        let sifts = cx.ledger.height().abs_diff(self.sifted) >= SIFTING_BLOCKS;
         let has_many_states = cx.ledger.unaudited() > cx.own.venue.genesis.terms.challenge_slots as usize;
         let is_plentiful = |kind| kind == Kind::Tape || (kind == Kind::State && has_many_states);
         let is_dead =

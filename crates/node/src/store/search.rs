@@ -1,12 +1,13 @@
 //! Looking for one thing: on the disk, and then from one peer after another.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qm_mpc::JobId;
 use qm_primitives::NodeSet;
 use qm_protocol::{Fetching, Peer, Task, Urgency};
 
-use super::{Goods, Label};
+use super::{Goods, Kind, Label};
 use crate::chore::Later;
 use crate::context::Context;
 
@@ -36,7 +37,7 @@ impl Search {
     }
 
     /// Takes the next step, or gives the goods.
-    pub fn advance(&mut self, cx: &mut Context) -> Option<Goods> {
+    pub fn advance(&mut self, cx: &mut Context, archives: &BTreeSet<Peer>) -> Option<Goods> {
         if let Some(reading) = &self.reading {
             if let Some(goods) = reading.get()? {
                 return Some(goods.clone());
@@ -50,18 +51,20 @@ impl Search {
         self.checking.retain(|(_, check)| check.get().is_none());
         if self.checking.is_empty() {
             let turn = usize::from(Task::serial(JobId(self.label.number)) as u8) + cx.seat.index();
-            let again = self.fetching.ask(cx.now, &self.sources(cx), turn, cx.out);
+            let again = self.fetching.ask(cx.now, &self.sources(cx, archives), turn, cx.out);
             cx.wake_at(again);
         }
         None
     }
 
-    /// The nodes that took part in the last seal are the likeliest to be up. Validators have only a triple's states.
-    fn sources(&self, cx: &Context) -> [Vec<Peer>; 3] {
+    /// The nodes that took part in the last seal are the likeliest to be up. Validators have only a triple's states, and
+    /// archives only those that await an auditor.
+    fn sources(&self, cx: &Context, archives: &BTreeSet<Peer>) -> [Vec<Peer>; 4] {
         let (linked, present) = (cx.linked_nodes(), cx.ledger.present(cx.ledger.latest_epoch().epoch));
         let peers = |nodes: NodeSet| nodes.iter().map(Peer::Node).collect();
         let is_scarce = cx.ledger.scarce_states().any(|state| state.digest == self.label.digest);
-        [peers(linked & present), peers(linked), cx.validators().filter(|_| is_scarce).collect()]
+        let archives = archives.iter().copied().filter(|_| self.label.kind == Kind::State).collect();
+        [peers(linked & present), peers(linked), cx.validators().filter(|_| is_scarce).collect(), archives]
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, from: Peer, bytes: Option<Arc<Vec<u8>>>) {

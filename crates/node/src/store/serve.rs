@@ -1,4 +1,4 @@
-//! Answering fetches. Proofs go to anyone, states to validators too, and everything else only to nodes.
+//! Answering fetches. Proofs go to anyone, states to validators and named archives too, and everything else only to nodes.
 //!
 //! A fetch is short and its answer long, so all but nodes are answered at a bounded rate.
 
@@ -50,7 +50,10 @@ impl Store {
         let held = self.in_memory.get(&digest);
         let label = held.map(|(label, _)| label).or(self.filed(&digest));
         let may_have = |label: &&Label| {
-            matches!((from, label.kind), (Peer::Node(_), _) | (Peer::Validator(_), Kind::State) | (_, Kind::Proof))
+            matches!(
+                (from, label.kind),
+                (Peer::Node(_), _) | (Peer::Validator(_) | Peer::Archive(_), Kind::State) | (_, Kind::Proof)
+            )
         };
         let Some(&label) = label.filter(may_have) else {
             return cx.send([from], Message::Fetched(digest, None));

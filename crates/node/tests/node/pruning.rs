@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use qm_ledger::UnauditedState;
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
+use qm_mpc::{JobId, hash_words};
 use qm_node::Note;
-use qm_primitives::{NODES, NodeSet, Time, encode};
+use qm_primitives::{NODES, NodeSet, Time, Word, Words, encode};
 use qm_protocol::*;
 
 use crate::bench::{Bench, seat};
@@ -107,4 +109,59 @@ fn no_packet_is_taken_while_two_nodes_have_no_room() {
     forward(&mut bench, 3, vec![packet]);
     bench.run(1000);
     assert_eq!(bench.receipt(Slot(3)).unwrap().table.packets().count(), 0, "their disks go on filling");
+}
+
+fn state_under(tape: JobId) -> Words {
+    Vec::from_iter(tape.0.to_le_bytes().map(|byte| Word::new(byte.into()))).into()
+}
+
+/// The auditor has never run. The node has missed every result, so its disk is as good as new.
+fn with_overdue_states() -> (Bench, Vec<UnauditedState>) {
+    let mut stage = Stage::new(|it| it.terms.backlog_slots = 5);
+    stage.state = |tape| hash_words(&state_under(tape));
+    let mut stage = stage.open();
+    stage.slots(12);
+    stage.senders = 0;
+    stage.slots(8);
+    let overdue = stage.ledger.overdue_states();
+    assert!(overdue.len() >= 10);
+    let mut bench = Bench::on(stage, MemoryDisk::default());
+    bench.give(Event::Connected { peer: ARCHIVE, key: bench.stage.keyring.trader(0).identity.public() });
+    (bench, overdue)
+}
+
+const ARCHIVE: Peer = Peer::Archive(ArchiveId(0));
+
+/// Runs for a while, in which only an archive supplies anything. Gives how many of these states the disk then has.
+fn held_after_supply(bench: &mut Bench, states: &[UnauditedState]) -> usize {
+    let (_, current) = bench.stage.ledger.hidden_state().tape.unwrap();
+    let tapes = Vec::from_iter(states.iter().map(|state| state.tape).chain([current]));
+    for _ in 0..600 {
+        bench.step();
+        for (to, message) in std::mem::take(&mut bench.sent) {
+            if let (&[ARCHIVE], Message::Fetch(digest)) = (&to[..], &message) {
+                let state = tapes.iter().map(|&tape| state_under(tape)).find(|state| hash_words(state) == *digest);
+                bench.give(Event::Message(ARCHIVE, Message::Fetched(*digest, state.map(|it| encode(&it).into()))));
+            }
+        }
+    }
+    let files = bench.disk.list("state-").unwrap();
+    states.iter().filter(|state| files.iter().any(|file| file.ends_with(&state.digest.to_string()))).count()
+}
+
+#[test]
+fn a_node_has_every_overdue_state_that_two_archives_do_not_and_fetches_them_again_when_one_is_lost() {
+    let (mut bench, states) = with_overdue_states();
+    let before = |nth: usize| Holdings { states_before: states[nth].parent_of, ..Holdings::default() };
+    let (lost, some, most) = (Holdings::default(), before(3), before(7));
+    for (holdings, room, dropped) in [
+        (&[][..], Room::Ample, 0),
+        (&[&most], Room::Short, 0),
+        (&[&most, &some], Room::Ample, 3),
+        (&[&most, &lost, &most], Room::Ample, 7),
+        (&[&most, &lost], Room::Ample, 0),
+    ] {
+        tell(&mut bench, holdings, room);
+        assert_eq!(held_after_supply(&mut bench, &states), states.len() - dropped, "with {holdings:?}");
+    }
 }

@@ -18,7 +18,7 @@ fn state_under(tape: JobId) -> Words {
 }
 
 fn stage_of_a_triple() -> Stage {
-    let mut stage = Stage::opened();
+    let mut stage = Stage::opened().with_auditor();
     stage.state = |tape| hash_words(&state_under(tape));
     stage.slots(3);
     stage.up = nodes([0, 1, 6]);
