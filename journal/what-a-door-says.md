@@ -26,7 +26,7 @@ So ten bits of the label name the session. With 64 sessions a given one shares i
 Engines pad with zeros, and much of Europe writes 1,500 as `1.500`. The command line refused every such limit, and for `100.125` its advice was 100125. Taking them all would bring back [a sale at a thousandth of its limit](bugs/desk-10a-a-thousand-read-as-one.md).
 Now other evidence decides: the reading that is nearer to the reference by ratio, one that is no price or size at all, or a padded limit beside the size. A comma as a list's separator was considered as evidence and dropped, as people there also type `1.000` into such files.
 
-**Cost.** `block buy 250.000 ACME --limit 101.25` is still refused, with both readings. So are such amounts in transfers and in settings, where nothing tells them apart.
+**Cost.** `block buy 250.000 ACME --limit 101.25` is still refused, with both readings. So are such amounts in transfers and in settings, where nothing tells them apart, and an asset's very first price in a feed.
 
 ## A preview's worst price
 With `limit_bps` five of 20 legs filled beyond it. Fixing the limit when the parent is taken would not help, as the preview is an earlier call, and would end a documented behaviour. `worst_price` and `cash_needed` are now true bounds, or null, and the old figures are `limit_now` and `cash_now`.

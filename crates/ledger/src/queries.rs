@@ -187,6 +187,11 @@ impl Ledger {
         self.state.registry.references.signed_for(from, asset)
     }
 
+    /// An asset's last announced price, however old.
+    pub fn last_reference(&self, asset: qm_market::Asset) -> Option<qm_market::Price> {
+        self.state.registry.references.standing(asset)
+    }
+
     /// The slot in which an asset's last announced price was seen.
     pub fn reference_slot(&self, asset: qm_market::Asset) -> Option<Slot> {
         self.state.registry.references.seen_in(asset)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use chrono::DateTime;
 use qm_gateway::Listing;
-use qm_market::{Asset, Price};
+use qm_market::{Asset, Price, ReferencePrices};
 use qm_primitives::Time;
 
 /// A feed's clock may be this far ahead, or it may round its times up by as much. Its prices then count from when they are read.
@@ -22,8 +22,8 @@ pub struct Tick {
 }
 
 /// Three cells, as a feed or a spreadsheet writes them, and a line break. A line may be empty, name those columns, or end in
-/// a comment.
-pub fn parse(listing: &Listing, line: &str, now: Time) -> Result<Option<Tick>> {
+/// a comment. The `known` prices tell whether `101.250` may mean thousands.
+pub fn parse(listing: &Listing, known: &ReferencePrices, line: &str, now: Time) -> Result<Option<Tick>> {
     let form = || {
         let (symbol, time) =
             (listing.symbol(Asset(0)), DateTime::from_timestamp_micros(now.0 as i64).unwrap_or_default());
@@ -58,8 +58,10 @@ pub fn parse(listing: &Listing, line: &str, now: Time) -> Result<Option<Tick>> {
             "it is dated {:.1} s in the future: check the feed's time zone, its clock, and this machine's",
             ahead.as_secs_f64()
         );
-        qm_gateway::check_typed_amount(price, listing.decimals)?;
-        Ok(Some(Tick { asset: listing.asset(symbol)?, price: listing.price(price)?, seen: seen.min(now) }))
+        let asset = listing.asset(symbol)?;
+        let last = known.get(asset).map(|last| listing.cash(last.0));
+        qm_gateway::check_typed_price(price, listing.decimals, last.as_deref())?;
+        Ok(Some(Tick { asset, price: listing.price(price)?, seen: seen.min(now) }))
     };
     read().with_context(|| format!("{:?} was not signed", String::from_iter(line.trim_end().chars().take(80))))
 }
@@ -105,7 +107,9 @@ mod tests {
         let mut all = Vec::new();
         follow(&feed[..], |lines| {
             match lines {
-                Ok(lines) => all.extend(lines.iter().filter_map(|line| parse(&listing("ACME"), line, NOW).transpose())),
+                Ok(lines) => all.extend(
+                    lines.iter().filter_map(|line| parse(&listing("ACME"), &Default::default(), line, NOW).transpose()),
+                ),
                 Err(why) => all.push(Err(why)),
             }
             Some(())
@@ -118,6 +122,15 @@ mod tests {
     fn a_price_whose_point_may_mark_thousands_is_not_signed() {
         assert!(matches!(&outcomes(b"ACME 1.250 @\n")[..], [Err(why)] if why.contains("may mark thousands")));
         assert_eq!(outcomes(b"ACME 1.2500 @\n"), [Ok((125, 0))]);
+    }
+
+    #[test]
+    fn a_price_that_is_padded_to_three_decimals_is_signed_if_the_last_one_rules_thousands_out() {
+        let after = |last| {
+            let known = ReferencePrices::from_iter([Some(Price(last))]);
+            parse(&listing("ACME"), &known, "ACME 1.250 1800000000\n", NOW).ok().flatten().map(|tick| tick.price.0)
+        };
+        assert_eq!([after(124), after(124_000)], [Some(125), None]);
     }
 
     #[test]
@@ -134,7 +147,12 @@ mod tests {
         ];
         feeds.into_iter().for_each(|feed| assert_eq!(outcomes(feed), [Ok((10_125, 0))], "{}", feed.escape_ascii()));
         for symbol in ["A/B", "A.B", "A:B", "A=B", "A#", "700", "1.5", "acme", "symbol"] {
-            assert!(parse(&listing(symbol), &format!("{symbol} 7 1800000000\n"), NOW).unwrap().is_some(), "{symbol}");
+            assert!(
+                parse(&listing(symbol), &Default::default(), &format!("{symbol} 7 1800000000\n"), NOW)
+                    .unwrap()
+                    .is_some(),
+                "{symbol}"
+            );
         }
     }
 

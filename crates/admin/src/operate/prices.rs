@@ -108,6 +108,7 @@ impl Prices {
 impl Source {
     fn read(&mut self, lines: Lines) {
         let terms = &self.reader.ledger.venue().genesis.terms;
+        self.unsigned.known = self.listing.assets().map(|asset| self.reader.ledger.last_reference(asset)).collect();
         let errors = match lines {
             Ok(lines) => {
                 self.unsigned.read(&self.listing, terms.span(terms.reference_life_slots), &lines, Moment::now())

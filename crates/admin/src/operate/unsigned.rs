@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Error, anyhow};
 use qm_gateway::Listing;
-use qm_market::{Asset, Price, Slot};
+use qm_market::{Asset, Price, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::{References, Schedule, SetBack};
 
@@ -46,6 +46,8 @@ impl Moment {
 
 #[derive(Default)]
 pub struct Unsigned {
+    /// The ledger's last price of each asset, however old.
+    pub known: ReferencePrices,
     /// The latest price of each asset, and when it was seen.
     prices: BTreeMap<Asset, (Price, Moment)>,
     /// When each asset's latest price was seen, whether or not it has been signed since.
@@ -66,7 +68,7 @@ impl Unsigned {
     pub fn read(&mut self, listing: &Listing, life: Duration, lines: &[String], now: Moment) -> Vec<Error> {
         let (mut ticks, mut errors) = (Vec::new(), Vec::new());
         for line in lines {
-            match parse(listing, line, now.time) {
+            match parse(listing, &self.known, line, now.time) {
                 Ok(tick) => ticks.extend(tick),
                 Err(why) => errors.push(why),
             }

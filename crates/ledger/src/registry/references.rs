@@ -88,6 +88,10 @@ impl ReferenceBook {
         }
     }
 
+    pub fn standing(&self, asset: Asset) -> Option<Price> {
+        self.standing.get(&asset).map(|&(_, price, _)| price)
+    }
+
     /// The slot in which the standing price was seen, or the first.
     pub fn seen_in(&self, asset: Asset) -> Option<Slot> {
         self.standing.get(&asset).map(|&(from, _, age)| Slot(from.0.saturating_sub(age.into())))
