@@ -35,6 +35,9 @@ Learning one patience for all provers was not built: a corrupt one could double 
 
 A validator sent a colleague at most one state a second, which is just the rate of the slots. One that reached no member fell behind once timing changed, and four slots were refused. That limit is now for each state.
 
+**On real processes,** by `scripts/durability/narrow_links.py`: with slots of two seconds and proofs of 737 kB, all twelve orders filled at 3.7 Mbit/s, and all twelve after it (one run). The earlier outside test had one result in twelve, and then none.
+This script gave no result with the earlier release, whose venue did not get as far as the slow links in the time allowed.
+
 ## Cost
 - A triple's verdict takes a block or two, a fetch and a write more.
 - So slow disks at the validators count twice. With a whole slot for each write of a state a triple refuses none of ten slots. When the simulator slowed the proofs' writes as much, it refused two (one run). Its slow disks still spare proofs, and writing several at once was not tried.

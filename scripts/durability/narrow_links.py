@@ -60,10 +60,10 @@ def trade(venue: Venue, slots: int) -> str:
 
 
 def feed(venue: Venue) -> None:
-    prices = subprocess.Popen([venue.program, "prices", "prices"], cwd=venue.folder, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+    prices = subprocess.Popen([venue.program, "prices", "prices"], cwd=venue.folder, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     venue.running["prices"] = prices
     while prices.stdin and prices.poll() is None:
-        prices.stdin.write(b"ACME 100.00\n")
+        prices.stdin.write(f"ACME 100.00 {time.time()}\n".encode())
         prices.stdin.flush()
         time.sleep(1)
 
