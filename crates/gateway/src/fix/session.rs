@@ -106,7 +106,7 @@ impl Logon {
             if client.len() > LONGEST_NAME {
                 return Err(Why::CompId.at(tag::SENDER_COMP_ID, format!("may have at most {LONGEST_NAME} bytes")));
             }
-            if message.required(tag::ENCRYPT_METHOD)? != "0" {
+            if tag::unpadded(message.required(tag::ENCRYPT_METHOD)?) != "0" {
                 return Err(Why::OutOfRange.at(tag::ENCRYPT_METHOD, "must be 0"));
             }
             if message.optional(tag::TEST_MESSAGE_INDICATOR)?.is_some_and(|flag| flag != "N") {

@@ -170,6 +170,7 @@ fn a_logon_that_cannot_be_used_is_told_what_to_change() {
     assert!(advice("A|34=2|98=0|108=30|141=Y").contains("must be 1"));
     assert!(advice("A|34=1|108=30").contains("EncryptMethod (98) is missing"));
     assert!(advice("A|34=1|98=0|108=30|464=Y").contains("TestMessageIndicator (464) must be N"));
+    assert!(Logon::read(&from_client("A|34=001|98=00|108=030|141=Y", START), "QUILLMARK", START).is_ok());
     let logon = from_client("A|34=1|98=0|108=30", START);
     assert_eq!(Logon::read(&logon, "OTHER", START).err().unwrap(), "TargetCompID (56) must be OTHER");
     assert!(
