@@ -172,6 +172,11 @@ impl World {
 
 #[test]
 fn each_transfer_is_made_once_wherever_two_custodians_are_killed_frozen_or_restored() {
+    // The cases share most of their blocks.
+    qm_primitives::remembering_checks(cut_both_at_every_step);
+}
+
+fn cut_both_at_every_step() {
     const STEPS: usize = 8;
     let faults = [Fault::Kill, Fault::Freeze, Fault::Restore];
     let cuts = Vec::from_iter(faults.into_iter().flat_map(|fault| (0..=STEPS).map(move |steps| (fault, steps))));

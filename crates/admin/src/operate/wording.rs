@@ -43,8 +43,9 @@ pub fn clash(ledger: &Ledger, clash: Clash, transfer: Transfer) -> Error {
             format!("that reference has other terms. The ledger has {}", describe_transfer(ledger.venue(), &taken))
         }
         Clash::Number => format!(
-            "{account} has used this consent's number for other terms, or left it far behind. Its owner must give a new \
-             consent, whose number will be {next}"
+            "{account} has used this consent's number for other terms, or left it far behind. If `transfers` shows that \
+             another consent was for the same withdrawal, use that one. If not, its owner must give a new consent, whose \
+             number will be {next}"
         ),
         Clash::Venue => {
             "the consent is for another venue, and no predecessor took it on these terms. Check the account and \
@@ -168,11 +169,8 @@ pub fn transfers(review: &Review<'_>) -> Vec<String> {
             }
         };
         let origin = origin(review, &item).map(|origin| format!(". {origin}")).unwrap_or_default();
-        lines.push(format!(
-            "{}: {fate}{origin}{}",
-            describe_transfer(ledger.venue(), &item.instructed),
-            reference(books, &item.instructed)
-        ));
+        lines.push(format!("{}: {fate}{origin}", describe_transfer(ledger.venue(), &item.instructed)));
+        lines.extend(books.reference(&item.instructed).map(|text| format!("  reference {text:?}")));
     }
     for accepted in report.accepted.iter().filter(|it| Some(it.first) <= last_verified) {
         let first = accepted.first;
