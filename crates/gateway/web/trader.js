@@ -41,6 +41,8 @@ const lastReferences = new Map();
 // By "cash" or symbol: the last balance that was known.
 const lastBalances = new Map();
 let isInTouch = false;
+// Whether the desk has been halted since the button was last pressed. Whatever was said of that halt goes when it ends.
+let hasSeenHalt = false;
 // The token's name and role, once they are known.
 let me = {};
 // The order that the ticket is to replace.
@@ -100,7 +102,8 @@ function showStatus(status) {
   $("subtitle").textContent = [status.account, status.venue, me.role !== "owner" && me.name].filter(Boolean).join(" · ");
   $("halt").hidden = me.role === "read" || !!status.desk_halt;
   $("unhalt").hidden = me.role !== "owner" || !status.desk_halt;
-  if (!status.desk_halt && $("brake").textContent?.startsWith("The halt was taken")) say("brake");
+  hasSeenHalt ||= !!status.desk_halt;
+  if (!status.desk_halt && (hasSeenHalt || $("brake").textContent?.startsWith("The halt was taken"))) say("brake");
   if (status.desk_halt) showLink("bad", "halted");
   else if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
@@ -230,7 +233,10 @@ async function brake(path, what, place) {
   }
 }
 
-$("halt").onclick = () => brake("halt", "The halt", "brake");
+$("halt").onclick = () => {
+  hasSeenHalt = false;
+  return brake("halt", "The halt", "brake");
+};
 $("cancel-all").onclick = () => brake("cancel", "The cancel", "cancelled");
 $("unhalt").onclick = () => {
   if (!confirm("Take orders again, from every user and program?")) return;

@@ -246,6 +246,16 @@ function checkBlockThatCannotFill() {
   assert.deepEqual(tab.$("blotter").cells.map((row) => row[2]), [200, 3, 2, 1].map((size) => `buy ${size} ACME`));
 }
 
+async function checkUnsavedHalt() {
+  const tab = open();
+  tab.showStatus({ slot_ms: 1000 });
+  const pressed = tab.$("halt").onclick();
+  tab.calls.pop().resolve({ ok: false, json: async () => ({ error: "not_saved", message: "it has acted" }) });
+  await pressed;
+  const isSaid = (desk_halt) => (tab.showStatus({ desk_halt }), !tab.$("brake").hidden);
+  assert.deepEqual([null, "halted", null].map(isSaid), [true, true, false], "a halt's notice outlasts it");
+}
+
 function checkLostTokens() {
   const tab = open();
   const said = (me) => (tab.showFailure({ error: "unauthorized" }, me), tab.$("link").shown[2]);
@@ -331,6 +341,7 @@ function checkReferences() {
   checkTicketsReference();
   checkBlockThatCannotFill();
   checkLostTokens();
+  await checkUnsavedHalt();
   await checkTicketThatHasMovedOn();
   await checkPlainOrderLikeALostReplacement();
   await checkStops();
