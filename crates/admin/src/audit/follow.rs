@@ -54,12 +54,13 @@ pub async fn follow(
             (None, Auditor::new(venue.clone(), scope, Vec::new()), Default::default())
         }
     };
-    if spokesman.is_some() && routes.archives.is_empty() && archive.is_none() {
+    let has_archive = !routes.archives.is_empty() || archive.is_some();
+    if spokesman.is_some() && !has_archive {
         warn!("its config.toml names no `archives`, so after a long absence it could not catch up");
     }
     let source = live_source(&venue, routes, archive, &meter)?;
     info!(name = venue.genesis.name, venue = %venue.id, from = from.0, height = auditor.ledger().height(), "auditing");
-    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, spokesman, &gauges)).await?
+    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, spokesman, has_archive, &gauges)).await?
 }
 
 /// A custodian's command has the folder for as long as it is checking a withdrawal.
@@ -78,6 +79,7 @@ fn run(
     mut source: BoxedSource,
     mut tenancy: Option<Tenancy>,
     mut spokesman: Option<Spokesman>,
+    has_archive: bool,
     gauges: &Gauges,
 ) -> Result<()> {
     auditor.use_every_thread();
@@ -85,7 +87,7 @@ fn run(
     let (mut whole_at, mut retry) = (Instant::now(), FIRST_RETRY);
     loop {
         let step = take_step(&mut auditor, &mut source);
-        if !auditor.has_skipped() {
+        if !(has_archive && auditor.has_skipped()) {
             (whole_at, retry) = (Instant::now(), FIRST_RETRY);
         } else if whole_at.elapsed() > retry && !is_behind(&auditor) {
             auditor.go_back(&mut *source)?;
