@@ -30,7 +30,7 @@ So a state is still lost if all seven disks are changed within `backlog_slots`.
 A node deletes its copy only while two archives say that they hold it, and fetches it again if one falls silent. That word comes over the authenticated link that already tells it which proofs they hold. It is not signed apart, as no third party would read it. An archive counts a state only once its present life has checked the hash. Two archives that lie together can now cost balances, where before they could cost only history. The limit keeps its default, because old keys are worth stealing, and a halt voids all that waits.
 
 ## Catching up
-An auditor calls its `archives` as it calls relays, and asks validators for proofs. If it had to skip blocks, and has an archive, it goes back after 20 s, and then ever less often. A gap or a missing proof that it has since verified is no longer an alarm, since that says nothing of the nodes. A late proof or release still is.
+An auditor calls its `archives` as it calls relays, and asks validators for proofs. If it had to skip blocks, and has an archive, it goes back after 20 s, and then ever less often. A gap that it has since verified is no longer an alarm, since that says nothing of the nodes. At first a missing proof cleared itself too. A simulator's test caught that, and rightly: nodes may have kept the proof back.
 
 Servers could tell an auditor of their archives. That would save one line of its settings, and let a validator choose whom it dials. It warns at its start instead.
 

@@ -176,12 +176,12 @@ impl Report {
         }
     }
 
-    /// The findings that no person has cleared. What the nodes did late stays among them. What the auditor could not
-    /// fetch, and has since verified, does not.
+    /// The findings that no person has cleared. One that has mended itself stays among them, but for blocks that the
+    /// auditor had skipped, which says nothing of the nodes.
     pub fn alarms(&self) -> impl Iterator<Item = &Finding> {
         self.findings.iter().filter(|finding| match self.standing(finding) {
             Standing::Open => true,
-            Standing::Mended => !matches!(finding.kind, Kind::Gap | Kind::ProofMissing),
+            Standing::Mended => finding.kind != Kind::Gap,
             Standing::Accepted => false,
         })
     }
