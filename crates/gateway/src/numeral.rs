@@ -60,7 +60,9 @@ pub fn check_typed_amount(text: &str, decimals: u8) -> Result<(), Problem> {
         return Ok(());
     };
     Err(Code::BadPrice.because(if numeral.decimals() > usize::from(decimals) {
-        format!("{text:?} has too many decimals: write at most {decimals}, and nothing that may mark thousands")
+        format!(
+            "{text:?} has too many decimals: write at most {decimals} decimals, and nothing that may mark thousands"
+        )
     } else if decimals == 0 {
         format!("write a whole number in digits alone, as the point in {text:?} may mark thousands")
     } else {
