@@ -238,14 +238,16 @@ fn whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_eithe
     let (folder, read) = (home.path(), |name| fs::read_to_string(home.path().join(name)).unwrap());
     let start = || {
         let words = format!("trader . --listen 127.0.77.5:0 --fix 127.0.77.5:0 --trust-uid {proxy}");
-        let daemon = Running::start(folder, &words);
+        let log = File::create(folder.join("log")).unwrap();
+        let daemon = Running(command(folder, &words).stdout(Stdio::null()).stderr(log).spawn().unwrap());
         until("the daemon", || run(folder, "balances").status.success());
         daemon
     };
-    let calls = |uid, token: &str| {
+    let status_of = |uid, token: &str| {
         let request = format!("GET /v1/balances HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n\r\n");
-        answer_to(uid, &read("address"), &request) == "HTTP/1.1 200"
+        answer_to(uid, &read("address"), &request)
     };
+    let calls = |uid, token: &str| status_of(uid, token) == "HTTP/1.1 200";
     let logs_on = |uid, token: &str| {
         let logon = Message::new("A").with(49, format!("{uid}-{token:.8}")).with(56, "QUILLMARK").with(34, 1);
         let logon = logon.with(52, timestamp(qm_primitives::Time::now())).with(98, 0).with(108, 30).with(554, token);
@@ -266,8 +268,18 @@ fn whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_eithe
     }
     assert_eq!(opens(stranger, overheard), [false; 2], "a stranger can call the daemon");
     let anns = String::from_utf8(run(folder, &format!("token add ann --role trade --uid {ann}")).stdout).unwrap();
-    assert_eq!([opens(ann, anns.trim()), opens(proxy, overheard)], [[true; 2]; 2]);
-    assert_eq!([opens(stranger, anns.trim()), opens(ann, overheard)], [[false; 2]; 2]);
+    assert_eq!([opens(proxy, overheard), opens(ann, overheard)], [[true; 2], [false; 2]]);
+    // With no venue a named token is only told to wait, once its user has been checked. FIX says why in the log alone.
+    let refusals =
+        || Vec::from_iter(read("log").lines().filter(|it| it.contains("Logon is refused")).map(String::from));
+    until("the refusals so far", || refusals().len() == 2);
+    for (uid, is_its_user, why) in [(ann, true, "yet to hear from the venue"), (stranger, false, "is not for user")] {
+        let (status, earlier) = (status_of(uid, anns.trim()), refusals().len());
+        assert_eq!(status, if is_its_user { "HTTP/1.1 503" } else { "HTTP/1.1 403" });
+        assert!(!logs_on(uid, anns.trim()));
+        until("the refusal", || refusals().len() > earlier);
+        assert!(refusals()[earlier].contains(why), "{:?}", refusals());
+    }
 }
 
 #[test]

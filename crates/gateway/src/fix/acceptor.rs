@@ -117,10 +117,10 @@ impl Acceptor {
             () = place.closed() => return Err(format!("{MAX_CONNECTIONS} later connections came before its Logon")),
         };
         let (logon, visitor) = self.settings.admit(&first, Time::now())?;
-        self.settings.users.check_caller(&visitor.user, &caller).map_err(|problem| problem.message)?;
+        let (users, user) = (&self.settings.users, visitor.user.clone());
+        users.check_caller(&user, &caller).and_then(|()| users.check(&user)).map_err(|problem| problem.message)?;
         let session = visitor.session(&logon.client);
         let seat = self.seat(session)?;
-        let user = visitor.user.clone();
         let opened = self.desk.call(|_, line| Conversation::open(line, logon, visitor, decoder, Time::now()));
         Ok((seat, user, opened.await.map_err(|problem| problem.message)?))
     }

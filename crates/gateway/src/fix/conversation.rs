@@ -55,7 +55,6 @@ impl FixSettings {
         let user = self.users.identify(shown, &[&self.token]).filter(|user| user.role != Role::Halt).ok_or(
             "Password (554) must be the contents of the file `token` in the daemon's folder, or a token that may read or trade",
         )?;
-        self.users.check(&user).map_err(|problem| problem.message)?;
         Ok((logon, Visitor { user, profile: self.profile.clone(), users: self.users.clone() }))
     }
 }

@@ -221,10 +221,10 @@ pub(super) async fn check_token(
     let user = guard.users().identify(shown.trim(), &[&guard.access.token, &guard.access.pass]);
     let is_lasting = !guard.access.pass.is(shown.trim());
     let user = user.ok_or_else(|| Code::Unauthorized.because(format!("the token is wrong: {advice}")))?;
+    let request = if is_lasting { check_caller(guard.users(), &user, request).await? } else { request };
     let is_brake = is_brake(request.method(), request.uri().path());
     guard.users().check_for(&user, is_brake)?;
     user.check(roles(request.method(), request.uri().path()))?;
-    let request = if is_lasting { check_caller(guard.users(), &user, request).await? } else { request };
     let mut request = spare_brakes(request, guard.pace(&user)).await?;
     request.extensions_mut().insert(user.clone());
     request.extensions_mut().insert(guard.clone());
