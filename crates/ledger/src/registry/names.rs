@@ -17,7 +17,7 @@ use qm_protocol::{
 };
 
 use super::Registry;
-use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
+use crate::rejection::{Checked, obsolete_if, valid_if};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Names {
@@ -119,12 +119,12 @@ impl Registry {
         })
     }
 
-    /// Some of them may be on the ledger already, as an auditor repeats itself until it reads its own.
+    /// Some of them may be on the ledger already, as an auditor repeats itself until it reads its own. They are never
+    /// early: only an awaited one can be verified, and relays hold what is early and charge it to its signer.
     pub fn check_countersignatures(&self, given: &Countersignatures) -> Checked {
         let Countersignatures { auditor, signatures } = given;
         valid_if(self.posts.auditors.contains(auditor), "the signer is no auditor of this venue")?;
         valid_if(signatures.len() <= Countersignatures::MOST, "there are too many signatures")?;
-        early_if(signatures.keys().any(|&it| it >= self.next_instruction()), "no instruction has that number yet")?;
         let awaited = self.awaited(given);
         obsolete_if(awaited.is_empty(), "no debit awaits those signatures")?;
         let is_sound = |(sequence, id): &(u64, VoucherId)| id.is_countersigned(auditor, &signatures[sequence]);

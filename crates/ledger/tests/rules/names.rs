@@ -110,7 +110,10 @@ fn only_auditors_countersign_and_only_a_debit() {
         Transaction::Countersignatures(Countersignatures { auditor, signatures: [(number, signature)].into() })
     };
     let sound = signed(auditor.public(), 0, debit.countersign(&auditor));
-    assert!(matches!(stage.ledger.check(&sound), Err(Rejection::Early(_))));
+    // A relay would hold an early one, and count it against the auditors.
+    for unknown in [&sound, &signed(auditor.public(), u64::MAX, debit.countersign(&custodian))] {
+        assert!(matches!(stage.ledger.check(unknown), Err(Rejection::Obsolete(_))));
+    }
     give(&mut stage, |it| withdraw(it, WITHDRAWAL));
     assert!(stage.ledger.check(&sound).is_err(), "it has no verdict");
     stage.slots(2);
