@@ -10,7 +10,7 @@
 //! | records that it lacks, and they are needed | a trader doubts ids that are not dated, and a maker halts |
 //! | neither | it goes on. Of the slots that it lacks, only those before [`LastWord::told_before`] can hold an id |
 //!
-//! Each life makes a version of the records, so no two give one number. A life that sees the number change, and has not given the
+//! Each life makes a version of the records, so no two give one number. A life that sees its number change, and has not given the
 //! new one, has been replaced, and leaves the relays. The one that replaced it sees only its own, and goes on.
 
 use std::collections::VecDeque;
@@ -197,8 +197,12 @@ impl Line {
 
     /// Takes a number that the ledger had as of this slot, and says whether it is another life's, and later than this one's.
     fn leave_if_replaced(&mut self, slot: Slot, word: u32) -> bool {
-        let Exchange { known, given, accepts_any, .. } = &self.exchange;
-        let is_later = known.is_some_and(|(as_of, known)| as_of < slot && known != word);
+        let Exchange { known, given, sealed, accepts_any, .. } = &self.exchange;
+        // Until its own is sealed, the number that it knows may be a running rival's. The rest of that changes with the rival's
+        // orders, and relays see a daemon leave.
+        let brakes = |word| Number::read(word).map(|number| number.brakes);
+        let differs = |known| if sealed.is_some() { known != word } else { brakes(known) != brakes(word) };
+        let is_later = known.is_some_and(|(as_of, known)| as_of < slot && differs(known));
         let is_anothers = Number::read(word).is_some() && given.iter().all(|given| given.word != word);
         let is_replaced = is_later && is_anothers && !accepts_any;
         if is_replaced {

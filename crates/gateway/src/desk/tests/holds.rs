@@ -191,6 +191,36 @@ fn a_daemon_that_a_standby_has_replaced_calls_back_its_orders_and_leaves_and_the
     }
 }
 
+/// Relays see a daemon leave, and can keep one from its turn while they drop a packet of the other's.
+#[test]
+fn a_daemon_that_awaits_its_turn_beside_another_leaves_for_a_brake_and_never_for_an_order() {
+    for (has_order, has_brake) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut first = at_home();
+        let copy = first.snapshot();
+        first.ledger.is_down = true;
+        let mut second = first.standby(&copy, 9);
+        (first.ledger.is_down, second.line.has_standby) = (false, true);
+        second.hear_last_word(9, false);
+
+        if has_order {
+            first.submit(request("a", 0)).unwrap();
+            first.keeper.cancel(&mut first.line, "a", "owner").unwrap();
+            first.hear(Report::Cancelled(ME, Slot(10)));
+        }
+        if has_brake {
+            first.halts();
+        }
+        assert_eq!(first.ledger.word != second.ledger.word, has_order || has_brake);
+        second.ledger.word = first.ledger.word;
+        second.hear_last_word(11, false);
+        assert_eq!(second.has_left, has_brake);
+        if !has_brake {
+            second.hear_last_word(12, true);
+            assert_eq!(second.line.mark.said.lost_ids_before.is_some(), has_order, "it would take the id again");
+        }
+    }
+}
+
 #[test]
 fn a_held_daemon_that_meets_another_leaves() {
     let mut rig = at_home();
