@@ -64,6 +64,8 @@ def load(page):
     page.goto(run(TRADER, "page").strip())
     expect(page.locator("#worth")).to_contain_text("The reference is")
     expect(page.locator("#balances")).to_contain_text("cash")
+    # Holding the clock moves it on, and the page would give up on lists that were still on their way.
+    expect(page.locator("#blotter td").first).to_be_visible()
     return page
 
 
@@ -348,13 +350,16 @@ def test_a_phone_lists_working_orders_oldest_first_with_legible_states_and_large
     newest, streams, lists = {"type": "order"} | trader.working()[0].model_dump(mode="json"), [], []
     blank.route_web_socket("**/v1/stream", lambda route: (route.connect_to_server(), streams.append(route)))
     blank.route(lambda url: "/v1/working" in url or "/v1/orders?" in url, lambda route: lists.append(route))
-    with blank.expect_request("**/v1/working*"):
-        blank.goto(run(TRADER, "page").strip())
-    streams[0].send(json.dumps(newest))
-    for size in sizes:
-        expect(line(blank, size)).to_be_visible()
-    for route in lists:
-        route.continue_()
+    # The stream tells of one order in each slot, and the page would give up on its lists meanwhile.
+    with clock_held(blank):
+        with blank.expect_request("**/v1/working*"):
+            blank.goto(run(TRADER, "page").strip())
+        streams[0].send(json.dumps(newest))
+        for size in sizes:
+            expect(line(blank, size)).to_be_visible()
+        for route in lists:
+            route.continue_()
+        expect(blank.locator("#blotter tr", has_text="buy 70 ").first).to_contain_text("unfilled")
     expect(blank.locator("#working li b")).to_contain_text([f"buy {size} ACME" for size in sizes])
     assert blank.locator("#blotter .pill", has_text="unfilled").first.evaluate(CONTRAST) >= 4.5
     assert min(it.bounding_box()["height"] for it in blank.locator(":is(button, input, select):visible").all()) >= 44
