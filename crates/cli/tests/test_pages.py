@@ -294,9 +294,16 @@ def test_a_phone_shows_the_result_of_cancel_all_where_it_was_pressed(page, trade
 
 def test_a_rule_whose_cap_has_room_for_one_slots_quotes_is_shown_as_quoting_while_their_report_is_awaited(blank):
     waits, why = False, "its cap is taken up by quotes whose reports have not come"
+    quoting = None
+
+    def has_prices(rule):
+        return not rule["withheld"] and any(band["bid"] or band["ask"] for band in rule["offer"]["bands"])
 
     def pass_on(route):
-        quoting = route.fetch().json()
+        # The first answer with prices stands, as a busy venue may leave any later packet empty for reasons of its own.
+        nonlocal quoting
+        if not quoting or not (waits or has_prices(quoting["rules"][0])):
+            quoting = route.fetch().json()
         for it in quoting["rules"] if waits else []:
             bands = [band | {"bid": None, "ask": None} for band in it["offer"]["bands"]]
             it |= {"waits": True, "withheld": why, "offer": it["offer"] | {"bands": bands}}
@@ -305,6 +312,7 @@ def test_a_rule_whose_cap_has_room_for_one_slots_quotes_is_shown_as_quoting_whil
     blank.route("**/v1/rules", pass_on)
     blank.goto(run(MAKER, "page").strip())
     card = blank.locator("#assets section").first
+    expect(card.locator("td b").first).to_be_visible()
     expect(card.locator(".pill")).to_have_text("quoting")
     waits = True
     for _ in range(3):
