@@ -1,6 +1,6 @@
 # Draft: makers are cleared by the next run
 
-Apply it with `git am journal/drafts/circuit/*.patch`. It is based on 27554ffb. **It is not ready to land:** see what is left. The second patch has the design and its figures.
+Apply it with `git am journal/drafts/circuit/*.patch`. It is based on 1d6bbc09. **It is not ready to land:** see what is left. The second patch has the design and its figures.
 
 ## Done
 - One circuit of 18 rounds, with no switch. Funds, limits, sizes and ties keep their rules. More than 512 lanes keep the queue.
@@ -27,7 +27,7 @@ All are counted. `genesis` refuses slots under 350 ms for the second row, and 30
 | `anonymity`, `neighbours`, and the largest sizes in the clear and steered | the first build only | passed |
 | the quick tests of `protocol`, `ledger`, `client`, `audit`, `node`, `relay`, `validator`, `selftest` and the desk: 925 | before the last changes to rows and the floor | 913 passed |
 | 234 of `protocol`, `ledger`, `client`, `gateway` and others, chosen by those failures | before the last edits | 228 passed |
-| the simulator's `planted::` | before the last edits | of the first 9 to end, 8 passed. Its `succession::` had not run |
+| the simulator's `planted::` | before the last edits | 15 ended before a time limit, and 14 passed. Its `succession::` did not end |
 
 ## Left
 1. **Three tests fail.**
