@@ -87,7 +87,7 @@ Ten names have gone since f2952bd. They were judged by somebody who wrote none o
 | `without_the_blocks_keys_ties_name_it_within_a_minute_or_two` | 9e9c05e | `without_the_lanes_keys_ties_name_it_within_a_minute_or_two` | Only renamed |
 
 ## Floods that are run by hand
-Nine tests in `cli/tests/hostile` are ignored. Each one's fix was taken out, and these tests, which CI runs with no venue, then failed.
+Nine tests in `cli/tests/hostile` were ignored, until [venues had cores of their own](../ci.md#cores-of-their-own). Each one's fix was taken out, and these tests, which CI runs with no venue, then failed.
 
 | by hand | what was put back | what failed |
 | --- | --- | --- |
