@@ -48,3 +48,6 @@ This script gave no result with the earlier release, whose venue did not get as 
 
 ## Tests
 `ledger/tests/rules/keeping.rs` has the rule. In `sim/tests/venue/proofs_kept.rs`, both tests of narrow links failed before, and `a_lone_triples_proof_outlasts_its_disks_though_every_validator_restarts_as_it_is_recorded` was expected to fail.
+
+## Two more schedules refuse slots
+On the merged code, seeds 249 and 259 of the 500 with `--costs` refuse slots needlessly, beside 194: three slots, and eight. No other promise breaks. In both a triple serves some early slots, on machines that need a slot for each run and so never make up a delay. Most of the refusals come ten seconds later, as the proofs fall behind. That is the known class, and they are listed with it. We suppose that the wait for the validators' word tips them over, and did not show it.
