@@ -4,7 +4,7 @@ Two patches on 679877fd, for `git am -3`. Neither is in the product. The first s
 
 | patch | for | state |
 | --- | --- | --- |
-| 1 | point 1: [falling behind](../../falling-behind.md) must not feed itself | built, and tested on virtual time |
+| 1 | point 1: [falling behind](../../falling-behind.md) must not feed itself | ends the collapse, but **does not yet pass** `lossy_links.py` |
 | 2 | part of point 2: writer threads for guests | passes clippy, and **has never been run** |
 
 ## Patch 1
@@ -36,12 +36,26 @@ The journal's design swaps whenever the client is overtaken, and waits longer af
 
 The first three were restated after their first run, and need a second reader. They were written for a queue of 3 s, so their limits now follow from the 12 s. The third lost a limit of 4 s on any wait, and gained a case and 20 slots. It found two faults, both mended: the client went back to a withholding relay once the path was calm, and withheld fingerprints drew copies without end.
 
-Of the client's 164 other tests, 27 were run, and pass unchanged. They include those of the standby, and most of those on catching up. Clippy passes for `qm-client` and `qm-relay`, with their tests.
+Of the client's 164 other tests, 44 were run, and pass unchanged. They include those of the standby, and most of those on catching up. Clippy passes for `qm-client` and `qm-relay`, with their tests.
 
-**Not run:** the other 137, every other crate's tests (`protocol/tests/admission.rs` is changed, and was not compiled), the simulator, the fuzzers, the capture test and `check.py --same-traffic`.
+**Not run:** the other 120, every other crate's tests (`protocol/tests/admission.rs` is changed, and was not compiled), the simulator, the fuzzers, the capture test and `check.py --same-traffic`.
 
 ### On real links
-Not measured yet.
+    scripts/lossy_links.py PROGRAM --dir D --seed N --traders 2000 --rate 20 --bottleneck 1.5 --keep-bottleneck --bursts 0.1 --after 30
+
+Release builds of 679877fd and of patch 1 ran in turn on a quiet 32-core machine, with a limit of 100 s. A healthy slot costs the relays 6.5 MB, and a wait is about 100 ms.
+
+**Without the patch no run finished,** as its traders were still behind at the limit. So there are no figures beside these. The journal's, of an earlier commit with other seeds and `--after 50`, are 48 to 56% of packets missed, 35 to 50 MB a slot, and a median wait of 10 to 12 s.
+
+| with the patch, seed | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| packets missed, of the whole run | 3.6% | 4.7% | 3.4% |
+| sampled orders missed after the bursts, of 600 | 0 | 0 | 0 |
+| relays' MB a slot: at most; in the last five slots | 11.3; 8.1 | 11.1; 7.8 | 9.4; 7.2 |
+| wait in the last five slots, ms: median; slowest | 385; 2,417 | 315; 2,309 | 233; 1,103 |
+| the script's exit code | 1 | 1 | 1 |
+
+It exits with 1 because the slowest still wait for over a slot. The journal's two unsafe switches did too, but reached 6.2 MB and 840 ms. So **11 to 25% more bytes than usual are still sent** 15 s after the bursts, and why was not found. Count these first: swaps, calls by clients whose standby's small marks pass the queue in time, and links that are made again.
 
 ### Left
 - A client that is over 16 slots behind is still sent live slots that it will drop. With 1.5 times the room it may never catch up. Send it only receipts.
