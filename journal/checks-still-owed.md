@@ -62,3 +62,14 @@ Nearly every script ran on two to four cores of a machine with a load of 200 to 
 `.ci/run` passed whole on 7c7e5509, in 1,889 s with warm builds, on 32 cores of family 26. Other venues ran beside its first twelve minutes. Later commits change only documents.
 An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. Four venues that ran beside it failed, at a load of about 600. Three refused slots or ran out of stock. The fourth had [a FIX report twice](bugs/fix-a-cancel-behind-its-own-write.md).
 `blackbox.py` also failed then, on seven cores that it shared with compilers. Its stock ran out, a proof was late, and it refused one slot as below the floor. We did not find out whether idle marks had a part in that. It has since passed twice on cores of its own.
+
+## Owed for format 4
+- **The whole capture test.** The freeze now branches on orders and retired ids, before the fixed send point. Only [a short run](capture.md) has been made.
+- **Full size.** [Two of three runs refused slots](the-cost-of-format-4.md). Suspects, none tested: the larger tables at every server, and the auditor that `replay` now runs beside them.
+- **The fast venue has no figure,** as it does not open behind `scripts/wan` with a link for each trader.
+- **Rigs from before format 4** need a time on each feed line, `--reference` on deposits, a voucher in place of "Pay instruction", and a repeat of a brake that answers `not_saved`. With those changes the scripts of the eight reported faults exit with 0.
+- **Never run on real processes:** a second auditor, daemons beside a lone triple's very late verdicts, and a consent that expires. Simulated venues have no auditor, so no sweep covers that rule. S3 was tried only on a mock and on moto.
+- **Not reviewed:** the stores' leases, consensus's files, the parsing of price lines, `day_value` and `Claim::adopt`. Most new tests were not seen to fail without their fixes.
+- **Tests that are weaker than those they replace,** by [the review](review-of-format-4.md): brakes across a snapshot, the two FIX ids, the ledger model's deadline, a maker's copied folder, idle packets, and `check.py` for an order that went as cover. P155 now promises a hold only if the folder lacks a confirmed brake.
+- **A ledger that seemed to stand for 71 s** after nodes were wiped in turn on busy cores did not show again in two runs. Its cause is not known.
+- **Deletions that were planned, and not made:** twins' claims, and most of `desk/unlisted.rs` and `line/hold.rs`.

@@ -104,3 +104,31 @@ So they apply only to the everyday groups, on four cores or fewer. CI, and every
 ## Four venues at once
 A venue is cheaper than when it was given ten cores, so four now share the 32. They took 5.9 minutes, and not 7.5. With that, `.ci/run` took 18.0 minutes from a clean checkout at bfdbdee0.
 One venue's test failed in that run, for [a cause in the replay's recorder](bugs/a-record-that-lacked-a-proof.md#and-one-that-had-a-proof-too-many). The everyday profile for few cores has not been timed on two.
+
+## Cores of their own
+CI took 35 minutes, and the aim was 20. **It takes 32, with more tests in it.** This is 5c8cb78b on 32 cores of family 26, once. The tests' libraries and the programs of earlier formats were built already, and a tester had six of the cores for the first five minutes.
+
+| step | took, s | ended at, s |
+| --- | ---: | ---: |
+| `older`, `format`, `fuzz`, `python` | 0, 2, 19, 38 | 39 |
+| `build` | 135 | 136 |
+| `clippy` | 339 | 340 |
+| `everyday`, `s3`, `groups` | 273, 145, 13 | 567 |
+| `dist` | 795 | 796 |
+| `slow` | 783 | 919 |
+| `sweeps` | 943 | 1,079 |
+| `venues` | 860 | 1,939 |
+
+- **Pinning.** `scripts/own-cores` holds each venue to four, six or seven cores, so five to eight run at once, and none runs alone. The 41 tests take 4,768 s in all, in 14 minutes. They now include the nine floods and two more upgrades, which by the old rules would have added some 17 minutes. The runbook keeps its one-second slots on six cores.
+- **The old programs** are cached by commit, patch, compiler and flags. Each took 20 to 25 minutes of a core, and there are now three.
+- **A test that cannot run** fails if `CI` is set.
+- **Venues beside the sweeps, by priority alone, failed at once.** At nice -20 the runbook's first venue still ran out of sheets, and its nodes fell silent. Nodes put their background work at nice 10, below the sweeps that we had raised. With separate cores the same 18 tests passed.
+
+What is left is the first phase: 18 minutes in which all cores are busy. The slow tests and the sweeps are most of it. One sweep of 500 schedules is 43 minutes of a core. The desk's new test of rollbacks is 8, and the archive's tests of mending several each. Twenty minutes needs cheaper schedules, or passes that are reused when a test's program has not changed. Neither was tried.
+
+## The loop for one crate
+`scripts/test crate DIR` builds incrementally, with only the cryptography fully optimised. At first each choice of packages turned on other features of `syn`, `tokio` and others, and so built most libraries again: over ten minutes on a crowded machine. Cargo's own cure is not stable yet. `qm-features` has no code, and names the tests' features as dev-dependencies, so selecting it too reuses the workspace's build. After that, an edit of `protocol` and its tests took 13 s.
+As ordinary dependencies those features would have put the tests' hooks into `cargo build`.
+
+## The split of the program
+`cli` became `home`, `serve`, `trade`, `admin` and `lab`, by moves alone. `folder.rs` called upwards in three places, so cards, thread pools and the folder of predecessors moved down into `home`. The crates are side by side in `crates/`, as a folder of their own would not match the workspace's one pattern. `gateway` is not yet split.

@@ -1,4 +1,4 @@
-# Relays: a draft for issue 62
+# Relays: a draft
 
 Two patches on 679877fd, for `git am -3`. Neither is in the product. The first stands alone.
 
