@@ -64,7 +64,7 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 `blackbox.py` also failed then, on seven cores that it shared with compilers. Its stock ran out, a proof was late, and it refused one slot as below the floor. We did not find out whether idle marks had a part in that. It has since passed twice on cores of its own.
 
 ## Owed for format 4
-- **The whole capture test.** The freeze now branches on orders and retired ids, before the fixed send point. Only [a short run](capture.md) has been made.
+- **The whole capture test.** The freeze now branches on orders and retired ids, before the fixed send point. Only [a short run](capture.md) has been made, which missed its planted leak of time.
 - **Full size.** [Two of three runs refused slots](the-cost-of-format-4.md). Suspects, none tested: the larger tables at every server, and the auditor that `replay` now runs beside them.
 - **The fast venue has no figure,** as it does not open behind `scripts/wan` with a link for each trader.
 - **Rigs from before format 4** need a time on each feed line, `--reference` on deposits, a voucher in place of "Pay instruction", and a repeat of a brake that answers `not_saved`. With those changes the scripts of the eight reported faults exit with 0.

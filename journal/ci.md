@@ -124,6 +124,8 @@ CI took 35 minutes, and the aim was 20. **It takes 32, with more tests in it.** 
 - **A test that cannot run** fails if `CI` is set.
 - **Venues beside the sweeps, by priority alone, failed at once.** At nice -20 the runbook's first venue still ran out of sheets, and its nodes fell silent. Nodes put their background work at nice 10, below the sweeps that we had raised. With separate cores the same 18 tests passed.
 
+That run failed one test, as four new hash labels were not listed as local. After that was mended, the test passed, and the 41 venues passed a second time.
+
 What is left is the first phase: 18 minutes in which all cores are busy. The slow tests and the sweeps are most of it. One sweep of 500 schedules is 43 minutes of a core. The desk's new test of rollbacks is 8, and the archive's tests of mending several each. Twenty minutes needs cheaper schedules, or passes that are reused when a test's program has not changed. Neither was tried.
 
 ## The loop for one crate
