@@ -136,4 +136,4 @@ So it would have seen 24 to 42 µs, where the earlier runs on a quiet machine wo
 
 **The whole run, at 7c7e5509,** [passed](capture/7c7e5509.md): 2,000 slots, no test fired, and both planted leaks were caught. It would have seen 33 to 52 µs.
 
-**On 152be26e,** which is format 4, a run of 500 slots on four cores beside CI's venues exited with 1, and **shows nothing about timing:** it missed the planted leak of 100 µs (p = 7e-6). It caught the extra byte. Of the honest venue's rows, 3 fired.
+**On 152be26e,** which is format 4, a run of 500 slots on four cores beside CI's venues exited with 1, and **shows nothing about timing:** it missed the planted leak of 100 µs (p = 7e-6). It caught the extra byte. No test fired on the honest venue, where it would have seen 79 to 161 µs.
