@@ -70,6 +70,8 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 - **Rigs from before format 4** need a time on each feed line, `--reference` on deposits, a voucher in place of "Pay instruction", and a repeat of a brake that answers `not_saved`. With those changes the scripts of the eight reported faults exit with 0.
 - **Never run on real processes:** a second auditor, daemons beside a lone triple's very late verdicts, and a consent that expires. Simulated venues have no auditor, so no sweep covers that rule. S3 was tried only on a mock and on moto.
 - **Not reviewed:** the stores' leases, consensus's files, the parsing of price lines, `day_value` and `Claim::adopt`. Most new tests were not seen to fail without their fixes.
-- **Tests that are weaker than those they replace,** by [the review](review-of-format-4.md): brakes across a snapshot, the two FIX ids, the ledger model's deadline, a maker's copied folder, idle packets, and `check.py` for an order that went as cover. P155 now promises a hold only if the folder lacks a confirmed brake.
+- **Tests that are weaker than those they replace,** by [the review](review-of-format-4.md): brakes across a snapshot, the two FIX ids, the ledger model's deadline, a maker's copied folder, idle packets, and `check.py` for an order that went as cover. P155 is broken for a folder that lacks no confirmed brake, and no test is expected to fail for that.
 - **A ledger that seemed to stand for 71 s** after nodes were wiped in turn on busy cores did not show again in two runs. Its cause is not known.
 - **Deletions that were planned, and not made:** twins' claims, and most of `desk/unlisted.rs` and `line/hold.rs`.
+- **Open bugs with no test that is expected to fail:** an unconfirmed brake or an `unfilled` id across a restore, an early `confirm-brakes`, a rival's brake showing to relays, and a deposit repeated after the books and the key are both lost.
+- **The review was of 3de7a99e,** and so was the outside check. The review's own two fixes, and the later changes to auditors and to the order of token checks, have had neither.
