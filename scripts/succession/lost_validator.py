@@ -10,6 +10,7 @@ last resort reads every balance, and each must be what it was.
 import argparse
 import csv
 import json
+import math
 import shutil
 import tempfile
 import time
@@ -17,9 +18,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from parties import NODES, RELAYS, VALIDATORS, Site, at_once, until
+from parties import NODES, VALIDATORS, Site, at_once, until
 
 STAYING = VALIDATORS[:3]
+TRADERS_A_RELAY = 8192
 
 
 @contextmanager
@@ -45,7 +47,8 @@ def await_proved_deposit(site: Site, lots: int, seconds: int) -> None:
 def rehearse(site: Site, args: argparse.Namespace) -> None:
     symbols = ["ACME", "BOLT", *[f"S{i}" for i in range(args.assets - 2)]]
     tables = f"[capacity]\ntraders = {args.traders}\nmakers = {args.makers}\npeak = {args.peak}\n"
-    description = site.describe(symbols, f"{tables}[terms]\nslot_ms = {args.slot_ms}\n")
+    relays = [f"relay{i}" for i in range(max(2, math.ceil(args.traders / TRADERS_A_RELAY)))]
+    description = site.describe(symbols, f"{tables}[terms]\nslot_ms = {args.slot_ms}\n", relays)
     accounts = [(role, f"{role}{i}") for role, count in [("trader", args.traders), ("maker", args.makers)] for i in range(count)]
     with timed("(before) the accounts' keys"):
         at_once(lambda account: site.run("keygen {} accounts/{}".format(*account)), accounts)
@@ -59,7 +62,7 @@ def rehearse(site: Site, args: argparse.Namespace) -> None:
         site.found(f"{description}stock_slots = 6\n{listed}")
     shutil.copy(site.root / "genesis.json", site.root / "accounts/trader1")
     with timed("(before) the old venue's first proved slot"):
-        site.start(*NODES, *VALIDATORS, *RELAYS)
+        site.start(*NODES, *VALIDATORS, *relays)
         await_proved_deposit(site, 3, args.patience)
     site.stop(*NODES)
     site.stop(*site.running)
@@ -72,7 +75,7 @@ def rehearse(site: Site, args: argparse.Namespace) -> None:
         with timed("genesis"):
             stock = f"stock_slots = {args.stock}\n" if args.stock else ""
             site.make_successor(description.replace("validator3", "validator4") + stock, NODES, copies)
-        others = [*NODES, *RELAYS, "custodian", "prices", "accounts/trader1"]
+        others = [*NODES, *relays, "custodian", "prices", "accounts/trader1"]
         with timed("succeed --check"):
             at_once(lambda name: site.run(f"succeed {name} --genesis next.json --check " + copies * (name in STAYING)), STAYING + others)
         with timed("the validators' succeed"):
@@ -83,7 +86,7 @@ def rehearse(site: Site, args: argparse.Namespace) -> None:
         for name in [".", "validator4"]:
             shutil.copy(site.root / "next.json", site.root / name / "genesis.json")
         with timed("from the start, through the opening stock, to the first proved slot"):
-            site.start(*NODES, *STAYING, "validator4", *RELAYS)
+            site.start(*NODES, *STAYING, "validator4", *relays)
             await_proved_deposit(site, 4, args.patience)
     assert site.json("status")["slots_decided"] > json.loads(site.read("estate.json"))["end"]["next_seal"]
     site.stop(*NODES)

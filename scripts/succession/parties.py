@@ -71,10 +71,10 @@ class Site:
             if role in ("trader", "maker"):
                 self.write(f"{name}/config.toml", f'listen = "127.0.0.1:{self.port}"\n' + self.read(f"{name}/config.toml"))
 
-    def describe(self, symbols: list[str], tables: str) -> str:
+    def describe(self, symbols: list[str], tables: str, relays: list[str] = RELAYS) -> str:
         """Makes the servers' keys, and gives a description that has no accounts."""
         text = f'name = "Rehearsal"\nsymbols = {json.dumps(symbols)}\ncash_decimals = 2\n'
-        for role, names in [("node", NODES), ("validator", VALIDATORS), ("relay", RELAYS)]:
+        for role, names in [("node", NODES), ("validator", VALIDATORS), ("relay", relays)]:
             self.keygen(role, *names)
             text += f"{role}s = {json.dumps([f'{name}/public.json' for name in names])}\n"
         for role in ["custodian", "prices"]:

@@ -23,8 +23,6 @@ use tracing::info;
 
 use crate::watch::{Watch, Watching};
 
-/// A relay is open to every trader, and the other servers only to a few auditors.
-const RELAY_GUESTS: usize = 16_384;
 const KEEP_MINUTES: u32 = 60;
 /// A relay whose last block is older than this is catching up.
 const RELAY_LAG: Duration = Duration::from_secs(3);
@@ -200,7 +198,9 @@ impl Server {
         let venue = self.venue.clone();
         self.take_place(Recipient::Relay, venue.genesis.relays.iter())?;
         let gauges = self.start_monitor()?;
-        self.settings.bounds.guests = self.config.guests.unwrap_or(RELAY_GUESTS);
+        let shape = venue.genesis.shape;
+        self.settings.bounds.guests =
+            self.config.guests.unwrap_or(qm_protocol::usual_guests(shape.traders, shape.makers));
         let mut shell = Shell::start(wrap(Relay::new(venue, qm_relay::Config::default())), self.settings)?;
         loop {
             if let qm_relay::Note::Status(status) = shell.report().await? {

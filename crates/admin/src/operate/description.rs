@@ -15,6 +15,7 @@ use qm_market::{BANDS, Balances, Ladder, Limits, Lots, Slot};
 use qm_matching::{Matching, Shape};
 use qm_primitives::{NODES, Word};
 use qm_proof::Params;
+use qm_protocol::{ADVISED_TRADERS_A_RELAY, TRADERS_A_RELAY, least_relays};
 use qm_protocol::{AccountKeys, Audits, Conclusion, FalseProof, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
 use serde::Deserialize;
 
@@ -114,6 +115,10 @@ impl MakeGenesis {
         let Genesis { name, symbols, shape, terms, traders, makers, validators, relays, .. } = &venue.genesis;
         tell!("{out} is the genesis file of {name}");
         tell!("  servers   {NODES} nodes, {} validators, {} relays", validators.len(), relays.len());
+        let advised = shape.traders.div_ceil(ADVISED_TRADERS_A_RELAY) as usize;
+        if relays.len() < advised {
+            tell!("            with a link for each trader, {advised} relays would shorten the wait");
+        }
         tell!("  assets    {}", symbols.join(" "));
         tell!("  ladder    {}", Listing::of(&venue.genesis).ladder_in_words().join("\n            "));
         tell!(
@@ -262,6 +267,7 @@ impl Description {
         let matching = Matching::new(shape, limits, ladder.clone())?;
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
+        check_relays(self.relays.len(), shape.traders)?;
 
         let trustee = self.trustee.map(|it| card!(folder.join(it), Trustee)).transpose()?;
         let nodes = each(&self.nodes, |it| card!(folder.join(it), Node))?;
@@ -391,6 +397,18 @@ fn check_sizes(matching: &Matching, predecessor: Option<(u32, Params)>) -> Resul
     Ok(proof)
 }
 
+fn check_relays(listed: usize, traders: u32) -> Result<()> {
+    let least = least_relays(traders);
+    ensure!(listed >= 2, "relays: list at least {least}");
+    ensure!(
+        listed >= least,
+        "relays: {listed} cannot carry {traders} traders, who each link to two. List at least {least}, each from its own \
+         `quillmark keygen relay`, or lower capacity.traders to {}",
+        listed as u32 * TRADERS_A_RELAY
+    );
+    Ok(())
+}
+
 /// A node that lacks the balances, a tape or a run's words fetches them in one message.
 fn check_longest_file(words: usize) -> Result<()> {
     let (needed, most) = ((words * size_of::<Word>()).div_ceil(1 << 20), (LONGEST_MESSAGE_BYTES >> 20) - 1);
@@ -476,11 +494,25 @@ mod tests {
 
     /// Whether a capacity is turned down with these words. No card is there, so one that will do is turned down for that.
     fn is_turned_down(capacity: Capacity, words: &str) -> bool {
+        refusal_with(least_relays(capacity.traders), capacity).contains(words)
+    }
+
+    fn refusal_with(relays: usize, capacity: Capacity) -> String {
         let mut description: Description = toml::from_str(include_str!("../../../../deploy/venue.toml")).unwrap();
         description.symbols = Vec::from_iter((0..32).map(|asset| format!("A{asset}")));
         (description.capacity, description.ladder) = (capacity, LadderTable::default());
         description.terms.insert("slot_ms".into(), 10_000.into());
-        format!("{:#}", description.genesis(Path::new("/nowhere")).err().unwrap()).contains(words)
+        description.relays.resize(relays, "relay.json".into());
+        format!("{:#}", description.genesis(Path::new("/nowhere")).err().unwrap())
+    }
+
+    #[test]
+    fn too_few_relays_are_turned_down_and_both_cures_are_named() {
+        let refusal = |relays, traders| refusal_with(relays, Capacity { traders, makers: 2, peak: 8 });
+        let complaint = refusal(2, 40_000);
+        assert!(complaint.contains("List at least 5") && complaint.ends_with("traders to 16384"), "{complaint}");
+        assert!(refusal(2, 16_385).starts_with("relays") && refusal(4, 40_000).starts_with("relays"));
+        assert!(refusal(2, 16_384).contains("/nowhere") && refusal(5, 40_000).contains("/nowhere"));
     }
 
     #[test]

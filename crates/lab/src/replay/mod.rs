@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use qm_home::folder::read_text;
 use qm_home::output::{remark, tell};
 use qm_primitives::Digest;
-use qm_protocol::Keyring;
+use qm_protocol::{Keyring, least_relays};
 
 use crate::stage::{Host, Layout, Part, Staging, Workload, prepare};
 
@@ -28,6 +28,9 @@ pub struct Replay {
     /// Keep the processes' folders, with their logs, here [default: a temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// How many relays to run [default: the fewest that `genesis` allows]
+    #[arg(long, value_name = "COUNT")]
+    relays: Option<usize>,
     #[command(flatten)]
     staging: Staging,
 }
@@ -84,18 +87,25 @@ impl Replay {
             }
             None => {
                 let (workload, record) = self.workload.zip(self.record).context("name a workload and a record")?;
-                on_loopback(&workload, &record, self.dir.as_deref(), &self.staging).await
+                on_loopback(&workload, &record, self.dir.as_deref(), self.relays, &self.staging).await
             }
         }
     }
 }
 
-async fn on_loopback(workload: &Path, record: &Path, dir: Option<&Path>, staging: &Staging) -> Result<()> {
+async fn on_loopback(
+    workload: &Path,
+    record: &Path,
+    dir: Option<&Path>,
+    relays: Option<usize>,
+    staging: &Staging,
+) -> Result<()> {
     remark!("reading the workload, and making every party's keys");
     let workload = Workload::read(workload)?;
     make_room(record)?;
     let scratch = tempfile::Builder::new().prefix("quillmark-").tempdir()?;
-    let layout = Layout::loopback(workload.traders.len() as u32, true)?;
+    let traders = workload.traders.len() as u32;
+    let layout = Layout::loopback_with(relays.unwrap_or(least_relays(traders)), traders, true)?;
     let folders = prepare(&workload, &layout, staging, &Keyring::new(&rand::random()), dir.unwrap_or(scratch.path()))?;
     drop(workload);
     let part = host(&folders[0]).await?;

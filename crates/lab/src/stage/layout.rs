@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use qm_net::Ports;
 use qm_primitives::NODES;
+use qm_protocol::least_relays;
 
 use super::curtain::Company;
 use super::{Member, Role};
@@ -10,6 +11,8 @@ use super::{Member, Role};
 const DEFAULT_FIRST_PORT: u16 = 7400;
 /// Its own, consensus's, and the monitor's.
 const PORTS_A_SERVER: u16 = 3;
+/// On one machine.
+const VALIDATORS: usize = 4;
 
 /// One machine.
 #[derive(Debug)]
@@ -68,10 +71,17 @@ impl Layout {
         Ok(layout)
     }
 
-    /// A whole venue on this machine's loopback, on ports that are free.
+    /// A whole venue on this machine's loopback, on ports that are free, with the fewest relays that will do.
     pub fn loopback(traders: u32, recorded: bool) -> Result<Self> {
+        Self::loopback_with(least_relays(traders), traders, recorded)
+    }
+
+    /// The same, with so many relays.
+    pub fn loopback_with(relays: usize, traders: u32, recorded: bool) -> Result<Self> {
+        let most = usize::from(Ports::COUNT / PORTS_A_SERVER) - VALIDATORS - NODES - 1;
+        ensure!(relays <= most, "one machine runs at most {most} relays: for {relays}, use `replay prepare --hosts`");
         let trader_processes = traders.div_ceil(2_500).clamp(2, 16) as usize;
-        let counts = [4, NODES, 2, trader_processes, 1, 1, recorded.into()];
+        let counts = [VALIDATORS, NODES, relays, trader_processes, 1, 1, recorded.into()];
         let members: Vec<_> = Role::ALL.into_iter().zip(counts).flat_map(|(role, count)| role.members(count)).collect();
         let claim = Ports::claim()?;
         let first_port = claim.port(0);
@@ -137,6 +147,13 @@ mod tests {
         let error = |from, to| Layout::parse(&HOSTS.replace(from, to)).unwrap_err().to_string();
         assert!(error("node5", "node4").starts_with("node5 is missing"));
         assert_eq!(error("relay1", ""), "a venue cannot have 1 of relay");
+    }
+
+    #[test]
+    fn a_local_venue_has_relays_enough_for_its_traders() {
+        let relays = |traders| Layout::loopback(traders, true).map(|layout| layout.count(Role::Relay));
+        assert_eq!([10, 16_384, 16_385, 40_000].map(|traders| relays(traders).unwrap()), [2, 2, 3, 5]);
+        assert!(relays(200_000).unwrap_err().to_string().ends_with("`replay prepare --hosts`"));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use qm_market::{MakerId, TraderId};
 use qm_matching::{Matching, Shape};
 use qm_primitives::encode;
 use qm_proof::Params;
-use qm_protocol::{Blueprint, Keyring, Secrets, Terms};
+use qm_protocol::{Blueprint, Keyring, Secrets, Terms, least_relays};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -181,7 +181,6 @@ pub fn prepare(
                     Role::Validator => Some(BLOCK_MINUTES),
                     _ => None,
                 },
-                guests: (member.role == Role::Relay).then_some(workload.traders.len() + workload.makers.len() + 2_000),
                 ..Config::default()
             };
             write_member(workload, layout, keyring, member, &config, &folder)?;
@@ -203,6 +202,8 @@ pub fn prepare(
 fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32) -> Result<Blueprint> {
     let stock = staging.stock.unwrap_or_else(|| stock_needed(&workload.faults, workload.cues.len() as u64));
     let (traders, makers) = (workload.traders.len() as u32, workload.makers.len() as u16);
+    let (relays, least) = (layout.addresses(Role::Relay), least_relays(traders));
+    ensure!(relays.len() >= least, "{traders} traders need at least {least} relays, and not {}", relays.len());
     let mut terms = Terms::new(staging.slot_ms);
     if staging.archive.is_some() {
         terms.keep_proofs_slots = TRIAL_PROOF_MS.div_ceil(staging.slot_ms);
@@ -226,7 +227,7 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
         auditors: 1,
         nodes: layout.addresses(Role::Node).try_into().ok().context("a venue has seven nodes")?,
         validators: layout.addresses(Role::Validator),
-        relays: layout.addresses(Role::Relay),
+        relays,
         traders: workload.traders.clone(),
         makers: workload.makers.clone(),
     })
