@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use qm_gateway::fix::{Decoder, Logon, Message, Numbers, Output, Profile, Request, Session};
+use qm_fix::{Decoder, Logon, Message, Numbers, Output, Profile, Request, Session};
 use qm_primitives::Time;
 
 const HEADER: &str = "49=F|56=Q|52=20270115-08:00:00.000";

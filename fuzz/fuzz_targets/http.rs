@@ -1,8 +1,9 @@
 //! The bodies that a daemon takes: an order, and a maker's rules as JSON or TOML.
 #![no_main]
 
-use qm_gateway::http::parse;
-use qm_gateway::{OrderRequest, RuleSet};
+use qm_api::{OrderRequest, RuleSet};
+use qm_maker::RuleChecks;
+use qm_web::http::parse;
 
 const SEEDS: [&str; 3] = [
     r#"{"id": "2027-0001", "side": "buy", "size": 250, "symbol": "ACME", "limit": "101.25", "retry_slots": 3}"#,

@@ -73,8 +73,8 @@ macro_rules! choices_target {
 }
 
 /// For the doors of a daemon.
-pub fn listing() -> qm_gateway::Listing {
+pub fn listing() -> qm_api::Listing {
     let symbols = ["ACME", "BOLT", "CORE", "DYNE"].map(String::from).to_vec();
     let limits = qm_market::Limits { assets: 4, ..Default::default() };
-    qm_gateway::Listing { symbols, decimals: 2, limits, ladder: qm_market::Ladder::usual(4) }
+    qm_api::Listing { symbols, decimals: 2, limits, ladder: qm_market::Ladder::usual(4) }
 }

@@ -14,21 +14,17 @@
 //!
 //! Doors that have stalled could not read a brake, so everything is then stopped as if they had.
 
-#[cfg(test)]
-mod tests;
-
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use qm_api::{Listing, Problem};
 use qm_client::Veto;
 use qm_market::{Asset, Book, Price, Side, Slot};
 
-use crate::{Listing, Problem};
-
 /// What is to stop.
-pub(crate) enum Brake {
+pub enum Brake {
     /// The orders or the quotes in these assets, or in all, on this side of a trader's, or on both.
     Books(Option<Vec<Asset>>, Option<Side>),
     /// The tries that go by this name.
@@ -61,15 +57,15 @@ impl Brake {
 pub struct Name(u64);
 
 impl Name {
-    pub(crate) fn order(id: &str) -> Self {
+    pub fn order(id: &str) -> Self {
         Self::of(("order", id))
     }
 
-    pub(crate) fn parent(id: &str) -> Self {
+    pub fn parent(id: &str) -> Self {
         Self::of(("parent", id))
     }
 
-    pub(crate) fn user(name: &str) -> Self {
+    pub fn user(name: &str) -> Self {
         Self::of(("user", name))
     }
 
@@ -83,18 +79,18 @@ impl Name {
 /// A try that the client has been given, and all that a brake could mean it by.
 pub struct Try {
     /// Its order's id, and its user's name. A slice also has its parent's, and those of the other slices that are out.
-    pub(crate) names: Vec<Name>,
+    pub names: Vec<Name>,
     /// The orders whose place it has taken.
-    pub(crate) forebears: Arc<[Name]>,
+    pub forebears: Arc<[Name]>,
     /// Its asset and side. A slice also has those of its parent's other legs.
-    pub(crate) books: Vec<(Asset, Side)>,
+    pub books: Vec<(Asset, Side)>,
     /// See [`Veto::ceiling`].
-    pub(crate) ceiling: Option<(Book, Price)>,
+    pub ceiling: Option<(Book, Price)>,
 }
 
 /// See the module. Its lock is never held over a wait.
 #[derive(Default)]
-pub(crate) struct Brakes(Mutex<State>);
+pub struct Brakes(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -112,7 +108,7 @@ impl State {
 }
 
 /// A brake holds until this is dropped.
-pub(crate) struct Pressed(Arc<Brakes>, u64);
+pub struct Pressed(Arc<Brakes>, u64);
 
 impl Drop for Pressed {
     fn drop(&mut self) {
@@ -136,6 +132,12 @@ impl Brakes {
     /// Takes the doors' word that they are reading, which is good for so long.
     pub fn attend_for(&self, span: Duration) {
         self.state().attended_until = Some(Instant::now() + span);
+    }
+
+    /// How many are pressed.
+    #[cfg(feature = "testing")]
+    pub fn pressed(&self) -> usize {
+        self.state().pressed.len()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

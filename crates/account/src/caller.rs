@@ -32,7 +32,7 @@ const INODE_AT: usize = 68;
 
 /// See the module.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Caller {
+pub enum Caller {
     /// The user with this number.
     Local(u32),
     /// Another machine, which only `--allow-remote` lets in.

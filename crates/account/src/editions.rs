@@ -12,7 +12,7 @@ use qm_market::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::line::Line;
-use crate::store::Mark;
+use crate::mark::Mark;
 
 /// A maker counted its editions in runs of up to this many.
 const RUN_EDITIONS: u32 = 1024;
@@ -44,7 +44,7 @@ pub struct OldEditions {
 impl OldEditions {
     /// For a folder with no such file, as those of format 2 are. Its daemon can have sent so far beyond its records. Records that
     /// were begun in a succession name a slot too, but have read none.
-    pub(crate) fn beside(mark: &Mark, reach_slots: u64) -> Self {
+    pub fn beside(mark: &Mark, reach_slots: u64) -> Self {
         let are_blank = mark.entries == 0 && mark.doubts.contains(Slot(0));
         let confirmed_before = mark.next.filter(|_| !are_blank).map_or(Slot(0), |next| Slot(next.0 + reach_slots));
         Self { confirmed_before, ..Self::default() }
@@ -55,7 +55,7 @@ impl OldEditions {
     }
 
     /// The slots before `first_slot` that may show a brake which the folder lacks.
-    pub(crate) fn unconfirmed(&self, first_slot: Slot) -> Range<Slot> {
+    pub fn unconfirmed(&self, first_slot: Slot) -> Range<Slot> {
         if self.first_sent.is_some() { self.confirmed_before..first_slot } else { Slot(0)..Slot(0) }
     }
 
@@ -85,13 +85,13 @@ impl OldStops {
 
 /// What one of the account's packets named.
 #[derive(Clone, Copy)]
-pub(super) enum Named {
+pub enum Named {
     Cover(u16),
     Quotes { edition: u32, has_quotes: bool },
 }
 
 /// Holds or halts the daemon if the packet is from a folder, or from records, that came after its own.
-pub(super) fn check_packet(line: &mut Line, slot: Slot, named: Named, strays: &mut u32) {
+pub fn check_packet(line: &mut Line, slot: Slot, named: Named, strays: &mut u32) {
     if let Some(old) = line.hold.old_editions().filter(|old| old.confirmed_before <= slot) {
         let is_own = match named {
             Named::Cover(number) => number == 0 || old.numbers.contains(&number),
@@ -115,10 +115,10 @@ pub(super) fn check_packet(line: &mut Line, slot: Slot, named: Named, strays: &m
 
 /// A maker's folder had an empty file that was named after the latest edition of its stops. If the records never had that, they
 /// are a backup, and it halts. The halt is on disk before the file goes.
-pub(crate) fn take_over_anchors(line: &mut Line) -> Result<(), crate::StoreError> {
+pub fn take_over_anchors(line: &mut Line) -> Result<(), qm_store::StoreError> {
     let list = |folder: &Path| fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>();
     for folder in [line.home.clone(), line.folder.clone()] {
-        for file in list(&folder).map_err(crate::store::disk)? {
+        for file in list(&folder).map_err(qm_store::disk)? {
             let edition = file.file_name().and_then(|name| name.to_str()?.strip_prefix("edition-")?.parse().ok());
             let Some(edition) = edition else { continue };
             let stops = &mut line.mark.stops;
@@ -129,7 +129,7 @@ pub(crate) fn take_over_anchors(line: &mut Line) -> Result<(), crate::StoreError
             }
             line.hold.edit_old_editions(|old| old.last_editions.extend((last > 0).then_some(last)));
             line.commit()?;
-            fs::remove_file(file).map_err(crate::store::disk)?;
+            fs::remove_file(file).map_err(qm_store::disk)?;
         }
     }
     Ok(())

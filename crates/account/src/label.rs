@@ -2,17 +2,18 @@
 //!
 //! An order has its id's [`Label`], and a slice its parent's. The label's mark says which FIX session sent it.
 
+use qm_api::OrderRequest;
 use qm_client::Label;
+use qm_primitives::Digest;
+use qm_store::{Shelf, StoreError};
 
 use crate::line::Line;
-use crate::store::Shelf;
-use crate::{OrderRequest, StoreError};
 
 const SLICE: &str = "slice-";
 const HEX_DIGITS: usize = 9;
 
 /// With no name, and by its number, the mark in the label of each order that was found.
-pub(super) const SESSIONS: Shelf<u16> = Shelf::new("sessions of finds");
+pub const SESSIONS: Shelf<u16> = Shelf::new("sessions of finds");
 
 /// That of the order with this id, with the mark 0.
 pub fn of(id: &str) -> Label {
@@ -41,4 +42,19 @@ pub fn agree(one: Label, other: Label) -> bool {
 /// The mark of the found order with this number. Packets of formats 1 to 3 had none.
 pub fn session_of(line: &Line, number: u64) -> Result<Option<u16>, StoreError> {
     SESSIONS.get(&line.store, "", number)
+}
+
+/// The mark of this session's orders.
+pub fn session_mark(session: &str) -> u16 {
+    mark_of(key_of(session))
+}
+
+/// The same, by the session's [key](key_of).
+pub fn mark_of(key: u64) -> u16 {
+    1 + (key % u64::from(Label::MARKS - 1)) as u16
+}
+
+/// A name as a row's number.
+pub fn key_of(name: &str) -> u64 {
+    u64::from_le_bytes(Digest::of("quillmark put off", name).0.as_chunks().0[0]) >> 1
 }

@@ -1,58 +1,34 @@
-//! What traders, makers and onlookers use, over the verified client.
+//! What a trader's daemon and a maker's have in common, over the verified client.
 //!
-//! | to | use |
+//! | part | job |
 //! | --- | --- |
-//! | trade for one account | [`Desk`], which every door shares |
-//! | quote for one account | [`Maker`], and a [`RuleSet`] |
-//! | offer either over HTTP and WebSocket | [`http`] |
-//! | offer a desk over FIX 4.4 | [`fix`] |
-//! | show the public ledger | [`Console`] |
+//! | [`Office`] | the thread that keeps the records, for a [`Keeper`]: a desk's or a maker's |
+//! | [`line`](mod@line) | what is known of the venue, and what is waiting to go out |
+//! | [`mark`] | how far the records go |
+//! | [`brakes`] | halts, cancels and pulls, which go round the disk |
+//! | [`Users`], [`Token`] | who may call |
 //!
 //! A daemon's client runs on a thread of its own, and sends the same at the same moments whatever the daemon is asked.
-//! Everything that depends on an order happens on another thread, the [`Office`]'s.
+//! Everything that depends on an order happens on the office's.
+#![allow(missing_docs, reason = "only the daemons' own crates use its parts")]
 
-mod brakes;
-mod caller;
-mod console;
-mod desk;
-pub mod fix;
-pub mod health;
-pub mod http;
-mod indication;
-mod line;
-mod listing;
-mod maker;
-mod numeral;
-mod office;
-mod problem;
-mod slot_log;
-mod sockets;
+pub mod brakes;
+pub mod caller;
+pub mod editions;
+pub mod label;
+pub mod line;
+pub mod mark;
+pub mod office;
+pub mod slot_log;
+pub mod sockets;
 pub mod standing;
-mod store;
-mod succession;
-#[cfg(test)]
-mod testing;
-mod trades;
-mod typed;
-mod users;
-mod views;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod token;
+pub mod trades;
+pub mod users;
 
-pub use console::Console;
-pub use desk::{
-    Blotter, Cancel, Cancellation, Desk, Limit, OrderRequest, OrderState, Proof, Reason, Selection, Ticket,
-    write_unlimited,
-};
-pub use desk::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};
-pub use indication::{AssetQuotes, BandQuote, Quotes};
-pub use listing::Listing;
-pub use maker::{Activity, BandOffer, Cap, Inventory, Number, Offer, OnLapse, Reset, Scope, SidePrices, Spell};
-pub use maker::{Fill, Maker, Quoter, Quoting, RuleCheck, RuleSet, RuleSpec, Shortfall, Sides, Standing};
-pub use numeral::{Numeral, check_typed_amount, check_typed_price, read_whole};
 pub use office::{Keeper, Office, Setup, SetupError};
-pub use problem::{Code, Problem};
-pub use store::StoreError;
-pub use succession::{Earlier, Missed, MissedResult, SuccessionError, carry_records, check_records, take_in_missed};
+pub use token::Token;
 pub use trades::{Trade, read_trades};
-pub use typed::{read_if_present, read_toml, unless_absent};
 pub use users::{Grant, Issued, Role, User, Users};
-pub use views::*;

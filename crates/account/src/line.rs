@@ -9,6 +9,7 @@ mod days;
 mod hearing;
 mod hold;
 mod lists;
+mod owed;
 mod readiness;
 mod versions;
 mod word;
@@ -18,75 +19,76 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use qm_api::{Event, Holdings, Listing, Spreads, Status};
 use qm_client::{Command, Config, Declined, Gaps, Silence, Tally, Timetable};
 use qm_market::{Account, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::{Announced, Halt, Refusal, RelayId, Venue};
+use qm_store::{Change, Entry, StoreError, disk};
 
-use crate::indication::Spreads;
-use crate::maker::LastingStops;
+pub use absence::AWAY_SLOTS;
+pub use calendar::Calendar;
+pub use days::DAY_US;
+pub use hold::{Edition, Hold};
+pub use owed::{OWED, Owed};
+pub use word::{Said, unconfirmed};
+
+use crate::mark::Earlier;
+use crate::mark::LastingStops;
+use crate::mark::{Mark, Store};
 use crate::slot_log::{self, SlotLog};
 use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
-use crate::store::{Change, Entry, Mark, Store, disk};
-use crate::succession::Earlier;
-use crate::{Event, Holdings, Listing, Status, StoreError};
 
-pub(crate) use absence::AWAY_SLOTS;
-pub(crate) use calendar::Calendar;
-pub(crate) use days::DAY_US;
-pub(crate) use hold::{Edition, Hold};
-pub(crate) use word::{Said, unconfirmed};
-
-pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start or from an absence, in which an id may have traded. Until one of those \
+pub const IN_DOUBT: &str = "the daemon lacks slots from before its start or from an absence, in which an id may have traded. Until one of those \
     in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N. \
     Slots from before a succession come only by `quillmark succeed --ledger`";
 
-pub(crate) const LOST_IDS: &str = "the ledger shows that ids were cancelled or rejected which these records lack, and no slot names them. \
+pub const LOST_IDS: &str = "the ledger shows that ids were cancelled or rejected which these records lack, and no slot names them. \
     Until you run `quillmark resume`, the daemon takes only ids that begin `after:N:`, with a later `settled` for N";
 
 /// See the module.
 pub struct Line {
-    pub(crate) listing: Listing,
-    pub(crate) store: Store,
+    pub listing: Listing,
+    pub store: Store,
     slot_log: SlotLog,
     venue: String,
     /// The slots before this one may have been its predecessors', or an earlier key's.
-    pub(crate) first_slot: Slot,
+    pub first_slot: Slot,
     /// Those before this one are known to have been, so no archive is asked for them.
     pub(crate) readable_from: Slot,
     /// Where the records are.
-    pub(crate) folder: PathBuf,
+    pub folder: PathBuf,
     /// Where the brakes are.
-    pub(crate) home: PathBuf,
-    pub(crate) hold: Hold,
+    pub home: PathBuf,
+    pub hold: Hold,
     exchange: word::Exchange,
     /// Another daemon that takes over is then no thief.
-    pub(crate) has_standby: bool,
+    pub has_standby: bool,
     absences: absence::Absences,
-    pub(crate) mark: Mark,
+    pub mark: Mark,
     /// Those of the mark's `unproved` whose proofs have come since the last verdict. They leave it with the next one's write,
     /// which saves a write in each slot. An order's own writes must not take them out sooner: see [`Self::resume`].
     pub(crate) just_proved: BTreeSet<Slot>,
-    pub(crate) bar: Bar,
-    pub(crate) tally: Tally,
+    pub bar: Bar,
+    pub tally: Tally,
     pub(crate) send_lead: Option<Duration>,
-    pub(crate) timetable: Option<Timetable>,
-    pub(crate) entries: Vec<Entry>,
-    pub(crate) changes: Vec<Change>,
+    pub timetable: Option<Timetable>,
+    pub entries: Vec<Entry>,
+    pub changes: Vec<Change>,
     /// These go before the disk is written, as a crash that forgets them does no harm.
-    pub(crate) prompt_commands: Vec<Command>,
-    pub(crate) spreads: Spreads,
-    pub(crate) events: Vec<Event>,
+    pub prompt_commands: Vec<Command>,
+    pub spreads: Spreads,
+    pub events: Vec<Event>,
     /// The client is catching up, and an order's outcome would wait behind that.
     pub(crate) is_behind: bool,
     /// How long this life has lasted, by a clock that nobody sets.
-    pub(crate) uptime: Duration,
+    pub uptime: Duration,
     /// The wall clock as the office's present turn began.
-    pub(crate) clock: Time,
+    pub clock: Time,
     /// See [`Self::reach`]. Every life must have the same.
-    pub(crate) reach_slots: u64,
+    pub reach_slots: u64,
     /// The first slot that the records lacked at this life's start.
-    pub(crate) began_from: Slot,
+    pub began_from: Slot,
     /// The slot after the latest whose verdict this life has heard.
     heard: Slot,
     account: Account,
@@ -99,9 +101,9 @@ pub struct Line {
     /// The first in which the client may put orders or quotes.
     cleared_from: Option<Slot>,
     /// The first in which no earlier life has any. Receipts may clear a life before that is known.
-    pub(crate) bound: Option<Slot>,
+    pub bound: Option<Slot>,
     /// A result has shown when this [life](qm_client::Life) began. Until then it must send no order.
-    pub(crate) is_shown: bool,
+    pub is_shown: bool,
     /// The latest verdict that it has heard is a refusal.
     is_refused: bool,
     /// A person has said, in this life, that it may go on without the slots that it lacks.
@@ -131,8 +133,8 @@ pub struct Line {
 }
 
 impl Line {
-    pub(crate) fn open(venue: &Venue, account: Account, file: &Path) -> Result<Self, StoreError> {
-        let (store, mut mark) = Store::open(file, crate::succession::owner(account, venue.id))?;
+    pub fn open(venue: &Venue, account: Account, file: &Path) -> Result<Self, StoreError> {
+        let (store, mut mark) = Store::open(file, crate::mark::owner(account, venue.id))?;
         // Records that were begun at a successor would date its predecessor's slots by its own schedule.
         venue.predecessor().into_iter().for_each(|estate| Earlier::of(estate).add_to(&mut mark.earlier));
         slot_log::take_over_file(&file.with_file_name("slots"), &store, &mark)?;
@@ -219,12 +221,12 @@ impl Line {
 
     /// Where the client is to go on from. It goes back for every awaited proof, and not only for those of slots with
     /// orders, which would show the relays which those were.
-    pub(crate) fn resume(&self) -> Option<Slot> {
+    pub fn resume(&self) -> Option<Slot> {
         self.mark.unproved.first().copied().into_iter().chain(self.mark.outage_from).chain(self.mark.next).min()
     }
 
     /// The slots before that which it is to ask the archives for.
-    pub(crate) fn lacked(&self) -> Gaps {
+    pub fn lacked(&self) -> Gaps {
         let mut lacked = self.mark.gaps.clone();
         self.mark.unchecked.ranges().iter().for_each(|slots| lacked.insert(slots.clone()));
         lacked.remove(&(Slot(0)..self.readable_from));
@@ -232,7 +234,7 @@ impl Line {
     }
 
     /// How the client must be set up to report all that these records lack.
-    pub(crate) fn client_config(&self) -> Config {
+    pub fn client_config(&self) -> Config {
         let (resume, gaps) = (self.resume(), self.lacked());
         let new_relays = self.new_relays.1.clone();
         Config {
@@ -248,22 +250,22 @@ impl Line {
         }
     }
 
-    pub(crate) fn desk_halt(&self) -> Option<&str> {
+    pub fn desk_halt(&self) -> Option<&str> {
         self.status.desk_halt.as_deref()
     }
 
-    pub(crate) fn set_desk_halt(&mut self, halt: Option<String>) {
+    pub fn set_desk_halt(&mut self, halt: Option<String>) {
         self.status.desk_halt = halt;
         self.events.push(Event::Status(self.status()));
     }
 
-    pub(crate) fn clear_alarm(&mut self) -> Status {
+    pub fn clear_alarm(&mut self) -> Status {
         self.mark.alarm = None;
         self.status()
     }
 
     /// Whether a settled slot is new to the records, which from now on count it as theirs.
-    pub(crate) fn enter(&mut self, slot: Slot) -> bool {
+    pub fn enter(&mut self, slot: Slot) -> bool {
         let is_new = self.mark.next <= Some(slot) || !self.mark.gaps.remove(&(slot..slot.next())).is_empty();
         self.mark.doubts.remove(&(slot..slot.next()));
         self.mark.next = self.mark.next.max(Some(slot.next()));
@@ -272,50 +274,50 @@ impl Line {
 
     /// The first slot that may hold orders or quotes of a life that the records know nothing of. They may be an old copy,
     /// or have been lost, and only those slots can tell.
-    pub(crate) fn first_in_doubt(&self) -> Option<Slot> {
+    pub fn first_in_doubt(&self) -> Option<Slot> {
         self.mark.doubts.ranges().first().map(|slots| slots.start)
     }
 
     /// The first slot that can hold nothing of an earlier life's, once that is known.
-    pub(crate) fn alone_from(&self) -> Option<Slot> {
+    pub fn alone_from(&self) -> Option<Slot> {
         Some(self.bound?.max(self.cleared_from?).max(self.first_sent?))
     }
 
     /// Takes a person's word that nothing in those slots matters, nor any id that other records owed.
-    pub(crate) fn waive_doubts(&mut self) {
+    pub fn waive_doubts(&mut self) {
         self.mark.said.lost_ids_before = None;
         (self.mark.doubts, self.has_waiver) = (Gaps::default(), true);
     }
 
     /// Whether only an earlier life can have sent for a slot.
-    pub(crate) fn precedes_this_life(&self, slot: Slot) -> bool {
+    pub fn precedes_this_life(&self, slot: Slot) -> bool {
         self.first_sent.is_none_or(|first| slot < first)
     }
 
     /// Why the client will put no order and no quotes in a slot, if it is too soon after its start.
-    pub(crate) fn too_soon(&self, slot: Slot) -> Option<&'static str> {
+    pub fn too_soon(&self, slot: Slot) -> Option<&'static str> {
         let why =
             "the daemon has only just started, and sends cover until a few slots after the nodes have signed for that";
         self.cleared_from.is_none_or(|from| slot < from).then_some(why)
     }
 
     /// Whether a slot has yet to be entered, and anything can have happened in it.
-    pub(crate) fn awaits(&self, slot: Slot) -> bool {
+    pub fn awaits(&self, slot: Slot) -> bool {
         !self.is_void(slot) && self.lacks(slot)
     }
 
     /// Whether a slot has yet to be entered.
-    pub(crate) fn lacks(&self, slot: Slot) -> bool {
+    pub fn lacks(&self, slot: Slot) -> bool {
         self.mark.next <= Some(slot) || self.mark.gaps.contains(slot)
     }
 
     /// Whether a halt has undone all that a slot did.
-    pub(crate) fn is_void(&self, slot: Slot) -> bool {
+    pub fn is_void(&self, slot: Slot) -> bool {
         self.voids().any(|slots| slots.contains(&slot))
     }
 
     /// All such slots, at this venue and its predecessors.
-    pub(crate) fn voids(&self) -> impl Iterator<Item = Range<Slot>> {
+    pub fn voids(&self) -> impl Iterator<Item = Range<Slot>> {
         let own = self.mark.void_from.map(|from| from..Slot(u64::MAX));
         self.mark.earlier.iter().map(Earlier::void).chain(own).filter(|slots| !slots.is_empty())
     }
@@ -325,54 +327,54 @@ impl Line {
     }
 
     /// A word that tells this account from every other, on any venue. It is that of the venue which had this slot.
-    pub(crate) fn alias(&self, slot: Slot) -> String {
+    pub fn alias(&self, slot: Slot) -> String {
         let venue = self.earlier_venue(slot).map_or(&self.venue, |earlier| &earlier.venue);
         format!("{venue:.8}-{}", self.account.to_string().replace(' ', ""))
     }
 
     /// Whether an entry is on disk.
-    pub(crate) fn is_stored(&self, number: u64) -> bool {
+    pub fn is_stored(&self, number: u64) -> bool {
         number <= self.stored.entries
     }
 
     /// The mark as it is on disk.
-    pub(crate) fn stored(&self) -> &Mark {
+    pub fn stored(&self) -> &Mark {
         &self.stored
     }
 
     /// The first slot that is too far beyond the last verdict to be given an order. Only a wrong clock, or a venue that
     /// is silent past its deadline, makes the present slot one of those.
-    pub(crate) fn reach(&self) -> Slot {
+    pub fn reach(&self) -> Slot {
         Slot(self.heard.0 + self.reach_slots)
     }
 
     /// How long so many slots take.
-    pub(crate) fn span(&self, slots: u64) -> Duration {
+    pub fn span(&self, slots: u64) -> Duration {
         Duration::from_millis(slots * u64::from(self.status.slot_ms))
     }
 
     /// When a slot closed, which is the time of its trades. It is known from the first time that the venue is reached.
-    pub(crate) fn close(&self, slot: Slot) -> Option<Time> {
+    pub fn close(&self, slot: Slot) -> Option<Time> {
         self.mark.close(slot, self.status.slot_ms)
     }
 
     /// Whether a slot that has been entered is the latest. Only then does it bear on the balances.
-    pub(crate) fn is_latest(&self, slot: Slot) -> bool {
+    pub fn is_latest(&self, slot: Slot) -> bool {
         self.mark.next == Some(slot.next())
     }
 
     /// The number for a new entry.
-    pub(crate) fn number(&mut self) -> u64 {
+    pub fn number(&mut self) -> u64 {
         self.mark.entries += 1;
         self.mark.entries
     }
 
-    pub(crate) fn has_rows_to_write(&self) -> bool {
+    pub fn has_rows_to_write(&self) -> bool {
         !self.entries.is_empty() || !self.changes.is_empty()
     }
 
     /// Writes what has changed, and then gives what may go to subscribers.
-    pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
+    pub fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
         let slots = std::mem::take(&mut self.slot_log).into_changes(&self.store, |slot| self.awaits(slot))?;
         self.changes.extend(slots);
         self.hold.save().map_err(disk)?;
@@ -386,7 +388,7 @@ impl Line {
         if (self.mark != self.stored && !can_wait) || self.has_rows_to_write() {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries), &std::mem::take(&mut self.changes))?;
             if std::mem::replace(&mut self.stored, self.mark.clone()).said != self.stored.said {
-                self.hold.follow_owed(crate::desk::retired::Owed::of(self)?);
+                self.hold.follow_owed(Owed::of(self)?);
             }
             self.hold.follow_stops(LastingStops::of(&self.stored.stops));
             self.hold.save().map_err(disk)?;

@@ -9,8 +9,8 @@
 
 mod aside;
 mod clerk;
-#[cfg(test)]
-pub(crate) mod lent;
+#[cfg(feature = "testing")]
+pub mod lent;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -18,21 +18,22 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_api::{Code, Event, Holdings, Listing, Problem, Quotes, Status, Traffic};
 use qm_client::{Client, Config, Note, Report};
 use qm_market::{Account, Slot};
 use qm_net::{Meter, PostscriptDisk, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
 use qm_protocol::{Recipient, RelayId, Secrets, Venue};
+use qm_store::StoreError;
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use self::aside::Aside;
-pub(crate) use self::aside::GoOn;
-pub(crate) use self::clerk::HUSH_PART;
+pub use self::aside::GoOn;
+pub use self::clerk::HUSH_PART;
 use self::clerk::{Call, Clerk, Counter};
 use crate::brakes::{Brake, Brakes, Pressed, Try};
 use crate::line::{Hold, Line, unconfirmed};
-use crate::{Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError, Traffic};
 
 /// A call is refused if so many are waiting. Brakes have further room, and those that stop everything yet more.
 const WAITING_CALLS: usize = 4096;
@@ -45,7 +46,7 @@ const WAITING_EVENTS: usize = 1024;
 /// A daemon calls its relays this long after it began to open its records.
 const FIRST_CALL: Duration = Duration::from_millis(250);
 /// In the second the keeper acts on what the first has put on disk.
-pub(crate) const ROUNDS: usize = 2;
+pub const ROUNDS: usize = 2;
 
 /// What a daemon needs.
 pub struct Setup {
@@ -139,7 +140,7 @@ impl<K> Clone for Office<K> {
 }
 
 impl<K: Keeper> Office<K> {
-    pub(crate) fn open(
+    pub fn open(
         setup: Setup,
         account: Account,
         keeper: impl FnOnce(&mut Line) -> Result<K, SetupError>,
@@ -170,7 +171,7 @@ impl<K: Keeper> Office<K> {
     }
 
     /// Starts the thread, beside a client that is running.
-    pub(crate) fn serve(
+    pub fn serve(
         keeper: K,
         line: Line,
         setup: Setup,
@@ -222,7 +223,7 @@ impl<K: Keeper> Office<K> {
         answered.await.map_err(|_| stopped())?
     }
 
-    pub(crate) async fn call<R: Send + 'static>(
+    pub async fn call<R: Send + 'static>(
         &self,
         work: impl FnOnce(&mut K, &mut Line) -> Result<R, Problem> + Send + 'static,
     ) -> Result<R, Problem> {
@@ -231,7 +232,7 @@ impl<K: Keeper> Office<K> {
 
     /// Does the work, and answers with how things stand once the client has taken the commands that it left. By then a
     /// packet that they came too late for is known to have gone.
-    pub(crate) async fn command<T: Send + 'static, R: Send + 'static>(
+    pub async fn command<T: Send + 'static, R: Send + 'static>(
         &self,
         work: impl FnOnce(&mut K, &mut Line) -> Result<T, Problem> + Send + 'static,
         view: fn(&K, &Line, T) -> R,
@@ -248,7 +249,7 @@ impl<K: Keeper> Office<K> {
 
     /// The same for work that stops what `brake` does, which is pressed meanwhile. It answers by the
     /// [deadline](Self::brakes_deadline), with [`Code::NotSaved`] if the work is not on disk by then.
-    pub(crate) async fn brake<T: Clone + Send + 'static, R: Send + 'static>(
+    pub async fn brake<T: Clone + Send + 'static, R: Send + 'static>(
         &self,
         brake: Brake,
         work: impl FnOnce(&mut K, &mut Line) -> Result<T, Problem> + Send + 'static,
@@ -274,7 +275,7 @@ impl<K: Keeper> Office<K> {
 
     /// Gives a brake's answer once the ledger has the brakes, and [`Code::NotSaved`] if it lacks them at the
     /// [deadline](Self::brakes_deadline).
-    pub(crate) async fn confirmed<R>(&self, brake: impl Future<Output = Result<R, Problem>>) -> Result<R, Problem> {
+    pub async fn confirmed<R>(&self, brake: impl Future<Output = Result<R, Problem>>) -> Result<R, Problem> {
         let deadline = self.brakes_deadline();
         let answer = brake.await?;
         if !self.hold.is_sealed() {
@@ -285,30 +286,27 @@ impl<K: Keeper> Office<K> {
     }
 
     /// Does work that reads the account's history, [aside] from the office's thread.
-    pub(crate) async fn aside<R: Send + 'static>(
-        &self,
-        job: impl FnOnce(GoOn) -> R + Send + 'static,
-    ) -> Result<R, Problem> {
+    pub async fn aside<R: Send + 'static>(&self, job: impl FnOnce(GoOn) -> R + Send + 'static) -> Result<R, Problem> {
         self.aside.run(self.call(|_, line| Ok(line.timetable)).await?, job).await
     }
 
     /// When a brake that comes now must have its answer, so that its caller has that within two slots.
-    pub(crate) fn brakes_deadline(&self) -> Instant {
+    pub fn brakes_deadline(&self) -> Instant {
         Instant::now() + self.slot * 15 / 8
     }
 
     /// If a call takes so long, a brake's next two may well miss that deadline.
-    pub(crate) fn long_turn(&self) -> Duration {
+    pub fn long_turn(&self) -> Duration {
         self.slot / 2
     }
 
     /// For a door that makes its call later, and then [lets go](Self::let_go).
-    pub(crate) fn press(&self, brake: Brake) -> Pressed {
+    pub fn press(&self, brake: Brake) -> Pressed {
         self.brakes.press(brake)
     }
 
     /// Lets go once the client has taken the commands of all the calls so far.
-    pub(crate) fn let_go(&self, pressed: Vec<Pressed>) {
+    pub fn let_go(&self, pressed: Vec<Pressed>) {
         let call: Call<K> = Box::new(move |clerk| {
             clerk.sequels.push(Box::new(move |_, _| drop(pressed)));
             Box::new(|_, _| {})
@@ -336,7 +334,7 @@ impl<K: Keeper> Office<K> {
     }
 
     /// Has the daemon refuse these named tokens while it holds.
-    pub(crate) fn govern(&self, users: &crate::Users) {
+    pub fn govern(&self, users: &crate::Users) {
         users.put_under(&self.hold);
     }
 
@@ -381,6 +379,6 @@ fn until_first_call(taken: Duration) -> Duration {
     moment - taken
 }
 
-pub(crate) fn stopped() -> Problem {
+pub fn stopped() -> Problem {
     Code::Stopped.because("the daemon cannot keep its records: see its log, and restart it")
 }

@@ -7,13 +7,14 @@ mod format2;
 
 use std::collections::BTreeMap;
 
+use qm_api::Proof;
 use qm_client::{Checked, Report, Settled};
 use qm_market::{Asset, MAX_ASSETS, Price, Slot};
+use qm_store::{Change, Shelf, StoreError};
 use serde::{Deserialize, Serialize};
 
 pub use self::format2::take_over_file;
-use crate::store::{Change, Shelf, Store};
-use crate::{Proof, StoreError};
+use crate::mark::Store;
 
 /// A fill's price is compared with the references of so many slots later.
 pub const MARKOUT_SLOTS: [u64; 3] = [1, 10, 60];

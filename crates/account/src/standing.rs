@@ -3,11 +3,12 @@
 use std::io;
 use std::path::Path;
 
+use qm_api::{Listing, Problem};
 use qm_market::{Account, Slot};
 use qm_primitives::{Digest, encode};
 use qm_protocol::{NewRelays, Standing};
 
-use crate::{Keeper, Listing, Office, Problem};
+use crate::{Keeper, Office};
 
 /// The relays that have replaced those of a genesis file. A daemon keeps it beside its records.
 pub const RELAYS_FILE: &str = "relays";
@@ -19,7 +20,7 @@ const REKEYED: &str = "this account has gone to a new key, and misses every slot
 
 /// What keeps an account out of the slots.
 #[derive(Default)]
-pub(crate) struct Bar {
+pub struct Bar {
     /// As the venue last stated it.
     pub stated: Option<&'static str>,
     notice_ends: Option<Slot>,
@@ -102,13 +103,7 @@ pub(crate) fn restrictions(standing: &Standing, bar: &Bar, listing: &Listing) ->
 
 #[cfg(test)]
 mod tests {
-    use qm_client::Report;
-    use qm_market::{Asset, Slot, TraderId};
-    use qm_protocol::RelayId;
-
     use super::*;
-    use crate::desk::Blotter;
-    use crate::testing::Rig;
 
     #[test]
     fn a_damaged_file_of_relays_names_none() {
@@ -122,24 +117,5 @@ mod tests {
             damaged[at] ^= 4;
             assert_eq!(read(&damaged), NewRelays::default());
         }
-    }
-
-    #[test]
-    fn a_daemon_says_what_concerns_its_account_and_remembers_new_relays_across_a_crash() {
-        let [own, other] = [0, 1].map(|id| Account::Trader(TraderId(id)));
-        let mut rig = Rig::new(own, |line| Blotter::load(TraderId(0), line).unwrap());
-        let relays = NewRelays { edition: 1, replaced: [(RelayId(0), rig.venue.genesis.validators[0].clone())].into() };
-        let mut status_after = |account| {
-            let (halted, frozen, notices) = (vec![Asset(1)], vec![account], vec![(account, Slot(900))]);
-            rig.hear(Report::Standing(
-                Standing { slot: Slot(8), halted, frozen, notices, rekeyed: Vec::new(), relays: relays.clone() }.into(),
-            ));
-            rig.line.status()
-        };
-        let status = status_after(own);
-        assert!(status.new_key.unwrap().starts_with("at slot 900") && status.restrictions[0].contains("frozen"));
-        let status = status_after(other);
-        assert_eq!((status.new_key, status.restrictions), (None, vec!["BOLT is halted".into()]));
-        assert_eq!(rig.crash(10).line.client_config().new_relays, relays);
     }
 }

@@ -1,9 +1,14 @@
 //! A keeper and its real records, with the client's reports and the clock in a test's hands.
+#![allow(clippy::unwrap_used, reason = "it is for tests")]
 
+use std::cell::RefCell;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use qm_api::Event;
 use qm_client::{
     Checked, Command, Declined, Label, LastWord, LastWords, Life, Recalled, Recovered, Report, Settled, Timetable,
 };
@@ -13,13 +18,28 @@ use qm_mpc::JobId;
 use qm_primitives::{Digest, Time};
 use qm_protocol::estate::{Estate, LastBalances};
 use qm_protocol::{Epoch, RelayId, Roster, Schedule, Venue, Verdict};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use crate::line::Line;
 use crate::office::ROUNDS;
-use crate::{Event, Keeper, Setup};
+use crate::{Keeper, Setup};
 
 const SCHEDULE: Schedule = Schedule::new(Time(1_000_000_000), 1000);
+
+static IS_SEEDED: AtomicBool = AtomicBool::new(false);
+
+/// Has this process draw its versions from a seed, as a seeded test must go the same way each time. The program never calls it,
+/// so one that is built with tests still draws at random.
+pub fn seed_versions() {
+    IS_SEEDED.store(true, Relaxed);
+}
+
+pub(crate) fn draw_seeded(range: Range<u64>) -> Option<u64> {
+    thread_local!(static DICE: RefCell<ChaCha8Rng> = ChaCha8Rng::seed_from_u64(0).into());
+    IS_SEEDED.load(Relaxed).then(|| DICE.with_borrow_mut(|dice| dice.random_range(range)))
+}
 
 pub struct Rig<K> {
     pub keeper: K,
@@ -36,8 +56,8 @@ pub struct Rig<K> {
     unsealed: Option<u32>,
     pub folder: TempDir,
     pub venue: Arc<Venue>,
-    account: Account,
-    make: fn(&mut Line) -> K,
+    pub account: Account,
+    pub make: fn(&mut Line) -> K,
 }
 
 /// What the ledger remembers of the account. Only a daemon that has a file `brakes` is told its number.
@@ -56,11 +76,11 @@ const SETTINGS: [&str; 5] = ["brakes", "halted", "tokens.json", "limits.toml", "
 
 impl Snapshot {
     pub fn of(home: &Path, folder: &Path) -> Self {
-        Self(crate::store::back_up(folder), SETTINGS.map(|name| fs::read(home.join(name)).ok()))
+        Self(qm_store::testing::back_up(folder), SETTINGS.map(|name| fs::read(home.join(name)).ok()))
     }
 
     pub fn put_back_records(&self, folder: &Path) {
-        crate::store::restore(folder, &self.0);
+        qm_store::testing::restore(folder, &self.0);
     }
 
     pub fn put_back_settings(&self, home: &Path) {
@@ -85,37 +105,14 @@ impl<K: Keeper> Rig<K> {
         Self::open(self.folder, self.venue, self.account, self.make, self.ledger, sent)
     }
 
-    /// Starts again at the successor of this estate, whose slots are twice as long, as the client sends for its first.
-    pub fn succeed(self, estate: Estate, are_latest: bool) -> Self {
-        drop(self.line);
-        let genesis = Stage::new(|it| it.terms.slot_ms = 2000).venue.genesis.clone();
-        let venue = Arc::new(Venue::new(genesis.succeeding(estate.clone())).unwrap());
-        let successions = [qm_protocol::Succession { estate, successor: venue.id }];
-        for _ in 0..2 {
-            crate::carry_records(self.folder.path(), &successions, self.account, are_latest).unwrap();
-        }
-        Self::open(self.folder, venue.clone(), self.account, self.make, self.ledger, venue.first_slot().0)
-    }
-
-    /// Stops, takes in what another program has printed of its predecessors' slots, and starts again.
-    pub fn take_in(self, missed: &[serde_json::Value]) -> Self {
-        let home = self.line.home.clone();
-        drop(self.line);
-        for _ in 0..2 {
-            let mut missed = missed.iter().map(|piece| serde_json::from_value(piece.clone()).unwrap());
-            crate::take_in_missed(&home, self.folder.path(), &self.venue, self.account, &mut missed).unwrap();
-        }
-        Self::open(self.folder, self.venue.clone(), self.account, self.make, self.ledger, self.venue.first_slot().0)
-    }
-
     pub fn backup(&self) -> Vec<u8> {
-        crate::store::back_up(self.folder.path())
+        qm_store::testing::back_up(self.folder.path())
     }
 
     /// As [`Self::crash`], with other records.
     pub fn restore(self, backup: &[u8], sent: u64) -> Self {
         drop(self.line);
-        crate::store::restore(self.folder.path(), backup);
+        qm_store::testing::restore(self.folder.path(), backup);
         Self::open(self.folder, self.venue, self.account, self.make, self.ledger, sent)
     }
 
@@ -129,7 +126,7 @@ impl<K: Keeper> Rig<K> {
         self.restore(&snapshot.0, sent)
     }
 
-    fn open(
+    pub fn open(
         folder: TempDir,
         venue: Arc<Venue>,
         account: Account,
@@ -137,6 +134,7 @@ impl<K: Keeper> Rig<K> {
         ledger: Register,
         sent: u64,
     ) -> Self {
+        seed_versions();
         let mut line = Line::open(&venue, account, &folder.path().join("records")).unwrap();
         line.timetable = Some(Timetable::new(SCHEDULE, None));
         let (keeper, commands, events) = (make(&mut line), Vec::new(), Vec::new());
@@ -311,7 +309,7 @@ pub fn result(slot: u64, heard: Time) -> Settled {
 }
 
 pub fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
-    crate::write_unlimited(folder).unwrap();
+    fs::write(folder.join("limits.toml"), "unlimited = true\n").unwrap();
     Setup {
         tenure: None,
         venue: stage.venue,

@@ -6,18 +6,19 @@ use std::path::Path;
 use std::time::Duration;
 
 use chrono::{DateTime, NaiveDate, NaiveTime, Utc};
+use qm_api::{Code, Listing, Problem, Proof};
 use qm_market::{Account, Price, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Venue;
+use qm_store::{Shelf, StoreError};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::desk::{ADOPTED, Adoption};
 use crate::line::{DAY_US, Line};
+use crate::mark::Mark;
 use crate::office::GoOn;
 use crate::slot_log::{KeptSlot, MARKOUT_SLOTS, SLOTS};
-use crate::store::Mark;
-use crate::{Code, Keeper, Listing, Office, Problem, Proof, StoreError};
+use crate::{Keeper, Office};
 
 /// One fill. A figure is null if the daemon has not heard the references that it needs.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -65,7 +66,18 @@ pub struct Trade {
     pub void: bool,
 }
 
-/// What a [`Ticket`](crate::Ticket) and a maker's [`Fill`](crate::Fill) have of a trade.
+/// With no name, and by its number, each found order that a parent has counted as its slice.
+pub const ADOPTED: Shelf<Adoption> = Shelf::new("parents' found slices");
+
+/// What such an order's own entry lacks.
+#[derive(Serialize, Deserialize)]
+pub struct Adoption {
+    pub parent: String,
+    pub user: String,
+    pub arrival: Option<Price>,
+}
+
+/// What a [`Ticket`](qm_api::Ticket) and a maker's [`Fill`](qm_api::Fill) have of a trade.
 #[derive(Deserialize)]
 struct Entry {
     number: u64,
@@ -98,7 +110,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Gives the work, which may take a second or more. Unless it `is_partial`, it fails if the records may lack a fill of that
 /// day whose slot had closed by `now`.
-pub(crate) fn prepare(
+pub fn prepare(
     line: &Line,
     date: &str,
     is_partial: bool,
@@ -238,7 +250,7 @@ pub fn read_trades(
     if !folder.join("records").exists() {
         return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
     }
-    let copy = crate::store::scratch_copy(folder)?;
+    let copy = qm_store::scratch_copy(folder)?;
     let (line, now) = (Line::open(venue, account, &copy.path().join("records"))?, Time::now());
     Ok((prepare(&line, date, true, now)?(&|| true)?, prepare(&line, date, false, now).err()))
 }

@@ -8,15 +8,16 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+use qm_api::{Code, Problem};
 use qm_primitives::{Digest, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Token;
 use crate::brakes::Brake;
 use crate::caller::Caller;
-use crate::http::Token;
 use crate::line::{Hold, Line};
-use crate::{Code, Keeper, Office, Problem};
+use crate::{Keeper, Office};
 
 const OWNER: &str = "owner";
 const LONGEST_NAME: usize = 64;
@@ -78,8 +79,8 @@ pub struct Issued {
 /// A caller who has shown a token.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct User {
-    pub(crate) name: String,
-    pub(crate) role: Role,
+    pub name: String,
+    pub role: Role,
     hash: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     uid: Option<u32>,
@@ -95,7 +96,7 @@ impl User {
     }
 
     /// The office asks as it takes an order or a rule, so none can slip in behind the cancels of a revocation.
-    pub(crate) fn check_not_revoked(&self) -> Result<(), Problem> {
+    pub fn check_not_revoked(&self) -> Result<(), Problem> {
         if self.is_revoked.load(SeqCst) {
             Err(Code::Unauthorized.because("this token has been revoked"))
         } else {
@@ -103,12 +104,12 @@ impl User {
         }
     }
 
-    pub(crate) fn grant(&self) -> Grant {
+    pub fn grant(&self) -> Grant {
         Grant { name: self.name.clone(), role: self.role, uid: self.uid }
     }
 
     /// Fails unless it is the owner, or has one of these roles.
-    pub(crate) fn check(&self, roles: &[Role]) -> Result<(), Problem> {
+    pub fn check(&self, roles: &[Role]) -> Result<(), Problem> {
         let Self { name, role, .. } = self;
         if *role == Role::Owner || roles.contains(role) {
             return Ok(());
@@ -139,7 +140,7 @@ fn hash(token: &str) -> String {
 impl Users {
     /// A missing file holds none.
     pub fn read(file: PathBuf) -> io::Result<Self> {
-        let named: Vec<User> = match crate::read_if_present(&file)? {
+        let named: Vec<User> = match qm_api::read_if_present(&file)? {
             None => Vec::new(),
             Some(json) => serde_json::from_str(&json)?,
         };
@@ -153,7 +154,7 @@ impl Users {
     }
 
     /// Fails if a lasting token is shown by a user of this machine that it is not for.
-    pub(crate) fn check_caller(&self, user: &User, caller: &Caller) -> Result<(), Problem> {
+    pub fn check_caller(&self, user: &User, caller: &Caller) -> Result<(), Problem> {
         let own = [0, rustix::process::geteuid().as_raw()];
         let advice = match caller {
             Caller::Remote => return Ok(()),
@@ -170,12 +171,12 @@ impl Users {
         Err(Code::Forbidden.because(advice))
     }
 
-    pub(crate) fn put_under(&self, hold: &Hold) {
+    pub fn put_under(&self, hold: &Hold) {
         self.hold.get_or_init(|| hold.clone());
     }
 
     /// Whose a secret is. The `own` ones are the owner's.
-    pub(crate) fn identify(&self, shown: &str, own: &[&Token]) -> Option<User> {
+    pub fn identify(&self, shown: &str, own: &[&Token]) -> Option<User> {
         if own.iter().any(|secret| secret.is(shown)) {
             return Some(User::owner());
         }
@@ -184,21 +185,21 @@ impl Users {
     }
 
     /// Fails once a user's token has been revoked, and while it may have been. A connection that lasts asks before each thing that it does.
-    pub(crate) fn check(&self, user: &User) -> Result<(), Problem> {
+    pub fn check(&self, user: &User) -> Result<(), Problem> {
         self.check_for(user, false)
     }
 
     /// The same, for a call that may only brake.
-    pub(crate) fn check_for(&self, user: &User, is_brake: bool) -> Result<(), Problem> {
+    pub fn check_for(&self, user: &User, is_brake: bool) -> Result<(), Problem> {
         user.check_not_revoked()?;
         self.hold.get().filter(|_| user.role != Role::Owner).map_or(Ok(()), |hold| hold.check_tokens(is_brake))
     }
 
-    pub(crate) fn list(&self) -> Vec<Grant> {
+    pub fn list(&self) -> Vec<Grant> {
         self.named().iter().map(User::grant).collect()
     }
 
-    pub(crate) fn issue(&self, Grant { name, role, uid }: Grant) -> Result<Issued, Problem> {
+    pub fn issue(&self, Grant { name, role, uid }: Grant) -> Result<Issued, Problem> {
         Grant::check_name(&name)?;
         let token = Token::random().expose().to_owned();
         self.change(|named| {
@@ -217,7 +218,7 @@ impl Users {
     }
 
     /// Refuses a token from now on, whatever the disk does. [`Self::revoke`] makes that last.
-    pub(crate) fn bar(&self, name: &str) -> Result<User, Problem> {
+    pub fn bar(&self, name: &str) -> Result<User, Problem> {
         let unknown = || Code::Malformed.because(format!("no token is named {name:?}: see `quillmark token list`"));
         let mut unconfirmed = self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner);
         let user =
@@ -228,11 +229,11 @@ impl Users {
         Ok(user)
     }
 
-    pub(crate) fn forget_revoked(&self, name: &str) {
+    pub fn forget_revoked(&self, name: &str) {
         self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner).retain(|user| user.name != name);
     }
 
-    pub(crate) fn revoke(&self, name: &str) -> Result<(), Problem> {
+    pub fn revoke(&self, name: &str) -> Result<(), Problem> {
         let barred = self.bar(name)?;
         let saved = self.change(|named| {
             named.retain(|user| user.hash != barred.hash);
@@ -263,7 +264,7 @@ impl Users {
 }
 
 /// A keeper that goes on working at what its users have sent.
-pub(crate) trait Delegated: Keeper {
+pub trait Delegated: Keeper {
     /// What stops all of a user's work, and perhaps more.
     fn brake_for(user: &str) -> Brake;
 
@@ -272,7 +273,7 @@ pub(crate) trait Delegated: Keeper {
 
 /// Cancels all that a user has sent, which must be [barred](Users::bar) first. A restart ends all of that too, so no crash
 /// can leave a token revoked and its work going on.
-pub(crate) async fn cancel_work<K: Delegated>(office: &Office<K>, user: User) -> Result<(), Problem> {
+pub async fn cancel_work<K: Delegated>(office: &Office<K>, user: User) -> Result<(), Problem> {
     if user.role != Role::Trade {
         return Ok(());
     }

@@ -1,15 +1,15 @@
 //! Each kind of file that money or an answer rests on is damaged in each way, and read as the program reads it.
 //!
-//! A daemon's `records` and `brakes` open only inside the gateway, whose tests flip a bit in each of their bytes.
+//! A daemon's `records` and `brakes` open only inside `qm-account`, whose tests flip a bit in each of their bytes.
 
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use qm_account::standing::{read_relays, write_relays};
 use qm_audit::{Acceptance, Clerk, Dossier, Finding, Kind, Report};
 use qm_custody::{Numbers, checked};
-use qm_gateway::standing::{read_relays, write_relays};
 use qm_home::folder::{Folder, read_text};
 use qm_ledger::testing::{Stage, node};
 use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};

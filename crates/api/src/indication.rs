@@ -52,9 +52,10 @@ pub struct BandQuote {
 
 /// By the book's index: the slots of the latest fills, and their spreads against the trader in millionths.
 #[derive(Default)]
-pub(crate) struct Spreads(BTreeMap<usize, VecDeque<(Slot, i64)>>);
+pub struct Spreads(BTreeMap<usize, VecDeque<(Slot, i64)>>);
 
 impl Spreads {
+    /// Takes in one of the account's fills.
     pub fn add(&mut self, slot: Slot, book: Book, price: Price, reference: Price) {
         let recent = self.0.entry(book.index()).or_default();
         let against = book.side.cost(price) - book.side.cost(reference);
@@ -69,6 +70,7 @@ impl Spreads {
         recent.clone().map(|(_, spread)| spread).sum::<i64>().checked_div(recent.count() as i64)
     }
 
+    /// What they suggest at these references.
     pub fn indication(&self, listing: &Listing, slot: Slot, references: &ReferencePrices) -> Quotes {
         let side = |asset: Asset, side, band| {
             let spread = self.mean(Book { asset, side, band }, slot);

@@ -123,9 +123,10 @@ impl Listing {
     }
 }
 
-#[cfg(test)]
+#[cfg(any(test, feature = "testing"))]
 impl Listing {
-    pub(crate) fn example() -> Self {
+    /// Two assets, for tests.
+    pub fn example() -> Self {
         Self {
             symbols: vec!["ACME".into(), "BOLT".into()],
             decimals: 2,

@@ -95,7 +95,7 @@ impl<'de, T: FromStr> Deserialize<'de> for Whole<T> {
     }
 }
 
-pub(crate) fn whole<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
+pub fn whole<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
     Whole::deserialize(input).map(|Whole(number)| number)
 }
 

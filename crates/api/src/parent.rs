@@ -1,14 +1,14 @@
 //! A block or a list as its trader writes it, and as the desk shows it.
 
-use qm_market::{Holding, Lots, Order, PRICE_BOUND, Price, Side};
+use qm_market::{Asset, Holding, Lots, Order, PRICE_BOUND, Price, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::ticket::MAX_RETRY_SLOTS;
-use crate::line::Line;
+use crate::MAX_RETRY_SLOTS;
 use crate::{Cancel, Code, Listing, OrderRequest, Problem};
 
-pub(super) const WARNING: &str =
+/// What every parent order is shown with.
+pub const WARNING: &str =
     "asking in many slots helps those who would name a trader: use few slices, and a limit with room";
 const BPS: u64 = 10_000;
 
@@ -54,7 +54,7 @@ pub struct LegRequest {
 
 impl ParentRequest {
     /// Whether another differs at most in how its limits are written.
-    pub(super) fn means_the_same(&self, other: &Self, listing: &Listing) -> bool {
+    pub fn means_the_same(&self, other: &Self, listing: &Listing) -> bool {
         let plainly = |mut request: Self| {
             for limit in request.legs.iter_mut().flat_map(|leg| &mut leg.limit) {
                 listing.price(limit).into_iter().for_each(|price| *limit = listing.cash(price.0));
@@ -64,41 +64,44 @@ impl ParentRequest {
         plainly(self.clone()) == plainly(other.clone())
     }
 
-    /// Each leg as one order at its worst price, by the references that the line has now.
-    pub(super) fn orders(&self, line: &Line) -> Result<Vec<Order>, Problem> {
+    /// Each leg as one order at its worst price, by these references.
+    pub fn orders(&self, listing: &Listing, reference: impl Fn(Asset) -> Option<Price>) -> Result<Vec<Order>, Problem> {
         OrderRequest::check_id(&self.id)?;
         if self.legs.is_empty() || !(1..MAX_RETRY_SLOTS).contains(&self.slots) {
             return Err(Code::Malformed.because(format!("it needs a leg, and from 1 to {} slots", MAX_RETRY_SLOTS - 1)));
         }
         let order = |(at, leg): (usize, &LegRequest)| match self.legs[..at].iter().any(|it| it.symbol == leg.symbol) {
             true => Err(Code::Malformed.because(format!("{} has two legs: make one of them", leg.symbol))),
-            false => leg.order(line).map_err(|problem| leg.blame(problem)),
+            false => leg.order(listing, &reference).map_err(|problem| leg.blame(problem)),
         };
         self.legs.iter().enumerate().map(order).collect()
     }
 }
 
 impl LegRequest {
-    pub(super) fn blame(&self, problem: Problem) -> Problem {
+    /// The same problem, naming this leg.
+    pub fn blame(&self, problem: Problem) -> Problem {
         problem.code.because(format!("{} {} {}: {problem}", self.side, self.size, self.symbol))
     }
 
-    pub(super) fn largest_slice(&self, listing: &Listing) -> u32 {
+    /// In lots.
+    pub fn largest_slice(&self, listing: &Listing) -> u32 {
         listing.limits.bands.iter().map(|top| top.0).max().into_iter().chain(self.slice).fold(self.size, u32::min)
     }
 
-    pub(super) fn order(&self, line: &Line) -> Result<Order, Problem> {
-        let (asset, side) = (line.listing.asset(&self.symbol)?, self.side);
+    /// As one order at its worst price, by these references.
+    pub fn order(&self, listing: &Listing, reference: impl Fn(Asset) -> Option<Price>) -> Result<Order, Problem> {
+        let (asset, side) = (listing.asset(&self.symbol)?, self.side);
         if self.size == 0 || self.slice == Some(0) || u64::from(self.size) >= Holding::Lots(asset).bound() {
             return Err(Code::BadSize.because("its size and its slice must be from 1 lot to what an account can hold"));
         }
-        let fixed = self.limit.as_deref().map(|limit| line.listing.price(limit)).transpose()?;
+        let fixed = self.limit.as_deref().map(|limit| listing.price(limit)).transpose()?;
         let floating = self.limit_bps.map(u64::from).map(|bps| {
             if bps >= BPS {
                 return Err(Code::BadPrice.because(format!("limit_bps must be below {BPS}")));
             }
             let reference =
-                line.reference(asset).ok_or_else(|| Code::NotReady.because("there is no fresh reference price"))?;
+                reference(asset).ok_or_else(|| Code::NotReady.because("there is no fresh reference price"))?;
             let room = (u64::from(reference.0) * bps / BPS) as u32;
             Ok(Price(if side == Side::Buy { (reference.0 + room).min(PRICE_BOUND - 1) } else { reference.0 - room }))
         });
@@ -203,51 +206,4 @@ pub struct LegPreview {
     pub worst_price: Option<String>,
     /// All of it at that price.
     pub value: Option<String>,
-}
-
-impl Preview {
-    /// Fails if a balance is known not to cover the legs.
-    pub(super) fn of(line: &Line, legs: &[LegRequest], orders: &[Order]) -> Result<Self, Problem> {
-        let (listing, value) = (&line.listing, |order: &Order| u64::from(order.size.0) * u64::from(order.limit.0));
-        let total = |side| orders.iter().filter(|order| order.side == side).map(value).sum::<u64>();
-        let cash = total(Side::Buy).saturating_sub(total(Side::Sell));
-        let sales = orders.iter().filter(|order| order.side == Side::Sell);
-        for (holding, needed) in
-            sales.map(|sale| (Holding::Lots(sale.asset), sale.size.0.into())).chain([(Holding::Cash, cash)])
-        {
-            if let Some(held) = line.tally.get(holding).filter(|&held| held < needed) {
-                let ([needed, held], name) =
-                    ([needed, held].map(|it| listing.amount(holding, it)), listing.holding(holding));
-                return Err(Code::BadSize
-                    .because(format!("it needs {needed} {name}, and the account has {held}. Nothing was sent")));
-            }
-        }
-        let at_worst = |(terms, order): (&LegRequest, &Order)| {
-            Some(Order { limit: listing.price(terms.limit.as_deref()?).ok()?, ..*order })
-        };
-        let worst_values = |side| {
-            legs.iter().zip(orders).filter(move |(leg, _)| leg.side == side).map(|leg| Some(value(&at_worst(leg)?)))
-        };
-        let most_paid = worst_values(Side::Buy).sum::<Option<u64>>();
-        let most_cash = most_paid.map(|paid| paid.saturating_sub(worst_values(Side::Sell).flatten().sum()));
-        let leg = |(terms, order): (&LegRequest, &Order)| {
-            let (slice, worst) = (terms.largest_slice(listing), at_worst((terms, order)));
-            LegPreview {
-                terms: terms.clone(),
-                band: listing.limits.bands.iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice),
-                slices: terms.size.div_ceil(slice),
-                reference: line.reference(order.asset).map(|price| listing.cash(price.0)),
-                limit_now: listing.cash(order.limit.0),
-                value_now: listing.cash(value(order)),
-                worst_price: worst.map(|worst| listing.cash(worst.limit.0)),
-                value: worst.map(|worst| listing.cash(value(&worst))),
-            }
-        };
-        Ok(Self {
-            legs: legs.iter().zip(orders).map(leg).collect(),
-            cash_now: listing.cash(cash),
-            cash_needed: most_cash.map(|most| listing.cash(most)),
-            warning: WARNING.into(),
-        })
-    }
 }

@@ -4,7 +4,7 @@ use qm_market::Side;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::spec::{RuleSpec, Scope};
+use crate::{RuleSpec, Scope};
 
 /// What one of a maker's quotes traded in one slot. It never says with whom.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]

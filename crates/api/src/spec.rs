@@ -33,7 +33,8 @@ fn usual_jump() -> f64 {
     500.0
 }
 
-pub(crate) fn usual_age() -> u32 {
+/// How many slots old a reference may be, unless a rule says otherwise.
+pub fn usual_age() -> u32 {
     5
 }
 
@@ -160,12 +161,12 @@ pub enum Sides {
 
 impl Sides {
     /// The one that a trader on this side meets.
-    pub(super) fn facing(trader: Side) -> Self {
+    pub fn facing(trader: Side) -> Self {
         if trader == Side::Buy { Self::Ask } else { Self::Bid }
     }
 
     /// Whether a trader on this side meets one of them.
-    pub(super) fn face(self, trader: Side) -> bool {
+    pub fn face(self, trader: Side) -> bool {
         self == Self::Both || self == Self::facing(trader)
     }
 
@@ -212,7 +213,8 @@ pub enum Number {
 }
 
 impl Number {
-    pub(super) fn value(&self) -> Result<f64, String> {
+    /// Or what to change.
+    pub fn value(&self) -> Result<f64, String> {
         match self {
             Self::Plain(value) => Ok(*value),
             Self::Quoted(text) => text.trim().parse().map_err(|_| {
@@ -247,7 +249,8 @@ pub enum SidePrices {
 }
 
 impl SidePrices {
-    pub(super) fn of_band(&self, band: u8) -> Option<&Number> {
+    /// The price that holds in this band, if any does.
+    pub fn of_band(&self, band: u8) -> Option<&Number> {
         match self {
             Self::All(price) => Some(price),
             Self::ByBand(prices) => prices[usize::from(band)].as_ref(),
@@ -257,14 +260,14 @@ impl SidePrices {
 
 impl RuleSet {
     /// Whether it has rules, and none of them has fills.
-    pub(crate) fn only_stops(&self) -> bool {
+    pub fn only_stops(&self) -> bool {
         !self.rule.is_empty() && !self.rule.iter().any(RuleSpec::has_fills)
     }
 
     /// Reads a rule file.
     pub fn from_toml(text: &str) -> Result<Self, Problem> {
         let counts = |key: &str| (key.ends_with("lots") || key.ends_with("slots")).then_some(0);
-        crate::typed::check_points(text, counts).and_then(|()| crate::read_toml(text)).map_err(|why| match text.contains('=') {
+        crate::check_points(text, counts).and_then(|()| crate::read_toml(text)).map_err(|why| match text.contains('=') {
             true => Code::Malformed.because(why),
             false => Code::Malformed.because(format!(
                 "rules are written in TOML, and not in CSV or JSON: write a line [[rule]] for each asset, and its fields \
@@ -276,7 +279,7 @@ impl RuleSet {
 
 impl RuleSpec {
     /// One with no fills.
-    pub(super) fn stop(symbol: String) -> Self {
+    pub fn stop(symbol: String) -> Self {
         let (spread_bps, bid, ask, widen_bps, skew_bps, fills, sides, priority) = Default::default();
         let (fair, floor, ceiling, inventory, cap) = Default::default();
         Self {
@@ -299,7 +302,8 @@ impl RuleSpec {
         }
     }
 
-    pub(super) fn has_fills(&self) -> bool {
+    /// One that has none is a stop.
+    pub fn has_fills(&self) -> bool {
         self.fills != [0; BANDS]
     }
 }

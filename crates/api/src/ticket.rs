@@ -10,7 +10,7 @@ use crate::{Cancel, Code, Listing, Problem};
 
 const LONGEST_ID: usize = 64;
 /// A week, at the usual length.
-pub(super) const MAX_RETRY_SLOTS: u32 = 604_800;
+pub const MAX_RETRY_SLOTS: u32 = 604_800;
 
 /// A request to trade. It fills whole, at the limit or better, or not at all.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -59,7 +59,7 @@ impl OrderRequest {
     }
 
     /// The first slot that an order with this id can be in, in any life of the daemon.
-    pub(crate) fn earliest_slot(id: &str) -> Slot {
+    pub fn earliest_slot(id: &str) -> Slot {
         let after = id.strip_prefix("after:").and_then(|rest| rest.split_once(':')?.0.parse::<u64>().ok());
         Slot(after.map_or(0, |slot| slot.saturating_add(1)))
     }
@@ -163,7 +163,7 @@ pub struct Ticket {
 
 impl Ticket {
     /// Whether three or more nodes are known to have had any try of it, or of an order whose place it has taken.
-    pub(crate) fn was_placed(&self) -> bool {
+    pub fn was_placed(&self) -> bool {
         let was_served = self.price.is_some() || self.reason.is_some_and(Reason::is_served);
         self.placed_before || was_served || usize::from(self.receipts) >= qm_primitives::SMALL_CREW
     }
@@ -222,7 +222,7 @@ pub enum Reason {
 
 impl Reason {
     /// Whether it is the market's answer, which the sealed slot shows to whoever has the account's keys.
-    pub(crate) fn is_served(self) -> bool {
+    pub fn is_served(self) -> bool {
         !matches!(self, Self::Missed | Self::Expired | Self::Refused | Self::Cancelled)
     }
 }

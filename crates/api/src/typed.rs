@@ -48,7 +48,7 @@ fn advice(character: char) -> Option<&'static str> {
 
 /// Refuses a setting whose point may mark thousands, which a number no longer shows once it is parsed. `decimals` gives those
 /// that a key's values have, unless it takes any.
-pub(crate) fn check_points(text: &str, decimals: impl Fn(&str) -> Option<u8>) -> Result<(), String> {
+pub fn check_points(text: &str, decimals: impl Fn(&str) -> Option<u8>) -> Result<(), String> {
     let settings = text.lines().filter_map(|line| line.split('#').next()).flat_map(|line| line.split([',', '{', '}']));
     for (key, value) in settings.filter_map(|setting| setting.rsplit_once('=')) {
         let (key, value) = (key.trim(), value.trim().trim_matches(['+', '"', '\'']));

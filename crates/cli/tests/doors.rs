@@ -12,7 +12,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
-use qm_gateway::fix::{Message, timestamp};
+use qm_fix::{Message, timestamp};
 use qm_ledger::testing::Stage;
 use qm_protocol::Secrets;
 use serde_json::{Value, json};
@@ -190,7 +190,7 @@ fn folder_of(party: fn(&Stage) -> Secrets, servers: &str, config: &str) -> TempD
     fs::write(folder.path().join("genesis.json"), qm_selftest::record(genesis).unwrap().genesis.to_json()).unwrap();
     fs::write(folder.path().join("config.toml"), format!("genesis = 'genesis.json'\n{config}")).unwrap();
     write_private(&folder.path().join("key"), &hex::encode(party(&stage).seed()));
-    qm_gateway::write_unlimited(folder.path()).unwrap();
+    qm_desk::write_unlimited(folder.path()).unwrap();
     folder
 }
 

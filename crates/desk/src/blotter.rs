@@ -16,21 +16,21 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use qm_account::brakes::Try;
+use qm_account::line::{AWAY_SLOTS, Line};
+use qm_account::mark::claim::{Claim, Fact};
+use qm_account::{Keeper, label};
+use qm_api::{Cancel, OrderState, Problem, Proof, Ticket};
 use qm_client::{Checked, Command, Declined, Label, Life, Recalled, Report, Settled};
 use qm_market::{Order, Slot, TraderId};
 use qm_primitives::Time;
-use serde::{Deserialize, Serialize};
+use qm_store::StoreError;
 
-use super::claim::{Claim, Fact};
-use super::label;
 use super::limits::RiskLimits;
 use super::open::{Open, Sending, new_ticket, note_spread, publish, void};
 use super::retired::{self, Carrier};
 use super::slicing::{self, Plan};
 use super::unlisted::{self, FINDS, FOUND};
-use crate::brakes::Try;
-use crate::line::{AWAY_SLOTS, Line};
-use crate::{Cancel, Keeper, OrderState, Problem, Proof, StoreError, Ticket};
 
 /// How long an earlier life's order waits for its void slots, which may never come.
 const VOID_WAIT_SLOTS: u64 = 60;
@@ -61,41 +61,9 @@ pub struct Blotter {
     carrier: Carrier,
 }
 
-/// The desk's part of the records' mark.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Pending {
-    claims: Vec<Claim>,
-    pub(super) facts: Vec<Fact>,
-    /// The fills from this slot on have been made void.
-    void_from: Option<Slot>,
-}
-
-impl Pending {
-    /// The slots that the open orders may yet turn out to be in.
-    pub(crate) fn claimed(&self) -> impl Iterator<Item = Range<Slot>> {
-        self.claims.iter().map(Claim::slots)
-    }
-
-    /// The numbers of the open orders.
-    pub(crate) fn numbers(&self) -> impl Iterator<Item = u64> {
-        self.claims.iter().map(|claim| claim.number)
-    }
-
-    /// The slot and the value of each fill that no order has taken in yet, and so is in no entry.
-    pub(crate) fn loose_fills(&self) -> impl Iterator<Item = (Slot, u64)> {
-        self.facts.iter().filter_map(|it| Some((it.slot, u64::from(it.price?.0) * u64::from(it.order?.size.0))))
-    }
-
-    /// The venue has ended, so no proof will come. If it was halted, the next tick goes through the history.
-    pub(crate) fn outlive(&mut self, void_from: Option<Slot>) {
-        let facts = self.claims.iter_mut().map(|claim| &mut claim.ending).chain(&mut self.facts);
-        facts.filter(|fact| fact.proof == Some(Proof::Pending)).for_each(|fact| fact.proof = Some(Proof::Unchecked));
-        self.void_from = void_from.or(self.void_from);
-    }
-}
-
 impl Blotter {
-    pub(crate) fn load(trader: TraderId, line: &mut Line) -> Result<Self, StoreError> {
+    /// Goes on from the records, with the orders that they have open.
+    pub fn load(trader: TraderId, line: &mut Line) -> Result<Self, StoreError> {
         line.store.latest(u64::MAX, RECALLED_ORDERS)?.iter().rev().for_each(|ticket| _ = note_spread(line, ticket));
         super::limits::count_history(line)?;
         retired::take_over(line);
@@ -125,22 +93,24 @@ impl Blotter {
     }
 
     /// Takes the limits and the halt that are in this folder.
-    pub(crate) fn obey(&mut self, line: &mut Line, home: PathBuf) -> Result<(), Problem> {
+    pub fn obey(&mut self, line: &mut Line, home: PathBuf) -> Result<(), Problem> {
         self.home = home;
         self.read_halt(line)?;
         self.read_limits(line)
     }
 
-    pub(crate) fn working(&self) -> Vec<Ticket> {
+    /// The open orders, newest first.
+    pub fn working(&self) -> Vec<Ticket> {
         self.open.iter().rev().map(|open| &open.ticket).filter(|ticket| ticket.state.is_working()).cloned().collect()
     }
 
-    pub(crate) fn is_an_earlier_lifes(&self, ticket: &Ticket) -> bool {
+    /// Whether the records had this order when this life began.
+    pub fn is_an_earlier_lifes(&self, ticket: &Ticket) -> bool {
         ticket.number <= self.inherited || unlisted::is_found(ticket)
     }
 
     /// Whether a working order is known not to have traded, as a halt has undone all the slots that it waits for.
-    pub(crate) fn is_undone(&self, line: &Line, number: u64) -> bool {
+    pub fn is_undone(&self, line: &Line, number: u64) -> bool {
         self.open.iter().any(|open| open.claim.number == number && open.is_undone(line, self.horizon))
     }
 
@@ -174,8 +144,10 @@ impl Blotter {
         self.open[..index].iter().any(|older| older.claim.fits(fact) && older.doubt(self.horizon).contains(&slot))
     }
 
-    #[cfg(test)]
-    pub(super) fn id_out_in(&mut self, slot: Slot) -> String {
+    /// That of the order which has a try out in this slot.
+    #[cfg(feature = "testing")]
+    #[allow(clippy::unwrap_used, reason = "it is for tests")]
+    pub fn id_out_in(&mut self, slot: Slot) -> String {
         self.out_in(slot).unwrap().ticket.id.clone()
     }
 
@@ -363,7 +335,7 @@ impl Blotter {
             if line.is_stored(number) {
                 let mut ticket: Ticket = line.store.entry(number)?;
                 if ticket.price.is_some() && line.is_void(Slot(ticket.try_slot)) {
-                    let adoption = slicing::ADOPTED.get(&line.store, "", number)?;
+                    let adoption = qm_account::trades::ADOPTED.get(&line.store, "", number)?;
                     parents.extend(ticket.parent.clone().or(adoption.map(|adoption| adoption.parent)));
                 }
                 if !is_open(&ticket) && void(line, &mut ticket) {

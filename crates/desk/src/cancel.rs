@@ -6,61 +6,16 @@
 
 use std::sync::Arc;
 
-use qm_market::{Order, Side, TraderId};
+use qm_account::User;
+use qm_account::brakes::{Brake, Name, Try};
+use qm_account::line::Line;
+use qm_account::users::Delegated;
+use qm_api::{Cancel, Cancellation, Code, OrderState, Problem, Selection, Ticket};
+use qm_market::{Order, TraderId};
 use qm_primitives::Time;
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use super::open::Open;
-use crate::brakes::{Brake, Name, Try};
-use crate::line::Line;
-use crate::users::Delegated;
-use crate::{Blotter, Code, OrderState, Problem, Ticket, User};
-
-/// What a cancel achieved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Cancel {
-    /// The order did not trade, and never will.
-    Cancelled,
-    /// It filled all the same, or had ended already.
-    TooLate,
-    /// It will not be sent again. But the outcome of a try is not known yet, or the ledger has yet to note that the id has ended.
-    Pending,
-}
-
-impl Cancel {
-    /// For an order that was working when the cancel came.
-    pub(super) fn of(state: OrderState) -> Self {
-        match state {
-            OrderState::Unfilled => Self::Cancelled,
-            _ if state.is_working() => Self::Pending,
-            _ => Self::TooLate,
-        }
-    }
-}
-
-/// The answer to a cancel or a replace.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-pub struct Cancellation {
-    /// What it achieved.
-    pub result: Cancel,
-    /// The order that it was for. A cancel of one that has been replaced is for the one in its place.
-    pub order: Ticket,
-    /// The one that takes its place, if any. It is sent only if the result is `cancelled`.
-    pub replacement: Option<Ticket>,
-}
-
-/// Which of the working orders to cancel. With neither field, all.
-#[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Selection {
-    /// Only this asset's.
-    pub symbol: Option<String>,
-    /// Only those on this side.
-    #[schema(value_type = Option<String>, pattern = "^(buy|sell)$")]
-    pub side: Option<Side>,
-}
+use crate::Blotter;
 
 impl Open {
     /// Its name, after those of the orders whose place it has taken.
@@ -80,13 +35,14 @@ impl Open {
 }
 
 impl Blotter {
-    #[cfg(test)]
-    pub(crate) fn stop_retrying(&mut self, line: &mut Line, id: &str) -> Result<Ticket, Problem> {
+    /// The owner's cancel.
+    #[cfg(feature = "testing")]
+    pub fn stop_retrying(&mut self, line: &mut Line, id: &str) -> Result<Ticket, Problem> {
         self.cancel(line, id, "owner")
     }
 
     /// The order with this id, or the last that has taken its place.
-    pub(crate) fn in_place_of(line: &Line, id: &str) -> Result<Ticket, Problem> {
+    pub fn in_place_of(line: &Line, id: &str) -> Result<Ticket, Problem> {
         let mut ticket = Self::find(line, id)?;
         while let (OrderState::Unfilled, Some(next)) = (ticket.state, &ticket.replaced_by) {
             ticket = Self::find(line, next)?;
@@ -95,12 +51,12 @@ impl Blotter {
     }
 
     /// The order of a chain of replacements whose terms are in force: the one that may fill, has filled, or ended last.
-    pub(crate) fn in_force(line: &Line, ticket: &Ticket) -> Result<Ticket, Problem> {
+    pub fn in_force(line: &Line, ticket: &Ticket) -> Result<Ticket, Problem> {
         Self::in_place_of(line, ticket.replaces.as_ref().unwrap_or(&ticket.id))
     }
 
     /// Cancels the order that is [in the place](Self::in_place_of) of this one, and any that waits to replace that.
-    pub(crate) fn cancel(&mut self, line: &mut Line, id: &str, user: &str) -> Result<Ticket, Problem> {
+    pub fn cancel(&mut self, line: &mut Line, id: &str, user: &str) -> Result<Ticket, Problem> {
         let mut ticket = Self::in_place_of(line, id)?;
         for open in &mut self.open {
             if open.ticket.id == ticket.id {
@@ -114,12 +70,7 @@ impl Blotter {
     }
 
     /// Gives the ids of the orders that it was for, oldest first. A parent with such a leg stops whole.
-    pub(crate) fn cancel_all(
-        &mut self,
-        line: &mut Line,
-        which: &Selection,
-        user: &str,
-    ) -> Result<Vec<String>, Problem> {
+    pub fn cancel_all(&mut self, line: &mut Line, which: &Selection, user: &str) -> Result<Vec<String>, Problem> {
         let asset = which.symbol.as_deref().map(|symbol| line.listing.asset(symbol)).transpose()?;
         let is_meant =
             |order: Order| asset.is_none_or(|it| it == order.asset) && which.side.is_none_or(|it| it == order.side);

@@ -5,10 +5,11 @@
 use std::io::ErrorKind;
 
 use chrono::DateTime;
+use qm_account::line::Line;
+use qm_api::{Code, Problem, Selection};
 use qm_primitives::Time;
 
-use crate::line::Line;
-use crate::{Blotter, Code, Problem, Selection};
+use crate::Blotter;
 
 const FILE: &str = "halted";
 
@@ -25,7 +26,7 @@ pub fn check(line: &Line) -> Result<(), Problem> {
 
 impl Blotter {
     pub(super) fn read_halt(&self, line: &mut Line) -> Result<(), Problem> {
-        match crate::read_if_present(&self.home.join(FILE)) {
+        match qm_api::read_if_present(&self.home.join(FILE)) {
             Ok(Some(text)) if text.trim().is_empty() => line.set_desk_halt(Some("trading is halted".into())),
             Ok(Some(text)) => line.set_desk_halt(Some(text.trim().into())),
             Ok(None) => {}
@@ -35,7 +36,7 @@ impl Blotter {
     }
 
     /// Gives the ids of the orders that were working. The disk is left to [`Self::keep_halt`], so that it holds up no cancel.
-    pub(crate) fn halt(&mut self, line: &mut Line, now: Time, user: &str) -> Result<Vec<String>, Problem> {
+    pub fn halt(&mut self, line: &mut Line, now: Time, user: &str) -> Result<Vec<String>, Problem> {
         if line.desk_halt().is_none() {
             let time = DateTime::from_timestamp_micros(now.0 as i64).unwrap_or_default().format("%F %T UTC");
             line.set_desk_halt(Some(format!("trading was halted by {user} at {time}")));
@@ -43,7 +44,8 @@ impl Blotter {
         self.cancel_all(line, &Selection::default(), user)
     }
 
-    pub(crate) fn keep_halt(&self, line: &Line) -> Result<(), Problem> {
+    /// Puts the halt in the folder, where it outlasts a backup of the records.
+    pub fn keep_halt(&self, line: &Line) -> Result<(), Problem> {
         let Some(halt) = line.desk_halt() else { return Ok(()) };
         let written = qm_net::write_privately(&self.home.join(FILE), &[halt.as_bytes(), b"\n"]);
         written
@@ -51,7 +53,8 @@ impl Blotter {
             .map_err(|error| Code::NotSaved.because(format!("trading is halted, but a restart may end that: {error}")))
     }
 
-    pub(crate) fn unhalt(&self, line: &mut Line) -> Result<(), Problem> {
+    /// Takes orders again.
+    pub fn unhalt(&self, line: &mut Line) -> Result<(), Problem> {
         match std::fs::remove_file(self.home.join(FILE)) {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 Err(Code::NotSaved

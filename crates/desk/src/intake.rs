@@ -1,24 +1,26 @@
 //! Looks an id up, and takes a new order. Every door's orders pass through here, and so through the halt and the limits.
 
+use qm_account::label;
+use qm_account::line::{IN_DOUBT, LOST_IDS, Line};
+use qm_account::mark::claim::{Claim, Fact};
+use qm_api::{Code, MAX_RETRY_SLOTS, OrderRequest, Problem, Ticket};
 use qm_market::{Order, Price, Slot};
 use qm_primitives::Time;
+use qm_store::{Change, Shelf, StoreError};
 
-use super::claim::{Claim, Fact};
 use super::open::{Open, Sending, new_ticket};
 use super::slicing::PLANS;
-use super::ticket::MAX_RETRY_SLOTS;
-use super::{label, unlisted};
-use crate::line::{IN_DOUBT, LOST_IDS, Line};
-use crate::{Blotter, Code, OrderRequest, Problem, Ticket};
+use super::unlisted;
+use crate::Blotter;
 
 /// A trader has one order in each slot, so this is also about the longest that one waits for its turn.
-pub(crate) const MAX_WORKING: usize = 32;
+pub const MAX_WORKING: usize = 32;
 /// An order's claim has this many more slots than it has tries, in case it comes just too late for its first.
 const SPARE_SLOTS: u64 = 1;
 /// An order has this many more slots if it must hear of a verdict before it goes, as that may be late.
 const VERDICT_SLOTS: u64 = 4;
 /// An order whose first try would not be within this many slots is refused.
-pub(super) const MAX_WAIT_SLOTS: u64 = 48;
+pub const MAX_WAIT_SLOTS: u64 = 48;
 const UNREAD: &str = "the records have no order with that id, but they may be a backup, and the daemon has yet to read slots from \
     before its start or from an absence. If it was sent before, it may have filled: do not replace it, and ask again";
 
@@ -37,8 +39,18 @@ pub struct Origin {
     pub parent: Option<(String, Option<Price>)>,
 }
 
+/// The shelf on which a door keeps its notes on an order, with the id for their name and under the number 0.
+pub const NOTES: &str = "fix notes";
+
+/// The change that gives an order's notes, if it has any, to its replacement.
+fn pass_on_notes(line: &Line, old: &str, new: &str) -> Result<Option<Change>, StoreError> {
+    let shelf = Shelf::<serde_json::Value>::new(NOTES);
+    Ok(shelf.get(&line.store, old, 0)?.map(|notes| shelf.put(new, 0, &notes)))
+}
+
 impl Blotter {
-    pub(crate) fn find(line: &Line, id: &str) -> Result<Ticket, Problem> {
+    /// The order with this id, for a caller who only asks.
+    pub fn find(line: &Line, id: &str) -> Result<Ticket, Problem> {
         // A mistyped id must not be said never to have traded.
         OrderRequest::check_id(id)?;
         Self::look_for(line, id, None, false)
@@ -46,7 +58,7 @@ impl Blotter {
 
     /// The records may be an old copy, so it says that there is no such order only if none can have reached the market. An
     /// id that `is_sent` came with an order, which may have been sent before. That has `terms`, if they are valid.
-    pub(crate) fn look_for(line: &Line, id: &str, terms: Option<Order>, is_sent: bool) -> Result<Ticket, Problem> {
+    pub fn look_for(line: &Line, id: &str, terms: Option<Order>, is_sent: bool) -> Result<Ticket, Problem> {
         if let Some(ticket) = line.store.named(id)? {
             return Ok(ticket);
         }
@@ -67,18 +79,14 @@ impl Blotter {
         Err(Code::NotFound.because("no order has that id: see the history"))
     }
 
-    #[cfg(test)]
-    pub(crate) fn submit(
-        &mut self,
-        line: &mut Line,
-        now: Time,
-        request: OrderRequest,
-    ) -> Result<(Ticket, bool), Problem> {
+    /// Takes an order that came by no door.
+    #[cfg(feature = "testing")]
+    pub fn submit(&mut self, line: &mut Line, now: Time, request: OrderRequest) -> Result<(Ticket, bool), Problem> {
         self.take(line, now, request, Origin::default())
     }
 
     /// The flag says whether the order is new. If it fails, nothing has changed, for an order that it would replace either.
-    pub(crate) fn take(
+    pub fn take(
         &mut self,
         line: &mut Line,
         now: Time,
@@ -110,7 +118,7 @@ impl Blotter {
         let (parent, arrival) = parent.unzip();
         self.limits.check(line, first, order, &self.committed(line, replaced, parent.as_deref()))?;
         let forebear = replaced.filter(|_| inherits).map(|at| &self.open[at].ticket);
-        let notes = forebear.map(|old| crate::fix::pass_on_notes(line, &old.id, &request.id)).transpose()?.flatten();
+        let notes = forebear.map(|old| pass_on_notes(line, &old.id, &request.id)).transpose()?.flatten();
         let session = session.or(forebear.and_then(|old| old.session.clone()));
         let rests_until_it_expires = expires.is_some() && parent.is_none();
         let expires = expires.or(forebear.and_then(|old| Some(Time(1000 * old.expires_ms?))));
@@ -118,7 +126,7 @@ impl Blotter {
         let slots_left = last.map_or(MAX_RETRY_SLOTS, |last| (last.0 + 1 - first.0) as u32);
         let asked_slots = if rests_until_it_expires { slots_left } else { request.retry_slots };
         request.retry_slots = asked_slots.min(slots_left);
-        let label = label::of(&request.id).with_mark(session.as_deref().map_or(0, crate::fix::session_mark));
+        let label = label::of(&request.id).with_mark(session.as_deref().map_or(0, label::session_mark));
         let start = first.max(self.twins_end(order, label));
         let slot = self.free_slot(index, start);
         if slot.0 >= first.0 + MAX_WAIT_SLOTS {

@@ -2,51 +2,49 @@
 
 mod blotter;
 mod cancel;
-mod claim;
 mod halt;
 mod intake;
-pub(crate) mod label;
 mod limits;
 mod open;
-mod parent;
-pub(crate) mod retired;
-#[cfg(test)]
-mod schedules;
+mod preview;
+pub mod retired;
 mod slicing;
 #[cfg(test)]
 mod tests;
-mod ticket;
-pub(crate) mod unlisted;
+pub mod unlisted;
 
+use qm_account::brakes::{Brake, Name};
+use qm_account::line::Line;
+use qm_account::{Office, Setup, SetupError, User};
+use qm_api::{Cancel, Cancellation, OrderRequest, Parent, ParentRequest, Preview, Problem, Selection, Status, Ticket};
 use qm_market::{Account, TraderId};
 use qm_primitives::Time;
+use qm_store::StoreError;
 use tokio::time::timeout_at;
 
 pub use blotter::Blotter;
-pub(crate) use blotter::Pending;
-pub use cancel::{Cancel, Cancellation, Selection};
-pub(crate) use intake::{MAX_WORKING, Origin};
-pub(crate) use limits::Traded;
+pub use intake::{MAX_WAIT_SLOTS, MAX_WORKING, NOTES, Origin};
 pub use limits::{Limit, write_unlimited};
-pub use parent::{Leg, LegPreview, LegRequest, Parent, ParentRequest, ParentState, Preview};
-pub(crate) use slicing::{ADOPTED, Adoption};
-pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
-
-use crate::brakes::{Brake, Name};
-use crate::line::Line;
-use crate::{Office, Problem, Setup, SetupError, Status, User};
 
 /// A running trader: it sends cover in every slot, and verifies all that it is told.
 ///
-/// Each change to an order is also an [`Event::Order`](crate::Event), for those who [subscribe](Office::subscribe).
+/// Each change to an order is also an [`Event::Order`](qm_api::Event), for those who [subscribe](Office::subscribe).
 pub type Desk = Office<Blotter>;
 
-impl Desk {
-    /// Starts the trader's client, and finds out what became of the orders that an earlier life left open.
-    pub fn start(setup: Setup, trader: TraderId) -> Result<Self, SetupError> {
+/// What a trader's doors ask of it.
+#[easy_ext::ext(DeskCalls)]
+#[allow(async_fn_in_trait, reason = "only one type has it")]
+pub impl Desk {
+    /// Starts the trader's client, and finds out what became of the orders that an earlier life left open. First `migrate`
+    /// takes into the records what doors once kept elsewhere.
+    fn start(
+        setup: Setup,
+        trader: TraderId,
+        migrate: fn(&mut Line) -> Result<(), StoreError>,
+    ) -> Result<Desk, SetupError> {
         let home = setup.home.clone();
         Self::open(setup, Account::Trader(trader), |line| {
-            crate::fix::take_over_journal(line)?;
+            migrate(line)?;
             let mut blotter = Blotter::load(trader, line)?;
             blotter.obey(line, home)?;
             Ok(blotter)
@@ -55,7 +53,7 @@ impl Desk {
 
     /// Takes an order, and answers once it is on disk. Asking again with the same id and terms, even after a crash,
     /// gives that order as it now stands. The flag says whether the order is new.
-    pub async fn submit(&self, request: OrderRequest, user: &User) -> Result<(Ticket, bool), Problem> {
+    async fn submit(&self, request: OrderRequest, user: &User) -> Result<(Ticket, bool), Problem> {
         let origin = Origin { user: Some(user.name.clone()), ..Origin::default() };
         let user = user.clone();
         self.call(move |blotter, line| {
@@ -66,26 +64,26 @@ impl Desk {
     }
 
     /// The order with this id. It is `NotFound` only if none can have traded, whatever records have been put back.
-    pub async fn order(&self, id: String) -> Result<Ticket, Problem> {
+    async fn order(&self, id: String) -> Result<Ticket, Problem> {
         self.call(move |_, line| Blotter::find(line, &id)).await
     }
 
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
     /// By the time of the answer an order that could be called back has ended.
-    pub async fn cancel(&self, id: String, user: &User) -> Result<Cancellation, Problem> {
+    async fn cancel(&self, id: String, user: &User) -> Result<Cancellation, Problem> {
         let (brake, user) = (Brake::Named(Name::order(&id)), user.name.clone());
         let cancel = move |blotter: &mut Blotter, line: &mut Line| Ok(vec![blotter.cancel(line, &id, &user)?.id]);
         Ok(self.brake(brake, cancel, cancellations).await??.remove(0))
     }
 
     /// The same for each working order, oldest first.
-    pub async fn cancel_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
+    async fn cancel_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
         let (brake, user) = (Brake::books(self.listing(), which.symbol.as_deref(), which.side)?, user.name.clone());
         self.brake(brake, move |blotter, line| blotter.cancel_all(line, &which, &user), cancellations).await?
     }
 
     /// Cancels an order, and takes one that is sent only if that succeeds. Asking again is as safe as with [`Self::submit`].
-    pub async fn replace(&self, id: String, request: OrderRequest, user: &User) -> Result<Cancellation, Problem> {
+    async fn replace(&self, id: String, request: OrderRequest, user: &User) -> Result<Cancellation, Problem> {
         let user = user.clone();
         let replace = |blotter: &mut Blotter, line: &mut Line| {
             user.check_not_revoked()?;
@@ -96,7 +94,7 @@ impl Desk {
     }
 
     /// Cancels every order, and takes no more until [`Self::unhalt`], across restarts too.
-    pub async fn halt(&self, user: &User) -> Result<Vec<Cancellation>, Problem> {
+    async fn halt(&self, user: &User) -> Result<Vec<Cancellation>, Problem> {
         let user = user.name.clone();
         let halt = move |blotter: &mut Blotter, line: &mut Line| {
             let orders = blotter.halt(line, Time::now(), &user)?;
@@ -106,12 +104,12 @@ impl Desk {
     }
 
     /// Takes orders again.
-    pub async fn unhalt(&self) -> Result<Status, Problem> {
+    async fn unhalt(&self) -> Result<Status, Problem> {
         self.call(|blotter, line| blotter.unhalt(line).map(|()| line.status())).await
     }
 
     /// Makes a cancel, and waits for the orders that are pending for as long as a brake's answer may take.
-    pub async fn conclude(
+    async fn conclude(
         &self,
         cancel: impl Future<Output = Result<Vec<Cancellation>, Problem>>,
     ) -> Result<Vec<Cancellation>, Problem> {
@@ -131,7 +129,7 @@ impl Desk {
     }
 
     /// Takes a block or a list, once every leg has passed its checks. Asking again is as safe as with [`Self::submit`].
-    pub async fn submit_parent(&self, request: ParentRequest, user: &User) -> Result<(Parent, bool), Problem> {
+    async fn submit_parent(&self, request: ParentRequest, user: &User) -> Result<(Parent, bool), Problem> {
         let user = user.clone();
         self.call(move |blotter, line| {
             user.check_not_revoked()?;
@@ -141,17 +139,17 @@ impl Desk {
     }
 
     /// Makes those checks, and sends nothing.
-    pub async fn preview(&self, request: ParentRequest) -> Result<Preview, Problem> {
+    async fn preview(&self, request: ParentRequest) -> Result<Preview, Problem> {
         self.call(move |blotter, line| Ok(blotter.preview(line, Time::now(), &request)?.0)).await
     }
 
     /// The block or list with this id.
-    pub async fn parent(&self, id: String) -> Result<Parent, Problem> {
+    async fn parent(&self, id: String) -> Result<Parent, Problem> {
         self.call(move |_, line| Blotter::find_parent(line, &id)).await
     }
 
     /// Those that are working, oldest first.
-    pub async fn working_parents(&self, is_partial: bool) -> Result<Vec<Parent>, Problem> {
+    async fn working_parents(&self, is_partial: bool) -> Result<Vec<Parent>, Problem> {
         self.call(move |blotter, line| {
             line.check_working(is_partial)?;
             Ok(blotter.working_parents(line)?)
@@ -160,7 +158,7 @@ impl Desk {
     }
 
     /// Makes no more slices of one, and cancels those that are out.
-    pub async fn cancel_parent(&self, id: String, user: &User) -> Result<Parent, Problem> {
+    async fn cancel_parent(&self, id: String, user: &User) -> Result<Parent, Problem> {
         let (brake, user) = (Brake::Named(Name::parent(&id)), user.name.clone());
         let cancel = move |blotter: &mut Blotter, line: &mut Line| {
             Ok(blotter.cancel_parents(line, &user, |plan, _| plan.request.id == id).map(|()| id)?)
@@ -169,29 +167,29 @@ impl Desk {
     }
 
     /// The limits that are in force.
-    pub async fn limits(&self) -> Result<Vec<Limit>, Problem> {
+    async fn limits(&self) -> Result<Vec<Limit>, Problem> {
         self.call(|blotter, line| Ok(blotter.limits(line))).await
     }
 
     /// Reads their file again. They hold for each further try of the orders that are working.
-    pub async fn reload_limits(&self) -> Result<Vec<Limit>, Problem> {
+    async fn reload_limits(&self) -> Result<Vec<Limit>, Problem> {
         self.confirmed(self.call(|blotter, line| {
             blotter.read_limits(line)?;
             let unsaved = |error| format!("they are in force, but a backup of the folder could undo that: {error}");
-            line.hold.follow_files().map_err(|error| crate::Code::NotSaved.because(unsaved(error)))?;
+            line.hold.follow_files().map_err(|error| qm_api::Code::NotSaved.because(unsaved(error)))?;
             Ok(blotter.limits(line))
         }))
         .await
     }
 
     /// Every order whose outcome is still to come, newest first. Each list fails if it may be short, unless it `is_partial`.
-    pub async fn working(&self, is_partial: bool) -> Result<Vec<Ticket>, Problem> {
+    async fn working(&self, is_partial: bool) -> Result<Vec<Ticket>, Problem> {
         self.call(move |blotter, line| line.check_working(is_partial).map(|()| blotter.working())).await
     }
 
     /// Takes any id that is not known to have been used, though the records may lack some. The caller gives its word that no id
     /// which it has used before will be sent again.
-    pub async fn resume(&self) -> Result<Status, Problem> {
+    async fn resume(&self) -> Result<Status, Problem> {
         self.call(|_, line| {
             line.waive_doubts();
             unlisted::trust_short_labels(line);
@@ -201,7 +199,7 @@ impl Desk {
     }
 
     /// The last `most` orders whose numbers are below `before`, newest first.
-    pub async fn history(&self, before: Option<u64>, most: usize, is_partial: bool) -> Result<Vec<Ticket>, Problem> {
+    async fn history(&self, before: Option<u64>, most: usize, is_partial: bool) -> Result<Vec<Ticket>, Problem> {
         self.call(move |_, line| {
             line.check_history(is_partial)?;
             Ok(line.store.latest(before.unwrap_or(u64::MAX), most)?)

@@ -14,15 +14,18 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
+use qm_account::line::{DAY_US, Line};
+use qm_account::mark::Traded;
+use qm_api::{Code, Listing, Problem, Ticket};
 use qm_market::{Asset, Book, Holding, Order, Price, Side, Slot};
 use qm_primitives::Time;
+use qm_store::StoreError;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use utoipa::ToSchema;
 
 use super::open::Open;
-use crate::line::{DAY_US, Line};
-use crate::{Blotter, Code, Listing, Problem, StoreError, Ticket};
+use crate::Blotter;
 
 const FILE: &str = "limits.toml";
 const UNLIMITED: &str = "\
@@ -95,8 +98,8 @@ impl Kind {
         match self.is_cash() {
             true => listing.read_amount(Holding::Cash, &text).map_err(|problem| problem.message),
             false => {
-                crate::check_typed_amount(&text, 0).map_err(|problem| problem.message)?;
-                crate::read_whole(&text).ok_or("write a whole number that is not negative, such as 5000".into())
+                qm_api::check_typed_amount(&text, 0).map_err(|problem| problem.message)?;
+                qm_api::read_whole(&text).ok_or("write a whole number that is not negative, such as 5000".into())
             }
         }
     }
@@ -118,10 +121,6 @@ struct Unread {
     last_slot: u64,
     value: Value,
 }
-
-/// The value of the fills of the last few days, in UTC, by the days since 1970.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Traded(BTreeMap<u64, u64>);
 
 /// Gives a trader's folder a file of limits that sets none, unless it has one. It says whether it did.
 pub fn write_unlimited(home: &Path) -> io::Result<bool> {
@@ -161,7 +160,7 @@ pub fn count_history(line: &mut Line) -> Result<(), StoreError> {
 
 impl RiskLimits {
     fn from_toml(text: &str, listing: &Listing) -> Result<Self, String> {
-        let mut table: Table = crate::read_toml(text)?;
+        let mut table: Table = qm_api::read_toml(text)?;
         let (mut limits, advice) = (Self::default(), "put an asset's limits under a line such as [asset.ACME]");
         let is_unlimited = match table.remove("unlimited") {
             Some(value) => value.as_bool().ok_or("unlimited must be true or false, with no quotes")?,
@@ -188,7 +187,7 @@ impl RiskLimits {
             }
         }
         let decimals = |key: &str| Some(if key.ends_with("value") { listing.decimals } else { 0 });
-        crate::typed::check_points(text, decimals)?;
+        qm_api::check_points(text, decimals)?;
         match (limits.bounds.is_empty(), is_unlimited) {
             (true, false) => Err(format!("it sets no limit: {SET_OR_WAIVE}")),
             (false, true) => Err("it sets limits, and says `unlimited = true` too: remove that line".into()),
@@ -376,8 +375,8 @@ impl Open {
 
 impl Blotter {
     /// If the file is wrong or missing, the limits stay as they were.
-    pub(crate) fn read_limits(&mut self, line: &Line) -> Result<(), Problem> {
-        let limits = match crate::read_if_present(&self.home.join(FILE)) {
+    pub fn read_limits(&mut self, line: &Line) -> Result<(), Problem> {
+        let limits = match qm_api::read_if_present(&self.home.join(FILE)) {
             Ok(Some(text)) => RiskLimits::from_toml(&text, &line.listing),
             Ok(None) => Err(format!("{} has no such file, to hold its limits: {SET_OR_WAIVE}", self.home.display())),
             Err(error) => Err(error.to_string()),

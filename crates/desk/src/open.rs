@@ -3,16 +3,16 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use qm_account::line::Line;
+use qm_account::mark::claim::{Claim, Fact, LAPSE_SLOTS};
+use qm_api::{Cancel, Event, OrderState, Proof, Reason, Ticket};
 use qm_client::Command;
 use qm_market::{Lots, Order, Slot, TraderId};
 use qm_primitives::{SMALL_CREW, Time};
 use qm_protocol::Refusal;
+use qm_store::Entry;
 
-use super::claim::{Claim, Fact, LAPSE_SLOTS};
 use super::retired::{self, Retirement};
-use crate::line::Line;
-use crate::store::Entry;
-use crate::{Cancel, Event, OrderState, Proof, Reason, Ticket};
 
 pub struct Open {
     pub claim: Claim,
@@ -50,7 +50,7 @@ pub struct Sending {
     /// The number of the order that it replaces, until that has ended unfilled. It is not sent meanwhile.
     pub follows: Option<u64>,
     /// That order, and all whose place it had taken.
-    pub forebears: std::sync::Arc<[crate::brakes::Name]>,
+    pub forebears: std::sync::Arc<[qm_account::brakes::Name]>,
 }
 
 impl Open {

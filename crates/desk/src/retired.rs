@@ -1,23 +1,16 @@
 //! Ids that have ended and that no result has served. Other records must not take them as new.
 //!
 //! Such an id is **owed** until a result holds cover that carries its label. Cover carries one at a time, and never takes an
-//! order's slot. Meanwhile the [word](crate::line) says that ids are owed, so records that lack them doubt all earlier ids.
+//! order's slot. Meanwhile the [word](qm_account::line) says that ids are owed, so records that lack them doubt all earlier ids.
 //! The folder has a copy of them, so a backup of `data/` alone has no such doubt.
 
+use qm_account::label;
+use qm_account::line::{Line, OWED};
 use qm_client::{Command, Label};
 use qm_market::TraderId;
+use qm_store::{Shelf, StoreError};
 use serde::{Deserialize, Serialize};
 
-use super::label;
-use crate::StoreError;
-use crate::line::{Line, Said};
-use crate::store::Shelf;
-
-/// The folder has no copy of more than this many.
-const MOST_COPIED: usize = 1024;
-
-/// With no name, oldest first.
-const OWED: Shelf<Label> = Shelf::new("owed ids");
 /// Those that other records have retired. With no name, and by their labels with the mark 0.
 const RETIRED: Shelf<Retirement> = Shelf::new("retired ids");
 
@@ -28,25 +21,6 @@ pub enum Retirement {
     Rejected,
     /// Its order ended, and no try of it was served.
     Cancelled,
-}
-
-/// The folder's copy.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Owed {
-    said: Said,
-    labels: Vec<Label>,
-}
-
-impl Owed {
-    /// As they are on disk. Records that have never owed an id need none.
-    pub fn of(line: &Line) -> Result<Option<Self>, StoreError> {
-        let said = line.stored().said.clone();
-        if said.owed.end == 0 || said.owed.end - said.owed.start > MOST_COPIED as u64 {
-            return Ok(None);
-        }
-        let rows = OWED.range(&line.store, "", said.owed.start..=u64::MAX, MOST_COPIED)?;
-        Ok(Some(Self { said, labels: rows.into_iter().map(|(_, label)| label).collect() }))
-    }
 }
 
 /// Has records that are a backup owe what the later ones did.
@@ -101,6 +75,7 @@ impl Carrier {
         }
     }
 
+    /// Gives the client the oldest, unless it has one.
     pub fn tick(&mut self, line: &mut Line, trader: TraderId) -> Result<(), StoreError> {
         let first = line.mark.said.owed.start;
         if self.given.is_none() && line.stored().said.owed.contains(&first) && line.hold.why().is_none() {

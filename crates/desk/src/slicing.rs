@@ -7,19 +7,21 @@
 
 use std::ops::RangeInclusive;
 
+use qm_account::label;
+use qm_account::line::Line;
+use qm_account::trades::{ADOPTED, Adoption};
+use qm_api::{
+    Cancel, Code, Event, Leg, OrderRequest, OrderState, Parent, ParentRequest, ParentState, Preview, Problem, Reason,
+    Ticket, WARNING,
+};
 use qm_market::{Lots, Order, Price, Side, Slot};
 use qm_primitives::Time;
+use qm_store::{Shelf, StoreError};
 use serde::{Deserialize, Serialize};
 
 use super::intake::{Origin, check_dated, check_no_fact};
-use super::parent::WARNING;
-use super::{label, unlisted};
-use crate::line::Line;
-use crate::store::Shelf;
-use crate::{
-    Blotter, Cancel, Code, Event, Leg, OrderRequest, OrderState, Parent, ParentRequest, ParentState, Preview, Problem,
-    Reason, StoreError, Ticket,
-};
+use super::unlisted;
+use crate::Blotter;
 
 /// With their slices they take at most half of the working orders.
 const MAX_PARENTS: usize = 8;
@@ -31,17 +33,6 @@ const OVER: &str = "its slots are over";
 pub const PLANS: Shelf<Plan> = Shelf::new("parents");
 /// By the parent's id and the slot, so that a halt of the venue can undo them.
 const FILLS: Shelf<(usize, Sum)> = Shelf::new("parents' fills");
-
-/// With no name, and by its number, each found order that a parent has counted as its slice.
-pub const ADOPTED: Shelf<Adoption> = Shelf::new("parents' found slices");
-
-/// What such an order's own entry lacks.
-#[derive(Serialize, Deserialize)]
-pub struct Adoption {
-    pub parent: String,
-    pub user: String,
-    pub arrival: Option<Price>,
-}
 
 /// A parent order, as it is kept.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -200,7 +191,7 @@ impl Plan {
 
     fn slice(&self, line: &Line, at: usize) -> Result<(OrderRequest, Origin), Problem> {
         let (leg, terms) = (&self.legs[at], &self.request.legs[at]);
-        let limit = line.listing.cash(terms.order(line)?.limit.0);
+        let limit = line.listing.cash(terms.order(&line.listing, |asset| line.reference(asset))?.limit.0);
         let settled = line.mark.next.unwrap_or_default().0.saturating_sub(1);
         let request = OrderRequest {
             id: label::slice_id(&self.request.id, settled, line.mark.entries + 1),
@@ -235,17 +226,18 @@ impl Blotter {
         now: Time,
         request: &ParentRequest,
     ) -> Result<(Preview, Slot, Vec<Order>), Problem> {
-        let (orders, first) = (request.orders(line)?, line.next_for_an_order(now)?);
+        let orders = request.orders(&line.listing, |asset| line.reference(asset))?;
+        let first = line.next_for_an_order(now)?;
         let mut committed = self.committed(line, None, None);
         for (leg, &order) in request.legs.iter().zip(&orders) {
             self.limits.check(line, first, order, &committed).map_err(|problem| leg.blame(problem))?;
             committed.push(order);
         }
-        Ok((Preview::of(line, &request.legs, &orders)?, first, orders))
+        Ok((super::preview::of(line, &request.legs, &orders)?, first, orders))
     }
 
     /// The flag says whether it is new.
-    pub(crate) fn take_parent(
+    pub fn take_parent(
         &mut self,
         line: &mut Line,
         now: Time,

@@ -1,20 +1,24 @@
-mod succession;
-
+use qm_account::label;
+use qm_account::line::Line;
+use qm_account::testing::Rig;
+use qm_api::{Code, Event, LegRequest, Listing, OrderState, ParentState, Proof, Reason};
 use qm_client::{Command, Declined, Label, Life, Placed, Report, TraderOutcome};
 use qm_market::{Account, Order, Outcome, Price, Side, Slot, Status, TraderId};
 use qm_protocol::{Refusal, RelayId, Verdict};
+use qm_store::StoreError;
 
+use self::controls::ControlsSteps;
+use self::parents::ParentsSteps;
 use super::intake::MAX_WORKING;
 use super::*;
-use crate::line::Line;
-use crate::testing::Rig;
-use crate::{Code, Event, Listing, StoreError};
 
 mod controls;
 mod holds;
 mod ids;
 mod parents;
 mod restores;
+mod standing;
+mod succession;
 mod trades;
 mod tries;
 mod waits;
@@ -46,6 +50,7 @@ fn the_order() -> Option<Order> {
     request("any", 0).order(&Listing::example()).ok()
 }
 
+#[easy_ext::ext(Steps)]
 impl Rig<Blotter> {
     fn submit(&mut self, request: OrderRequest) -> Result<bool, Code> {
         let taken = self.keeper.submit(&mut self.line, self.now, request);
@@ -1340,7 +1345,7 @@ fn an_open_order_in_records_of_format_1_keeps_the_slots_that_it_had() {
     claim["end"] = claim.remove("window").unwrap()["end"].clone();
     let mut ticket = serde_json::to_value(rig.ticket("a")).unwrap();
     ticket.as_object_mut().unwrap().retain(|field, _| !["why", "stopped"].contains(&&**field));
-    let entry = crate::store::Entry::new(1, Some("a"), &ticket);
+    let entry = qm_store::Entry::new(1, Some("a"), &ticket);
     rig.line.store.commit(&serde_json::from_value(mark).unwrap(), &[entry], &[]).unwrap();
     let mut rig = rig.crash(20);
     rig.ends(10, the_order(), Outcome::unfilled(Status::NoQuote));
@@ -1443,12 +1448,12 @@ fn a_desk_whose_records_fail_calls_back_every_try() {
     rig.idles(9..10);
     submit_others(&mut rig, 3, 3600);
     assert_eq!(rig.slots_ordered(), [10, 11, 12]);
-    let setup = crate::testing::first_trader(qm_ledger::testing::Stage::new(|_| {}), rig.folder.path());
+    let setup = qm_account::testing::first_trader(qm_ledger::testing::Stage::new(|_| {}), rig.folder.path());
     let settings = qm_net::Settings::taking_everything(qm_primitives::SigningKey::from_seed(&[0; 32]), rig.venue.id);
     let (sender, called_back) = std::sync::mpsc::channel();
     let shell = qm_net::Shell::start(CalledBack(sender), settings).unwrap();
     // A halt has the desk read every entry, and this one is damaged.
-    let damaged = crate::store::Entry::new(rig.line.number(), None, &"no ticket");
+    let damaged = qm_store::Entry::new(rig.line.number(), None, &"no ticket");
     rig.line.entries.push(damaged);
     rig.commit();
     rig.line.mark.void_from = Some(Slot(99));

@@ -5,15 +5,15 @@
 //! label, which one id in 4,096 shares. That bars an id which comes with its terms. If it filled it bars any, until the owner
 //! [vouches](trust_short_labels) for them. See journal/ids-after-a-restore.md.
 
+use qm_account::label;
+use qm_account::line::Line;
+use qm_api::{Code, OrderRequest, OrderState, Problem, Ticket};
 use qm_client::Label;
 use qm_market::{Order, Slot};
+use qm_store::{Entry, Shelf, StoreError};
 use serde::{Deserialize, Serialize};
 
-use super::label;
 use super::retired::{self, Retirement};
-use crate::line::Line;
-use crate::store::{Entry, Shelf};
-use crate::{Code, OrderRequest, OrderState, Problem, StoreError, Ticket};
 
 /// How the id of an order that was found begins.
 pub const FOUND: &str = "found:";
@@ -38,6 +38,7 @@ pub const REJECTIONS: Shelf<Rejection> = Shelf::new("rejections");
 pub struct Rejection {
     /// The door's own code for it.
     pub reason: u8,
+    /// What the caller is told.
     pub advice: String,
     /// A found order with its label and terms was killed in the market, or undone.
     #[serde(default)]
@@ -146,6 +147,7 @@ impl Suspects {
         })
     }
 
+    /// Whether any of them traded.
     pub fn may_have_filled(&self) -> bool {
         self.may_be_more || self.tickets.iter().any(may_have_filled)
     }

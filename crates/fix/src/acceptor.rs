@@ -5,6 +5,10 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use qm_account::User;
+use qm_account::caller::Caller;
+use qm_api::Problem;
+use qm_desk::Desk;
 use qm_primitives::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, tcp::ReadHalf, tcp::WriteHalf};
@@ -16,8 +20,6 @@ use tracing::warn;
 use super::conversation::{Conversation, FixSettings, Next};
 use super::lookout::Lookout;
 use super::wire::{Decoder, Message};
-use crate::caller::Caller;
-use crate::{Desk, Problem, User};
 
 /// So many may be logged on. One that is not gives way once so many later ones are open.
 const MAX_CONNECTIONS: usize = 256;
@@ -61,7 +63,7 @@ impl Acceptor {
             tokio::select! {
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept() => match accepted {
-                    Ok((socket, _)) if crate::sockets::is_one_too_many(&socket) => {
+                    Ok((socket, _)) if qm_account::sockets::is_one_too_many(&socket) => {
                         warn!("a FIX connection is refused: close others, or raise the limit on open files");
                     }
                     Ok((socket, _)) => {

@@ -1,14 +1,15 @@
 //! The answers to requests that cancel or replace.
 
+use qm_api::{Code, OrderState, Problem, Ticket};
+use qm_desk::Blotter;
+use qm_desk::retired::{self, Retirement};
+use qm_desk::unlisted::{self, REJECTIONS};
 use qm_primitives::Time;
 
 use super::reports::{self, CANCELED, REJECTED, Refusal, echo, order_id, standing};
 use super::tag::{self, kind};
 use super::turn::Turn;
 use super::wire::Message;
-use crate::desk::retired::{self, Retirement};
-use crate::desk::unlisted::{self, REJECTIONS};
-use crate::{Blotter, Code, OrderState, Problem, Ticket};
 
 /// The values of CxlRejResponseTo (434).
 #[derive(Clone, Copy)]

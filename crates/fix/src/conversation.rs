@@ -15,7 +15,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_account::line::Line;
+use qm_account::{Role, Token, Users};
+use qm_api::{Code, Problem, Ticket};
+use qm_desk::Blotter;
 use qm_primitives::Time;
+use qm_store::{Change, StoreError};
 
 use super::dealer::{Dealer, Visitor};
 use super::profile::Profile;
@@ -25,10 +30,6 @@ use super::tables::{COPIES, KEPT_NUMBERS, MAX_COPIES, MAX_SESSIONS, Progress, Pu
 use super::tag;
 use super::turn::Turn;
 use super::wire::{Decoder, Garbled, Message};
-use crate::http::Token;
-use crate::line::Line;
-use crate::store::Change;
-use crate::{Blotter, Code, Problem, Role, StoreError, Ticket, Users};
 
 const MESSAGES_A_SECOND: u32 = 200;
 /// Rejections come in runs, and are given again to whoever asks. So those of this long share a TestRequest.
@@ -68,6 +69,7 @@ pub enum Next {
     Read,
     /// The same, but leave the bytes in the socket.
     Pause,
+    /// It ends.
     Close,
 }
 

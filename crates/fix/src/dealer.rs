@@ -9,8 +9,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_account::line::Line;
+use qm_account::{Role, User, Users};
+use qm_api::{Code, OrderRequest, OrderState, Problem, Selection, Ticket};
+use qm_desk::unlisted::{self, FINDS, LATE_FILLS};
+use qm_desk::{Blotter, MAX_WORKING, Origin};
 use qm_market::Slot;
 use qm_primitives::Time;
+use qm_store::StoreError;
 
 use super::amend::{self, Amendment, Obstacle};
 use super::denial::{Denial, deny, refuse};
@@ -24,10 +30,6 @@ use super::tables::{CANCELS, FILLS, Fill, MASS_CANCELS, NOTES, Owed, PUT_OFF, Pu
 use super::tag;
 use super::turn::Turn;
 use super::wire::Message;
-use crate::desk::unlisted::{self, FINDS, LATE_FILLS};
-use crate::desk::{MAX_WORKING, Origin};
-use crate::line::Line;
-use crate::{Blotter, Code, OrderRequest, OrderState, Problem, Role, Selection, StoreError, Ticket, User, Users};
 
 /// An engine resends every order that a backup lacks, which may be thousands. A turn looks at so many of them.
 const PUT_OFF_AT_ONCE: usize = 64;
@@ -46,13 +48,15 @@ const COARSEST_TIME: Duration = Duration::from_secs(1);
 
 /// Who has logged on, and what they may call things.
 pub struct Visitor {
+    /// Whose token it showed.
     pub user: User,
+    /// How its messages are read.
     pub profile: Arc<Profile>,
     /// All the named tokens.
     pub users: Users,
 }
 
-#[cfg(test)]
+#[cfg(feature = "testing")]
 impl Default for Visitor {
     fn default() -> Self {
         Self { user: User::owner(), profile: Arc::default(), users: Users::default() }

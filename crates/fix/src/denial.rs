@@ -1,14 +1,16 @@
 //! The answers for a ClOrdID that the records lack, and under which no order is taken.
 
+use qm_api::{Code, OrderRequest, Problem};
+use qm_desk::Blotter;
+use qm_desk::retired::{self, Retirement};
+use qm_desk::unlisted::{self, REJECTIONS, Rejection};
+
 use super::amend;
 use super::reports::{self, Refusal};
 use super::tables::{PUT_OFF, PutOff};
 use super::tag;
 use super::turn::Turn;
 use super::wire::Message;
-use crate::desk::retired::{self, Retirement};
-use crate::desk::unlisted::{self, REJECTIONS, Rejection};
-use crate::{Blotter, Code, OrderRequest, Problem};
 
 /// A request for a status waits only while its session has fewer ids waiting.
 const MAX_PUT_OFF: usize = 1024;

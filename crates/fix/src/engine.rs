@@ -1,4 +1,5 @@
 //! A client for tests, which counts, asks again and resends as QuickFIX does. It has no socket and no clock.
+#![allow(clippy::unwrap_used, missing_docs, reason = "it is for tests")]
 
 use std::collections::BTreeMap;
 

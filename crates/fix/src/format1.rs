@@ -6,7 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use qm_account::line::Line;
+use qm_api::{OrderRequest, OrderState, Ticket};
+use qm_desk::unlisted::{REJECTIONS, Rejection};
 use qm_market::Order;
+use qm_store::{StoreError, decode, disk, open_database, read_table};
 use redb::{Database, ReadableTable, TableDefinition};
 use serde::Deserialize;
 
@@ -15,10 +19,6 @@ use super::session::{Numbers, Sent};
 use super::tables::{FILLS, FORMAT_1_ORDERS, Fill, Owed, PUT_OFF, Progress, PutOff, SENT, SESSIONS};
 use super::tag;
 use super::wire::Message;
-use crate::desk::unlisted::{REJECTIONS, Rejection};
-use crate::line::Line;
-use crate::store::{decode, disk, open_database, read_table};
-use crate::{OrderRequest, OrderState, StoreError, Ticket};
 
 const OLD_MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks");
 const OLD_SENT: TableDefinition<(&str, u64), &[u8]> = TableDefinition::new("sent");

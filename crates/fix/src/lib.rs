@@ -1,4 +1,4 @@
-//! FIX 4.4, as an acceptor in front of a trader's [`Desk`](crate::Desk).
+//! FIX 4.4, as an acceptor in front of a trader's [`Desk`](qm_desk::Desk).
 //!
 //! | part | job |
 //! | --- | --- |
@@ -25,8 +25,8 @@ mod conversation;
 mod dealer;
 mod denial;
 mod dictionary;
-#[cfg(test)]
-pub(crate) mod engine;
+#[cfg(feature = "testing")]
+pub mod engine;
 mod finds;
 mod format1;
 mod lookout;
@@ -46,13 +46,12 @@ mod wire;
 
 pub use acceptor::Acceptor;
 pub use conversation::FixSettings;
-#[cfg(test)]
-pub(crate) use conversation::{Conversation, Next};
-#[cfg(test)]
-pub(crate) use dealer::Visitor;
-pub(crate) use finds::session_mark;
-pub(crate) use format1::take_over_journal;
-pub(crate) use notes::pass_on_notes;
+
+#[cfg(feature = "testing")]
+pub use conversation::{Conversation, Next};
+#[cfg(feature = "testing")]
+pub use dealer::Visitor;
+pub use format1::take_over_journal;
 pub use profile::Profile;
 pub use reports::Refusal;
 pub use request::{Expiry, Request};

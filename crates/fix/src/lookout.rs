@@ -1,4 +1,4 @@
-//! Reads ahead of a conversation, and presses the [brake](crate::brakes) of each request to cancel as soon as it comes.
+//! Reads ahead of a conversation, and presses the [brake](qm_account::brakes) of each request to cancel as soon as it comes.
 //!
 //! The conversation gets the same bytes later, at its own pace, and gives the answers. If it ends before then, or refuses a
 //! request that the client has had notice of, the cancel is made at the desk all the same.
@@ -9,14 +9,16 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures_util::FutureExt;
+use qm_account::brakes::{Brake, Name, Pressed};
+use qm_account::{Role, User};
+use qm_api::Selection;
+use qm_desk::{Desk, DeskCalls};
 use qm_primitives::Time;
 
 use super::FixSettings;
 use super::request::Request;
 use super::tag::{self, kind};
 use super::wire::{Decoder, Message};
-use crate::brakes::{Brake, Name, Pressed};
-use crate::{Desk, Role, Selection, User};
 
 /// The rest of a flood waits in the socket.
 const MOST_BYTES: usize = 1 << 20;

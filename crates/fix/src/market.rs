@@ -1,5 +1,6 @@
 //! The answers that are about the market, and about no order.
 
+use qm_api::{Code, Listing, Problem, Quotes};
 use qm_market::Side;
 use qm_primitives::Time;
 
@@ -7,7 +8,6 @@ use super::profile::Profile;
 use super::reports::echo;
 use super::tag::{self, kind};
 use super::wire::Message;
-use crate::{Code, Listing, Problem, Quotes};
 
 /// An indication for a size, or for the smallest sizes if none is given. A side on which the trader has no recent
 /// fill is left out, as a router would take any price there for one that can be had.

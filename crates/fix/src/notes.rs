@@ -2,12 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::tables::NOTES;
 use super::tag;
 use super::wire::Message;
-use crate::StoreError;
-use crate::line::Line;
-use crate::store::Change;
 
 #[rustfmt::skip]
 const ECHOED: &[u32] = &[
@@ -37,11 +33,6 @@ impl Notes {
         let report = self.fields.iter().fold(report, |report, (tag, _)| report.without(*tag));
         report.with_all(self.fields.iter().chain(&self.route).cloned())
     }
-}
-
-/// The change that gives an order's notes, if it has any, to its replacement.
-pub fn pass_on_notes(line: &Line, old: &str, new: &str) -> Result<Option<Change>, StoreError> {
-    Ok(NOTES.get(&line.store, old, 0)?.map(|notes| NOTES.put(new, 0, &notes)))
 }
 
 /// The header's fields that take an answer to whoever is behind this message.

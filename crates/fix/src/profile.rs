@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qm_api::{Code, Listing, Problem};
 use serde::Deserialize;
 
 use super::tag;
 use super::wire::Message;
-use crate::{Code, Listing, Problem};
 
 /// SecurityIDSource (22) for the venue's own symbol.
 const EXCHANGE_SYMBOL: &str = "8";
@@ -53,7 +53,7 @@ impl Source {
 impl Profile {
     /// Reads the file's text, or says what to change.
     pub fn from_toml(text: &str, listing: &Listing) -> Result<Self, Problem> {
-        let profile: Self = crate::read_toml(text).map_err(|why| Code::Malformed.because(why))?;
+        let profile: Self = qm_api::read_toml(text).map_err(|why| Code::Malformed.because(why))?;
         let mut seen = BTreeSet::new();
         for symbol in profile.asset.keys() {
             listing.asset(symbol)?;

@@ -3,17 +3,18 @@
 //! An event's report is made from what the ticket has kept of that event, and from no clock. So its ExecID has one time and
 //! one state in every session, however late that hears of it.
 
+use qm_account::line::Line;
+use qm_api::{Cancel, Code, OrderState, Problem, Proof, Reason, Ticket};
+use qm_desk::unlisted::{FOUND, Rejection};
 use qm_market::{Side, Slot};
 use qm_primitives::Time;
+use qm_store::StoreError;
 use serde::{Deserialize, Serialize};
 
 use super::notes::Notes;
 use super::tables::{FORMAT_1_ORDERS, NOTES};
 use super::tag::{self, kind};
 use super::wire::{Message, timestamp};
-use crate::desk::unlisted::{FOUND, Rejection};
-use crate::line::Line;
-use crate::{Cancel, Code, OrderState, Problem, Proof, Reason, StoreError, Ticket};
 
 // OrdStatus (39) and ExecType (150) share most of their values.
 const NEW: char = '0';

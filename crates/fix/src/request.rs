@@ -3,6 +3,8 @@
 //! A message that lacks a field which its type always needs gets a session-level Reject. One that is well formed, but asks for what the venue
 //! does not do, gets the refusal of its own kind.
 
+use qm_account::line::DAY_US;
+use qm_api::{Code, Listing, OrderRequest, Problem, Selection, read_whole};
 use qm_market::Side;
 use qm_primitives::Time;
 
@@ -11,8 +13,6 @@ use super::profile::Profile;
 use super::reports::{self, Refusal};
 use super::tag::{self, kind};
 use super::wire::{Flaw, Message, Why, read_time};
-use crate::line::DAY_US;
-use crate::{Code, Listing, OrderRequest, Problem, Selection, read_whole};
 
 /// A refusal names up to this many.
 const NAMED_FIELDS: usize = 8;

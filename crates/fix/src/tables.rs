@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use qm_market::Order;
-use qm_primitives::Digest;
+use qm_store::Shelf;
 use serde::{Deserialize, Serialize};
 
 use super::notes::Notes;
 use super::reports::Told;
 use super::session::{Numbers, Sent};
 use super::wire::Message;
-use crate::store::Shelf;
 
 /// Under the number 0.
 pub const SESSIONS: Shelf<Progress> = Shelf::new("fix sessions");
@@ -31,7 +30,7 @@ pub const CANCELS: Shelf<String> = Shelf::new("fix cancels");
 /// With a token's name, and by the key of what it asked, the answer to each mass cancel that was carried out.
 pub const MASS_CANCELS: Shelf<Message> = Shelf::new("fix mass cancels");
 /// With a ClOrdID for its name, and under the number 0.
-pub const NOTES: Shelf<Notes> = Shelf::new("fix notes");
+pub const NOTES: Shelf<Notes> = Shelf::new(qm_desk::NOTES);
 /// With no name, and under the number 0: how many orders format 1 took. Their fills keep the ExecIDs that it gave.
 pub const FORMAT_1_ORDERS: Shelf<u64> = Shelf::new("fix format 1");
 
@@ -94,7 +93,7 @@ impl PutOff {
     }
 
     pub fn key(id: &str) -> u64 {
-        u64::from_le_bytes(Digest::of("quillmark put off", id).0.as_chunks().0[0]) >> 1
+        qm_account::label::key_of(id)
     }
 }
 

@@ -2,8 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use qm_account::Users;
+use qm_account::line::Line;
+use qm_api::{OrderState, Ticket};
+use qm_desk::Blotter;
 use qm_market::Slot;
 use qm_primitives::Time;
+use qm_store::{Change, StoreError};
 
 use super::dealer::Visitor;
 use super::finds;
@@ -13,9 +18,6 @@ use super::session::Session;
 use super::tables::{FILLS, Fill, PUT_OFF, PutOff};
 use super::tag::{self, kind};
 use super::wire::Message;
-use crate::line::Line;
-use crate::store::Change;
-use crate::{Blotter, OrderState, StoreError, Ticket, Users};
 
 /// What a dealer has to hand in one turn.
 pub struct Turn<'a> {

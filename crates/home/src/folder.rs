@@ -174,7 +174,7 @@ impl Folder {
     pub fn config(&self) -> Result<Config> {
         let path = self.0.join("config.toml");
         ensure!(self.0.is_dir(), "there is no folder {}: `quillmark keygen` makes one", self.0.display());
-        qm_gateway::read_toml(&read_text(&path)?)
+        qm_api::read_toml(&read_text(&path)?)
             .map_err(anyhow::Error::msg)
             .and_then(|config: Config| config.check().map(|()| config))
             .with_context(|| format!("{} is wrong", path.display()))

@@ -10,7 +10,7 @@
 
 use std::io::{self, Write};
 
-use qm_gateway::Problem;
+use qm_api::Problem;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde_json::{Value, json};
 

@@ -11,7 +11,7 @@ pub fn read(file: &Path) -> Result<Option<Vec<u8>>> {
     if file.parent().is_some_and(is_absent) {
         return Ok(None);
     }
-    qm_gateway::unless_absent(file, fs::read(file)).with_context(|| format!("cannot read {}", file.display()))
+    qm_api::unless_absent(file, fs::read(file)).with_context(|| format!("cannot read {}", file.display()))
 }
 
 /// Whether it is sure that there is no such name.

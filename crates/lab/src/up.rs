@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use qm_gateway::Desk;
+use qm_desk::Desk;
 use qm_home::card::Card;
 use qm_home::folder::{Config, Folder, read_text, read_venue};
 use qm_home::output::tell;
@@ -216,7 +216,7 @@ impl Up {
         for (nth, prefix) in ["", "spare-"].into_iter().enumerate() {
             let (trader, maker) = (self.size.traders as usize + nth, usize::from(self.size.makers) + nth);
             let home = Folder::create(folder.join(format!("{prefix}trader")), &config, &[keyring.trader(trader)])?;
-            qm_gateway::write_unlimited(&home.0)?;
+            qm_desk::write_unlimited(&home.0)?;
             Folder::create(folder.join(format!("{prefix}maker")), &config, &[keyring.maker(maker)])?;
         }
         Folder::create(folder.join("trustee"), &config, &[keyring.trustee()])?;
@@ -246,7 +246,7 @@ fn make_archive(folder: &Path, port: u16) -> Result<()> {
 /// Waits until the desk takes orders, and there are references for makers to quote on.
 async fn can_trade(desk: &Desk) -> Result<()> {
     let mut events = desk.subscribe();
-    let is_quoted = |quotes: qm_gateway::Quotes| quotes.assets.iter().any(|asset| asset.reference.is_some());
+    let is_quoted = |quotes: qm_api::Quotes| quotes.assets.iter().any(|asset| asset.reference.is_some());
     while !(desk.status().await?.ready && desk.quotes().await.is_ok_and(is_quoted)) {
         _ = events.recv().await;
     }

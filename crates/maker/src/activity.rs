@@ -4,14 +4,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use qm_api::{Listing, Sides};
 use qm_client::Settled;
 use qm_market::{Asset, Book, Side, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::position::{Position, fills};
-use super::spec::Sides;
-use crate::Listing;
 
 const KEPT_SPELLS: usize = 20;
 /// Slots pile up only while no verdict comes.

@@ -6,11 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use qm_api::{Listing, Shortfall};
 use qm_client::Tally;
 use qm_market::{Asset, Balances, Book, Holding, Quote, ReferencePrices};
-
-use super::view::Shortfall;
-use crate::Listing;
 
 /// What the maker is taken to hold. A holding of which nothing is known is taken to be enough.
 #[derive(Default)]

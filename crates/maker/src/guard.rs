@@ -1,56 +1,15 @@
 //! The guard on reference prices. It sees the reference of every slot, announced or read later, with a rule or without.
 
-use std::collections::VecDeque;
-
+use qm_account::mark::{Move, ReferenceWindow, Stops};
 use qm_market::{Asset, Price, Slot};
-use serde::{Deserialize, Serialize};
 
-use super::protection::Stops;
 use super::rule::Rule;
 
-/// A reference is compared with all that stood in this many slots, so that it cannot creep past the guard in small steps.
-const WINDOW_SLOTS: u64 = 60;
-
-/// From one reference to a later one.
-type Move = [u32; 2];
-
-/// One asset's recent references, by slot. Each stands until the next, so a gap hides no jump.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct ReferenceWindow(VecDeque<(Slot, Price)>);
-
-impl ReferenceWindow {
-    /// Gives its place.
-    fn insert(&mut self, slot: Slot, price: Price) -> usize {
-        self.0.iter().position(|&known| known == (slot, price)).unwrap_or_else(|| {
-            let place = self.0.partition_point(|&(known, _)| known <= slot);
-            self.0.insert(place, (slot, price));
-            place
-        })
-    }
-
-    /// Whether the reference in this place stood within the window that ends with `slot`.
-    fn counts_in(&self, place: usize, slot: Slot) -> bool {
-        self.0.get(place + 1).is_none_or(|&(next, _)| slot.0 < next.0 + WINDOW_SLOTS)
-    }
-
-    fn forget_before(&mut self, slot: Slot) {
-        while !self.counts_in(0, slot) {
-            self.0.pop_front();
-        }
-    }
-
-    /// The moves to and from the reference in this place.
-    fn moves(&self, place: usize) -> impl Iterator<Item = Move> {
-        let pairs = (0..self.0.len()).map(move |other| (other.min(place), other.max(place)));
-        let near = pairs.filter(|&(earlier, later)| self.counts_in(earlier, self.0[later].0));
-        near.map(|(earlier, later)| [self.0[earlier].1.0, self.0[later].1.0])
-    }
-}
-
-impl Stops {
+#[easy_ext::ext(Guard)]
+pub(super) impl Stops {
     /// Judges the reference that a packet is about to be priced on, and none after it. So a reset accepts just what the
     /// maker is shown. The references from `unread` on may yet be [read](Self::guard_earlier).
-    pub(super) fn guard(&mut self, asset: Asset, rule: Option<&Rule>, slot: Slot, reference: Price, unread: Slot) {
+    fn guard(&mut self, asset: Asset, rule: Option<&Rule>, slot: Slot, reference: Price, unread: Slot) {
         let window = self.windows.entry(asset.0).or_default();
         let place = window.insert(slot, reference);
         let widest = self.unjudged.remove(&asset.0).into_iter().chain(window.moves(place)).max_by_key(millionths);
@@ -66,7 +25,7 @@ impl Stops {
     }
 
     /// Judges the reference in a verdict, unless it was seen when it was announced, or a later one has been accepted.
-    pub(super) fn guard_earlier(&mut self, asset: Asset, rule: Option<&Rule>, slot: Slot, reference: Price) {
+    fn guard_earlier(&mut self, asset: Asset, rule: Option<&Rule>, slot: Slot, reference: Price) {
         let Some(ReferenceWindow(seen)) = self.windows.get(&asset.0) else { return };
         if seen.front().is_some_and(|&(first, _)| first < slot) && seen.iter().all(|&(known, _)| known != slot) {
             self.guard(asset, rule, slot, reference, slot);
@@ -74,7 +33,7 @@ impl Stops {
     }
 
     /// The maker has found the latest reference right.
-    pub(super) fn accept_reference(&mut self, asset: Asset) {
+    fn accept_reference(&mut self, asset: Asset) {
         self.jumps.remove(&asset.0);
         self.unjudged.remove(&asset.0);
         let ReferenceWindow(seen) = self.windows.entry(asset.0).or_default();

@@ -2,60 +2,54 @@
 //!
 //! | module | does |
 //! | --- | --- |
-//! | `spec`, `view` | what a maker writes, and what it is shown |
 //! | `rule` | checks a rule's bounds, and prices it on the ladder |
-//! | `guard`, `protection` | the guard on reference prices; the stops, and the caps over a window |
+//! | `guard`, `protection` | the guard on reference prices; the caps over a window |
 //! | `position` | applies one asset's rule, pulls and caps |
 //! | `funds` | trims the fills of all assets to what the maker holds |
 //! | `activity` | counts the slots in which quotes were live, and keeps why they were not |
-//! | `lasting` | the stops that are kept outside the records too |
 //! | `quoter` | gives the client the next packet's quotes, and keeps the fills |
 
 mod activity;
 mod funds;
 mod guard;
-mod lasting;
 mod position;
 mod protection;
 mod quoter;
 mod rule;
-mod spec;
-#[cfg(test)]
-mod tests;
-mod view;
 
 use std::time::Instant;
 
+use qm_account::brakes::Brake;
+use qm_account::line::Line;
+use qm_account::{Office, Setup, SetupError, User};
+use qm_api::{Fill, Problem, Quoting, RuleSet, Scope, Sides};
 use qm_market::{Account, MakerId, Side};
 use qm_primitives::Time;
 
 pub use activity::{Activity, Spell};
-pub(crate) use lasting::LastingStops;
-pub(crate) use protection::Stops;
-pub use quoter::{Quoter, Reset};
-pub use rule::RuleCheck;
-pub(crate) use spec::usual_age;
-pub use spec::{Cap, Inventory, Number, OnLapse, RuleSet, RuleSpec, Scope, SidePrices, Sides};
-pub use view::{BandOffer, Fill, Offer, Quoting, Shortfall, Standing};
 
-use crate::brakes::Brake;
-use crate::line::Line;
-use crate::{Office, Problem, Setup, SetupError, User};
+#[cfg(feature = "testing")]
+pub use position::{fills, is_quoted};
+pub use quoter::{Quoter, Reset};
+pub use rule::{Rule, RuleCheck, RuleChecks};
 
 /// A running maker. It sends one packet of the same size in every slot, whatever it quotes.
 pub type Maker = Office<Quoter>;
 
-impl Maker {
+/// What a maker's doors ask of it.
+#[easy_ext::ext(MakerCalls)]
+#[allow(async_fn_in_trait, reason = "only one type has it")]
+pub impl Maker {
     /// Starts the maker's client. `rules` stand for as long as it runs.
-    pub fn start(setup: Setup, maker: MakerId, rules: &RuleSet) -> Result<Self, SetupError> {
-        let rules = rules.checked(&crate::Listing::of(&setup.venue.genesis))?;
+    fn start(setup: Setup, maker: MakerId, rules: &RuleSet) -> Result<Maker, SetupError> {
+        let rules = rules.checked(&qm_api::Listing::of(&setup.venue.genesis))?;
         Self::open(setup, Account::Maker(maker), |line| Ok(Quoter::load(maker, rules, line)?))
     }
 
     /// Replaces the rules for some assets, from the next packet. They lapse if whatever sends them dies, and the
     /// daemon's own rules then come back, unless either says to stop.
     /// The bounds of those hold all along, and a rule with no fills never lapses.
-    pub async fn stream(&self, rules: RuleSet, user: &User) -> Result<Quoting, Problem> {
+    async fn stream(&self, rules: RuleSet, user: &User) -> Result<Quoting, Problem> {
         let user = user.clone();
         let (came, stops) = (Instant::now(), rules.only_stops().then(|| rules.checked(self.listing())).transpose()?);
         let stream = move |quoter: &mut Quoter, line: &mut Line| {
@@ -68,7 +62,7 @@ impl Maker {
     }
 
     /// Quotes nothing from the next packet on, across restarts too, until it is [reset](Self::reset).
-    pub async fn pull(&self) -> Result<Quoting, Problem> {
+    async fn pull(&self) -> Result<Quoting, Problem> {
         let pull = |quoter: &mut Quoter, line: &mut Line| {
             quoter.pull(line, Time::now());
             Ok(())
@@ -77,7 +71,7 @@ impl Maker {
     }
 
     /// Pulls these quotes until they are [unpulled](Self::unpull). A scope that names nothing is a whole [pull](Self::pull).
-    pub async fn pull_only(&self, scope: Scope) -> Result<Quoting, Problem> {
+    async fn pull_only(&self, scope: Scope) -> Result<Quoting, Problem> {
         if scope == Scope::default() {
             return self.pull().await;
         }
@@ -89,27 +83,27 @@ impl Maker {
     }
 
     /// Ends the pulls by name of these quotes. A halt stays.
-    pub async fn unpull(&self, scope: Scope) -> Result<Quoting, Problem> {
+    async fn unpull(&self, scope: Scope) -> Result<Quoting, Problem> {
         self.command(move |quoter, line| quoter.set_pulled(line, Time::now(), &scope, false).map(drop), view).await
     }
 
     /// Ends a halt, a cap's halt, or the stop after a jump. Pulls by name stay.
-    pub async fn reset(&self, reset: Reset) -> Result<Quoting, Problem> {
+    async fn reset(&self, reset: Reset) -> Result<Quoting, Problem> {
         self.command(move |quoter, line| quoter.reset(line, Time::now(), &reset).map(drop), view).await
     }
 
     /// How each asset has fared since the daemon started.
-    pub async fn activity(&self) -> Result<Vec<Activity>, Problem> {
+    async fn activity(&self) -> Result<Vec<Activity>, Problem> {
         self.call(|quoter, _| Ok(quoter.activity())).await
     }
 
     /// The rules, what they quote, and why any does not.
-    pub async fn quoting(&self) -> Result<Quoting, Problem> {
+    async fn quoting(&self) -> Result<Quoting, Problem> {
         self.call(|quoter, line| Ok(quoter.view(line))).await
     }
 
     /// The last `most` fills whose numbers are below `before`, newest first. It fails if it may lack one, unless it `is_partial`.
-    pub async fn fills(&self, before: Option<u64>, most: usize, is_partial: bool) -> Result<Vec<Fill>, Problem> {
+    async fn fills(&self, before: Option<u64>, most: usize, is_partial: bool) -> Result<Vec<Fill>, Problem> {
         self.call(move |_, line| {
             line.check_history(is_partial)?;
             Ok(Quoter::fills(line, before.unwrap_or(u64::MAX), most)?)

@@ -1,13 +1,14 @@
 //! All that is kept for one asset: which rule stands for it, and what is left of that rule's quotes after pulls and caps.
 
+use qm_account::line::Line;
+use qm_account::mark::{CapHalt, NEVER, Stops};
+use qm_api::{Cap, OnLapse, Sides};
 use qm_market::{Asset, Holding, Quote, ReferencePrices, Side, Slot};
 
 use super::activity::Intent;
 use super::funds::Funds;
-use super::protection::{CapHalt, Exposure, NEVER, Room, Stops, books};
+use super::protection::{Exposure, Room, books};
 use super::rule::{Cut, Rule};
-use super::spec::{Cap, OnLapse, Sides};
-use crate::line::Line;
 
 const TAKEN_UP: &str = "its cap is taken up by quotes whose reports have not come";
 
@@ -186,10 +187,11 @@ impl Position {
 }
 
 /// How many orders of traders on this side the quotes take.
-pub(super) fn fills(asset: Asset, side: Side, quotes: &[Quote]) -> u32 {
+pub fn fills(asset: Asset, side: Side, quotes: &[Quote]) -> u32 {
     books(asset, side).filter_map(|book| quotes.get(book.index())).map(|quote| u32::from(quote.fills)).sum()
 }
 
-pub(super) fn is_quoted(asset: Asset, quotes: &[Quote]) -> bool {
+/// Whether they take any order in this asset.
+pub fn is_quoted(asset: Asset, quotes: &[Quote]) -> bool {
     Side::BOTH.into_iter().any(|side| fills(asset, side, quotes) > 0)
 }

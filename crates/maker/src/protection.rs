@@ -6,125 +6,15 @@
 //! bounded over every run of slots that ends now, and not just over the whole window, as old fills drop out of that. A
 //! restarted daemon does not know what it had quoted, so it quotes nothing until those slots are reported.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
-use std::ops::Range;
+use std::collections::BTreeMap;
 
-use qm_client::Gaps;
+use qm_api::Cap;
 use qm_market::{Asset, BANDS, Book, Limits, Quote, Side, Slot};
-use serde::{Deserialize, Serialize};
 
-use super::guard::ReferenceWindow;
 use super::rule::WINDOW_SLOTS;
-use super::spec::Cap;
-use crate::succession::OldStops;
-
-/// When a stop lapses.
-pub(super) const NEVER: Slot = Slot(u64::MAX);
-/// Each of an asset's streamed caps is for a slot or more, and no report is so late.
-const KEPT_CAPS: usize = 64;
 
 /// Lots, by the trader's [`Side::index`]: what the maker sells, and what it buys.
 pub(super) type Volume = [u64; 2];
-
-/// What must outlast a restart. It is written together with the fills.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Stops {
-    /// Why nothing is quoted.
-    pub(crate) halted: Option<String>,
-    /// The assets and the traders' sides whose quotes are pulled by name.
-    #[serde(default)]
-    pub(super) pulled: BTreeSet<(u8, Side)>,
-    /// By asset.
-    #[serde(default)]
-    pub(super) capped: BTreeMap<u8, CapHalt>,
-    /// By asset, the two references of a jump that has not been accepted.
-    pub(super) jumps: BTreeMap<u8, [u32; 2]>,
-    /// By asset, the references that the guard compares with.
-    pub(super) windows: BTreeMap<u8, ReferenceWindow>,
-    /// By asset, the widest move of its reference since a rule with fills last stood. The next one judges it.
-    #[serde(default)]
-    pub(super) unjudged: BTreeMap<u8, [u32; 2]>,
-    /// By asset, the first slot without the last streamed rule. The rule itself is not kept, and it may have been a
-    /// stop or a cap, so a daemon that no longer has it quotes nothing in that asset before then.
-    pub(super) streamed_until: BTreeMap<u8, Slot>,
-    /// By asset, the caps of streamed rules and the slots that each is for, until those have been reported.
-    #[serde(default)]
-    pub(super) streamed_caps: BTreeMap<u8, Vec<(Cap, Range<Slot>)>>,
-    /// Whether any rule has had a cap. One that has lapsed may be streamed again.
-    pub(crate) has_had_cap: bool,
-    /// The fills up to this number are too old to count towards a cap.
-    pub(super) forgiven: u64,
-    /// By asset, the same for those from before the last reset of its cap.
-    #[serde(default)]
-    pub(super) forgiven_in: BTreeMap<u8, u64>,
-    /// By asset, the slot of that reset. Earlier ones that the records lack keep it from being quoted no longer.
-    #[serde(default)]
-    pub(super) forgiven_before: BTreeMap<u8, Slot>,
-    /// The slots that were skipped while it had a cap, and that no reset has answered for.
-    #[serde(default)]
-    pub(super) skipped: Gaps,
-    #[serde(flatten)]
-    pub(crate) old: OldStops,
-}
-
-impl Stops {
-    /// Halts for what the records may lack.
-    pub(crate) fn halt_unsure(&mut self, why: String) {
-        self.halted.get_or_insert(why);
-    }
-
-    /// Takes the cap of a rule that has been streamed for these slots, and forgets those that end by `unreported`.
-    pub(super) fn stream_cap(&mut self, asset: Asset, cap: Option<Cap>, slots: Range<Slot>, unreported: Slot) {
-        let mut caps = self.streamed_caps.remove(&asset.0).unwrap_or_default();
-        caps.iter_mut().for_each(|(_, earlier)| earlier.end = earlier.end.min(slots.start));
-        caps.retain(|(_, earlier)| earlier.start.max(unreported) < earlier.end);
-        if let Some(cap) = cap {
-            let same = caps.pop_if(|(last, earlier)| *last == cap && earlier.end == slots.start);
-            caps.push((cap, same.map_or(slots.start, |(_, earlier)| earlier.start)..slots.end));
-        }
-        caps.drain(..caps.len().saturating_sub(KEPT_CAPS));
-        self.streamed_caps.extend((!caps.is_empty()).then_some((asset.0, caps)));
-    }
-
-    /// Whether they rest on streamed rules, of which the folder has no copy.
-    pub(crate) fn has_streamed(&self) -> bool {
-        !self.streamed_until.is_empty()
-    }
-
-    pub(crate) fn has_same_streamed(&self, other: &Self) -> bool {
-        (&self.streamed_until, self.has_had_cap) == (&other.streamed_until, other.has_had_cap)
-    }
-}
-
-/// An asset has reached its cap.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct CapHalt {
-    /// The field's name.
-    pub bound: String,
-    pub slot: Slot,
-    /// The first slot whose report may end it.
-    pub until: Slot,
-}
-
-impl CapHalt {
-    pub fn pause(&self) -> u64 {
-        if self.until == NEVER { u64::MAX } else { self.until.0 - self.slot.0 }
-    }
-
-    pub fn advice(&self, symbol: &str) -> String {
-        match self.until {
-            NEVER => format!("it {self}. To quote it again, run `quillmark rule reset --cap {symbol}`"),
-            until => format!("it {self}, and rests until slot {until} has passed and the window has room"),
-        }
-    }
-}
-
-impl fmt::Display for CapHalt {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "reached its {} in slot {}", self.bound, self.slot)
-    }
-}
 
 /// What a maker has traded in one asset, and what it may have.
 #[derive(Default)]

@@ -7,25 +7,25 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use qm_account::brakes::Brake;
+use qm_account::line::Line;
+use qm_account::mark::NEVER;
+use qm_account::office::HUSH_PART;
+use qm_account::users::Delegated;
+use qm_account::{Keeper, User};
+use qm_api::{Event, Fill, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, Shortfall, Sides, Standing};
 use qm_client::{Command, Recalled, Report, Settled};
 use qm_market::{Asset, MAX_ASSETS, MakerId, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Announced;
+use qm_store::{Entry, StoreError};
 
 use super::activity::{Activity, ActivityLog};
 use super::funds::Funds;
+use super::guard::Guard;
 use super::position::{Position, fills, is_quoted};
-use super::protection::NEVER;
 use super::rule::{Rule, WINDOW_SLOTS};
-use crate::brakes::Brake;
-use crate::line::Line;
-use crate::office::HUSH_PART;
-use crate::store::Entry;
-use crate::users::Delegated;
-use crate::{
-    Event, Fill, Keeper, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, Shortfall, Sides, Standing, StoreError,
-    User,
-};
+use crate::RuleChecks;
 
 const FILLS_IN_A_READ: usize = 1000;
 const STOPPED: &str =
@@ -72,7 +72,8 @@ pub struct Quoter {
 }
 
 impl Quoter {
-    pub(crate) fn load(maker: MakerId, mut own: BTreeMap<Asset, Rule>, line: &mut Line) -> Result<Self, StoreError> {
+    /// Goes on from the records, with these standing rules.
+    pub fn load(maker: MakerId, mut own: BTreeMap<Asset, Rule>, line: &mut Line) -> Result<Self, StoreError> {
         let position = |asset| Position::new(asset, own.remove(&asset));
         let mut positions = Vec::from_iter(line.listing.assets().map(position));
         let (mut before, mut counted) = (u64::MAX, VecDeque::new());
@@ -108,18 +109,25 @@ impl Quoter {
         };
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
         line.hold.stops().add_to(&mut line.mark.stops);
-        crate::succession::take_over_anchors(line)?;
+        qm_account::editions::take_over_anchors(line)?;
         Ok(quoter)
     }
 
-    #[cfg(test)]
-    pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
+    /// As after a result whose quotes had these needs, and fell short in these holdings.
+    #[cfg(feature = "testing")]
+    pub fn learn_funds(&mut self, line: &Line, needs: &qm_market::Balances, short: &[qm_market::Holding]) {
+        self.funds.learn(&line.listing, &line.tally, needs, short);
+    }
+
+    /// The owner's rules, which have not waited.
+    #[cfg(feature = "testing")]
+    pub fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
         self.stream_after(line, now, Duration::ZERO, rules, &User::owner())
     }
 
     /// Takes rules that have waited so long for their turn. The packets that went meanwhile count towards their life, but
     /// for one that they missed only by the office's hush.
-    pub(crate) fn stream_after(
+    pub fn stream_after(
         &mut self,
         line: &mut Line,
         now: Time,
@@ -150,7 +158,8 @@ impl Quoter {
         Ok(self.requote(line, now))
     }
 
-    pub(crate) fn pull(&mut self, line: &mut Line, now: Time) -> Quoting {
+    /// Halts all quoting until a reset.
+    pub fn pull(&mut self, line: &mut Line, now: Time) -> Quoting {
         // One reset ends both, so whoever comes to end an earlier halt must see the pull.
         let why = line.mark.stops.halted.get_or_insert(PULLED.into());
         if !why.starts_with(PULLED) {
@@ -160,7 +169,7 @@ impl Quoter {
     }
 
     /// Pulls some of the quotes, or ends that. Neither a rule nor a reset does.
-    pub(crate) fn set_pulled(
+    pub fn set_pulled(
         &mut self,
         line: &mut Line,
         now: Time,
@@ -178,7 +187,8 @@ impl Quoter {
         Ok(self.requote(line, now))
     }
 
-    pub(crate) fn reset(&mut self, line: &mut Line, now: Time, reset: &Reset) -> Result<Quoting, Problem> {
+    /// Ends the stops that `reset` names.
+    pub fn reset(&mut self, line: &mut Line, now: Time, reset: &Reset) -> Result<Quoting, Problem> {
         let stops = &mut line.mark.stops;
         match reset {
             Reset::Jump(symbol) => stops.accept_reference(line.listing.asset(symbol)?),
@@ -326,7 +336,8 @@ impl Quoter {
         require(held.is_some() || rule.spec.inventory.is_none(), "the venue has not yet stated its inventory")
     }
 
-    pub(crate) fn view(&self, line: &Line) -> Quoting {
+    /// The rules, what they quote, and why any does not.
+    pub fn view(&self, line: &Line) -> Quoting {
         let (slot, quotes) = self.packet.as_ref().map(|(slot, quotes)| (*slot, &quotes[..])).unzip();
         let (references, cut_off, stops) = (self.references(slot), line.why_cut_off(), &line.mark.stops);
         let standing = |position: &Position| {
@@ -369,12 +380,13 @@ impl Quoter {
         }
     }
 
-    pub(crate) fn activity(&self) -> Vec<Activity> {
+    /// How each asset has fared in this life.
+    pub fn activity(&self) -> Vec<Activity> {
         self.activity.view()
     }
 
     /// The last `most` fills whose numbers are below `before`, newest first.
-    pub(crate) fn fills(line: &Line, before: u64, most: usize) -> Result<Vec<Fill>, StoreError> {
+    pub fn fills(line: &Line, before: u64, most: usize) -> Result<Vec<Fill>, StoreError> {
         let as_it_stands = |fill: Fill| Fill { void: line.is_void(Slot(fill.slot)), ..fill };
         Ok(line.store.latest(before, most)?.into_iter().map(as_it_stands).collect())
     }

@@ -7,13 +7,11 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use qm_api::{BandOffer, Cap, Code, Listing, Number, Offer, OnLapse, Problem, RuleSet, RuleSpec, Sides};
 use qm_market::{Asset, Book, Holding, PRICE_BOUND, Price, Quote, ReferencePrices, Side};
 
 use super::guard::is_far;
 use super::protection::Room;
-use super::spec::{Cap, Number, OnLapse, RuleSet, RuleSpec, Sides};
-use super::view::{BandOffer, Offer};
-use crate::{Code, Listing, Problem};
 
 const MILLION: i128 = 1_000_000;
 const UNIT: i128 = MILLION * MILLION;
@@ -40,12 +38,12 @@ pub struct RuleCheck {
 
 /// A rule that is in bounds, in the venue's units. Distances are in millionths.
 #[derive(Clone)]
-pub(crate) struct Rule {
-    pub spec: RuleSpec,
-    pub asset: Asset,
-    pub max_jump: Option<i64>,
-    pub max_age: u32,
-    pub on_lapse: OnLapse,
+pub struct Rule {
+    pub(crate) spec: RuleSpec,
+    pub(crate) asset: Asset,
+    pub(crate) max_jump: Option<i64>,
+    pub(crate) max_age: u32,
+    pub(crate) on_lapse: OnLapse,
     targets: Vec<Target>,
     floor: Option<Price>,
     ceiling: Option<Price>,
@@ -90,8 +88,11 @@ impl FinePrice {
 /// Why one side of an asset has less than its rule asks for. The side is the trader's.
 pub(super) type Cut = (Side, String);
 
-impl RuleSet {
-    pub(crate) fn checked(&self, listing: &Listing) -> Result<BTreeMap<Asset, Rule>, Problem> {
+/// What a maker's daemon makes of some rules.
+#[easy_ext::ext(RuleChecks)]
+pub impl RuleSet {
+    /// Each in the venue's units, if all are in bounds.
+    fn checked(&self, listing: &Listing) -> Result<BTreeMap<Asset, Rule>, Problem> {
         within("life_slots", self.life_slots, LIFE_SLOTS).map_err(|advice| Code::BadRule.because(advice))?;
         let mut rules = BTreeMap::new();
         for spec in &self.rule {
@@ -106,7 +107,7 @@ impl RuleSet {
     }
 
     /// Checks the rules' bounds, and prices them as a daemon would.
-    pub fn check(&self, listing: &Listing, references: &ReferencePrices) -> Result<RuleCheck, Problem> {
+    fn check(&self, listing: &Listing, references: &ReferencePrices) -> Result<RuleCheck, Problem> {
         let (rules, limits) = (self.checked(listing)?, &listing.limits);
         let mut quotes = vec![Quote::default(); limits.book_count()];
         let mut left_out = Vec::new();
@@ -250,7 +251,7 @@ impl Rule {
     }
 
     /// Writes its books' quotes, and says which the ladder has no rung for.
-    pub(super) fn quote(
+    pub fn quote(
         &self,
         listing: &Listing,
         references: &ReferencePrices,

@@ -4,25 +4,22 @@
 //! transaction. No successor can supply a predecessor's slots: those that the records lack stay gaps, until they are
 //! [taken in](take_in_missed) from a copy of its ledger.
 
-mod editions;
 mod missed;
+#[cfg(feature = "testing")]
+pub mod testing;
 
-use std::ops::Range;
 use std::path::Path;
 
+use qm_account::mark::{Earlier, Mark, Store, owner};
+use qm_account::slot_log::{self, SLOTS};
+use qm_api::Proof;
 use qm_client::Gaps;
 use qm_market::{Account, Slot};
-use qm_primitives::{Digest, Time};
+use qm_protocol::Succession;
 use qm_protocol::estate::Estate;
-use qm_protocol::{SetBack, Succession};
-use serde::{Deserialize, Serialize};
+use qm_store::{Change, StoreError};
 
-pub(crate) use self::editions::{OldEditions, OldStops, take_over_anchors};
 pub use self::missed::{Missed, MissedResult, take_in_missed};
-use crate::line::Calendar;
-use crate::slot_log::{self, SLOTS};
-use crate::store::{Change, Mark, Store};
-use crate::{Proof, StoreError};
 
 /// Why records cannot go to a successor.
 #[derive(Debug, thiserror::Error)]
@@ -38,55 +35,6 @@ pub enum SuccessionError {
         "the estate is too old: this daemon has seen a halt at slot {0}. Tell the custodian, and keep this folder as it is"
     )]
     Halt(Slot),
-}
-
-/// A venue that the records have outlived.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Earlier {
-    /// Its id, which names its fills in FIX.
-    pub venue: String,
-    /// Its successor's first slot.
-    pub end: Slot,
-    /// If it was halted, the first slot whose result is void.
-    void_from: Option<Slot>,
-    #[serde(flatten)]
-    pub(crate) calendar: Calendar,
-    pub(crate) slot_ms: u32,
-}
-
-impl Earlier {
-    /// As its estate has it.
-    pub fn of(estate: &Estate) -> Self {
-        Self::with(Calendar::default(), estate)
-    }
-
-    fn with(mut calendar: Calendar, Estate { venue, end, .. }: &Estate) -> Self {
-        if let Some(first_close) = end.first_close_us {
-            calendar.follow(Time(first_close), SetBack(end.set_back_us), None);
-        }
-        Self {
-            venue: venue.id.to_string(),
-            end: end.next_seal,
-            void_from: end.void_from,
-            calendar,
-            slot_ms: venue.slot_ms,
-        }
-    }
-
-    /// Puts it among some venues, oldest first, unless it is there. They are heard of newest first.
-    pub(crate) fn add_to(self, venues: &mut Vec<Self>) {
-        if venues.iter().all(|known| known.venue != self.venue) {
-            venues.insert(venues.partition_point(|known| known.end < self.end), self);
-        }
-    }
-
-    pub(crate) fn void(&self) -> Range<Slot> {
-        self.void_from.unwrap_or(self.end)..self.end
-    }
-}
-
-pub(crate) fn owner(account: Account, venue: Digest) -> String {
-    format!("{account} of {venue}")
 }
 
 /// Fails if the records in this folder show more of a venue than its estate does.

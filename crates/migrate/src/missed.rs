@@ -7,19 +7,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
+use qm_account::Keeper;
+use qm_account::editions::{Named, check_packet};
+use qm_account::line::Line;
+use qm_account::mark::Earlier;
+use qm_account::office::ROUNDS;
+use qm_api::Proof;
 use qm_client::{
     Author, Checked, Label, Life, MakerOutcome, Recalled, Recovered, Report, Said, Settled, TraderOutcome,
 };
+use qm_desk::Blotter;
+use qm_maker::Quoter;
 use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReportLine, Slot};
 use qm_primitives::{Digest, Time, Word};
 use qm_protocol::{Announced, Epoch, Roster, SetBack, Venue, Verdict};
+use qm_store::StoreError;
 use serde::{Deserialize, Serialize};
-
-use super::Earlier;
-use super::editions::{Named, check_packet};
-use crate::line::Line;
-use crate::office::ROUNDS;
-use crate::{Blotter, Keeper, Proof, Quoter, StoreError};
 
 /// So many go into one transaction.
 const BATCH: usize = 1024;
@@ -177,10 +180,10 @@ pub fn take_in_missed(
     missed: &mut dyn Iterator<Item = Missed>,
 ) -> Result<(), StoreError> {
     let mut line = Line::open(venue, account, &folder.join("records"))?;
-    line.check_folder(home).map_err(crate::store::disk)?;
+    line.check_folder(home).map_err(qm_store::disk)?;
     match account {
         Account::Trader(trader) => {
-            crate::fix::take_over_journal(&mut line)?;
+            qm_fix::take_over_journal(&mut line)?;
             take_in(Blotter::load(trader, &mut line)?, line, account, missed)
         }
         Account::Maker(maker) => take_in(Quoter::load(maker, BTreeMap::new(), &mut line)?, line, account, missed),

@@ -10,7 +10,7 @@ use std::path::Path;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableHandle};
 
 use super::compaction::Draft;
-use super::{Change, ENTRIES, Edit, MARK, Mark, NAMES, StoreError, disk, index};
+use super::{Change, ENTRIES, Edit, MARK, Marking, NAMES, StoreError, as_base, disk, index};
 
 const MAGIC: &[u8] = b"redb";
 const OLD_ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new(ENTRIES);
@@ -41,24 +41,26 @@ fn is_old(file: &Path) -> io::Result<bool> {
     Ok(start.is_empty() || start == MAGIC)
 }
 
+/// Records that are still a database.
 pub struct OldRecords {
     database: Database,
+    /// As JSON.
     pub mark: Vec<u8>,
 }
 
 impl OldRecords {
     /// Nothing, if the file is not of that kind. If they were never written, their mark is `blank`.
-    pub fn open(file: &Path, blank: &Mark) -> Result<Option<Self>, StoreError> {
+    pub fn open(file: &Path, blank: &impl Marking) -> Result<Option<Self>, StoreError> {
         if !is_old(file).map_err(disk)? {
             return Ok(None);
         }
         let database = open_database(file, CACHE_BYTES)?;
         let row = read_table(&database, OLD_MARK)?.map(|table| table.get_owned(())).transpose().map_err(disk)?;
-        let mark = row.flatten().map_or_else(|| blank.as_base(), |json| Ok(json.value().into()))?;
+        let mark = row.flatten().map_or_else(|| as_base(blank), |json| Ok(json.value().into()))?;
         Ok(Some(Self { database, mark }))
     }
 
-    pub fn turn_into_a_log(self, file: &Path) -> Result<(), StoreError> {
+    pub(super) fn turn_into_a_log(self, file: &Path) -> Result<(), StoreError> {
         let (mut draft, mut changes) = (Draft::beside(file)?, Vec::new());
         let mut put = |change| {
             changes.push(change);

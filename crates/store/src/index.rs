@@ -38,6 +38,7 @@ pub struct View {
 /// Changes that readers do not see yet.
 pub struct Staged(redb::WriteTransaction);
 
+/// Where a shelf's rows are.
 pub fn table(shelf: &str) -> TableDefinition<'_, Key<'static>, &'static [u8]> {
     TableDefinition::new(shelf)
 }
@@ -83,7 +84,7 @@ impl Index {
         self.view(shelf)?.get(key)
     }
 
-    #[cfg(test)]
+    #[cfg(feature = "testing")]
     pub fn count(&self, shelf: &str) -> Result<u64, StoreError> {
         read_table(&self.database, table(shelf))?
             .map_or(Ok(0), |table| redb::ReadableTableMetadata::len(&table).map_err(disk))
@@ -95,11 +96,11 @@ impl Index {
     }
 
     /// Makes every later change to this shelf fail.
-    #[cfg(test)]
+    #[cfg(feature = "testing")]
     pub fn spoil(&self, shelf: &str) -> Result<(), StoreError> {
-        let transaction = self.database.begin_write().unwrap();
-        transaction.delete_table(table(shelf)).unwrap();
-        transaction.open_table(TableDefinition::<(), ()>::new(shelf)).unwrap();
+        let transaction = self.database.begin_write().map_err(disk)?;
+        transaction.delete_table(table(shelf)).map_err(disk)?;
+        transaction.open_table(TableDefinition::<(), ()>::new(shelf)).map_err(disk)?;
         transaction.commit().map_err(disk)
     }
 }

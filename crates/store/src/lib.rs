@@ -17,21 +17,20 @@ mod format2;
 mod index;
 mod log;
 mod scratch;
-#[cfg(test)]
-mod tests;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod writer;
 
-use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Balances, Slot};
+use qm_api::{Code, Problem};
 use qm_net::Postscript;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use self::format2::OldRecords;
 pub use self::format2::{open_database, read_table};
@@ -39,17 +38,11 @@ use self::index::Index;
 use self::log::Log;
 pub use self::scratch::scratch_copy;
 use self::writer::Writer;
-use crate::desk::Pending;
-use crate::maker::Stops;
-use crate::{Code, Problem};
 
 /// The shelves of the entries, by number alone; of their numbers, by name; and of the index's own mark.
 const ENTRIES: &str = "entries";
 const NAMES: Shelf<u64> = Shelf::new("names");
 const MARK: &str = "mark";
-
-/// A mark that only moves on is still logged once in so many slots. A copy whose postscripts are of no use hears those again.
-const LOGGED_EVERY_SLOTS: u64 = qm_client::PERIOD_SLOTS;
 
 /// The records cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +69,7 @@ impl From<StoreError> for Problem {
     }
 }
 
+/// What a failure of a file or of the index means.
 pub fn disk(error: impl Into<redb::Error>) -> StoreError {
     match error.into() {
         redb::Error::DatabaseAlreadyOpen => StoreError::InUse,
@@ -84,88 +78,33 @@ pub fn disk(error: impl Into<redb::Error>) -> StoreError {
     }
 }
 
-/// How far the records go.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Mark {
-    /// The account and the venue.
-    pub owner: String,
-    /// The first slot that is not in them.
-    pub next: Option<Slot>,
-    /// The slots before `next` that are not in them either.
-    pub gaps: qm_client::Gaps,
-    /// Those of the gaps in which a life may have run that these records know nothing of, unless a person has waived that.
-    pub doubts: qm_client::Gaps,
-    /// The slots that are in them, and whose fingerprints must come from an archive.
-    pub unchecked: qm_client::Gaps,
-    /// The results whose fingerprints are awaited from a relay. Both are the same with orders and without.
-    pub unproved: BTreeSet<Slot>,
-    /// What `next` was when an outage's slots began to come, until a later verdict has. They are written only if an order
-    /// ends in one, so `next` would show the relays which that was.
-    pub outage_from: Option<Slot>,
-    /// Before `next`, if all were known.
-    pub balances: Option<Balances>,
-    /// How many entries there are. They are numbered from 1.
-    pub entries: u64,
-    /// What a trader's open orders rest on.
-    pub orders: Pending,
-    /// If the venue has been halted, the first slot whose result is void.
-    pub void_from: Option<Slot>,
-    /// The ids of a trader's parent orders that are working.
-    #[serde(default)]
-    pub parents: Vec<String>,
-    /// What a trader's limit for the day rests on.
-    #[serde(default)]
-    pub traded: crate::desk::Traded,
-    /// The first alarm that nobody has cleared.
-    pub alarm: Option<String>,
-    /// The edition of the brakes beside which these records were last written.
-    pub brakes: Option<crate::line::Edition>,
-    /// What the ledger's word says of them.
-    #[serde(default)]
-    pub said: crate::line::Said,
-    /// What keeps a maker from quoting.
-    pub stops: Stops,
-    /// When the slots of the owner's own venue closed.
-    #[serde(flatten)]
-    pub calendar: crate::line::Calendar,
-    /// The venues that came before the owner's, oldest first.
-    #[serde(default)]
-    pub earlier: Vec<crate::succession::Earlier>,
+/// What says how far the records go. It is kept as a JSON object.
+pub trait Marking: Clone + Serialize + DeserializeOwned {
+    /// That of records which have nothing.
+    fn blank(owner: String) -> Self;
+
+    /// Whose records they are.
+    fn owner(&self) -> &str;
+
+    /// Whether it has only moved on from an earlier one, so that a postscript will do.
+    fn is_just_past(&self, earlier: &Self) -> bool;
 }
 
-impl Mark {
-    /// As a transaction has it. No two are alike, so neither a postscript nor an index is taken for another transaction's.
-    fn as_base(&self) -> Result<Vec<u8>, StoreError> {
-        #[derive(Serialize)]
-        struct Base<'a> {
-            #[serde(flatten)]
-            mark: &'a Mark,
-            nonce: u64,
-        }
-        serde_json::to_vec(&Base { mark: self, nonce: rand::random() }).map_err(|_| StoreError::Damaged)
+/// A mark as a transaction has it. No two are alike, so neither a postscript nor an index is taken for another transaction's.
+fn as_base(mark: &impl Marking) -> Result<Vec<u8>, StoreError> {
+    #[derive(Serialize)]
+    struct Base<'a, M> {
+        #[serde(flatten)]
+        mark: &'a M,
+        nonce: u64,
     }
+    serde_json::to_vec(&Base { mark, nonce: rand::random() }).map_err(|_| StoreError::Damaged)
+}
 
-    /// The latest that follows this base, if it is this owner's.
-    fn after(base: Vec<u8>, file: &Path, owner: &str) -> Result<Self, StoreError> {
-        let mark: Self = decode(&Postscript::read(file, base).map_err(disk)?)?;
-        if mark.owner == owner { Ok(mark) } else { Err(StoreError::Foreign) }
-    }
-
-    /// Whether it differs from an earlier one only by a few slots in which nothing happened to the account.
-    fn is_just_past(&self, earlier: &Self) -> bool {
-        let period = |mark: &Self| mark.next.map(|next| next.0 / LOGGED_EVERY_SLOTS);
-        period(self) == period(earlier)
-            && *self == Self { next: self.next, unproved: self.unproved.clone(), ..earlier.clone() }
-    }
-
-    /// When a slot closed, where the owner's own venue has slots of this length.
-    pub fn close(&self, slot: Slot, slot_ms: u32) -> Option<qm_primitives::Time> {
-        match self.earlier.iter().find(|venue| slot < venue.end) {
-            Some(earlier) => earlier.calendar.close(slot, earlier.slot_ms),
-            None if Some(slot) < self.next => self.calendar.close(slot, slot_ms),
-            None => self.calendar.coming_close(slot, slot_ms),
-        }
-    }
+/// The latest mark that follows this base, if it is this owner's.
+fn mark_after<M: Marking>(base: Vec<u8>, file: &Path, owner: &str) -> Result<M, StoreError> {
+    let mark: M = decode(&Postscript::read(file, base).map_err(disk)?)?;
+    if mark.owner() == owner { Ok(mark) } else { Err(StoreError::Foreign) }
 }
 
 /// An entry to be written.
@@ -176,6 +115,7 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// It takes the place of any with this number.
     pub fn new(number: u64, name: Option<&str>, body: &impl Serialize) -> Self {
         Self { number, name: name.map(str::to_owned), json: serde_json::to_vec(body).unwrap_or_default() }
     }
@@ -204,10 +144,12 @@ fn frame(mark: Option<&[u8]>, changes: &[Change]) -> Vec<u8> {
 }
 
 impl<T: Serialize + DeserializeOwned> Shelf<T> {
+    /// The name is stored, so it must never change.
     pub const fn new(name: &'static str) -> Self {
         Self(name, PhantomData)
     }
 
+    /// Adds a row, or replaces it.
     pub fn put(&self, name: &str, number: u64, row: &T) -> Change {
         Change {
             shelf: self.0.into(),
@@ -216,18 +158,20 @@ impl<T: Serialize + DeserializeOwned> Shelf<T> {
         }
     }
 
+    /// Removes the rows with this name and these numbers.
     pub fn clear(&self, name: &str, numbers: Range<u64>) -> Change {
         Change { shelf: self.0.into(), name: name.into(), edit: Edit::Clear(numbers) }
     }
 
-    pub fn get(&self, store: &Store, name: &str, number: u64) -> Result<Option<T>, StoreError> {
+    /// One row, as of the last commit.
+    pub fn get<M>(&self, store: &Store<M>, name: &str, number: u64) -> Result<Option<T>, StoreError> {
         Ok(self.range(store, name, number..=number, 1)?.pop().map(|(_, row)| row))
     }
 
     /// The first `most` rows with this name and these numbers.
-    pub fn range(
+    pub fn range<M>(
         &self,
-        store: &Store,
+        store: &Store<M>,
         name: &str,
         numbers: RangeInclusive<u64>,
         most: usize,
@@ -237,86 +181,55 @@ impl<T: Serialize + DeserializeOwned> Shelf<T> {
     }
 
     /// Looks up the rows that have no name, as they are now. It can be used on another thread while the records change.
-    pub fn snapshot(
+    pub fn snapshot<M>(
         &self,
-        store: &Store,
-    ) -> Result<impl Fn(u64) -> Result<Option<T>, StoreError> + Send + use<T>, StoreError> {
+        store: &Store<M>,
+    ) -> Result<impl Fn(u64) -> Result<Option<T>, StoreError> + Send + use<T, M>, StoreError> {
         let view = store.index.view(self.0)?;
         Ok(move |number| view.get(("", number))?.map(|json| decode(&json)).transpose())
     }
 
     /// Whether so many rows have this name.
-    pub fn has_at_least(&self, store: &Store, name: &str, count: usize) -> Result<bool, StoreError> {
+    pub fn has_at_least<M>(&self, store: &Store<M>, name: &str, count: usize) -> Result<bool, StoreError> {
         Ok(store.index.rows(self.0, (name, 0)..=(name, u64::MAX))?.take(count).count() == count)
-    }
-
-    #[cfg(test)]
-    pub fn count(&self, store: &Store) -> Result<u64, StoreError> {
-        store.index.count(self.0)
     }
 }
 
 /// See the module.
-pub struct Store {
+pub struct Store<M> {
     index: Index,
-    writer: Mutex<Writer>,
+    writer: Mutex<Writer<M>>,
 }
 
-/// A folder with the records that format 2 left.
-#[cfg(test)]
-pub fn specimen() -> tempfile::TempDir {
-    let folder = tempfile::tempdir().unwrap();
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/specimen")).unwrap().map(Result::unwrap) {
-        std::fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
-    }
-    folder
-}
-
-/// All the files of the records in `folder`.
-#[cfg(test)]
-pub fn back_up(folder: &Path) -> Vec<u8> {
-    let file = folder.join("records");
-    let postscript = serde_json::to_vec(&Postscript::paths(&file).map(|path| std::fs::read(path).unwrap())).unwrap();
-    [postscript, std::fs::read(file).unwrap()].join(&b'\n')
-}
-
-#[cfg(test)]
-pub fn restore(folder: &Path, backup: &[u8]) {
-    let (file, mut parts) = (folder.join("records"), backup.splitn(2, |&byte| byte == b'\n'));
-    let postscript: [Vec<u8>; 2] = serde_json::from_slice(parts.next().unwrap()).unwrap();
-    Postscript::paths(&file).iter().zip(postscript).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
-    std::fs::write(file, parts.next().unwrap()).unwrap();
-}
-
-impl Store {
+impl<M: Marking> Store<M> {
     /// Makes the records if there are none, and turns those of an earlier format into a log.
-    pub fn open(file: &Path, owner: String) -> Result<(Self, Mark), StoreError> {
-        let blank = Mark { owner, ..Mark::default() };
-        let first_frame = frame(Some(&blank.as_base()?), &[]);
+    pub fn open(file: &Path, owner: String) -> Result<(Self, M), StoreError> {
+        let blank = M::blank(owner);
+        let first_frame = frame(Some(&as_base(&blank)?), &[]);
         let make = |draft: &Path| Log::create(draft).map_err(std::io::Error::other)?.append(&first_frame);
         qm_net::make_private_file(file, make).map_err(disk)?;
         if let Some(old) = OldRecords::open(file, &blank)? {
-            Mark::after(old.mark.clone(), file, &blank.owner)?;
+            mark_after::<M>(old.mark.clone(), file, blank.owner())?;
             old.turn_into_a_log(file)?;
         }
         let (writer, index, base) = Writer::open(file)?;
-        let mark = Mark::after(base, file, &blank.owner)?;
+        let mark = mark_after::<M>(base, file, blank.owner())?;
         let store = Self { index, writer: writer.into() };
         store.commit(&mark, &[], &[]).map(|()| (store, mark))
     }
 
     /// The mark of records that are left in the format which they have.
-    pub fn read_mark(file: &Path, owner: String) -> Result<Mark, StoreError> {
-        let blank = Mark { owner, ..Mark::default() };
+    pub fn read_mark(file: &Path, owner: String) -> Result<M, StoreError> {
+        let blank = M::blank(owner);
         let base = match OldRecords::open(file, &blank)? {
             Some(old) => old.mark,
             None => writer::read(&mut Log::open(file)?, |_, _| Ok(()))?.last_mark,
         };
-        Mark::after(base, file, &blank.owner)
+        mark_after::<M>(base, file, blank.owner())
     }
 
     /// Once this returns, the change survives a power cut.
-    pub fn commit(&self, mark: &Mark, changed: &[Entry], shelved: &[Change]) -> Result<(), StoreError> {
+    pub fn commit(&self, mark: &M, changed: &[Entry], shelved: &[Change]) -> Result<(), StoreError> {
         let bodies = changed.iter().map(|Entry { number, json, .. }| Change {
             shelf: ENTRIES.into(),
             name: String::new(),
@@ -327,22 +240,12 @@ impl Store {
         self.writer.lock().unwrap_or_else(PoisonError::into_inner).commit(&self.index, mark, &changes)
     }
 
-    /// Makes the next commit wait for ever.
-    #[cfg(test)]
-    pub fn hang(&self) {
-        std::mem::forget(self.writer.lock());
-    }
-
-    /// Makes every later commit that changes this shelf fail.
-    #[cfg(test)]
-    pub fn spoil<T>(&self, shelf: &Shelf<T>) -> Result<(), StoreError> {
-        self.index.spoil(shelf.0)
-    }
-
+    /// It must be there.
     pub fn entry<T: DeserializeOwned>(&self, number: u64) -> Result<T, StoreError> {
         decode(&self.index.get(ENTRIES, ("", number))?.ok_or(StoreError::Damaged)?)
     }
 
+    /// The entry with this name.
     pub fn named<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
         NAMES.get(self, name, 0)?.map(|number| self.entry(number)).transpose()
     }
@@ -359,7 +262,7 @@ impl Store {
     /// Every entry as it is now, oldest first. It can be read on another thread while the records change.
     pub fn snapshot<T: DeserializeOwned>(
         &self,
-    ) -> Result<impl Iterator<Item = Result<T, StoreError>> + Send + use<T>, StoreError> {
+    ) -> Result<impl Iterator<Item = Result<T, StoreError>> + Send + use<T, M>, StoreError> {
         Ok(self.index.rows(ENTRIES, ..)?.map(|row| decode(&row?.json)))
     }
 
@@ -369,6 +272,7 @@ impl Store {
     }
 }
 
+/// Its error quotes nothing.
 pub fn decode<T: DeserializeOwned>(json: &[u8]) -> Result<T, StoreError> {
     serde_json::from_slice(json).map_err(|_| StoreError::Damaged)
 }

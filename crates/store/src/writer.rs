@@ -10,18 +10,18 @@ use tracing::{info, warn};
 use super::compaction::{Compaction, Draft};
 use super::index::{Index, Staged};
 use super::log::Log;
-use super::{Change, Edit, MARK, Mark, StoreError, disk, frame};
+use super::{Change, Edit, MARK, Marking, StoreError, as_base, disk, frame};
 
 /// A log is compacted once it is twice as long as it was after the last time, and this much more.
 const SLACK_BYTES: u64 = 1 << 20;
 /// The index is synced with one transaction in so many. A start applies the later ones again.
 const INDEX_SYNCED_EVERY: u64 = 256;
 
-pub struct Writer {
+pub struct Writer<M> {
     path: PathBuf,
     log: Log,
     /// The mark of this life's last transaction, and what follows it.
-    last: Option<(Mark, Postscript)>,
+    last: Option<(M, Postscript)>,
     transactions: u64,
     /// The length of the log at which the next compaction begins.
     compact_at: u64,
@@ -84,7 +84,7 @@ fn sound_index(path: &Path) -> Option<(Index, Vec<u8>)> {
     Some((index, mark))
 }
 
-impl Writer {
+impl<M: Marking> Writer<M> {
     /// Gives also the log's index, and its last mark.
     pub fn open(path: &Path) -> Result<(Self, Index, Vec<u8>), StoreError> {
         let (mut log, index_path) = (Log::open(path)?, path.with_added_extension("index"));
@@ -118,21 +118,21 @@ impl Writer {
         Ok((writer, index, last_mark))
     }
 
-    pub fn commit(&mut self, index: &Index, mark: &Mark, changes: &[Change]) -> Result<(), StoreError> {
+    pub fn commit(&mut self, index: &Index, mark: &M, changes: &[Change]) -> Result<(), StoreError> {
         if self.is_broken {
             return Err(StoreError::Disk("an earlier write was not finished".into()));
         }
         self.write(index, mark, changes).inspect_err(|_| self.is_broken = true)
     }
 
-    fn write(&mut self, index: &Index, mark: &Mark, changes: &[Change]) -> Result<(), StoreError> {
+    fn write(&mut self, index: &Index, mark: &M, changes: &[Change]) -> Result<(), StoreError> {
         if let Some((logged, postscript)) = &mut self.last
             && changes.is_empty()
             && mark.is_just_past(logged)
         {
             return postscript.write(&serde_json::to_vec(mark).map_err(|_| StoreError::Damaged)?).map_err(disk);
         }
-        let (base, staged) = (mark.as_base()?, index.stage()?);
+        let (base, staged) = (as_base(mark)?, index.stage()?);
         staged.apply(changes)?;
         note_mark(&staged, &base)?;
         self.log.append(&frame(Some(&base), changes)).and_then(|()| self.log.sync()).map_err(disk)?;

@@ -7,16 +7,20 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_gateway::fix::{Acceptor, FixSettings, Profile};
-use qm_gateway::http::{self, Access, Token};
-use qm_gateway::standing::{RELAYS_FILE, read_relays};
-use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, Setup, Users};
+use qm_account::standing::{RELAYS_FILE, read_relays};
+use qm_account::{Keeper, Office, Setup, Token, Users};
+use qm_api::{Event, Listing};
+use qm_desk::{Desk, DeskCalls};
+use qm_fix::{Acceptor, FixSettings, Profile};
 use qm_home::folder::{Folder, read_venue};
 use qm_home::gauges::Gauges;
 use qm_home::spool::Spool;
+use qm_maker::{Maker, MakerCalls};
 use qm_market::Account;
 use qm_net::Meter;
 use qm_protocol::{RelayId, Venue};
+use qm_web::Console;
+use qm_web::http::{self, Access};
 use tokio::net::TcpListener;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::task::JoinSet;
@@ -260,7 +264,7 @@ impl RunTrader {
             users: access.users.clone(),
             profile,
         };
-        let desk = Desk::start(setup, trader)?;
+        let desk = Desk::start(setup, trader, qm_fix::take_over_journal)?;
         let mut serving = self.premises.serve(desk.clone(), (&venue, &meter), (listener, access), http::trader)?;
         if let Some(address) = &self.fix {
             let listener = self.premises.listen("--fix", address).await?;
@@ -347,7 +351,7 @@ fn parse_fix_name(name: &str) -> Result<String, &'static str> {
 }
 
 fn read_profile(file: &Path, listing: &Listing) -> Result<Profile> {
-    let text = qm_gateway::read_if_present(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let text = qm_api::read_if_present(file).with_context(|| format!("cannot read {}", file.display()))?;
     Profile::from_toml(&text.unwrap_or_default(), listing).with_context(|| format!("{} is wrong", file.display()))
 }
 

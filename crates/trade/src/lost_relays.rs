@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use qm_gateway::{Keeper, Office};
+use qm_account::{Keeper, Office};
 use qm_home::folder::Via;
 use qm_home::reader::Search;
 use qm_ledger::Ledger;

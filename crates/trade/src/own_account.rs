@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use qm_gateway::standing::{EARLIER_KEY_FILE, RELAYS_FILE, write_earlier_key, write_relays};
+use qm_account::standing::{EARLIER_KEY_FILE, RELAYS_FILE, write_earlier_key, write_relays};
 use qm_home::folder::Folder;
 use qm_home::reader::Reader;
 use qm_ledger::Ledger;

@@ -11,7 +11,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use qm_gateway::http::Token;
+use qm_account::Token;
 
 const FILE: &str = "pass";
 

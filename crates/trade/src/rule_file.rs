@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use qm_gateway::{Listing, RuleSet, read_if_present};
+use qm_api::{Listing, RuleSet, read_if_present};
 use qm_home::folder::read_text;
+use qm_maker::RuleChecks;
 
 pub fn read(file: &Path) -> Result<RuleSet> {
     let rules = RuleSet::from_toml(&read_text(file)?).with_context(|| is_wrong(file))?;

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
+use qm_api::Listing;
 use qm_ledger::{Bond, Ledger};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet};
 use qm_protocol::{Refusal, Verdict};
 use serde::Serialize;
-
-use crate::Listing;
 
 /// Something that an operator should see to.
 #[derive(Clone, Debug, Serialize)]
@@ -76,7 +75,7 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
 
 /// Whether makers' usual rules would not quote on a price that was seen in this slot, in the last slot to be announced.
 pub fn is_too_old(ledger: &Ledger, seen_in: Option<qm_market::Slot>) -> bool {
-    let oldest = crate::maker::usual_age().min(ledger.venue().genesis.terms.reference_life_slots.saturating_sub(1));
+    let oldest = qm_api::usual_age().min(ledger.venue().genesis.terms.reference_life_slots.saturating_sub(1));
     seen_in.is_none_or(|slot| slot.0 + u64::from(oldest) < ledger.next_seal().next().0)
 }
 

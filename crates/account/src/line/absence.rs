@@ -16,7 +16,7 @@ use qm_protocol::ANNOUNCED_AHEAD;
 use super::Line;
 
 /// The shortest absence. No life can begin, and have a fill, in fewer slots.
-pub(crate) const AWAY_SLOTS: u64 = 3;
+pub const AWAY_SLOTS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Absences {
@@ -65,12 +65,12 @@ impl Line {
     }
 
     /// How many slots from `first` on it was away in, and has yet to read.
-    pub(crate) fn unread_absence(&self, first: Slot, now: Time) -> u64 {
+    pub fn unread_absence(&self, first: Slot, now: Time) -> u64 {
         self.unread_absences(first..self.first_unfrozen(now).unwrap_or_default()).count()
     }
 
     /// Those of these slots that it was away in, and has yet to read.
-    pub(crate) fn unread_absences(&self, slots: Range<Slot>) -> Gaps {
+    pub fn unread_absences(&self, slots: Range<Slot>) -> Gaps {
         let mut all = Gaps::default();
         for away in self.absences.until(slots.end) {
             let unread = self.unread(away.start.max(slots.start)..away.end.min(slots.end));
@@ -85,7 +85,7 @@ impl Line {
     }
 
     /// Whether a slot from `first` on may hold another life's order, and is among these `gaps` or has yet to come.
-    pub(crate) fn may_lack_an_order(&self, first: Slot, gaps: &Gaps) -> bool {
+    pub fn may_lack_an_order(&self, first: Slot, gaps: &Gaps) -> bool {
         let Some(start) = self.alone_from().or(self.mark.void_from) else { return true };
         let mut others = self.absences.until(self.mark.next.unwrap_or_default()).chain([Slot(0)..start]);
         others.any(|slots| {

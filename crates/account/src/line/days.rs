@@ -8,11 +8,11 @@ use qm_primitives::Time;
 
 use super::Line;
 
-pub(crate) const DAY_US: u64 = 86_400_000_000;
+pub const DAY_US: u64 = 86_400_000_000;
 
 impl Line {
     /// The first slot that may close at this time or later, here or at a predecessor. Nothing, until the venue has been reached.
-    pub(crate) fn first_closing_from(&self, time: Time) -> Option<Slot> {
+    pub fn first_closing_from(&self, time: Time) -> Option<Slot> {
         let own = self.mark.calendar.first_that_may_close_from(time, self.status.slot_ms)?;
         let mut start = Slot(0);
         for venue in &self.mark.earlier {
@@ -39,7 +39,7 @@ impl Line {
 
     /// Those of these slots that may hold a fill which the records lack. An earlier key's are among them, and so are a
     /// predecessor's that were never read, whatever doubts a person has waived.
-    pub(crate) fn unread(&self, slots: Range<Slot>) -> Gaps {
+    pub fn unread(&self, slots: Range<Slot>) -> Gaps {
         let mut unread = self.mark.gaps.clone();
         unread.insert(self.mark.next.unwrap_or_default()..slots.end);
         for other in self.voids().chain([Slot(0)..slots.start, slots.end..Slot(u64::MAX)]) {

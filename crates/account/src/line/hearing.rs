@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qm_api::Event;
 use qm_client::{Checked, Declined, Recalled, Report, Settled, Tally, Timetable, Trouble};
 use qm_market::Slot;
 use qm_primitives::Time;
@@ -9,8 +10,8 @@ use qm_protocol::{Refusal, Verdict};
 use tracing::{error, info, warn};
 
 use super::Line;
+use crate::Keeper;
 use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
-use crate::{Event, Keeper};
 
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
 
@@ -25,7 +26,7 @@ pub(super) fn verdicts(report: &Report) -> Vec<&Settled> {
 
 impl Line {
     /// Takes in one of the client's reports.
-    pub(crate) fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
+    pub fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
         self.note_presence(report);
@@ -243,7 +244,7 @@ impl Line {
         }
     }
 
-    pub(crate) fn trouble(&mut self, now: Time, trouble: String) {
+    pub fn trouble(&mut self, now: Time, trouble: String) {
         warn!(trouble);
         (self.status.trouble, self.trouble_at, self.is_trouble_a_gap) = (Some(trouble), now, false);
     }

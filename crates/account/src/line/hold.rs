@@ -11,16 +11,16 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use qm_api::{Code, Problem};
 use qm_custody::checked;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::versions::Versions;
-use crate::desk::retired::Owed;
-use crate::maker::LastingStops;
-use crate::store::Mark;
-use crate::succession::OldEditions;
-use crate::{Code, Problem};
+use crate::editions::OldEditions;
+use crate::line::Owed;
+use crate::mark::LastingStops;
+use crate::mark::Mark;
 
 const FILE: &str = "brakes";
 pub(super) const TAG_BITS: u32 = 17;
@@ -167,7 +167,7 @@ impl Hold {
     }
 
     /// Call it once the halt, the limits or the tokens are on disk. It makes a version only if they have changed.
-    pub(crate) fn follow_files(&self) -> io::Result<()> {
+    pub fn follow_files(&self) -> io::Result<()> {
         let Some(shared) = &self.0 else { return Ok(()) };
         let mut files = Kept::default();
         {
@@ -185,7 +185,7 @@ impl Hold {
         self.follow_files()
     }
 
-    pub(crate) fn stops(&self) -> LastingStops {
+    pub fn stops(&self) -> LastingStops {
         self.read(|state| state.kept.stops.clone())
     }
 
@@ -194,7 +194,7 @@ impl Hold {
         self.edit(|kept| kept.stops = stops);
     }
 
-    pub(crate) fn owed(&self) -> Option<Owed> {
+    pub fn owed(&self) -> Option<Owed> {
         self.read(|state| state.kept.owed.clone())
     }
 
@@ -207,7 +207,7 @@ impl Hold {
         self.read(|state| Some(state.kept.old.clone()))
     }
 
-    pub(crate) fn edit_old_editions(&self, edit: impl FnOnce(&mut OldEditions)) {
+    pub fn edit_old_editions(&self, edit: impl FnOnce(&mut OldEditions)) {
         self.edit(|kept| edit(&mut kept.old));
     }
 
@@ -252,7 +252,7 @@ impl Hold {
     }
 
     /// Returns once it has them, or later ones.
-    pub(crate) async fn sealed(&self) {
+    pub async fn sealed(&self) {
         let (Some(shared), latest) = (&self.0, self.read(|state| state.kept.versions.latest())) else { return };
         _ = shared.sealed.subscribe().wait_for(|&sealed| sealed >= latest).await;
     }
@@ -268,7 +268,7 @@ impl Hold {
         self.edit(|kept| (kept.held, kept.has_left) = (Some(grounds.into()), true));
     }
 
-    pub(crate) fn has_left(&self) -> bool {
+    pub fn has_left(&self) -> bool {
         self.read(|state| state.kept.has_left)
     }
 
@@ -281,7 +281,7 @@ impl Hold {
     }
 
     /// Why the daemon holds, and how to end that.
-    pub(crate) fn why(&self) -> Option<String> {
+    pub fn why(&self) -> Option<String> {
         let grounds = self.read(|state| state.kept.held.clone())?;
         Some(format!(
             "the daemon is held, as {grounds}, and may lack a halt, a pull, a limit or a token's revocation. Its owner must check \

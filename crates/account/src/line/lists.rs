@@ -1,10 +1,10 @@
 //! Whether a list from the records is whole. They may be an old copy, and a short list would pass for the truth.
 
+use qm_api::{Code, Problem};
 use qm_client::Gaps;
 use qm_market::{Account, Slot};
 
 use super::Line;
-use crate::{Code, Problem};
 
 impl Line {
     fn may_lack_a_row(&self, gaps: &Gaps) -> bool {
@@ -13,12 +13,12 @@ impl Line {
     }
 
     /// Fails while an order that the records lack may be among those whose outcomes are still to come.
-    pub(crate) fn check_working(&self, is_partial: bool) -> Result<(), Problem> {
+    pub fn check_working(&self, is_partial: bool) -> Result<(), Problem> {
         check(is_partial || !self.may_lack_a_row(&Gaps::default()))
     }
 
     /// Fails while they may lack a trader's order that reached the market, or a maker's fill.
-    pub(crate) fn check_history(&self, is_partial: bool) -> Result<(), Problem> {
+    pub fn check_history(&self, is_partial: bool) -> Result<(), Problem> {
         let gaps = &self.mark.gaps;
         let lacks_a_fill = match self.account {
             Account::Trader(_) => self.mark.orders.loose_fills().any(|(slot, _)| Some(slot) < self.alone_from()),

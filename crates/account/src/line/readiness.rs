@@ -1,12 +1,12 @@
 //! What the line can do now, why not, and what it shows of itself.
 
+use qm_api::{Code, Holdings, Problem, Quotes, Status};
 use qm_client::Declined;
 use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::CURRENT_SLOTS;
 
 use super::{IN_DOUBT, LOST_IDS, Line};
-use crate::{Code, Holdings, Problem, Quotes, Status};
 
 /// A clock that is more slots than this past the last packet is not believed.
 const MOST_UNSENT_SLOTS: u64 = 12;
@@ -20,12 +20,12 @@ const UNOPENED: &str = "the venue has not opened yet, or the daemon has only jus
 
 impl Line {
     /// The first slot whose packets have yet to be frozen, once the client has begun to send.
-    pub(crate) fn first_unfrozen(&self, now: Time) -> Option<Slot> {
+    pub fn first_unfrozen(&self, now: Time) -> Option<Slot> {
         Some(Slot(self.status.sent?).next().max(self.timetable?.first_unfrozen(now)))
     }
 
     /// The same, if what is put in them can reach the venue.
-    pub(crate) fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
+    pub fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
         let advice = match self.status.halted {
             Some(_) => "ask the custodian for your final balances",
             None => "try again in a moment",
@@ -36,7 +36,7 @@ impl Line {
     }
 
     /// Why nothing that the daemon is given can reach the venue.
-    pub(crate) fn why_cut_off(&self) -> Option<String> {
+    pub fn why_cut_off(&self) -> Option<String> {
         let unlinked = self.links.is_empty().then(|| "the daemon can reach none of its relays".into());
         let unopened = self.status.sent.is_none().then(|| UNOPENED.into());
         let left = self.hold.why().filter(|_| self.hold.has_left());
@@ -44,18 +44,18 @@ impl Line {
     }
 
     /// The slot that a maker's quotes are for. If the clock shows one that is far beyond the client's, it may be wrong.
-    pub(crate) fn next_to_quote(&self, now: Time) -> Option<Slot> {
+    pub fn next_to_quote(&self, now: Time) -> Option<Slot> {
         let (after_sent, by_the_clock) = (Slot(self.status.sent?).next(), self.first_unfrozen(now)?);
         Some(if by_the_clock.0 > after_sent.0 + MOST_UNSENT_SLOTS { after_sent } else { by_the_clock })
     }
 
     /// The first slot that has been neither frozen nor entered.
-    pub(crate) fn first_open(&self, now: Time) -> Slot {
+    pub fn first_open(&self, now: Time) -> Slot {
         self.first_unfrozen(now).max(self.mark.next).unwrap_or_default()
     }
 
     /// The same, if a new order can be taken for it.
-    pub(crate) fn next_for_an_order(&self, now: Time) -> Result<Slot, Problem> {
+    pub fn next_for_an_order(&self, now: Time) -> Result<Slot, Problem> {
         let slot = self.next_to_send(now)?.max(self.first_open(now));
         match self.bars_orders(slot) {
             Some(why) => Err(Code::NotReady.because(format!("{why}. Nothing was sent: try again later"))),
@@ -120,7 +120,7 @@ impl Line {
         matches!(self.account, Account::Trader(_)) && self.first_in_doubt().is_some()
     }
 
-    pub(crate) fn status(&self) -> Status {
+    pub fn status(&self) -> Status {
         let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
         let next = self.status.sent.filter(|_| matches!(self.account, Account::Trader(_))).map(|sent| Slot(sent + 1));
         let bar = next.and_then(|slot| self.bars_orders(slot)).map(str::to_owned);
@@ -145,11 +145,11 @@ impl Line {
 
     /// Whether the tally has every fill that an earlier life can have told of, as the records may be an old copy. A halt takes
     /// the balances back to before some trades and transfers, and no statement follows it.
-    pub(crate) fn knows_its_balances(&self) -> bool {
+    pub fn knows_its_balances(&self) -> bool {
         self.mark.void_from.is_none() && self.alone_from().is_some_and(|from| self.mark.next >= Some(from))
     }
 
-    pub(crate) fn holdings(&self) -> Holdings {
+    pub fn holdings(&self) -> Holdings {
         let held = |holding| self.tally.get(holding).filter(|_| self.knows_its_balances());
         let lots = |asset| (self.listing.symbol(asset).to_owned(), held(Holding::Lots(asset)));
         let cash = held(Holding::Cash).map(|units| self.listing.cash(units));
@@ -157,16 +157,16 @@ impl Line {
     }
 
     /// An asset's reference, if it is fresh enough to be shown.
-    pub(crate) fn reference(&self, asset: qm_market::Asset) -> Option<qm_market::Price> {
+    pub fn reference(&self, asset: qm_market::Asset) -> Option<qm_market::Price> {
         self.fresh_references().ok()?.1.get(asset)
     }
 
     /// The references of this slot, or else of the last before it that is still to be settled, if any have come.
-    pub(crate) fn announced_by(&self, slot: Slot) -> Option<&qm_protocol::Announced> {
+    pub fn announced_by(&self, slot: Slot) -> Option<&qm_protocol::Announced> {
         self.announced.range(..=slot).next_back().map(|(_, announced)| announced)
     }
 
-    pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
+    pub fn quotes(&self) -> Result<Quotes, Problem> {
         self.fresh_references().map(|(slot, references)| self.spreads.indication(&self.listing, slot, references))
     }
 

@@ -68,17 +68,12 @@ impl<const BITS: u32> Versions<BITS> {
     }
 }
 
-#[cfg(not(test))]
 fn draw(range: Range<u64>) -> u64 {
+    #[cfg(feature = "testing")]
+    if let Some(drawn) = crate::testing::draw_seeded(range.clone()) {
+        return drawn;
+    }
     rand::random_range(range)
-}
-
-/// A seeded test must go the same way each time.
-#[cfg(test)]
-fn draw(range: Range<u64>) -> u64 {
-    use rand::{RngExt, SeedableRng};
-    thread_local!(static DICE: std::cell::RefCell<rand_chacha::ChaCha8Rng> = rand_chacha::ChaCha8Rng::seed_from_u64(0).into());
-    DICE.with_borrow_mut(|dice| dice.random_range(range))
 }
 
 #[cfg(test)]

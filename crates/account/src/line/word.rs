@@ -16,6 +16,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use qm_api::{Code, Event, Problem, Status};
 use qm_client::{Author, Command, Declined, LastWord, LastWords, Report, Settled};
 use qm_market::{Account, Slot};
 use serde::{Deserialize, Serialize};
@@ -25,9 +26,9 @@ use super::Line;
 use super::hearing::verdicts;
 use super::hold::{TAG_BITS, UNREAD_WORD};
 use super::versions::Versions;
-use crate::maker::LastingStops;
-use crate::store::Mark;
-use crate::{Code, Event, Keeper, Office, Problem, Status};
+use crate::mark::LastingStops;
+use crate::mark::Mark;
+use crate::{Keeper, Office};
 
 const RECORDS_BITS: u32 = u32::BITS - TAG_BITS - 1;
 const REPLACED: &str = "another daemon with this account's key has taken over, so this one has left the relays";
@@ -63,15 +64,15 @@ impl Number {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Said {
     versions: Versions<RECORDS_BITS>,
-    /// The numbers of the [retired ids](crate::desk::retired) that no result holds yet.
-    pub(crate) owed: Range<u64>,
+    /// The numbers of the [retired ids](super::owed) that no result holds yet.
+    pub owed: Range<u64>,
     /// Other records owed such ids before this slot, and no person has waived that.
-    pub(crate) lost_ids_before: Option<Slot>,
+    pub lost_ids_before: Option<Slot>,
 }
 
 impl Said {
     /// Says whether other records of this folder have had a version that these lack. They must then take in what those owed.
-    pub(crate) fn take_over(&mut self, other: &Self) -> bool {
+    pub fn take_over(&mut self, other: &Self) -> bool {
         let is_new = self.versions.take_over(&other.versions);
         if is_new {
             self.lost_ids_before = self.lost_ids_before.max(other.lost_ids_before);
@@ -126,13 +127,13 @@ pub(super) struct Exchange {
     /// The slot after the last result that has held the packet of another life which ran beside this one.
     rival_until: Slot,
     /// It stands in for a ledger, which seals each number at once.
-    #[cfg(test)]
+    #[cfg(feature = "testing")]
     seals_at_once: bool,
 }
 
 impl Line {
     /// Takes up the file in the daemon's folder. Call it before the keeper is loaded.
-    pub(crate) fn check_folder(&mut self, home: &std::path::Path) -> std::io::Result<()> {
+    pub fn check_folder(&mut self, home: &std::path::Path) -> std::io::Result<()> {
         self.home = home.into();
         self.hold = super::Hold::open(home, &self.mark, self.reach_slots)?;
         self.hold.why().iter().for_each(|why| error!("{why}"));
@@ -265,13 +266,13 @@ impl Line {
     }
 
     /// Whether another daemon has been seen to run, and this one has not had the account to itself since.
-    pub(crate) fn has_a_rival(&self) -> bool {
+    pub fn has_a_rival(&self) -> bool {
         let turn = self.exchange.turn.map_or(Slot(0), |(as_of, _)| as_of);
         self.hold.has_left() || turn < self.exchange.rival_until
     }
 
     /// Why nothing may be sent yet, if that is for want of the word.
-    pub(crate) fn why_unread(&self) -> Option<&'static str> {
+    pub fn why_unread(&self) -> Option<&'static str> {
         (!self.is_word_read()).then_some(UNREAD_WORD)
     }
 
@@ -281,7 +282,7 @@ impl Line {
     }
 
     /// Whether no life can take the retired ids with numbers below this one. None can take any at a venue that is halted.
-    pub(crate) fn has_confirmed_ids(&self, end: u64) -> bool {
+    pub fn has_confirmed_ids(&self, end: u64) -> bool {
         self.mark.void_from.is_some() || self.exchange.sealed.is_some_and(|sealed| sealed.owed_end >= end)
     }
 
@@ -311,7 +312,7 @@ impl Line {
         if last.replace(word) != Some(word) {
             exchange.given.push_back(Given { word, records: said.versions.latest(), owed_end: said.owed.end });
             self.prompt_commands.push(Command::Word { account: self.account, as_of: *as_of, brakes: word });
-            #[cfg(test)]
+            #[cfg(feature = "testing")]
             if exchange.seals_at_once {
                 self.note_sealed(Slot(0), word);
             }
@@ -326,7 +327,7 @@ impl Line {
     }
 
     /// Takes the owner's word that the brakes are as they should be.
-    pub(crate) fn confirm_brakes(&mut self) -> Result<Status, Problem> {
+    pub fn confirm_brakes(&mut self) -> Result<Status, Problem> {
         let had_left = self.hold.has_left();
         let number = self.exchange.known.and_then(|(_, word)| Number::read(word));
         number.into_iter().for_each(|number| self.hold.accept(number.brakes));
@@ -342,14 +343,14 @@ impl Line {
     }
 
     /// Has a new brake sealed even in a hold, which then holds every other folder too. It gives what keeps them from the ledger, if that is known.
-    pub(crate) fn insist(&mut self) -> Option<String> {
+    pub fn insist(&mut self) -> Option<String> {
         self.exchange.insists |= self.hold.has_changed();
         let held = self.hold.why().filter(|_| !self.exchange.insists);
         self.why_cut_off().or(held).or(self.why_unread().map(str::to_owned))
     }
 }
 
-pub(crate) fn unconfirmed(why: Option<String>) -> Problem {
+pub fn unconfirmed(why: Option<String>) -> Problem {
     let why = why.unwrap_or("no slot has been sealed with a later packet".into());
     Code::NotSaved.because(format!(
         "it is in force and on disk, but the ledger does not have it yet, as {why}. Until `brakes_kept` in the status says so, a \
@@ -364,10 +365,11 @@ impl<K: Keeper> Office<K> {
     }
 }
 
-#[cfg(test)]
+#[cfg(feature = "testing")]
 impl<K: Keeper> Office<K> {
     /// For one that has no relays: it is as if a ledger had no word for it, and sealed each at once.
-    pub(crate) fn with_a_stand_in_ledger(self) -> Self {
+    #[allow(clippy::unwrap_used, reason = "it is for tests")]
+    pub fn with_a_stand_in_ledger(self) -> Self {
         let call = self.call(|keeper, line| {
             let as_of = line.mark.next.unwrap_or_default();
             let words = LastWords { as_of, is_final: true, words: vec![(line.account, LastWord::default())] };

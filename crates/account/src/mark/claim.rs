@@ -14,13 +14,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use qm_api::{OrderState, Proof, Reason};
 use qm_client::{Label, Life, Settled, TraderOutcome};
 use qm_market::{Order, Price, Slot, Status};
 use qm_primitives::SMALL_CREW;
 use serde::{Deserialize, Serialize};
 
-use super::label;
-use crate::{OrderState, Proof, Reason};
+use crate::label;
 
 /// An order ends once none of its tries has been served for this long, not counting other orders' turns.
 pub const LAPSE_SLOTS: u64 = 48;

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qm_market::Side;
 use serde::{Deserialize, Serialize};
 
-use super::Stops;
-use super::protection::{CapHalt, NEVER};
+use crate::mark::{CapHalt, NEVER, Stops};
 
 /// Each is as in [`Stops`].
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

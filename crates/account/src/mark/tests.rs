@@ -2,6 +2,8 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
+use qm_store::testing::{ENTRIES, OWN_SHELVES, OldRecords, specimen, table};
+use qm_store::{Entry, Shelf, StoreError, decode, open_database, read_table, scratch_copy};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -224,8 +226,8 @@ fn the_records_of_format_2_keep_their_names_their_fix_sessions_and_their_postscr
     {
         let old = open_database(&file, 1 << 20).unwrap();
         let tables = old.begin_read().unwrap();
-        for shelf in tables.list_tables().unwrap().filter(|table| ![ENTRIES, NAMES.0, MARK].contains(&table.name())) {
-            for row in tables.open_table(index::table(shelf.name())).unwrap().iter().unwrap() {
+        for shelf in tables.list_tables().unwrap().filter(|table| !OWN_SHELVES.contains(&table.name())) {
+            for row in tables.open_table(table(shelf.name())).unwrap().iter().unwrap() {
                 let (key, json) = row.unwrap();
                 rows.push((shelf.name().to_owned(), key.value().0.to_owned(), key.value().1, json.value().to_vec()));
             }
@@ -236,9 +238,9 @@ fn the_records_of_format_2_keep_their_names_their_fix_sessions_and_their_postscr
         let (store, mark) = Store::open(&file, base.owner.clone()).unwrap();
         assert!(mark.next > base.next);
         for (shelf, name, number, json) in &rows {
-            assert_eq!(store.index.get(shelf, (name, *number)).unwrap().as_ref(), Some(json));
+            assert_eq!(store.row(shelf, (name, *number)).unwrap().as_ref(), Some(json));
         }
-        let price = |id| store.named::<crate::Ticket>(id).unwrap().unwrap().price.is_some();
+        let price = |id| store.named::<qm_api::Ticket>(id).unwrap().unwrap().price.is_some();
         assert_eq!(["by-fix", "by-http", "unfilled"].map(price), [true, true, false]);
     }
 }

@@ -6,12 +6,12 @@
 use std::io;
 use std::sync::Arc;
 
+use qm_api::{Code, Problem};
 use qm_client::Timetable;
 use qm_primitives::Time;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::{clerk::hush, stopped};
-use crate::{Code, Problem};
 
 /// So many may run or wait.
 const MOST_JOBS: usize = 32;
@@ -24,7 +24,7 @@ pub(crate) struct Aside {
 }
 
 /// A job calls this between its steps, and stops if it says no.
-pub(crate) type GoOn<'a> = &'a dyn Fn() -> bool;
+pub type GoOn<'a> = &'a dyn Fn() -> bool;
 
 impl Default for Aside {
     fn default() -> Self {

@@ -11,22 +11,24 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
+use qm_api::{Event, Traffic};
 use qm_client::{Command, Note, Report, Timetable};
 use qm_market::Slot;
 use qm_net::{Meter, Shell};
 use qm_primitives::Time;
+use qm_store::StoreError;
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::unconstrained;
 use tracing::error;
 
 use super::{ROUNDS, stopped};
+use crate::Keeper;
 use crate::brakes::Brakes;
 use crate::line::Line;
-use crate::{Event, Keeper, StoreError, Traffic};
 
 const KEPT_TRAFFIC_SLOTS: usize = 120;
 /// The office keeps still for this part of a slot on each side of the moment of sending.
-pub(crate) const HUSH_PART: u32 = 25;
+pub const HUSH_PART: u32 = 25;
 /// A turn takes up to this many calls and as many reports, so that a subscriber has room for its events.
 const MOST_IN_A_TURN: usize = 128;
 /// It takes calls for at most this part of a slot.

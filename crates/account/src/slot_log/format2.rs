@@ -7,12 +7,13 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::path::Path;
 
+use qm_api::Proof;
 use qm_market::{MAX_ASSETS, Price};
+use qm_store::{StoreError, disk};
 use serde::Deserialize;
 
 use super::{KeptSlot, MARKOUT_SLOTS, SLOTS};
-use crate::store::{Mark, Store, disk};
-use crate::{Proof, StoreError};
+use crate::mark::{Mark, Store};
 
 // Where each part of a slot's record begins. Numbers are little-endian, and zero stands for none.
 const PROOF: usize = 0;

@@ -7,8 +7,8 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use qm_api::Listing;
 use qm_audit::{Activity, Entry, Viewer};
-use qm_gateway::Listing;
 use qm_home::folder::read_text;
 use qm_market::{Account, Direction};
 use qm_protocol::{Venue, ViewingKeys};

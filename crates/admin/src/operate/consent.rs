@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qm_gateway::Listing;
+use qm_api::Listing;
 use qm_home::card::{Card, read_as};
 use qm_home::folder::{Folder, read_text};
 use qm_home::output::{self, remark};

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_gateway::Listing;
+use qm_api::Listing;
 use qm_home::card::{Card, read_as};
 use qm_home::folder::{read_text, read_venue};
 use qm_home::output::tell;
@@ -169,7 +169,7 @@ impl MakeGenesis {
 
 /// Also gives what a successor changes.
 fn assemble(path: &Path) -> Result<(Venue, Vec<Change>)> {
-    let mut description: Description = qm_gateway::read_toml(&read_text(path)?).map_err(anyhow::Error::msg)?;
+    let mut description: Description = qm_api::read_toml(&read_text(path)?).map_err(anyhow::Error::msg)?;
     let (folder, accepted) = (path.parent().unwrap_or(Path::new(".")), std::mem::take(&mut description.accept_weaker));
     let old_file = folder.join(description.predecessor_genesis.as_deref().unwrap_or(Path::new("genesis.json")));
     let (genesis, mut changed) = (description.genesis(folder)?, Vec::new());

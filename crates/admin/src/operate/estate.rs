@@ -131,7 +131,7 @@ fn check_against_owner(ledger: &Ledger, estate: &Estate, folder: &Folder) -> Res
     } else if ledger.bond(&own).is_some() && folder.data().is_dir() {
         check_not_older(ledger, qm_node::last_result(&FolderDisk::inspect(&folder.data())?)?, "this node")?;
     } else if let Some((account, _)) = ledger.accounts().find(|(_, keys)| keys.identity == own) {
-        qm_gateway::check_records(&folder.data(), estate, account)?;
+        qm_migrate::check_records(&folder.data(), estate, account)?;
     }
     Ok(())
 }

@@ -64,7 +64,7 @@ impl Keygen {
             folder.allow_founding()?;
         }
         if matches!(self.role, Party::Trader) {
-            qm_gateway::write_unlimited(&folder.0)?;
+            qm_desk::write_unlimited(&folder.0)?;
             remark!("{shown}/limits.toml sets no limit on its orders yet.");
         }
         if matches!(self.role, Party::Custodian) {

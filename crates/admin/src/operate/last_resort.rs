@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_api::Listing;
 use qm_custody::{Course, Hold, Review, WindingUp};
-use qm_gateway::Listing;
 use qm_home::folder::{Folder, read_text};
 use qm_home::output::remark;
 use qm_home::reader::Disks;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chrono::DateTime;
-use qm_gateway::Listing;
+use qm_api::Listing;
 use qm_market::{Asset, Price, ReferencePrices};
 use qm_primitives::Time;
 
@@ -60,7 +60,7 @@ pub fn parse(listing: &Listing, known: &ReferencePrices, line: &str, now: Time) 
         );
         let asset = listing.asset(symbol)?;
         let last = known.get(asset).map(|last| listing.cash(last.0));
-        qm_gateway::check_typed_price(price, listing.decimals, last.as_deref())?;
+        qm_api::check_typed_price(price, listing.decimals, last.as_deref())?;
         Ok(Some(Tick { asset, price: listing.price(price)?, seen: seen.min(now) }))
     };
     read().with_context(|| format!("{:?} was not signed", String::from_iter(line.trim_end().chars().take(80))))

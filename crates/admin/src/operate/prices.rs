@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use qm_gateway::Listing;
-use qm_gateway::health::is_too_old;
+use qm_api::Listing;
 use qm_home::folder::Folder;
 use qm_home::gauges::Gauges;
 use qm_home::reader::{Reader, Search};
@@ -16,6 +15,7 @@ use qm_market::{Asset, Slot};
 use qm_net::Meter;
 use qm_primitives::{Digest, SigningKey};
 use qm_protocol::{References, Transaction};
+use qm_web::health::is_too_old;
 use tracing::{info, warn};
 
 use super::post::Post;
@@ -174,9 +174,9 @@ impl Source {
 
 #[cfg(test)]
 mod tests {
-    use qm_gateway::health::alarms;
     use qm_ledger::testing::Stage;
     use qm_market::Price;
+    use qm_web::health::alarms;
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use qm_gateway::standing::{RELAYS_FILE, write_relays};
+use qm_account::standing::{RELAYS_FILE, write_relays};
 use qm_home::folder::{Folder, Via, read_venue};
 use qm_home::output::tell;
 use qm_home::reader::Reader;

@@ -4,13 +4,13 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use qm_gateway::health::{self, Alarm};
 use qm_home::folder::read_venue;
 use qm_home::reader::Reader;
 use qm_ledger::Ledger;
 use qm_primitives::{NodeId, NodeSet, Time};
 use qm_protocol::estate::Penalty;
 use qm_protocol::{Peer, RelayId, Task, ValidatorId};
+use qm_web::health::{self, Alarm};
 use serde::Serialize;
 
 use super::custodian::handover;

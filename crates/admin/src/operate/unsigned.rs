@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, anyhow};
-use qm_gateway::Listing;
+use qm_api::Listing;
 use qm_market::{Asset, Price, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::{References, Schedule, SetBack};

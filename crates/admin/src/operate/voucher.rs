@@ -3,7 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use qm_gateway::Listing;
+use qm_api::Listing;
+use qm_home::folder::{Via, read_text, read_venue};
+use qm_home::output::{self, remark};
+use qm_home::reader::Reader;
 use qm_ledger::Ledger;
 use qm_market::Direction;
 use qm_primitives::Signature;
@@ -11,9 +14,6 @@ use qm_protocol::{Venue, Voucher};
 use serde::{Deserialize, Serialize};
 
 use super::consent::{Amount, OwnersTerms, read_account, read_signature};
-use qm_home::folder::{Via, read_text, read_venue};
-use qm_home::output::{self, remark};
-use qm_home::reader::Reader;
 
 #[derive(clap::Args)]
 pub struct CheckVoucher {

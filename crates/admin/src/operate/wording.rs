@@ -1,11 +1,11 @@
 //! What the custodian is told of its transfers. `qm_custody` decides, and this puts it into words.
 
 use anyhow::{Error, Result, anyhow, ensure};
+use qm_api::Listing;
 use qm_audit::list_slots as list;
 use qm_custody::{
     Books, Clash, Fate, Hold, Item, Numbers, Review, Settlement, Sums, Told, WindingUp, is_unnamed, new_keys,
 };
-use qm_gateway::Listing;
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Holding, Transfer};
 use qm_protocol::{Command, Instruction, Measure, VoucherId};

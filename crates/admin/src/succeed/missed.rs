@@ -8,12 +8,13 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
+use qm_account::mark::Earlier;
 use qm_client::{Client, Config, Gaps};
-use qm_gateway::{Earlier, Missed};
 use qm_home::folder::{Folder, read_text, read_venue};
 use qm_home::output;
 use qm_home::reader::{Disks, Past};
 use qm_market::{Account, Slot};
+use qm_migrate::Missed;
 use qm_mpc::Reveals;
 use qm_primitives::encode;
 use qm_protocol::Venue;

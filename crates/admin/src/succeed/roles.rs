@@ -96,7 +96,7 @@ impl Role {
             Self::Validator => check_validator(party, moving).await,
             Self::Node => check_node(party),
             Self::Archive => super::archive::check(party),
-            Self::Daemon(account) => Ok(qm_gateway::check_records(&folder.data(), party.estate, account)?),
+            Self::Daemon(account) => Ok(qm_migrate::check_records(&folder.data(), party.estate, account)?),
             Self::Custodian => {
                 AuditFolder::of_custodian(folder).inherited_report(venue, party.successions)?;
                 let (books, ledger) =
@@ -134,7 +134,7 @@ impl Role {
         let may_have_no_limits = !moving.is_over() && party.estate.format <= LAST_WITH_OPTIONAL_LIMITS;
         if may_have_no_limits
             && matches!(self, Self::Daemon(Account::Trader(_)))
-            && qm_gateway::write_unlimited(&folder.0)?
+            && qm_desk::write_unlimited(&folder.0)?
         {
             remark!(
                 "This trader had no limits.toml, and now needs one. It has been given one that says `unlimited = true`."
@@ -150,7 +150,7 @@ impl Role {
                 if moving.is_over() {
                     folder.claim_data(venue)?;
                 }
-                qm_gateway::carry_records(&folder.data(), party.successions, account, false)?;
+                qm_migrate::carry_records(&folder.data(), party.successions, account, false)?;
             }
             Self::Custodian if !moving.is_over() || self.has_old_books(party) => {
                 books::write(&folder.0, &mut books::inherited(&folder.0, venue, party.successions)?)?;
@@ -178,10 +178,10 @@ impl Role {
 
 /// Fills what it can of the gaps in a daemon's records, which have been carried over, and names the rest.
 pub fn complete_records(Party { folder, venue, options, successions, .. }: &Party, account: Account) -> Result<()> {
-    let lacked = |are_latest| qm_gateway::carry_records(&folder.data(), successions, account, are_latest);
+    let lacked = |are_latest| qm_migrate::carry_records(&folder.data(), successions, account, are_latest);
     if !options.ledger.is_empty() {
         let lack = Lack { folder: &folder.0, account, slots: lacked(false)?, copies: &options.ledger };
-        lack.fill(venue, |missed| Ok(qm_gateway::take_in_missed(&folder.0, &folder.data(), venue, account, missed)?))?;
+        lack.fill(venue, |missed| Ok(qm_migrate::take_in_missed(&folder.0, &folder.data(), venue, account, missed)?))?;
     }
     let mut lacked = lacked(options.latest_records)?;
     if !options.ledger.is_empty() {

@@ -1,5 +1,6 @@
 //! Limits, the desk's halt, cancels and replacements.
 
+use qm_account::mark::Traded;
 use qm_primitives::Time;
 
 use super::*;
@@ -25,19 +26,20 @@ fn terms(id: &str, side: Side, size: u32, limit: &str) -> OrderRequest {
     OrderRequest { side, size, limit: limit.into(), ..request(id, 0) }
 }
 
-impl Rig<Blotter> {
-    pub(super) fn set_limits(&mut self, text: &str) -> Result<(), String> {
+#[easy_ext::ext(ControlsSteps)]
+pub(super) impl Rig<Blotter> {
+    fn set_limits(&mut self, text: &str) -> Result<(), String> {
         std::fs::write(self.folder.path().join("limits.toml"), text).unwrap();
         self.keeper.read_limits(&self.line).map_err(|problem| problem.message)
     }
 
-    pub(super) fn take(&mut self, request: OrderRequest, origin: Origin) -> Result<bool, Problem> {
+    fn take(&mut self, request: OrderRequest, origin: Origin) -> Result<bool, Problem> {
         let taken = self.keeper.take(&mut self.line, self.now, request, origin);
         self.commit();
         taken.map(|(_, is_new)| is_new)
     }
 
-    pub(super) fn replace(&mut self, id: &str, request: OrderRequest) -> Result<bool, Code> {
+    fn replace(&mut self, id: &str, request: OrderRequest) -> Result<bool, Code> {
         self.take(request, Origin { replaces: Some(id.into()), ..Origin::default() }).map_err(|problem| problem.code)
     }
 
@@ -267,7 +269,7 @@ fn records_from_before_limits_and_users_open_whole() {
     {
         ticket.as_object_mut().unwrap().remove(field).unwrap();
     }
-    assert!(serde_json::from_value::<crate::store::Mark>(mark).unwrap() == rig.line.mark);
+    assert!(serde_json::from_value::<qm_account::mark::Mark>(mark).unwrap() == rig.line.mark);
     assert!(serde_json::from_value::<Ticket>(ticket).unwrap() == rig.ticket("a"));
 }
 

@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use qm_account::{Grant, Role, Users};
+use qm_client::LastWord;
+use qm_migrate::testing::Succeeding;
+
 use super::succession::refused;
 use super::*;
-use qm_client::LastWord;
-
-use crate::{Grant, Role, Users};
 
 /// Its settings are in `home`, beside its records.
 pub(super) fn at_home() -> Rig<Blotter> {
@@ -21,6 +22,7 @@ pub(super) fn at_home() -> Rig<Blotter> {
     })
 }
 
+#[easy_ext::ext(HoldsSteps)]
 impl Rig<Blotter> {
     fn halts(&mut self) {
         self.keeper.halt(&mut self.line, self.now, "risk").unwrap();
@@ -39,7 +41,7 @@ impl Rig<Blotter> {
     }
 
     /// A daemon on another machine, which starts on a snapshot of this one's folder.
-    fn standby(&self, snapshot: &crate::testing::Snapshot, sent: u64) -> Self {
+    fn standby(&self, snapshot: &qm_account::testing::Snapshot, sent: u64) -> Self {
         let mut standby = at_home();
         standby.ledger = self.ledger;
         standby.roll_back(snapshot, sent)
@@ -80,7 +82,7 @@ fn a_backup_of_the_whole_folder_or_a_new_folder_takes_no_order_and_no_named_toke
         let dana = rig.users().identify(&token, &[]).unwrap();
         assert_eq!(rig.submit(request("a", 0)), Err(Code::DeskHalted), "{how}");
         assert_eq!(rig.users().check(&dana).unwrap_err().code, Code::NotReady, "{how}");
-        assert!(rig.users().check(&crate::User::owner()).is_ok() && !rig.line.status().ready);
+        assert!(rig.users().check(&qm_account::User::owner()).is_ok() && !rig.line.status().ready);
         // It crashes before the ledger has its own word.
         rig.ledger.is_down = true;
         rig.line.confirm_brakes().unwrap();
@@ -267,9 +269,9 @@ fn a_folder_of_format_2_holds_only_if_its_key_has_run_beyond_its_records() {
     for (last_packet, is_held) in [(11, false), (39, true)] {
         let (of_format_2, mut rig) = (rig().backup(), at_home());
         fs::remove_file(rig.line.home.join("brakes")).unwrap();
-        rig.ledger = crate::testing::Register { is_down: true, ..rig.ledger };
-        let rig = rig.restore(&of_format_2, 9).succeed(crate::testing::estate(40, 45), false);
-        let missed = crate::testing::missed(last_packet, "cover_edition", 0.into());
+        rig.ledger = qm_account::testing::Register { is_down: true, ..rig.ledger };
+        let rig = rig.restore(&of_format_2, 9).succeed(qm_account::testing::estate(40, 45), false);
+        let missed = qm_account::testing::missed(last_packet, "cover_edition", 0.into());
         assert_eq!(rig.take_in(&[missed]).is_held(), is_held);
     }
 }
@@ -326,9 +328,9 @@ fn a_desk_that_lacks_slots_takes_no_id_before_the_ledgers_word_and_then_doubts_o
 fn a_standby_that_ran_at_a_predecessor_holds_the_desk_at_the_successor() {
     for has_standby in [false, true] {
         let (rig, named) = (of_format_3(), if has_standby { 78 } else { 77 });
-        let missed = crate::testing::missed(10, "cover_edition", named.into());
+        let missed = qm_account::testing::missed(10, "cover_edition", named.into());
         let rig =
-            rig.succeed(crate::testing::estate(12, 15), false).take_in(&[refused(9..10), missed, refused(11..13)]);
+            rig.succeed(qm_account::testing::estate(12, 15), false).take_in(&[refused(9..10), missed, refused(11..13)]);
         assert_eq!(rig.line.status().held.is_some(), has_standby);
     }
 }
@@ -424,7 +426,7 @@ fn a_token_that_a_snapshot_brought_back_cannot_read_before_the_slots_have_come()
 
 #[test]
 fn a_desk_that_lacks_a_predecessors_slots_takes_no_order_as_they_may_show_a_halt() {
-    let mut rig = of_format_3().succeed(crate::testing::estate(12, 15), false);
+    let mut rig = of_format_3().succeed(qm_account::testing::estate(12, 15), false);
     rig.idles(15..18);
     assert!(rig.submit(request("after:17:a", 0)).is_err(), "it trades");
     assert!(rig.line.status().held.unwrap().contains("confirm-brakes"));
@@ -436,7 +438,7 @@ fn a_desk_that_lacks_a_predecessors_slots_takes_no_order_as_they_may_show_a_halt
 fn a_desk_that_had_read_all_its_predecessors_results_trades_by_itself() {
     let mut rig = of_format_3();
     rig.idles(9..13);
-    assert_eq!(rig.succeed(crate::testing::estate(12, 15), false).submit(request("a", 0)), Ok(true));
+    assert_eq!(rig.succeed(qm_account::testing::estate(12, 15), false).submit(request("a", 0)), Ok(true));
 }
 
 #[test]
@@ -463,6 +465,6 @@ fn a_flipped_bit_anywhere_in_the_file_of_brakes_has_the_daemon_hold() {
 #[test]
 #[should_panic(expected = "it trades")]
 fn a_desk_that_is_carried_over_as_the_latest_takes_no_order_as_unread_slots_may_show_a_halt() {
-    let mut rig = of_format_3().succeed(crate::testing::estate(12, 15), true);
+    let mut rig = of_format_3().succeed(qm_account::testing::estate(12, 15), true);
     assert!(rig.submit(request("a", 0)).is_err(), "it trades");
 }

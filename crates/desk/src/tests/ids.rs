@@ -87,7 +87,8 @@ fn found_fills_bar_their_labels_share_of_fresh_plain_ids_and_no_dated_id() {
         let mut rig = rig().crash(10_010);
         for (slots, percent) in [(10..110, 2.4), (110..1010, 22.0), (1010..10_010, 91.0)] {
             for slot in slots.clone() {
-                let (mut settled, label) = (crate::testing::result(slot, rig.now), Label::of(&format!("old-{slot}")));
+                let (mut settled, label) =
+                    (qm_account::testing::result(slot, rig.now), Label::of(&format!("old-{slot}")));
                 let (order, outcome, label) = (the_order(), FILLED, Some(if is_short { label.short() } else { label }));
                 settled.traders.push(TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None });
                 for report in [Report::Settled(settled.into()), Report::Proved(Slot(slot))] {

@@ -30,8 +30,9 @@ fn a_preview_gives_a_worst_price_and_the_most_cash_only_where_a_fixed_limit_boun
     assert_eq!(preview(Some("105")), ["105.00", "1050.00"].map(|it| Some(it.into())));
 }
 
-impl Rig<Blotter> {
-    pub(super) fn work(&mut self, request: ParentRequest) -> Result<bool, Problem> {
+#[easy_ext::ext(ParentsSteps)]
+pub(super) impl Rig<Blotter> {
+    fn work(&mut self, request: ParentRequest) -> Result<bool, Problem> {
         let taken = self.keeper.take_parent(&mut self.line, self.now, request, "ann");
         self.commit();
         taken.map(|(_, is_new)| is_new)
@@ -43,7 +44,7 @@ impl Rig<Blotter> {
     }
 
     /// Plays a venue that fills orders of up to `most` lots, and gives what each slot held.
-    pub(super) fn serve(&mut self, slots: std::ops::Range<u64>, most: u32) -> Vec<TraderOutcome> {
+    fn serve(&mut self, slots: std::ops::Range<u64>, most: u32) -> Vec<TraderOutcome> {
         let serve = |slot| {
             let held = self.commands.iter().find_map(|command| match *command {
                 Command::Order { order, label, slot: Some(Slot(of)), .. } if of == slot => Some((order, label)),
@@ -138,7 +139,8 @@ fn a_backup_sends_no_more_of_a_block_and_counts_or_names_the_slices_that_it_lack
         assert!(terms(&rig.serve(12..20, 100)).is_empty());
         if has_the_block {
             assert_eq!((again, rig.progress()), (Ok(false), (ParentState::Stopped, vec![200])));
-            let trades = crate::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()(&|| true).unwrap();
+            let trades =
+                qm_account::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()(&|| true).unwrap();
             let whose = Vec::from_iter(trades.iter().map(|it| (it.parent.as_deref(), it.user.as_deref())));
             assert_eq!(whose, [(Some("block"), Some("ann")); 2]);
         } else {

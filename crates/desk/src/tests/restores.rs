@@ -39,10 +39,10 @@ fn a_desk_with_no_fill_reads_its_old_orders_at_no_later_start() {
     let mut rig = rig();
     rig.submit(request("a", 0)).unwrap();
     let mut rig = rig.crash(11);
-    let unreadable = crate::store::Entry::new(rig.line.number(), None, &"no ticket");
+    let unreadable = qm_store::Entry::new(rig.line.number(), None, &"no ticket");
     rig.line.entries.push(unreadable);
     rig.commit();
-    assert!(crate::desk::limits::count_history(&mut rig.line).is_ok());
+    assert!(crate::limits::count_history(&mut rig.line).is_ok());
 }
 
 #[test]

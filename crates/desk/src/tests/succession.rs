@@ -1,10 +1,11 @@
 //! A trader's records at a successor. The predecessor's last result is slot 12's, and its last verdict slot 14's.
 
+use qm_account::testing::{estate, missed};
+use qm_migrate::testing::Succeeding;
+use qm_migrate::{SuccessionError, check_records};
 use serde_json::{Value, json};
 
 use super::*;
-use crate::testing::{estate, missed};
-use crate::{SuccessionError, check_records};
 
 /// Order "a" has filled in slot 10, whose proof has not come.
 fn with_a_fill() -> Rig<Blotter> {
@@ -117,11 +118,11 @@ fn a_maker_gets_the_fills_that_it_missed_at_a_predecessor_once_and_stops_if_they
     for has_had_cap in [false, true] {
         const MAKER: qm_market::MakerId = qm_market::MakerId(0);
         let mut old =
-            Rig::new(Account::Maker(MAKER), |line| crate::Quoter::load(MAKER, Default::default(), line).unwrap());
+            Rig::new(Account::Maker(MAKER), |line| qm_maker::Quoter::load(MAKER, Default::default(), line).unwrap());
         old.line.mark.stops.has_had_cap = has_had_cap;
         old.sent(10);
         let new = old.succeed(estate(12, 15), false).take_in(&[refused(9..10), fill.clone(), refused(11..13)]);
-        let fills = crate::Quoter::fills(&new.line, u64::MAX, 9).unwrap();
+        let fills = qm_maker::Quoter::fills(&new.line, u64::MAX, 9).unwrap();
         let told = Vec::from_iter(fills.iter().map(|it| (it.slot, it.side, it.lots, it.price.as_str())));
         assert_eq!(told, [(10, Side::Sell, 250, "100.10")]);
         assert_eq!((new.line.first_in_doubt(), new.line.mark.stops.halted.is_some()), (None, has_had_cap));
@@ -151,16 +152,16 @@ fn an_order_that_may_have_filled_in_a_void_slot_is_void_at_every_successor_wheth
 #[test]
 fn records_that_were_begun_at_a_successor_export_no_earlier_day_as_whole() {
     let mut ended = estate(12, 15);
-    ended.end.first_close_us = Some(crate::line::DAY_US + 1);
+    ended.end.first_close_us = Some(qm_account::line::DAY_US + 1);
     let (venue, folder) = (rig().succeed(ended, false).venue, tempfile::tempdir().unwrap());
     let mut line = Line::open(&venue, Account::Trader(ME), &folder.path().join("records")).unwrap();
-    let now = Time(9 * crate::line::DAY_US);
+    let now = Time(9 * qm_account::line::DAY_US);
     line.mark.calendar.follow(now, qm_protocol::SetBack(0), None);
     line.mark.next = Some(Slot(15));
     line.mark.gaps.insert(Slot(0)..Slot(15));
     // The first is before the predecessor, which may have had one of its own. On the last, no venue was open.
     let is_whole =
-        ["01", "02", "03"].map(|day| crate::trades::prepare(&line, &format!("1970-01-{day}"), false, now).is_ok());
+        ["01", "02", "03"].map(|day| qm_account::trades::prepare(&line, &format!("1970-01-{day}"), false, now).is_ok());
     assert_eq!(is_whole, [false, false, true]);
 }
 
@@ -174,9 +175,9 @@ fn a_backup_from_two_venues_ago_goes_through_both_successions() {
         steps.push(qm_protocol::Succession { estate, successor: rig.venue.id });
     }
     drop(rig.line);
-    crate::store::restore(rig.folder.path(), &backup);
-    let mut lacked = crate::carry_records(rig.folder.path(), &steps, Account::Trader(ME), false).unwrap();
+    qm_store::testing::restore(rig.folder.path(), &backup);
+    let mut lacked = qm_migrate::carry_records(rig.folder.path(), &steps, Account::Trader(ME), false).unwrap();
     assert_eq!(lacked.remove(&(Slot(10)..Slot(99))), [Slot(11)..Slot(13), Slot(15)..Slot(21)]);
-    let (fills, _) = crate::read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), "1970-01-01").unwrap();
+    let (fills, _) = qm_account::read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), "1970-01-01").unwrap();
     assert_eq!(Vec::from_iter(fills.iter().map(|fill| fill.slot)), [10]);
 }

@@ -1,10 +1,11 @@
 //! The export of a day's fills.
 
+use qm_account::read_trades;
+use qm_maker::Quoter;
 use qm_market::MakerId;
 use qm_protocol::SetBack;
 
 use super::*;
-use crate::{Quoter, read_trades};
 
 const SPECIMENS_OWNER: &str = "trader 9 of 8f1bdfa6528da3e94ca36006ce7202f48a40560f44e32269ded3c870391f1184";
 
@@ -51,7 +52,8 @@ fn a_day_of_which_the_records_lack_slots_is_exported_only_as_partial() {
     let mut rig = rig();
     rig.hear(Report::Missing(Slot(9)..Slot(600)));
     let now = rig.line.close(Slot(599)).unwrap();
-    let refusal = |(date, is_partial)| crate::trades::prepare(&rig.line, date, is_partial, now).err().map(|it| it.code);
+    let refusal =
+        |(date, is_partial)| qm_account::trades::prepare(&rig.line, date, is_partial, now).err().map(|it| it.code);
     let asked = [("1970-01-01", false), ("1970-01-01", true), ("1970-01-02", false)];
     assert_eq!(asked.map(refusal), [Some(Code::NotReady), None, None]);
 }
@@ -62,7 +64,7 @@ fn a_running_daemon_that_has_not_heard_of_the_latest_slots_exports_only_as_parti
     rig.idles(9..20);
     let refusal = |(slot, is_partial)| {
         let now = rig.line.close(Slot(slot)).unwrap();
-        crate::trades::prepare(&rig.line, "1970-01-01", is_partial, now).err().map(|problem| problem.code)
+        qm_account::trades::prepare(&rig.line, "1970-01-01", is_partial, now).err().map(|problem| problem.code)
     };
     assert_eq!([(19, false), (20, false), (60, true)].map(refusal), [None, Some(Code::NotReady), None]);
 }
@@ -89,15 +91,15 @@ fn an_export_has_every_fill_of_a_long_day() {
     let filled = rig.ticket("a");
     for _ in 1..count {
         let number = rig.line.number();
-        rig.line.entries.push(crate::store::Entry::new(number, None, &Ticket { number, ..filled.clone() }));
+        rig.line.entries.push(qm_store::Entry::new(number, None, &Ticket { number, ..filled.clone() }));
     }
     rig.commit();
     let start = std::time::Instant::now();
     let json = serde_json::to_vec(
-        &crate::trades::prepare(&rig.line, "1970-01-01", false, rig.now).unwrap()(&|| true).unwrap(),
+        &qm_account::trades::prepare(&rig.line, "1970-01-01", false, rig.now).unwrap()(&|| true).unwrap(),
     )
     .unwrap();
-    assert_eq!(serde_json::from_slice::<Vec<crate::Trade>>(&json).unwrap().len(), count);
+    assert_eq!(serde_json::from_slice::<Vec<qm_account::Trade>>(&json).unwrap().len(), count);
     println!("{count} fills, {} bytes of JSON, in {:?}", json.len(), start.elapsed());
 }
 
@@ -111,7 +113,8 @@ fn a_day_with_a_fill_that_no_order_has_taken_in_yet_is_exported_only_as_partial(
     rig.hear(Report::Missing(Slot(midnight - 2)..Slot(midnight)));
     rig.finds(midnight, "a", FILLED);
     let export = |rig: &Rig<Blotter>| {
-        let export = crate::trades::prepare(&rig.line, "1970-01-02", false, rig.line.close(Slot(midnight)).unwrap());
+        let export =
+            qm_account::trades::prepare(&rig.line, "1970-01-02", false, rig.line.close(Slot(midnight)).unwrap());
         export.map(|export| export(&|| true).unwrap().len()).map_err(|problem| problem.code)
     };
     assert_eq!(export(&rig), Err(Code::NotReady));
@@ -120,8 +123,8 @@ fn a_day_with_a_fill_that_no_order_has_taken_in_yet_is_exported_only_as_partial(
     assert_eq!(export(&rig), Ok(1));
 }
 
-fn export(rig: &Rig<impl crate::Keeper>, date: &str, is_partial: bool) -> Result<Vec<crate::Trade>, Code> {
-    let export = crate::trades::prepare(&rig.line, date, is_partial, rig.now);
+fn export(rig: &Rig<impl qm_account::Keeper>, date: &str, is_partial: bool) -> Result<Vec<qm_account::Trade>, Code> {
+    let export = qm_account::trades::prepare(&rig.line, date, is_partial, rig.now);
     export.map(|export| export(&|| true).unwrap()).map_err(|problem| problem.code)
 }
 
@@ -151,24 +154,25 @@ fn the_log_alone_gives_a_makers_proofs_and_mark_outs_in_whatever_order_the_slots
         }
     }
     let rig = rig.crash(200);
-    let figures = |it: &crate::Trade| (it.slot, it.proof, [it.markout_1_bps, it.markout_10_bps, it.markout_60_bps]);
+    let figures =
+        |it: &qm_account::Trade| (it.slot, it.proof, [it.markout_1_bps, it.markout_10_bps, it.markout_60_bps]);
     let expected = [9, 10].map(|slot| (slot, Some(Proof::Proved), [Some(10.0); 3]));
     assert_eq!(Vec::from_iter(export(&rig, "1970-01-01", true).unwrap().iter().map(figures)), expected);
-    assert_eq!(crate::slot_log::SLOTS.count(&rig.line.store).unwrap(), 7, "slots 9, 10, 11, 19, 20, 69 and 70");
+    assert_eq!(qm_account::slot_log::SLOTS.count(&rig.line.store).unwrap(), 7, "slots 9, 10, 11, 19, 20, 69 and 70");
 }
 
 #[test]
 fn the_records_of_format_2_export_what_they_did_even_if_a_full_disk_has_cut_a_time_short() {
     for torn in [0, 4] {
-        let folder = crate::store::specimen();
+        let folder = qm_store::testing::specimen();
         let [records, slots, fills] = ["records", "slots", "fills.json"].map(|name| folder.path().join(name));
         let mut bytes = std::fs::read(&slots).unwrap();
         bytes[6 * 137 + 5..][..torn].fill(0);
         std::fs::write(slots, bytes).unwrap();
         let (venue, account) = (rig().venue, Account::Trader(ME));
-        let (store, mark) = crate::store::Store::open(&records, SPECIMENS_OWNER.into()).unwrap();
+        let (store, mark) = qm_account::mark::Store::open(&records, SPECIMENS_OWNER.into()).unwrap();
         store
-            .commit(&crate::store::Mark { owner: crate::succession::owner(account, venue.id), ..mark }, &[], &[])
+            .commit(&qm_account::mark::Mark { owner: qm_account::mark::owner(account, venue.id), ..mark }, &[], &[])
             .unwrap();
         drop(store);
         for _ in 0..2 {
@@ -223,7 +227,7 @@ fn an_export_from_a_stopped_daemons_folder_changes_no_byte_of_it() {
     let mut rig = rig();
     rig.submit(request("a", 0)).unwrap();
     rig.ends(10, the_order(), FILLED);
-    let export = || crate::read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), "1970-01-01");
+    let export = || qm_account::read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), "1970-01-01");
     assert!(export().is_err_and(|problem| problem.message.contains("another daemon")));
     drop(rig.line);
     let contents = || {

@@ -3,6 +3,7 @@
 use super::controls::limited;
 use super::*;
 
+#[easy_ext::ext(TriesSteps)]
 impl Rig<Blotter> {
     /// The slot has this reference, and any try that the client still has for it finds no quote.
     fn passes(&mut self, slot: u64, reference: u32) {

@@ -1,7 +1,7 @@
 //! How long an order waits for its tries.
 
 use super::*;
-use crate::desk::intake::MAX_WAIT_SLOTS;
+use crate::intake::MAX_WAIT_SLOTS;
 
 /// Another id with the label of this one.
 pub fn twin_of(id: &str) -> String {

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use qm_api::{Listing, OrderState, Proof, Reason, Ticket};
+use qm_desk::MAX_WAIT_SLOTS;
 use qm_market::{Holding, Outcome, Slot, Status};
 use qm_protocol::Schedule;
 
 use super::daemon::Daemon;
 use super::rig::Rig;
-use crate::desk::intake::MAX_WAIT_SLOTS;
-use crate::{Listing, OrderState, Proof, Reason, Ticket};
 
 /// The tries of one order that the nodes served.
 type Tries = Vec<(Slot, Outcome)>;

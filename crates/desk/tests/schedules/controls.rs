@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use qm_api::{Cancel, Code};
+
 use super::*;
-use crate::{Cancel, Code};
 
 /// Each trader may buy about this many lots: by their value, or by its position.
 const MOST_LOTS: u64 = 150;

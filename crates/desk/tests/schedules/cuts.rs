@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use qm_api::{Code, OrderRequest, OrderState, Status};
 use qm_client::{Client, Note};
 use qm_market::{Slot, TraderId};
 use qm_primitives::Time;
@@ -12,7 +13,6 @@ use qm_protocol::{Action, Core, Event};
 use super::daemon::{Daemon, Input};
 use super::rig::Rig;
 use super::starts::{denial, request, run_to};
-use crate::{Code, OrderRequest, OrderState, Status};
 
 const ME: TraderId = TraderId(0);
 

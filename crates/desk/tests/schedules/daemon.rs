@@ -3,22 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use qm_account::Keeper;
+use qm_account::line::Line;
+use qm_account::office::ROUNDS;
+use qm_account::testing::Snapshot;
+use qm_api::{Code, Event, OrderRequest, OrderState, Parent, ParentRequest, Ticket};
 use qm_client::{Command, Config, Report};
+use qm_desk::{Blotter, Origin};
 use qm_market::{Account, Order, Slot, TraderId};
 use qm_primitives::Time;
 use qm_protocol::{Endpoint, MemoryDisk};
 use qm_sim::world::MachineId;
+use qm_web::http::lent::Door;
 use tempfile::TempDir;
 
 use super::fix::Connection;
 use super::questions::{self, Answer};
 use super::rig::Rig;
-use crate::desk::Origin;
-use crate::http::lent::Door;
-use crate::line::Line;
-use crate::office::ROUNDS;
-use crate::testing::Snapshot;
-use crate::{Blotter, Code, Event, Keeper, OrderRequest, OrderState, Parent, ParentRequest, Ticket};
 
 pub enum Input {
     Report(Report),
@@ -96,7 +97,7 @@ pub struct Daemon {
     pub office: Option<Office>,
     pub folder: TempDir,
     /// For a test that gives them to the client.
-    pub brakes: std::sync::Arc<crate::brakes::Brakes>,
+    pub brakes: std::sync::Arc<qm_account::brakes::Brakes>,
 }
 
 pub struct Office {
@@ -148,11 +149,12 @@ impl Daemon {
         self.kill(rig);
         self.words.starts.push(self.words.tickets.len());
         let records = self.folder.path().join("records");
+        qm_account::testing::seed_versions();
         let mut line = Line::open(&rig.venue, Account::Trader(self.trader), &records).unwrap();
         line.check_folder(self.folder.path()).unwrap();
         line.has_standby = self.has_standby;
         let mut blotter = Blotter::load(self.trader, &mut line).unwrap();
-        crate::write_unlimited(self.folder.path()).unwrap();
+        qm_desk::write_unlimited(self.folder.path()).unwrap();
         blotter.obey(&mut line, self.folder.path().into()).unwrap();
         self.has_archives = !archives.is_empty();
         if self.resumes {

@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qm_account::line::Line;
 use qm_client::Report;
+use qm_desk::Blotter;
+use qm_fix::engine::{Engine, Habit, show};
+use qm_fix::{Conversation, Decoder, Logon, Message as Fix, Next, Visitor, timestamp};
 use qm_protocol::{Halt, Schedule};
 
 use super::*;
-use crate::Blotter;
-use crate::fix::engine::{Engine, Habit, show};
-use crate::fix::{Conversation, Decoder, Logon, Message as Fix, Next, Visitor, timestamp};
-use crate::line::Line;
 
 /// How often a conversation that has nothing to read gets a turn.
 const TICK_STEPS: u64 = 5;
@@ -38,7 +38,7 @@ impl Connection {
         if let Some(logon) = self.logon.take() {
             let mut visitor = Visitor::default();
             if logon.client == COPY {
-                visitor.user.role = crate::Role::Read;
+                visitor.user.role = qm_account::Role::Read;
             }
             self.conversation = Some(Conversation::open(line, logon, visitor, Decoder::default(), clock).unwrap());
         }

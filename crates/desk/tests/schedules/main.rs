@@ -4,6 +4,7 @@
 //! Each trader of a venue has a schedule of its own: crashes, restores from any earlier disk, slow and full disks, wrong
 //! clocks, freezes, absences, and lives with no archive. The venue adds stalls of the ledger and of the nodes, rotations,
 //! and relays and archives that are away, withhold or lie. `QUILLMARK_DESK_VENUES=FIRST..END` runs other venues.
+#![allow(clippy::unwrap_used, reason = "these are tests")]
 
 #[macro_use]
 mod checks;
@@ -14,7 +15,7 @@ mod fix;
 mod parents;
 mod questions;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
-#[path = "../../../../client/tests/client/rig/mod.rs"]
+#[path = "../../../client/tests/client/rig/mod.rs"]
 mod rig;
 mod rollbacks;
 mod starts;
@@ -26,6 +27,7 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use daemon::{Backup, Daemon, Input};
+use qm_api::{Listing, OrderRequest};
 use qm_archive::Archive;
 use qm_client::Label;
 use qm_market::{Side, Slot, TraderId};
@@ -39,8 +41,6 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use rig::{Program, Rig};
-
-use crate::{Listing, OrderRequest};
 
 /// The schedules in one venue.
 const DAEMONS: u32 = 40;

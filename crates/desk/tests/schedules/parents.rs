@@ -1,7 +1,8 @@
 //! The same faults, for traders that work blocks, cancel some, and keep sending old ones again.
 
+use qm_api::{LegRequest, ParentRequest};
+
 use super::*;
-use crate::{LegRequest, ParentRequest};
 
 const SIZE: u32 = 22;
 

@@ -6,12 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qm_account::line::{DAY_US, Line};
+use qm_api::{Code, Holdings, OrderState, Ticket};
+use qm_desk::{Blotter, Limit};
+use qm_fix::engine::{Engine, Habit};
+use qm_fix::{Conversation, Decoder, Logon, Next, Visitor};
+use qm_web::http::lent::Door;
+
 use super::*;
-use crate::fix::engine::{Engine, Habit};
-use crate::fix::{Conversation, Decoder, Logon, Next, Visitor};
-use crate::http::lent::Door;
-use crate::line::{DAY_US, Line};
-use crate::{Blotter, Code, Holdings, Limit, OrderState, Ticket};
 
 /// A daemon is questioned for this many slots of each life, and whenever it lacks slots.
 const QUESTIONED_SLOTS: u64 = 10;
@@ -94,7 +96,7 @@ pub fn ask(
         },
     ));
     let date = chrono::DateTime::from_timestamp_micros(clock.0 as i64).unwrap().date_naive().to_string();
-    answers.push(match crate::trades::prepare(line, &date, false, clock) {
+    answers.push(match qm_account::trades::prepare(line, &date, false, clock) {
         Ok(export) => Answer::Fills(clock, export(&|| true).unwrap().iter().map(|trade| trade.slot).collect()),
         Err(_) => Answer::NotKnown("the day's fills"),
     });
@@ -119,7 +121,7 @@ fn ask_over_fix(blotter: &mut Blotter, line: &mut Line, clock: Time, ids: &BTree
     }
     let statuses = Vec::from_iter(engine.told.iter().filter(|report| report.get(150) == Some("I")));
     assert!(ids.keys().all(|id| statuses.iter().any(|status| status.get(11) == Some(id))));
-    let read = |status: &&crate::fix::Message| {
+    let read = |status: &&qm_fix::Message| {
         let asked = status.get(11).unwrap();
         let in_force = status.get(41).unwrap_or(asked);
         match status.get(39).unwrap() {

@@ -6,8 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qm_account::{Grant, Role, Users};
+use qm_api::Cancel;
+
 use super::*;
-use crate::{Cancel, Grant, Role, Users};
 
 const WATCHED: u32 = 8;
 const LIVED_SLOTS: std::ops::Range<u64> = 14..20;
@@ -164,7 +166,7 @@ impl Owner {
                 retry_slots: 0,
             }));
             self.probe = Some((began, Some(step)));
-            let is_retired = |id: &&String| crate::desk::retired::find(&office.line, id).unwrap().is_some();
+            let is_retired = |id: &&String| qm_desk::retired::find(&office.line, id).unwrap().is_some();
             for (what, count) in [
                 ("holds", usize::from(status.held.is_some())),
                 ("starts with no hold", usize::from(status.ready)),

@@ -3,13 +3,14 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use qm_api::{Code, Listing, OrderRequest, Reason};
 use qm_client::{Command, Config, Label};
+use qm_desk::Blotter;
 use qm_market::{Side, Slot, TraderId};
 use qm_protocol::{Message, ToRelay};
 
 use super::daemon::{Daemon, Input};
 use super::rig::{Rig, Tampering, sending_early};
-use crate::{Blotter, Code, Listing, OrderRequest, Reason};
 
 const ME: TraderId = TraderId(0);
 

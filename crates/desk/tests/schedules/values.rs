@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qm_api::{Listing, OrderRequest};
 use qm_client::Feed;
 use qm_market::{Asset, Price, Side, Slot, TraderId};
 use qm_protocol::{Bulletin, Message, ToClient};
@@ -9,7 +10,6 @@ use qm_protocol::{Bulletin, Message, ToClient};
 use super::daemon::{Daemon, Input};
 use super::rig::Rig;
 use super::starts::{request, run_to};
-use crate::{Listing, OrderRequest};
 
 const LOTS: u32 = 10;
 /// At the usual reference of 1,000 the ladder's highest bid is 1,020, and the maker bids 990.

@@ -6,7 +6,7 @@ use qm_market::Slot;
 use super::conversations::{Caller, ME, brief, desk, order, request, settle};
 use super::management::{no_quote, replace, resting};
 use super::*;
-use crate::fix::engine::Habit;
+use crate::engine::Habit;
 
 fn status(id: &str) -> String {
     format!("H|11={id}|55=ACME|54=1")

@@ -1,15 +1,18 @@
 //! Whole conversations, at a desk with real records, whose client's reports and clock are in the test's hands.
 
+use qm_account::label::session_mark;
+use qm_api::{Code, OrderRequest};
 use qm_client::{Label, Life, Report, TraderOutcome};
+use qm_desk::{Blotter, DeskCalls};
 use qm_market::{Account, Fill, Order, Outcome, Price, Slot, Status, TraderId};
+use qm_migrate::testing::Succeeding;
 use qm_protocol::{Halt, RelayId};
 
 use super::*;
-use crate::fix::engine::{Engine, Habit};
-use crate::fix::tables::SESSIONS;
-use crate::{Blotter, Code, OrderRequest};
+use crate::engine::{Engine, Habit};
+use crate::tables::SESSIONS;
 
-pub type Desk = crate::testing::Rig<Blotter>;
+pub type Desk = qm_account::testing::Rig<Blotter>;
 
 pub const ME: TraderId = TraderId(0);
 pub const FILLED: Outcome = Outcome { status: Status::Filled, fill: Some(Fill { price: Price(10_010) }) };
@@ -361,12 +364,12 @@ fn a_fill_that_a_backup_lacks_gets_a_trade_cancel_whenever_the_halt_is_heard_of(
 fn a_void_fill_that_a_backup_lacks_gets_one_trade_cancel_at_the_successor() {
     for (has_the_order, is_read) in [(true, false), (true, true), (false, true)] {
         let ((desk, mut caller, name), mut halted) =
-            (restore_behind_a_fill(Habit::Asks, has_the_order), crate::testing::estate(8, 13));
+            (restore_behind_a_fill(Habit::Asks, has_the_order), qm_account::testing::estate(8, 13));
         halted.end.void_from = Some(Slot(9));
         let mut desk = desk.succeed(halted, false);
         if is_read {
             let order = request("a", 1).order(&desk.line.listing).unwrap();
-            let fill = crate::testing::missed(10, "trader", serde_json::json!((order, Label::of("a"), FILLED)));
+            let fill = qm_account::testing::missed(10, "trader", serde_json::json!((order, Label::of("a"), FILLED)));
             desk = desk.take_in(&[serde_json::json!({"refused": 9..10}), fill, serde_json::json!({"refused": 11..13})]);
         }
         let told = [caller.log_on(&mut desk), caller.hear(&mut desk)].concat();
@@ -621,7 +624,7 @@ fn requests_for_the_status_of_unknown_ids_leave_a_bounded_number_of_rows() {
     let mut desk = desk().crash(20);
     [Report::Bounded(Slot(20)), Report::Missing(Slot(10)..Slot(20))].into_iter().for_each(|report| desk.hear(report));
     let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
-    let rows = |desk: &Desk| crate::fix::tables::PUT_OFF.count(&desk.line.store).unwrap();
+    let rows = |desk: &Desk| crate::tables::PUT_OFF.count(&desk.line.store).unwrap();
     let told = caller.ask(&mut desk, &[&status(&"x".repeat(4000))]);
     assert_eq!((brief(&told, &[39, 103]), rows(&desk)), (vec!["8|39=8|103=5".into()], 0));
     for nth in 0..1100 {
@@ -637,9 +640,9 @@ fn requests_for_the_status_of_unknown_ids_leave_a_bounded_number_of_rows() {
 async fn the_acceptor_sends_nothing_to_a_logon_that_it_refuses_nor_once_the_records_have_failed() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-    let (folder, token) = (tempfile::tempdir().unwrap(), crate::http::Token::random());
+    let (folder, token) = (tempfile::tempdir().unwrap(), qm_account::Token::random());
     let stage = qm_ledger::testing::Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]);
-    let desk = crate::Desk::start(crate::testing::first_trader(stage, folder.path()), ME).unwrap();
+    let desk = qm_desk::Desk::start(qm_account::testing::first_trader(stage, folder.path()), ME, |_| Ok(())).unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, password) = (listener.local_addr().unwrap(), token.expose().to_string());
     tokio::spawn(
@@ -662,7 +665,7 @@ async fn the_acceptor_sends_nothing_to_a_logon_that_it_refuses_nor_once_the_reco
     assert!(!log_on("OTHER", "guess", Time::now()).await.1);
     assert!(!log_on("OTHER", &password, Time::now() - 3600 * SECOND).await.1);
 
-    desk.call(|_, line| Ok(line.store.spoil(&crate::fix::tables::SENT)?)).await.unwrap();
+    desk.call(|_, line| Ok(line.store.spoil(&crate::tables::SENT)?)).await.unwrap();
     assert!(!log_on("OTHER", &password, Time::now()).await.1);
     assert_eq!(desk.status().await.err().map(|problem| problem.code), Some(Code::Stopped));
 }

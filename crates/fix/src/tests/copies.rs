@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use qm_account::Role;
 use qm_client::{Placed, Report};
 use qm_market::Slot;
 
 use super::conversations::{Caller, Desk, ME, desk, halt, order, settle};
 use super::management::{call, no_quote, replace, visitor};
 use super::*;
-use crate::Role;
 
 /// Each event's ExecType, OrdStatus and TransactTime, by its ExecID.
 fn events(caller: &Caller) -> BTreeMap<String, [String; 3]> {

@@ -3,19 +3,21 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use qm_account::{Grant, Role, Token, Users};
+use qm_desk::{Desk, DeskCalls};
 use qm_ledger::testing::Stage;
 use qm_market::TraderId;
+use qm_web::http::listen;
 
 use super::*;
-use crate::fix::engine::{Engine, Habit};
-use crate::http::{Token, listen};
-use crate::{Desk, Grant, Role, Users};
+use crate::engine::{Engine, Habit};
 
 #[test]
 fn one_session_too_many_is_refused_and_is_not_left_waiting() {
     let (stage, folder) = (Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());
-    let desk =
-        Desk::start(crate::testing::first_trader(stage, folder.path()), TraderId(0)).unwrap().with_a_stand_in_ledger();
+    let desk = Desk::start(qm_account::testing::first_trader(stage, folder.path()), TraderId(0), |_| Ok(()))
+        .unwrap()
+        .with_a_stand_in_ledger();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let (listener, users) = (runtime.block_on(listen("127.0.0.1:0")).unwrap(), Users::default());
     let issue = |name: &str| users.issue(Grant { name: name.into(), role: Role::Trade, uid: None }).unwrap().token;

@@ -1,13 +1,13 @@
 //! What an order management system does besides sending a fill-or-kill order.
 
+use qm_account::{Grant, Role, Users};
 use qm_client::{Report, TraderOutcome};
 use qm_market::{Outcome, Slot, Status};
 
 use super::conversations::{Caller, Desk, ME, brief, desk, order, request, settle};
 use super::*;
-use crate::fix::dealer::Visitor;
-use crate::fix::engine::Habit;
-use crate::{Grant, Role, Users};
+use crate::dealer::Visitor;
+use crate::engine::Habit;
 
 const PROFILE: &str =
     "accounts = ['FUND-1']\ncurrency = 'USD'\nexchanges = ['XQMK']\n[asset.ACME]\nisin = 'US0000000001'";
@@ -86,7 +86,7 @@ fn an_orders_account_security_parties_and_route_are_checked_and_are_in_each_of_i
         brief(&told, &[150, 55, 1, 15, 48, 30, 453, 448, 128, 57]),
         ["A", "0", "F"].map(|it| format!("8|150={it}|{echo}"))
     );
-    let ticket = crate::Blotter::find(&desk.line, "a").unwrap();
+    let ticket = qm_desk::Blotter::find(&desk.line, "a").unwrap();
     assert_eq!([ticket.user.unwrap(), ticket.session.unwrap()], ["oms", "FUND"]);
 }
 
@@ -230,7 +230,7 @@ fn a_drop_copy_hears_of_the_orders_of_every_door_even_while_it_is_away_and_can_c
 fn a_drop_copy_that_is_far_behind_gets_the_fills_in_the_order_of_their_slots() {
     let mut desk = desk();
     let mut copy = call(&mut desk, "RISK", || visitor(Role::Read));
-    let patient = crate::OrderRequest { retry_slots: 9999, ..request("a", 1) };
+    let patient = qm_api::OrderRequest { retry_slots: 9999, ..request("a", 1) };
     desk.keeper.submit(&mut desk.line, desk.now, patient).unwrap();
     let mut fills = Vec::from_iter((0..300).map(|nth| format!("o{nth}")));
     for (slot, id) in (10..).step_by(2).zip(&fills) {
@@ -263,7 +263,7 @@ fn drop_copies_use_up_none_of_the_trading_sessions() {
     (0..8).for_each(|nth| _ = call(&mut desk, &nth.to_string(), || visitor(Role::Read)));
     let logon = Logon::read(&from_client("A|34=1|98=0|108=30", desk.now), "QUILLMARK", desk.now).unwrap();
     assert!(Conversation::open(&desk.line, logon, visitor(Role::Read), Decoder::default(), desk.now).is_err());
-    for nth in 0..crate::fix::tables::MAX_SESSIONS {
+    for nth in 0..crate::tables::MAX_SESSIONS {
         assert!(call(&mut desk, &nth.to_string(), || visitor(Role::Trade)).engine.is_on);
     }
 }
@@ -325,7 +325,7 @@ fn a_cancel_that_names_a_replaced_order_cancels_the_one_in_its_place() {
 fn an_order_that_is_replaced_at_another_door_keeps_its_account_and_its_route() {
     let (mut desk, mut caller) = start();
     caller.ask(&mut desk, &[&order("a", 1).replace("59=4", "59=0|1=FUND-1|15=USD|115=CLIENT")]);
-    let origin = crate::desk::Origin { replaces: Some("a".into()), ..Default::default() };
+    let origin = qm_desk::Origin { replaces: Some("a".into()), ..Default::default() };
     desk.keeper.take(&mut desk.line, desk.now, request("b", 2), origin).unwrap();
     no_quote(&mut desk, 10);
     caller.hear(&mut desk);
@@ -347,7 +347,7 @@ fn a_day_order_has_the_daemons_day_whatever_the_clients_clock_shows() {
         caller.log_on(&mut desk);
         let day_order = order("a", 1).replace("59=4", "59=0|60=19700101-12:00:00");
         assert_eq!(brief(&caller.ask(&mut desk, &[&day_order]), &[150]), ["8|150=A"]);
-        assert_eq!(crate::Blotter::find(&desk.line, "a").unwrap().expires_ms, Some(days * DAY_MS - 1));
+        assert_eq!(qm_desk::Blotter::find(&desk.line, "a").unwrap().expires_ms, Some(days * DAY_MS - 1));
         assert_eq!(brief(&caller.ask(&mut desk, &[&(day_order + "|97=Y")]), &[150]), ["8|150=I"]);
     }
 }

@@ -11,13 +11,13 @@ mod upgrade;
 
 use std::time::Duration;
 
+use qm_api::{Listing, OrderState, Reason, Ticket};
 use qm_market::Side;
 use qm_primitives::Time;
 
 use super::engine::{message, show};
 use super::reports::{self, Subject, Told};
 use super::*;
-use crate::{Listing, OrderState, Reason, Ticket};
 
 const START: Time = Time(1_800_000_000_000_000);
 

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use qm_account::Role;
+use qm_account::label::session_mark;
+
 use super::conversations::{Caller, Desk, brief, desk, of_type, order, request, settle};
 use super::management::{call, no_quote, resting, visitor};
 use super::*;
-use crate::Role;
-use crate::fix::engine::Habit;
+use crate::engine::Habit;
 
 /// A report is dropped only if it has PossResend, and its ExecID has been seen.
 fn booked(caller: &Caller) -> Vec<Message> {
@@ -229,7 +231,7 @@ fn an_order_that_is_resent_to_a_desk_on_a_dead_link_is_not_rejected_as_a_standby
     let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
     settle(&mut desk, 9, None);
     desk.send_on_a_dead_link(10..17);
-    let resent = format!("{}|97=Y|60={}", order("a", 1), crate::fix::wire::timestamp(desk.now));
+    let resent = format!("{}|97=Y|60={}", order("a", 1), crate::wire::timestamp(desk.now));
     let told = caller.ask(&mut desk, &[&resent, &order("new", 2)]);
     assert_eq!(brief(&told, &[11, 150, 39]), ["8|11=a|150=I|39=A", "8|11=new|150=8|39=8"]);
     (10..17).for_each(|slot| settle(&mut desk, slot, (slot == 16).then_some(("a", 1))));

@@ -1,9 +1,11 @@
 //! Whose a session is, and gaps in its numbers.
 
+use qm_account::{Grant, Role, User, Users};
+use qm_api::Code;
+
 use super::conversations::{Desk, desk};
 use super::*;
-use crate::fix::tables::MAX_SESSIONS;
-use crate::{Code, Grant, Role, User, Users};
+use crate::tables::MAX_SESSIONS;
 
 fn issue(users: &Users, name: &str) -> User {
     users.identify(&users.issue(Grant { name: name.into(), role: Role::Trade, uid: None }).unwrap().token, &[]).unwrap()

@@ -5,8 +5,8 @@ use serde_json::json;
 
 use super::conversations::{Caller, Desk, brief, desk, halt, of_type, order, request, settle};
 use super::*;
-use crate::fix::engine::Habit;
-use crate::fix::tables::{FORMAT_1_ORDERS, SESSIONS};
+use crate::engine::Habit;
+use crate::tables::{FORMAT_1_ORDERS, SESSIONS};
 
 /// "a", "b" and "c" have filled in slots 10 to 12. FUND was told of "a" before a reset, of "b" under number 7, and only
 /// that "c" was taken. Its journal is newer than the records, which lack "d" and its fill in slot 13.
@@ -49,7 +49,7 @@ fn old_folder() -> (Desk, Caller, Vec<u8>) {
 fn assert_goes_on_where_it_was(mut desk: Desk, mut caller: Caller) {
     assert!(!desk.folder.path().join("fix").exists());
     let name = |id: &str| {
-        let ticket = crate::Blotter::find(&desk.line, id).unwrap();
+        let ticket = qm_desk::Blotter::find(&desk.line, id).unwrap();
         format!("{}-{}-end", ticket.number, ticket.taken_ms)
     };
     let (a, c) = (name("a"), name("c"));
@@ -77,7 +77,7 @@ fn a_crash_while_a_journal_of_format_1_is_moved_loses_nothing() {
         let (desk, caller, journal) = old_folder();
         let mut desk = desk.crash(14);
         for name in unmoved {
-            let (sent, fills) = (crate::fix::tables::SENT, crate::fix::tables::FILLS);
+            let (sent, fills) = (crate::tables::SENT, crate::tables::FILLS);
             desk.line.changes.extend([SESSIONS.clear(name, 0..1), sent.clear(name, 0..99), fills.clear(name, 0..99)]);
         }
         desk.commit();

@@ -10,9 +10,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use qm_api::{Cancel, Fill, OrderRequest, OrderState, Ticket};
 use qm_client::Timetable;
-use qm_gateway::fix::{Message, timestamp};
-use qm_gateway::{Cancel, Fill, OrderRequest, OrderState, Ticket};
+use qm_fix::{Message, timestamp};
 use qm_home::folder::{Folder, read_text};
 use qm_market::{Side, Slot};
 use qm_primitives::Time;

@@ -20,8 +20,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use qm_api::Listing;
 use qm_client::Timetable;
-use qm_gateway::Listing;
 use qm_home::folder::{Config, Folder, read_venue};
 use qm_home::status_line::StatusLine;
 use qm_market::{Account, Asset, Lots, MakerId, Order, Price, Side, Slot, TraderId};
@@ -228,7 +228,7 @@ impl Site<'_> {
             Account::Maker(maker) => self.keyring.maker(maker.0.into()),
         };
         let folder = Folder::create(self.machine.join(format!("subject{}", self.started)), &config, &[secrets])?;
-        qm_gateway::write_unlimited(&folder.0)?;
+        qm_desk::write_unlimited(&folder.0)?;
         self.started += 1;
         Ok(Watched { process: start(folder)?, account, lead: send_lead_ms.map(Duration::from_millis), watch })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_admin::audit::explain_evidence;
-use qm_gateway::Listing;
+use qm_api::Listing;
 use qm_home::output::tell;
 use qm_market::{Asset, Lots, Order, Price, Side, Slot, Status};
 use qm_net::SlotTraffic;

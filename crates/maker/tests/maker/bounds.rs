@@ -10,13 +10,14 @@ fn a_fifth_number_of_fills_is_refused() {
     assert!(why.contains("length 5") && why.contains("fills"), "{why}");
 }
 
-impl Rig<Quoter> {
+#[easy_ext::ext(BoundsSteps)]
+pub(super) impl Rig<Quoter> {
     fn stream_rules(&mut self, rules: &RuleSet) {
         self.call(|quoter, line, now| quoter.stream(line, now, rules));
     }
 
     /// A result that held no packet of this maker's.
-    pub(super) fn read_reference(&mut self, slot: u64, price: u32) {
+    fn read_reference(&mut self, slot: u64, price: u32) {
         self.settle(slot, |settled| {
             let Verdict::Result { references: stated, .. } = &mut settled.verdict else { unreachable!() };
             stated.prices = references(price);
@@ -95,7 +96,7 @@ fn a_caps_last_room_goes_to_a_side_that_the_maker_can_fill() {
     let mut rig = rig(with("cap = { window_slots = 10, lots = 150 }"));
     let mut held = qm_market::Balances::default();
     held.set(Holding::Lots(ACME), 2);
-    rig.keeper.funds.learn(&rig.line.listing, &rig.line.tally, &held, &[Holding::Lots(ACME)]);
+    rig.keeper.learn_funds(&rig.line, &held, &[Holding::Lots(ACME)]);
     rig.announce(10, 10_000, 2);
     assert_eq!(Side::BOTH.map(|side| rig.packet(10)[book(side, 0).index()].fills), [0, 1], "{}", rig.withheld());
 }

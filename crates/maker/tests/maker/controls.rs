@@ -2,6 +2,8 @@
 
 mod restores;
 
+use qm_migrate::testing::Succeeding;
+
 use super::*;
 
 const BOLT: Asset = Asset(1);
@@ -14,17 +16,18 @@ fn both(acme: &str) -> RuleSet {
 
 fn offer(fields: &str) -> Offer {
     let json = format!(r#"{{"rule": [{{"symbol": "ACME", "fills": [1, 1, 0, 0], {fields}}}]}}"#);
-    let rules: RuleSet = crate::http::parse(json.as_bytes()).unwrap();
+    let rules: RuleSet = qm_web::http::parse(json.as_bytes()).unwrap();
     rules.check(&Listing::example(), &references(10_000)).unwrap().prices.remove(0)
 }
 
+#[easy_ext::ext(ControlsSteps)]
 impl Rig<Quoter> {
     /// Plays a slot, and reports that nothing traded. Says whether it had ACME's bids and asks, and BOLT's.
     fn sides(&mut self, slot: u64) -> [bool; 4] {
         self.play(slot, 10_000);
         self.report(slot, &[], &[]);
         let sides = [(ACME, Side::Sell), (ACME, Side::Buy), (BOLT, Side::Sell), (BOLT, Side::Buy)];
-        sides.map(|(asset, side)| position::fills(asset, side, &self.packet(slot)) > 0)
+        sides.map(|(asset, side)| qm_maker::fills(asset, side, &self.packet(slot)) > 0)
     }
 
     fn set_pulled(&mut self, symbol: Option<&str>, side: Option<Sides>, is_pulled: bool) {
@@ -65,7 +68,7 @@ fn a_makers_own_numbers_are_rounded_in_its_favour_however_they_are_written() {
 
 #[test]
 fn a_files_floor_that_is_no_number_is_still_refused_once_it_has_been_sent_as_json() {
-    let sent: RuleSet = crate::http::parse(&serde_json::to_vec(&with("floor = inf")).unwrap()).unwrap();
+    let sent: RuleSet = qm_web::http::parse(&serde_json::to_vec(&with("floor = inf")).unwrap()).unwrap();
     assert!(sent.checked(&Listing::example()).is_err_and(|problem| problem.message.contains("floor: inf")));
 }
 
@@ -339,7 +342,7 @@ fn a_pull_of_one_side_covers_the_assets_that_are_not_listed_yet_and_so_does_its_
 fn a_makers_fill_whose_proof_never_came_is_exported_as_unchecked_at_the_successor() {
     let mut rig = rig(with(""));
     rig.reach_the_cap_in_slot_10();
-    let rig = rig.succeed(crate::testing::estate(10, 11), true);
-    let trades = crate::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()(&|| true).unwrap();
-    assert_eq!(trades[0].proof, Some(crate::Proof::Unchecked), "it has no proof state");
+    let rig = rig.succeed(qm_account::testing::estate(10, 11), true);
+    let trades = qm_account::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()(&|| true).unwrap();
+    assert_eq!(trades[0].proof, Some(qm_api::Proof::Unchecked), "it has no proof state");
 }

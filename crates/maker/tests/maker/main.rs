@@ -1,3 +1,6 @@
+//! A maker's rules, stops and records.
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
 mod bounds;
 mod controls;
 mod schedules;
@@ -5,15 +8,20 @@ mod schedules;
 use std::collections::BTreeMap;
 use std::fs;
 
+use qm_account::User;
+use qm_account::line::Line;
+use qm_account::testing::Rig;
+use qm_api::{Event, Listing, *};
 use qm_client::{Command, Declined, MakerOutcome, Note, Report};
+use qm_maker::*;
+use qm_market::{Account, MakerId};
 use qm_market::{Asset, Book, Holding, Lots, Price, Quote, ReferencePrices, ReportLine, Side, Slot};
+use qm_primitives::Time;
 use qm_primitives::{SigningKey, Word};
 use qm_protocol::{Action, Announced, Refusal, Verdict};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::*;
-use crate::testing::Rig;
-use crate::{Event, Listing};
+use self::bounds::BoundsSteps;
 
 const ME: MakerId = MakerId(0);
 const ACME: Asset = Asset(0);
@@ -47,13 +55,14 @@ thread_local!(static OWN: std::cell::RefCell<RuleSet> = Default::default());
 /// A daemon with this file, whose next packet is slot 10's.
 fn rig(own: RuleSet) -> Rig<Quoter> {
     OWN.set(own);
-    let load = |line: &mut crate::line::Line| {
+    let load = |line: &mut Line| {
         line.check_folder(&line.folder.clone()).unwrap();
         Quoter::load(ME, OWN.with_borrow(|own| own.checked(&line.listing)).unwrap(), line).unwrap()
     };
     Rig::new(Account::Maker(ME), load)
 }
 
+#[easy_ext::ext(Steps)]
 impl Rig<Quoter> {
     fn announce(&mut self, slot: u64, price: u32, age: u32) {
         self.hear(Report::References(Announced { slot: Slot(slot), prices: references(price), ages: vec![age; 2] }));
@@ -87,7 +96,7 @@ impl Rig<Quoter> {
         self.settle(slot, |settled| settled.makers.push(outcome));
     }
 
-    fn call(&mut self, call: impl FnOnce(&mut Quoter, &mut crate::line::Line, Time) -> Result<Quoting, Problem>) {
+    fn call(&mut self, call: impl FnOnce(&mut Quoter, &mut qm_account::line::Line, Time) -> Result<Quoting, Problem>) {
         assert!(call(&mut self.keeper, &mut self.line, self.now).is_ok());
         self.commit();
     }
@@ -338,7 +347,7 @@ fn a_pull_or_a_rule_that_comes_too_late_for_a_packet_is_confirmed_for_the_next()
     let start = || {
         let mut rig = rig(rules("", ""));
         (10..12).for_each(|slot| rig.announce(slot, 10_000, 2));
-        let setup = crate::testing::first_trader(qm_ledger::testing::Stage::new(|_| {}), rig.folder.path());
+        let setup = qm_account::testing::first_trader(qm_ledger::testing::Stage::new(|_| {}), rig.folder.path());
         let settings = qm_net::Settings::taking_everything(SigningKey::from_seed(&[0; 32]), rig.venue.id);
         let shell = qm_net::Shell::start(Frozen, settings).unwrap();
         (
@@ -566,6 +575,7 @@ fn rolled_back(sent: u64) -> Rig<Quoter> {
     rig.roll_back(&snapshot, sent)
 }
 
+#[easy_ext::ext(Steps2)]
 impl Rig<Quoter> {
     /// Reports a result that had no packet of this maker's.
     fn report_absent(&mut self, slot: u64) {
@@ -658,7 +668,7 @@ fn no_packet_names_brakes_that_are_not_on_disk() {
     let mut rig = rig(rules("", ""));
     let word = rig.ledger.word;
     rig.keeper.pull(&mut rig.line, rig.now);
-    crate::Keeper::tick(&mut rig.keeper, &mut rig.line, rig.now).unwrap();
+    qm_account::Keeper::tick(&mut rig.keeper, &mut rig.line, rig.now).unwrap();
     assert!(rig.line.prompt_commands.is_empty() && !rig.line.status().brakes_kept);
     rig.commit();
     assert_ne!(rig.ledger.word, word);
@@ -844,10 +854,11 @@ fn a_band_that_is_larger_than_the_cap_is_said_to_be() {
     assert!(rig.withheld().contains("smaller than one fill"));
 }
 
+#[easy_ext::ext(Steps3)]
 impl Rig<Quoter> {
     /// The records fail.
     fn fail(&mut self) {
-        crate::Keeper::give_up(&mut self.keeper, &mut self.line);
+        qm_account::Keeper::give_up(&mut self.keeper, &mut self.line);
         self.commands.append(&mut self.line.prompt_commands);
     }
 }

@@ -196,7 +196,7 @@ impl Schedule {
         assert!(Holding::all(2).all(|holding| needs.get(holding) <= self.held.get(holding)), "{place}: it is short");
         for book in limits.books().filter(|book| book.band == 0) {
             // The room for one last fill can go to only one side.
-            let has_last_fill = CAP_LOTS - self.in_window(slot) < 200 && position::is_quoted(ACME, &packet);
+            let has_last_fill = CAP_LOTS - self.in_window(slot) < 200 && qm_maker::is_quoted(ACME, &packet);
             let is_unread = self.lacked_until + CAP_SLOTS > slot + 1;
             let is_capped = book.asset == ACME && (view.halted_only == ["ACME"] || has_last_fill || is_unread);
             let has_enough =

@@ -1,7 +1,8 @@
 //! `quillmark cancel`, `replace`, `halt`, `unhalt` and `limits`.
 
 use anyhow::Result;
-use qm_gateway::{Cancel, Cancellation, Code, Limit, OrderRequest, Problem, Status, Ticket};
+use qm_api::{Cancel, Cancellation, Code, OrderRequest, Problem, Status, Ticket};
+use qm_desk::Limit;
 use serde_json::json;
 
 use super::order::new_id;

@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use chrono::DateTime;
-use qm_gateway::{Problem, Trade, read_trades};
+use qm_account::{Trade, read_trades};
+use qm_api::Problem;
 use qm_home::folder::Folder;
 use qm_primitives::Time;
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
-use qm_gateway::LegRequest;
+use qm_api::LegRequest;
 use qm_market::Side;
 
 use super::typed::{TypedLeg, parse_bps};

@@ -1,7 +1,7 @@
 //! Lists that a daemon may know only a part of, as after a restore.
 
 use anyhow::Result;
-use qm_gateway::{Code, Problem};
+use qm_api::{Code, Problem};
 use qm_home::output::remark;
 use serde::Serialize;
 

@@ -13,7 +13,7 @@ mod token;
 mod typed;
 
 use anyhow::Result;
-use qm_gateway::{Code, Fill, OrderRequest, Quotes, Status, Ticket};
+use qm_api::{Code, Fill, OrderRequest, Quotes, Status, Ticket};
 
 use self::remote::Target;
 

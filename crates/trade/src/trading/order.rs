@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use qm_gateway::{Code, OrderRequest, OrderState, Problem, Proof, Status, Ticket};
+use qm_api::{Code, OrderRequest, OrderState, Problem, Proof, Status, Ticket};
 use qm_home::status_line::meanwhile;
 use qm_market::Side;
 use qm_primitives::SMALL_CREW;

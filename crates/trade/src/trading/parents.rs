@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use qm_gateway::{Cancel, Code, LegRequest, OrderRequest, Parent, ParentRequest, ParentState, Preview, Problem};
+use qm_api::{Cancel, Code, LegRequest, OrderRequest, Parent, ParentRequest, ParentState, Preview, Problem};
 use qm_home::folder::read_text;
 use qm_market::Side;
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use qm_gateway::{Code, Problem, Status};
+use qm_api::{Code, Problem, Status};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::pass::Pass;

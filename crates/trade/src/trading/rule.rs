@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use qm_gateway::{Activity, Holdings, Listing, Offer, Quotes};
+use qm_api::{Holdings, Listing, Offer, Quotes};
 use qm_home::folder::{Folder, read_venue};
+use qm_maker::{Activity, RuleChecks};
 use qm_market::{Asset, Holding, Price};
 use serde::Serialize;
 

@@ -1,9 +1,9 @@
 //! A daemon's answers, in words and tables.
 
-use qm_gateway::{
-    Activity, Cancel, Fill, Holdings, Offer, OrderState, Proof, Quotes, Quoting, Scope, Shortfall, Sides, Standing,
-    Ticket,
+use qm_api::{
+    Cancel, Fill, Holdings, Offer, OrderState, Proof, Quotes, Quoting, Scope, Shortfall, Sides, Standing, Ticket,
 };
+use qm_maker::Activity;
 use qm_market::Side;
 
 /// Columns are set to the right, but for those whose heads start with `<`.
@@ -204,7 +204,7 @@ pub fn activity(assets: &[Activity]) -> String {
     let totals =
         table(["<symbol", "since slot", "slots", "bid live", "ask live", "bought", "sold"], assets.iter().map(row));
     let spells = assets.iter().flat_map(|asset| {
-        let row = |it: &qm_gateway::Spell| {
+        let row = |it: &qm_maker::Spell| {
             [asset.symbol.clone() + &only(it.side), it.first.to_string(), it.last.to_string(), it.why.clone()]
         };
         asset.spells.iter().rev().map(row)

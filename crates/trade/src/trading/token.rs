@@ -1,7 +1,7 @@
 //! `quillmark token`.
 
 use anyhow::Result;
-use qm_gateway::{Grant, Issued};
+use qm_account::{Grant, Issued};
 use serde_json::json;
 
 use super::remote::{Owner, Target};

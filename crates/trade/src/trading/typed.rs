@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Result, bail};
-use qm_gateway::{LegRequest, Numeral, Quotes, Status, check_typed_price, read_whole};
+use qm_api::{LegRequest, Numeral, Quotes, Status, check_typed_price, read_whole};
 use qm_market::Side;
 
 use super::remote::Remote;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::body::Bytes;
+use qm_api::Listing;
 use qm_audit::Dossier;
 use qm_ledger::Ledger;
 use qm_market::Slot;
@@ -12,7 +13,6 @@ use qm_primitives::{NodeId, NodeSet, Time, Word};
 use qm_protocol::{Bulletin, Header, PacketWords, Refusal, Slashing, Venue, Verdict};
 use serde::Serialize;
 
-use crate::Listing;
 use crate::health::{Alarm, alarms};
 
 const KEPT_SLOTS: usize = 120;

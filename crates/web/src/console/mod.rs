@@ -9,6 +9,7 @@ use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::{Json, Router, middleware, routing::get};
+use qm_api::{Code, Problem};
 use qm_audit::{Clerk, Dossier};
 use qm_net::{Halted, Meter, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
@@ -18,7 +19,6 @@ use tracing::warn;
 use self::chronicle::Chronicle;
 use self::reader::{Read, Reader};
 use crate::http::pages;
-use crate::{Code, Problem};
 
 const WAITING_DOSSIERS: usize = 256;
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use axum::extract::ws::{WebSocketUpgrade, rejection::WebSocketUpgradeRejection};
 use axum::extract::{Extension, State};
 use axum::{Json, Router, response::Response, routing::delete, routing::get, routing::post};
+use qm_account::{Keeper, Office, Trade, User};
+use qm_api::{Code, Event, Holdings, Problem, Quotes, Status, Traffic};
 use utoipa::OpenApi;
 
 use super::extract::{LARGEST_BODY, Options};
 use super::guard::Guard;
 use super::stream::{self, Streamed};
-use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Trade, Traffic, User};
 
 #[derive(OpenApi)]
 #[openapi(paths(status, clear_alarm, confirm_brakes, balances, quotes, traffic, trades, stream))]

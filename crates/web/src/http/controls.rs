@@ -4,10 +4,12 @@ use axum::body::Bytes;
 use axum::extract::{Extension, Path, State};
 use axum::{Json, Router, routing::get, routing::post};
 use futures_util::TryFutureExt;
+use qm_account::{Role, User};
+use qm_api::{Cancellation, OrderRequest, Problem, Selection, Status};
+use qm_desk::{Desk, DeskCalls, Limit};
 use utoipa::OpenApi;
 
 use super::extract::{Body, parse};
-use crate::{Cancellation, Desk, Limit, OrderRequest, Problem, Role, Selection, Status, User};
 
 #[derive(OpenApi)]
 #[openapi(paths(cancel, replace, cancel_all, halt, unhalt, limits, reload_limits))]

@@ -3,12 +3,12 @@
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::request::Parts;
 use axum::{body::Bytes, middleware::Next, response::Response};
+use qm_api::{Code, Problem};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 
 use super::serve::PATIENCE;
-use crate::{Code, Problem};
 
 pub const LARGEST_BODY: usize = 64 << 10;
 const LARGEST_PAGE: usize = 1000;

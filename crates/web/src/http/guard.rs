@@ -1,73 +1,24 @@
 //! Who may call, and how often.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::io;
 use std::net::IpAddr;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, header, uri::Authority};
 use axum::{middleware::Next, response::Response};
-use subtle::ConstantTimeEq;
+use qm_account::caller::Caller;
+use qm_account::{Role, Token, User, Users};
+use qm_api::{Code, Problem, RuleSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use zeroize::Zeroizing;
 
 use super::extract::{LARGEST_BODY, parse};
-use crate::caller::Caller;
-use crate::{Code, Problem, Role, RuleSet, User, Users};
 
 pub(super) const CALLS_A_SECOND: u32 = 200;
 const OWNERS_STREAMS: usize = 64;
 const NAMED_STREAMS: usize = 8;
-const SHORTEST_TOKEN: usize = 16;
-
-/// The secret that callers show.
-#[derive(Clone)]
-pub struct Token(Zeroizing<String>);
-
-impl Token {
-    /// Reads a token file, which only its owner may be able to read.
-    pub fn read(file: &Path) -> io::Result<Self> {
-        let text = Zeroizing::new(fs::read_to_string(file)?);
-        let token = Zeroizing::new(text.trim().to_owned());
-        if fs::metadata(file)?.permissions().mode() & 0o077 != 0 {
-            Err(io::Error::other("others can read it: run chmod 600 on it"))
-        } else if token.len() < SHORTEST_TOKEN || !token.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
-            Err(io::Error::other(format!(
-                "it needs {SHORTEST_TOKEN} or more letters and digits: delete it to get a new one"
-            )))
-        } else {
-            Ok(Self(token))
-        }
-    }
-
-    /// The same, but a missing file is made.
-    pub fn read_or_make(file: &Path) -> io::Result<Self> {
-        if !file.exists() {
-            qm_net::make_private_file(file, |draft| fs::write(draft, Self::random().expose()))?;
-        }
-        Self::read(file)
-    }
-
-    /// A new one.
-    pub fn random() -> Self {
-        Self(Zeroizing::new(hex::encode(rand::random::<[u8; 24]>())))
-    }
-
-    pub(crate) fn is(&self, shown: &str) -> bool {
-        shown.as_bytes().ct_eq(self.0.as_bytes()).into()
-    }
-
-    /// For showing it to a daemon, or to its owner.
-    pub fn expose(&self) -> &str {
-        &self.0
-    }
-}
 
 /// Who may call a daemon.
 pub struct Access {

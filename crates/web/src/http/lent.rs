@@ -1,17 +1,21 @@
 //! A daemon's own paths in front of a [lent](Lent) office, with no socket and no guard.
+#![allow(clippy::unwrap_used, missing_docs, reason = "it is for tests")]
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
+use qm_account::Office;
+use qm_account::line::Line;
+use qm_account::office::lent::Lent;
+use qm_api::Problem;
+use qm_desk::Blotter;
+use qm_maker::Quoter;
 use serde::de::DeserializeOwned;
 
 use super::stream::Streamed;
 use super::{account, controls, maker, parents, trader};
-use crate::line::Line;
-use crate::office::lent::Lent;
-use crate::{Blotter, Office, Problem, Quoter};
 
 pub struct Door<K> {
     paths: TowerToHyperService<Router>,

@@ -3,11 +3,13 @@
 use axum::body::Bytes;
 use axum::extract::{Extension, State};
 use axum::{Json, Router, routing::get, routing::post};
+use qm_account::{Role, User};
+use qm_api::{Code, Fill, Problem, Quoting, RuleSet, Scope};
+use qm_maker::{Activity, Maker, MakerCalls, Reset};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, Options, Page, parse};
-use crate::{Activity, Code, Fill, Maker, Problem, Quoting, Reset, Role, RuleSet, Scope, User};
 
 #[derive(OpenApi)]
 #[openapi(

@@ -15,8 +15,8 @@ mod controls;
 mod extract;
 mod guard;
 mod half_close;
-#[cfg(test)]
-pub(crate) mod lent;
+#[cfg(feature = "testing")]
+pub mod lent;
 mod maker;
 pub(crate) mod pages;
 mod parents;
@@ -29,18 +29,17 @@ mod tests;
 mod tokens;
 mod trader;
 
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
 use axum::{Json, middleware, routing::get};
+use qm_api::Code;
+use qm_desk::Desk;
+use qm_maker::Maker;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 
 pub use axum::Router;
 pub use extract::parse;
-pub use guard::{Access, Token};
+pub use guard::Access;
 pub use serve::{listen, listen_as, serve};
-
-use crate::{Code, Desk, Maker, Problem};
 
 /// A trader's interface and page.
 pub fn trader(desk: Desk, access: Access) -> Router {
@@ -84,27 +83,4 @@ fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, a
         })
         .layer(middleware::from_fn_with_state(guard, guard::check_site))
         .layer(middleware::map_response(pages::confine))
-}
-
-impl IntoResponse for Problem {
-    fn into_response(self) -> Response {
-        let status = match self.code {
-            // A caller may take any 404 to mean that its order never traded.
-            Code::Malformed | Code::UnknownPath => StatusCode::BAD_REQUEST,
-            Code::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
-            Code::UnknownSymbol | Code::BadPrice | Code::BadSize | Code::BadRule | Code::OverLimit => {
-                StatusCode::UNPROCESSABLE_ENTITY
-            }
-            Code::IdInUse | Code::DeskHalted | Code::TooLate => StatusCode::CONFLICT,
-            Code::NotFound => StatusCode::NOT_FOUND,
-            Code::Unauthorized => {
-                return (StatusCode::UNAUTHORIZED, [("www-authenticate", "Bearer")], Json(self)).into_response();
-            }
-            Code::Forbidden => StatusCode::FORBIDDEN,
-            Code::TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Code::TooMany => StatusCode::TOO_MANY_REQUESTS,
-            Code::NotReady | Code::NotSaved | Code::Stopped => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        (status, Json(self)).into_response()
-    }
 }

@@ -3,11 +3,13 @@
 use axum::extract::{Extension, Path, State};
 use axum::http::StatusCode;
 use axum::{Json, Router, routing::get, routing::post};
+use qm_account::User;
+use qm_api::{Event, Parent, ParentRequest, Preview, Problem};
+use qm_desk::{Desk, DeskCalls};
 use utoipa::OpenApi;
 
 use super::extract::{Body, List, Options};
 use super::trader::{Wait, wait_for};
-use crate::{Desk, Event, Parent, ParentRequest, Preview, Problem, User};
 
 #[derive(OpenApi)]
 #[openapi(paths(submit, working, parent, cancel, preview))]

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crate::Event;
+use qm_api::Event;
 
 /// More than the events and the answers that a stream can have waiting.
 const RECENT_IDS: usize = 4096;

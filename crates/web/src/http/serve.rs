@@ -15,6 +15,9 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use qm_account::caller::Caller;
+use qm_account::sockets::is_one_too_many;
+use qm_api::{Code, Problem};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -24,9 +27,6 @@ use tracing::warn;
 use super::extract::read_first;
 use super::guard::spare_brakes;
 use super::half_close::{Posting, Reader};
-use crate::caller::Caller;
-use crate::sockets::is_one_too_many;
-use crate::{Code, Problem};
 
 const MAX_CONNECTIONS: usize = 512;
 /// For a request's head, for its body, and for a stream to take a message.

@@ -14,6 +14,10 @@ use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
 use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::{SplitSink, SplitStream, poll_fn, unfold};
 use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
+use qm_account::{Keeper, Office, Role, User};
+use qm_api::{Code, Event, OrderRequest, ParentRequest, Problem, Selection};
+use qm_desk::{Blotter, DeskCalls};
+use qm_maker::{MakerCalls, Quoter};
 use serde::Deserialize;
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -23,9 +27,6 @@ use super::extract::{LARGEST_BODY, parse};
 use super::guard::{Guard, only_stops};
 use super::revisions::Revisions;
 use super::serve::PATIENCE;
-use crate::{
-    Blotter, Code, Event, Keeper, Office, OrderRequest, ParentRequest, Problem, Quoter, Role, Selection, User,
-};
 
 /// How long a stream that is over waits for its subscriber to read why.
 const LINGER: Duration = Duration::from_secs(60);
@@ -100,7 +101,7 @@ impl Streamed for Blotter {
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum MakerInstruction {
-    Pull(crate::Scope),
+    Pull(qm_api::Scope),
 }
 
 impl Streamed for Quoter {
@@ -290,7 +291,7 @@ impl<K: Streamed> Subscriber<K> {
                 biased;
                 Some(event) = events.next() => match event {
                     Ok(event) => event,
-                    Err(RecvError::Closed) => return Some(crate::office::stopped()),
+                    Err(RecvError::Closed) => return Some(qm_account::office::stopped()),
                     Err(RecvError::Lagged(_)) => return Some(too_slow()),
                 },
                 Some(answer) = answers.next() => answer,

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::{middleware::Next, response::Response};
+use qm_api::{Code, Problem};
 use utoipa::openapi::path::ParameterIn;
 use utoipa::openapi::{PathItem, RefOr};
 
 use super::extract::read;
-use crate::{Code, Problem};
 
 /// No body keeps these from acting, as none can stop less than was meant. A pull takes its scope from one.
 const BRAKES: [&str; 5] = ["/halt", "/pull", "/cancel", "/stop", "/revoke"];

@@ -4,7 +4,10 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
+use qm_account::Token;
+use qm_desk::DeskCalls;
 use qm_ledger::testing::Stage;
+use qm_maker::MakerCalls;
 use qm_market::TraderId;
 use serde_json::Value;
 use tungstenite::{ClientRequestBuilder, Message};
@@ -12,8 +15,8 @@ use tungstenite::{ClientRequestBuilder, Message};
 mod strict;
 
 use super::*;
-use crate::Setup;
-use crate::testing::first_trader;
+use qm_account::Setup;
+use qm_account::testing::first_trader;
 
 const ORDER: &str = r#"{"id": "a", "side": "buy", "size": 250, "symbol": "ACME", "limit": "101.25"}"#;
 const STOP: &str = r#"{"rule": [{"symbol": "ACME", "spread_bps": 1, "fills": [0, 0, 0, 0]}]}"#;
@@ -30,7 +33,7 @@ struct Daemon {
 impl Daemon {
     fn start() -> Self {
         Self::start_with(|setup, access| {
-            trader(Desk::start(setup, TraderId(0)).unwrap().with_a_stand_in_ledger(), access)
+            trader(Desk::start(setup, TraderId(0), |_| Ok(())).unwrap().with_a_stand_in_ledger(), access)
         })
     }
 
@@ -223,7 +226,7 @@ async fn a_flood_is_refused_until_it_slows() {
         users: Default::default(),
         names: vec![],
     });
-    let allowed = || (0..1000).filter(|_| guard.pace(&crate::User::owner()).is_ok()).count() as u32;
+    let allowed = || (0..1000).filter(|_| guard.pace(&qm_account::User::owner()).is_ok()).count() as u32;
     assert_eq!(allowed(), guard::CALLS_A_SECOND);
     tokio::time::advance(Duration::from_millis(500)).await;
     assert_eq!(allowed(), guard::CALLS_A_SECOND / 2);
@@ -280,7 +283,7 @@ fn a_daemon_dials_its_proxy_and_never_the_relay_itself() {
     let [listed, instead] = [&relay, &proxy].map(|listener| listener.local_addr().unwrap().to_string());
     let (stage, folder) = (Stage::new(|it| it.relays = vec![listed.clone(); 2]), tempfile::tempdir().unwrap());
     let setup = Setup { via: [(listed, instead)].into(), ..first_trader(stage, folder.path()) };
-    let _desk = Desk::start(setup, TraderId(0)).unwrap();
+    let _desk = Desk::start(setup, TraderId(0), |_| Ok(())).unwrap();
     [&relay, &proxy].into_iter().for_each(|listener| listener.set_nonblocking(true).unwrap());
     while proxy.accept().is_err() {
         assert!(relay.accept().is_err(), "it connected directly");
@@ -299,7 +302,7 @@ async fn a_pull_is_taken_though_the_rate_is_used_up() {
         users: Default::default(),
         names: vec![],
     });
-    while guard.pace(&crate::User::owner()).is_ok() {}
+    while guard.pace(&qm_account::User::owner()).is_ok() {}
     let routes = Router::new().fallback(async || ()).layer(middleware::from_fn_with_state(guard, guard::check_token));
     let service = hyper_util::service::TowerToHyperService::new(routes);
     for (path, shown, status) in
@@ -321,7 +324,7 @@ async fn an_asset_is_stopped_though_the_rate_is_used_up() {
         users: Default::default(),
         names: vec![],
     });
-    while guard.pace(&crate::User::owner()).is_ok() {}
+    while guard.pace(&qm_account::User::owner()).is_ok() {}
     let routes = Router::new().fallback(async |body: String| assert_eq!(body, STOP));
     let routes = routes.layer(middleware::from_fn_with_state(guard, guard::check_token));
     let service = hyper_util::service::TowerToHyperService::new(routes);
@@ -359,7 +362,7 @@ async fn working_orders_are_listed_and_stopped_though_the_rate_is_used_up() {
         users: Default::default(),
         names: vec![],
     });
-    while guard.pace(&crate::User::owner()).is_ok() {}
+    while guard.pace(&qm_account::User::owner()).is_ok() {}
     let routes = Router::new().fallback(async || ()).layer(middleware::from_fn_with_state(guard, guard::check_token));
     let service = hyper_util::service::TowerToHyperService::new(routes);
     for (method, path, status) in
@@ -427,7 +430,7 @@ fn the_records_are_private_even_in_a_folder_that_was_there_before() {
     let paths = [setup.folder.clone(), setup.folder.join("records")];
     std::fs::create_dir(&paths[0]).and_then(|()| std::fs::write(&paths[1], "")).unwrap();
     paths.iter().for_each(|path| std::fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap());
-    let _desk = Desk::start(setup, TraderId(0)).unwrap();
+    let _desk = Desk::start(setup, TraderId(0), |_| Ok(())).unwrap();
     assert_eq!(paths.map(|path| path.metadata().unwrap().permissions().mode() & 0o077), [0; 2]);
 }
 
@@ -456,7 +459,7 @@ fn the_makers_page_sends_a_pull_again_until_the_daemon_answers() {
 impl Daemon {
     fn issue(&self, name: &str, role: &str) -> String {
         let answer = self.send(&self.request("POST /v1/tokens", &format!(r#"{{"name": "{name}", "role": "{role}"}}"#)));
-        serde_json::from_str::<crate::Issued>(answer.split_once("\r\n\r\n").unwrap().1).unwrap().token
+        serde_json::from_str::<qm_account::Issued>(answer.split_once("\r\n\r\n").unwrap().1).unwrap().token
     }
 }
 
@@ -516,15 +519,15 @@ fn a_revoked_token_ends_its_stream_and_stays_revoked_though_its_name_is_used_aga
 fn named_tokens_outlast_a_restart_in_a_file_that_holds_no_secret() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("tokens.json");
-    let users = crate::Users::read(file.clone()).unwrap();
+    let users = qm_account::Users::read(file.clone()).unwrap();
     let issue = |name: &str| {
-        users.issue(crate::Grant { name: name.into(), role: crate::Role::Read, uid: None }).map(|it| it.token)
+        users.issue(qm_account::Grant { name: name.into(), role: qm_account::Role::Read, uid: None }).map(|it| it.token)
     };
     let tokens = ["ann", "bob"].map(|name| issue(name).unwrap());
     assert!(["Ann", "owner", "", "a/b", "=1"].into_iter().all(|name| issue(name).is_err()));
     users.revoke("bob").unwrap();
     assert!(!std::fs::read_to_string(&file).unwrap().contains(&tokens[0]));
-    let users = crate::Users::read(file).unwrap();
+    let users = qm_account::Users::read(file).unwrap();
     assert_eq!(tokens.map(|token| users.identify(&token, &[]).is_some()), [true, false]);
 }
 
@@ -546,7 +549,8 @@ fn a_halt_is_taken_though_every_connection_is_and_refuses_orders_until_it_is_end
 
 #[test]
 fn with_no_venue_a_brake_acts_and_is_not_confirmed_and_a_named_token_can_only_brake() {
-    let mut daemon = Daemon::start_with(|setup, access| trader(Desk::start(setup, TraderId(0)).unwrap(), access));
+    let mut daemon =
+        Daemon::start_with(|setup, access| trader(Desk::start(setup, TraderId(0), |_| Ok(())).unwrap(), access));
     let [risk, _] = ["risk", "gone"].map(|name| daemon.issue(name, "trade"));
     let owners = std::mem::replace(&mut daemon.token, risk);
     daemon.expect(&daemon.request("GET /v1/orders", ""), 503, "not_ready");

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use axum::extract::{Extension, Path, State};
 use axum::{Json, Router, routing::get, routing::post};
+use qm_account::users::{Delegated, cancel_work};
+use qm_account::{Grant, Issued, Office, User};
+use qm_api::Problem;
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, Options};
 use super::guard::Guard;
-use crate::users::{Delegated, cancel_work};
-use crate::{Grant, Issued, Office, Problem, User};
 
 #[derive(OpenApi)]
 #[openapi(paths(me, tokens, issue, revoke))]
@@ -85,5 +86,5 @@ async fn revoke<K: Delegated>(
 
 /// Keeps a write off the thread that takes brakes.
 async fn aside<T: Send + 'static>(write: impl FnOnce() -> Result<T, Problem> + Send + 'static) -> Result<T, Problem> {
-    tokio::task::spawn_blocking(write).await.map_err(|_| crate::office::stopped())?
+    tokio::task::spawn_blocking(write).await.map_err(|_| qm_account::office::stopped())?
 }

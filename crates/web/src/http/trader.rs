@@ -6,11 +6,13 @@ use axum::extract::{Extension, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use qm_account::User;
+use qm_api::{Event, OrderRequest, Problem, Status, Ticket};
+use qm_desk::{Desk, DeskCalls};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, List, Options, Page};
-use crate::{Desk, Event, OrderRequest, Problem, Status, Ticket, User};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 

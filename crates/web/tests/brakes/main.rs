@@ -1,26 +1,31 @@
 //! Real doors and a real office, whose thread a test holds up as a slow disk would. The client is a stand-in.
+#![allow(clippy::unwrap_used, reason = "these are tests")]
 
 mod revocations;
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use qm_client::{Command, Note, Report};
-use qm_market::{Account, MakerId, Price, TraderId};
+use qm_account::brakes::*;
+use qm_account::testing::Rig;
+use qm_account::{Keeper, Office, Token, User, Users};
+use qm_api::{Code, RuleSet};
+use qm_client::{Command, Note, Report, Veto};
+use qm_desk::{Blotter, DeskCalls};
+use qm_fix::engine::{Engine, Habit};
+use qm_fix::{Acceptor, FixSettings, Message};
+use qm_maker::{MakerCalls, Quoter, Reset, RuleChecks};
+use qm_market::{Account, Asset, Book, MakerId, Price, Side, Slot, TraderId};
 use qm_primitives::{SigningKey, Time};
 use qm_protocol::{Action, Announced, Core, Event};
+use qm_web::http::{self, Access};
 use serde_json::json;
 use tungstenite::{ClientRequestBuilder, WebSocket};
-
-use super::*;
-use crate::fix::engine::{Engine, Habit};
-use crate::fix::{Acceptor, FixSettings, Message};
-use crate::http::{self, Access, Token};
-use crate::testing::Rig;
-use crate::{Blotter, Code, Keeper, Office, Quoter, Reset, RuleSet, User, Users};
 
 const FOR_EVER: Duration = Duration::from_secs(3600);
 const SYNCS: [Duration; 5] =
@@ -115,7 +120,7 @@ type Routes<K> = fn(Office<K>, Access) -> http::Router;
 
 impl<K: Keeper> Daemon<K> {
     fn of(rig: Rig<K>) -> Self {
-        let setup = crate::testing::first_trader(qm_ledger::testing::Stage::new(|_| {}), rig.folder.path());
+        let setup = qm_account::testing::first_trader(qm_ledger::testing::Stage::new(|_| {}), rig.folder.path());
         let settings = qm_net::Settings::taking_everything(SigningKey::from_seed(&[0; 32]), rig.venue.id);
         let (brakes, is_empty) = (Arc::<Brakes>::default(), Arc::<AtomicBool>::default());
         let shell = qm_net::Shell::start(StandIn(is_empty.clone()), settings).unwrap();
@@ -202,7 +207,7 @@ fn try_doors<K: Keeper>(start: fn() -> Daemon<K>, routes: Routes<K>, backlog: &s
         assert!(daemon.is_stopped(), "{case}");
         assert!(is_unsaved || (sync != FOR_EVER && (door == 2 || answer.starts_with("HTTP/1.1 200"))), "{case}");
         drop(disk);
-        until(&case, || daemon.is_empty.load(SeqCst) && daemon.brakes.state().pressed.is_empty());
+        until(&case, || daemon.is_empty.load(SeqCst) && daemon.brakes.pressed() == 0);
     };
     std::thread::scope(|scope| {
         for (door, sync) in (0..3).flat_map(|door| SYNCS.map(|sync| (door, sync))) {
@@ -282,7 +287,7 @@ impl Session {
     /// Sends these, closes its half, and sees the order stopped.
     fn cancel(&mut self, daemon: &Daemon<Blotter>, requests: &[&str]) {
         for request in requests {
-            let time = format!("|60={}", crate::fix::timestamp(Time::now()));
+            let time = format!("|60={}", qm_fix::timestamp(Time::now()));
             self.1.send(&format!("{request}{}", if *request == LOGOUT { "" } else { &time }), Time::now());
         }
         self.0.write_all(&self.1.outbox).unwrap();
@@ -348,7 +353,7 @@ fn a_mass_cancel_that_first_comes_as_a_resend_acts_while_the_disk_hangs() {
 fn a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions() {
     let daemon = desk(false);
     let mut session = Session::at(&daemon);
-    let hang = |_: &mut Blotter, line: &mut crate::line::Line| {
+    let hang = |_: &mut Blotter, line: &mut qm_account::line::Line| {
         line.store.hang();
         Ok(())
     };
@@ -409,7 +414,7 @@ fn an_unsaved_pull_is_answered_within_two_slots_and_no_earlier_reset_undoes_it()
     drop(disk);
     until("the pull is let go", || {
         assert!(daemon.is_stopped());
-        daemon.brakes.state().pressed.is_empty()
+        daemon.brakes.pressed() == 0
     });
     assert!(daemon.runtime.block_on(daemon.office.quoting()).unwrap().halted.is_some() && daemon.is_stopped());
 }
@@ -423,7 +428,7 @@ fn a_brake_stops_only_what_it_names() {
     for which in [json!({"symbol": "BOLT"}), json!({"side": "sell"})] {
         _ = daemon.office.cancel_all(serde_json::from_value(which).unwrap(), &owner).now_or_never();
     }
-    assert_eq!(daemon.brakes.state().pressed.len(), 4);
+    assert_eq!(daemon.brakes.pressed(), 4);
     assert!(!daemon.is_stopped());
 }
 

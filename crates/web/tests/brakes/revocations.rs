@@ -1,8 +1,12 @@
 //! What the revocation of a token does to the work that was sent with it.
 
+use qm_account::users::Delegated;
+use qm_account::{Grant, Role};
+use qm_api::OrderRequest;
+use qm_desk::DeskCalls;
+use qm_maker::MakerCalls;
+
 use super::*;
-use crate::users::Delegated;
-use crate::{Grant, OrderRequest, Role};
 
 fn issue(users: &Users, name: &str) -> User {
     let issued = users.issue(Grant { name: name.into(), role: Role::Trade, uid: None }).unwrap();
@@ -20,7 +24,7 @@ fn rules(json: &str) -> RuleSet {
 fn anns_order() -> Daemon<Blotter> {
     let mut rig = Rig::new(Account::Trader(TraderId(0)), |line| Blotter::load(TraderId(0), line).unwrap());
     rig.settle(9, |_| {});
-    let origin = crate::desk::Origin { user: Some("ann".into()), ..Default::default() };
+    let origin = qm_desk::Origin { user: Some("ann".into()), ..Default::default() };
     rig.keeper.take(&mut rig.line, rig.now, terms("a"), origin).unwrap();
     rig.commit();
     Daemon::of(rig)
@@ -41,7 +45,7 @@ fn a_revocation_cancels_just_its_tokens_orders_and_parents_unless_told_not_to() 
             let (orders, parents) =
                 daemon.runtime.block_on(async { (desk.working(true).await, desk.working_parents(true).await) });
             // By the clock the daemon has been away for years, so no order ends unfilled before it has caught up.
-            orders.unwrap().iter().all(|order| order.state == crate::OrderState::Unknown && order.cancel.is_some())
+            orders.unwrap().iter().all(|order| order.state == qm_api::OrderState::Unknown && order.cancel.is_some())
                 && parents.unwrap().is_empty()
         };
         until("its work ends", || is_idle(&daemon.office));

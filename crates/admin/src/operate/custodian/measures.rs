@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use qm_gateway::Listing;
+use qm_api::Listing;
 use qm_home::card::Card;
 use qm_home::output::tell;
 use qm_ledger::Ledger;

@@ -2,6 +2,7 @@
 
 use super::*;
 
+#[easy_ext::ext(RestoresSteps)]
 impl Rig<Quoter> {
     fn is_reset(&mut self) {
         self.call(|quoter, line, now| quoter.reset(line, now, &Reset::Halts));

@@ -1,11 +1,11 @@
 //! A maker crashes and gets old backups, and hears its past again from a relay, or late and in any order from an archive. After
 //! each report it is asked every question over HTTP. Each answer, and each event of its stream, must be true or "not known".
 
+use qm_api::{Code, Holdings};
+use qm_web::http::lent::Door;
 use serde::de::DeserializeOwned;
 
 use super::*;
-use crate::http::lent::Door;
-use crate::{Code, Holdings};
 
 /// The slot, the symbol, whether the maker bought, the lots and the price.
 type Traded = (u64, String, bool, u32, String);
@@ -121,7 +121,8 @@ impl Inquiry {
 
         let history = self.get::<Vec<Fill>>(rig, "fills?count=1000");
         self.check_fills(["the history", "no history"], history.map(|all| all.iter().map(traded).collect()));
-        let export = crate::trades::prepare(&rig.line, "1970-01-01", false, rig.line.close(Slot(self.due)).unwrap());
+        let export =
+            qm_account::trades::prepare(&rig.line, "1970-01-01", false, rig.line.close(Slot(self.due)).unwrap());
         let day = export.ok().map(|export| export(&|| true).unwrap().into_iter());
         let day = day.map(|all| all.map(|it| (it.slot, it.symbol, it.side == Side::Buy, it.lots, it.price)).collect());
         self.check_fills(["the day's fills", "no day's fills"], day);

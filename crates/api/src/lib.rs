@@ -1,0 +1,26 @@
+//! What a daemon's callers send, and what they are shown: orders, rules, status and problems.
+
+mod cancel;
+mod indication;
+mod listing;
+mod numeral;
+mod parent;
+mod problem;
+mod quoting;
+mod response;
+mod spec;
+mod ticket;
+mod typed;
+mod views;
+
+pub use cancel::*;
+pub use indication::*;
+pub use listing::Listing;
+pub use numeral::{Numeral, check_typed_amount, check_typed_price, read_whole};
+pub use parent::*;
+pub use problem::{Code, Problem};
+pub use quoting::*;
+pub use spec::*;
+pub use ticket::*;
+pub use typed::*;
+pub use views::*;
