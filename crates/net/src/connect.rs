@@ -28,7 +28,7 @@ use tracing::warn;
 use crate::Cable;
 use crate::frame::LinkError;
 use crate::link::Lane;
-use crate::links::{Admitted, Links};
+use crate::links::Links;
 use crate::tls::Stream;
 
 /// How long a handshake may take. It is two round trips, so this allows for delays of seven seconds each way.
@@ -86,11 +86,11 @@ pub(crate) async fn answer(links: &Arc<Links>, socket: TcpStream, from: IpAddr) 
     if hello.joins != 0 {
         return links.attach_bulk(hello.joins, key, stream);
     }
-    let Admitted { link, drain } = links.admit(key, Some(from), hello.two_lanes)?;
+    let link = links.admit(key, Some(from), hello.two_lanes)?;
     let links = links.clone();
     links.runtime_for(link.peer, Lane::Urgent).spawn(async move {
         match within(PATIENCE, send(&mut stream, &link.id)).await {
-            Ok(()) => link.serve(links, Lane::Urgent, stream, drain).await,
+            Ok(()) => link.serve(links, Lane::Urgent, stream).await,
             Err(error) => links.end(&link, &error.into()),
         }
     });
@@ -101,8 +101,9 @@ pub(crate) async fn keep_dialling(links: Arc<Links>, peer: Peer, endpoint: Endpo
     let (mut last_complaint, mut linked_at) = (String::new(), Instant::now());
     loop {
         if links.cable.reaches(peer) && needs_link(&links, peer) {
-            let complaint =
-                dial(&links, peer, &endpoint).await.err().map(|error| error.to_string()).unwrap_or_default();
+            // A link is up for most of the time, and should not carry room for a call.
+            let called = Box::pin(dial(&links, peer, &endpoint)).await;
+            let complaint = called.err().map(|error| error.to_string()).unwrap_or_default();
             if !complaint.is_empty() && complaint != last_complaint {
                 warn!(%peer, address = endpoint.address, error = complaint, "cannot connect, and will keep trying");
             }
@@ -110,12 +111,22 @@ pub(crate) async fn keep_dialling(links: Arc<Links>, peer: Peer, endpoint: Endpo
         }
         if links.is_server || !links.cable.is_plugged() {
             linked_at = Instant::now();
-        } else if let Some(link) = links.link_to(peer).filter(|link| !link.is_doubtful()) {
-            let _ = timeout(SLOWEST_REDIAL / 2, link.ended.cancelled()).await;
+            sleep(REDIAL).await;
+            continue;
+        }
+        if let Some(link) = links.link_to(peer).filter(|link| !link.is_doubtful()) {
+            link.troubled().await;
             linked_at = Instant::now();
         }
-        sleep((linked_at.elapsed() / 16).clamp(REDIAL, SLOWEST_REDIAL)).await;
+        sleep(clients_pause(linked_at.elapsed(), links.has_link_besides(peer), rand::random())).await;
     }
+}
+
+/// How long a client waits before it calls again. `luck` is from 0 to 1, so that all who lost their links at one moment do
+/// not call at another. One that has another link is in no hurry.
+fn clients_pause(unlinked_for: Duration, has_another: bool, luck: f64) -> Duration {
+    let longest = if has_another { SLOWEST_REDIAL } else { (unlinked_for / 16).clamp(REDIAL, SLOWEST_REDIAL) };
+    longest.mul_f64(0.5 + luck / 2.0)
 }
 
 /// The addresses behind a listed one. It goes on asking until there are some.
@@ -149,8 +160,8 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
     send(&mut stream, &hello).await?;
     let refused = |_| io::Error::other("the call was refused: the peer is full, or has another genesis file");
     let joins = within(patience, stream.read_u64_le()).await.map_err(refused)?;
-    let Admitted { link, drain } = links.admit(endpoint.key, None, hello.two_lanes)?;
-    tokio::spawn(link.clone().serve(links.clone(), Lane::Urgent, stream, drain));
+    let link = links.admit(endpoint.key, None, hello.two_lanes)?;
+    links.runtime_for(link.peer, Lane::Urgent).spawn(link.clone().serve(links.clone(), Lane::Urgent, stream));
     if !hello.two_lanes {
         return Ok(());
     }
@@ -284,6 +295,14 @@ mod tests {
         let addresses = [deaf, sound.local_addr().unwrap()];
         let socket = within(PATIENCE, reach(&Cable::default(), &Mutex::new(addresses.into()))).await.unwrap();
         assert_eq!(socket.peer_addr().unwrap(), addresses[1]);
+    }
+
+    #[test]
+    fn clients_call_again_at_different_moments_and_soonest_with_no_link_left() {
+        let pauses = |unlinked_ms, has_another| {
+            [0.0, 1.0].map(|luck| clients_pause(Duration::from_millis(unlinked_ms), has_another, luck).as_millis())
+        };
+        assert_eq!([pauses(0, false), pauses(0, true), pauses(60_000, false)], [[50, 100], [500, 1000], [500, 1000]]);
     }
 
     #[tokio::test(start_paused = true)]

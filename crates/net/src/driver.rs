@@ -3,7 +3,7 @@
 //! Inboxes are bounded at their sources. An event that came from a link or from the embedder holds a [`Ticket`], and so
 //! does each note that it leads to. Its source gets no further until they have all been handled. `inbox` says whose is next.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, OnceLock};
@@ -170,18 +170,11 @@ impl<Note: Send + 'static> Seat<Note> {
         }
         let (now, mut actions) = (self.clock.now(), Vec::new());
         self.core.handle(now, event, &mut actions);
-        let mut actions = actions.into_iter().peekable();
-        while !self.stopped.is_cancelled() {
-            let on_guests_links = |action: &Action<Note>| {
-                let is_guest = |peer: &Peer| matches!(peer, Peer::Guest(_)) || !self.driver.links.is_server;
-                self.role == Role::Main && matches!(action, Action::Send(peers, _) if peers.iter().all(is_guest))
-            };
-            self.driver.links.send_together(std::iter::from_fn(|| match actions.next_if(on_guests_links)? {
-                Action::Send(peers, message) => Some((peers, route(Urgency::Now, &message), message)),
-                _ => None,
-            }));
-            let Some(action) = actions.next() else { return };
-            self.act(action, ticket.as_ref());
+        if self.role == Role::Main {
+            after_sends(&self.driver.links, actions).for_each(|action| self.act(action, ticket.as_ref()));
+        } else {
+            let actions = actions.into_iter().take_while(|_| !self.stopped.is_cancelled());
+            actions.for_each(|action| self.act(action, ticket.as_ref()));
         }
     }
 
@@ -191,7 +184,7 @@ impl<Note: Send + 'static> Seat<Note> {
         match action {
             Action::Send(peers, message) => {
                 let urgency = if let Role::Worker(urgency) = self.role { urgency } else { Urgency::Now };
-                links.send(&peers, &message, route(urgency, &message));
+                links.send([(peers, route(urgency, &message), message)]);
             }
             Action::Know { peer, endpoint, dial } => links.know(peer, endpoint, dial),
             Action::Hangup(peer) => links.link_to(peer).iter().for_each(|link| links.end(link, &LinkError::HungUp)),
@@ -217,6 +210,37 @@ impl<Note: Send + 'static> Drop for Seat<Note> {
             self.driver.halt(format!("the thread {} panicked", thread::current().name().unwrap_or("of a core")));
         }
     }
+}
+
+/// A main core's actions in turn, but for its sends on clients' links. Those are made here, with the first of them, so that
+/// each link has one write for the event. None passes an action that may change its link, or another send on it.
+pub(crate) fn after_sends<Note: Send + 'static>(
+    links: &Links,
+    actions: Vec<Action<Note>>,
+) -> impl Iterator<Item = Action<Note>> {
+    let is_clients = |peer: &Peer| matches!(peer, Peer::Guest(_)) || !links.is_server;
+    let is_joined = move |action: &Action<Note>| matches!(action, Action::Send(to, _) if to.iter().all(is_clients));
+    let may_be_passed = move |action: &Action<Note>| match action {
+        Action::Send(to, _) => !to.iter().any(is_clients),
+        _ => matches!(action, Action::Tell(..) | Action::Report(_) | Action::Trace(..)),
+    };
+    let (mut actions, mut passed) = (actions.into_iter().peekable(), VecDeque::new());
+    std::iter::from_fn(move || {
+        if links.stopped.is_cancelled() {
+            return None;
+        }
+        if passed.is_empty() && actions.peek().is_some_and(is_joined) {
+            let stretch = std::iter::from_fn(|| actions.next_if(|it| is_joined(it) || may_be_passed(it)));
+            links.send(stretch.filter_map(|action| match (is_joined(&action), action) {
+                (true, Action::Send(peers, message)) => Some((peers, route(Urgency::Now, &message), message)),
+                (_, action) => {
+                    passed.push_back(action);
+                    None
+                }
+            }));
+        }
+        passed.pop_front().or_else(|| actions.next())
+    })
 }
 
 fn route(sender: Urgency, message: &Message) -> Lane {

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use qm_protocol::{Kind, Message};
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub(crate) const PREFIX: usize = 4;
 pub(crate) const HEARTBEAT: [u8; PREFIX] = [0; PREFIX];
@@ -13,6 +13,8 @@ pub(crate) const HEARTBEAT: [u8; PREFIX] = [0; PREFIX];
 pub(crate) const KIND_BYTES: usize = 2;
 /// Padding starts with this, and no message does.
 pub(crate) const PADDING: [u8; KIND_BYTES] = [0xfe, 0];
+/// The most that one TLS record carries.
+pub(crate) const RECORD_BYTES: usize = 16 << 10;
 /// The shortest bulletin takes so many times its length in memory, and nothing takes more.
 const SWELLING: usize = 24;
 
@@ -92,16 +94,15 @@ pub(crate) async fn read_more(
 
 /// Reads past the rest of a frame, and keeps none of it.
 pub(crate) async fn skip(
-    stream: &mut (impl AsyncBufRead + Unpin),
+    stream: &mut (impl AsyncRead + Unpin),
     mut left: usize,
     progress: impl Fn(),
 ) -> Result<(), LinkError> {
+    let mut piece = Vec::new();
     while left > 0 {
-        let Ok(bytes @ [_, ..]) = stream.fill_buf().await else { return Err(LinkError::Truncated) };
-        let taken = bytes.len().min(left);
-        stream.consume(taken);
-        left -= taken;
-        progress();
+        piece.clear();
+        read_more(stream, &mut piece, left.min(RECORD_BYTES), &progress).await?;
+        left -= piece.len();
         tokio::task::coop::consume_budget().await;
     }
     Ok(())

@@ -5,12 +5,13 @@
 //! the one that has been charged least goes next. So one that asks for less than its share waits for about one letter of
 //! each flooder's, whatever those have waiting. Each sender's letters stay in order.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use qm_protocol::{Event, Peer};
 
+use crate::QuickMap;
 use crate::driver::Letter;
 
 /// A letter may have taken long because the whole process was held up, and its sender should not pay for that.
@@ -92,7 +93,7 @@ impl<Note> Inbox<Note> {
 
 /// Queues that are served by turns. Each `pop` must be followed by its `charge`.
 struct Fair<K, T> {
-    flows: HashMap<K, Flow<T>>,
+    flows: QuickMap<K, Flow<T>>,
     /// The flows that have something waiting, by their virtual time and then by when they joined.
     turns: BTreeMap<(Duration, u64), K>,
     joined: u64,
@@ -108,7 +109,13 @@ struct Flow<T> {
 
 impl<K: Copy + Eq + std::hash::Hash, T> Fair<K, T> {
     fn new() -> Self {
-        Self { flows: HashMap::new(), turns: BTreeMap::new(), joined: 0, now: Duration::ZERO, latest: Duration::ZERO }
+        Self {
+            flows: QuickMap::default(),
+            turns: BTreeMap::new(),
+            joined: 0,
+            now: Duration::ZERO,
+            latest: Duration::ZERO,
+        }
     }
 
     fn push(&mut self, key: K, item: T) {

@@ -3,24 +3,28 @@
 //! A link between two servers is two connections, so that a round of a run never waits behind a tape in any queue, the
 //! kernel's included. A client's link is one. The link ends as a whole when either connection does.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use qm_primitives::VerifyingKey;
 use qm_protocol::Peer;
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 use tokio::time::{Interval, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
 use crate::budget::{Allowance, Holding};
 use crate::congestion::{self, Bursts};
-use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PADDING, PREFIX};
+use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PADDING, PREFIX, RECORD_BYTES};
 use crate::links::Links;
+use crate::outbox::{self, Outbox};
 use crate::tls::Stream;
 use crate::warming::Warming;
 
@@ -43,10 +47,6 @@ const SLOW_TO_DECODE_BYTES: usize = 16 << 20;
 /// The most that the kernel holds for a guest beyond what is on its way, so that the rest is counted in the budget.
 #[cfg(target_os = "linux")]
 const GUEST_UNSENT_BYTES: u32 = 128 << 10;
-/// What a queued frame costs besides its bytes.
-const FRAME_OVERHEAD_BYTES: usize = 64;
-/// One TLS record.
-const BUFFER_BYTES: usize = 16 << 10;
 
 /// Which of a link's connections a message takes. Order is kept within a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,24 +57,6 @@ pub(crate) enum Lane {
 
 /// A message's place in its connection's allowance. Reading goes on as tickets are dropped.
 pub(crate) type Ticket = Arc<dyn Send + Sync>;
-
-/// The sending end of a queue of frames, bounded in bytes.
-pub(crate) struct Outbox {
-    frames: mpsc::UnboundedSender<Frame>,
-    bytes: Arc<AtomicUsize>,
-    limit: usize,
-}
-
-/// The end that a connection drains.
-pub(crate) struct Drain {
-    frames: mpsc::UnboundedReceiver<Frame>,
-    bytes: Arc<AtomicUsize>,
-}
-
-pub(crate) fn queue(limit: usize) -> (Outbox, Drain) {
-    let ((sender, receiver), bytes) = (mpsc::unbounded_channel(), Arc::<AtomicUsize>::default());
-    (Outbox { frames: sender, bytes: bytes.clone(), limit }, Drain { frames: receiver, bytes })
-}
 
 pub(crate) struct Link {
     pub id: u64,
@@ -104,6 +86,7 @@ pub(crate) struct Pulse {
     /// A caller's first frame comes a round trip after its call was taken. Were the link doubtful until then, two peers
     /// that call each other over a slow path could each drop the link that the other keeps.
     has_begun: AtomicBool,
+    doubted: Notify,
 }
 
 impl Pulse {
@@ -131,25 +114,34 @@ impl Link {
         self.pulse.has_begun.load(Relaxed) && self.pulse.missed.load(Relaxed) >= DOUBTFUL_BEATS
     }
 
+    /// Returns once the link is doubtful or has ended. Only its dialler may wait for this.
+    pub async fn troubled(&self) {
+        while !self.is_doubtful() && self.ended.run_until_cancelled(self.pulse.doubted.notified()).await.is_some() {}
+    }
+
     /// How long it has heard nothing, to within a beat.
     pub fn silence(&self) -> Duration {
         self.beat_period() * self.pulse.missed.load(Relaxed)
     }
 
+    /// The lane that stands for this one here, as a client's link has only one.
+    pub fn lane(&self, lane: Lane) -> Lane {
+        if self.bulk.is_some() { lane } else { Lane::Urgent }
+    }
+
+    fn outbox(&self, lane: Lane) -> &Outbox {
+        self.bulk.as_ref().filter(|_| lane == Lane::Bulk).unwrap_or(&self.urgent)
+    }
+
     /// Never waits: a peer that lets its queue fill up loses its link.
-    pub fn push(&self, lane: Lane, frame: &Frame) -> Result<(), LinkError> {
-        let outbox = self.bulk.as_ref().filter(|_| lane == Lane::Bulk).unwrap_or(&self.urgent);
-        let bytes = frame.len() + FRAME_OVERHEAD_BYTES;
-        if outbox.bytes.fetch_add(bytes, Relaxed) > outbox.limit {
-            return Err(LinkError::Stuck);
-        }
-        self.holding.iter().for_each(|holding| holding.add(bytes));
-        outbox.frames.send(frame.clone()).map_err(|_| LinkError::Closed)
+    pub fn push<'a>(&self, lane: Lane, frames: impl Iterator<Item = &'a Frame> + Clone) -> Result<(), LinkError> {
+        self.holding.iter().for_each(|holding| holding.add(frames.clone().map(outbox::cost).sum()));
+        self.outbox(lane).push(frames)
     }
 
     /// Moves one lane's frames both ways until the link ends. The socket is from now on watched by the caller's runtime.
-    pub async fn serve(self: Arc<Self>, links: Arc<Links>, lane: Lane, mut stream: Stream, drain: Drain) {
-        let socket = stream.get_mut().0.get_mut();
+    pub async fn serve(self: Arc<Self>, links: Arc<Links>, lane: Lane, mut stream: Stream) {
+        let socket = &mut stream.get_mut().0.tcp;
         if let Err(error) = adopt(socket, self.holding.is_some()) {
             return links.end(&self, &error.into());
         }
@@ -161,13 +153,16 @@ impl Link {
         } else {
             congestion::choose(socket);
         }
-        self.move_frames(&links, lane, stream, drain).await;
+        self.move_frames(&links, lane, stream).await;
     }
 
     /// Takes this end's next turn at [warming](crate::warming) the urgent lane.
     fn pad(&self, links: &Links) {
         if let Some(length) = self.warming.take_turn() {
-            links.push(self, Lane::Urgent, &frame::padding(length), None);
+            let padding = frame::padding(length);
+            if links.push(self, Lane::Urgent, [&padding].into_iter()) {
+                links.meter.sent(None, padding.len(), 1);
+            }
         }
     }
 
@@ -176,26 +171,28 @@ impl Link {
         let mut beat = self.beat();
         loop {
             beat.tick().await;
-            if self.urgent.bytes.load(Relaxed) == 0 {
+            if self.urgent.is_empty() {
                 bursts.refresh();
             }
         }
     }
 
-    pub async fn move_frames(&self, links: &Links, lane: Lane, stream: impl AsyncRead + AsyncWrite, drain: Drain) {
+    pub async fn move_frames(&self, links: &Links, lane: Lane, stream: impl AsyncRead + AsyncWrite) {
         let (reader, writer) = tokio::io::split(stream);
-        let (reader, writer) =
-            (BufReader::with_capacity(BUFFER_BYTES, reader), BufWriter::with_capacity(BUFFER_BYTES, writer));
         // The bulk lane may be slow for a while, so it says nothing about the peer's health until it is dead.
         let bulk_pulse = Pulse::default();
         let (pulse, dead_after) = match lane {
             Lane::Urgent => (&self.pulse, DEAD_AFTER),
             Lane::Bulk => (&bulk_pulse, BULK_DEAD_AFTER),
         };
+        let mut writing = pin!(self.write(links, lane, writer));
         let error = tokio::select! {
-            () = self.ended.cancelled() => return,
+            () = self.ended.cancelled() => {
+                // What a core sent before it hung up still leaves, if the socket has room for it.
+                return poll_fn(|cx| Poll::Ready(_ = writing.as_mut().poll(cx))).await;
+            }
             Err(error) = self.read(links, lane, pulse, reader) => error,
-            Err(error) = self.write(links, writer, drain) => error,
+            Err(error) = &mut writing => error,
             error = self.watch(pulse, dead_after) => error,
         };
         links.end(self, &error);
@@ -206,7 +203,7 @@ impl Link {
         links: &Links,
         lane: Lane,
         pulse: &Pulse,
-        mut stream: impl AsyncBufRead + Unpin,
+        mut stream: impl AsyncRead + Unpin,
     ) -> Result<(), LinkError> {
         let heard = || pulse.missed.store(0, Relaxed);
         let mut has_complained = false;
@@ -250,7 +247,7 @@ impl Link {
                     let turn = pulse.held_up_by(allowance.take(0)).await?;
                     holding.add(bytes.len());
                     while bytes.len() < length {
-                        let more = bytes.len().max(BUFFER_BYTES).min(length - bytes.len());
+                        let more = bytes.len().max(RECORD_BYTES).min(length - bytes.len());
                         holding.add(more);
                         links.keep_guests_within_budget();
                         frame::read_more(&mut stream, &mut bytes, more, heard).await?;
@@ -267,29 +264,24 @@ impl Link {
         }
     }
 
-    async fn write(
-        &self,
-        links: &Links,
-        mut stream: impl AsyncWrite + Unpin,
-        mut drain: Drain,
-    ) -> Result<(), LinkError> {
+    async fn write(&self, links: &Links, lane: Lane, mut stream: impl AsyncWrite + Unpin) -> Result<(), LinkError> {
         // Between servers heartbeats go out whatever else does, so they say nothing about the traffic.
-        let mut beat = self.beat();
+        let (outbox, mut beat) = (self.outbox(lane), self.beat());
         loop {
-            let frame = tokio::select! {
-                frame = drain.frames.recv() => Some(frame.ok_or(LinkError::HungUp)?),
+            let batch = tokio::select! {
+                biased;
                 _ = beat.tick() => None,
+                batch = poll_fn(|cx| outbox.poll_take(cx)) => Some(batch),
             };
             if self.bulk.is_none() {
                 beat.reset_after(CLIENT_LULL);
             }
             links.cable.reaching(self.peer).await;
-            stream.write_all(frame.as_ref().map_or(&HEARTBEAT, |frame| frame.as_slice())).await?;
-            let sent = frame.map_or(0, |frame| frame.len() + FRAME_OVERHEAD_BYTES);
-            drain.bytes.fetch_sub(sent, Relaxed);
-            self.holding.iter().for_each(|holding| holding.remove(sent));
-            if drain.frames.is_empty() {
-                stream.flush().await?;
+            stream.write_all(batch.as_ref().map_or(&HEARTBEAT, |batch| batch.bytes.as_slice())).await?;
+            stream.flush().await?;
+            if let Some(batch) = batch {
+                self.holding.iter().for_each(|holding| holding.remove(batch.cost));
+                outbox.written(batch);
             }
         }
     }
@@ -300,6 +292,9 @@ impl Link {
             beat.tick().await;
             if !pulse.held_up.load(Relaxed) && beat.period() * pulse.missed.fetch_add(1, Relaxed) > dead_after {
                 return LinkError::Silent;
+            }
+            if self.is_doubtful() {
+                pulse.doubted.notify_one();
             }
         }
     }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
-use qm_market::Slot;
 use qm_primitives::{Digest, SigningKey, Time, VerifyingKey};
 use qm_protocol::{Admission, Endpoint, Message, Peer};
 use tokio::runtime::Runtime;
@@ -22,12 +21,13 @@ use crate::budget::{Allowance, Budget};
 use crate::callers::{Call, Callers};
 use crate::connect::{self, PATIENCE};
 use crate::frame::{self, Frame, LinkError};
-use crate::link::{Drain, Lane, Link, Pulse, Ticket, queue};
+use crate::link::{Lane, Link, Pulse, Ticket};
+use crate::outbox::Outbox;
 use crate::pass::{Pass, PassKey};
 use crate::threads::{CallersThreads, Threads};
 use crate::tls::{Stream, Tls};
 use crate::warming::Warming;
-use crate::{Bounds, Cable, Meter, Settings};
+use crate::{Bounds, Cable, Meter, QuickMap, Settings};
 
 /// A listed peer's connection has at most this many messages waiting for the core.
 const WAITING_MESSAGES: usize = 256;
@@ -71,7 +71,7 @@ pub(crate) struct Links {
 #[derive(Default)]
 struct Table {
     known: HashMap<Peer, Acquaintance>,
-    up: HashMap<Peer, Arc<Link>>,
+    up: QuickMap<Peer, Arc<Link>>,
     /// Links whose second connection is still to come.
     awaiting_bulk: HashMap<(u64, VerifyingKey), oneshot::Sender<Stream>>,
     links_made: u64,
@@ -96,12 +96,6 @@ struct Acquaintance {
     /// For its calls to this process.
     pass_key: Option<PassKey>,
     forgotten: CancellationToken,
-}
-
-/// A link that the core has been told of, and that starts to move frames once it is given its connection.
-pub(crate) struct Admitted {
-    pub link: Arc<Link>,
-    pub drain: Drain,
 }
 
 impl Links {
@@ -135,19 +129,14 @@ impl Links {
         self.table.read().up.get(&peer).cloned()
     }
 
-    pub fn send(&self, peers: &[Peer], message: &Message, lane: Lane) {
-        let frame = match frame::encode(message) {
-            Ok(frame) => frame,
-            Err(error) => return error!(%error, "a message cannot be encoded"),
-        };
-        for link in peers.iter().filter_map(|&peer| self.link_to(peer)) {
-            self.push(&link, lane, &frame, message.counted_under());
-        }
+    /// Whether a link to any other peer is up, and heard from.
+    pub fn has_link_besides(&self, peer: Peer) -> bool {
+        self.table.read().up.values().any(|link| link.peer != peer && !link.is_doubtful())
     }
 
-    /// Queues all of one link's frames before the next link's, so that they leave in one write. With thousands of links
-    /// it is the writes that cost, and not the bytes.
-    pub fn send_together(&self, sends: impl Iterator<Item = (Vec<Peer>, Lane, Message)>) {
+    /// Queues each link's frames at once, so that they leave in one write. With thousands of links it is the writes that
+    /// cost. And load, which may come of orders, would otherwise decide how many TLS records a client's frames take.
+    pub fn send(&self, sends: impl IntoIterator<Item = (Vec<Peer>, Lane, Message)>) {
         let (mut frames, mut order) = (Vec::new(), Vec::new());
         for (peers, lane, message) in sends {
             match frame::encode(&message) {
@@ -158,36 +147,31 @@ impl Links {
                 Err(error) => error!(%error, "a message cannot be encoded"),
             }
         }
-        order.sort();
+        if frames.len() > 1 {
+            order.sort_by_key(|&(peer, _)| peer);
+        }
+        let mut copies = vec![0; frames.len()];
         for own in order.chunk_by(|a, b| a.0 == b.0) {
             let Some(link) = self.link_to(own[0].0) else { continue };
-            let own = own.iter().map(|&(_, nth)| &frames[nth]);
-            if self.is_server {
-                own.for_each(|(lane, frame, under)| self.push(&link, *lane, frame, *under));
-            } else {
-                self.push_as_one(&link, own.map(|(_, frame, under)| (frame, *under)));
+            let lane_of = |&(_, nth): &(Peer, usize)| link.lane(frames[nth].0);
+            for run in own.chunk_by(|a, b| lane_of(a) == lane_of(b)) {
+                if self.push(&link, lane_of(&run[0]), run.iter().map(|&(_, nth)| &frames[nth].1)) {
+                    run.iter().for_each(|&(_, nth)| copies[nth] += 1);
+                }
             }
         }
-    }
-
-    /// A link writes as soon as it has anything. So load, which may come of orders, would otherwise decide how many TLS records
-    /// a client's frames take.
-    fn push_as_one<'a>(&self, link: &Link, frames: impl Iterator<Item = (&'a Frame, Option<(Slot, usize)>)> + Clone) {
-        let joined = Vec::from_iter(frames.clone().map(|(frame, _)| frame.as_slice())).concat();
-        match link.push(Lane::Urgent, &joined.into()) {
-            Ok(()) => frames.for_each(|(frame, under)| self.meter.sent(under, frame.len())),
-            Err(error) => self.end(link, &error),
+        for ((_, frame, under), copies) in frames.iter().zip(copies) {
+            self.meter.sent(*under, frame.len(), copies);
         }
     }
 
-    pub fn push(&self, link: &Link, lane: Lane, frame: &Frame, under: Option<(Slot, usize)>) {
-        match link.push(lane, frame) {
-            Ok(()) => self.meter.sent(under, frame.len()),
-            Err(error) => self.end(link, &error),
-        }
+    /// Says whether the link took them.
+    pub fn push<'a>(&self, link: &Link, lane: Lane, frames: impl Iterator<Item = &'a Frame> + Clone) -> bool {
+        let pushed = link.push(lane, frames).inspect_err(|error| self.end(link, error));
         if link.holding.is_some() {
             self.keep_guests_within_budget();
         }
+        pushed.is_ok()
     }
 
     pub fn keep_guests_within_budget(&self) {
@@ -248,7 +232,9 @@ impl Links {
         let forgotten = self.stopped.child_token();
         if dial && endpoint.key != self.key {
             let dialling = connect::keep_dialling(self.clone(), peer, endpoint.clone());
-            self.threads.urgent.spawn(forgotten.clone().run_until_cancelled_owned(dialling));
+            // A client has no bulk lanes. So its handshakes go there, and keep no packet waiting for a thread.
+            let runtime = if self.is_server { &self.threads.urgent } else { &self.threads.bulk };
+            runtime.spawn(forgotten.clone().run_until_cancelled_owned(dialling));
         }
         let listed = endpoint.address.parse::<SocketAddr>().ok().map(|address| address.ip().to_canonical());
         if listed.is_none() && self.is_server {
@@ -264,8 +250,9 @@ impl Links {
         table.known.insert(peer, Acquaintance { endpoint, dial, homes, last_called_from: None, pass_key, forgotten });
     }
 
-    /// Names the holder of `key`, and makes a link to it. It has called `from` that address, or else was called.
-    pub fn admit(self: &Arc<Self>, key: VerifyingKey, from: Option<IpAddr>, two_lanes: bool) -> io::Result<Admitted> {
+    /// Names the holder of `key`, and makes a link to it. It has called `from` that address, or else was called. The core is
+    /// told at once, and frames move once the link is given its connection.
+    pub fn admit(self: &Arc<Self>, key: VerifyingKey, from: Option<IpAddr>, two_lanes: bool) -> io::Result<Arc<Link>> {
         let mut table = self.table.write();
         table.links_made += 1;
         let (id, dialled_here) = (table.links_made, from.is_none());
@@ -300,8 +287,7 @@ impl Links {
             Some(_) => (self.bounds.frame_bytes, self.bounds.queue_bytes),
             None => (self.bounds.guest_frame_bytes, self.bounds.guest_queue_bytes),
         };
-        let (urgent, drain) = queue(queue_limit);
-        let (bulk, bulk_drain) = two_lanes.then(|| queue(queue_limit)).unzip();
+        let (urgent, bulk) = (Outbox::new(queue_limit), two_lanes.then(|| Outbox::new(queue_limit)));
         let (frame_limit, pulse, ended) = (frame_limit as usize, Pulse::default(), self.stopped.child_token());
         let holding = name.is_none().then(|| self.budget.holding(peer));
         let link = Arc::new(Link {
@@ -319,13 +305,13 @@ impl Links {
             warming: Warming::new(if two_lanes && name.is_some() { self.burst_bytes } else { 0 }),
             ended,
         });
-        if let Some(drain) = bulk_drain {
+        if two_lanes {
             let (sender, stream) = oneshot::channel();
             table.awaiting_bulk.insert((id, key), sender);
             let (links, link) = (self.clone(), link.clone());
             self.runtime_for(peer, Lane::Bulk).spawn(async move {
                 match tokio::time::timeout(2 * PATIENCE, stream).await {
-                    Ok(Ok(stream)) => link.serve(links, Lane::Bulk, stream, drain).await,
+                    Ok(Ok(stream)) => link.serve(links, Lane::Bulk, stream).await,
                     _ => links.end(&link, &LinkError::NoBulk),
                 }
             });
@@ -336,7 +322,7 @@ impl Links {
             info!(%peer, "link up");
         }
         (self.to_core)(Arrival::Connected(peer, key));
-        Ok(Admitted { link, drain })
+        Ok(link)
     }
 
     /// If there is no place free, the guest is given the oldest of the address that has most.

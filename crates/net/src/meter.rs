@@ -57,7 +57,7 @@ impl Meter {
 
     /// Counts bytes that the process sent on links of another kind.
     pub fn add_sent(&self, bytes: usize) {
-        self.sent(None, bytes);
+        self.sent(None, bytes, 1);
     }
 
     /// How many links to named peers are up.
@@ -86,13 +86,12 @@ impl Meter {
         registry.register("workers", "Workers running", self.workers.clone());
     }
 
-    pub(crate) fn sent(&self, under: Option<(Slot, usize)>, bytes: usize) {
-        self.sent_bytes.inc_by(bytes as u64);
-        if let Some((slot, messages)) = under {
-            self.add(
-                slot,
-                SlotTraffic { messages_out: messages as u64, bytes_out: bytes as u64, ..Default::default() },
-            );
+    /// A frame has been queued on so many links.
+    pub(crate) fn sent(&self, under: Option<(Slot, usize)>, bytes: usize, links: usize) {
+        let bytes_out = (bytes * links) as u64;
+        self.sent_bytes.inc_by(bytes_out);
+        if let Some((slot, messages)) = under.filter(|_| links > 0) {
+            self.add(slot, SlotTraffic { messages_out: (messages * links) as u64, bytes_out, ..Default::default() });
         }
     }
 

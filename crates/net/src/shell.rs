@@ -19,7 +19,7 @@ use crate::links::Links;
 use crate::{Cable, Meter};
 
 /// How many notes may wait for the core, and how many reports for the embedder, before the sender waits in turn.
-const WAITING_NOTES: usize = 1 << 16;
+pub(crate) const WAITING_NOTES: usize = 1 << 16;
 
 /// How much a peer can make this process hold.
 #[derive(Clone, Copy, Debug)]

@@ -449,3 +449,46 @@ async fn what_a_client_sends_in_one_step_takes_one_tls_record() {
         assert!(carried >= whole, "a record has {carried} of {whole} bytes");
     }
 }
+
+/// The core is held up in the middle of its actions, by reports that nobody takes.
+#[tokio::test]
+async fn a_guests_frames_of_one_step_leave_together_whatever_lies_between() {
+    let host = Party::new(1);
+    let mut shell = host.start(&[]);
+    let mut stream = host.raw_call().await.unwrap();
+    let guest = connected(&mut shell).await;
+    let send = |number| [Action::Send(vec![guest], small(number))];
+    let reports = (0..=crate::shell::WAITING_NOTES).map(|_| Action::Report(Note::Panic));
+    shell.notes().send(Note::DoAll(send(1).into_iter().chain(reports).chain(send(2)).collect())).await.unwrap();
+    let both = tokio::time::timeout(Duration::from_secs(10), frames(&mut stream, 2)).await;
+    assert_eq!(both.expect("the second waits for the reports"), [small(1), small(2)]);
+}
+
+#[tokio::test]
+async fn a_guest_gets_what_it_was_sent_before_a_hangup_and_nothing_after() {
+    let host = Party::new(1);
+    let mut shell = host.start(&[]);
+    for _ in 0..50 {
+        let mut stream = host.raw_call().await.unwrap();
+        let guest = connected(&mut shell).await;
+        // Its first heartbeat shows that the link is being served.
+        assert_eq!(stream.read_u32_le().await.unwrap(), 0);
+        let send = |number| Action::Send(vec![guest], small(number));
+        shell.notes().send(Note::DoAll(vec![send(1), Action::Hangup(guest), send(2)])).await.unwrap();
+        assert_eq!(frames(&mut stream, 2).await, [small(1)]);
+        assert!(matches!(next(&mut shell).await, Event::Disconnected(_)));
+    }
+}
+
+/// The next messages on a guest's connection, up to so many or to its end.
+async fn frames(stream: &mut Stream, most: usize) -> Vec<Message> {
+    let mut messages = Vec::new();
+    while messages.len() < most
+        && let Ok(length) = stream.read_u32_le().await
+    {
+        let mut bytes = vec![0; length as usize];
+        stream.read_exact(&mut bytes).await.unwrap();
+        messages.extend((length > 0).then(|| borsh::from_slice::<Message>(&bytes).unwrap()));
+    }
+    messages
+}

@@ -44,6 +44,7 @@ pub(crate) struct CallersThreads {
     pub door: Runtime,
     /// For the handshakes of listed peers.
     pub listed: Runtime,
+    /// These leave half the processors to the links that are up, however many call at once.
     pub handshakes: Runtime,
     pub guests: Runtime,
 }
@@ -58,7 +59,7 @@ impl CallersThreads {
         Ok(Self {
             door: runtime("door-io", 1)?,
             listed: runtime("listed-io", 1)?,
-            handshakes: runtime("handshake-io", 4)?,
+            handshakes: runtime("handshake-io", rayon::current_num_threads().div_ceil(2).min(4))?,
             guests: runtime("guest-io", 4)?,
         })
     }

@@ -3,6 +3,10 @@
 //! The handshake shows only that the peer holds *some* key. Whose key that is, is decided before any byte is sent or
 //! believed, in `connect`.
 
+// Tests and fuzzers take this file by its path.
+#[path = "socket.rs"]
+mod socket;
+
 use std::io;
 use std::sync::Arc;
 
@@ -16,17 +20,17 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, Signer};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig};
 use rustls::{SignatureAlgorithm, SignatureScheme};
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use socket::Socket;
 
 /// The DER that comes before an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
 const KEY_INFO: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 const PROTOCOL: &[u8] = b"quillmark/1";
-/// rustls asks the socket for 4 KB at a time.
-const READ_AHEAD_BYTES: usize = 64 << 10;
 
-pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+/// It is boxed, as every future that it passes through would keep room for a copy.
+pub(crate) type Stream = Box<TlsStream<Socket>>;
 
 pub(crate) struct Tls {
     connector: TlsConnector,
@@ -64,24 +68,19 @@ impl Tls {
     /// The caller's side of a handshake, and the key that the other side proved.
     pub async fn connect(&self, socket: TcpStream) -> io::Result<(Stream, VerifyingKey)> {
         let name = ServerName::from(socket.peer_addr()?.ip());
-        with_key(self.connector.connect(name, tuned(socket)?).await?.into())
+        with_key(self.connector.connect(name, Socket::new(socket)?).await?.into())
     }
 
     /// The listener's side of a handshake, and the key that the caller proved.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, VerifyingKey)> {
-        with_key(self.acceptor.accept(tuned(socket)?).await?.into())
+        with_key(self.acceptor.accept(Socket::new(socket)?).await?.into())
     }
 }
 
-fn tuned(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(READ_AHEAD_BYTES, socket))
-}
-
-fn with_key(stream: Stream) -> io::Result<(Stream, VerifyingKey)> {
+fn with_key(stream: TlsStream<Socket>) -> io::Result<(Stream, VerifyingKey)> {
     let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let key = presented.ok_or(Error::NoCertificatesPresented).and_then(key_in).map_err(io::Error::other)?;
-    Ok((stream, key))
+    Ok((Box::new(stream), key))
 }
 
 fn key_in(key_info: &CertificateDer<'_>) -> Result<VerifyingKey, Error> {

@@ -8,7 +8,7 @@ use qm_protocol::{Admission, ArchiveId, Blueprint, Keyring, Kind, Recipient, Val
 
 use super::*;
 use crate::link::Lane;
-use crate::links::{Admitted, Links};
+use crate::links::Links;
 use crate::pass::PassKey;
 use crate::threads::CallersThreads;
 
@@ -116,7 +116,7 @@ fn strangers_at_a_few_addresses_cannot_hold_the_guests_places_against_another() 
     let links = Links::new(settings, drop).unwrap();
     let call = |host: u8| {
         let admitted = links.admit(SigningKey::from_seed(&[9; 32]).public(), Some([10, 0, 0, host].into()), false);
-        admitted.ok().map(|admitted| admitted.link)
+        admitted.ok()
     };
     let flood = || (0..100).filter_map(|nth| call(nth % 2)).count();
     assert_eq!(flood(), 8);
@@ -449,9 +449,8 @@ async fn a_listed_peer_waits_for_no_strangers_handshake_and_no_other_peers() {
 async fn a_link_ends_if_only_its_bulk_lane_falls_silent_and_not_if_that_is_only_idle() {
     let link_of = |number| {
         let links = Links::new(Party::new(number).settings, drop).unwrap();
-        let Admitted { link, drain } =
-            links.admit(SigningKey::from_seed(&[9; 32]).public(), Some([10, 0, 0, 1].into()), true).unwrap();
-        move |stream| async move { link.move_frames(&links, Lane::Bulk, stream, drain).await }
+        let link = links.admit(SigningKey::from_seed(&[9; 32]).public(), Some([10, 0, 0, 1].into()), true).unwrap();
+        move |stream| async move { link.move_frames(&links, Lane::Bulk, stream).await }
     };
     let (near, far) = tokio::io::duplex(MB);
     let idle = async { tokio::join!(link_of(1)(near), link_of(2)(far)) };
