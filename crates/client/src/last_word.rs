@@ -107,6 +107,10 @@ impl Client {
 
     /// Begins a turn if it now can, and says whether it did.
     pub(crate) fn take_turn(&mut self, out: &mut Out) -> bool {
+        // A life that is displaced and returns before its first slot has the same one again, and yet another turn.
+        if self.own_from().is_none() {
+            self.speech.turn = None;
+        }
         let Some(from) = self.own_from().filter(|_| self.turn().is_none()) else { return false };
         let accounts = self.wallet.accounts.len();
         if self.config.has_no_secrets {
@@ -171,5 +175,35 @@ impl Client {
         let inbox = self.inboxes.get(&slot)?;
         let table = inbox.view(&self.places[Subject::Packets as usize], inbox.packets_root()?);
         (0..self.wallet.accounts.len()).all(|index| table.get(index).is_some()).then_some(table)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use qm_market::TraderId;
+    use qm_primitives::SigningKey;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_life_that_is_displaced_and_returns_before_its_first_slot_is_told_of_a_new_turn() {
+        let (stage, account) = (Stage::new(|_| {}), Account::Trader(TraderId(0)));
+        let (link, accounts) = (SigningKey::from_seed(&[1; 32]).public(), vec![(account, stage.keyring.trader(0))]);
+        let config = Config { keeps_words: true, ..Config::default() };
+        let (mut client, out) = (Client::new(stage.venue, link, accounts, config, None, [2; 32]).unwrap(), &mut vec![]);
+        // The result of slot 3 comes so late that it is cleared only from slot 10.
+        client.certify(Slot(3), Slot(10), out);
+        client.claim_account(Slot(3));
+        client.speech.known = Some((Slot(9), vec![LastWord::default()]));
+        assert!(client.take_turn(out));
+        client.give_word(account, Slot(9), 7).unwrap();
+
+        client.fence.move_on(Slot(5));
+        assert!(!client.take_turn(out) && client.wants_words());
+        // A result holds its own packet again.
+        client.fence = Default::default();
+        assert!(client.take_turn(out) && client.awaits_answer(), "it goes on with the old turn, and says nothing");
     }
 }
