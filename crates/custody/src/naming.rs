@@ -8,12 +8,15 @@ use qm_market::{Direction, Transfer};
 use qm_protocol::{NamingKey, PaymentTerms};
 
 use crate::Books;
+use crate::books::is_unnamed;
 
 /// Why a transfer is neither new nor a repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Clash {
     /// The reference is that of this deposit, which has other terms.
     Reference(Instructed),
+    /// It may be this deposit, which has its terms, and whose name may be under a key that the books have lost.
+    Twin(Instructed),
     /// The account has used the number for other terms, or left it behind.
     Number,
     /// The consent is for another venue. If that was a predecessor, it did not take it.
@@ -44,9 +47,21 @@ impl Books {
             }
             None => {
                 self.note_reference(key.name(reference), reference);
-                self.check_has_names(ledger).map(|()| None)
+                self.check_has_names(ledger)?;
+                self.unreadable_twin(ledger, transfer).map_or(Ok(None), |twin| Err(Clash::Twin(twin)))
             }
         }
+    }
+
+    /// A deposit with these terms whose reference the books lack, and which an earlier custodian's key may have named. The ledger
+    /// says neither when a decree replaced a key, nor whose it was, and a succession can replace any.
+    fn unreadable_twin(&self, ledger: &Ledger, transfer: Transfer) -> Option<Instructed> {
+        let inherited = ledger.venue().predecessor().map_or(0, |estate| estate.end.next_instruction);
+        let is_earlier = |number| number < inherited || !ledger.posts().revoked.is_empty();
+        self.fates(ledger).into_values().map(|(taken, _)| taken).find(|taken| {
+            let may_be_under_a_lost_key = is_earlier(taken.sequence) && !is_unnamed(ledger, taken.sequence);
+            taken.transfer == transfer && may_be_under_a_lost_key && self.reference(taken).is_none()
+        })
     }
 
     /// The instruction that this withdrawal repeats, if any, at this venue or an earlier one.

@@ -255,6 +255,28 @@ fn a_name_with_other_terms_is_refused_and_a_reference_outlasts_the_custodians_ke
 }
 
 #[test]
+fn lost_books_and_a_new_key_credit_no_old_deposit_again() {
+    for by_decree in [true, false] {
+        let (mut world, mut disk) = (World::new(Stage::opened()), String::new());
+        world.finish(world.start(&disk), &mut disk);
+        let heir = world.stage.keyring.trader(20);
+        if by_decree {
+            let (key, auditor) = (heir.identity.public(), world.stage.keyring.trader(21).identity.public());
+            let decree = world.stage.decree(qm_protocol::Appointment::Custodian { key, auditor });
+            world.stage.block(vec![decree]);
+        } else {
+            world.stage.until(|ledger| ledger.backlog() == 0);
+            world.succeed(&mut [&mut disk]);
+        }
+        let (Script { books: mut lost, ledger, .. }, key) = (world.start(""), NamingKey::of(&heir));
+        let taken = lost.fate(&ledger, 0).unwrap().0;
+        assert_eq!(lost.find_deposit(&ledger, key, DEPOSIT, WIRE), Err(Clash::Twin(taken)));
+        assert_eq!(lost.find_deposit(&ledger, key, Transfer { amount: 71, ..DEPOSIT }, "wire 4472"), Ok(None));
+        assert_eq!(world.start(&disk).books.find_deposit(&ledger, key, DEPOSIT, "wire 4472"), Ok(None));
+    }
+}
+
+#[test]
 fn transfers_that_the_ledger_has_forgotten_are_repeats_to_the_books_and_stop_an_old_copy() {
     let stage = Stage::new(|it| (it.terms.challenge_slots, it.shape.transfers) = (2, 32)).open().with_auditor();
     let (mut world, mut disk) = (World::new(stage), String::new());

@@ -81,7 +81,7 @@ enum Task {
         reference: String,
         // An override: it lets books that lack old transfers give a deposit. Off by default, as a repeat of one of those
         // would be credited twice. Use it only if no archive has them. See journal/vouchers.md.
-        /// State that this reference is not among the old transfers that the books lack, if no archive has those
+        /// State that this reference is not among the old transfers that the books lack, if no archive has those or their key is gone
         #[arg(long)]
         never_credited: bool,
     },

@@ -42,6 +42,11 @@ pub fn clash(ledger: &Ledger, clash: Clash, transfer: Transfer) -> Error {
         Clash::Reference(taken) => {
             format!("that reference has other terms. The ledger has {}", describe_transfer(ledger.venue(), &taken))
         }
+        Clash::Twin(taken) => format!(
+            "the ledger has {}. The books lack its reference, and it may be from an earlier key, so this may be a repeat. If your \
+             bank's records show another payment, add --never-credited",
+            describe_transfer(ledger.venue(), &taken)
+        ),
         Clash::Number => format!(
             "{account} has used this consent's number for other terms, or left it far behind. If `transfers` shows that \
              another consent was for the same withdrawal, use that one. If not, its owner must give a new consent, whose \

@@ -13,12 +13,12 @@ use crate::operate::wording::{self, SAFE_TO_REPEAT};
 use qm_home::output::{remark, tell};
 
 impl Session {
-    /// `is_new` is a person's word that the reference is not among old transfers that the books lack.
+    /// `is_new` is a person's word that the reference is not among old transfers that the books lack, or cannot read.
     pub(super) async fn deposit(&mut self, transfer: Transfer, reference: &str, is_new: bool) -> Result<()> {
         let (key, Transfer { account, holding, amount, .. }) = (NamingKey::of(&self.secrets), transfer);
         let command = Command::Deposit(Deposit { account, holding, amount, name: key.name(reference) });
         let find = |books: &mut Books, ledger: &Ledger| match books.find_deposit(ledger, key, transfer, reference) {
-            Err(Clash::Lacking(_)) if is_new => Ok(None),
+            Err(Clash::Lacking(_) | Clash::Twin(_)) if is_new => Ok(None),
             found => found.map_err(|clash| wording::clash(ledger, clash, transfer)),
         };
         let (taken, is_repeat) = self.give_once(command, &[], find).await?;
