@@ -9,6 +9,7 @@ mod days;
 mod hearing;
 mod hold;
 mod lists;
+mod original;
 mod owed;
 mod readiness;
 mod versions;
@@ -43,7 +44,7 @@ pub const IN_DOUBT: &str = "the daemon lacks slots from before its start or from
     in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N. \
     Slots from before a succession come only by `quillmark succeed --ledger`";
 
-pub const LOST_IDS: &str = "the ledger shows that ids were cancelled or rejected which these records lack, and no slot names them. \
+pub const LOST_IDS: &str = "these records may lack ids that were cancelled or rejected, and that no slot names. \
     Until you run `quillmark resume`, the daemon takes only ids that begin `after:N:`, with a later `settled` for N";
 
 /// See the module.

@@ -22,7 +22,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
-use crate::line::Line;
+use crate::line::{Hold, Line};
 use crate::office::ROUNDS;
 use crate::{Keeper, Setup};
 
@@ -76,14 +76,24 @@ const SETTINGS: [&str; 5] = ["brakes", "halted", "tokens.json", "limits.toml", "
 
 impl Snapshot {
     pub fn of(home: &Path, folder: &Path) -> Self {
-        Self(qm_store::testing::back_up(folder), SETTINGS.map(|name| fs::read(home.join(name)).ok()))
+        Self(
+            qm_store::testing::back_up(folder),
+            SETTINGS.map(|name| Some(Hold::anonymous(name, fs::read(home.join(name)).ok()?))),
+        )
     }
 
     pub fn put_back_records(&self, folder: &Path) {
         qm_store::testing::restore(folder, &self.0);
     }
 
+    /// As a snapshot of the file system would.
     pub fn put_back_settings(&self, home: &Path) {
+        self.copy_settings(home);
+        Hold::pass_off(home).unwrap();
+    }
+
+    /// As `cp` would, into an empty folder.
+    pub fn copy_settings(&self, home: &Path) {
         for (name, bytes) in SETTINGS.iter().zip(&self.1) {
             _ = fs::remove_file(home.join(name));
             bytes.iter().for_each(|bytes| fs::write(home.join(name), bytes).unwrap());

@@ -152,6 +152,13 @@ pub fn write_privately(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
     finish(Draft::beside(path, PRIVATE), path, parts)
 }
 
+/// The same, for a file that describes itself: `contents` is shown the one that will be at `path`.
+pub fn write_privately_with(path: &Path, contents: impl FnOnce(&fs::Metadata) -> Vec<u8>) -> io::Result<()> {
+    let draft = Draft::beside(path, PRIVATE);
+    let contents = draft.as_ref().ok().map(|draft| draft.file.metadata()).transpose()?.as_ref().map(contents);
+    finish(draft, path, &[&contents.unwrap_or_default()])
+}
+
 fn finish(draft: io::Result<Draft>, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
     let written = draft.and_then(|draft| fs::rename(&draft.append(parts)?.path, path));
     written.and_then(|()| sync_parent(path)).map_err(|error| {

@@ -2,7 +2,8 @@
 //!
 //! The halt, the limits, the tokens and a maker's stops lie beside `data/`, so a backup of the records takes none of them off.
 //! One more file, `brakes`, gives them a new version at each change, and the ledger's [word](super::word) names that. So a folder
-//! that lacks a confirmed brake is found out, however it came to be.
+//! that lacks a confirmed brake is found out, however it came to be. A folder is also [told from a copy](super::original),
+//! which may lack a brake, or an id's ending, that the ledger never heard of.
 //!
 //! A daemon that holds sends only cover, and refuses named tokens. The owner's word ends that, and nothing else.
 
@@ -16,6 +17,7 @@ use qm_custody::checked;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::original::Identity;
 use super::versions::Versions;
 use crate::editions::OldEditions;
 use crate::line::Owed;
@@ -59,6 +61,11 @@ struct Kept {
     /// Hashes of the halt and of the tokens.
     #[serde(default)]
     bars: [Option<String>; 2],
+    /// That of the file that it was read from. Each write puts the new file's in its place.
+    original: Option<Identity>,
+    /// A start has found another, and nobody has answered for that.
+    #[serde(default)]
+    is_copy: bool,
     #[serde(flatten)]
     old: OldEditions,
 }
@@ -72,6 +79,12 @@ impl Kept {
     fn has_same_brakes(&self, other: &Self) -> bool {
         (self.accepted, self.revocations, &self.stops, &self.bounds, &self.bars)
             == (other.accepted, other.revocations, &other.stops, &other.bounds, &other.bars)
+    }
+
+    fn write(&self, path: &Path) -> io::Result<()> {
+        qm_net::write_privately_with(path, |file| {
+            checked::document(&Self { original: Some(Identity::of(file)), ..self.clone() }).into()
+        })
     }
 
     fn advance(&mut self, sealed: u64) {
@@ -107,6 +120,21 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Hold {
+    /// Has a file that a test has put back pass for the original, as it would in a snapshot of the file system.
+    #[cfg(feature = "testing")]
+    pub(crate) fn pass_off(home: &Path) -> io::Result<()> {
+        let path = home.join(FILE);
+        let kept = fs::read(&path).ok().and_then(|json| checked::read_document::<Kept>(&json).ok());
+        kept.map_or(Ok(()), |kept| kept.write(&path))
+    }
+
+    /// A file's bytes with an identity that no file has, so that a test can compare states. Others' are left as they are.
+    #[cfg(feature = "testing")]
+    pub(crate) fn anonymous(name: &str, bytes: Vec<u8>) -> Vec<u8> {
+        let kept = checked::read_document::<Kept>(&bytes).ok().filter(|_| name == FILE);
+        kept.map_or(bytes, |kept| checked::document(&Kept { original: Some(Identity::default()), ..kept }).into())
+    }
+
     pub(super) fn open(home: &Path, mark: &Mark, reach_slots: u64) -> io::Result<Self> {
         let path = home.join(FILE);
         let (found, damage) = match fs::read(&path).map(|json| checked::read_document::<Kept>(&json)) {
@@ -121,6 +149,9 @@ impl Hold {
             ..Kept::default()
         });
         kept.hash_files(home);
+        kept.is_copy |= kept.original.map(|named| named.is_at(&path)).transpose()? == Some(false);
+        // No file has this one, so each start writes.
+        kept.original = Some(Identity::default());
         let is_elsewhere =
             mark.brakes.is_some_and(|named| kept.edition.folder != named.folder || kept.edition.count < named.count);
         // A backup of format 2 has no such file to put over this one.
@@ -160,7 +191,7 @@ impl Hold {
         let Some(shared) = self.0.as_ref().filter(|_| self.read(|it| it.kept != it.on_disk)) else { return Ok(()) };
         let _writing = lock(&shared.writing);
         let (path, kept) = (shared.home.join(FILE), self.read(|state| state.kept.clone()));
-        qm_net::write_privately(&path, &[checked::document(&kept).as_bytes()])
+        kept.write(&path)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display())))?;
         lock(&shared.state).on_disk = kept;
         Ok(())
@@ -236,6 +267,16 @@ impl Hold {
         }
     }
 
+    /// Holds if the folder is a copy, unless its owner keeps one to fail over to. It says whether that is news to this life.
+    pub(super) fn hold_a_copy(&self, has_standby: bool) -> bool {
+        self.edit(|kept| kept.is_copy &= !has_standby);
+        let is_news = self.read(|state| state.kept.is_copy && !state.is_checked);
+        if self.read(|state| state.kept.is_copy) {
+            self.begin("its folder is a copy");
+        }
+        is_news
+    }
+
     pub(super) fn set_checked(&self) {
         self.0.iter().for_each(|shared| lock(&shared.state).is_checked = true);
     }
@@ -274,8 +315,10 @@ impl Hold {
 
     /// The owner has answered for all that came before this venue's first slot, too.
     pub(super) fn end(&self, first_slot: qm_market::Slot) {
+        let is_checked = self.read(|state| state.is_checked);
         self.edit(|kept| {
             (kept.held, kept.has_left) = (None, false);
+            kept.is_copy &= !is_checked;
             kept.old.confirm_before(first_slot);
         });
     }

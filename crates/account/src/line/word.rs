@@ -66,7 +66,7 @@ pub struct Said {
     versions: Versions<RECORDS_BITS>,
     /// The numbers of the [retired ids](super::owed) that no result holds yet.
     pub owed: Range<u64>,
-    /// Other records owed such ids before this slot, and no person has waived that.
+    /// Other records owed such ids, or may have, before this slot, and no person has waived that.
     pub lost_ids_before: Option<Slot>,
 }
 
@@ -120,7 +120,7 @@ pub(super) struct Exchange {
     has_own_version: bool,
     /// No packet in these has an order, a retired id or a quote.
     quiet: Range<Slot>,
-    /// The owner has answered for whatever the word names, until this life has had one of its own sealed.
+    /// The owner has called it back, and answered for whatever the word names, until this life has had one of its own sealed.
     accepts_any: bool,
     /// A brake waits to be confirmed, so it speaks though it holds.
     insists: bool,
@@ -179,6 +179,9 @@ impl Line {
         self.exchange.known = Some((as_of, word.brakes));
         if !self.note_sealed(as_of, word.brakes) {
             Number::read(word.brakes).into_iter().for_each(|number| self.compare(as_of, number));
+        }
+        if self.hold.hold_a_copy(self.has_standby) && matches!(self.account, Account::Trader(_)) {
+            self.mark.said.lost_ids_before = Some(as_of.next());
         }
         self.hold.set_checked();
         // A maker's fills bear on no id. Its caps wait for them by themselves.
@@ -326,12 +329,16 @@ impl Line {
         }
     }
 
-    /// Takes the owner's word that the brakes are as they should be.
+    /// Takes the owner's word that the brakes are as they should be, once it is known whether they are in doubt. A daemon that
+    /// has left can learn nothing more, and says that it holds.
     pub fn confirm_brakes(&mut self) -> Result<Status, Problem> {
         let had_left = self.hold.has_left();
+        if let Some(why) = self.why_unread().filter(|_| !had_left) {
+            return Err(Code::NotReady.because(format!("{why}. Nothing was confirmed: try again in a few slots")));
+        }
         let number = self.exchange.known.and_then(|(_, word)| Number::read(word));
         number.into_iter().for_each(|number| self.hold.accept(number.brakes));
-        self.exchange.accepts_any |= !self.is_word_read();
+        self.exchange.accepts_any |= had_left;
         self.hold.end(self.first_slot);
         if had_left {
             self.prompt_commands.push(Command::Leave(false));

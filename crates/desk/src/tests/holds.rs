@@ -223,6 +223,38 @@ fn a_daemon_that_awaits_its_turn_beside_another_leaves_for_a_brake_and_never_for
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "it hangs up just if it lacks a brake")]
+fn relays_cannot_tell_whether_one_of_two_daemons_lacks_a_brake() {
+    let has_left = [false, true].map(|has_brake| {
+        let mut first = at_home();
+        let copy = first.snapshot();
+        if has_brake {
+            first.halts();
+        }
+        let mut second = first.standby(&copy, 9);
+        second.hear(Report::HeldBack(Slot(12), Declined::Displaced(Slot(12))));
+        second.has_left
+    });
+    assert!(has_left[0] == has_left[1], "it hangs up just if it lacks a brake");
+}
+
+#[test]
+fn the_brakes_cannot_be_confirmed_before_the_daemon_knows_whether_it_lacks_one() {
+    let mut rig = at_home();
+    let snapshot = rig.snapshot();
+    rig.halts();
+    rig.ledger.is_down = true;
+    let mut rig = rig.roll_back(&snapshot, 9);
+    assert_eq!(rig.line.confirm_brakes().err().map(|problem| problem.code), Some(Code::NotReady));
+    rig.hear_last_word(8, true);
+    assert!(rig.is_held());
+    assert_eq!(rig.submit(request("a", 0)), Err(Code::DeskHalted));
+    rig.line.confirm_brakes().unwrap();
+    assert_eq!(rig.submit(request("a", 0)), Ok(true));
+}
+
 #[test]
 fn a_held_daemon_that_meets_another_leaves() {
     let mut rig = at_home();
@@ -467,4 +499,66 @@ fn a_flipped_bit_anywhere_in_the_file_of_brakes_has_the_daemon_hold() {
 fn a_desk_that_is_carried_over_as_the_latest_takes_no_order_as_unread_slots_may_show_a_halt() {
     let mut rig = of_format_3().succeed(qm_account::testing::estate(12, 15), true);
     assert!(rig.submit(request("a", 0)).is_err(), "it trades");
+}
+
+#[test]
+fn a_copy_of_the_folder_undoes_no_halt_and_takes_no_id_that_the_ledger_never_heard_of() {
+    for has_standby in [false, true] {
+        let mut rig = at_home();
+        let backup = rig.snapshot();
+        rig.submit(request("a", 0)).unwrap();
+        rig.ledger.is_down = true;
+        rig.halts();
+        rig.hear(Report::Cancelled(ME, Slot(10)));
+        assert_eq!(rig.ticket("a").state, OrderState::Unfilled);
+
+        backup.copy_settings(&rig.line.home);
+        backup.put_back_records(rig.folder.path());
+        let mut rig = rig.crash(9).crash(9);
+        (rig.line.has_standby, rig.ledger.is_down) = (has_standby, false);
+        rig.hear_last_word(8, true);
+        if has_standby {
+            assert_eq!(rig.crash(9).submit(request("b", 0)), Ok(true), "a failover needs its owner");
+            continue;
+        }
+        let mut rig = rig.crash(9);
+        assert_eq!(rig.submit(request("after:9:b", 0)), Err(Code::DeskHalted));
+        rig.line.confirm_brakes().unwrap();
+        rig.commit();
+        let mut rig = rig.crash(9);
+        assert_eq!(
+            [request("a", 0), request("after:8:b", 0)].map(|it| rig.submit(it)),
+            [Err(Code::NotReady), Ok(true)]
+        );
+        rig.line.waive_doubts();
+        rig.commit();
+        assert!(rig.crash(9).line.mark.said.lost_ids_before.is_none());
+    }
+}
+
+/// A known issue. No seal follows the ending, so the ledger and the folder are as if the order had never been taken.
+#[test]
+#[should_panic(expected = "it is taken again")]
+fn an_id_that_was_told_unfilled_before_the_next_seal_is_not_taken_after_a_snapshot() {
+    let mut rig = at_home();
+    let snapshot = rig.snapshot();
+    rig.submit(request("a", 0)).unwrap();
+    rig.ledger.is_down = true;
+    rig.keeper.cancel(&mut rig.line, "a", "owner").unwrap();
+    rig.hear(Report::Cancelled(ME, Slot(10)));
+    assert_eq!(rig.ticket("a").state, OrderState::Unfilled);
+    rig.ledger.is_down = false;
+    assert!(rig.roll_back(&snapshot, 9).submit(request("a", 0)) != Ok(true), "it is taken again");
+}
+
+/// The same, for a halt whose caller was told `not_saved`.
+#[test]
+#[should_panic(expected = "it trades")]
+fn a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot() {
+    let mut rig = at_home();
+    let snapshot = rig.snapshot();
+    rig.ledger.is_down = true;
+    rig.halts();
+    rig.ledger.is_down = false;
+    assert!(rig.roll_back(&snapshot, 9).submit(request("a", 0)).is_err(), "it trades");
 }

@@ -256,3 +256,26 @@ fn an_order_that_waited_in_a_paused_desks_socket_is_not_rejected_as_a_standby_ma
         assert_eq!((of_type(&booked(&caller), "F").len(), last_status(&caller, "a")), (1, "9".into()));
     }
 }
+
+/// A known issue. No seal follows the endings, and the engine begins its numbers again.
+#[test]
+#[should_panic(expected = "both are taken again")]
+fn ids_that_were_canceled_or_rejected_before_the_next_seal_are_not_taken_after_a_snapshot() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+    let snapshot = desk.snapshot();
+    desk.ledger.is_down = true;
+    caller.ask(&mut desk, &[&order("a", 1), "F|11=x|41=a", &order("b", 0)]);
+    desk.hear(qm_client::Report::Cancelled(conversations::ME, qm_market::Slot(10)));
+    caller.hear(&mut desk);
+    assert_eq!(["a", "b"].map(|id| last_status(&caller, id)), ["4", "8"]);
+
+    desk.ledger.is_down = false;
+    let mut desk = desk.roll_back(&snapshot, 9);
+    desk.line.uptime = desk.line.span(10);
+    caller.log_on(&mut desk);
+    caller.ask(&mut desk, &[&order("a", 1), &order("b", 2)]);
+    let taken = desk.keeper.working().len();
+    assert!(taken < 2, "both are taken again");
+    assert_eq!(taken, 0);
+}

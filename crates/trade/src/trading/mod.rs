@@ -108,9 +108,11 @@ impl Trading {
                 target.print_done(&status, |_| "It cannot know the ids that traded in slots that it lacks, so send no id that you have used before.\n".into())
             }
             Self::ConfirmBrakes(target) => {
-                let status: Status = target.connect()?.post("/v1/confirm-brakes", &())?;
-                target
-                    .print_done(&status, |_| "The daemon goes on with the brakes and tokens that it has now.\n".into())
+                let (held, status) = target.confirm_brakes()?;
+                let ended = held.map(|why| format!("It had said: {why}.\n")).unwrap_or_default();
+                target.print_done(&status, |_| {
+                    format!("{ended}The daemon goes on with the brakes and tokens that it has now.\n")
+                })
             }
             Self::Rule(rule) => rule.run(),
             Self::Balances(target) => target.print(&target.connect()?.get("/v1/balances")?, show::holdings),

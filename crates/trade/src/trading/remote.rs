@@ -152,6 +152,20 @@ impl Target {
         })
     }
 
+    /// Ends a hold, once the daemon has found out whether it has one. It gives also why it had.
+    pub fn confirm_brakes(&self) -> Result<(Option<String>, Status)> {
+        let (remote, began) = (self.connect()?, Instant::now());
+        let is_early =
+            |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::NotReady);
+        loop {
+            let held = remote.get::<Status>("/v1/status")?.held;
+            match remote.post("/v1/confirm-brakes", &()) {
+                Err(error) if is_early(&error) && began.elapsed() < PATIENCE => std::thread::sleep(REPEAT),
+                answer => return Ok((held, answer?)),
+            }
+        }
+    }
+
     pub fn maker(&self) -> Result<Remote> {
         let remote = self.connect()?;
         ensure!(remote.is_maker()?, NOT_A_MAKER);

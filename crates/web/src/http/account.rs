@@ -48,6 +48,8 @@ async fn clear_alarm<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<
 }
 
 /// Ends the hold of a daemon whose folder may have lacked a brake, once its owner has checked them. It ends nothing else.
+///
+/// It is `not_ready` in the daemon's first slots, until that knows whether it holds.
 #[utoipa::path(post, path = "/v1/confirm-brakes", responses(
     (status = 200, body = Status, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),

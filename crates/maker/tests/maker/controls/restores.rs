@@ -198,3 +198,57 @@ fn the_reset_after_a_copy_that_leaves_no_trace_leaves_a_used_cap_used() {
     rig.is_reset();
     assert!(!rig.play(12, 10_000), "it has a new window");
 }
+
+#[test]
+fn a_maker_whose_folder_is_a_copy_quotes_nothing_until_its_brakes_are_confirmed() {
+    for how in ["in its place", "over it, after a start", "over it, after a pull that the ledger lacks"] {
+        let mut rig = rig(rules("", ""));
+        let (file, backup) = (rig.line.home.join("brakes"), rig.snapshot());
+        let bytes = fs::read(&file).unwrap();
+        rig.ledger.is_down = true;
+        match how {
+            "in its place" => fs::rename(&file, file.with_added_extension("old")).unwrap(),
+            "over it, after a start" => rig = rig.crash(9),
+            _ => rig.call(|quoter, line, now| Ok(quoter.pull(line, now))),
+        }
+        fs::write(file, bytes).unwrap();
+        backup.put_back_records(rig.folder.path());
+        // Its first life ends before it has reached the venue.
+        let mut rig = rig.crash(9);
+        rig.ledger.is_down = false;
+        let mut rig = rig.crash(9).crash(9);
+        rig.is_reset();
+        assert!(!rig.play(10, 10_000) && rig.withheld().contains("confirm-brakes"), "{how}");
+        rig.line.confirm_brakes().unwrap();
+        assert!(rig.play(11, 10_000) && rig.crash(11).line.status().held.is_none(), "{how}");
+    }
+}
+
+/// One that starts on a copy of another's folder.
+fn standby(is_declared: bool) -> Rig<Quoter> {
+    let (first, mut standby) = (rig(rules("", "")), rig(rules("", "")));
+    first.snapshot().copy_settings(&standby.line.home);
+    (standby.ledger, standby.ledger.is_down) = (first.ledger, true);
+    let mut standby = standby.restore(&first.backup(), 9);
+    (standby.line.has_standby, standby.ledger.is_down) = (is_declared, false);
+    standby.hear_last_word(8, true);
+    standby
+}
+
+#[test]
+fn neither_a_restart_nor_a_declared_failover_holds_a_maker() {
+    assert!(rig(rules("", "")).crash(9).crash(9).play(10, 10_000));
+    for is_declared in [true, false] {
+        assert_eq!(standby(is_declared).play(10, 10_000), is_declared);
+    }
+}
+
+/// P155, a known issue. Nothing tells the first from a crash, or the second from a failover.
+#[test]
+#[should_panic(expected = "they quote: [true, true]")]
+fn a_maker_that_lacks_no_confirmed_brake_is_held_after_a_snapshot_or_a_restore_beside_a_declared_standby() {
+    let first = rig(rules("", ""));
+    let snapshot = first.snapshot();
+    let quote = [first.crash(9).roll_back(&snapshot, 9), standby(true)].map(|mut rig| rig.play(10, 10_000));
+    assert!(quote == [false; 2], "they quote: {quote:?}");
+}
