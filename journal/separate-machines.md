@@ -125,3 +125,13 @@ Row t passes all three checkers. The others fail `check.py` and `check_faults.py
 
 ## The final code
 **The question.** With the ceiling on jobs, the shorter transit and warmed links, what are the full-size waits at 2, 20 and 40 ms, and do the promises hold while nodes fail or lie? One machine cannot show distance or a node with eight cores of its own.
+
+## Own links, 20 ms apart
+**The questions, written before the machines were borrowed.** One 32-core machine is full with the nodes alone, so it cannot also hold 80,000 links and a delay.
+
+1. With a link for each trader, and a relay for each 2,500, where does a slot's time go at the full and the fast venue?
+2. Is format 4 slower than format 3 where each server has its own machine, and if so at which server?
+3. What do the circuit of 18 rounds and the cheaper relays each gain there?
+
+The smallest set that answers them has seven nodes of eight cores, four validators, sixteen relays, and sixteen machines for the traders, as fewer dropped their packets.
+[The tables](where-the-time-goes.md) have the answers.

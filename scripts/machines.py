@@ -28,11 +28,13 @@ import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+import gauges
+
 SCRIPTS = Path(__file__).resolve().parent
 FIRST_PORT = 7400
 # A machine's servers take three ports each, from its first. The last machine's meeting point is above any of them.
 MEETING_PORT_OFFSET = 60
-TRADERS_A_PROCESS = 2_500
+TRADERS_A_PROCESS = TRADERS_A_RELAY = 2_500
 PATIENCE_TO_START, PATIENCE_TO_GATHER = 1800, 180  # seconds
 SMALL_TABLES = ("run.json", "slots.csv", "slashings.csv", "usage.csv", "traffic.csv", "outcomes.csv", "trace.csv")
 
@@ -41,16 +43,16 @@ def say(text):
     print(time.strftime("%H:%M:%S"), text, flush=True)
 
 
-def lay_out(machines, traders):
-    """Each machine's processes. With 16 or more, each server has a machine to itself: first the seven nodes, then the four
-    validators and the two relays. Traders fill the rest but the last, which has the makers, the prices and the recorder."""
+def lay_out(machines, traders, relays):
+    """Each machine's processes. If there are enough, each server has a machine to itself: first the seven nodes, then the
+    four validators and the relays. Traders fill the rest but the last, which has the makers, the prices and the recorder."""
     layout = [[] for _ in range(machines)]
     others = layout[7:] or layout
     for index in range(7):
         layout[index % machines].append(f"node{index}")
-    for place, server in enumerate([f"validator{i}" for i in range(4)] + ["relay0", "relay1"]):
+    for place, server in enumerate([f"validator{i}" for i in range(4)] + [f"relay{i}" for i in range(relays)]):
         others[place % len(others)].append(server)
-    clients = layout[13:-1] or others
+    clients = layout[11 + relays:-1] or others
     for index in range(max(2, len(clients), math.ceil(traders / TRADERS_A_PROCESS))):
         clients[index % len(clients)].append(f"traders{index}")
     layout[-1] += ["makers0", "prices0", "recorder0"]
@@ -119,7 +121,9 @@ class Run:
         options = shlex.split(self.args.workload)
         subprocess.run([sys.executable, SCRIPTS / "workload.py", "--out", self.workload, *options], check=True)
         traders = json.loads((self.workload / "venue.json").read_text())["traders"]
-        lines = [" ".join([host, *processes]) for host, processes in zip(self.hosts, lay_out(len(self.hosts), traders))]
+        layout = lay_out(len(self.hosts), traders, self.args.relays or max(2, math.ceil(traders / TRADERS_A_RELAY)))
+        lines = [" ".join([host, *processes]) for host, processes in zip(self.hosts, layout)]
+        (self.out / "processes.txt").write_text(" ".join(layout[self.args.index]) + "\n")
         (self.dir / "hosts").write_text("\n".join(lines) + "\n")
         say(f"preparing {lines[self.args.index]}")
         subprocess.run([self.program, "replay", "prepare", self.workload, "--hosts", self.dir / "hosts", "--seed", self.args.seed,
@@ -151,7 +155,8 @@ class Run:
             self.meet()
         try:
             if not (self.folder / "part" / "finished").exists():
-                subprocess.run([self.program, "replay", "host", self.folder], check=True)
+                with gauges.recording(self.out / "gauges.csv.gz"):
+                    subprocess.run([self.program, "replay", "host", self.folder], check=True)
         finally:
             for log in self.folder.glob("*/log"):
                 (self.out / f"{log.parent.name}.log.gz").write_bytes(gzip.compress(log.read_bytes()[-8 << 20:]))
@@ -236,7 +241,7 @@ def everywhere(args):
     """Runs `play` for each machine. Over ssh, paths must mean the same there as here."""
     def start(index, host):
         own = {"dir": args.dir / str(index), "out": args.out / str(index)} if args.verb == "local" else {}
-        names = ("dir", "out", "program", "seed", "workload", "replay")
+        names = ("dir", "out", "program", "seed", "relays", "workload", "replay")
         command = [SCRIPTS / "machines.py", "play", f"--index={index}", f"--hosts={','.join(args.hosts)}",
                    *(f"--{name}={own.get(name, getattr(args, name))}" for name in names), *["--set-clock"] * args.set_clock]
         if args.verb == "ssh":
@@ -263,6 +268,7 @@ def main():
     parser.add_argument("--out", type=Path, required=True, help="for what is worth keeping: logs, the verdict and the small tables")
     parser.add_argument("--program", type=Path, default=SCRIPTS.parent / "target/release/quillmark")
     parser.add_argument("--seed", default="1", help="of the keys")
+    parser.add_argument("--relays", type=int, default=0, help=f"how many, if not one for each {TRADERS_A_RELAY:,} traders")
     parser.add_argument("--workload", default="", help="options for workload.py")
     parser.add_argument("--replay", default="", help="options for `quillmark replay prepare`")
     # Waits are measured across machines, whose clocks were up to 100 ms apart in runs where they were not set. Off by
