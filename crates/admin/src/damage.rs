@@ -151,7 +151,7 @@ fn servers_and_daemons_files<'a>(stage: &'a Stage, home: PathBuf) -> Vec<(PathBu
     let disk = FolderDisk::inspect(&folder.data()).unwrap();
     disk.write("keys-0", &[7; 200]).unwrap();
     let replaced = [(RelayId(0), venue.genesis.validators[0].clone())].into();
-    write_relays(&relays, venue.id, &NewRelays { edition: 1, replaced }).unwrap();
+    write_relays(&relays, venue.id, &NewRelays { edition: 1, replaced, ..Default::default() }).unwrap();
     watch::remember(&lacks, 600).unwrap();
 
     let files = [genesis.clone(), keys, relays.clone(), lacks.clone()];

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use qm_primitives::{Digest, NODES, NodeId, Time, VerifyingKey};
 use qm_protocol::{
-    Action, ArchiveId, Core, EarlierRequest, Event, FromArchive, Holdings, Hole, Message, Peer, Progress, RelayId,
-    ToArchive, Urgency, Venue, Watermark, WorkerId,
+    Action, ArchiveId, Core, EarlierRequest, Event, FromArchive, Holdings, Hole, Message, Peer, Progress, ToArchive,
+    Urgency, Venue, Watermark, WorkerId,
 };
 use qm_record::{Expired, Record};
 
@@ -104,10 +104,19 @@ impl Archive {
         })
     }
 
-    fn start(&self, out: &mut Out) {
-        for (id, endpoint) in (0..).zip(&self.venue.genesis.relays).take(2) {
-            out.push(Action::Know { peer: Peer::Relay(RelayId(id)), endpoint: endpoint.clone(), dial: true });
+    /// It calls the first two that have not been retired.
+    fn know_relays(&self, out: &mut Out) {
+        let (genesis, relays) = (&self.venue.genesis, &self.copier.ledger().posts().relays);
+        let called = Vec::from_iter(relays.staying(genesis).take(2));
+        let others = relays.places(genesis).filter(|place| called.iter().all(|(id, _)| id != place));
+        out.extend(others.map(|id| Action::Forget(Peer::Relay(id))));
+        for (id, endpoint) in called {
+            out.push(Action::Know { peer: Peer::Relay(id), endpoint: endpoint.clone(), dial: true });
         }
+    }
+
+    fn start(&self, out: &mut Out) {
+        self.know_relays(out);
         let (venue, record, cache) = (&self.venue, &self.record, &self.cache);
         let expiry = Expiry::new(venue.clone(), record.clone(), self.config.keep_proofs);
         out.push(Action::Spawn(EXPIRY, Urgency::Now, Box::new(expiry)));
@@ -264,7 +273,10 @@ impl Archive {
         self.copier.lists.drain(..).for_each(|list| self.proofs.want(now, list));
         self.copier.stock_changes.drain(..).for_each(|change| self.proofs.stock_has_changed(now, &change));
         self.know_nodes(out);
-        self.copier.ledger().posts().relays.introduce(&mut self.relays_known, true, out);
+        let edition = self.copier.ledger().posts().relays.edition;
+        if std::mem::replace(&mut self.relays_known, edition) != edition {
+            self.know_relays(out);
+        }
         self.proofs.advance(now, out)?;
         if self.status_at <= now {
             self.status_at = now + STATUS_EVERY;

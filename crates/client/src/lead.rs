@@ -12,7 +12,7 @@ use std::time::Duration;
 use qm_market::Slot;
 use qm_protocol::{Peak, RelayId};
 
-use crate::client::report;
+use crate::client::{RelayState, report};
 use crate::{Client, Out, Report};
 
 /// It goes by a relay's margins once it has so many.
@@ -49,7 +49,9 @@ impl Client {
         }
         let (schedule, length) = (clock.schedule, clock.schedule.slot_length());
         let needs = self.relays.values().filter(|state| state.up && state.need.margins > 0);
-        let needs = needs.map(|state| if state.need.margins < LEAST_MARGINS { length } else { state.need.peak.0 });
+        // While a relay is on trial, the one that it would take over from still gets the packets.
+        let is_unknown = |state: &RelayState| state.need.margins < LEAST_MARGINS && !state.conduct.is_on_trial();
+        let needs = needs.map(|state| if is_unknown(state) { length } else { state.need.peak.0 });
         // A clock that is fast would need less, but may be put right at any moment.
         let needed =
             needs.max().unwrap_or(length).max(schedule.close(frozen).since(schedule.last_forward_time(frozen)));

@@ -37,6 +37,7 @@ mod keys;
 mod last_word;
 mod lead;
 mod lead_in;
+mod moving;
 mod outbox;
 mod quoting;
 mod reading;

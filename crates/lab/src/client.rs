@@ -10,15 +10,9 @@ use qm_net::{Meter, Settings, Shell};
 use qm_primitives::SigningKey;
 use qm_protocol::{Recipient, Secrets, Venue};
 
-/// Starts a client that reports every slot from the first. Clients with different `spread`s use different pairs of
-/// relays.
-pub fn start_client(
-    venue: &Arc<Venue>,
-    accounts: Vec<(Account, Secrets)>,
-    spread: usize,
-    meter: &Meter,
-) -> Result<Shell<Note>> {
-    let (client, settings) = new_client(venue, accounts, spread, Some(Slot(0)), meter, BTreeMap::new())?;
+/// Starts a client that reports every slot from the first.
+pub fn start_client(venue: &Arc<Venue>, accounts: Vec<(Account, Secrets)>, meter: &Meter) -> Result<Shell<Note>> {
+    let (client, settings) = new_client(venue, accounts, Some(Slot(0)), meter, BTreeMap::new())?;
     Ok(Shell::start(client, settings)?)
 }
 
@@ -26,12 +20,11 @@ pub fn start_client(
 pub fn new_client(
     venue: &Arc<Venue>,
     accounts: Vec<(Account, Secrets)>,
-    spread: usize,
     first: Option<Slot>,
     meter: &Meter,
     via: BTreeMap<String, String>,
 ) -> Result<(Client, Settings)> {
-    let relays = Config::usual_relays(venue, spread);
+    let relays = Vec::new();
     let config = Config { relays, resume: first, send_invalid_orders: true, has_no_secrets: true, ..Config::default() };
     let link = SigningKey::from_seed(&rand::random());
     let client = Client::new(venue.clone(), link.public(), accounts, config, None, rand::random())?;

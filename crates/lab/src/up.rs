@@ -14,7 +14,7 @@ use qm_home::output::tell;
 use qm_home::status_line::StatusLine;
 use qm_market::{Balances, Holding, TraderId};
 use qm_net::Ports;
-use qm_protocol::{Keyring, Secrets};
+use qm_protocol::{Keyring, Secrets, least_relays};
 use qm_serve::archive::run_archive;
 use qm_trade::daemon::{
     CONSOLE_ADDRESS, FIX_ADDRESS, FIX_NAME, MAKER_ADDRESS, Premises, RunConsole, RunMaker, RunTrader, TRADER_ADDRESS,
@@ -90,7 +90,7 @@ impl LocalVenue {
         staging: Staging,
         dir: Option<&Path>,
     ) -> Result<Self> {
-        let layout = Layout::loopback(size.traders, false)?;
+        let layout = Layout::loopback_with(least_relays(size.traders) + staging.decrees.added(), size.traders, false)?;
         let scratch = tempfile::Builder::new().prefix("quillmark-").tempdir()?;
         let staging = Staging { peak: Some(size.rate + workload.own_traders), ..staging };
         let folder = prepare(workload, &layout, &staging, keyring, dir.unwrap_or(scratch.path()))?.remove(0);

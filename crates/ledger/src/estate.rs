@@ -128,7 +128,7 @@ fn charter(venue: &Venue, posts: &Posts) -> Charter {
         proof: genesis.proof,
         slot_ms: genesis.terms.slot_ms,
         validators: genesis.validators.clone(),
-        relays: posts.relays.all(genesis).cloned().collect(),
+        relays: posts.relays.staying(genesis).map(|(_, relay)| relay.clone()).collect(),
         custodian: posts.custodian,
         price_source: posts.price_source,
     }

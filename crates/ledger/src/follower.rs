@@ -241,6 +241,13 @@ impl Follower {
         id
     }
 
+    /// Takes this peer as a source too, unless it is one.
+    pub fn add_source(&mut self, peer: Peer) {
+        if self.sources.iter().all(|source| source.peer != peer) {
+            self.sources.push(Source { peer, connected: false, heard: None, offer: None });
+        }
+    }
+
     /// A link is up. It ignores peers that are not its sources.
     pub fn connected<N>(&mut self, now: Time, peer: Peer, out: &mut Vec<Action<N>>) {
         let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) else { return };

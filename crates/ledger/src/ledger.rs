@@ -195,7 +195,10 @@ impl Ledger {
             Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
             Transaction::Countersignatures(given) => self.state.registry.record_countersignatures(given),
-            Transaction::Decree(decree) => self.state.registry.record_decree(&self.venue, &decree.body.appointment),
+            Transaction::Decree(decree) => {
+                let next_seal = safety.next_seal();
+                self.state.registry.record_decree(&self.venue, &decree.body.appointment, next_seal);
+            }
             Transaction::Veto(veto) => self.state.registry.record_veto(&veto.body),
             Transaction::Audited(audited) => safety.record_audited(audited.body.before),
             Transaction::KeptProof(kept) => safety.record_kept(cx, &kept.body, out),
@@ -259,6 +262,7 @@ impl Ledger {
         let skipped = safety.skip_outage(cx, out);
         self.state.checkpoint.1.0 += skipped;
         let State { registry, safety, .. } = &mut self.state;
+        registry.end_moves(safety.next_seal(), skipped);
         let rekeyed = registry.end_notices(safety.next_seal(), skipped);
         if !rekeyed.is_empty() {
             safety.last_words = safety.last_words.forgetting(rekeyed, safety.next_seal());

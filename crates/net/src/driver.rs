@@ -187,6 +187,7 @@ impl<Note: Send + 'static> Seat<Note> {
                 links.send([(peers, route(urgency, &message), message)]);
             }
             Action::Know { peer, endpoint, dial } => links.know(peer, endpoint, dial),
+            Action::Forget(peer) => links.forget(peer),
             Action::Hangup(peer) => links.link_to(peer).iter().for_each(|link| links.end(link, &LinkError::HungUp)),
             Action::Spawn(id, urgency, core) => self.driver.start_worker(id, urgency, core),
             Action::Tell(id, note) => {

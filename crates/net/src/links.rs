@@ -250,6 +250,16 @@ impl Links {
         table.known.insert(peer, Acquaintance { endpoint, dial, homes, last_called_from: None, pass_key, forgotten });
     }
 
+    pub fn forget(&self, peer: Peer) {
+        let mut table = self.table.write();
+        if let Some(old) = table.known.remove(&peer) {
+            old.forgotten.cancel();
+        }
+        if let Some(link) = table.up.get(&peer).cloned() {
+            self.remove(&mut table, &link, &LinkError::HungUp);
+        }
+    }
+
     /// Names the holder of `key`, and makes a link to it. It has called `from` that address, or else was called. The core is
     /// told at once, and frames move once the link is given its connection.
     pub fn admit(self: &Arc<Self>, key: VerifyingKey, from: Option<IpAddr>, two_lanes: bool) -> io::Result<Arc<Link>> {

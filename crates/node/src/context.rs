@@ -9,7 +9,7 @@ use borsh::BorshSerialize;
 use qm_ledger::{EpochRecord, Ledger, OpenCall};
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
-use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, RelayId, Says, Secrets, Transaction};
+use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, Says, Secrets, Transaction};
 use qm_protocol::{Body, Step, Urgency, ValidatorId, Venue, WorkerId, bears, disk_trouble};
 use zeroize::Zeroizing;
 
@@ -134,7 +134,8 @@ impl<'a> Context<'a> {
     }
 
     pub fn relays(&self) -> impl Iterator<Item = Peer> + use<> {
-        (0..self.own.venue.genesis.relays.len()).map(|id| Peer::Relay(RelayId(id as u16)))
+        let serving = self.ledger.posts().relays.serving(&self.own.venue.genesis);
+        Vec::from_iter(serving.map(|(id, _)| Peer::Relay(id))).into_iter()
     }
 
     /// Sends a body to this node's share of the validators and relays.

@@ -1,13 +1,13 @@
 //! Who signs transfers and prices, and who relays. The genesis file names the first holders, and its **trustee**, whose
-//! key is kept offline, replaces one by a [`Decree`].
+//! key is kept offline, replaces one by a [`Decree`]. It also adds and retires relays.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_primitives::{Statement, VerifyingKey};
 
-use crate::{Action, Endpoint, Genesis, Peer, RelayId, Secrets};
+use crate::{Endpoint, NewRelays, RelayId, Secrets};
 
 /// The trustee's word. It is numbered apart from the custodian's instructions, so a thief of that key cannot hold it up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +31,9 @@ pub enum Appointment {
     Relay(RelayId, Endpoint),
     Trustee(VerifyingKey),
     SecondAuditor(VerifyingKey),
+    /// It gets the lowest place that is free.
+    AddedRelay(Endpoint),
+    RetiredRelay(RelayId),
 }
 
 /// Who holds each post.
@@ -52,15 +55,6 @@ pub struct Posts {
     pub revoked: BTreeSet<VerifyingKey>,
 }
 
-/// The relays that have taken the places of some in the genesis file.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct NewRelays {
-    /// How many times one has been replaced.
-    pub edition: u64,
-    /// By place.
-    pub replaced: BTreeMap<RelayId, Endpoint>,
-}
-
 impl Statement for Decree {
     const DOMAIN: &'static str = "quillmark decree";
 }
@@ -71,14 +65,16 @@ impl Appointment {
         Self::Custodian { key: secrets.identity.public(), auditor: secrets.auditor().identity.public() }
     }
 
-    /// The new holder's.
-    pub fn key(&self) -> VerifyingKey {
+    /// The new holder's, if there is one.
+    pub fn key(&self) -> Option<VerifyingKey> {
         match *self {
             Self::PriceSource(key)
             | Self::Custodian { key, .. }
             | Self::SecondAuditor(key)
             | Self::Trustee(key)
-            | Self::Relay(_, Endpoint { key, .. }) => key,
+            | Self::Relay(_, Endpoint { key, .. })
+            | Self::AddedRelay(Endpoint { key, .. }) => Some(key),
+            Self::RetiredRelay(_) => None,
         }
     }
 }
@@ -93,27 +89,12 @@ impl fmt::Display for Decree {
             Appointment::SecondAuditor(_) => "the second auditor".into(),
             Appointment::Relay(id, endpoint) => format!("relay{}, at {:?},", id.0, endpoint.address),
             Appointment::Trustee(_) => "the trustee".into(),
+            Appointment::AddedRelay(endpoint) => format!("one more relay, at {:?},", endpoint.address),
+            Appointment::RetiredRelay(id) => format!("relay{}", id.0),
         };
-        write!(f, "decree {}: {post} has the key {}", self.number, hex::encode(self.appointment.key().0))
-    }
-}
-
-impl NewRelays {
-    /// Every relay, in order.
-    pub fn all<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = &'a Endpoint> {
-        (0..).map(RelayId).zip(&genesis.relays).map(|(id, first)| self.replaced.get(&id).unwrap_or(first))
-    }
-
-    /// Has a process know them, unless it knows this edition or a later.
-    pub fn introduce<N>(&self, known_edition: &mut u64, dial: bool, out: &mut Vec<Action<N>>) {
-        if *known_edition < self.edition {
-            *known_edition = self.edition;
-            let know = |(&id, endpoint): (_, &Endpoint)| Action::Know {
-                peer: Peer::Relay(id),
-                endpoint: endpoint.clone(),
-                dial,
-            };
-            out.extend(self.replaced.iter().map(know));
+        match self.appointment.key() {
+            Some(key) => write!(f, "decree {}: {post} has the key {}", self.number, hex::encode(key.0)),
+            None => write!(f, "decree {}: {post} is retired", self.number),
         }
     }
 }

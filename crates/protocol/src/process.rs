@@ -113,6 +113,8 @@ pub enum Action<Note> {
         /// Whether this side keeps a link to it up, or waits to be called.
         dial: bool,
     },
+    /// Ends any link to this peer, and calls it no more. From now on its key is a stranger's.
+    Forget(Peer),
     /// Ends a link.
     Hangup(Peer),
     /// Starts a worker, which may take long over an event without holding up the main core.

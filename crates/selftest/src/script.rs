@@ -220,7 +220,9 @@ fn intervene(stage: &mut Stage) {
     stage.block(vec![Transaction::Veto(keyring.trader(1).identity.sign(&stage.venue.id, veto))]);
     stage.block(vec![stage.audited(Slot(1)), stage.audited(stage.ledger.next_verdict())]);
     let relay = Appointment::Relay(RelayId(0), keyring.relay(2).endpoint("new:1"));
-    for appointment in [relay, Appointment::PriceSource(keyring.trader(13).identity.public())] {
+    let (added, retired) =
+        (Appointment::AddedRelay(keyring.relay(3).endpoint("new:2")), Appointment::RetiredRelay(RelayId(1)));
+    for appointment in [relay, added, retired, Appointment::PriceSource(keyring.trader(13).identity.public())] {
         stage.block(vec![stage.decree(appointment); 2]);
     }
 }
@@ -245,7 +247,7 @@ mod tests {
         }
         let transfers = Vec::from_iter(stage.ledger.settled_transfers().map(|settled| settled.took_effect));
         assert_eq!(transfers, [true, true, false, true]);
-        assert_eq!((stage.ledger.measures().rekeyed.len(), stage.ledger.posts().next_decree), (1, 2));
+        assert_eq!((stage.ledger.measures().rekeyed.len(), stage.ledger.posts().next_decree), (1, 4));
         let by_later_epoch = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { epoch, .. }) if *epoch > FIRST);
         assert!(stage.bulletins().any(by_later_epoch) && !stage.refusals().is_empty() && !stage.snapshots.is_empty());
         assert!(stage.bulletins().any(|bulletin| matches!(bulletin, Bulletin::Spare(_))));

@@ -52,6 +52,8 @@ pub struct Plan {
     pub new_epoch: Option<(u64, NodeSet)>,
     /// The decrees and measures, if there are any.
     pub emergencies: Option<crate::Emergencies>,
+    /// Each with its slot, in order, and not with emergencies. If there are any, the clients choose their own relays.
+    pub relay_decrees: Vec<(u64, crate::RelayDecree)>,
     /// How long an epoch serves, if not for a day.
     pub rotation_slots: Option<u32>,
     // Lets a short run reach pruning, and show that disks stay flat. Off by default, so that servers keep what real
@@ -202,6 +204,7 @@ impl Plan {
             latecomers: NodeSet::EMPTY,
             new_epoch: None,
             emergencies: None,
+            relay_decrees: Vec::new(),
             rotation_slots: None,
             history_slots: None,
             tapped: false,

@@ -216,6 +216,8 @@ impl Run {
                 for (role, command) in self.flow.commands(&self.cast, &self.record.plan, slot) {
                     self.command(role, signed_anew(&self.cast, &self.record.ledger, command));
                 }
+                let decree = crate::relays::due(&self.record.plan, &self.cast.keyring, &self.record.ledger, slot);
+                decree.into_iter().for_each(|decree| self.command(Role::Feed, decree));
             }
             Cue::Orders(slot) => {
                 for (trader, order) in self.flow.orders(self.record.plan.demand, slot) {

@@ -58,7 +58,7 @@ pub struct Premises {
     /// The number of a user of this machine who may show any token, besides root and the daemon's own user
     #[arg(long = "trust-uid", value_name = "UID")]
     trusted_uids: Vec<u32>,
-    /// The relays to use, by their places in the genesis file. For a trader, all but the first stand by [default: two, chosen by the account's number]
+    /// The relays to use, by their places, whatever others are added or retired. For a trader, all but the first stand by [default: two, chosen by the account's number]
     #[arg(long, value_delimiter = ',')]
     relays: Vec<u16>,
     /// How long before each close to send. Less takes orders until later, and needs a true clock and near relays
@@ -176,8 +176,7 @@ impl Premises {
         let users = Users::read(file.clone()).with_context(|| format!("cannot use {}", file.display()))?;
         let users = users.trusting(self.trusted_uids.clone());
         let (account, tenure) = crate::own_account::find(&folder, &venue, secrets.identity.public()).await?;
-        let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
-        let relays = relays.into_iter().map(RelayId).collect();
+        let relays = self.relays.iter().copied().map(RelayId).collect();
         let (via, send_lead) = (config.via, self.send_lead_ms.or(config.send_lead_ms).map(Duration::from_millis));
         let setup = Setup {
             tenure,
@@ -353,13 +352,4 @@ fn parse_fix_name(name: &str) -> Result<String, &'static str> {
 fn read_profile(file: &Path, listing: &Listing) -> Result<Profile> {
     let text = qm_api::read_if_present(file).with_context(|| format!("cannot read {}", file.display()))?;
     Profile::from_toml(&text.unwrap_or_default(), listing).with_context(|| format!("{} is wrong", file.display()))
-}
-
-/// Spreads accounts over the relays.
-fn usual_relays(venue: &Venue, account: Account) -> Vec<u16> {
-    let number = match account {
-        Account::Trader(trader) => trader.0 as usize,
-        Account::Maker(maker) => maker.0.into(),
-    };
-    qm_client::Config::usual_relays(venue, number).into_iter().map(|relay| relay.0).collect()
 }

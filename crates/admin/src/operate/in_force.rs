@@ -4,7 +4,7 @@ use std::fmt;
 
 use qm_ledger::Ledger;
 use qm_market::Account;
-use qm_protocol::{Endpoint, NewKey};
+use qm_protocol::{Endpoint, Move, NewKey, RelayId};
 use serde::Serialize;
 
 /// Keys are in hex, as in each `public.json`.
@@ -14,10 +14,26 @@ pub struct InForce {
     next_decree: u64,
     custodian: String,
     price_source: String,
-    relays: Vec<Endpoint>,
+    relays: Vec<Relay>,
     halted_assets: Vec<String>,
     frozen: Vec<String>,
     new_keys: Vec<Rekeying>,
+}
+
+#[derive(Serialize)]
+struct Relay {
+    place: u16,
+    #[serde(flatten)]
+    endpoint: Endpoint,
+    #[serde(flatten)]
+    stage: Option<Moving>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Moving {
+    JoiningUntilSlot(u64),
+    LeavingUntilSlot(u64),
 }
 
 #[derive(Serialize)]
@@ -48,12 +64,21 @@ impl InForce {
         };
         let given = measures.rekeyed.iter().map(|((it, from), new)| rekeying(it, new, Stage::FromEpoch(from.0)));
         let noticed = measures.notices.iter().map(|(it, (ends, new))| rekeying(it, new, Stage::VetoUntilSlot(ends.0)));
+        let moving = |it: &Move| match (it, it.ends()?) {
+            (Move::Joining(_), ends) => Some(Moving::JoiningUntilSlot(ends.0)),
+            (_, ends) => Some(Moving::LeavingUntilSlot(ends.0)),
+        };
+        let relay = |(id, endpoint): (RelayId, &Endpoint)| Relay {
+            place: id.0,
+            endpoint: endpoint.clone(),
+            stage: posts.relays.moves.get(&id).and_then(moving),
+        };
         Self {
             trustee: posts.trustee.map(|key| hex::encode(key.0)),
             next_decree: posts.next_decree,
             custodian: hex::encode(posts.custodian.0),
             price_source: hex::encode(posts.price_source.0),
-            relays: posts.relays.all(genesis).cloned().collect(),
+            relays: posts.relays.serving(genesis).map(relay).collect(),
             halted_assets: measures.halted.iter().map(|asset| genesis.symbols[asset.index()].clone()).collect(),
             frozen: measures.frozen.keys().map(name).collect(),
             new_keys: given.chain(noticed).collect(),
@@ -69,8 +94,13 @@ impl fmt::Display for InForce {
         }
         if self.next_decree > 0 {
             writeln!(f, "custodian {}\nprices    {}", self.custodian, self.price_source)?;
-            for (id, relay) in self.relays.iter().enumerate() {
-                writeln!(f, "relay{id:<5}{} at {:?}", hex::encode(relay.key.0), relay.address)?;
+            for Relay { place, endpoint, stage } in &self.relays {
+                write!(f, "relay{place:<5}{} at {:?}", hex::encode(endpoint.key.0), endpoint.address)?;
+                match stage {
+                    Some(Moving::JoiningUntilSlot(slot)) => writeln!(f, ". Traders come to it until slot {slot}"),
+                    Some(Moving::LeavingUntilSlot(slot)) => writeln!(f, ". Retired: keep it running until slot {slot}"),
+                    None => writeln!(f),
+                }?;
             }
         }
         for (heading, names) in [("halted", &self.halted_assets), ("frozen", &self.frozen)] {

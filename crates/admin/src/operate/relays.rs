@@ -28,7 +28,7 @@ impl FindRelays {
         let ledger = Reader::connect(&venue, via).await?.ledger;
         let relays = &ledger.posts().relays;
         write_relays(&file, venue.id, relays).with_context(|| format!("cannot write {}", file.display()))?;
-        relays.all(&venue.genesis).enumerate().for_each(|(id, relay)| tell!("relay{id}  {:?}", relay.address));
+        relays.serving(&venue.genesis).for_each(|(id, relay)| tell!("relay{}  {:?}", id.0, relay.address));
         tell!("They are noted in {}, which is read at the next start.", file.display());
         Ok(())
     }

@@ -12,9 +12,7 @@ use anyhow::Result;
 use qm_ledger::Ledger;
 use qm_net::{Settings, Shell};
 use qm_primitives::{SigningKey, Time};
-use qm_protocol::{
-    Action, Core, Endpoint, Event, LedgerMessage, Message, Peer, Recipient, RelayId, ValidatorId, Venue,
-};
+use qm_protocol::{Action, Core, Endpoint, Event, LedgerMessage, Message, Peer, Recipient, ValidatorId, Venue};
 
 /// A server has at least this long to answer, and at least so many blocks, which matters if they are slow.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -58,10 +56,9 @@ struct Heard {
 
 impl RollCall {
     fn new(ledger: &Ledger) -> Self {
-        let (venue, replaced) = (ledger.venue().clone(), &ledger.posts().relays.replaced);
+        let venue = ledger.venue().clone();
         let validators = (0..=u8::MAX).map(|id| Peer::Validator(ValidatorId(id))).zip(&venue.genesis.validators);
-        let relays = (0..=u16::MAX).map(RelayId).zip(&venue.genesis.relays);
-        let relays = relays.map(|(id, first)| (Peer::Relay(id), replaced.get(&id).unwrap_or(first)));
+        let relays = ledger.posts().relays.serving(&venue.genesis).map(|(id, relay)| (Peer::Relay(id), relay));
         let servers = BTreeMap::from_iter(validators.chain(relays).map(|(peer, endpoint)| (peer, endpoint.clone())));
         Self { after: ledger.height(), silent: servers.keys().copied().collect(), servers, venue }
     }
@@ -104,6 +101,8 @@ impl Core for RollCall {
 #[cfg(test)]
 mod tests {
     use qm_ledger::testing::Stage;
+
+    use qm_protocol::RelayId;
 
     use super::*;
 

@@ -139,11 +139,7 @@ impl ReadMissed {
         // Another key's epochs would read as noise.
         let tenure =
             last.tenure(&key).filter(|(owner, _)| *owner == account).map(|(_, epochs)| epochs).unwrap_or_default();
-        let config = Config {
-            tenure: Some((tenure.start, Slot(0))),
-            relays: Config::usual_relays(&venue, 0),
-            ..Config::default()
-        };
+        let config = Config { tenure: Some((tenure.start, Slot(0))), ..Config::default() };
         let mut client = Client::new(venue.clone(), key, vec![(account, secrets)], config, None, rand::random())?;
         disks.show_past(&last, slots, |past| match past {
             Past::Refused(slots) => print(&Missed::Refused(slots)),

@@ -164,7 +164,8 @@ fn a_client_with_the_wrong_keys_or_relays_does_not_start() {
     let stolen = vec![(Account::Trader(TraderId(0)), rig.keyring.trader(1))];
     assert!(matches!(start(stolen, Config::default()), Some(SetupError::Keys(_))));
     assert!(matches!(start(rig.traders(99..100), Config::default()), Some(SetupError::Account(_))));
-    assert!(matches!(start(vec![], Config { relays: vec![], ..Config::default() }), Some(SetupError::Relays(2))));
+    let relays = vec![qm_protocol::RelayId(2)];
+    assert!(matches!(start(vec![], Config { relays, ..Config::default() }), Some(SetupError::Relays(2))));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod last_words;
 mod lead;
 mod making;
 mod measures;
+mod moving;
 mod pads;
 mod privacy;
 mod recovery;

@@ -65,7 +65,7 @@ fn a_trader_whose_relays_are_all_gone_trades_once_it_is_told_of_a_new_one() {
     let decree = Decree { number: 0, appointment: Appointment::Relay(RelayId(0), heir.clone()) };
     rig.backstage().pool.push(Transaction::Decree(rig.keyring.trustee().identity.sign(&rig.venue.id, decree)));
     rig.run_to(6, 400);
-    let relays = qm_protocol::NewRelays { edition: 1, replaced: [(RelayId(0), heir)].into() };
+    let relays = qm_protocol::NewRelays { edition: 1, replaced: [(RelayId(0), heir)].into(), ..Default::default() };
     rig.tell(alice, qm_client::Command::Relays(relays.into()));
     rig.run_to(18, 400);
     rig.order(alice, 20, buy(7));

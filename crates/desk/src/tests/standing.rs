@@ -7,7 +7,11 @@ use super::*;
 fn a_daemon_says_what_concerns_its_account_and_remembers_new_relays_across_a_crash() {
     let [own, other] = [0, 1].map(|id| Account::Trader(TraderId(id)));
     let mut rig = Rig::new(own, |line| Blotter::load(TraderId(0), line).unwrap());
-    let relays = NewRelays { edition: 1, replaced: [(RelayId(0), rig.venue.genesis.validators[0].clone())].into() };
+    let relays = NewRelays {
+        edition: 1,
+        replaced: [(RelayId(0), rig.venue.genesis.validators[0].clone())].into(),
+        ..Default::default()
+    };
     let mut status_after = |account| {
         let (halted, frozen, notices) = (vec![Asset(1)], vec![account], vec![(account, Slot(900))]);
         rig.hear(Report::Standing(

@@ -58,7 +58,7 @@ impl Audience {
     /// Waits for the venue to open.
     pub async fn arrive(mut local: LocalVenue, (trader, secrets): (TraderId, qm_protocol::Secrets)) -> Result<Self> {
         let (venue, meter) = (local.host.venue.clone(), Meter::default());
-        let client = start_client(&venue, vec![(Account::Trader(trader), secrets)], 0, &meter)?;
+        let client = start_client(&venue, vec![(Account::Trader(trader), secrets)], &meter)?;
         let observer = start_observer(&venue, &Meter::default())?;
         let auditor = Auditor::new(venue.clone(), Scope::default(), Vec::new());
         let auditor = Watch::start(auditor, audit::live_source(&venue, Default::default(), None, &Meter::default())?);

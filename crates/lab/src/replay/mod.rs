@@ -28,7 +28,7 @@ pub struct Replay {
     /// Keep the processes' folders, with their logs, here [default: a temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// How many relays to run [default: the fewest that `genesis` allows]
+    /// How many relays to start with [default: the fewest that `genesis` allows]
     #[arg(long, value_name = "COUNT")]
     relays: Option<usize>,
     #[command(flatten)]
@@ -105,7 +105,8 @@ async fn on_loopback(
     make_room(record)?;
     let scratch = tempfile::Builder::new().prefix("quillmark-").tempdir()?;
     let traders = workload.traders.len() as u32;
-    let layout = Layout::loopback_with(relays.unwrap_or(least_relays(traders)), traders, true)?;
+    let relays = relays.unwrap_or(least_relays(traders)) + staging.decrees.added();
+    let layout = Layout::loopback_with(relays, traders, true)?;
     let folders = prepare(&workload, &layout, staging, &Keyring::new(&rand::random()), dir.unwrap_or(scratch.path()))?;
     drop(workload);
     let part = host(&folders[0]).await?;

@@ -66,7 +66,7 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
     let (mut clients, via) = (Vec::new(), folder.config()?.via);
     let start = if wallets.len() > 1 { Shell::start_among_many } else { Shell::start };
     for (number, wallet) in wallets.into_iter().enumerate() {
-        let (client, settings) = new_client(&venue, wallet, member.index + number, resume, meter, via.clone())?;
+        let (client, settings) = new_client(&venue, wallet, resume, meter, via.clone())?;
         let mut client = start(client, settings)?;
         let reporter = reporter.clone();
         clients.push(client.notes());

@@ -19,6 +19,7 @@ use qm_protocol::{Schedule, Venue};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use super::curtain::{Company, Curtain};
+use super::decrees::Posting;
 use super::faults::{harms, split_from};
 use super::part::sync_tree;
 use super::process::Process;
@@ -48,6 +49,7 @@ pub struct Host {
     inflicted: Vec<(Member, Harm, Instant, Duration)>,
     folder: PathBuf,
     processes: Vec<Process>,
+    posting: Posting,
     /// A client with no accounts.
     watcher: Shell<Note>,
     steps: Interval,
@@ -67,9 +69,10 @@ impl Host {
         steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut host = Self {
             processes: plan.members.iter().map(|&member| Process::new(folder, member)).collect(),
-            watcher: start_client(&venue, Vec::new(), 0, &Meter::default())?,
+            watcher: start_client(&venue, Vec::new(), &Meter::default())?,
             progress,
             inflicted: Vec::new(),
+            posting: Posting::default(),
             folder: folder.to_owned(),
             venue,
             plan,
@@ -239,6 +242,7 @@ impl Host {
             let late = Time::now() - schedule.slot_length() * self.plan.fault_phase / 100;
             (late + schedule.slot_length() >= schedule.first_close).then(|| schedule.open_slot(late))
         });
+        self.posting.tend(&self.folder, &self.plan.decrees, slot)?;
         self.inflicted.retain(|&(.., since, length)| since.elapsed() < length);
         let faults: &[Fault] = &self.plan.faults;
         self.processes.iter_mut().try_for_each(|process| {

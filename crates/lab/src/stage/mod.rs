@@ -7,6 +7,7 @@
 
 mod crowd;
 mod curtain;
+mod decrees;
 mod diary;
 mod faults;
 mod host;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_admin::audit::issue_auditor_key;
 use qm_home::folder::{Config, Folder, read_text};
-use qm_market::{MakerId, TraderId};
+use qm_market::{MakerId, Slot, TraderId};
 use qm_matching::{Matching, Shape};
 use qm_primitives::encode;
 use qm_proof::Params;
@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::curtain::Company;
+use super::decrees::Decrees;
 use super::faults::stock_needed;
 use super::layout::Machine;
 use super::part::sync_tree;
@@ -62,6 +63,9 @@ pub struct Staging {
     /// Give each simulated trader a client and connections of its own
     #[arg(long)]
     pub own_connections: bool,
+    /// The relays that are added or retired.
+    #[command(flatten)]
+    pub decrees: Decrees,
     // Lets `demo`, which turns it on, compare an order's slot with idle ones. Off by default, as a recorded run counts
     // anyway. Turn it on to read the counts of a run that is not recorded. journal/operating.md has the demonstration.
     /// Has each process write down its traffic, even if the run is not recorded.
@@ -84,6 +88,7 @@ impl Staging {
             threads: None,
             memory_gb: None,
             own_connections: false,
+            decrees: Decrees::default(),
             count_traffic: false,
             archive: None,
         }
@@ -101,6 +106,9 @@ pub struct Plan {
     pub peak: u32,
     /// Every machine's faults, as they also say which evidence to wait for.
     pub faults: Vec<Fault>,
+    /// The slots in which this machine posts the decrees in its folder.
+    #[serde(default)]
+    pub decrees: Vec<Slot>,
     /// See [`Staging::fault_phase`].
     pub fault_phase: u32,
     /// See [`Staging::own_connections`].
@@ -151,12 +159,15 @@ pub fn prepare(
         ensure!(layout.machine_of(*target).is_some(), "faults.csv names {target}, which the venue does not have");
     }
     let peak = staging.peak.unwrap_or(workload.peak());
-    let genesis = qm_selftest::record(blueprint(workload, layout, staging, peak)?.found(keyring))?.genesis.to_json();
+    let venue = qm_selftest::record(blueprint(workload, layout, staging, peak)?.found(keyring))?;
+    let genesis = venue.genesis.to_json();
     let write_machine = |machine: &Machine| {
         let folder = into.join(&machine.name);
         ensure!(!folder.exists(), "{} is left from another run: remove it, or choose another folder", folder.display());
         fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        let has_prices = machine.members.iter().any(|member| member.role == Role::Prices);
         let plan = Plan {
+            decrees: if has_prices { staging.decrees.sign(&venue, layout, keyring, &folder)? } else { Vec::new() },
             members: machine.members.clone(),
             slots: (layout.count(Role::Recorder) > 0).then_some(workload.cues.len() as u64),
             peak,
@@ -169,8 +180,10 @@ pub fn prepare(
         plan.write(&folder)?;
         fs::write(folder.join("genesis.json"), &genesis)?;
         for &member in &machine.members {
+            let is_added = member.role == Role::Relay && member.index >= venue.genesis.relays.len();
             let config = Config {
                 genesis: "../genesis.json".into(),
+                listen: is_added.then(|| layout.addresses(Role::Relay).swap_remove(member.index)),
                 monitor: machine.port(member).map(|port| format!("127.0.0.1:{}", port + 2)),
                 threads: staging.threads,
                 memory_gb: staging.memory_gb.filter(|_| member.role == Role::Node),
@@ -185,7 +198,7 @@ pub fn prepare(
             };
             write_member(workload, layout, keyring, member, &config, &folder)?;
         }
-        if machine.members.iter().any(|member| member.role == Role::Prices) {
+        if has_prices {
             let archives = staging.archive.iter().cloned().collect();
             let config = Config { genesis: "../genesis.json".into(), archives, ..Config::default() };
             issue_auditor_key(&Folder::create(folder.join(CUSTODIAN), &config, &[keyring.custodian()])?)?;
@@ -202,8 +215,13 @@ pub fn prepare(
 fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32) -> Result<Blueprint> {
     let stock = staging.stock.unwrap_or_else(|| stock_needed(&workload.faults, workload.cues.len() as u64));
     let (traders, makers) = (workload.traders.len() as u32, workload.makers.len() as u16);
-    let (relays, least) = (layout.addresses(Role::Relay), least_relays(traders));
-    ensure!(relays.len() >= least, "{traders} traders need at least {least} relays, and not {}", relays.len());
+    let (mut relays, least) = (layout.addresses(Role::Relay), least_relays(traders));
+    relays.truncate(staging.decrees.founding_relays(layout));
+    ensure!(
+        relays.len() >= least,
+        "{traders} traders need at least {least} relays from the start, and not {}",
+        relays.len()
+    );
     let mut terms = Terms::new(staging.slot_ms);
     if staging.archive.is_some() {
         terms.keep_proofs_slots = TRIAL_PROOF_MS.div_ceil(staging.slot_ms);

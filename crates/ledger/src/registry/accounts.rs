@@ -206,7 +206,8 @@ impl Registry {
     pub fn key_is_taken(&self, venue: &Venue, key: &VerifyingKey) -> bool {
         let (genesis, posts) = (&venue.genesis, &self.posts);
         self.operators.contains(key)
-            || genesis.validators.iter().chain(posts.relays.all(genesis)).any(|endpoint| endpoint.key == *key)
+            || genesis.validators.iter().any(|endpoint| endpoint.key == *key)
+            || posts.relays.serving(genesis).any(|(_, endpoint)| endpoint.key == *key)
             || [posts.custodian, posts.price_source]
                 .iter()
                 .chain(&posts.trustee)

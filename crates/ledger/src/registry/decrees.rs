@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
+use qm_market::Slot;
 use qm_primitives::Signed;
-use qm_protocol::{Appointment, Decree, NewRelays, Posts, Venue};
+use qm_protocol::{Appointment, Decree, Move, NewRelays, Posts, Venue};
 
 use super::Registry;
+use super::relays::check_address;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
-
-/// Every client is sent a new relay's address again and again.
-const MAX_ADDRESS_BYTES: usize = 259;
 
 pub(super) fn first_posts(venue: &Venue) -> Posts {
     let genesis = &venue.genesis;
@@ -32,13 +31,6 @@ impl Registry {
         valid_if(by_trustee, "the decree is not signed by this venue's trustee")?;
         early_if(*number > posts.next_decree, "a decree with a lower number is missing")?;
         let mut only_moves = false;
-        if let Appointment::Relay(id, endpoint) = appointment {
-            let holder = posts.relays.all(&venue.genesis).nth(id.0.into());
-            valid_if(holder.is_some(), "the venue has no such relay")?;
-            let is_address = endpoint.has_port() && endpoint.address.len() <= MAX_ADDRESS_BYTES;
-            valid_if(is_address, "the relay's address is not host:port")?;
-            only_moves = holder.is_some_and(|holder| holder.key == endpoint.key);
-        }
         match appointment {
             Appointment::Custodian { key, auditor } => {
                 valid_if(
@@ -47,12 +39,19 @@ impl Registry {
                 )?;
             }
             Appointment::SecondAuditor(_) => valid_if(!posts.auditors.is_empty(), "the venue has no first auditor")?,
-            _ => {}
+            Appointment::Relay(id, endpoint) => {
+                self.check_relay(venue, *id).and(check_address(endpoint))?;
+                only_moves = posts.relays.get(&venue.genesis, *id).is_some_and(|holder| holder.key == endpoint.key);
+            }
+            Appointment::AddedRelay(endpoint) => self.check_addition(venue, endpoint)?,
+            Appointment::RetiredRelay(id) => self.check_retirement(venue, *id)?,
+            Appointment::PriceSource(_) | Appointment::Trustee(_) => {}
         }
-        valid_if(only_moves || !self.key_is_taken(venue, &appointment.key()), "that key is in use, or has been")
+        let is_taken = appointment.key().is_some_and(|key| self.key_is_taken(venue, &key));
+        valid_if(only_moves || !is_taken, "that key is in use, or has been")
     }
 
-    pub fn record_decree(&mut self, venue: &Venue, appointment: &Appointment) {
+    pub fn record_decree(&mut self, venue: &Venue, appointment: &Appointment, next_seal: Slot) {
         let posts = Arc::make_mut(&mut self.posts);
         posts.next_decree += 1;
         let replaced = match appointment {
@@ -66,14 +65,19 @@ impl Registry {
                 Some(std::mem::replace(&mut posts.custodian, *key))
             }
             Appointment::Relay(id, endpoint) => {
-                let holder = posts.relays.all(&venue.genesis).nth(id.0.into()).map(|holder| holder.key);
-                posts.relays.replaced.insert(*id, endpoint.clone());
-                (posts.relays.edition, self.has_standing) = (posts.relays.edition + 1, true);
+                let holder = posts.relays.get(&venue.genesis, *id).map(|holder| holder.key);
+                self.change_relays().replaced.insert(*id, endpoint.clone());
+                holder
+            }
+            Appointment::AddedRelay(endpoint) => return self.add_relay(venue, endpoint, next_seal),
+            Appointment::RetiredRelay(id) => {
+                let holder = posts.relays.get(&venue.genesis, *id).map(|holder| holder.key);
+                self.change_relays().moves.insert(*id, Move::Leaving(next_seal));
                 holder
             }
             Appointment::SecondAuditor(key) => posts.auditors.splice(1.., [*key]).next(),
             Appointment::Trustee(key) => posts.trustee.replace(*key),
         };
-        posts.revoked.extend(replaced.filter(|&key| key != appointment.key()));
+        Arc::make_mut(&mut self.posts).revoked.extend(replaced.filter(|&key| Some(key) != appointment.key()));
     }
 }

@@ -11,6 +11,7 @@ mod floor;
 mod measures;
 mod names;
 mod references;
+mod relays;
 mod spares;
 
 use std::collections::BTreeSet;

@@ -83,3 +83,70 @@ fn a_relay_can_move_or_be_replaced_and_no_successor_can_bring_its_old_key_back()
     assert!(Venue::new(genesis.clone()).unwrap_err().to_string().contains("a decree has replaced"));
     Venue::new(Genesis { relays, ..genesis }).unwrap();
 }
+
+fn add(stage: &Stage, key: usize) -> Transaction {
+    stage.decree(Appointment::AddedRelay(stage.keyring.relay(key).endpoint("new:1")))
+}
+
+fn retire(stage: &Stage, place: u16) -> Transaction {
+    stage.decree(Appointment::RetiredRelay(RelayId(place)))
+}
+
+fn serving(stage: &Stage) -> Vec<u16> {
+    stage.ledger.posts().relays.serving(&stage.venue.genesis).map(|(id, _)| id.0).collect()
+}
+
+#[test]
+fn a_relay_is_added_and_another_retired_which_serves_until_its_traders_have_moved() {
+    let mut stage = Stage::opened();
+    assert!(is_invalid(&stage, &retire(&stage, 0)), "two are the fewest");
+    assert!(is_invalid(&stage, &add(&stage, 1)), "that key has a place");
+    assert!(is_invalid(&stage, &stage.decree(Appointment::AddedRelay(stage.keyring.relay(2).endpoint("portless")))));
+    let addition = add(&stage, 2);
+    accept(&mut stage, addition);
+    assert!([2, 3].iter().all(|&place| is_invalid(&stage, &retire(&stage, place))), "joining, and no relay");
+    let retirement = retire(&stage, 0);
+    accept(&mut stage, retirement);
+    let heir = stage.decree(Appointment::Relay(RelayId(0), stage.keyring.relay(3).endpoint("new:2")));
+    assert!([retire(&stage, 0), retire(&stage, 1), heir].iter().all(|decree| is_invalid(&stage, decree)));
+    let staying = [1, 2].map(|index| stage.keyring.relay(index).identity.public());
+    assert!(stage.ledger.estate().unwrap().venue.relays.iter().map(|relay| relay.key).eq(staying));
+
+    let ends = stage.ledger.posts().relays.moves[&RelayId(0)].ends().unwrap();
+    stage.until(|ledger| ledger.next_seal().next() == ends);
+    assert_eq!(serving(&stage), [0, 1, 2]);
+    stage.slots(9);
+    assert_eq!(serving(&stage), [1, 2]);
+    let relays = stage.ledger.posts().relays.clone();
+    assert_eq!(relays.moves, [(RelayId(0), Move::Vacant)].into());
+    assert!(stage.bulletins().any(|it| matches!(it, Bulletin::Standing(it) if it.relays == relays)));
+
+    assert!(is_invalid(&stage, &add(&stage, 0)), "a retired key never comes back");
+    let addition = add(&stage, 3);
+    accept(&mut stage, addition);
+    assert_eq!(serving(&stage), [0, 1, 2]);
+}
+
+#[test]
+fn an_outage_does_not_use_up_the_time_that_traders_have_to_move() {
+    let mut stage = Stage::opened();
+    for decree in [(|stage| add(stage, 2)) as fn(&Stage) -> _, |stage| retire(stage, 0)] {
+        let decree = decree(&stage);
+        accept(&mut stage, decree);
+    }
+    stage.now = stage.now + stage.venue.genesis.terms.span(1_000);
+    stage.until(|ledger| ledger.next_seal() > Slot(1_000));
+    assert_eq!(serving(&stage), [0, 1, 2]);
+    stage.slots(MOVE_SLOTS);
+    assert_eq!(serving(&stage), [1, 2]);
+}
+
+#[test]
+fn decrees_add_only_so_many_relays() {
+    let mut stage = Stage::opened();
+    for key in 2..130 {
+        let addition = add(&stage, key);
+        accept(&mut stage, addition);
+    }
+    assert!(is_invalid(&stage, &add(&stage, 130)));
+}

@@ -371,6 +371,7 @@ impl World {
                     self.happenings.push(Happening::Sent(id, Box::new(message)));
                 }
                 Effect::Know { peer, key, dial } => self.network.know(id, peer, key, dial),
+                Effect::Forget(peer) => self.network.unlist(id, peer),
                 Effect::Hangup(peer) => self.network.hang_up(id, peer),
                 Effect::Give(core, input) => {
                     let lag = Duration::from_micros(self.chance.within(self.now, id).random_range(0..WORKER_LAG_US));

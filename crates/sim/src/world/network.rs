@@ -126,6 +126,11 @@ impl Network {
         }
     }
 
+    pub fn unlist(&mut self, id: MachineId, peer: Peer) {
+        self.known.remove(&(id, peer));
+        self.hang_up(id, peer);
+    }
+
     pub fn hang_up(&mut self, id: MachineId, peer: Peer) {
         if let Some(end) = self.ends.remove(&(id, peer)) {
             self.names.remove(&(end.link, id));

@@ -23,6 +23,7 @@ pub enum Input {
 pub enum Effect {
     Send(Vec<Peer>, Message),
     Know { peer: Peer, key: VerifyingKey, dial: bool },
+    Forget(Peer),
     Hangup(Peer),
     Give(Option<WorkerId>, Input),
     Report(AnyNote),
@@ -53,6 +54,7 @@ impl<Note: Send + 'static> Hosted<Note> {
         Some(match action {
             Action::Send(peers, message) => Effect::Send(peers, message),
             Action::Know { peer, endpoint, dial } => Effect::Know { peer, key: endpoint.key, dial },
+            Action::Forget(peer) => Effect::Forget(peer),
             Action::Hangup(peer) => Effect::Hangup(peer),
             Action::Trace(slot, step, _) => Effect::Trace(slot, step),
             Action::Spawn(worker, urgency, new) => {

@@ -102,7 +102,13 @@ impl Core for Reader {
                 follower.clock_set(step);
                 step.shift([&mut self.ask_at]);
             }
-            Event::Connected { peer, .. } => follower.connected(now, peer, out),
+            Event::Connected { peer, .. } => {
+                // A decree may have added it.
+                if matches!(peer, Peer::Relay(_)) {
+                    follower.add_source(peer);
+                }
+                follower.connected(now, peer, out);
+            }
             Event::Disconnected(peer) => follower.disconnected(now, peer, out),
             Event::Message(peer, Message::Ledger(message)) => followed.extend(follower.receive(now, peer, message)),
             Event::Message(..) | Event::Note(_) => {}
