@@ -12,7 +12,7 @@ use qm_protocol::estate::Estate;
 use qm_protocol::{Disk, Epoch, Secrets, Venue};
 
 use crate::KEYS_PREFIX;
-use crate::keys::{SPARE_PREFIX, keys_on_disk};
+use crate::keys::{SPARE_PREFIX, keys_on_disk, remove_agreed};
 use crate::store::Label;
 
 /// The files of a predecessor's that a successor's node uses: the last state, the keys that it is under, and the spare
@@ -39,7 +39,8 @@ impl Heirlooms {
 
     /// Other epochs' keys would only open old orders, so they are not even set aside.
     pub fn erase_other_keys(&self, disk: &dyn Disk) -> io::Result<()> {
-        disk.list(KEYS_PREFIX)?.iter().filter(|name| !self.contains(name)).try_for_each(|name| disk.erase(name))
+        disk.list(KEYS_PREFIX)?.iter().filter(|name| !self.contains(name)).try_for_each(|name| disk.erase(name))?;
+        remove_agreed(disk, |_| true)
     }
 
     /// Files these words, if they are the state.

@@ -11,6 +11,7 @@ use qm_primitives::{Digest, Word};
 use rayon::prelude::*;
 
 use super::party::{agreed, public_party_key};
+use super::sealed::Sealer;
 use super::{BLINDER_WORDS, KeyError, NodeKeys, PAIRS, PairSet, Point, Purpose};
 use crate::random::{PartyKey, PartyPurpose, Seat, party_words};
 use crate::shares::split;
@@ -19,7 +20,7 @@ use crate::{JobId, Memo, Shares};
 const AGREED: Memo = Memo { name: "agreed", keeps: 1000 };
 
 /// One party's keys, in the order of the pairs that the node holds.
-type Held = Arc<[PartyKey]>;
+pub(super) type Held = Arc<[PartyKey]>;
 
 /// The keys that one node shares with each party, in one epoch. A clone shares them.
 #[derive(Clone)]
@@ -57,19 +58,41 @@ impl Accounts {
     /// Agrees keys with parties, by number and exchange key. Their [`Possession`](super::Possession) must have been
     /// checked.
     pub fn admit(&mut self, parties: &[(usize, Point)]) -> Result<(), KeyError> {
+        self.admit_from(&[], parties).map(drop)
+    }
+
+    /// The same, but takes what it can from the bytes that [`Accounts::seal`] gave. Says for how many parties they had
+    /// nothing sound.
+    pub fn admit_from(&mut self, sealed: &[u8], parties: &[(usize, Point)]) -> Result<usize, KeyError> {
+        let sealer = Sealer::new(&self.keys);
         let agree = |&(party, exchange): &(usize, Point)| {
             if party >= self.parties.len().saturating_sub(1) {
                 return Err(KeyError::Party);
             }
+            if let Some(held) = sealer.open(sealed, party, &exchange) {
+                return Ok((party, held, false));
+            }
             let point = exchange.decompress()?;
             let shared = Vec::from_iter(self.keys.secrets().map(|(_, k)| AGREED.of(&(exchange, k), || point * k)));
             let pairs = PairSet::held_by(self.keys.node());
-            Ok((party, agreed(&self.keys.public().scope, party, pairs, &shared).collect()))
+            Ok((party, agreed(&self.keys.public().scope, party, pairs, &shared).collect(), true))
         };
-        for (party, held) in parties.par_iter().map(agree).collect::<Result<Vec<_>, _>>()? {
+        let mut lacked = 0;
+        for (party, held, is_fresh) in parties.par_iter().map(agree).collect::<Result<Vec<_>, _>>()? {
             self.parties[party] = Some(held);
+            lacked += usize::from(is_fresh);
         }
-        Ok(())
+        Ok(lacked)
+    }
+
+    /// The keys of these parties, in a form that only this node's 15 secrets open. They must be in order, and have been
+    /// admitted with these exchange keys.
+    pub fn seal(&self, parties: &[(usize, Point)]) -> Vec<u8> {
+        let sealer = Sealer::new(&self.keys);
+        let seal = |(party, exchange): &(usize, Point)| {
+            Some(sealer.seal(*party, exchange, self.parties.get(*party)?.as_ref()?))
+        };
+        Vec::from_iter(parties.iter().filter_map(seal)).into_flattened()
     }
 
     /// This node's shares of a slot's pads, laid out like the circuit's input.

@@ -21,6 +21,7 @@ mod node;
 mod pair;
 mod party;
 mod reveal;
+mod sealed;
 
 pub use accounts::{Accounts, OutcomeShares};
 pub use ciphertext::Ciphertext;

@@ -73,7 +73,9 @@ impl KeyFile {
 
 /// Erases the files of the epochs before `latest` that are not `in_use`.
 pub(super) fn erase(disk: &dyn Disk, in_use: &BTreeSet<Epoch>, latest: Epoch) -> io::Result<()> {
-    let is_over = |epoch| Epoch(epoch) < latest && !in_use.contains(&Epoch(epoch));
+    let is_over = |epoch| epoch < latest && !in_use.contains(&epoch);
     let names = disk.list(KEYS_PREFIX)?;
-    names.iter().filter(|name| name[KEYS_PREFIX.len()..].parse().is_ok_and(is_over)).try_for_each(|it| disk.erase(it))
+    let mut over = names.iter().filter(|name| name[KEYS_PREFIX.len()..].parse().map(Epoch).is_ok_and(is_over));
+    over.try_for_each(|it| disk.erase(it))?;
+    super::remove_agreed(disk, is_over)
 }

@@ -3,6 +3,7 @@
 //! All of them follow from the ledger and one file for each epoch. A node that lacks any gets them from their other
 //! holders, or from what those have left on the ledger under its spare key.
 
+mod agreed;
 mod ceremony;
 mod epoch_key;
 mod handover;
@@ -19,6 +20,8 @@ use qm_primitives::{NodeId, Signed};
 use qm_protocol::{Disk, Epoch, KeysWanted, Roster, Says, Secrets, Urgency, Venue};
 use rayon::prelude::*;
 
+use self::agreed::Agreement;
+pub(crate) use self::agreed::remove as remove_agreed;
 use self::epoch_key::KeyFile;
 use self::handover::{Asking, Giving};
 pub(crate) use self::spare::PREFIX as SPARE_PREFIX;
@@ -60,15 +63,7 @@ struct EpochKeys {
     filing: Option<Later<()>>,
     giving: Giving,
     leaving: Leaving,
-    agreed: Option<Agreed>,
-    agreeing: Option<Later<Agreed>>,
-}
-
-/// The keys that are shared with the accounts of a roster.
-#[derive(Clone)]
-struct Agreed {
-    roster: Roster,
-    accounts: Arc<Accounts>,
+    agreement: Agreement,
 }
 
 impl Keys {
@@ -79,8 +74,7 @@ impl Keys {
 
     /// The keys that it shares with accounts, once they cover `roster`.
     pub fn of_accounts(&self, epoch: Epoch, roster: Roster) -> Option<&Arc<Accounts>> {
-        let agreed = self.epochs.get(&epoch)?.agreed.as_ref()?;
-        (agreed.roster.common(roster) == roster).then_some(&agreed.accounts)
+        self.epochs.get(&epoch)?.agreement.covering(roster)
     }
 
     pub fn macs(&self) -> &MacKeys {
@@ -190,8 +184,8 @@ impl EpochKeys {
             (None, Some(seed)) => KeyFile::create(&*disk, epoch, &seed).map(Some),
             (on_disk, _) => Ok(on_disk),
         });
-        let (giving, leaving) = Default::default();
-        Self { file, node: None, asking: None, filing: None, giving, leaving, agreed: None, agreeing: None }
+        let (giving, leaving, agreement) = Default::default();
+        Self { file, node: None, asking: None, filing: None, giving, leaving, agreement }
     }
 
     /// Whether the epoch's own file gives all 15.
@@ -220,25 +214,14 @@ impl EpochKeys {
         if record.epoch < cx.own.venue.first_epoch() {
             return;
         }
-        self.agree_with_accounts(cx, record);
+        self.node.iter().for_each(|keys| self.agreement.pass(cx, record.epoch, keys));
         // Five that are ready let the balances pass to this epoch, and by then the absent must have been left their keys.
         if let Some(keys) = self.node.as_ref().filter(|_| cx.serves(record))
             && self.leaving.pass(cx, record, keys)
-            && self.agreed.is_some()
+            && self.agreement.covering(NOBODY).is_some()
             && !record.ceremony.ready.contains(cx.seat)
         {
             cx.say(record.epoch, Says::Ready);
-        }
-    }
-
-    fn agree_with_accounts(&mut self, cx: &mut Context, record: &EpochRecord) {
-        if let Some(agreed) = self.agreeing.as_ref().and_then(Later::get) {
-            tracing::info!(epoch = record.epoch.0, traders = agreed.roster.traders, "keys agreed with all accounts");
-            (self.agreed, self.agreeing) = (Some(agreed.clone()), None);
-        }
-        let is_behind = self.agreed.as_ref().is_none_or(|agreed| agreed.roster != cx.ledger.roster());
-        if let Some(keys) = self.node.as_ref().filter(|_| is_behind && self.agreeing.is_none()) {
-            self.agreeing = Some(agree(cx, record.epoch, keys.clone(), self.agreed.clone()));
         }
     }
 }
@@ -258,21 +241,6 @@ pub(crate) fn keys_on_disk(
         held.extend(left.handovers.values().flat_map(|handover| handover.open(public, seat, &secret)));
     }
     Ok(NodeKeys::new(seat, public.clone(), held).ok())
-}
-
-/// Agrees keys with the accounts that `earlier` lacks. That is 15 multiplications on the curve for each.
-fn agree(cx: &mut Context, epoch: Epoch, keys: NodeKeys, earlier: Option<Agreed>) -> Later<Agreed> {
-    let (from, roster) = (earlier.as_ref().map_or(NOBODY, |agreed| agreed.roster), cx.ledger.roster());
-    let traders = (from.traders..roster.traders).map(|id| Account::Trader(TraderId(id)));
-    let makers = (from.makers..roster.makers).map(|id| Account::Maker(MakerId(id)));
-    let (newcomers, venue) =
-        (Vec::from_iter(exchange_keys(cx.ledger, epoch, traders.chain(makers))), cx.own.venue.clone());
-    cx.vital_chore("keys", Urgency::Background, move || {
-        let empty = || Accounts::new(keys, venue.matching.parties());
-        let mut accounts = earlier.map_or_else(empty, |agreed| Arc::unwrap_or_clone(agreed.accounts));
-        accounts.admit(&newcomers).map_err(unusable_account)?;
-        Ok(Agreed { roster, accounts: Arc::new(accounts) })
-    })
 }
 
 /// Each account's party number and exchange key.

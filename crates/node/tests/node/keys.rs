@@ -142,3 +142,26 @@ fn each_epochs_key_is_a_draw_of_its_own_from_the_source_of_entropy() {
     bench.run(500);
     assert!(!bench.disk.list(KEYS_PREFIX).unwrap().contains(&format!("{KEYS_PREFIX}0")), "the first is erased");
 }
+
+/// A node writes the file only if it has had to agree many of the keys afresh.
+#[test]
+fn a_restarted_node_reads_the_accounts_keys_from_a_file_that_goes_with_its_epoch() {
+    let mut stage = Stage::new(|it| {
+        it.shape = qm_matching::Shape::for_peak(300, 3, 2, 2).unwrap();
+        it.traders.resize(300, Default::default());
+    });
+    stage.senders = 0;
+    let mut bench = Bench::on(stage.open(), MemoryDisk::default());
+    bench.run(1000);
+    let filed = bench.disk.read("agreed-0").unwrap().expect("it is filed");
+    let marked = [&filed[..], b"mark"].concat();
+    let damaged = Vec::from_iter(filed.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at % 100 == 50)));
+    for (before, after) in [(&marked, &marked), (&damaged, &filed)] {
+        bench.disk.write("agreed-0", before).unwrap();
+        bench.restart();
+        bench.advise();
+        bench.run(6000);
+        assert!(bench.halted.is_none() && bench.disk.read("agreed-0").unwrap().as_ref() == Some(after));
+        assert!(bench.receipt(qm_market::Slot(bench.stage.ledger.next_seal().0 - 1)).is_some());
+    }
+}
