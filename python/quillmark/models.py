@@ -338,6 +338,7 @@ class Fill(Answer):
 
     number: int
     slot: int
+    told_in: int | None = None
     symbol: str
     side: Side
     orders: int

@@ -66,11 +66,16 @@ impl SlotLog {
 
     fn note_result(&mut self, settled: &Settled) {
         let Some(references) = settled.verdict.references() else { return };
-        let heard = self.0.entry(settled.slot).or_default();
-        heard.references =
-            (0..).take(MAX_ASSETS).filter_map(|asset| Some((asset, references.get(Asset(asset))?))).collect();
-        heard.has_fill = settled.traders.iter().any(|own| own.outcome.fill.is_some())
-            || settled.makers.iter().any(|own| !own.report.lines.is_empty());
+        let cleared = settled.makers.iter().map(|own| &own.cleared).find(|cleared| !cleared.lines.is_empty());
+        let has_fill = cleared.is_some() || settled.traders.iter().any(|own| own.outcome.fill.is_some());
+        // A maker's fill has the prices of the slot in which it was made, and the proof of the one that told of it.
+        let made_in = cleared.and_then(|cleared| Some((cleared.slot?, &cleared.references)));
+        for (slot, references) in [(settled.slot, references)].into_iter().chain(made_in) {
+            let heard = self.0.entry(slot).or_default();
+            heard.references =
+                (0..).take(MAX_ASSETS).filter_map(|asset| Some((asset, references.get(Asset(asset))?))).collect();
+            heard.has_fill |= has_fill;
+        }
     }
 
     fn note_proof(&mut self, slot: Slot, proof: Proof) {

@@ -82,6 +82,7 @@ pub struct Adoption {
 struct Entry {
     number: u64,
     slot: u64,
+    told_in: Option<u64>,
     symbol: String,
     side: Side,
     #[serde(alias = "size")]
@@ -136,7 +137,10 @@ pub fn prepare(
             entries.take_while(|_| go_on()).filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.price.is_none()))
         {
             let entry = entry?;
-            let own = kept(entry.slot)?;
+            let mut own = kept(entry.slot)?;
+            if let Some(told_in) = entry.told_in {
+                own.proof = kept(told_in)?.proof;
+            }
             if let Some(time) = export.time_in_day(Slot(entry.slot), &own) {
                 let [first, second, third] = MARKOUT_SLOTS.map(|later| kept(entry.slot + later));
                 trades.extend(export.trade(entry, time, &own, [first?, second?, third?]));
@@ -153,7 +157,12 @@ fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
     let unreached = "this daemon has heard of no slot yet";
     let slots = line.first_closing_from(from).ok_or(unreached)?..line.end_of_those_before(until).ok_or(unreached)?;
     let loose = line.mark.orders.loose_fills().map(|(slot, _)| slot..slot.next()).find(|it| slots.contains(&it.start));
-    let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose) else { return Ok(()) };
+    let (untold, end) = (line.mark.stops.untold().filter(|slot| slots.contains(slot)), slots.end);
+    // A maker is told of the day's last fills on the next.
+    let hidden = (line.mark.stops.is_told_late() && line.mark.gaps.contains(end)).then(|| end..end.next());
+    let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose).or(hidden) else {
+        return untold.map_or(Ok(()), |slot| Err(format!("no result has yet told of the fills in slot {slot}")));
+    };
     let (end, advice) = match start < line.readable_from {
         true => (
             end.min(line.readable_from),
@@ -189,7 +198,8 @@ impl Export {
         };
         let [markout_1_bps, markout_10_bps, markout_60_bps] =
             later.map(|kept| gain(asset.and_then(|asset| kept.reference(asset)), 1));
-        let is_pending = self.mark.unproved.contains(&slot) || self.mark.unchecked.contains(slot);
+        let told_in = entry.told_in.map_or(slot, Slot);
+        let is_pending = self.mark.unproved.contains(&told_in) || self.mark.unchecked.contains(told_in);
         Some(Trade {
             time: time.format("%FT%T%.3fZ").to_string(),
             slot: slot.0,
@@ -210,7 +220,7 @@ impl Export {
             markout_10_bps,
             markout_60_bps,
             proof: entry.proof.or(own.proof).or(is_pending.then_some(Proof::Pending)),
-            void: self.voids.iter().any(|slots| slots.contains(&slot)),
+            void: self.voids.iter().any(|slots| slots.contains(&told_in)),
         })
     }
 }
@@ -223,7 +233,8 @@ impl<K: Keeper> Office<K> {
         let export = loop {
             let (mut events, date) = (self.subscribe(), date.clone());
             let attempt = self.call(move |_, line| {
-                let is_hearing = line.status().relays > 0 && line.mark.next < line.end_of_those_before(Time(now.0 + 1));
+                let first_unknown = line.mark.stops.untold().or(line.mark.next);
+                let is_hearing = line.status().relays > 0 && first_unknown < line.end_of_those_before(Time(now.0 + 1));
                 Ok((prepare(line, &date, is_partial, now), is_hearing))
             });
             match attempt.await? {

@@ -11,8 +11,11 @@ use crate::{RuleSpec, Scope};
 pub struct Fill {
     /// Counted from 1.
     pub number: u64,
-    /// The slot.
+    /// The slot in which it traded.
     pub slot: u64,
+    /// The slot whose result told of it, which is the next that had one. Null in records of formats 1 to 3.
+    #[serde(default)]
+    pub told_in: Option<u64>,
     /// The asset.
     pub symbol: String,
     /// The maker's own side: `buy` or `sell`.
@@ -24,12 +27,20 @@ pub struct Fill {
     pub lots: u32,
     /// For each lot.
     pub price: String,
-    /// The venue has since been halted at the balances from before it. So it did not trade.
+    /// The venue has since been halted at the balances from before that result. So it counts for nothing. If its own slot
+    /// stands, a successor's first result tells of it again.
     pub void: bool,
     /// When its slot closed, in milliseconds since 1970. Null in records of format 1.
     pub time_ms: Option<u64>,
     /// The asset's reference in that slot. Null in records of format 1.
     pub reference: Option<String>,
+}
+
+impl Fill {
+    /// The result that it stands or falls with.
+    pub(crate) fn result(&self) -> qm_market::Slot {
+        qm_market::Slot(self.told_in.unwrap_or(self.slot))
+    }
 }
 
 /// A maker's rules, and how they fare. Nobody else is told any of it.

@@ -64,6 +64,7 @@ pub struct Status {
 }
 
 /// What the account holds. The venue states one balance in each slot, so a new daemon takes a few to learn them all.
+/// A maker's lack the fills that it has yet to be told of, which are the last result's.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Holdings {
     /// Null until it is known.

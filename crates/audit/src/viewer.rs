@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qm_ledger::{Ledger, SettledTransfer, SlotRecord};
-use qm_market::{Account, Book, Lots, Order, Outcome, Price, Quote, ReferencePrices, Slot, Status};
-use qm_matching::{Garbled, Matching};
+use qm_market::{Account, Book, Lots, Order, Outcome, Price, Quote, ReferencePrices, Request, Slot, Status};
+use qm_matching::{Cleared, Garbled, Matching};
 use qm_mpc::{PartyKeys, ViewingKey};
 use qm_primitives::{Time, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
-use qm_protocol::{Bulletin, Epoch, FinalBlock, Halt, PacketWords, Seal, Transaction};
+use qm_protocol::{Bulletin, Epoch, FinalBlock, Halt, PacketWords, Seal, Transaction, read_rows};
 
 use crate::Slots;
 
@@ -57,8 +57,10 @@ pub enum Activity {
         /// What that spread came to in this slot, unless the book was closed.
         price: Option<Price>,
     },
-    /// What one of a maker's quotes traded.
+    /// What one of a maker's quotes traded in the result before. It is proved, or void, with the result that tells of it.
     Fill {
+        /// The slot in which it traded.
+        made_in: Slot,
         /// Its book.
         book: Book,
         /// How many orders it took.
@@ -101,6 +103,8 @@ pub struct Viewer {
     unconfirmed: BTreeMap<Slot, (SlotCommitments, usize, Fingerprint)>,
     /// The last slot in which a maker's quotes were read, and those quotes.
     quoted: Option<(Slot, Vec<Quote>)>,
+    /// The quotes and references of the sealed slots whose trades have not been read.
+    uncleared: BTreeMap<Slot, (Vec<Quote>, ReferencePrices)>,
     read: Slots,
     entries: BTreeMap<Slot, Vec<Entry>>,
 }
@@ -109,8 +113,8 @@ impl Viewer {
     /// Has read nothing.
     pub fn new(account: Account, keys: impl IntoIterator<Item = (Epoch, ViewingKey)>) -> Self {
         let (keys, untried) = (BTreeMap::new(), keys.into_iter().collect());
-        let (false_keys, open, unconfirmed, quoted, read, entries) = Default::default();
-        Self { account, untried, keys, false_keys, open, unconfirmed, quoted, read, entries }
+        let (false_keys, open, unconfirmed, quoted, uncleared, read, entries) = Default::default();
+        Self { account, untried, keys, false_keys, open, unconfirmed, quoted, uncleared, read, entries }
     }
 
     /// Whose history it reads.
@@ -256,7 +260,6 @@ impl Viewer {
         let order =
             packet.and_then(|(words, _)| matching.decode(std::array::from_fn(|i| Word::new(words[i]) - pad[i])));
         let receipts = packet.map_or(0, |(_, receipts)| receipts);
-        let quotes = own_quotes(matching, record, account, &pad);
         let answered = |outcome| {
             Vec::from_iter(
                 order.map(|order| Activity::Order { order, receipts, outcome }).into_iter().chain(quoted.clone()),
@@ -280,7 +283,9 @@ impl Viewer {
             Account::Trader(trader) => {
                 let (mut outcome, _) = matching.read_outcome(&words)?;
                 let is_read = record.attempt.as_ref().is_some_and(|attempt| attempt.reads(account));
-                let served = order.filter(|_| !is_refused && is_read && record.packets.get(trader).is_some());
+                let rows = record.packets.trader_rows(trader).filter(|_| !is_refused && is_read).map(read_rows);
+                let plain = rows.map(|words| std::array::from_fn(|at| Word::new(words[at]) - pad[at]));
+                let served = plain.and_then(|plain| matching.decode_packet(plain));
                 if !follows_rules(matching, &record.references, served, outcome) {
                     return Err(ViewError::Rules);
                 }
@@ -288,7 +293,11 @@ impl Viewer {
                 Ok(answered(outcome))
             }
             Account::Maker(_) => {
-                let fills = read_report(matching, &record.references, &quotes.unwrap_or_default(), &words)?;
+                let cleared = matching.read_report(&words)?.0.cleared;
+                // No slot between the two had a result.
+                let passed = self.uncleared.extract_if(cleared.slot.unwrap_or(slot).min(slot)..slot, |_, _| true);
+                let made_on = Vec::from_iter(passed).into_iter().find(|(of, _)| Some(*of) == cleared.slot);
+                let fills = fills_of(matching, cleared, made_on.map(|(_, quoted)| quoted))?;
                 Ok([quoted, fills].concat())
             }
         }
@@ -298,6 +307,7 @@ impl Viewer {
         let matching = &ledger.venue().matching;
         let pad = self.keys_for(ledger, record.epoch)?.pad(record.pad.0, matching.packet_words(self.account));
         let quotes = &own_quotes(matching, record, self.account, &pad)?;
+        self.uncleared.insert(record.slot, (quotes.to_vec(), record.references.clone()));
         let before = self.quoted.replace((record.slot, quotes.to_vec())).filter(|(slot, _)| slot.next() == record.slot);
         let is_new =
             |(book, quote): &(Book, &Quote)| before.as_ref().is_none_or(|(_, old)| old[book.index()] != **quote);
@@ -325,19 +335,21 @@ fn price_of(matching: &Matching, references: &ReferencePrices, book: Book, quote
     Some(matching.ladder().prices(book, references)?.prices[usize::from(quote.rung)])
 }
 
-fn read_report(
+/// `made_on` has the quotes and references of the slot in which they were made, if that was read.
+fn fills_of(
     matching: &Matching,
-    references: &ReferencePrices,
-    quotes: &[Quote],
-    words: &[Word],
+    cleared: Cleared,
+    made_on: Option<(Vec<Quote>, ReferencePrices)>,
 ) -> Result<Vec<Activity>, ViewError> {
-    let priced = matching.read_report(words)?.0.lines.into_iter().map(|line| {
-        let quote = quotes.get(line.book.index()).filter(|quote| line.fills <= quote.fills);
-        let price =
-            quote.and_then(|&quote| price_of(matching, references, line.book, quote)).ok_or(ViewError::Rules)?;
-        Ok(Activity::Fill { book: line.book, fills: line.fills, lots: line.lots, price })
+    let fills = cleared.lines.into_iter().map(|(line, price)| {
+        let is_as_quoted = made_on.as_ref().is_none_or(|(quotes, references)| {
+            let quote = quotes[line.book.index()];
+            line.fills <= quote.fills && price_of(matching, references, line.book, quote) == Some(price)
+        });
+        let made_in = cleared.slot.filter(|_| is_as_quoted).ok_or(ViewError::Rules)?;
+        Ok(Activity::Fill { made_in, book: line.book, fills: line.fills, lots: line.lots, price })
     });
-    priced.collect()
+    fills.collect()
 }
 
 /// The trader's packet in the slot, or else in any of the receipts, and how many of them list it.
@@ -351,12 +363,14 @@ fn listed(seal: &Seal, account: Account) -> Listed {
 }
 
 /// As far as one trader can tell: what was quoted, and who else asked, only the proof shows.
-fn follows_rules(matching: &Matching, references: &ReferencePrices, order: Option<Order>, outcome: Outcome) -> bool {
-    let Some(order) = order else { return outcome.status == Status::Cover };
+fn follows_rules(matching: &Matching, references: &ReferencePrices, sent: Option<Request>, outcome: Outcome) -> bool {
+    let Some(Request { order, reach }) = sent else { return outcome.status == Status::Cover };
     match (matching.limits().book_of(&order), outcome.fill) {
         (Ok(book), Some(fill)) => {
-            matching.ladder().prices(book, references).is_some_and(|rungs| rungs.prices.contains(&fill.price))
-                && book.side.cost(fill.price) <= book.side.cost(order.limit)
+            let rungs = matching.ladder().prices(book, references);
+            // A seller's reach is its own affair. A buyer's is held to the limit at which its cash was tested.
+            rungs.is_some_and(|rungs| rungs.prices[..reach.into()].contains(&fill.price))
+                && (book.side == qm_market::Side::Sell || fill.price <= order.limit)
         }
         (Ok(_), None) => matches!(outcome.status, Status::NoQuote | Status::Unfunded | Status::Busy),
         (Err(_), _) => matches!(outcome.status, Status::Invalid | Status::Busy),

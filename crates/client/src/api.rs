@@ -7,7 +7,8 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use qm_market::{Account, MakerId, Order, OrderError, Outcome, Price, Quote, QuoteError, Slot, TraderId};
+use qm_market::{Account, Holding, MakerId, Order, OrderError, Outcome, Quote, QuoteError, Slot, TraderId};
+use qm_matching::Cleared;
 use qm_primitives::{Digest, Time, Word};
 use qm_protocol::{
     Announced, ArchiveId, Committee, Floor, Grievance, Halt, RelayId, SetBack, Slashing, Transaction, Verdict,
@@ -409,10 +410,10 @@ pub struct MakerOutcome {
     /// By book, its quotes as the slot held them. `None` if its packet was not in the slot, or was out of bounds, as it is
     /// for a slot that could not be quoted in.
     pub quotes: Option<Vec<Quote>>,
-    /// By book, the price of the rung that it quoted. Zero in a closed book, or if it had no quotes.
-    pub prices: Vec<Price>,
-    /// What its quotes traded.
-    pub report: qm_market::Report,
+    /// What its quotes traded in the result before this one.
+    pub cleared: Cleared,
+    /// The holdings that did not cover the worst case of this slot's quotes, in their order.
+    pub short: Vec<Holding>,
     /// One word of its balances, for a [`Tally`](crate::Tally).
     pub statement: Word,
 }

@@ -39,7 +39,10 @@ enum Holder {
 impl Fence {
     pub fn note_sent(&mut self, slot: Slot, packets: &[Packet], quotes: &[QuotePacket]) {
         let of_makers = quotes.iter().filter_map(|packet| Some([*packet.words.first()?, *packet.words.last()?]));
-        self.sent.insert(slot, packets.iter().map(|packet| packet.words).chain(of_makers).collect());
+        self.sent.insert(
+            slot,
+            packets.iter().map(|Packet { words: [first, .., last], .. }| [*first, *last]).chain(of_makers).collect(),
+        );
         if self.sent.len() > MAX_UNSETTLED_SLOTS {
             self.sent.pop_first();
         }

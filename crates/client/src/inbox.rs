@@ -10,7 +10,7 @@ use qm_market::{Account, Slot};
 use qm_mpc::{Purpose, Revealed, Reveals};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Paging, SMALL_CREW, Signed};
 use qm_proof::SlotCommitments;
-use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, SetBack, Subject, Venue, Verdict};
+use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, SetBack, Subject, TraderRows, Venue, Verdict};
 
 use crate::RelayFault;
 use crate::keys::{Epochs, Wallet};
@@ -66,6 +66,11 @@ impl<'a> View<'a> {
     /// The packet that a table holds for a trader. `None` also if nothing has been shown.
     pub fn packet(self, trader: usize) -> Option<PacketWords> {
         Some(self.ends(trader)?[0])
+    }
+
+    /// All its rows.
+    pub fn rows(self, trader: usize) -> Option<TraderRows> {
+        PacketTable::read_trader(self.get(trader)?)
     }
 
     /// The first and the last row of any account's.

@@ -61,6 +61,7 @@ pub use gaps::Gaps;
 pub use journal::JournalWork;
 pub use keys::KeyWork;
 pub use lead_in::PERIOD_SLOTS;
+pub use qm_matching::Cleared;
 pub use recall::RecallWork;
 pub use tally::Tally;
 pub use timetable::Timetable;

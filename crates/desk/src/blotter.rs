@@ -364,9 +364,13 @@ impl Keeper for Blotter {
             | Report::Declined(_, Declined::Unreserved(slot) | Declined::Uncleared(slot) | Declined::Early(slot)) => {
                 self.out_in(slot).into_iter().for_each(Open::take_back);
             }
-            Report::Declined(_, Declined::Stalled(slot) | Declined::Displaced(slot) | Declined::Unanswered(slot)) => {
-                self.out_in(slot).into_iter().for_each(Open::hold_back)
-            }
+            Report::Declined(
+                _,
+                Declined::Stalled(slot)
+                | Declined::Displaced(slot)
+                | Declined::Unanswered(slot)
+                | Declined::Unannounced(slot),
+            ) => self.out_in(slot).into_iter().for_each(Open::hold_back),
             Report::Declined(_, Declined::TooLate(slot)) => {
                 // Once the client has the order, it may be the calling back that came too late.
                 let is_of_the_order = |sending: &Sending| !(sending.is_accepted && sending.is_called_back);

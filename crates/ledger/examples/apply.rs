@@ -36,7 +36,7 @@ fn seal(stage: &Stage, missing: u32) -> Transaction {
         let FullReceipt { receipt, table } = stage.receipt(slot, node);
         let (mut table, epoch) = (PacketTable::clone(&table), receipt.body.epoch);
         let lacked = (0..missing).map(|i| (i * 7 + node.index() as u32) * 7919 % TRADERS as u32);
-        lacked.flat_map(|trader| [2 * trader, 2 * trader + 1]).for_each(|row| _ = table.set(Row(row), None));
+        lacked.flat_map(|trader| 3 * trader..3 * trader + 3).for_each(|row| _ = table.set(Row(row), None));
         FullReceipt::sign(&stage.venue.id, &stage.operator(epoch, node).identity, epoch, slot, node, Arc::new(table))
     };
     Transaction::Seal(Seal::new(slot, stage.venue.table_layout(), &Vec::from_iter(NodeId::all().map(receipt))))

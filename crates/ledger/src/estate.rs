@@ -30,11 +30,14 @@ impl Ledger {
             self.accounts().filter(|(account, _)| is_wanted(account)).map(|(_, keys)| keys.clone()).collect()
         };
         let bonds = self.state.accountability.bonds();
+        let balances = self.last_balances()?;
+        let inherited = self.venue.predecessor().filter(|_| matches!(balances, LastBalances::Inherited(_)));
+        let inherited_depth = inherited.and_then(|estate| estate.inheritance()?.depth);
         Ok(Estate {
             format: FORMAT,
             venue: charter(&self.venue, self.posts()),
             end: self.end(),
-            balances: self.last_balances()?,
+            balances,
             epochs: self.epochs().iter().filter(|record| needed.contains(&record.epoch)).map(keys).collect(),
             unfinished,
             money: self.state.registry.money(&self.venue.genesis),
@@ -48,6 +51,7 @@ impl Ledger {
             since_format_3: SinceFormat3 {
                 last_words: Some(self.last_words().clone()),
                 transfers: Some(self.state.registry.names.for_estate()),
+                inherited_depth,
             },
         })
     }

@@ -378,7 +378,10 @@ impl Stage {
     /// A node's receipt for the senders' packets.
     pub fn receipt(&self, slot: Slot, node: NodeId) -> FullReceipt {
         let (mut table, epoch) = (PacketTable::new(self.venue.table_layout()), self.ledger.epoch_of(slot).epoch);
-        (0..self.senders).for_each(|trader| _ = table.insert(TraderId(trader), [[trader, slot.0 as u32, 1]; 2]));
+        for trader in 0..self.senders {
+            let row = [trader, slot.0 as u32, 1];
+            table.insert(TraderId(trader), [row, [0; _], row]);
+        }
         let side = if self.cut_off.contains(node) { self.cut_off } else { NodeSet::ALL - self.cut_off };
         let heard = if self.hearing_all.contains(node) { NodeSet::ALL } else { self.up & side };
         let receipt = Receipt { epoch, slot, node, root: table.root(), heard };

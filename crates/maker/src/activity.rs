@@ -78,17 +78,19 @@ impl ActivityLog {
         for (asset, intent) in listing.assets().zip(intents) {
             let [bid, ask] =
                 [Side::Sell, Side::Buy].map(|side| fate(asset, side, intent[side.index()].as_deref(), settled));
-            if bid.is_none() && ask.is_none() {
+            let traded =
+                || settled.makers.iter().flat_map(|own| &own.cleared.lines).filter(|it| it.0.book.asset == asset);
+            let was_meant = bid.is_some() || ask.is_some();
+            if !was_meant && traded().next().is_none() {
                 continue;
             }
             let (symbol, slot) = (listing.symbol(asset).to_owned(), settled.slot.0);
             let activity =
                 self.assets.entry(asset).or_insert(Activity { symbol, first_slot: slot, ..Activity::default() });
-            activity.slots += 1;
+            activity.slots += u64::from(was_meant);
             activity.bid_slots += u64::from(bid == Some(Ok(())));
             activity.ask_slots += u64::from(ask == Some(Ok(())));
-            for line in settled.makers.iter().flat_map(|own| &own.report.lines).filter(|line| line.book.asset == asset)
-            {
+            for (line, _) in traded() {
                 let total = if line.book.side == Side::Buy { &mut activity.sold } else { &mut activity.bought };
                 *total += u64::from(line.lots.0);
             }
@@ -119,7 +121,7 @@ impl Activity {
 fn fate(asset: Asset, side: Side, intent: Option<&str>, settled: &Settled) -> Option<Result<(), String>> {
     let own = settled.makers.first();
     let is_quoted = own.and_then(|own| own.quotes.as_deref()).is_some_and(|quotes| fills(asset, side, quotes) > 0);
-    let is_short = own.is_some_and(|own| own.report.short.contains(&Book { asset, side, band: 0 }.maker_pays()));
+    let is_short = own.is_some_and(|own| own.short.contains(&Book { asset, side, band: 0 }.maker_pays()));
     if !is_quoted && intent.is_none() {
         return None;
     }

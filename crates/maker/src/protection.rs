@@ -1,7 +1,7 @@
 //! What stops a maker from trading more than it meant to.
 //!
 //! **Why a cap holds while reports are late.** A quote that has gone may fill in full, at the top of its band, and the
-//! maker learns of that only from the slot's report. So until the report comes, the quote counts as filled in full. The
+//! maker learns of that only from the next result. So until the report comes, the quote counts as filled in full. The
 //! next packet gets only the [`Room`] that is left after the window's known fills and all such quotes. Net position is
 //! bounded over every run of slots that ends now, and not just over the whole window, as old fills drop out of that. A
 //! restarted daemon does not know what it had quoted, so it quotes nothing until those slots are reported.
@@ -46,10 +46,16 @@ impl Exposure {
         self.unreported.contains_key(&slot)
     }
 
-    /// Every slot before `next` has been reported.
-    pub fn reported(&mut self, next: Slot) {
-        self.unreported = self.unreported.split_off(&next);
-        self.filled = self.filled.split_off(&Slot(next.0.saturating_sub((*WINDOW_SLOTS.end()).into())));
+    /// An earlier life quoted in this slot, and how much is not known.
+    pub fn offer_unknown(&mut self, slot: Slot) {
+        self.unreported.insert(slot, [u64::MAX; 2]);
+    }
+
+    /// Every slot before `next` has been reported, but for the trades of the one that is `uncleared`.
+    pub fn reported(&mut self, next: Slot, uncleared: Option<Slot>) {
+        self.unreported.retain(|&slot, _| slot >= next || Some(slot) == uncleared);
+        let first = uncleared.unwrap_or(next);
+        self.filled = self.filled.split_off(&Slot(first.0.saturating_sub((*WINDOW_SLOTS.end()).into())));
     }
 
     pub fn forgive(&mut self) {

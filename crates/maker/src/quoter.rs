@@ -61,6 +61,8 @@ pub struct Quoter {
     packet: Option<(Slot, Vec<Quote>)>,
     /// The slots for which the client has been given quotes, and that it has not sent.
     quoted: BTreeSet<Slot>,
+    /// The last result that this life has read, and its quotes there.
+    last_quotes: Option<(Slot, Vec<Quote>)>,
     not_live: Vec<Shortfall>,
     pub(super) funds: Funds,
     /// The holdings that the next packet is trimmed to.
@@ -90,6 +92,10 @@ impl Quoter {
             }
             before = oldest.number;
         }
+        if let Some((slot, assets)) = &line.mark.stops.uncleared {
+            let quoted = positions.iter_mut().filter(|position| assets.contains(&position.asset.0));
+            quoted.for_each(|position| position.exposure.offer_unknown(*slot));
+        }
         let (announced, first_sent, packet, quoted, not_live, told) = Default::default();
         let (funds, trimmed, activity) = Default::default();
         let mut quoter = Self {
@@ -100,6 +106,7 @@ impl Quoter {
             first_sent,
             packet,
             quoted,
+            last_quotes: None,
             not_live,
             funds,
             trimmed,
@@ -150,7 +157,8 @@ impl Quoter {
             let lapses = if rule.spec.has_fills() { Slot(slot.0 + life) } else { NEVER };
             let rule = position.own.iter().fold(rule, Rule::bounded_by);
             line.mark.stops.streamed_until.insert(asset.0, if rule.on_lapse == OnLapse::Stop { NEVER } else { lapses });
-            let (cap, unreported) = (rule.spec.cap.filter(|_| lapses != NEVER), line.mark.next.unwrap_or_default());
+            let (cap, unreported) =
+                (rule.spec.cap.filter(|_| lapses != NEVER), line.mark.stops.first_unreported(line.mark.next));
             line.mark.stops.stream_cap(asset, cap, slot..lapses, unreported);
             position.set_streamed(Some((rule, lapses)), slot);
             position.streamed_by.clone_from(&user.name);
@@ -387,7 +395,7 @@ impl Quoter {
 
     /// The last `most` fills whose numbers are below `before`, newest first.
     pub fn fills(line: &Line, before: u64, most: usize) -> Result<Vec<Fill>, StoreError> {
-        let as_it_stands = |fill: Fill| Fill { void: line.is_void(Slot(fill.slot)), ..fill };
+        let as_it_stands = |fill: Fill| Fill { void: line.is_void(fill.result()), ..fill };
         Ok(line.store.latest(before, most)?.into_iter().map(as_it_stands).collect())
     }
 
@@ -397,7 +405,7 @@ impl Quoter {
         let undone = first..self.void_from.replace(first).unwrap_or(NEVER);
         for fill in line.store.snapshot::<Fill>()? {
             let fill = fill?;
-            if !fill.void && undone.contains(&Slot(fill.slot)) {
+            if !fill.void && undone.contains(&fill.result()) {
                 line.events.push(Event::Fill(Fill { void: true, ..fill }));
             }
         }
@@ -421,31 +429,33 @@ impl Quoter {
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         self.guard_earlier(line, settled);
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
-        let slot = settled.slot;
-        for traded in &own.report.lines {
+        let (slot, cleared) = (settled.slot, &own.cleared);
+        let made_in = cleared.slot.unwrap_or(slot);
+        for (traded, price) in &cleared.lines {
             let fill = Fill {
                 number: line.number(),
-                slot: settled.slot.0,
+                slot: made_in.0,
+                told_in: (made_in != slot).then_some(slot.0),
                 symbol: line.listing.symbol(traded.book.asset).to_owned(),
                 side: opposite(traded.book.side),
                 orders: traded.fills,
                 lots: traded.lots.0,
-                price: line.listing.cash(own.prices[traded.book.index()].0),
+                price: line.listing.cash(price.0),
                 void: line.is_void(settled.slot),
-                time_ms: line.close(slot).map(|close| close.0 / 1000),
-                reference: references.get(traded.book.asset).map(|price| line.listing.cash(price.0)),
+                time_ms: line.close(made_in).map(|close| close.0 / 1000),
+                reference: cleared.references.get(traded.book.asset).map(|price| line.listing.cash(price.0)),
             };
-            self.counted.push_back((fill.number, settled.slot));
+            self.counted.push_back((fill.number, made_in));
             line.entries.push(Entry::new(fill.number, None, &fill));
             line.events.push(Event::Fill(fill));
-            self.positions[traded.book.asset.index()].exposure.fill(settled.slot, traded.book.side, traded.lots.0);
+            self.positions[traded.book.asset.index()].exposure.fill(made_in, traded.book.side, traded.lots.0);
         }
         if !line.is_latest(settled.slot) {
             // Caps are judged in order of slot.
-            if line.mark.stops.skipped.contains(slot) && !own.report.lines.is_empty() {
+            if line.mark.stops.skipped.contains(slot) && !cleared.lines.is_empty() {
                 line.mark
                     .stops
-                    .halt_unsure(format!("its fills of slot {slot} were read late, and may have reached a cap"));
+                    .halt_unsure(format!("its fills of slot {made_in} were read late, and may have reached a cap"));
             }
             return;
         }
@@ -456,12 +466,21 @@ impl Quoter {
         }
 
         let quotes = own.quotes.as_deref().unwrap_or_default();
+        let before = self.last_quotes.replace((slot, quotes.to_vec())).filter(|(of, _)| *of == made_in);
+        // A predecessor of formats 1 to 3 told of a slot's trades in its own result.
+        let is_cleared = cleared.slot == Some(slot);
+        let traded_on = if is_cleared { quotes } else { before.as_ref().map_or(&[][..], |(_, quotes)| quotes) };
         for position in &mut self.positions {
             position.in_force = position.since <= slot && is_quoted(position.asset, quotes);
-            position.judge_caps(line, slot, quotes);
+            position.judge_caps(line, made_in, traded_on);
+            if !quotes.is_empty() {
+                position.exposure.offer(&line.listing.limits, position.asset, slot, quotes);
+            }
         }
-        let needs = line.listing.ladder.needs(&line.listing.limits, references, quotes);
-        self.not_live = self.funds.learn(&line.listing, &line.tally, &needs, &own.report.short);
+        let quoted = line.listing.assets().filter(|&asset| is_quoted(asset, quotes)).map(|asset| asset.0);
+        line.mark.stops.uncleared = (!is_cleared).then(|| (slot, quoted.collect()));
+        let needs = line.listing.ladder.standing_needs(&line.listing.limits, references, quotes);
+        self.not_live = self.funds.learn(&line.listing, &line.tally, &needs, &own.short);
     }
 }
 
@@ -478,7 +497,8 @@ impl Keeper for Quoter {
                 if !line.precedes_this_life(settled.slot) {
                     self.activity.read(&line.listing, &self.positions, settled);
                 }
-                self.positions.iter_mut().for_each(|position| position.exposure.reported(settled.slot.next()));
+                let uncleared = line.mark.stops.uncleared.as_ref().map(|(slot, _)| *slot);
+                self.positions.iter_mut().for_each(|it| it.exposure.reported(settled.slot.next(), uncleared));
             }
             Report::Missing(slots)
                 if line.mark.next.is_some_and(|next| next < slots.end)
@@ -518,7 +538,8 @@ impl Delegated for Quoter {
 
     /// The user's rules lapse at once. Its stops stay, as they would if its program died.
     fn cancel_for(&mut self, line: &mut Line, now: Time, user: &str) -> Result<(), Problem> {
-        let (slot, unreported) = (line.next_to_quote(now).unwrap_or_default(), line.mark.next.unwrap_or_default());
+        let (slot, unreported) =
+            (line.next_to_quote(now).unwrap_or_default(), line.mark.stops.first_unreported(line.mark.next));
         for position in self.positions.iter_mut().filter(|position| position.streamed_by == user) {
             let Some((_, lapses)) = position.streamed.as_mut().filter(|(_, lapses)| *lapses != NEVER) else { continue };
             *lapses = slot.min(*lapses);

@@ -126,7 +126,7 @@ pub impl RuleSet {
         for rule in rules.values().filter(|rule| references.get(rule.asset).is_none()) {
             rule.targets.iter().for_each(|target| quotes[target.book.index()].fills = target.fills);
         }
-        let needs = listing.ladder.needs(limits, references, &quotes);
+        let needs = listing.ladder.standing_needs(limits, references, &quotes);
         let needs = Holding::all(limits.assets).map(|holding| (holding, needs.get(holding)));
         Ok(RuleCheck { prices, needs: needs.filter(|&(_, amount)| amount > 0).collect(), left_out })
     }

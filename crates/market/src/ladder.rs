@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Asset, BANDS, Balances, Book, Limits, MAX_FILLS, PRICE_BOUND, Price, Side};
+use crate::{Asset, BANDS, Balances, Book, Holding, Limits, MAX_FILLS, Order, PRICE_BOUND, Price, Request, Side};
 
 const MILLION: i64 = 1_000_000;
 const MAX_RUNGS: usize = 256;
@@ -62,13 +62,16 @@ impl FromIterator<Option<Price>> for ReferencePrices {
 pub struct Rungs {
     /// The trader's side.
     pub side: Side,
-    /// The steps in one cash unit, times `2^Ladder::FRACTION_BITS`. Being whole, it lets the circuit multiply.
-    pub scale: i64,
     /// By rung. Neighbours may be equal, if a step is less than a cash unit.
     pub prices: Vec<Price>,
 }
 
 impl Rungs {
+    /// How many rungs a trader with this limit accepts.
+    pub fn within(&self, limit: Price) -> u16 {
+        self.prices.iter().filter(|&&price| self.side.cost(price) <= self.side.cost(limit)).count() as u16
+    }
+
     /// The tightest rung that is at least as good for the maker as `price`. `None` if that is wider than the ladder.
     pub fn rung_for(&self, price: Price) -> Option<u8> {
         let tighter = self.prices.iter().filter(|&&rung| self.side.cost(rung) < self.side.cost(price)).count();
@@ -153,7 +156,13 @@ impl Ladder {
             let price = if book.side == Side::Buy { reference + distance } else { reference - distance };
             u32::try_from(price).ok().filter(|price| (1..PRICE_BOUND).contains(price)).map(Price)
         };
-        Some(Rungs { side: book.side, scale, prices: self.rungs.iter().map(price).collect::<Option<_>>()? })
+        Some(Rungs { side: book.side, prices: self.rungs.iter().map(price).collect::<Option<_>>()? })
+    }
+
+    /// An order as a client sends it in the slot that has these references.
+    pub fn request(&self, limits: &Limits, references: &ReferencePrices, order: Order) -> Request {
+        let rungs = limits.book_of(&order).ok().and_then(|book| self.prices(book, references));
+        Request { order, reach: rungs.map_or(0, |rungs| rungs.within(order.limit)) }
     }
 
     /// The most that a trader can get for a lot in a book of sales, unless that is closed.
@@ -178,6 +187,13 @@ impl Ladder {
             let worst = u64::from(quote.fills) * self.worst_fill(limits, book, references);
             needs.set(book.maker_pays(), needs.get(book.maker_pays()) + worst);
         }
+        needs
+    }
+
+    /// What it must hold for them to be live in every slot. One slot's worst case is withheld in the next.
+    pub fn standing_needs(&self, limits: &Limits, references: &ReferencePrices, quotes: &[Quote]) -> Balances {
+        let mut needs = self.needs(limits, references, quotes);
+        Holding::all(limits.assets).for_each(|holding| needs.set(holding, 2 * needs.get(holding)));
         needs
     }
 }

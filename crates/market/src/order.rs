@@ -97,7 +97,16 @@ impl Order {
     }
 }
 
-opaque_debug!(Order);
+/// An order as it is sent for one slot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Request {
+    /// What the trader asks for.
+    pub order: Order,
+    /// How many rungs of its book it accepts, from the best. A client sends [those within the limit](crate::Rungs::within).
+    pub reach: u16,
+}
+
+opaque_debug!(Order, Request);
 
 /// Why an order would come back `invalid`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

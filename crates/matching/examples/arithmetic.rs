@@ -40,7 +40,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("seating {:.2?}", time(|| drop(parent.next(&shape, &lottery, &[]))));
     println!("public inputs {:.2?}\n", time(|| drop(matching.public_inputs(&sealed))));
 
-    let orders = (0..shape.traders).flat_map(|trader| matching.encode(None, u64::from(trader) << 40));
+    let orders =
+        (0..shape.traders).flat_map(|trader| matching.packet(None, &Default::default(), u64::from(trader) << 40));
     let quotes =
         (0..shape.makers).flat_map(|maker| matching.encode_quotes(&[Quote { rung: maker as u8 % 32, fills: 2 }; 256]));
     let packets = Vec::from_iter(orders.chain(quotes));

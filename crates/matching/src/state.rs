@@ -1,7 +1,7 @@
 //! The words that one run leaves for the next.
 //!
 //! An **account** is a word of lots for each asset, and two signed limbs of cash, worth `low + 2^27 * high`. The limbs
-//! need not be exact, but `-3 * 2^27 <= low < 3 * 2^27` after any number of slots. An order with a lane makes its trader's exact.
+//! need not be exact, but `-3 * 2^27 <= low < 3 * 2^27` after any number of slots. An order with a lane takes the carry out of its trader's.
 //!
 //! | part | shape | holds |
 //! | --- | --- | --- |
@@ -9,9 +9,12 @@
 //! | table | `[row, account]` | the traders' accounts before the slot's transfers and trades |
 //! | moves | `[transfer, limb]` | what that transfer adds to its balance. Lots are a high limb |
 //! | changes | `[block, seat, account]` | what the trade in that seat adds to its trader's account |
-//! | makers | `[maker, account + 1]` | with three limbs of cash, worth `low + 2^13 * middle + 2^27 * high` |
+//! | makers | `[maker, account + 1]` | with three limbs of cash, worth `low + 2^13 * middle + 2^27 * high`. What each can spend |
+//! | held back | `[maker, account + 1]` | the worst case of its live quotes |
+//! | pending | | the slot's fills, which no maker's account has yet: see `crate::pending` |
 //!
 //! So a trader's balance is its row of the table, plus its transfers' moves, plus the change in its seat if it has one.
+//! A maker's is its two rows, plus its pending fills. States of formats 1 to 3 end with the makers.
 //!
 //! The table's masked words also have the product of the seats' and the changes' masks in them. `Circuit::state_values`
 //! takes it out.
@@ -20,7 +23,7 @@
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_market::plain::Accounts;
-use qm_market::{Account, Asset, Balances, Holding, Transfer};
+use qm_market::{Account, Asset, Balances, Holding, Price, ReportLine, Side, Transfer};
 use qm_primitives::{MODULUS, Word};
 
 use crate::{Garbled, Matching, Seating, Shape};
@@ -40,7 +43,8 @@ pub(crate) struct Layout {
     pub halves: [Half; 2],
     pub moves: usize,
     pub makers: usize,
-    pub len: usize,
+    pub held_back: usize,
+    pub pending: usize,
 }
 
 /// Some columns of the table and of the changes: how many, and where they start in the state.
@@ -58,14 +62,14 @@ impl Layout {
         let moves = table + shape.places() * account;
         let changes = moves + 2 * shape.transfers as usize;
         let makers = changes + shape.all_blocks() * seats * account;
-        let len = makers + usize::from(shape.makers) * (account + 1);
+        let [held_back, pending] = [1, 2].map(|rows| makers + rows * usize::from(shape.makers) * (account + 1));
         let half = |first: usize, width: usize| Half {
             width,
             table: table + shape.places() * first,
             changes: changes + shape.all_blocks() * seats * first,
         };
         let halves = [half(0, assets), half(assets, 2)];
-        Self { account, low: account - 2, high: account - 1, halves, moves, makers, len }
+        Self { account, low: account - 2, high: account - 1, halves, moves, makers, held_back, pending }
     }
 
     /// The half that has a column, and that column's word in a row of it.
@@ -141,7 +145,7 @@ impl Matching {
 
     /// The number of words in a state.
     pub fn state_len(&self) -> usize {
-        self.layout().len
+        self.layout().pending + self.pending_len()
     }
 
     /// The values of the state in which these accounts hold these balances, and all others nothing.
@@ -149,7 +153,7 @@ impl Matching {
     /// It goes with [`Seating::opening`]. Accounts for which there is no room, and unlisted assets, are left out.
     pub fn opening_state<'a>(&self, accounts: impl IntoIterator<Item = (Account, &'a Balances)>) -> Vec<Word> {
         let (layout, places) = (self.layout(), Seating::opening(&self.shape).places());
-        let mut state = Word::zero_vec(layout.len);
+        let mut state = Word::zero_vec(self.state_len());
         for (account, balances) in accounts {
             let lots = balances.lots[..self.assets()].iter().map(|lots| Word::new(lots.0));
             let words = lots.chain(limbs(balances.cash).map(Word::from_i64)).enumerate();
@@ -168,10 +172,10 @@ impl Matching {
         state
     }
 
-    /// Everybody's balances, from the unmasked values of a state and its seating.
+    /// Everybody's balances, from the unmasked values of a state and its seating. Pending fills are in them.
     pub fn balances(&self, state: &[Word], seating: &Seating) -> Result<Accounts, Garbled> {
         let (layout, seats) = (self.layout(), self.shape.seats as usize);
-        if state.len() != layout.len || !self.is_own(seating) {
+        if state.len() != self.state_len() || !self.is_own(seating) {
             return Err(Garbled);
         }
         let moves = Vec::from_iter(layout.traders_moves(seating.moved()));
@@ -185,21 +189,34 @@ impl Matching {
             for &(_, column, moved) in moves.iter().filter(|(whose, ..)| *whose == trader) {
                 account[column] += state[layout.moves + moved];
             }
-            self.read_account(&account, &[0, HIGH_BITS])
+            self.read_account(&account, &[0, HIGH_BITS], &[])
         };
-        let makers = state[layout.makers..].chunks_exact(layout.account + 1);
+        let maker = |(maker, fills): (usize, &Vec<_>)| {
+            let row = |start: usize| &state[start + maker * (layout.account + 1)..][..=layout.account];
+            let words = Vec::from_iter(row(layout.makers).iter().zip(row(layout.held_back)).map(|(&a, &b)| a + b));
+            self.read_account(&words, &[0, MIDDLE_BITS, HIGH_BITS], fills)
+        };
         Ok(Accounts {
             traders: seating.places()[..self.traders()].iter().enumerate().map(trader).collect::<Result<_, _>>()?,
-            makers: makers
-                .map(|words| self.read_account(words, &[0, MIDDLE_BITS, HIGH_BITS]))
-                .collect::<Result<_, _>>()?,
+            makers: self.pending_fills(state)?.iter().enumerate().map(maker).collect::<Result<_, _>>()?,
         })
     }
 
-    fn read_account(&self, words: &[Word], limb_bits: &[usize]) -> Result<Balances, Garbled> {
+    fn read_account(
+        &self,
+        words: &[Word],
+        limb_bits: &[usize],
+        fills: &[(ReportLine, Price)],
+    ) -> Result<Balances, Garbled> {
         let (lots, limbs) = words.split_at(self.assets());
         let cash = limbs.iter().zip(limb_bits).map(|(&limb, bits)| signed(limb) << bits).sum();
-        let lots = lots.iter().zip(0..).map(|(&word, asset)| (Holding::Lots(Asset(asset)), signed(word)));
+        let (mut lots, mut cash): (_, i64) = (Vec::from_iter(lots.iter().map(|&word| signed(word))), cash);
+        for (line, price) in fills {
+            let sold = i64::from(line.lots.0) * if line.book.side == Side::Buy { 1 } else { -1 };
+            lots[line.book.asset.index()] -= sold;
+            cash += sold * i64::from(price.0);
+        }
+        let lots = lots.into_iter().zip(0..).map(|(lots, asset)| (Holding::Lots(Asset(asset)), lots));
         let mut balances = Balances::default();
         for (holding, amount) in lots.chain([(Holding::Cash, cash)]) {
             balances.set(holding, amount.try_into().ok().filter(|&amount| amount < holding.bound()).ok_or(Garbled)?);

@@ -1,6 +1,6 @@
 //! Rebuilding an account's balances from the one word that each outcome carries.
 //!
-//! The word is of the balances after the slot's transfers and before its trades. Which word goes by the slot's number:
+//! The word is of the balances after the slot's transfers and before the trades that the outcome tells of. Which word goes by the slot's number:
 //! each asset's lots in turn, then the cash modulo p, then the high limb of the cash.
 //!
 //! The two cash words come in different slots, and the limbs may have been regrouped in between. That does no harm:
@@ -94,6 +94,11 @@ impl StatementReader {
             Turn::CashResidue => self.cash_residue = Some(word),
             Turn::CashRoughly => self.cash_roughly = Some(signed(word) << HIGH_BITS),
         }
+        self.trade(trades);
+    }
+
+    /// Takes in trades that no result tells of, such as those that a stopped venue's state has pending.
+    pub fn trade(&mut self, trades: &[Trade]) {
         for trade in trades {
             self.add(Holding::Lots(trade.asset), trade.bought);
             self.add(Holding::Cash, trade.bought.saturating_mul(-i64::from(trade.price.0)));

@@ -14,11 +14,11 @@ use qm_account::mark::Earlier;
 use qm_account::office::ROUNDS;
 use qm_api::Proof;
 use qm_client::{
-    Author, Checked, Label, Life, MakerOutcome, Recalled, Recovered, Report, Said, Settled, TraderOutcome,
+    Author, Checked, Cleared, Label, Life, MakerOutcome, Recalled, Recovered, Report, Said, Settled, TraderOutcome,
 };
 use qm_desk::Blotter;
 use qm_maker::Quoter;
-use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReportLine, Slot};
+use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReferencePrices, ReportLine, Slot};
 use qm_primitives::{Digest, Time, Word};
 use qm_protocol::{Announced, Epoch, Roster, SetBack, Venue, Verdict};
 use qm_store::StoreError;
@@ -69,20 +69,25 @@ struct MakersPart {
     /// What the packet named of its stops, until format 3.
     edition: Option<u32>,
     fills: Vec<(ReportLine, Price)>,
+    /// The slot in which those were made, and its references. Until format 3 that was the result's own.
+    made_in: Option<(Slot, Vec<Option<Price>>)>,
 }
 
 impl Missed {
     /// What a client that holds one account has read, at a venue with these limits.
     pub fn of(Recalled { settled, lives, alarms, proof }: &Recalled, limits: &Limits) -> Self {
         let slot = settled.slot;
-        let Some(references) = settled.verdict.references().filter(|_| settled.verdict.refusal().is_none()) else {
+        // A result that served no order still tells a maker of the one before.
+        let tells = settled.verdict.refusal().is_none() || !settled.makers.is_empty();
+        let by_asset = |prices: &ReferencePrices| (0..limits.assets).map(|asset| prices.get(Asset(asset))).collect();
+        let Some(references) = settled.verdict.references().filter(|_| tells) else {
             return Self::Refused(slot..slot.next());
         };
         Self::Result(MissedResult {
             slot,
             digest: settled.digest.0,
             set_back_us: settled.set_back.map(|set_back| set_back.0),
-            references: (0..limits.assets).map(|asset| references.get(Asset(asset))).collect(),
+            references: by_asset(references),
             proof: match proof {
                 Some(Checked::Proved) => Proof::Proved,
                 Some(Checked::Unchecked | Checked::Pending) | None if alarms.is_empty() => Proof::Unchecked,
@@ -95,7 +100,8 @@ impl Missed {
             maker: settled.makers.first().map(|own| MakersPart {
                 has_quotes: own.quotes.is_some(),
                 edition: None,
-                fills: own.report.lines.iter().map(|&line| (line, own.prices[line.book.index()])).collect(),
+                fills: own.cleared.lines.clone(),
+                made_in: own.cleared.slot.map(|slot| (slot, by_asset(&own.cleared.references))),
             }),
         })
     }
@@ -108,10 +114,14 @@ impl MissedResult {
     }
 
     /// The reverse. It leaves blank what records never use of a slot that is past: roots, ages, quotes and statements.
-    fn recalled(self, account: Account, limits: &Limits) -> Recalled {
+    fn recalled(self, account: Account) -> Recalled {
         let verdict = Verdict::Result {
-            references: Announced { slot: self.slot, prices: self.references.into_iter().collect(), ages: Vec::new() }
-                .into(),
+            references: Announced {
+                slot: self.slot,
+                prices: self.references.iter().copied().collect(),
+                ages: Vec::new(),
+            }
+            .into(),
             below_floor: false,
             claim: Box::default(),
             epoch: Epoch(0),
@@ -140,16 +150,20 @@ impl MissedResult {
                     statement: None,
                 }));
             }
-            Account::Maker(maker) => makers.extend(self.maker.map(|MakersPart { has_quotes, fills, .. }| {
-                let price = |book| fills.iter().find(|(line, _)| line.book == book).map_or(Price(0), |it| it.1);
-                MakerOutcome {
-                    maker,
-                    quotes: has_quotes.then(Vec::new),
-                    prices: limits.books().map(price).collect(),
-                    report: qm_market::Report { lines: fills.iter().map(|it| it.0).collect(), short: Vec::new() },
-                    statement: Word::new(0),
-                }
-            })),
+            Account::Maker(maker) => {
+                makers.extend(self.maker.map(|MakersPart { has_quotes, fills, made_in, .. }| {
+                    let (slot, references) = made_in.unwrap_or((self.slot, self.references));
+                    let cleared =
+                        Cleared { slot: Some(slot), references: references.into_iter().collect(), lines: fills };
+                    MakerOutcome {
+                        maker,
+                        quotes: has_quotes.then(Vec::new),
+                        cleared,
+                        short: Vec::new(),
+                        statement: Word::new(0),
+                    }
+                }))
+            }
         }
         let proof = Some(match self.proof {
             Proof::Proved => Checked::Proved,
@@ -213,7 +227,7 @@ fn take_in(
                         .named()
                         .into_iter()
                         .for_each(|named| check_packet(&mut line, result.slot, named, &mut strays));
-                    batch.slots.push(result.recalled(account, &line.listing.limits));
+                    batch.slots.push(result.recalled(account));
                 }
                 Missed::Result(_) => {}
             }

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_circuit::Circuit;
 use qm_ledger::{Attempt, Ledger, SettledTransfer, SlotRecord};
-use qm_market::{Account, Balances, Slot};
-use qm_matching::{Matching, Seating};
+use qm_market::{Account, Balances, Price, ReportLine, Slot};
+use qm_matching::Inheritance;
 use qm_mpc::{Collector, NodeKeys, PairSet, Purpose, Reveal};
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Word, Words};
 use qm_proof::{MaskShare, Setting};
@@ -48,6 +48,8 @@ pub struct BalanceShare {
 pub struct FinalBalances {
     /// Every account's.
     pub balances: Vec<(Account, Balances)>,
+    /// By maker, the fills of that result, which these balances take in and of which it was never told.
+    pub untold: Vec<Vec<(ReportLine, Price)>>,
     /// The transfers that these balances take in, and whose verdicts never reached the ledger.
     pub late_verdicts: Vec<SettledTransfer>,
     /// The seats whose shares were wrong, and were left out.
@@ -123,7 +125,7 @@ impl FinalBalances {
     pub fn from_shares(ledger: &Ledger, shares: &[BalanceShare], copy: Option<&Words>) -> Result<Self, BalancesError> {
         let meaning = Meaning::of(ledger)?;
         let (values, wrong) = unmask(ledger, &meaning, shares, copy)?;
-        let mut held = meaning.matching.balances(&values, &meaning.seating).map_err(|_| BalancesError::Garbled)?;
+        let mut held = meaning.state.balances(&values).map_err(|_| BalancesError::Garbled)?;
         // A successor may have admitted accounts for which its predecessor had no room.
         let shape = &ledger.venue().genesis.shape;
         held.traders.resize(shape.traders as usize, Balances::default());
@@ -135,16 +137,15 @@ impl FinalBalances {
             let settled = |(&instructed, took_effect)| SettledTransfer { instructed, slot: record.slot, took_effect };
             late_verdicts.extend(attempt.transfers.iter().zip(verdicts).map(settled));
         }
-        Ok(Self { balances, late_verdicts, wrong })
+        let untold = meaning.state.pending_fills(&values).map_err(|_| BalancesError::Garbled)?;
+        Ok(Self { balances, untold, late_verdicts, wrong })
     }
 }
 
 /// How the words of the last state are to be read. Until a successor has a result, that is as its predecessor's were.
 struct Meaning {
-    matching: Matching,
+    state: Inheritance,
     circuit: Arc<Circuit>,
-    seating: Seating,
-    has_mask_products: bool,
 }
 
 impl Meaning {
@@ -152,12 +153,10 @@ impl Meaning {
         let (venue, hidden) = (ledger.venue(), ledger.hidden_state());
         let is_inherited = hidden.tape.is_some_and(|(_, tape)| venue.has_inherited(tape));
         let Some(old) = venue.predecessor().filter(|_| is_inherited).and_then(Estate::inheritance) else {
-            let (matching, circuit) = (venue.matching.clone(), venue.circuit().clone());
-            return Ok(Self { matching, circuit, seating: hidden.seating.clone(), has_mask_products: true });
+            let state = Inheritance::of(&venue.matching, hidden.seating.clone());
+            return Ok(Self { state, circuit: venue.circuit().clone() });
         };
-        let matching = old.market().map_err(|_| BalancesError::Garbled)?;
-        let circuit = Arc::new(matching.circuit());
-        Ok(Self { matching, circuit, seating: old.seating, has_mask_products: old.has_mask_products })
+        Ok(Self { circuit: Arc::new(old.outline().map_err(|_| BalancesError::Garbled)?), state: old })
     }
 
     fn setting<'a>(&'a self, ledger: &'a Ledger) -> Setting<'a> {
@@ -165,7 +164,7 @@ impl Meaning {
     }
 
     fn values(&self, words: &[Word], masks: &[Word]) -> Vec<Word> {
-        if self.has_mask_products {
+        if self.state.has_mask_products {
             return self.circuit.state_values(words, masks);
         }
         words.iter().zip(masks).map(|(&word, &mask)| word - mask).collect()
@@ -216,10 +215,7 @@ fn verdicts(ledger: &Ledger, record: &SlotRecord, attempt: &Attempt, shares: &[B
 }
 
 /// Every account's balances, for a test that owns the nodes' keys and disks. It takes the last resort's own way.
-pub fn read_balances(
-    ledger: &Ledger,
-    nodes: &[(Secrets, Arc<dyn Disk>)],
-) -> Result<Vec<(Account, Balances)>, BalancesError> {
+pub fn read_balances(ledger: &Ledger, nodes: &[(Secrets, Arc<dyn Disk>)]) -> Result<FinalBalances, BalancesError> {
     let shares = nodes.iter().filter_map(|(secrets, disk)| BalanceShare::new(ledger, secrets, &**disk).ok());
-    FinalBalances::from_shares(ledger, &Vec::from_iter(shares), None).map(|read| read.balances)
+    FinalBalances::from_shares(ledger, &Vec::from_iter(shares), None)
 }

@@ -16,7 +16,7 @@ use crate::{Secrets, Terms};
 
 /// Unless the founders say otherwise, no more states await an audit than this, nor more than take so many bytes.
 const USUAL_STATES: usize = 14_400;
-const USUAL_BYTES: usize = 16 << 30;
+const USUAL_BYTES: usize = 17 << 30;
 
 /// What a genesis file says of audits.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]

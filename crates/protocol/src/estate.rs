@@ -72,6 +72,8 @@ pub struct SinceFormat3 {
     pub last_words: Option<crate::Register>,
     /// The names of transfers, and the records of vouchers.
     pub transfers: Option<NamedTransfers>,
+    /// If its balances are [inherited](LastBalances::Inherited), what the fills that are pending in them are laid out by.
+    pub inherited_depth: Option<qm_matching::Depth>,
 }
 
 impl SinceFormat3 {

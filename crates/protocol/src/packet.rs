@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{MakerId, Slot, TraderId};
+use qm_matching::PACKET_WORDS;
 use qm_mpc::MacKey;
 pub use qm_mpc::Tag;
 use qm_primitives::{Digest, MODULUS, NODES, NodeId, NodeSet, Signed, SigningKey, Statement};
@@ -15,8 +16,15 @@ use crate::{Epoch, PacketTable, Pad, TableLayout};
 /// [last word](crate::Remembered).
 pub type PacketWords = [u32; 3];
 
-/// A trader's packet: its order or cover, and its last row.
-pub type TraderRows = [PacketWords; 2];
+/// A trader's packet: its order or cover, a row of that order's reach and two zeros, and its last row.
+pub type TraderRows = [PacketWords; 3];
+
+pub(crate) const TRADER_ROWS: usize = size_of::<TraderRows>() / size_of::<PacketWords>();
+
+/// What the circuit reads of them.
+pub fn read_rows([[flag, head, limit], [reach, ..], _]: TraderRows) -> [u32; PACKET_WORDS] {
+    [flag, head, limit, reach]
+}
 
 /// It adds nothing in the field, so only the floor and the register of last words read it. Tags and receipts cover it, as they do the words.
 const IDLE_MARK: PacketWords = [0, MODULUS, MODULUS];
@@ -36,6 +44,9 @@ pub fn is_idle(words: PacketWords) -> bool {
 pub(crate) fn is_row(words: PacketWords, nth: usize, rows: usize) -> bool {
     if nth + 1 == rows {
         words != [u32::MAX; 3]
+    } else if (nth, rows) == (1, TRADER_ROWS) {
+        // A maker's packet is longer.
+        matches!(words, [..MODULUS, 0, 0])
     } else {
         words.iter().all(|&word| word < MODULUS) || (nth == 0 && is_idle(words))
     }
@@ -74,10 +85,10 @@ impl Packet {
     }
 
     /// The bytes that a tag covers. A pad serves one slot, so it stands for that. A node checks one with [`MacKey::verifies`].
-    pub fn tagged(epoch: Epoch, pad: Pad, trader: TraderId, words: TraderRows) -> [u8; 40] {
-        let [[a, b, c], [d, e, f]] = words;
+    pub fn tagged(epoch: Epoch, pad: Pad, trader: TraderId, words: TraderRows) -> [u8; 52] {
+        let [[a, b, c], [d, e, f], [g, h, i]] = words;
         let mut bytes = [0; _];
-        let fields = [epoch.0, pad.0 as u32, (pad.0 >> 32) as u32, trader.0, a, b, c, d, e, f];
+        let fields = [epoch.0, pad.0 as u32, (pad.0 >> 32) as u32, trader.0, a, b, c, d, e, f, g, h, i];
         bytes.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
         bytes
     }

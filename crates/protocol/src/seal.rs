@@ -166,7 +166,9 @@ mod tests {
     }
 
     fn put(table: &mut PacketTable, trader: u32, word: Option<u32>) {
-        (0..2).for_each(|nth| assert!(table.set(Row(2 * trader + nth), word.map(|word| [word; 3]))));
+        (0..3).for_each(|nth| {
+            assert!(table.set(Row(3 * trader + nth), word.map(|word| if nth == 1 { [word, 0, 0] } else { [word; 3] })))
+        });
     }
 
     fn receipts(tables: &[Vec<Option<u32>>]) -> Vec<FullReceipt> {
@@ -193,7 +195,7 @@ mod tests {
             prop_assert_eq!(seal.check(layout(TRADERS)), Ok(()));
             for trader in 0..TRADERS {
                 let listed = |word: &u32| tables.iter().filter(|table| table[trader] == Some(*word)).count() >= 3;
-                let expected = (0..2).filter(listed).map(|word| [word; 3]).min_by_key(|it| Digest::of("quillmark packet", &[Some(*it); 2][..]));
+                let expected = (0..2).filter(listed).map(|word| [word; 3]).min_by_key(|it| Digest::of("quillmark packet", &[*it, [it[0], 0, 0], *it].map(Some)[..]));
                 prop_assert_eq!(seal.packets.get(TraderId(trader as u32)), expected);
             }
 
@@ -217,18 +219,18 @@ mod tests {
         for draw in 0..32 {
             let receipt = |node: NodeId| {
                 let (mut table, row) = (PacketTable::new(layout), |nth| [draw, nth, node.index() as u32 % 2]);
-                assert!(table.insert(TraderId(0), [8, 9].map(row)));
+                assert!(table.insert(TraderId(0), [row(8), [row(9)[2], 0, 0], row(10)]));
                 assert!(table.insert_quotes(qm_market::MakerId(0), &Vec::from_iter((0..8).map(row))));
                 FullReceipt::sign(&Digest::default(), &key, Epoch(0), Slot(4), node, Arc::new(table))
             };
             let receipts = Vec::from_iter(NodeId::all().map(receipt));
             let seal = Seal::new(Slot(4), layout, &receipts);
             assert_eq!(seal.check(layout), Ok(()));
-            let sender = |row| seal.packets.row(Row(row)).unwrap()[2];
-            assert!(sender(0) == sender(1) && (2..10).all(|row| sender(row) == sender(2)));
-            winners.insert([sender(0), sender(2)]);
+            let sender = |row| seal.packets.row(Row(row)).unwrap()[if row == 1 { 0 } else { 2 }];
+            assert!((0..11).all(|row| sender(row) == sender(if row < 3 { 0 } else { 3 })));
+            winners.insert([sender(0), sender(3)]);
 
-            for row in (0..10).map(Row) {
+            for row in (0..11).map(Row) {
                 let mut spliced = seal.clone();
                 Arc::make_mut(&mut spliced.packets).set(row, receipts[1 - sender(row.0) as usize].table.row(row));
                 for (sealed, full) in spliced.receipts.iter_mut().zip(&receipts) {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Balances, Slot};
-use qm_matching::{Inheritance, Matching};
+use qm_matching::{Depth, Inheritance, Matching};
 use qm_mpc::{Collector, JobId, PairKeys, PartyKeys, Purpose, Reveal, Reveals};
 use qm_primitives::{Digest, NodeId, SMALL_CREW, Word};
 use serde::{Deserialize, Serialize};
@@ -232,7 +232,11 @@ impl Estate {
     /// What that state's words mean.
     pub fn inheritance(&self) -> Option<Inheritance> {
         let InheritedState { format, shape, assets, state } = self.inherited_state()?;
-        Some(Inheritance { shape, assets, seating: state.seating, has_mask_products: format > 1 })
+        let depth = match self.balances {
+            LastBalances::Inherited(_) => self.since_format_3.inherited_depth,
+            _ => (format > 3).then(|| Depth::of(&self.venue.ladder)),
+        };
+        Some(Inheritance { shape, assets, seating: state.seating, has_mask_products: format > 1, depth })
     }
 }
 

@@ -1,7 +1,7 @@
 //! One slot's packets, and the Merkle tree over them.
 //!
-//! A table is rows of three words: two for each trader, and then a run of them for each maker. Without each packet's last
-//! row, that is the circuit's input. Corrupt nodes can sign for only some rows of a packet, and that is no packet.
+//! A table is rows of three words: three for each trader, and then a run of them for each maker. Each packet's last row
+//! is no part of the circuit's input. Corrupt nodes can sign for only some rows of a packet, and that is no packet.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -11,12 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, MakerId, TraderId};
 use qm_primitives::{Digest, Pages, Paging, merkle};
 
-use crate::{PacketWords, TraderRows, is_packet, is_row};
+use crate::{PacketWords, TRADER_ROWS, TraderRows, is_packet, is_row};
 
 /// Rows that share a leaf. Packets are masked, so it costs nothing to show a party its neighbours'.
 const ROWS_PER_LEAF: usize = 16;
-
-const TRADER_ROWS: usize = size_of::<TraderRows>() / size_of::<PacketWords>();
 
 /// A row's words in little-endian order, or [`ABSENT`].
 type Entry = [u8; size_of::<PacketWords>()];
@@ -128,12 +126,17 @@ impl PacketTable {
         self.layout
     }
 
-    /// What the circuit reads of a trader's packet.
+    /// All of a trader's packet.
+    pub fn trader_rows(&self, trader: TraderId) -> Option<TraderRows> {
+        Self::read_trader(self.entries[self.layout.rows_of(Account::Trader(trader))?].as_flattened())
+    }
+
+    /// Its first row, which has its order or cover.
     pub fn get(&self, trader: TraderId) -> Option<PacketWords> {
         Some(ends(&self.entries[self.layout.rows_of(Account::Trader(trader))?])?[0])
     }
 
-    /// The same of a maker's.
+    /// What the circuit reads of a maker's.
     pub fn quotes(&self, maker: MakerId) -> Option<Vec<PacketWords>> {
         Self::read_quotes(self.entries[self.layout.rows_of(Account::Maker(maker))?].as_flattened())
     }
@@ -175,7 +178,7 @@ impl PacketTable {
         is_sound
     }
 
-    /// What the circuit reads of the traders' packets that are present, in order of trader.
+    /// The first rows of the traders' packets that are present, in order of trader.
     pub fn packets(&self) -> impl Iterator<Item = (TraderId, PacketWords)> {
         self.traders_ends().map(|(trader, [first, _])| (trader, first))
     }
@@ -211,6 +214,12 @@ impl PacketTable {
     /// The first and the last row of the packet in an account's stretch of the pages, if it is all there.
     pub fn read(stretch: &[u8]) -> Option<[PacketWords; 2]> {
         ends(stretch.as_chunks().0)
+    }
+
+    /// The packet in a trader's stretch, if it is all there.
+    pub fn read_trader(stretch: &[u8]) -> Option<TraderRows> {
+        let [first, second, last] = stretch.as_chunks().0 else { return None };
+        Some([read(first)?, read(second)?, read(last)?])
     }
 
     /// What the circuit reads of the packet in a maker's stretch, if it is all there.
@@ -281,15 +290,32 @@ impl fmt::Debug for PacketTable {
     }
 }
 
+/// The bytes of a trader's rows that an encoding leaves out: the zeros after its reach.
+const UNWRITTEN: Range<usize> = size_of::<Entry>() + size_of::<u32>()..2 * size_of::<Entry>();
+
 impl BorshSerialize for PacketTable {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.layout, self.entries.as_flattened()).serialize(writer)
+        let (traders, rest) = self.entries.split_at(self.layout.traders_rows());
+        let mut bytes = Vec::with_capacity(size_of_val(&self.entries[..]));
+        for rows in traders.as_flattened().as_chunks::<{ size_of::<TraderRows>() }>().0 {
+            bytes.extend_from_slice(&rows[..UNWRITTEN.start]);
+            bytes.extend_from_slice(&rows[UNWRITTEN.end..]);
+        }
+        bytes.extend_from_slice(rest.as_flattened());
+        (self.layout, bytes).serialize(writer)
     }
 }
 
 impl BorshDeserialize for PacketTable {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (layout, bytes) = <(TableLayout, Vec<u8>)>::deserialize_reader(reader)?;
+        let (layout, written) = <(TableLayout, Vec<u8>)>::deserialize_reader(reader)?;
+        let (traders, _) = written.as_chunks::<{ size_of::<TraderRows>() - (UNWRITTEN.end - UNWRITTEN.start) }>();
+        let (traders, mut bytes) = (&traders[..traders.len().min(layout.traders as usize)], Vec::new());
+        for (before, after) in traders.iter().map(|rows| rows.split_at(UNWRITTEN.start)) {
+            let spare = if before.ends_with(&ABSENT[..size_of::<u32>()]) { ABSENT } else { [0; _] };
+            [before, &spare[..UNWRITTEN.len()], after].iter().for_each(|part| bytes.extend_from_slice(part));
+        }
+        bytes.extend_from_slice(&written[size_of_val(traders)..]);
         let entries: &[Entry] = bytes.as_chunks().0;
         if bytes.len() != layout.paging().total_bytes || entries[layout.rows()..].iter().any(|entry| *entry != ABSENT) {
             return Err(io::Error::other("a packet table does not have the rows of its layout"));
@@ -313,7 +339,7 @@ mod tests {
     fn an_opening_shows_a_packet_or_its_absence_under_its_own_root_only() {
         let mut table = PacketTable::new(LAYOUT);
         let empty = table.root();
-        assert!(table.insert(TraderId(17), [[1, 2, 3], [4, 5, u32::MAX]]));
+        assert!(table.insert(TraderId(17), [[1, 2, 3], [0; 3], [4, 5, u32::MAX]]));
         let mut opening = Vec::new();
         let stretch_of = |trader| LAYOUT.stretch(Account::Trader(TraderId(trader))).unwrap();
         table.pages().open(&stretch_of(17), &mut opening);
@@ -330,11 +356,12 @@ mod tests {
     #[test]
     fn only_a_traders_first_well_formed_packet_is_kept() {
         let mut table = PacketTable::new(LAYOUT);
-        assert!(!table.insert(TraderId(40), [[0; 3]; 2]));
-        assert!(!table.insert(TraderId(0), [[0, MODULUS, 0], [0; 3]]));
-        assert!(!table.insert(TraderId(0), [[0; 3], [u32::MAX; 3]]));
-        assert!(table.insert(TraderId(0), [[4; 3]; 2]));
-        assert!(!table.insert(TraderId(0), [[5; 3]; 2]));
+        assert!(!table.insert(TraderId(40), [[0; 3]; 3]));
+        assert!(!table.insert(TraderId(0), [[0, MODULUS, 0], [0; 3], [0; 3]]));
+        assert!(!table.insert(TraderId(0), [[0; 3], [0; 3], [u32::MAX; 3]]));
+        assert!(!table.insert(TraderId(0), [[4; 3]; 3]) && !table.insert(TraderId(0), [[MODULUS, 0, 0]; 3]));
+        assert!(table.insert(TraderId(0), [[4; 3], [4, 0, 0], [4; 3]]));
+        assert!(!table.insert(TraderId(0), [[5, 0, 0]; 3]));
         assert_eq!(table.packets().collect::<Vec<_>>(), [(TraderId(0), [4; 3])]);
     }
 
@@ -347,7 +374,7 @@ mod tests {
         assert!(table.insert_quotes(MakerId(0), &[[2; 3]; 8]) && !table.insert_quotes(MakerId(0), &[[3; 3]; 8]));
         assert_eq!([0, 1].map(|maker| table.quotes(MakerId(maker))), [Some(vec![[2; 3]; 7]), None]);
         assert_eq!((table.count(), table.packets().count(), table.get(TraderId(40))), (0, 0, None));
-        assert!(table.set(Row(87), None));
+        assert!(table.set(Row(127), None));
         assert_eq!(table.quotes(MakerId(0)), None);
     }
 
@@ -357,11 +384,15 @@ mod tests {
             let (idle, mut table, mut plain) =
                 (crate::mark_idle(words), PacketTable::new(LAYOUT), PacketTable::new(LAYOUT));
             assert!(crate::is_idle(idle) && !crate::is_idle(words));
-            assert!(table.insert(TraderId(39), [idle, words]) && plain.insert(TraderId(39), [words; 2]));
-            assert!(!table.insert_quotes(MakerId(0), &[idle; 8]) && !table.set(Row(81), Some(idle)));
-            assert!(table.clone().set(Row(80), Some(idle)));
+            assert!(
+                table.insert(TraderId(39), [idle, [7, 0, 0], words])
+                    && plain.insert(TraderId(39), [words, [7, 0, 0], words])
+            );
+            assert!(!table.insert_quotes(MakerId(0), &[idle; 8]) && !table.set(Row(121), Some(idle)));
+            assert!(table.clone().set(Row(120), Some(idle)));
             assert_ne!(table.root(), plain.root());
-            assert_eq!(borsh::from_slice::<PacketTable>(&encode(&table)).unwrap().get(TraderId(39)), Some(idle));
+            let read = borsh::from_slice::<PacketTable>(&encode(&table)).unwrap();
+            assert!(read == table && read.get(TraderId(39)) == Some(idle));
         }
     }
 
@@ -372,6 +403,6 @@ mod tests {
         bytes[12] = 0;
         assert!(borsh::from_slice::<PacketTable>(&bytes).is_err());
         assert!(borsh::from_slice::<PacketTable>(&encode(&(LAYOUT, vec![0u8; 12]))).is_err());
-        assert!(borsh::from_slice::<PacketTable>(&encode(&(LAYOUT, vec![0u8; 112 * 12]))).is_err());
+        assert!(borsh::from_slice::<PacketTable>(&encode(&(LAYOUT, vec![0u8; 144 * 12 - 40 * 8]))).is_err());
     }
 }

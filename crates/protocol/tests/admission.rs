@@ -46,12 +46,12 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let (traders, makers) = ((0..layout.traders).map(TraderId), (0..layout.makers).map(MakerId));
     let accounts = Vec::from_iter(traders.clone().map(Account::Trader).chain(makers.clone().map(Account::Maker)));
     let quotes = QuoteWords::from(vec![[0; 3]; layout.maker_rows.into()]);
-    let packet = Packet { slot, trader: TraderId(0), words: [[0; 3]; 2], tags: [tag; NODES] };
+    let packet = Packet { slot, trader: TraderId(0), words: [[0; 3]; _], tags: [tag; NODES] };
     let quote_packet = QuotePacket { slot, maker: MakerId(0), words: quotes.clone(), tags: [tag; NODES] };
     let batch = PacketBatch {
         point: 0,
         slot,
-        packets: traders.map(|trader| (trader, [[0; 3]; 2], tag)).collect(),
+        packets: traders.map(|trader| (trader, [[0; 3]; _], tag)).collect(),
         quotes: makers.map(|maker| (maker, quotes.clone(), tag)).collect(),
     };
     let table = Arc::new(PacketTable::new(layout));

@@ -60,7 +60,8 @@ pub(crate) fn answer(sample: &Sample, answers: &mut Answers) -> Option<()> {
     let joined = committee.work(JOIN, Crew::whole(joiners), answers, |own, link| own.join(link, sheet.clone()))?;
 
     let order = Order { asset: Asset(0), side: Side::Buy, size: Lots(1), limit: Price(500) };
-    let mut inputs = [matching.encode(Some(order), 1 << 60), matching.encode(None, 1 << 61)].concat();
+    let prices = matching.price_list(&sample.attempt.references);
+    let mut inputs = [matching.packet(Some(order), &prices, 1 << 60), matching.packet(None, &prices, 1 << 61)].concat();
     let public = sample.attempt.inputs(&sample.venue, sample.result.claim.lottery).ok()?;
     inputs.resize(public.packets.len(), Word::default());
     let packets = dealer.packets(setting.circuit, SLOT, &inputs);
@@ -73,7 +74,8 @@ pub(crate) fn answer(sample: &Sample, answers: &mut Answers) -> Option<()> {
         (run.outcomes(), |party| masks(party).unmask(&run.outcomes()[matching.outcome_range(party)]));
     answers.add("shares", &(rounds_digest(&run.digests()), outcome_pages(&outcomes).root()));
     answers.add("shares", &matching.read_outcome(&unmasked(0)).ok()?.0);
-    answers.add("shares", &matching.read_report(&unmasked(matching.public_party() - 1)).ok()?.0);
+    let told = matching.read_report(&unmasked(matching.public_party() - 1)).ok()?.0;
+    answers.add("shares", &(told.cleared.slot, told.cleared.references, told.cleared.lines, told.short));
 
     let stock = [tape_proof, joined];
     let prove = |own: Committee, link| own.prove(link, start.clone(), run.clone(), stock.clone());

@@ -98,7 +98,7 @@ fn tied_seal(venue: &Venue) -> Seal {
     let receipt = |node: NodeId| {
         let mut table = PacketTable::new(layout);
         (0..layout.traders)
-            .for_each(|trader| _ = table.insert(TraderId(trader), [[2 * trader + node.index() as u32 % 2; _]; _]));
+            .for_each(|trader| _ = table.insert(TraderId(trader), [[2 * trader + node.index() as u32 % 2, 0, 0]; _]));
         table.insert_quotes(MakerId(0), &[[node.index() as u32 % 2; _]; 2]);
         FullReceipt::sign(&venue.id, &key, Epoch(0), Slot(0), node, Arc::new(table))
     };

@@ -96,7 +96,7 @@ impl Lockstep {
         let (epoch, pad) = (ledger.epoch_of(slot).epoch, ledger.pad_of(slot));
         for (seat, operator) in NodeId::all().zip(&ledger.epoch_of(slot).nodes) {
             let packet = |index: usize| {
-                let (trader, words) = (TraderId(index as u32), [[index as u32 + 1; _]; _]);
+                let (trader, words) = (TraderId(index as u32), [[index as u32 + 1, 0, 0]; _]);
                 let secrets = self.rekeyed.get(&trader).cloned().unwrap_or_else(|| keyring.trader(index));
                 let key = secrets.exchange.mac_key(&venue.id, &operator.exchange).ok()?;
                 Some((trader, words, key.tag(&Packet::tagged(epoch, pad, trader, words))))

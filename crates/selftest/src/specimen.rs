@@ -93,7 +93,7 @@ impl Successor {
     /// By the last resort.
     fn balances(&self) -> Table {
         let holdings = [Holding::Cash].into_iter().chain((0..3).map(|asset| Holding::Lots(Asset(asset))));
-        let read = qm_node::read_balances(self.ledger(), &self.operators).unwrap().into_iter();
+        let read = qm_node::read_balances(self.ledger(), &self.operators).unwrap().balances.into_iter();
         read.map(|(account, held)| (account.to_string(), holdings.clone().map(|it| held.get(it)).collect())).collect()
     }
 

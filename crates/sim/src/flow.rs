@@ -89,7 +89,7 @@ impl Flow {
                 (announced.slot.0..=announced.slot.0, (0..MAKERS).map(MakerId).collect())
             }
             (Report::Settled(settled), Pricing::OnFills) => {
-                let filled = settled.makers.iter().filter(|told| !told.report.lines.is_empty());
+                let filled = settled.makers.iter().filter(|told| !told.cleared.lines.is_empty());
                 filled.clone().for_each(|told| self.fills[usize::from(told.maker.0)] += 1);
                 (settled.slot.0 + 1..=self.announced.0, filled.map(|told| told.maker).collect())
             }

@@ -59,6 +59,10 @@ pub struct Record {
     pub opening: Vec<(Account, Balances)>,
     /// The hidden balances after the last result, if they could be read.
     pub balances: Option<Vec<(Account, Balances)>>,
+    /// By maker, the fills in those of which no result has told it.
+    pub untold: Vec<Vec<(qm_market::ReportLine, qm_market::Price)>>,
+    /// What a predecessor's last result left to be cleared.
+    pub uncleared: qm_matching::Uncleared,
     /// The orders that clients were given.
     pub asked: BTreeMap<(Slot, TraderId), Order>,
     /// The quotes that the makers' client was given, in order.
@@ -138,6 +142,8 @@ impl Record {
             dossiers,
             opening: ledger.venue().genesis.accounts().map(|(account, (_, held))| (account, held.clone())).collect(),
             balances,
+            untold: Vec::new(),
+            uncleared: Default::default(),
             clerk,
             filed_height: 0,
             blocks: Vec::new(),

@@ -170,7 +170,9 @@ impl Run {
             }
             self.take(cue);
         }
-        self.record.balances = self.cast.hidden_balances(&self.record.ledger);
+        if let Some(last) = self.cast.hidden_balances(&self.record.ledger) {
+            (self.record.balances, self.record.untold) = (Some(last.balances), last.untold);
+        }
         self.record.loot = std::mem::take(&mut self.cast.loot.lock().unwrap_or_else(PoisonError::into_inner));
         self.record.proofs = self.cast.proofs();
         self.record.objections = self.ordering.objections;

@@ -38,7 +38,7 @@ pub fn simulate_succession(old: &Plan, dies: fn(&Ledger) -> bool, new: impl FnOn
         }
         let opening = old.balances.clone().expect("the last resort gives the old balances");
         let mut new = run.play();
-        new.opening = opening;
+        (new.opening, new.uncleared) = (opening, crate::promises::market::replay(&old, &mut Vec::new()));
         [old, new]
     })
 }

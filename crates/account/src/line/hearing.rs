@@ -166,7 +166,10 @@ impl Line {
             Report::Cleared(slot) => self.cleared_from = Some(*slot),
             Report::Bounded(slot) => self.bound = Some(*slot),
             Report::Life(life) => self.is_shown |= life.is_own,
-            Report::HeldBack(_, Declined::Uncleared(_) | Declined::Stalled(_) | Declined::Unanswered(_)) => {}
+            Report::HeldBack(
+                _,
+                Declined::Uncleared(_) | Declined::Stalled(_) | Declined::Unanswered(_) | Declined::Unannounced(_),
+            ) => {}
             Report::HeldBack(_, why @ Declined::Displaced(_)) => self.trouble(now, why.to_string()),
             Report::HeldBack(slot, why) => self.held_back = Some((*slot, *why)),
             Report::Behind(is_behind) => self.is_behind = *is_behind,

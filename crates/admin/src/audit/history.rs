@@ -105,7 +105,8 @@ impl Row {
                 fills: (fills > 0).then_some(fills),
                 ..common
             },
-            Activity::Fill { book, fills, lots, price } => Self {
+            Activity::Fill { made_in, book, fills, lots, price } => Self {
+                slot: made_in.0,
                 kind: "fill",
                 symbol: listing.symbol(book.asset).into(),
                 side: Some(book.side.to_string()),

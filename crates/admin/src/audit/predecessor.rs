@@ -73,10 +73,11 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
         let ids = |it: &NamedTransfers| Vec::from_iter(it.vouchers.iter().map(|(&number, record)| (number, record.id)));
         estate.since_format_3.transfers.as_ref().map(|it| (it.numbers.clone(), ids(it), it.before_vouchers))
     };
+    let depth = |estate: &Estate| estate.inheritance().map(|state| state.depth);
     let (later, named_later) = (&own.since_format_1, &named.since_format_1);
     let parts = [
         ("genesis file", (own.format, &own.venue) == (named.format, &named.venue)),
-        ("balances", state(own) == state(named) && own.unfinished == named.unfinished),
+        ("balances", state(own) == state(named) && depth(own) == depth(named) && own.unfinished == named.unfinished),
         ("accounts", (&own.traders, &own.makers) == (&named.traders, &named.makers)),
         ("transfers", own.money == named.money && own.end.next_instruction == named.end.next_instruction),
         ("bonds", (&own.bonds, &own.penalties) == (&named.bonds, &named.penalties)),

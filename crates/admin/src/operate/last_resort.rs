@@ -17,6 +17,7 @@ use qm_home::output::remark;
 use qm_home::reader::Disks;
 use qm_ledger::Ledger;
 use qm_market::{Direction, Holding, Transfer};
+use qm_market::{Price, ReportLine};
 use qm_mpc::{Ciphertext, Point};
 use qm_net::{FolderDisk, write_atomically};
 use qm_node::{BalanceShare, BalancesError, FinalBalances};
@@ -224,7 +225,16 @@ fn balances(review: &Review<'_>, shares: &[BalanceShare], disks: &Disks) -> Resu
     }
     qm_home::output::print(&csv)?;
 
-    let lines = wording::final_transfers(review, &wound_up);
+    let untold = |(maker, (line, price)): (usize, &(ReportLine, Price))| {
+        let (verb, symbol) = (["sold", "bought"][line.book.side.index()], listing.symbol(line.book.asset));
+        format!(
+            "Tell maker {maker} that its balances have a last fill: it {verb} {} {symbol} at {}.",
+            line.lots,
+            listing.cash(price.0)
+        )
+    };
+    let fills = read.untold.iter().enumerate().flat_map(|(maker, fills)| fills.iter().map(move |fill| (maker, fill)));
+    let lines = Vec::from_iter(wording::final_transfers(review, &wound_up).into_iter().chain(fills.map(untold)));
     qm_home::output::print_beside(&String::from_iter(lines.iter().map(|line| format!("{line}\n"))))?;
     if books.lacking(ledger) > 0 {
         check_totals(ledger, &read)?;

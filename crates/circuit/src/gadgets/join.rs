@@ -30,6 +30,21 @@ pub(super) fn is_above<'b>(digits: &[Verdict<'b>]) -> Secret<'b> {
     }
 }
 
+/// The same in one round, where `given` is a sum of `count` bits that must all be set too.
+pub(super) fn is_above_given<'b>(digits: &[Verdict<'b>], given: &Secret<'b>, count: usize) -> Secret<'b> {
+    let term = |low: usize| match &digits[low..] {
+        [highest] => test(&highest.above + given, 1 + count, 1),
+        [low, high, higher @ ..] => {
+            let sum = &low.above + &high.equal + (equals(&high.above, higher) + given) * 2;
+            test(sum, 3 + 2 * (higher.len() + count), 2)
+        }
+        [] => unreachable!("there is a digit"),
+    };
+    let (sums, functions): (Vec<_>, Vec<_>) = (0..digits.len()).step_by(2).map(term).unzip();
+    let sums = Secret::stack(0, &sums).reshape(&[functions.len(), given.size()]);
+    look_up(sums, &functions).sum(0).reshape(given.shape())
+}
+
 /// A short sum, and the one function that is asked of it.
 type Test<'b> = (Secret<'b>, Functions);
 

@@ -35,7 +35,7 @@ fn carry(rig: &Rig, guest: MachineId, trader: TraderId) -> Message {
 }
 
 fn packets(trader: TraderId, slot: u64, word: u32, count: usize) -> Message {
-    let packet = Packet { slot: Slot(slot), trader, words: [[word; 3]; 2], tags: Default::default() };
+    let packet = Packet { slot: Slot(slot), trader, words: [[word; 3], [0; 3], [word; 3]], tags: Default::default() };
     Message::ToRelay(ToRelay::Packets(vec![packet; count]))
 }
 

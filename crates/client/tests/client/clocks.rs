@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use qm_client::{Config, Report, Silence};
 use qm_market::Status;
 use qm_primitives::{MODULUS, Word};
-use qm_protocol::{MemoryDisk, Message, PacketWords, ToRelay};
+use qm_protocol::{MemoryDisk, Message, ToRelay, read_rows};
 use qm_sim::world::MachineId;
 
 use crate::rig::{Rig, Tampering, buy};
@@ -17,7 +17,7 @@ const HOUR_US: i64 = 3600 * SECOND_US;
 /// Trader 0, and every packet that it has sent in any life.
 struct Watched {
     machine: MachineId,
-    packets: Arc<Mutex<BTreeMap<u64, Vec<PacketWords>>>>,
+    packets: Arc<Mutex<BTreeMap<u64, Vec<[u32; 4]>>>>,
 }
 
 impl Watched {
@@ -30,7 +30,7 @@ impl Watched {
         let (packets, client) = (self.packets.clone(), rig.client(self.machine, rig.traders(0..1), config, Some(disk)));
         let watch = move |message: Message| {
             if let Message::ToRelay(ToRelay::Packets(sent)) = &message {
-                packets.lock().unwrap().entry(sent[0].slot.0).or_default().push(sent[0].words[0]);
+                packets.lock().unwrap().entry(sent[0].slot.0).or_default().push(read_rows(sent[0].words));
             }
             vec![message]
         };
@@ -139,7 +139,7 @@ fn relays_whose_clocks_were_an_hour_off_serve_the_slot_after_next() {
 
 /// What two packets for slot 7 differ by, if the first is from a life whose clock was fast by too little to be noticed,
 /// and which then lost its disk.
-fn difference_of_two_lives(first_orders: bool) -> Option<[Word; 3]> {
+fn difference_of_two_lives(first_orders: bool) -> Option<[Word; 4]> {
     let mut rig = Rig::new();
     rig.has_secrets = first_orders;
     let alice = Watched::new(&mut rig);
@@ -156,9 +156,10 @@ fn difference_of_two_lives(first_orders: bool) -> Option<[Word; 3]> {
     rig.run_to(7, 400);
     let holds_order = rig.statuses(alice.machine).contains(&(7, Status::Filled));
     let [first, second] = alice.packets.lock().unwrap()[&7][..] else { return None };
-    let difference = [0, 1, 2].map(|at| Word::new(second[at]) - Word::new(first[at]));
+    let difference = [0, 1, 2, 3].map(|at| Word::new(second[at]) - Word::new(first[at]));
     let read = rig.venue.matching.decode([Word::new(MODULUS - 1), difference[1], difference[2]]);
     assert!(read != Some(buy(77)), "a relay reads the order");
+    assert!([difference[3], -difference[3]].iter().all(|&reach| reach > Word::new(512)), "a relay reads its reach");
     holds_order.then_some(difference)
 }
 

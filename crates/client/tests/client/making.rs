@@ -58,8 +58,12 @@ fn quotes_last_one_slot_and_can_be_replaced_or_pulled_until_it_is_frozen() {
 
     assert_eq!(outcomes(&rig, alice), [Outcome::filled(Price(1020)), NO_QUOTE, Outcome::filled(ASK), NO_QUOTE]);
     assert_eq!(declined(&rig, maker), [Declined::TooLate(Slot(1))]);
-    let told = &rig.settled(maker)[1].makers[0];
-    assert_eq!((&told.quotes, told.prices[0], told.report.lines.len()), (&Some(quotes(1, USUAL + 1)), Price(1020), 1));
+    let [quoted, told] = [1, 2].map(|slot| rig.settled(maker)[slot].makers[0].clone());
+    let prices = Vec::from_iter(told.cleared.lines.iter().map(|(_, price)| *price));
+    assert_eq!(
+        (quoted.quotes, told.cleared.slot, prices),
+        (Some(quotes(1, USUAL + 1)), Some(Slot(1)), vec![Price(1020)])
+    );
 }
 
 #[test]
@@ -88,9 +92,8 @@ fn quotes_out_of_bounds_or_for_a_slot_whose_references_are_unknown_are_declined(
     );
 }
 
-#[test]
-fn a_maker_from_whom_the_relays_keep_the_references_quotes_nothing() {
-    let mut rig = Rig::new();
+/// The relays must keep a verdict from everybody to do so.
+fn keep_references_of_slot_3(rig: &mut Rig) {
     for relay in 0..2 {
         rig.corrupt_relay(relay, |message| {
             let is_for_3 =
@@ -101,14 +104,32 @@ fn a_maker_from_whom_the_relays_keep_the_references_quotes_nothing() {
             }
         });
     }
-    let (alice, maker) = (rig.alice(Config::default(), None), rig.lone_maker());
+}
+
+/// No client would send an order for that slot either, so the nodes make one up.
+#[test]
+fn a_maker_from_whom_the_relays_keep_the_references_quotes_nothing() {
+    for (slot, outcome) in [(2, Outcome::filled(ASK)), (3, NO_QUOTE), (4, Outcome::filled(ASK))] {
+        let mut rig = Rig::new();
+        keep_references_of_slot_3(&mut rig);
+        rig.backstage().nodes.conduct.forged = Some((Slot(slot), buy(1)));
+        let maker = rig.lone_maker();
+        rig.run_to(3, -700);
+        quote(&mut rig, maker, 3, quotes(1, USUAL));
+        rig.run_to(4, 400);
+        assert_eq!(Vec::from_iter(rig.backstage().nodes.served.values().map(|&(_, outcome)| outcome)), [outcome]);
+    }
+}
+
+#[test]
+fn a_trader_from_whom_they_keep_them_holds_its_order_back() {
+    let mut rig = Rig::new();
+    keep_references_of_slot_3(&mut rig);
+    let (alice, _) = (rig.alice(Config::default(), None), rig.lone_maker());
     (2..5).for_each(|slot| rig.order(alice, slot, buy(1)));
-    rig.run_to(3, -700);
-    quote(&mut rig, maker, 3, quotes(1, USUAL));
     rig.run_to(4, 400);
-    // The relays must keep a verdict from everybody to do so.
-    let served = Vec::from_iter(rig.backstage().nodes.served.values().map(|&(_, outcome)| outcome));
-    assert_eq!(served, [Outcome::filled(ASK), NO_QUOTE, Outcome::filled(ASK)]);
+    assert_eq!(Vec::from_iter(rig.backstage().nodes.served.keys().map(|(_, slot)| slot.0)), [2, 4]);
+    assert_eq!(declined(&rig, alice), [Declined::Unannounced(Slot(3))]);
 }
 
 /// The source says 10 for 1,000, at the last moment before a close. A maker that prices from a fair value of its own

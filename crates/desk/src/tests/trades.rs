@@ -134,12 +134,13 @@ fn the_log_alone_gives_a_makers_proofs_and_mark_outs_in_whatever_order_the_slots
     let mut rig = Rig::new(Account::Maker(MakerId(0)), |line| Quoter::load(MakerId(0), [].into(), line).unwrap());
     let fill = |settled: &mut qm_client::Settled| {
         let book = qm_market::Book { asset: qm_market::Asset(0), side: Side::Buy, band: 0 };
-        let lines = vec![qm_market::ReportLine { book, fills: 1, lots: qm_market::Lots(5) }];
+        let lines = vec![(qm_market::ReportLine { book, fills: 1, lots: qm_market::Lots(5) }, Price(10_010))];
+        let (slot, references) = (Some(settled.slot), settled.verdict.references().unwrap().clone());
         settled.makers.push(qm_client::MakerOutcome {
             maker: MakerId(0),
             quotes: None,
-            prices: vec![Price(10_010); book.index() + 1],
-            report: qm_market::Report { lines, short: Vec::new() },
+            cleared: qm_client::Cleared { slot, references, lines },
+            short: Vec::new(),
             statement: qm_primitives::Word::new(0),
         });
     };

@@ -48,7 +48,7 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
     fs::write(record.join("run.json"), format!("{run:#}\n"))?;
 
     concatenate(&authors, record, "outcomes", "slot,trader,receipts,status,price,wait_ms")?;
-    concatenate(&authors, record, "reports", "slot,maker,asset,side,band,fills,lots")?;
+    concatenate(&authors, record, "reports", "slot,maker,asset,side,band,fills,lots,told_in,price")?;
     concatenate(&authors, record, "rules", "slot,maker,asset,side,band,spread,fills")?;
     concatenate(&authors, record, "views", "client,slot,digest")?;
     write_traffic(&authors, slots, record)?;

@@ -188,9 +188,13 @@ impl Crowd {
                     let refused = matches!(settled.verdict, Verdict::Refused(_));
                     info!(slot = %settled.slot, wait_ms = wait.as_millis(), refused, "settled");
                 }
-                if let Some(diary) = self.diary.as_mut().filter(|diary| settled.slot.0 < diary.slots) {
-                    let cue = &self.script.cues[settled.slot.0 as usize];
-                    diary.write(client, &settled, cue, wait).context("cannot write the record")?;
+                if let Some(diary) = &mut self.diary {
+                    let written = if settled.slot.0 < diary.slots {
+                        diary.write(client, &settled, &self.script.cues[settled.slot.0 as usize], wait)
+                    } else {
+                        diary.write_late(client, &settled)
+                    };
+                    written.context("cannot write the record")?;
                 }
             }
             Report::Proved(slot) => self.diary.iter_mut().for_each(|diary| diary.proved(client, slot)),

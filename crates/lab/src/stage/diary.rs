@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qm_client::{MakerOutcome, Settled, TraderOutcome};
-use qm_market::{BOOKS_PER_ASSET, Book, Ladder, MakerId, Quote, Slot, Status};
+use qm_market::{BOOKS_PER_ASSET, Book, Ladder, MakerId, Quote, ReportLine, Slot, Status};
 use qm_net::write_atomically;
 use qm_primitives::Digest;
 use qm_protocol::Verdict;
@@ -24,7 +24,7 @@ use tokio::sync::watch;
 use super::{Cue, Member, Part};
 
 /// Each table, and which of its columns is the slot.
-const TABLES: [(&str, usize); 5] = [("leads", 0), ("outcomes", 0), ("reports", 0), ("rules", 0), ("views", 1)];
+const TABLES: [(&str, usize); 5] = [("leads", 0), ("outcomes", 0), ("reports", 7), ("rules", 0), ("views", 1)];
 
 /// The rows of a recorded run, and what is still to come.
 pub struct Diary {
@@ -45,6 +45,8 @@ pub struct Diary {
     next: watch::Sender<Slot>,
     /// By client, the results whose fingerprints it has not checked.
     unproved: BTreeSet<(usize, Slot)>,
+    /// The clients that have had no result since the run's last slot.
+    uncleared: BTreeSet<usize>,
 }
 
 impl Diary {
@@ -76,6 +78,7 @@ impl Diary {
             agreement,
             next,
             unproved,
+            uncleared: (0..clients).collect(),
         })
     }
 
@@ -85,7 +88,7 @@ impl Diary {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.next().0 >= self.slots && self.unproved.is_empty()
+        self.next().0 >= self.slots && self.unproved.is_empty() && self.uncleared.is_empty()
     }
 
     pub fn proved(&mut self, client: usize, slot: Slot) {
@@ -109,11 +112,8 @@ impl Diary {
         }
         for it in &settled.makers {
             self.write_rules(slot, it)?;
-            for line in &it.report.lines {
-                let book = line.book;
-                self.reports.serialize((slot, it.maker, book.asset, book.side, book.band, line.fills, line.lots))?;
-            }
         }
+        self.write_reports(settled)?;
         if matches!(settled.verdict, Verdict::Result { .. }) {
             self.unproved.insert((client, slot));
         }
@@ -131,9 +131,29 @@ impl Diary {
         Ok(())
     }
 
+    /// Takes a slot that is after the run's last. The first result there tells the makers of their last trades.
+    pub fn write_late(&mut self, client: usize, settled: &Settled) -> Result<()> {
+        if matches!(settled.verdict, Verdict::Result { .. }) && self.uncleared.remove(&client) {
+            self.unproved.insert((client, settled.slot));
+            self.write_reports(settled)?;
+            self.reports.flush()?;
+        }
+        Ok(())
+    }
+
+    fn write_reports(&mut self, settled: &Settled) -> Result<()> {
+        for MakerOutcome { maker, cleared, .. } in &settled.makers {
+            for (ReportLine { book: Book { asset, side, band }, fills, lots }, price) in &cleared.lines {
+                self.reports.serialize((cleared.slot, maker, asset, side, band, fills, lots, settled.slot, price))?;
+            }
+        }
+        Ok(())
+    }
+
     /// The rows of one maker and asset replace that maker's whole rule for the asset.
     fn write_rules(&mut self, slot: Slot, told: &MakerOutcome) -> Result<()> {
-        let quotes = told.quotes.clone().unwrap_or_else(|| vec![Quote::default(); told.prices.len()]);
+        let quotes =
+            told.quotes.clone().unwrap_or_else(|| vec![Quote::default(); self.ladder.steps.len() * BOOKS_PER_ASSET]);
         let before = self.quoted.insert(told.maker, quotes.clone()).unwrap_or_default();
         for (first, rule) in (0..).step_by(BOOKS_PER_ASSET).zip(quotes.chunks(BOOKS_PER_ASSET)) {
             if before.get(first..first + BOOKS_PER_ASSET) == Some(rule) {

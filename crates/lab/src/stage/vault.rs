@@ -27,5 +27,5 @@ pub fn copy(node: &Folder, vault: &Path) -> Result<()> {
 pub fn read_balances(ledger: &Ledger, vaults: Vec<PathBuf>) -> Result<Vec<(Account, Balances)>> {
     let open = |vault: Folder| Ok((vault.secrets()?, Arc::new(FolderDisk::open(vault.data())?) as Arc<dyn Disk>));
     let nodes = vaults.into_iter().map(Folder).map(open).collect::<Result<Vec<_>>>()?;
-    Ok(qm_node::read_balances(ledger, &nodes)?)
+    Ok(qm_node::read_balances(ledger, &nodes)?.balances)
 }

@@ -35,17 +35,24 @@ pub struct HiddenState {
     pub tape: Option<(Epoch, JobId)>,
     /// The order that the traders' accounts are in.
     pub seating: Seating,
+    /// Whether their slot read a maker's packet. Only the next result tells that maker of its fills, and frees its balances.
+    pub awaits_clearing: bool,
 }
 
 impl HiddenState {
     /// A predecessor's state has the opening seating too, as that is how the first circuit lays it out.
     pub(super) fn opening(venue: &Venue) -> Self {
         let seating = Seating::opening(&venue.genesis.shape);
+        let awaits_clearing = venue.predecessor().and_then(Estate::inheritance).is_some_and(|old| old.depth.is_some());
         match venue.predecessor().and_then(Estate::masked) {
-            Some(old) => {
-                Self { slot: Some(old.slot), digest: old.digest, tape: Some((Epoch(old.epoch), old.tape)), seating }
-            }
-            None => Self { slot: None, digest: venue.id, tape: None, seating },
+            Some(old) => Self {
+                slot: Some(old.slot),
+                digest: old.digest,
+                tape: Some((Epoch(old.epoch), old.tape)),
+                seating,
+                awaits_clearing,
+            },
+            None => Self { slot: None, digest: venue.id, tape: None, seating, awaits_clearing },
         }
     }
 }
@@ -108,10 +115,15 @@ impl Attempt {
         HiddenState { seating, ..self.state_to_come() }
     }
 
+    fn may_trade(&self) -> bool {
+        let has_packet = |maker| self.reads(Account::Maker(maker)) && self.packets.quotes(maker).is_some();
+        (0..self.roster.makers).map(qm_market::MakerId).any(has_packet)
+    }
+
     /// Only the slot and the tape are true.
     fn state_to_come(&self) -> HiddenState {
         let (slot, tape, seating) = (Some(self.slot), Some((self.epoch, self.tape)), self.parent.seating.clone());
-        HiddenState { slot, digest: Digest::default(), tape, seating }
+        HiddenState { slot, digest: Digest::default(), tape, seating, awaits_clearing: self.may_trade() }
     }
 
     /// This attempt, given the state that the run before it has left. A full crew's words are right, so a member that
@@ -172,6 +184,11 @@ impl Safety {
     /// touches a reserve.
     pub fn candidate_provers(&self, cx: Context, item: JobId) -> NodeSet {
         if self.has_slack(cx, item) { self.makers_of(item) } else { NodeSet::EMPTY }
+    }
+
+    /// Whether the state that the next attempt would start from [awaits clearing](HiddenState::awaits_clearing).
+    pub fn awaits_clearing(&self) -> bool {
+        self.chain().next_back().map_or(self.hidden.awaits_clearing, |(_, last)| last.may_trade())
     }
 
     /// Opens an attempt at a slot, and takes its tape out of the stock for good.

@@ -8,7 +8,7 @@ use qm_matching::{PACKET_WORDS, Sealed, SealedError};
 use qm_mpc::{JobId, PartyKeys, Revealed};
 use qm_primitives::{Digest, NodeSet, Word, Words};
 use qm_proof::{Parent, SlotStatement};
-use qm_protocol::{PacketWords, Pad, SlotResult, Venue};
+use qm_protocol::{PacketWords, Pad, SlotResult, Venue, read_rows};
 
 use crate::{Attempt, OpenJob, ProofRoots};
 
@@ -50,18 +50,18 @@ impl Attempt {
     pub fn inputs(&self, venue: &Venue, lottery: Digest) -> Result<RunInputs, SealedError> {
         let layout = venue.table_layout();
         let (mut present, mut quoting) = (vec![false; layout.traders as usize], vec![false; layout.makers.into()]);
-        let maker_rows = venue.matching.quote_packet_words() / PACKET_WORDS;
-        let mut rows = vec![[Word::default(); PACKET_WORDS]; present.len() + quoting.len() * maker_rows];
-        let (orders, quotes) = rows.split_at_mut(present.len());
-        for (trader, words) in self.served_packets() {
-            (present[trader.0 as usize], orders[trader.0 as usize]) = (true, words.map(Word::new));
+        let (traders, quote_words) = (present.len() * PACKET_WORDS, venue.matching.quote_packet_words());
+        let mut words = vec![Word::default(); traders + quoting.len() * quote_words];
+        let (orders, quotes) = words.split_at_mut(traders);
+        for (trader, own) in (0..).map(TraderId).zip(orders.as_chunks_mut().0) {
+            if let Some(rows) = self.packets.trader_rows(trader).filter(|_| self.reads(Account::Trader(trader))) {
+                (present[trader.0 as usize], *own) = (true, read_rows(rows).map(Word::new));
+            }
         }
-        for (maker, rows) in (0..self.roster.makers).zip(quotes.chunks_mut(maker_rows)) {
-            if let Some(words) =
-                self.packets.quotes(MakerId(maker)).filter(|_| self.reads(Account::Maker(MakerId(maker))))
-            {
-                quoting[usize::from(maker)] = true;
-                rows.iter_mut().zip(words).for_each(|(row, words)| *row = words.map(Word::new));
+        for (maker, own) in (0..self.roster.makers).map(MakerId).zip(quotes.chunks_mut(quote_words)) {
+            if let Some(rows) = self.packets.quotes(maker).filter(|_| self.reads(Account::Maker(maker))) {
+                quoting[usize::from(maker.0)] = true;
+                own.iter_mut().zip(rows.as_flattened()).for_each(|(own, &word)| *own = Word::new(word));
             }
         }
         let public = venue.matching.public_inputs(&Sealed {
@@ -74,7 +74,7 @@ impl Attempt {
             lottery,
             parent: &self.parent.seating,
         })?;
-        Ok(RunInputs { packets: rows.into_flattened().into(), public })
+        Ok(RunInputs { packets: words.into(), public })
     }
 
     /// Whether each of its transfers took effect. Words that say neither, which no proof could show, count as no.

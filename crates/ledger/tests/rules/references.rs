@@ -139,7 +139,7 @@ fn attempt(word: u32, lacking: u32) -> (Digest, Vec<qm_primitives::Word>) {
         let FullReceipt { receipt, table } = stage.receipt(Slot(0), node);
         let (mut table, epoch) = (PacketTable::clone(&table), receipt.body.epoch);
         assert!(table.insert_quotes(MakerId(1), &vec![[word; 3]; layout.maker_rows.into()]));
-        (0..lacking).for_each(|row| _ = table.set(Row(2 * layout.traders + u32::from(layout.maker_rows) + row), None));
+        (0..lacking).for_each(|row| _ = table.set(Row(3 * layout.traders + u32::from(layout.maker_rows) + row), None));
         FullReceipt::sign(&stage.venue.id, &stage.operator(epoch, node).identity, epoch, Slot(0), node, Arc::new(table))
     };
     let seal = Seal::new(Slot(0), layout, &Vec::from_iter(NodeId::all().map(receipt)));
@@ -151,7 +151,27 @@ fn attempt(word: u32, lacking: u32) -> (Digest, Vec<qm_primitives::Word>) {
         Digest::of("quillmark quote checks", &(stage.venue.id, Slot(0), packets, sheet.origin()))
     );
     let input = attempt.inputs(&stage.venue, Digest::default()).unwrap().packets;
-    (attempt.check_seed, input[3 * layout.traders as usize..].to_vec())
+    (attempt.check_seed, input[qm_matching::PACKET_WORDS * layout.traders as usize..].to_vec())
+}
+
+#[test]
+fn one_slot_below_the_floor_is_run_to_tell_the_makers_of_the_slot_before() {
+    for has_maker in [false, true] {
+        let mut stage = Stage::opened();
+        let rows = vec![[1; 3]; stage.venue.table_layout().maker_rows.into()];
+        let receipt = |node: NodeId| {
+            let FullReceipt { receipt, table } = stage.receipt(Slot(0), node);
+            let (mut table, epoch) = (PacketTable::clone(&table), receipt.body.epoch);
+            assert!(!has_maker || table.insert_quotes(MakerId(1), &rows));
+            let key = &stage.operator(epoch, node).identity;
+            FullReceipt::sign(&stage.venue.id, key, epoch, Slot(0), node, Arc::new(table))
+        };
+        let seal = Seal::new(Slot(0), stage.venue.table_layout(), &Vec::from_iter(NodeId::all().map(receipt)));
+        accept(&mut stage, Transaction::Seal(seal));
+        stage.senders = 0;
+        stage.until(|ledger| ledger.next_verdict() > Slot(5));
+        assert_eq!(stage.ledger.hidden_state().slot, Some(Slot(has_maker.into())));
+    }
 }
 
 #[test]

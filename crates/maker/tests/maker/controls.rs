@@ -195,8 +195,10 @@ fn scarce_cash_goes_to_higher_priorities_and_then_to_smaller_needs_and_smaller_b
         let mut own = both(&format!("priority = {priority}"));
         own.rule[0].fills = [8; 4];
         let mut rig = rig(own);
-        let mut held = qm_market::Balances { cash, ..Default::default() };
-        held.lots[..2].copy_from_slice(&[Lots(2_799), Lots(4_800)]);
+        // The last result takes one more share.
+        let more = |held: u64| held * (unreported + 2) / (unreported + 1);
+        let mut held = qm_market::Balances { cash: more(cash), ..Default::default() };
+        held.lots[..2].copy_from_slice(&[Lots(more(2_799) as u32), Lots(2 * 4_800)]);
         rig.line.tally = qm_client::Tally::new(&rig.line.listing.limits, Some(&held));
         rig.settle(9, |_| {});
         let mut rig = rig.crash(9);

@@ -12,7 +12,7 @@ use qm_account::User;
 use qm_account::line::Line;
 use qm_account::testing::Rig;
 use qm_api::{Event, Listing, *};
-use qm_client::{Command, Declined, MakerOutcome, Note, Report};
+use qm_client::{Cleared, Command, Declined, MakerOutcome, Note, Report};
 use qm_maker::*;
 use qm_market::{Account, MakerId};
 use qm_market::{Asset, Book, Holding, Lots, Price, Quote, ReferencePrices, ReportLine, Side, Slot};
@@ -84,15 +84,16 @@ impl Rig<Quoter> {
         self.packet(slot).iter().any(|quote| quote.fills > 0)
     }
 
+    /// A result that tells of its own trades at once. `schedules` has them told a result later.
     fn report(&mut self, slot: u64, traded: &[(Book, u32)], short: &[Holding]) {
         let (quotes, listing) = (self.packet(slot), &self.line.listing);
         let price = |book: Book| {
             listing.ladder.prices(book, &references(10_000)).unwrap().prices[usize::from(quotes[book.index()].rung)]
         };
-        let prices = listing.limits.books().map(price).collect();
-        let lines = traded.iter().map(|&(book, lots)| ReportLine { book, fills: 1, lots: Lots(lots) }).collect();
-        let report = qm_market::Report { lines, short: short.to_vec() };
-        let outcome = MakerOutcome { maker: ME, quotes: Some(quotes), prices, report, statement: Word::new(AMPLE) };
+        let lines = traded.iter().map(|&(book, lots)| (ReportLine { book, fills: 1, lots: Lots(lots) }, price(book)));
+        let cleared = Cleared { slot: Some(Slot(slot)), references: references(10_000), lines: lines.collect() };
+        let (short, statement) = (short.to_vec(), Word::new(AMPLE));
+        let outcome = MakerOutcome { maker: ME, quotes: Some(quotes), cleared, short, statement };
         self.settle(slot, |settled| settled.makers.push(outcome));
     }
 
@@ -111,9 +112,9 @@ fn a_rule_widens_with_size_leans_with_its_skew_and_needs_its_worst_case() {
     let check = rules("", "").check(&Listing::example(), &references(10_000)).unwrap();
     let prices = Vec::from_iter(check.prices[0].bands.iter().map(|band| band.bid.as_deref().zip(band.ask.as_deref())));
     assert_eq!(prices, [Some(("99.97", "100.01")), Some(("99.94", "100.04")), None, None]);
-    assert_eq!(check.needs, [(Holding::Cash, 800 * 10_033 + 4_000 * 10_067), (Holding::Lots(ACME), 4_800)]);
+    assert_eq!(check.needs, [(Holding::Cash, 2 * (800 * 10_033 + 4_000 * 10_067)), (Holding::Lots(ACME), 2 * 4_800)]);
     let asks_only = with("sides = 'ask'").check(&Listing::example(), &ReferencePrices::default()).unwrap();
-    assert_eq!(asks_only.needs, [(Holding::Lots(ACME), 4_800)]);
+    assert_eq!(asks_only.needs, [(Holding::Lots(ACME), 2 * 4_800)]);
 }
 
 #[test]
@@ -445,7 +446,7 @@ fn a_fill_has_its_price_and_the_maker_is_told_what_was_not_live() {
     rig.report(10, &[(book(Side::Buy, 1), 500)], &[Holding::Cash]);
     let Some(Event::Rules(quoting)) = rig.events.iter().rfind(|it| matches!(it, Event::Rules(_))) else { panic!() };
     assert!(quoting.rules[0].in_force);
-    assert!(quoting.not_live == [Shortfall { holding: "cash".into(), needs: "482944.00".into() }]);
+    assert!(quoting.not_live == [Shortfall { holding: "cash".into(), needs: "965888.00".into() }]);
     let fills: Vec<Fill> = rig.crash(20).line.store.latest(u64::MAX, 10).unwrap();
     assert_eq!(Vec::from_iter(fills.iter().map(|it| (it.side, it.lots, &*it.price))), [(Side::Sell, 500, "100.04")]);
 }
@@ -579,8 +580,8 @@ fn rolled_back(sent: u64) -> Rig<Quoter> {
 impl Rig<Quoter> {
     /// Reports a result that had no packet of this maker's.
     fn report_absent(&mut self, slot: u64) {
-        let (report, statement) = (qm_market::Report { lines: vec![], short: vec![] }, Word::new(AMPLE));
-        let outcome = MakerOutcome { maker: ME, quotes: None, prices: vec![], report, statement };
+        let (cleared, statement) = (Cleared { slot: Some(Slot(slot)), ..Cleared::default() }, Word::new(AMPLE));
+        let outcome = MakerOutcome { maker: ME, quotes: None, cleared, short: vec![], statement };
         self.settle(slot, |settled| settled.makers.push(outcome));
     }
 
@@ -895,4 +896,32 @@ fn a_disk_that_fails_after_a_pull_leaves_the_word_that_shows_a_snapshot_to_lack_
     let mut rig = rig.roll_back(&snapshot, 11);
     (9..11).for_each(|slot| rig.report_absent(slot));
     assert!(!rig.play(12, 10_000) && rig.withheld().contains("held"));
+}
+
+#[test]
+fn a_day_is_not_whole_and_a_cap_is_not_free_until_the_next_result_has_told_of_its_last_slot() {
+    let mut rig = rig(with("cap = { window_slots = 5, lots = 100 }"));
+    let tell = |rig: &mut Rig<Quoter>, slot: u64, made_in: u64, lines| {
+        let cleared = Cleared { slot: Some(Slot(made_in)), references: references(10_000), lines };
+        let (quotes, statement) = (Some(rig.packet(slot)), Word::new(AMPLE));
+        rig.settle(slot, |it| it.makers.push(MakerOutcome { maker: ME, quotes, cleared, short: vec![], statement }));
+    };
+    let day = |rig: &Rig<Quoter>| {
+        let export = crate::trades::prepare(&rig.line, "1970-01-01", false, rig.line.close(Slot(10)).unwrap());
+        export.map(|export| Vec::from_iter(export(&|| true).unwrap().iter().map(|it| (it.slot, it.lots)))).ok()
+    };
+    tell(&mut rig, 9, 8, vec![]);
+    assert!(rig.play(10, 10_000));
+    tell(&mut rig, 10, 9, vec![]);
+    assert!(!rig.play(11, 10_000));
+    rig.settle(11, |_| {});
+    let mut rig = rig.crash(12);
+    rig.play(12, 10_000);
+    rig.settle(12, |_| {});
+    assert!(!rig.play(13, 10_000) && day(&rig).is_none(), "{}", rig.withheld());
+    assert!(rig.withheld().contains("whose reports have not come"), "{}", rig.withheld());
+
+    let line = ReportLine { book: book(Side::Buy, 0), fills: 1, lots: Lots(7) };
+    tell(&mut rig, 13, 10, vec![(line, Price(10_001))]);
+    assert_eq!(day(&rig), Some(vec![(10, 7)]));
 }

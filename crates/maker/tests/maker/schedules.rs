@@ -62,6 +62,12 @@ struct Schedule {
     random: StdRng,
     model: Model,
     held: Balances,
+    /// The balances before the last slot's trades, the worst case of its live quotes, and those trades.
+    stated: Balances,
+    withheld: Balances,
+    untold: Cleared,
+    /// The most of ACME that its quotes could trade.
+    offered: u32,
     unreported: VecDeque<(u64, MakerOutcome)>,
     /// ACME's lots by slot, as far as they count towards its cap.
     counted: BTreeMap<u64, u32>,
@@ -76,7 +82,21 @@ impl Schedule {
         let mut held = Balances { cash: 200_000_000, ..Balances::default() };
         held.lots[..2].fill(Lots(20_000));
         let (random, (model, unreported, counted, seen)) = (StdRng::seed_from_u64(seed), Default::default());
-        Self { seed, random, model, held, unreported, counted, lacked_until: 0, seen }
+        let (stated, (withheld, untold, offered)) = (held.clone(), Default::default());
+        Self {
+            seed,
+            random,
+            model,
+            held,
+            stated,
+            withheld,
+            untold,
+            offered,
+            unreported,
+            counted,
+            lacked_until: 0,
+            seen,
+        }
     }
 
     fn run(seed: u64) -> BTreeMap<&'static str, u32> {
@@ -157,7 +177,8 @@ impl Schedule {
                 model.is_halted &= dice == 1;
                 if dice < 4 {
                     self.lacked_until = 0;
-                    self.counted = self.counted.split_off(&self.unreported.front().map_or(slot, |&(first, _)| first));
+                    self.counted =
+                        self.counted.split_off(&(self.unreported.front().map_or(slot, |&(first, _)| first) - 1));
                 }
             }
             dice @ 6..13 => {
@@ -193,14 +214,15 @@ impl Schedule {
             (&rig.line.listing, rig.packet(slot), rig.keeper.view(&rig.line));
         let (needs, place) =
             (ladder.needs(limits, &references(10_000), &packet), format!("seed {}, slot {slot}", self.seed));
-        assert!(Holding::all(2).all(|holding| needs.get(holding) <= self.held.get(holding)), "{place}: it is short");
+        assert!(Holding::all(2).all(|holding| needs.get(holding) <= self.free(holding)), "{place}: it is short");
         for book in limits.books().filter(|book| book.band == 0) {
             // The room for one last fill can go to only one side.
-            let has_last_fill = CAP_LOTS - self.in_window(slot) < 200 && qm_maker::is_quoted(ACME, &packet);
+            let known = self.in_window(slot - 1) - self.counted.get(&(slot - 1)).unwrap_or(&0);
+            let room = CAP_LOTS.saturating_sub(known + self.offered);
+            let has_last_fill = (room < 200 && qm_maker::is_quoted(ACME, &packet)) || (room < 100 && self.offered > 0);
             let is_unread = self.lacked_until + CAP_SLOTS > slot + 1;
             let is_capped = book.asset == ACME && (view.halted_only == ["ACME"] || has_last_fill || is_unread);
-            let has_enough =
-                self.held.get(book.maker_pays()) >= 2 * ladder.worst_fill(limits, book, &references(10_000));
+            let has_enough = self.free(book.maker_pays()) >= 4 * ladder.worst_fill(limits, book, &references(10_000));
             if self.model.worst(book.asset, book.side, slot).is_some() && !is_capped && has_enough {
                 assert!(packet[book.index()].fills > 0, "{place}: {book:?} is not quoted");
                 self.see("a quote beside a cap's halt", !view.halted_only.is_empty());
@@ -213,13 +235,20 @@ impl Schedule {
         self.see("a stop by a lapse", view.rules.iter().any(|standing| standing.stopped));
     }
 
+    fn free(&self, holding: Holding) -> u64 {
+        self.stated.get(holding) - self.withheld.get(holding)
+    }
+
     /// Checks a slot's packet, and settles it as the venue would.
     fn trade(&mut self, rig: &Rig<Quoter>, slot: u64) {
         let (Listing { ladder, limits, .. }, packet, references) =
             (&rig.line.listing, rig.packet(slot), references(10_000));
         let (needs, place) = (ladder.needs(limits, &references, &packet), format!("seed {}, slot {slot}", self.seed));
-        let short = Vec::from_iter(Holding::all(2).filter(|&holding| needs.get(holding) > self.held.get(holding)));
-        let words = [self.held.lots[0].0.into(), self.held.lots[1].0.into(), self.held.cash, self.held.cash >> 27];
+        let short = Vec::from_iter(Holding::all(2).filter(|&holding| needs.get(holding) > self.free(holding)));
+        let stated = std::mem::replace(&mut self.stated, self.held.clone());
+        let words = [stated.lots[0].0.into(), stated.lots[1].0.into(), stated.cash, stated.cash >> 27];
+        Holding::all(2).for_each(|it| self.withheld.set(it, if short.contains(&it) { 0 } else { needs.get(it) }));
+        self.offered = Side::BOTH.map(|side| 100 * position::fills(ACME, side, &packet)).iter().sum();
         let price =
             |book: Book| ladder.prices(book, &references).unwrap().prices[usize::from(packet[book.index()].rung)];
         let (prices, mut lines) = (Vec::from_iter(limits.books().map(price)), Vec::new());
@@ -237,11 +266,12 @@ impl Schedule {
             self.held.set(holding, self.held.get(holding).checked_add_signed(-sign * i64::from(lots)).unwrap());
             self.held.cash = self.held.cash.checked_add_signed(sign * i64::from(lots) * i64::from(price)).unwrap();
             *self.counted.entry(slot).or_default() += if book.asset == ACME { lots } else { 0 };
-            lines.push(ReportLine { book, fills, lots: Lots(lots) });
+            lines.push((ReportLine { book, fills, lots: Lots(lots) }, Price(price)));
         }
         assert!(self.in_window(slot) <= CAP_LOTS, "{place}: the cap is passed");
-        let (statement, report) = (Word::from_u64(words[slot as usize % 4]), qm_market::Report { lines, short });
-        let outcome = MakerOutcome { maker: ME, quotes: Some(packet), prices, report, statement };
+        let cleared = std::mem::replace(&mut self.untold, Cleared { slot: Some(Slot(slot)), references, lines });
+        let statement = Word::from_u64(words[slot as usize % 4]);
+        let outcome = MakerOutcome { maker: ME, quotes: Some(packet), cleared, short, statement };
         self.unreported.push_back((slot, outcome));
     }
 }

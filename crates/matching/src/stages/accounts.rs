@@ -28,6 +28,8 @@ pub struct Carry<'b> {
     pub words: Secret<'b>,
     /// An inherited state has none, as its last trades are already in its table.
     pub has_trades: bool,
+    /// Its pending fills, in the layout of the market that left them. A state of formats 1 to 3 has none.
+    pub pending: Option<(Matching, Secret<'b>)>,
 }
 
 impl<'b> Carry<'b> {
@@ -57,13 +59,14 @@ pub fn traders<'b>(matching: &Matching, old: &Carry<'b>) -> [Secret<'b>; 2] {
     })
 }
 
-/// The makers' accounts as the state has them, `[maker, account + 1]`. Not early.
-pub fn makers<'b>(matching: &Matching, carry: &Secret<'b>) -> Secret<'b> {
+/// What the makers can spend, and what is held back from them, each as `[maker, account + 1]`. Not early.
+pub fn makers<'b>(matching: &Matching, carry: &Secret<'b>) -> [Secret<'b>; 2] {
     let layout = matching.layout();
-    carry.slice(0, layout.makers..layout.len).reshape(&[matching.makers(), layout.account + 1])
+    [layout.makers..layout.held_back, layout.held_back..layout.pending]
+        .map(|words| carry.slice(0, words).reshape(&[matching.makers(), layout.account + 1]))
 }
 
-/// The same as `[maker, account]`, with their three limbs of cash carried into two.
+/// Such accounts as `[maker, account]`, with their three limbs of cash carried into two.
 pub fn carried<'b>(matching: &Matching, words: &Secret<'b>) -> Secret<'b> {
     words.builder().stage("accounts");
     let layout = matching.layout();

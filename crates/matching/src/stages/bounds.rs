@@ -13,6 +13,7 @@ use qm_circuit::gadgets::{Functions, Split, look_up_and_keep};
 use qm_circuit::maps::{Diagonal, Matrix};
 use qm_primitives::{Digest, MODULUS, Word};
 
+use super::cash::passes;
 use super::polynomial::{root_and_rest, zero_below};
 use crate::sealed::{Input, Inputs};
 use crate::{Matching, QUOTE_WORDS, Sealed};
@@ -47,15 +48,10 @@ fn factor(word: usize, check: usize) -> Word {
 }
 
 /// From `[maker, word]` to `[maker]`.
-fn all_zero(mut words: Secret) -> Secret {
+fn all_zero(words: Secret) -> Secret {
     // Minus one is no square, so a sum of two squares is zero only if both are.
-    while let &[makers, count] = words.shape()
-        && count > 2
-    {
-        let two = words.pad(1, 0, count % 2).reshape(&[makers, count.div_ceil(2), 2]);
-        words = two.dot(&two).wire();
-    }
-    Split::new(words.dot(&words)).at_most(0).wire()
+    let (two, tests) = (words.reshape(&[words.shape()[0], CHECKS / 2, 2]), CHECKS as i64 / 2);
+    passes(&Split::new(two.dot(&two)).at_most(0).sum(1), tests + 1, |zeros| zeros == tests).wire()
 }
 
 pub fn publish(matching: &Matching, sealed: &Sealed, inputs: &mut Inputs) {

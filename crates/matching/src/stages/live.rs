@@ -25,10 +25,8 @@ pub fn covered<'b>(
 ) -> Secret<'b> {
     makers.builder().stage("live quotes");
     let (count, assets, moved) = (matching.makers(), matching.assets(), transfers.points.size());
-    let lots = fills.at(2, Side::Buy as usize).weigh(2, |band| matching.limits.bands[band].0.into());
-    let worst = Matrix { matrix: Input::Needs as usize, inner: assets * BANDS, cols: 3 };
-    let needs = Secret::concat(1, &[lots, fills.at(2, Side::Sell as usize).map(&[count, 3], worst)]).shared();
-    let before = (makers.map(makers.shape(), Input::MakersByDraw.rows(0, assets + 3)) - needs).shared();
+    let before =
+        (makers.map(makers.shape(), Input::MakersByDraw.rows(0, assets + 3)) - needs(matching, fills)).shared();
     let after = &before + transfers.amounts.map(makers.shape(), Input::SpareWrites.entries());
 
     let [has_lots] = Split::new(after.slice(1, 0..assets)).reaches([0], 0..LOTS_BOUND.ilog2() as usize + 2);
@@ -40,6 +38,13 @@ pub fn covered<'b>(
     let is_left = passes(&both, POINTS * POINTS, |both| both / POINTS < ENOUGH && both % POINTS >= ENOUGH);
     let live = Secret::concat(1, &[has_cash.repeat(1, 1), has_lots]);
     (is_left.map(live.shape(), Input::RefusedWrites.entries()) + live).wire()
+}
+
+/// `[place in the lottery, account + 1]`: the worst case of these fills. Not early.
+pub fn needs<'b>(matching: &Matching, fills: &Secret<'b>) -> Secret<'b> {
+    let lots = fills.at(2, Side::Buy as usize).weigh(2, |band| matching.limits.bands[band].0.into());
+    let worst = Matrix { matrix: Input::Needs as usize, inner: matching.assets() * BANDS, cols: 3 };
+    Secret::concat(1, &[lots, fills.at(2, Side::Sell as usize).map(&[matching.makers(), 3], worst)]).shared()
 }
 
 /// `places` has each maker's place in the lottery.

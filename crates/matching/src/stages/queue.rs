@@ -1,4 +1,4 @@
-//! The lanes in their secret order, which is the **queue**. Orders are ranked and filled there.
+//! The lanes in their secret order, which is the **queue**. It breaks ties between them.
 //!
 //! The queue is the lanes sorted by their [keys](super::ties), a digit at a time, and the low one first. The digits are the
 //! tape's one-hots, so where a lane goes is a sum of running counts, and no two lanes are compared. The high digits are
@@ -7,7 +7,7 @@
 //! The queue is laid out in a few rows. A word gets to its lane's row in one round, and to its column in another.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::gadgets::{Functions, Split, look_up_times};
+use qm_circuit::gadgets::Split;
 use qm_circuit::{Builder, Quadratic, Secret};
 use qm_primitives::Word;
 
@@ -22,9 +22,9 @@ const MOST_COLUMN_BITS: usize = 7;
 /// Where each lane stands. Spare places, at the end, have nobody.
 pub struct Queue<'b> {
     /// One-hot, `[lane, row]`.
-    rows: Secret<'b>,
+    pub rows: Secret<'b>,
     /// One-hot, `[lane, column]`.
-    columns: Secret<'b>,
+    pub columns: Secret<'b>,
 }
 
 impl<'b> Queue<'b> {
@@ -36,7 +36,7 @@ impl<'b> Queue<'b> {
         let second = high.dot(&(high.sum(0).sums_before(0).repeat(0, lanes) + high.sums_before(0))).wire();
         // A row costs more than a column where many words are moved, as each has a copy for every row.
         let half = bits_of(lanes - 1).div_ceil(2);
-        Self::at(Self::at(by_low_digit(&low), half).back(&second), half + 1)
+        Self::at(Self::at(by_low_digit(&low), half).back(&second), half + 1 + usize::from(matching.is_hurried()))
     }
 
     /// For `[lane]`, a permutation, in rows of about `2^bits`.
@@ -51,35 +51,10 @@ impl<'b> Queue<'b> {
         Self { rows: rows.wire(), columns }
     }
 
-    /// The same queue, with each lane's row multiplied by a word of its own. So is all that the lane brings.
-    pub fn rows_times(&self, by_lane: &Secret<'b>) -> Self {
-        Self { rows: by_lane.times_each(&self.rows).wire(), columns: self.columns.clone() }
-    }
-
-    /// The same for each row's function of `x[row, lane]`, a round sooner than those could be words of their own.
-    pub fn rows_times_each(&self, x: Secret<'b>, by_row: &[Functions]) -> Vec<Self> {
-        let products = look_up_times(x, by_row, &self.rows).products.wire();
-        (0..by_row.len()).map(|row| Self { rows: products.at(0, row), columns: self.columns.clone() }).collect()
-    }
-
-    /// With its rows' factors less those of another.
-    pub fn rows_less(&self, other: &Self) -> Self {
-        Self { rows: &self.rows - &other.rows, columns: self.columns.clone() }
-    }
-
-    /// The same as [`Self::rows_times`], by its column. That costs more, but takes the same round.
-    pub fn columns_times(&self, by_lane: &Secret<'b>) -> Self {
-        Self { rows: self.rows.clone(), columns: by_lane.times_each(&self.columns).wire() }
-    }
-
     /// From early `[lane]` to `[place]`, the spare ones included.
     pub fn forth(&self, by_lane: &Secret<'b>) -> Quadratic<'b> {
-        self.rows_times(by_lane).products()
-    }
-
-    /// `[place]`: all that its lane's row and column have been multiplied by.
-    pub fn products(&self) -> Quadratic<'b> {
-        self.rows.transpose().matmul(&self.columns).reshape(&[self.rows.shape()[1] * self.columns.shape()[1]])
+        let places = self.rows.shape()[1] * self.columns.shape()[1];
+        by_lane.times_each(&self.rows).wire().transpose().matmul(&self.columns).reshape(&[places])
     }
 
     /// From early `[place]` to `[lane]`.

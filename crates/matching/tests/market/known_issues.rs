@@ -1,10 +1,10 @@
 //! Open leaks, on the real circuit. Each test asks for what is promised, and is expected to fail. The README lists them.
 
 use qm_circuit::Circuit;
-use qm_circuit::clear::{Loaded, evaluate};
+use qm_circuit::clear::Loaded;
 use qm_market::plain::Accounts;
 use qm_market::*;
-use qm_matching::{Matching, Seating};
+use qm_matching::Matching;
 use qm_primitives::Digest;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,19 +27,19 @@ pub fn books_won(
     rich.lots[..2].fill(Lots(1_000_000));
     let accounts = Accounts { traders: vec![rich.clone(); orders.len()], makers: vec![rich; makers] };
     let mut dice = Loaded { rng: ChaCha8Rng::seed_from_u64(seed), ones: 0.5 };
+    let references = ReferencePrices::from_iter([Some(REFERENCE); 2]);
+    let prices = matching.price_list(&references);
     let scene = Scene {
         slot: Slot(0),
-        references: ReferencePrices::from_iter([Some(REFERENCE); 2]),
+        references,
         present,
         quoting: vec![true; makers],
         transfers: Vec::new(),
         lottery: Digest(dice.rng.random()),
-        packets: orders.iter().map(|&order| matching.encode(order, dice.rng.random())).collect(),
+        packets: orders.iter().map(|&order| matching.packet(order, &prices, dice.rng.random())).collect(),
         quote_packets: vec![matching.encode_quotes(&[Quote { rung: 8, fills: 1 }; 2 * BOOKS_PER_ASSET]); makers],
     };
-    let public = matching.public_inputs(&scene.sealed(&Seating::opening(matching.shape()))).unwrap();
-    let outcomes = evaluate(circuit, public, &scene.input(), &opening_state(matching, &accounts), &mut dice).outcomes;
-    matching.read_report(&outcomes[matching.outcome_range(orders.len())]).unwrap().0.lines.len()
+    scene.cleared(matching, circuit, &opening_state(matching, &accounts), &mut dice)[0].lines.len()
 }
 
 /// C7. Relays drop a chosen half of the traders in each slot, which is above the floor, and a maker says whether it traded.

@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::anonymity::{BUY, REFERENCE, SELL, deal, offers, rich_accounts};
-use crate::scene::{empty_slot, opening_state, random_keys};
+use crate::scene::{answers, empty_slot, opening_state, random_keys};
 use crate::with_assets;
 
 const REHEARSED: usize = 1_000;
@@ -114,7 +114,9 @@ impl Venue {
         let sealed = Sealed { present: &present, quoting: &quoting, lottery, ..empty_slot(&references, &self.seating) };
         let seating = self.seating.next(shape, &lottery, &[]);
         let outcomes = if let Some(circuit) = &self.circuit {
-            let mut input = Vec::from_iter(orders.iter().flat_map(|&order| matching.encode(order, rng.random())));
+            let prices = matching.price_list(&references);
+            let mut input =
+                Vec::from_iter(orders.iter().flat_map(|&order| matching.packet(order, &prices, rng.random())));
             input.extend(quotes.iter().flat_map(|quotes| matching.encode_quotes(quotes)));
             let (public, state) = (matching.public_inputs(&sealed).unwrap(), opening_state(matching, &self.accounts));
             let mut dice = Loaded { rng: ChaCha8Rng::from_rng(rng), ones: 0.5 };
@@ -122,9 +124,9 @@ impl Venue {
             Vec::from_iter((0..spies).map(|spy| matching.read_outcome(&words[matching.outcome_range(spy)]).unwrap().0))
         } else {
             let (quotes, keys) = (Vec::from_iter(quotes.into_iter().map(Some)), random_keys(shape, rng));
-            let answers = matching.run_plain(&sealed, &quotes, &keys, &mut self.accounts, |it| orders[it.0 as usize]);
+            let answers = answers(matching, &sealed, &quotes, &keys, &mut self.accounts, |it| orders[it.0 as usize]);
             self.seating = seating.clone();
-            answers.unwrap().outcomes
+            answers.outcomes
         };
         let told = |trader: usize| (trader < spies && orders[trader].is_some()).then(|| outcomes[trader]);
         deal(&seating).into_iter().map(|trader| (trader, told(trader))).collect()

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::anonymity::{BUY, REFERENCE, deal, offers, rich_accounts};
-use crate::scene::{empty_slot, random_keys};
+use crate::scene::{answers, empty_slot, random_keys};
 use crate::with_assets;
 
 const SLOTS: usize = 3_000;
@@ -55,7 +55,7 @@ impl Venue {
         let sealed = Sealed { present, quoting: &[true; MAKERS], lottery, ..empty_slot(&references, &self.seating) };
         let order_of =
             |TraderId(id)| if id as usize == target { Some(WANTED) } else { asks(id as usize).then_some(BUY) };
-        let answers = self.matching.run_plain(&sealed, &quotes, &keys, &mut self.accounts, order_of).unwrap();
+        let answers = answers(&self.matching, &sealed, &quotes, &keys, &mut self.accounts, order_of);
         self.seating = self.seating.next(&shape, &lottery, &[]);
         answers
     }
@@ -104,7 +104,9 @@ fn by_ties(suspects: usize, spies: usize, all_ask: bool, key_bits: Option<u8>) -
     for _ in 0..SLOTS {
         let lottery = Digest(venue.rng.random());
         let Answers { outcomes, reports, .. } = venue.play(lottery, fills, |trader| trader < asking);
-        let has_target = |report: &Report| report.lines.iter().any(|line| line.lots.0 >= WANTED.size.0);
+        let has_target = |report: &qm_matching::MakersOutcome| {
+            report.cleared.lines.iter().any(|(line, _)| line.lots.0 >= WANTED.size.0)
+        };
         let Some(own) = reports.iter().position(has_target) else { continue };
         let beside = |trader: usize| {
             let fill = outcomes[..asking].get(trader)?.fill?;
@@ -184,7 +186,7 @@ fn by_absences(suspects: usize, one_in: u32, seed: u64) -> Option<usize> {
     (1..=SLOTS).find(|_| {
         let (lottery, rng) = (Digest(venue.rng.random()), &mut venue.rng);
         venue.present.fill_with(|| !rng.random_ratio(1, one_in));
-        let has_traded = !venue.play(lottery, 1, |_| false).reports[0].lines.is_empty();
+        let has_traded = !venue.play(lottery, 1, |_| false).reports[0].cleared.lines.is_empty();
         left.retain(|&trader| venue.present[trader] == has_traded);
         left == [venue.target()]
     })
@@ -209,7 +211,7 @@ fn a_fill_does_not_name_the_only_trader_that_could_afford_it() {
         let mut venue = Venue::new(suspects, 0, None, 0);
         venue.accounts.traders[..suspects - 1].fill(Balances { cash: others_cash, ..Balances::default() });
         let public = venue.accounts.traders.clone();
-        let lots = venue.play(Digest::default(), 1, |_| false).reports[0].lines[0].lots;
+        let lots = venue.play(Digest::default(), 1, |_| false).reports[0].cleared.lines[0].0.lots;
         let least = u64::from(lots.0) * u64::from(REFERENCE.0) * 9 / 10;
         Vec::from_iter((0..suspects).filter(|&trader| public[trader].cash >= least))
     };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use p3_field::PrimeCharacteristicRing;
 use qm_market::Balances;
-use qm_matching::{Inheritance, Seating, Shape};
+use qm_matching::{Depth, Inheritance, Seating, Shape};
 use qm_mpc::state_masks;
 use qm_mpc::testing::Dealer;
 use qm_primitives::{NodeId, Word};
@@ -18,7 +18,7 @@ use crate::{CROWDED, with_assets};
 
 const LARGER: Shape = Shape { traders: 250, makers: 9, block: 16, seats: 4, blocks: 4, groups: 4, ..CROWDED };
 
-/// A market whose last slot had both trades and transfers, which its table still lacks.
+/// A market whose last slot had both trades and transfers, which its table and its makers still lack.
 fn predecessor(assets: u8, rng: &mut ChaCha8Rng) -> (Market, Ran) {
     let mut old = Market::open(with_assets(CROWDED, assets), rng);
     for slot in (0..40).step_by(2) {
@@ -41,8 +41,13 @@ fn as_format_1(old: &mut Market) {
 
 fn successor(old: Market, assets: u8, has_mask_products: bool) -> Market {
     let (matching, shape) = (with_assets(LARGER, assets), *old.matching.shape());
-    let inheritance =
-        Inheritance { shape, assets: old.matching.limits().assets, seating: old.seating, has_mask_products };
+    let inheritance = Inheritance {
+        shape,
+        assets: old.matching.limits().assets,
+        seating: old.seating,
+        has_mask_products,
+        depth: Some(Depth::of(old.matching.ladder())),
+    };
     let circuit = Arc::new(matching.first_circuit(&inheritance));
     let mut world = World::new(Dealer::new(1, matching.parties()), circuit, old.world.params);
     let (tape, keys) = (old.state.tape.as_ref().unwrap().job, NodeId::all().map(|node| old.world.dealer.node(node)));
@@ -51,7 +56,14 @@ fn successor(old: Market, assets: u8, has_mask_products: bool) -> Market {
     let mut accounts = old.accounts;
     accounts.traders.resize(LARGER.traders as usize, Balances::default());
     accounts.makers.resize(LARGER.makers.into(), Balances::default());
-    Market { seating: Seating::opening(matching.shape()), matching, world, accounts, state: old.state }
+    Market {
+        seating: Seating::opening(matching.shape()),
+        matching,
+        world,
+        accounts,
+        uncleared: old.uncleared,
+        state: old.state,
+    }
 }
 
 /// Gives the first slot. The two after it run the usual circuit.
@@ -115,7 +127,7 @@ fn all_seven_nodes_cannot_change_a_balance_as_they_take_it_over() {
 #[test]
 fn a_successor_with_less_room_than_its_predecessor_does_not_fit() {
     let seating = Seating::opening(&CROWDED);
-    let inheritance = Inheritance { shape: CROWDED, assets: 3, seating, has_mask_products: true };
+    let inheritance = Inheritance { shape: CROWDED, assets: 3, seating, has_mask_products: true, depth: None };
     assert!(inheritance.fits(&with_assets(CROWDED, 3)));
     assert!(!inheritance.fits(&with_assets(CROWDED, 2)));
     assert!(!inheritance.fits(&with_assets(Shape { traders: 189, ..CROWDED }, 3)));

@@ -2,7 +2,7 @@
 
 use p3_field::PrimeCharacteristicRing;
 use qm_market::*;
-use qm_matching::{Garbled, Matching, Sealed, SealedError, Seating, Shape, ShapeError};
+use qm_matching::{Garbled, Matching, PriceList, Sealed, SealedError, Seating, Shape, ShapeError};
 use qm_primitives::{MODULUS, Word};
 
 use crate::scene::empty_slot;
@@ -17,7 +17,10 @@ fn a_valid_order_decodes_to_itself_and_any_other_to_an_invalid_one() {
                 [0, PRICE_BOUND - 1, PRICE_BOUND, u32::MAX].iter().flat_map(|&p| Side::BOTH.map(|s| (Price(p), s)))
             {
                 let order = Order { asset, side, size, limit };
-                let decoded = matching.decode(matching.encode(Some(order), 7 << 40)).unwrap();
+                let decoded = matching
+                    .decode_packet(matching.packet(Some(order), &PriceList::default(), 7 << 40))
+                    .map(|sent| sent.order)
+                    .unwrap();
                 assert!(if matching.limits().book_of(&order).is_ok() {
                     decoded == order
                 } else {
@@ -29,13 +32,32 @@ fn a_valid_order_decodes_to_itself_and_any_other_to_an_invalid_one() {
 }
 
 #[test]
+fn a_packet_accepts_just_the_rungs_within_its_limit() {
+    let matching = with_assets(CROWDED, 4);
+    let references = ReferencePrices::from_iter([Some(Price(1_000)), None, Some(Price(1)), Some(Price(1_234_567))]);
+    let (list, ladder, limits) = (matching.price_list(&references), matching.ladder(), matching.limits());
+    for book in limits.books() {
+        let prices = ladder.prices(book, &references).map_or(Vec::new(), |rungs| rungs.prices);
+        for limit in prices.iter().flat_map(|price| price.0 - 1..=price.0 + 1).chain([0, PRICE_BOUND - 1]) {
+            let order = Order { asset: book.asset, side: book.side, size: limits.sizes(book).0, limit: Price(limit) };
+            let within = prices.iter().filter(|&&price| book.side.cost(price) <= book.side.cost(order.limit)).count();
+            let sent = matching.decode_packet(matching.packet(Some(order), &list, 1));
+            assert!(sent == Some(Request { order, reach: within as u16 }), "{book:?} at {limit}");
+        }
+    }
+}
+
+#[test]
 fn no_random_number_turns_an_order_into_cover_or_cover_into_zero() {
     let matching = with_assets(CROWDED, 1);
     let order = Order { asset: Asset(0), side: Side::Sell, size: Lots(1), limit: Price(1) };
     for random in [0, 1, (1 << 31) - 1, u64::MAX] {
-        assert_eq!(matching.decode(matching.encode(Some(order), random)), Some(order));
-        let cover = matching.encode(None, random);
-        assert!(matching.decode(cover).is_none() && cover[0] != Word::ZERO);
+        assert_eq!(
+            matching.decode_packet(matching.packet(Some(order), &PriceList::default(), random)).map(|sent| sent.order),
+            Some(order)
+        );
+        let cover = matching.packet(None, &PriceList::default(), random);
+        assert!(matching.decode_packet(cover).map(|sent| sent.order).is_none() && cover[0] != Word::ZERO);
     }
 }
 

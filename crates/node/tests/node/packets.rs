@@ -6,14 +6,14 @@ use qm_protocol::{Epoch, Event, Message, Packet, PacketBatch, PacketWords, Peer,
 
 use crate::bench::{Bench, seat};
 
-type Entry = (TraderId, [PacketWords; 2], Tag);
+type Entry = (TraderId, qm_protocol::TraderRows, Tag);
 
 /// A packet that `trader` has tagged for `slot`.
 pub fn tagged(bench: &Bench, slot: u64, trader: u32, words: PacketWords) -> Entry {
     let (venue, id) = (&bench.stage.venue, TraderId(trader));
     let node = &venue.genesis.nodes[seat().index()].exchange;
     let key = bench.stage.keyring.trader(trader as _).exchange.mac_key(&venue.id, node).unwrap();
-    let words = [words, [5; 3]];
+    let words = [words, [0; 3], [5; 3]];
     (id, words, key.tag(&Packet::tagged(Epoch(0), Slot(slot).into(), id, words)))
 }
 
@@ -30,8 +30,8 @@ fn listed(bench: &Bench, slot: u64) -> Vec<(u32, PacketWords)> {
 fn a_receipt_lists_each_traders_first_good_packet_and_nothing_else() {
     let mut bench = Bench::idle();
     bench.run_to(bench.close(2) - Duration::from_millis(300));
-    let forged = (TraderId(0), [[9, 9, 9], [5; 3]], tagged(&bench, 2, 1, [9, 9, 9]).2);
-    let with_another_word = (TraderId(0), [[8, 8, 8], [6; 3]], tagged(&bench, 2, 0, [8, 8, 8]).2);
+    let forged = (TraderId(0), [[9, 9, 9], [0; 3], [5; 3]], tagged(&bench, 2, 1, [9, 9, 9]).2);
+    let with_another_word = (TraderId(0), [[8, 8, 8], [0; 3], [6; 3]], tagged(&bench, 2, 0, [8, 8, 8]).2);
     let packets = vec![
         forged,
         with_another_word,

@@ -2,7 +2,7 @@
 
 mod bonds;
 mod liveness;
-mod market;
+pub(crate) mod market;
 mod measures;
 mod service;
 mod wire;

@@ -25,7 +25,7 @@ fn includes(all: &[Traded], some: &[Traded]) -> bool {
 struct Inquiry {
     schedule: Schedule,
     door: Door<Quoter>,
-    /// Each slot's report, and the balances after it.
+    /// Each slot's report, and the balances after the trades that it tells of.
     ledger: BTreeMap<u64, (MakerOutcome, Balances)>,
     fills: Vec<Traded>,
     /// Those that this life's stream has given.
@@ -74,11 +74,10 @@ impl Inquiry {
     fn trade(&mut self, rig: &Rig<Quoter>, slot: u64) {
         self.schedule.trade(rig, slot);
         let ((_, outcome), listing) = (self.schedule.unreported.pop_back().unwrap(), &rig.line.listing);
-        self.fills.extend(outcome.report.lines.iter().map(|ReportLine { book, lots, .. }| {
-            let price = listing.cash(outcome.prices[book.index()].0);
-            (slot, listing.symbol(book.asset).to_owned(), book.side == Side::Sell, lots.0, price)
+        self.fills.extend(outcome.cleared.lines.iter().map(|(ReportLine { book, lots, .. }, price)| {
+            (slot - 1, listing.symbol(book.asset).to_owned(), book.side == Side::Sell, lots.0, listing.cash(price.0))
         }));
-        self.ledger.insert(slot, (outcome, self.schedule.held.clone()));
+        self.ledger.insert(slot, (outcome, self.schedule.stated.clone()));
     }
 
     /// Gives the maker some of the slots that it lacks, and questions it before the first and after each.
@@ -121,8 +120,12 @@ impl Inquiry {
 
         let history = self.get::<Vec<Fill>>(rig, "fills?count=1000");
         self.check_fills(["the history", "no history"], history.map(|all| all.iter().map(traded).collect()));
-        let export =
-            qm_account::trades::prepare(&rig.line, "1970-01-01", false, rig.line.close(Slot(self.due)).unwrap());
+        let export = qm_account::trades::prepare(
+            &rig.line,
+            "1970-01-01",
+            false,
+            rig.line.close(Slot(self.due.saturating_sub(1))).unwrap(),
+        );
         let day = export.ok().map(|export| export(&|| true).unwrap().into_iter());
         let day = day.map(|all| all.map(|it| (it.slot, it.symbol, it.side == Side::Buy, it.lots, it.price)).collect());
         self.check_fills(["the day's fills", "no day's fills"], day);
@@ -134,7 +137,7 @@ impl Inquiry {
 
     fn check_fills(&mut self, [known, unknown]: [&'static str; 2], listed: Option<Vec<Traded>>) {
         self.schedule.see(if listed.is_some() { known } else { unknown }, true);
-        let due = &self.fills[..self.fills.partition_point(|fill| fill.0 <= self.due)];
+        let due = &self.fills[..self.fills.partition_point(|fill| fill.0 < self.due)];
         let is_true = listed.is_none_or(|listed| includes(&self.fills, &listed) && includes(&listed, due));
         assert!(is_true, "{}: {known} is false", self.place());
     }

@@ -14,7 +14,7 @@ fn a_buy_cannot_be_proved_as_a_sell() {
 fn two_lots_at_three_cannot_cost_eight() {
     let two_at_three = Facts::usual().but(|facts| {
         (facts.reference, facts.quotes[BEST], facts.packets[0]) =
-            (Price(3), quotes(RUNG_AT_100, 1), order(Side::Buy, 2, 9));
+            (Price(3), quotes(RUNG_AT_100, 1), order_at(Price(3), Side::Buy, 2, 9));
     });
     let (truth, forged) = attempt(two_at_three, |wish| wish.reference = Price(4), Gates::All("settle"));
     assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(3), filled(3)));
@@ -26,14 +26,14 @@ fn sizes_up_to_200_do_not_take_in_256() {
     let largest = order(Side::Sell, LARGEST, 1);
     let one_lot = largest[1] - order(Side::Sell, LARGEST - 1, 1)[1];
     let too_large = Facts::usual().but(|facts| {
-        facts.packets[0] = [largest[0], largest[1] + one_lot * Word::from_u32(256 - LARGEST), largest[2]];
+        facts.packets[0] = largest;
+        facts.packets[0][1] += one_lot * Word::from_u32(256 - LARGEST);
     });
     let venue = Venue::seal(&too_large);
     let run = venue.forged_run(&too_large.but(|wish| wish.packets[0] = largest), Gates::First("validity"));
     assert_eq!(venue.prove(&run).1, Err(Rejected::Response));
     assert_eq!(venue.prove(&venue.true_run()).1, Ok(()));
     assert_eq!(venue.read(&venue.true_run()).outcomes[0].status, Status::Invalid);
-    // The maker's report is past reading, as it has more lots than one fill can.
     assert_eq!(venue.balances(&run).unwrap().traders[0].lots[0], Lots(LOTS - 256));
 }
 
@@ -43,7 +43,7 @@ fn no_input_can_be_chosen_after_the_challenges() {
     let venue = Venue::seal(&Facts::usual().but(|facts| facts.present[3] = false));
     let (run, mut later) = (venue.true_run(), venue.play.clone());
     let (proving, verdict) = venue.prove(&run);
-    later.packets[10] += Word::ONE;
+    later.packets[3 * PACKET_WORDS + 1] += Word::ONE;
     assert!(verdict.is_ok() && venue.world.forge(&later, &mut |_, _| ()).outcomes() == run.outcomes());
     assert_eq!(venue.world.verify_slot(&later, &run.outcomes(), &proving), Err(Rejected::Sum));
 }

@@ -9,7 +9,7 @@ use super::*;
 #[test]
 fn the_second_best_maker_cannot_be_given_the_fill() {
     let is_broke = |wish: &mut Facts| wish.accounts.makers[0] = Balances::default();
-    let (truth, forged) = attempt(Facts::usual(), is_broke, Gates::All("histogram"));
+    let (truth, forged) = attempt(Facts::usual(), is_broke, Gates::Last("live quotes"));
     assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(101), filled(102)));
     assert!(forged.reports[0].short.is_empty() && forged.cash(0) == CASH - 5 * 102);
 }
@@ -26,7 +26,7 @@ fn a_price_cannot_be_off_the_quoted_rung() {
 fn a_quote_cannot_be_filled_past_its_cap() {
     let two_buyers = Facts::usual().but(|facts| facts.packets[1] = facts.packets[0]);
     let (truth, forged) =
-        attempt(two_buyers, |wish| wish.quotes[BEST] = quotes(RUNG_AT_100 + 1, 2), Gates::First("histogram"));
+        attempt(two_buyers, |wish| wish.quotes[BEST] = quotes(RUNG_AT_100 + 1, 2), Gates::Last("live quotes"));
     assert_eq!((truth.reports[0].lines[0].fills, forged.reports[0].lines[0].fills), (1, 2));
     assert_eq!(forged.outcomes[..2], [filled(101); 2]);
 }
@@ -34,10 +34,22 @@ fn a_quote_cannot_be_filled_past_its_cap() {
 #[test]
 fn an_order_cannot_be_filled_past_its_limit() {
     let too_low = Facts::usual().but(|facts| facts.packets[0] = order(Side::Buy, 5, 100));
-    let mut attempts = attempts_on_one_gate(&too_low, &Facts::usual(), "reach", filled(101));
-    attempts.push(attempt(too_low, |wish| *wish = Facts::usual(), Gates::All("reach")));
+    let mut attempts = attempts_on_one_gate(&too_low, &Facts::usual(), "price", filled(101));
+    attempts.push(attempt(too_low, |wish| *wish = Facts::usual(), Gates::All("decode")));
     for (truth, forged) in attempts {
         assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::NoQuote, filled(101)));
+    }
+}
+
+/// Its cash is tested at its limit, so a dearer rung could overdraw it.
+#[test]
+fn a_buyer_cannot_be_filled_on_a_rung_that_it_claims_above_its_limit() {
+    let boasts = Facts::usual().but(|facts| {
+        (facts.packets[0][2], facts.accounts.traders[0].cash) = (Word::new(100), 5 * 100);
+    });
+    for (truth, forged) in attempts_on_one_gate(&boasts, &Facts::usual(), "funds", filled(101)) {
+        assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Unfunded, filled(101)));
+        assert!(truth.accounts.is_ok() && truth.filled_by().is_empty() && forged.accounts.is_err());
     }
 }
 

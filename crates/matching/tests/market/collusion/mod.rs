@@ -4,6 +4,7 @@
 //! slot as will do, work out every later gate honestly, and push the proof through. So one rule is broken, or one
 //! stage's. Each test reads the forged run as its victims would, to show that the cheat is the one that it names.
 
+mod clearing;
 mod known_mistakes;
 mod market_rules;
 mod quotes;
@@ -15,7 +16,7 @@ use p3_field::PrimeCharacteristicRing;
 use qm_circuit::TensorId;
 use qm_market::plain::Accounts;
 use qm_market::*;
-use qm_matching::{Garbled, Matching, Sealed, Seating, Shape};
+use qm_matching::{Garbled, Matching, PACKET_WORDS, Sealed, Seating, Shape};
 use qm_mpc::testing::Dealer;
 use qm_mpc::{Purpose, RunWords, Shares, unmask_state};
 use qm_primitives::{Digest, NodeId, NodeSet, Word};
@@ -44,8 +45,13 @@ fn quotes(rung: u8, fills: u8) -> Vec<Word> {
     market().encode_quotes(&[Quote { rung, fills }; BOOKS_PER_ASSET])
 }
 
-fn order(side: Side, size: u32, limit: u32) -> [Word; 3] {
-    market().encode(Some(Order { asset: Asset(0), side, size: Lots(size), limit: Price(limit) }), 1 << 60)
+fn order(side: Side, size: u32, limit: u32) -> [Word; PACKET_WORDS] {
+    order_at(Price(100), side, size, limit)
+}
+
+fn order_at(reference: Price, side: Side, size: u32, limit: u32) -> [Word; PACKET_WORDS] {
+    let prices = market().price_list(&ReferencePrices::from_iter([Some(reference)]));
+    market().packet(Some(Order { asset: Asset(0), side, size: Lots(size), limit: Price(limit) }), &prices, 1 << 60)
 }
 
 /// All that decides a first slot.
@@ -57,7 +63,7 @@ struct Facts {
     quotes: [Vec<Word>; 2],
     quoting: [bool; 2],
     check_seed: Digest,
-    packets: [[Word; 3]; 4],
+    packets: [[Word; PACKET_WORDS]; 4],
     present: [bool; 4],
     transfers: Vec<Transfer>,
     lottery: Digest,
@@ -69,7 +75,7 @@ impl Facts {
         let mut held = Balances::default();
         held.set(Holding::Cash, CASH);
         held.set(Holding::Lots(Asset(0)), LOTS.into());
-        let (mut rich, cover) = (held.clone(), market().encode(None, 1 << 61));
+        let (mut rich, cover) = (held.clone(), market().packet(None, &Default::default(), 1 << 61));
         rich.cash *= 100;
         Self {
             accounts: Accounts { traders: vec![held; 4], makers: vec![rich; 2] },
@@ -110,6 +116,7 @@ impl Facts {
 /// What a run tells the parties, and the balances that it leaves.
 struct Seen {
     outcomes: Vec<Outcome>,
+    /// By maker: the fills that the state has pending for it, and what it is told was short.
     reports: Vec<Report>,
     verdicts: Vec<bool>,
     /// Garbled if one is below zero.
@@ -217,7 +224,8 @@ impl Venue {
     }
 
     fn report(&self, run: &RunWords, maker: usize) -> Result<Report, Garbled> {
-        Ok(market().read_report(&self.words_of(run, 4 + maker))?.0)
+        let lines = market().pending_fills(&self.state(run))?.swap_remove(maker).into_iter().map(|(line, _)| line);
+        Ok(Report { lines: lines.collect(), short: market().read_report(&self.words_of(run, 4 + maker))?.0.short })
     }
 
     fn read(&self, run: &RunWords) -> Seen {
@@ -231,8 +239,12 @@ impl Venue {
     }
 
     fn balances(&self, run: &RunWords) -> Result<Accounts, Garbled> {
+        market().balances(&self.state(run), &self.seating)
+    }
+
+    fn state(&self, run: &RunWords) -> Shares {
         let keys = triple().map(|node| self.world.dealer.node(node));
-        market().balances(&unmask_state(&self.world.circuit, keys, self.play.tape.job, &run.state()), &self.seating)
+        unmask_state(&self.world.circuit, keys, self.play.tape.job, &run.state())
     }
 
     /// The proof that colluders hand in, and the verifier's answer.

@@ -12,6 +12,7 @@ mod statements;
 mod venue;
 
 use qm_market::{Asset, Lots, Order, Outcome, Price, Quote, Side, Status};
+use qm_matching::PACKET_WORDS;
 use qm_mpc::{Pair, interpolate};
 use qm_primitives::{NodeId, Word};
 use rayon::prelude::*;
@@ -85,10 +86,11 @@ fn any_three_nodes_can_read_the_order_and_the_quotes() {
             for (slot, (played, secrets)) in (0..).zip(slots.iter().zip(TRUTH)) {
                 let shares = Vec::from_iter(pair.members().iter().chain([third]).map(|it| (it, venue.pads(it, slot))));
                 let pads = interpolate(&Vec::from_iter(shares.iter().map(|(it, own)| (*it, &**own))), Word::default());
-                let words = std::array::from_fn(|i| played.view.packets[3 * SUBJECT + i] - pads[3 * SUBJECT + i]);
-                assert_eq!(venue.matching.decode(words), secrets.order);
+                let first = PACKET_WORDS * SUBJECT;
+                let words = std::array::from_fn(|i| played.view.packets[first + i] - pads[first + i]);
+                assert_eq!(venue.matching.decode_packet(words).map(|sent| sent.order), secrets.order);
                 let words = Vec::from_iter(played.view.packets.iter().zip(&pads).map(|(&word, &pad)| word - pad));
-                let first_makers = &words[3 * 4..][..venue.matching.quote_packet_words()];
+                let first_makers = &words[PACKET_WORDS * 4..][..venue.matching.quote_packet_words()];
                 assert_eq!(venue.matching.decode_quotes(first_makers).unwrap()[0], secrets.quotes[0]);
             }
             triples += 1;

@@ -66,6 +66,10 @@ pub fn tape_job(slot: u64) -> JobId {
     JobId(2 * slot + 1)
 }
 
+fn references() -> ReferencePrices {
+    ReferencePrices::from_iter([Some(Price(1000)); 2])
+}
+
 impl Venue {
     pub fn lacking(pair: Pair) -> Self {
         // Two blocks, so that they have keys.
@@ -106,8 +110,9 @@ impl Venue {
     }
 
     pub fn opening_state(&self) -> Vec<Word> {
-        let mut balances = Balances { cash: 10_000_000, ..Balances::default() };
-        balances.lots[..2].fill(Lots(5_000));
+        // A maker needs enough for two slots' quotes.
+        let mut balances = Balances { cash: 20_000_000, ..Balances::default() };
+        balances.lots[..2].fill(Lots(10_000));
         self.matching.opening_state(every_account(&self.matching).map(|account| (account, &balances)))
     }
 
@@ -116,7 +121,8 @@ impl Venue {
         let mut orders = [Some(NEIGHBOURS_ORDER), None, None, None];
         orders[SUBJECT] = order;
         let salt = |trader: u64| u64::from_le_bytes(Digest::of("salt", &(slot, trader)).0.as_chunks().0[0]);
-        let orders = (0..).zip(orders).flat_map(|(trader, order)| self.matching.encode(order, salt(trader)));
+        let prices = self.matching.price_list(&references());
+        let orders = (0..).zip(orders).flat_map(|(trader, order)| self.matching.packet(order, &prices, salt(trader)));
         let in_books = |quote| {
             self.matching.limits().books().map(move |book| if book.band < 2 { quote } else { Quote::default() })
         };
@@ -127,7 +133,7 @@ impl Venue {
 
     /// Plays slots 0 and 1.
     pub fn play(&self, secrets: [Secrets; 2]) -> [Played; 2] {
-        let (shape, references) = (self.matching.shape(), ReferencePrices::from_iter([Some(Price(1000)); 2]));
+        let (shape, references) = (self.matching.shape(), references());
         let (mut state, mut seating) = (Words::from(self.opening_state()), Seating::opening(shape));
         [0, 1].map(|slot: u64| {
             let (lottery, present, quoting) = (Digest::of("lottery", &slot), &[true; 4], &[true; 2]);
