@@ -1,0 +1,50 @@
+# From 28 rounds to 18: makers are cleared by the next run
+
+**The problem.** A round takes about 12.6 ms between nodes that are 20 ms apart, and a run had 28. The last eight only found whose quote an order took, which its trader is never told.
+Seven more turned a limit into a number of rungs, and moved the orders into their secret order.
+
+**The result is 18 rounds, and 15 from state to state in place of 24. It costs a fifth more work, where the aim was a quarter less.** Every figure is counted by `costs`. None is timed.
+
+| traders, makers, peak | rounds | run, millions of words | tape | `Cost::work`, ms | shortest slot, ms |
+| --- | --- | --- | --- | --- | --- |
+| 10,000, 60, 200 | 28 to 18 | 1.72 to 2.22 | 3.40 to 4.17 | 524 to 636 | 300 to 350 |
+| 40,000, 120, 500 | 28 to 18 | 5.30 to 6.52 | 9.87 to 12.10 | 1,581 to 1,897 | 800 to 950 |
+| 10,000, 60, 2,000 | 37 to 38 | 6.28 to 7.70 | 13.46 to 15.72 | 2,343 to 2,392 | 1,200 to 1,200 |
+
+Beyond 512 lanes the queue stays, and no round is saved. The last row first had 34 rounds and 2,672 ms. Sending each order's asset to its seat, so that only its own lots travel, and its reach to the queue by rows alone, together took off 280 ms for four rounds.
+So 2,000 orders do not fit one-second slots, as they did not before.
+
+## The changes
+The three that save rounds were built together, so their rounds are read off the longest chain, and their work off the stages, at full size.
+
+| change | rounds | work, ms |
+| --- | ---: | --- |
+| the next run finds the makers | about 5 fewer | 64 for a second count of each rung, 32 to leave and load the state, 57 more in the searches and reports |
+| the client sends its reach, and the circuit checks a buyer's last rung against its limit | with the next, about 5 fewer | 25 saved, and 67 more in decoding and the tests |
+| up to 512 lanes are ranked in pairs, while their funds are tested | | 221 for the ranks and their order, against 141 |
+
+An earlier prototype had 18 rounds for 1,878 ms. It made a buyer fund the ladder's top, and its reports had no prices. Today's rule of funds is kept here at about the same work.
+
+- **Pairs in one gate.** The lanes are a ring of an odd number of tiles, each compared with the half that follows. Reach and the queue's row are one one-hot, so a pair needs no wire for its tie.
+- **A buyer's last rung** is the same comparison as a seller's lots. It is a round behind the cash, whose verdicts join it as digits.
+- **Reports stand alone.** They carry the price, slot and references of the fills. A maker that was absent, restored or carried to a successor has none of those. It costs about 20 ms.
+- **Whose a ticket is, is fixed in its own slot's state.** Otherwise a halt that voids the next result could change the maker.
+- **An unfilled order leaves zeros** in the pending fills, so the last resort shows the custodian no more of it than before.
+
+## What failed, or was not worth it
+| idea | why not |
+| --- | --- |
+| the reach in the packet's three words | with guards it needs 34 bits in one word, or leaves no room for more assets |
+| the circuit finds the reach | three more rounds, on paper |
+| a whole third row for the reach | tables grew by half, and two tests of a checkpoint's size failed. The encoding now leaves out the row's two zeros |
+| running a slot below the floor after every served one | it took the last spare opening in two tests of the ledger. It is now run only if a maker's packet was read |
+| other shapes: 4 to 16 benches, stretches of 2 or 8, blocks of 64 to 256, two or four groups | the best was 1% cheaper at any of the three sizes |
+| three digits for a size; the quotes' powers from their check; packed names | each under 1%, on paper. Not built |
+
+The profile is flat. At full size the traders' table, seats and admission are 570 ms, the quotes 415, and the lanes most of the rest. No change that keeps the market's rules was found for a quarter of that.
+
+## What it costs users
+- A maker hears of its fills a result later, needs twice its worst case to quote in every slot, and needs cap room for one more slot.
+- A trader that has not heard a slot's references sends an idle packet.
+- A seller's reach is not held to its limit, as it can harm only itself.
+- The last resort shows the custodian the last slot's live quotes.
