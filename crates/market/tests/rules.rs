@@ -33,7 +33,7 @@ fn trade(
     let (limits, references) = (&Limits::default(), &references(Some(REFERENCE)));
     let draws = &vec![Vec::from_iter(draw.iter().copied().map(MakerId)); limits.book_count()];
     let orders = Vec::from_iter(orders.iter().map(|&(id, order)| (id, ladder().request(limits, references, order))));
-    accounts.trade(&Offers { limits, ladder: &ladder(), references, quotes, draws }, &orders)
+    accounts.trade(&Offers { limits, ladder: &ladder(), references, quotes, draws, set_aside: &[] }, &orders)
 }
 
 fn holding(cash: u64, lots: u64) -> Balances {

@@ -36,6 +36,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         transfers: &[],
         lottery,
         parent: &parent,
+        set_aside: &[],
     };
     println!("seating {:.2?}", time(|| drop(parent.next(&shape, &lottery, &[]))));
     println!("public inputs {:.2?}\n", time(|| drop(matching.public_inputs(&sealed))));

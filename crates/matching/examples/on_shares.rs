@@ -65,6 +65,7 @@ fn measure() -> Outcome<()> {
         transfers: &[],
         lottery: Digest([1; 32]),
         parent: &parent,
+        set_aside: &[],
     };
     let public = timed("public inputs", 1, || matching.public_inputs(&sealed))?;
     let words = play("making a tape", dealer.start_tape(&circuit, tape, NodeSet::ALL))?;

@@ -70,6 +70,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         transfers: &[],
         lottery: Digest::default(),
         parent: &Seating::opening(&shape),
+        set_aside: &[],
     };
     let public = matching.public_inputs(&sealed)?;
     let (mut world, last_opening) =

@@ -62,6 +62,7 @@ pub(crate) fn answer_at_full_size(venue: &Arc<Venue>, sample: &Sample, answers: 
         roster: Roster { makers: 0, ..sample.attempt.roster.common(opening.roster()) },
         parent: opening.hidden_state().clone(),
         transfers: Vec::new(),
+        set_aside: Vec::new(),
         ..Attempt::clone(&sample.attempt)
     };
     for circuit in [venue.circuit()].into_iter().chain(venue.first_circuit()) {

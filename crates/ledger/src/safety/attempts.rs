@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Account, ReferencePrices, Slot};
+use qm_market::{Account, Direction, ReferencePrices, Slot};
 use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
@@ -37,9 +37,18 @@ pub struct HiddenState {
     pub seating: Seating,
     /// Whether their slot read a maker's packet. Only the next result tells that maker of its fills, and frees its balances.
     pub awaits_clearing: bool,
+    /// The numbers of the withdrawals that their slot [set aside](Attempt::set_aside).
+    pub set_aside: Vec<u64>,
 }
 
 impl HiddenState {
+    /// Whether the verdict on this transfer could tell of a maker's last quotes, whose worst case is withheld.
+    fn must_set_aside(&self, Instructed { sequence, transfer, .. }: &Instructed) -> bool {
+        matches!((transfer.account, transfer.direction), (Account::Maker(_), Direction::Withdrawal))
+            && self.awaits_clearing
+            && !self.set_aside.contains(sequence)
+    }
+
     /// A predecessor's state has the opening seating too, as that is how the first circuit lays it out.
     pub(super) fn opening(venue: &Venue) -> Self {
         let seating = Seating::opening(&venue.genesis.shape);
@@ -51,8 +60,9 @@ impl HiddenState {
                 tape: Some((Epoch(old.epoch), old.tape)),
                 seating,
                 awaits_clearing,
+                set_aside: Vec::new(),
             },
-            None => Self { slot: None, digest: venue.id, tape: None, seating, awaits_clearing },
+            None => Self { slot: None, digest: venue.id, tape: None, seating, awaits_clearing, set_aside: Vec::new() },
         }
     }
 }
@@ -95,6 +105,8 @@ pub struct Attempt {
     pub check_seed: Digest,
     /// The transfers that it applies.
     pub transfers: Vec<Instructed>,
+    /// Makers' withdrawals that are left to the next result. Its quotes are live only if they leave room for these.
+    pub set_aside: Vec<Instructed>,
 }
 
 impl Attempt {
@@ -123,7 +135,8 @@ impl Attempt {
     /// Only the slot and the tape are true.
     fn state_to_come(&self) -> HiddenState {
         let (slot, tape, seating) = (Some(self.slot), Some((self.epoch, self.tape)), self.parent.seating.clone());
-        HiddenState { slot, digest: Digest::default(), tape, seating, awaits_clearing: self.may_trade() }
+        let set_aside = self.set_aside.iter().map(|it| it.sequence).collect();
+        HiddenState { slot, digest: Digest::default(), tape, seating, awaits_clearing: self.may_trade(), set_aside }
     }
 
     /// This attempt, given the state that the run before it has left. A full crew's words are right, so a member that
@@ -230,6 +243,7 @@ impl Safety {
             Some((_, last)) => (last.state_to_come(), Some(last.job)),
             None => (self.hidden.clone(), None),
         };
+        let (set_aside, transfers) = transfers.into_iter().partition(|it| parent.must_set_aside(it));
 
         let work = self.open_job(cx, epoch, Task::Run(slot), crew);
         let (job, opened) = (work.job.id, work.job.opened);
@@ -251,6 +265,7 @@ impl Safety {
             references,
             check_seed,
             transfers,
+            set_aside,
         };
         self.set_attempt(attempt);
         self.established = self.established.max(roster);

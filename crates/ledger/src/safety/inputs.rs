@@ -71,6 +71,7 @@ impl Attempt {
             quoting: &quoting,
             check_seed: self.check_seed,
             transfers: &Vec::from_iter(self.transfers.iter().map(|it| it.transfer)),
+            set_aside: &Vec::from_iter(self.set_aside.iter().map(|it| it.transfer)),
             lottery,
             parent: &self.parent.seating,
         })?;

@@ -2,6 +2,9 @@
 //!
 //! No test waits for a transfer's verdict. Each balance is tested as if its transfer had taken effect, which it has if
 //! that test passes. A balance that has a transfer is tested without it too, and that counts if the transfer is refused.
+//!
+//! A withdrawal that is set aside counts as one more need. So the next slot finds it covered, or else withholds nothing
+//! of that balance, and the public verdict is the same whatever the quotes.
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
@@ -25,8 +28,8 @@ pub fn covered<'b>(
 ) -> Secret<'b> {
     makers.builder().stage("live quotes");
     let (count, assets, moved) = (matching.makers(), matching.assets(), transfers.points.size());
-    let before =
-        (makers.map(makers.shape(), Input::MakersByDraw.rows(0, assets + 3)) - needs(matching, fills)).shared();
+    let needs = needs(matching, fills) + makers.builder().public(makers.shape(), Input::SetAside.constant());
+    let before = (makers.map(makers.shape(), Input::MakersByDraw.rows(0, assets + 3)) - needs).shared();
     let after = &before + transfers.amounts.map(makers.shape(), Input::SpareWrites.entries());
 
     let [has_lots] = Split::new(after.slice(1, 0..assets)).reaches([0], 0..LOTS_BOUND.ilog2() as usize + 2);
@@ -54,6 +57,13 @@ pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &
         inputs.extend(Input::Needs, three_limbs(worst).map(Word::from_i64));
     }
     let assets = matching.assets();
+    let mut set_aside = vec![Word::ZERO; matching.makers() * (assets + 3)];
+    for (maker, column, limb) in matching.layout().makers_limbs(sealed.set_aside) {
+        let amount = sealed.set_aside[limb / 3].amount;
+        let part = if column < assets { amount as i64 } else { three_limbs(amount)[limb % 3] };
+        set_aside[places[maker] * (assets + 3) + column] = Word::from_i64(part);
+    }
+    inputs.extend(Input::SetAside, set_aside);
     for (maker, column, limb) in matching.layout().makers_limbs(sealed.transfers) {
         let word = places[maker] * (assets + 3) + column;
         inputs.entry(Input::SpareReads, limb, word, 1);

@@ -30,6 +30,7 @@ pub fn books_won(
     let references = ReferencePrices::from_iter([Some(REFERENCE); 2]);
     let prices = matching.price_list(&references);
     let scene = Scene {
+        set_aside: Vec::new(),
         slot: Slot(0),
         references,
         present,

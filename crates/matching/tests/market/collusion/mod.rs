@@ -104,7 +104,8 @@ impl Facts {
         let references = &ReferencePrices::from_iter([Some(self.reference)]);
         let Self { present, quoting, transfers, .. } = self;
         let (check_seed, lottery) = (self.check_seed, self.lottery);
-        let sealed = Sealed { slot, references, present, quoting, check_seed, transfers, lottery, parent };
+        let sealed =
+            Sealed { slot, references, present, quoting, check_seed, transfers, set_aside: &[], lottery, parent };
         market().public_inputs(&sealed).unwrap()
     }
 
