@@ -9,6 +9,7 @@ mod orders;
 mod stops;
 #[cfg(test)]
 mod tests;
+mod untold;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ pub use self::earlier::{Earlier, owner};
 pub use self::lasting::LastingStops;
 pub use self::orders::{Pending, Traded};
 pub use self::stops::{CapHalt, Move, NEVER, ReferenceWindow, Stops};
+pub use self::untold::Untold;
 use crate::line::{Calendar, Edition, Said};
 
 /// A mark that only moves on is still logged once in so many slots. A copy whose postscripts are of no use hears those again.

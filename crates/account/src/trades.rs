@@ -157,11 +157,10 @@ fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
     let unreached = "this daemon has heard of no slot yet";
     let slots = line.first_closing_from(from).ok_or(unreached)?..line.end_of_those_before(until).ok_or(unreached)?;
     let loose = line.mark.orders.loose_fills().map(|(slot, _)| slot..slot.next()).find(|it| slots.contains(&it.start));
-    let (untold, end) = (line.mark.stops.untold().filter(|slot| slots.contains(slot)), slots.end);
-    // A maker is told of the day's last fills on the next.
-    let hidden = (line.mark.stops.is_told_late() && line.mark.gaps.contains(end)).then(|| end..end.next());
-    let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose).or(hidden) else {
-        return untold.map_or(Ok(()), |slot| Err(format!("no result has yet told of the fills in slot {slot}")));
+    let untold = line.mark.stops.untold.first_in(slots.clone(), &Vec::from_iter(line.voids()));
+    let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose) else {
+        let lacks = |slot| format!("the records lack the result after slot {slot}, which tells of the fills there");
+        return untold.map(lacks).map_or(Ok(()), Err);
     };
     let (end, advice) = match start < line.readable_from {
         true => (
@@ -233,7 +232,7 @@ impl<K: Keeper> Office<K> {
         let export = loop {
             let (mut events, date) = (self.subscribe(), date.clone());
             let attempt = self.call(move |_, line| {
-                let first_unknown = line.mark.stops.untold().or(line.mark.next);
+                let first_unknown = line.mark.stops.untold.latest().or(line.mark.next);
                 let is_hearing = line.status().relays > 0 && first_unknown < line.end_of_those_before(Time(now.0 + 1));
                 Ok((prepare(line, &date, is_partial, now), is_hearing))
             });

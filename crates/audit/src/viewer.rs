@@ -8,12 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qm_ledger::{Ledger, SettledTransfer, SlotRecord};
-use qm_market::{Account, Book, Lots, Order, Outcome, Price, Quote, ReferencePrices, Request, Slot, Status};
+use qm_market::{
+    Account, Book, Lots, Order, Outcome, Price, Quote, ReferencePrices, ReportLine, Request, Slot, Status,
+};
 use qm_matching::{Cleared, Garbled, Matching};
 use qm_mpc::{PartyKeys, ViewingKey};
 use qm_primitives::{Time, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
-use qm_protocol::{Bulletin, Epoch, FinalBlock, Halt, PacketWords, Seal, Transaction, read_rows};
+use qm_protocol::estate::LastBalances;
+use qm_protocol::{Bulletin, Epoch, FinalBlock, Halt, PacketWords, Schedule, Seal, SetBack, Transaction, read_rows};
 
 use crate::Slots;
 
@@ -22,9 +25,9 @@ use crate::Slots;
 pub struct Entry {
     /// The slot.
     pub slot: Slot,
-    /// When the slot closed.
-    pub time: Time,
-    /// The epoch that served it.
+    /// When the slot closed. It is not known for a fill that a predecessor had itself inherited.
+    pub time: Option<Time>,
+    /// The epoch whose key reads it.
     pub epoch: Epoch,
     /// What the account did.
     pub activity: Activity,
@@ -57,10 +60,10 @@ pub enum Activity {
         /// What that spread came to in this slot, unless the book was closed.
         price: Option<Price>,
     },
-    /// What one of a maker's quotes traded in the result before. It is proved, or void, with the result that tells of it.
+    /// What one of a maker's quotes traded in this slot. It is proved, or void, with the result that tells of it.
     Fill {
-        /// The slot in which it traded.
-        made_in: Slot,
+        /// That result, which is the next.
+        told_in: Slot,
         /// Its book.
         book: Book,
         /// How many orders it took.
@@ -89,6 +92,14 @@ pub enum ViewError {
 /// A trader's packet, and how many receipts list it.
 type Listed = Option<(PacketWords, usize)>;
 
+/// What a maker's fills in one slot are held to.
+#[derive(Debug)]
+struct Offered {
+    close: Option<Time>,
+    quotes: Vec<Quote>,
+    references: ReferencePrices,
+}
+
 /// Reads one account's slots as the ledger finishes with them.
 #[derive(Debug)]
 pub struct Viewer {
@@ -103,9 +114,15 @@ pub struct Viewer {
     unconfirmed: BTreeMap<Slot, (SlotCommitments, usize, Fingerprint)>,
     /// The last slot in which a maker's quotes were read, and those quotes.
     quoted: Option<(Slot, Vec<Quote>)>,
-    /// The quotes and references of the sealed slots whose trades have not been read.
-    uncleared: BTreeMap<Slot, (Vec<Quote>, ReferencePrices)>,
+    /// A maker's sealed slots whose trades have not been read.
+    uncleared: BTreeMap<Slot, Offered>,
+    /// The results in which it had a quote, and by result the one that told of its trades.
+    quoted_in: BTreeSet<Slot>,
+    told_in: BTreeMap<Slot, Slot>,
+    /// The slots that were asked for. They may begin with a predecessor's.
+    asked: Range<Slot>,
     read: Slots,
+    /// By the slot whose proof bears them out.
     entries: BTreeMap<Slot, Vec<Entry>>,
 }
 
@@ -113,8 +130,33 @@ impl Viewer {
     /// Has read nothing.
     pub fn new(account: Account, keys: impl IntoIterator<Item = (Epoch, ViewingKey)>) -> Self {
         let (keys, untried) = (BTreeMap::new(), keys.into_iter().collect());
-        let (false_keys, open, unconfirmed, quoted, uncleared, read, entries) = Default::default();
-        Self { account, untried, keys, false_keys, open, unconfirmed, quoted, uncleared, read, entries }
+        let (false_keys, open, unconfirmed, quoted, uncleared, quoted_in, told_in, read, entries) = Default::default();
+        let asked = Slot(0)..Slot(u64::MAX);
+        Self {
+            account,
+            untried,
+            keys,
+            false_keys,
+            open,
+            unconfirmed,
+            quoted,
+            uncleared,
+            quoted_in,
+            told_in,
+            asked,
+            read,
+            entries,
+        }
+    }
+
+    /// Lists nothing from before this slot.
+    pub(crate) fn begin_at(&mut self, from: Slot) {
+        self.asked.start = from;
+    }
+
+    /// Whether what the account did in a result is known only from the next.
+    pub(crate) fn is_told_late(&self) -> bool {
+        matches!(self.account, Account::Maker(_))
     }
 
     /// Whose history it reads.
@@ -124,7 +166,9 @@ impl Viewer {
 
     /// All that it has read, in slot order.
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values().flatten()
+        let mut entries = Vec::from_iter(self.entries.values().flatten());
+        entries.sort_by_key(|entry| entry.slot);
+        entries.into_iter()
     }
 
     /// The slots of which it has read all that the account did.
@@ -137,13 +181,17 @@ impl Viewer {
         &self.false_keys
     }
 
-    /// Takes the block that `ledger` has just applied.
+    /// Takes the block that `ledger` has just applied. `teller` is the first result after the `wanted` slots, once there is one.
     pub(crate) fn observe(
         &mut self,
         ledger: &Ledger,
         block: &FinalBlock,
         wanted: &Range<Slot>,
+        teller: Option<Slot>,
     ) -> Vec<(Slot, ViewError)> {
+        self.asked.end = wanted.end;
+        let end = if self.is_told_late() { teller.map_or(Slot(u64::MAX), Slot::next) } else { wanted.end };
+        let wanted = wanted.start..end;
         for transaction in &block.block.transactions {
             let Transaction::Seal(seal) = transaction else { continue };
             let took_effect = |it: &&SlotRecord| {
@@ -174,6 +222,10 @@ impl Viewer {
             ledger.slot(slot).into_iter().for_each(|record| self.list(ledger, record, quoted.iter().copied()));
         }
         halt.into_iter().for_each(|halt| self.mark_void(halt));
+        let is_void = |slot: &Slot| halt.is_some_and(|halt| halt.void_from <= *slot);
+        for slot in self.quoted_in.iter().filter(|slot| !is_void(slot) && self.told_in.get(slot).is_none_or(is_void)) {
+            self.read.remove(slot.0..=slot.0);
+        }
         wrong
     }
 
@@ -203,22 +255,25 @@ impl Viewer {
         for (record, sent) in ready.into_iter().filter_map(|(slot, sent)| Some((ledger.slot(slot)?, sent))) {
             let activities = match self.keys_for(ledger, record.epoch) {
                 Some(keys) => self.decrypt(ledger, record, sent, &keys),
-                None if ledger.account(self.account).is_none() => Ok(Vec::new()),
+                None if ledger.account(self.account).is_none() => Ok(Default::default()),
                 None => continue,
             };
             match activities {
-                Ok(activities) => self.keep(ledger, record, activities),
+                Ok((activities, fills)) => self.keep(ledger, record, activities, fills),
                 Err(why) => wrong.push((record.slot, why)),
             }
         }
         wrong
     }
 
-    fn keep(&mut self, ledger: &Ledger, record: &SlotRecord, trades: Vec<Activity>) {
+    fn keep(&mut self, ledger: &Ledger, record: &SlotRecord, trades: Vec<Activity>, fills: Vec<Entry>) {
         let (slot, account) = (record.slot, self.account);
         let is_own = |it: &&SettledTransfer| (it.slot, it.instructed.transfer.account) == (slot, account);
         let transfers = ledger.settled_transfers().filter(is_own).copied().map(Activity::Transfer);
         self.list(ledger, record, transfers.chain(trades));
+        for fill in fills.into_iter().filter(|fill| self.asked.contains(&fill.slot)) {
+            self.entries.entry(slot).or_default().push(fill);
+        }
         self.read.insert(slot.0..=slot.0);
     }
 
@@ -228,10 +283,10 @@ impl Viewer {
         &SlotRecord { slot, epoch, .. }: &SlotRecord,
         all: impl Iterator<Item = Activity>,
     ) {
-        let time = ledger.schedule().expect("a slot has been sealed").close(slot);
+        let time = close(ledger, slot);
         let entry = |activity| Entry { slot, time, epoch, activity, is_proved: false, is_void: false };
         let entries = Vec::from_iter(all.map(entry));
-        if !entries.is_empty() {
+        if !entries.is_empty() && self.asked.contains(&slot) {
             self.entries.insert(slot, entries);
         }
     }
@@ -247,13 +302,14 @@ impl Viewer {
         self.keys.get(&epoch).cloned()
     }
 
+    /// Gives what the account did in the slot, and the fills that a maker is told of there.
     fn decrypt(
         &mut self,
         ledger: &Ledger,
         record: &SlotRecord,
         (packet, quoted): (Listed, Vec<Activity>),
         keys: &PartyKeys,
-    ) -> Result<Vec<Activity>, ViewError> {
+    ) -> Result<(Vec<Activity>, Vec<Entry>), ViewError> {
         let (venue, account, slot) = (ledger.venue(), self.account, record.slot);
         let (matching, party) = (&venue.matching, venue.matching.party(account));
         let pad = keys.pad(record.pad.0, matching.packet_words(account));
@@ -270,7 +326,7 @@ impl Viewer {
         let unserved = if is_refused { Status::Refused } else { Status::Missed };
         let covered = record.attempt.as_ref().is_some_and(|attempt| attempt.roster.covers(account));
         let (Some(result), Some(nonces), true) = (&record.result, ledger.nonces(slot), covered) else {
-            return Ok(answered(Outcome::unfilled(unserved)));
+            return Ok((answered(Outcome::unfilled(unserved)), Vec::new()));
         };
         let masked = result.outcomes.get(matching.outcome_range(party)).ok_or(Garbled)?;
         let masks = keys.outcome_masks(&nonces, masked.len());
@@ -290,24 +346,47 @@ impl Viewer {
                     return Err(ViewError::Rules);
                 }
                 outcome.status = if served.is_some() { outcome.status } else { unserved };
-                Ok(answered(outcome))
+                Ok((answered(outcome), Vec::new()))
             }
             Account::Maker(_) => {
                 let cleared = matching.read_report(&words)?.0.cleared;
-                // No slot between the two had a result.
-                let passed = self.uncleared.extract_if(cleared.slot.unwrap_or(slot).min(slot)..slot, |_, _| true);
-                let made_on = Vec::from_iter(passed).into_iter().find(|(of, _)| Some(*of) == cleared.slot);
-                let fills = fills_of(matching, cleared, made_on.map(|(_, quoted)| quoted))?;
-                Ok([quoted, fills].concat())
+                let own = own_quotes(matching, record, account, &pad).unwrap_or_default();
+                let is_read = record.attempt.as_ref().is_some_and(|attempt| attempt.reads(account));
+                self.quoted_in.extend((is_read && own.iter().any(|quote| quote.fills > 0)).then_some(slot));
+                Ok((quoted, self.take_fills(ledger, record, cleared)?))
             }
         }
+    }
+
+    /// The fills that this result tells of. They are held to their own slot's quotes, if those were read.
+    fn take_fills(&mut self, ledger: &Ledger, record: &SlotRecord, cleared: Cleared) -> Result<Vec<Entry>, ViewError> {
+        let (matching, &SlotRecord { slot: told_in, epoch, .. }) = (&ledger.venue().matching, record);
+        let Some(slot) = cleared.slot.filter(|&slot| slot < told_in) else {
+            return if cleared.lines.is_empty() { Ok(Vec::new()) } else { Err(ViewError::Rules) };
+        };
+        self.told_in.insert(slot, told_in);
+        let offered = self.uncleared.remove(&slot);
+        // No slot between the two had a result.
+        self.uncleared.extract_if(slot..told_in, |_, _| true).for_each(drop);
+        let time = offered.as_ref().map_or_else(|| close(ledger, slot), |offered| offered.close);
+        let fills = cleared.lines.into_iter().map(|(ReportLine { book, fills, lots }, price)| {
+            let is_as_quoted = offered.as_ref().is_none_or(|Offered { quotes, references, .. }| {
+                let quote = quotes[book.index()];
+                fills <= quote.fills && price_of(matching, references, book, quote) == Some(price)
+            });
+            let activity = Activity::Fill { told_in, book, fills, lots, price };
+            let entry = Entry { slot, time, epoch, activity, is_proved: false, is_void: false };
+            is_as_quoted.then_some(entry).ok_or(ViewError::Rules)
+        });
+        fills.collect()
     }
 
     fn changed_quotes(&mut self, ledger: &Ledger, record: &SlotRecord) -> Option<Vec<Activity>> {
         let matching = &ledger.venue().matching;
         let pad = self.keys_for(ledger, record.epoch)?.pad(record.pad.0, matching.packet_words(self.account));
         let quotes = &own_quotes(matching, record, self.account, &pad)?;
-        self.uncleared.insert(record.slot, (quotes.to_vec(), record.references.clone()));
+        let (close, references) = (close(ledger, record.slot), record.references.clone());
+        self.uncleared.insert(record.slot, Offered { close, quotes: quotes.to_vec(), references });
         let before = self.quoted.replace((record.slot, quotes.to_vec())).filter(|(slot, _)| slot.next() == record.slot);
         let is_new =
             |(book, quote): &(Book, &Quote)| before.as_ref().is_none_or(|(_, old)| old[book.index()] != **quote);
@@ -335,21 +414,14 @@ fn price_of(matching: &Matching, references: &ReferencePrices, book: Book, quote
     Some(matching.ladder().prices(book, references)?.prices[usize::from(quote.rung)])
 }
 
-/// `made_on` has the quotes and references of the slot in which they were made, if that was read.
-fn fills_of(
-    matching: &Matching,
-    cleared: Cleared,
-    made_on: Option<(Vec<Quote>, ReferencePrices)>,
-) -> Result<Vec<Activity>, ViewError> {
-    let fills = cleared.lines.into_iter().map(|(line, price)| {
-        let is_as_quoted = made_on.as_ref().is_none_or(|(quotes, references)| {
-            let quote = quotes[line.book.index()];
-            line.fills <= quote.fills && price_of(matching, references, line.book, quote) == Some(price)
-        });
-        let made_in = cleared.slot.filter(|_| is_as_quoted).ok_or(ViewError::Rules)?;
-        Ok(Activity::Fill { made_in, book: line.book, fills: line.fills, lots: line.lots, price })
-    });
-    fills.collect()
+/// When a slot closed, which may be that of the predecessor's last result.
+fn close(ledger: &Ledger, slot: Slot) -> Option<Time> {
+    let Some(estate) = ledger.venue().predecessor().filter(|_| slot < ledger.venue().first_slot()) else {
+        return Some(ledger.schedule()?.close(slot));
+    };
+    let first_close = estate.end.first_close_us.filter(|_| !matches!(estate.balances, LastBalances::Inherited(_)))?;
+    let set_back = SetBack(estate.end.set_back_us);
+    Some(Schedule { first_close: Time(first_close), slot_ms: estate.venue.slot_ms, set_back }.close(slot))
 }
 
 /// The trader's packet in the slot, or else in any of the receipts, and how many of them list it.

@@ -46,7 +46,7 @@ impl Exposure {
         self.unreported.contains_key(&slot)
     }
 
-    /// An earlier life quoted in this slot, and how much is not known.
+    /// It quoted in this slot, and how much is not known.
     pub fn offer_unknown(&mut self, slot: Slot) {
         self.unreported.insert(slot, [u64::MAX; 2]);
     }

@@ -14,7 +14,7 @@ use qm_account::office::HUSH_PART;
 use qm_account::users::Delegated;
 use qm_account::{Keeper, User};
 use qm_api::{Event, Fill, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, Shortfall, Sides, Standing};
-use qm_client::{Command, Recalled, Report, Settled};
+use qm_client::{Command, MakerOutcome, Recalled, Report, Settled};
 use qm_market::{Asset, MAX_ASSETS, MakerId, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Announced;
@@ -85,16 +85,19 @@ impl Quoter {
                     break 'fills;
                 }
                 let asset = line.listing.asset(&fill.symbol).map_err(|_| StoreError::Damaged)?;
-                if line.mark.stops.forgiven_in.get(&asset.0).is_none_or(|&last| last < fill.number) {
+                let is_told_again = line.is_void(fill.result()) && !line.is_void(Slot(fill.slot));
+                if !is_told_again && line.mark.stops.forgiven_in.get(&asset.0).is_none_or(|&last| last < fill.number) {
                     positions[asset.index()].exposure.fill(Slot(fill.slot), opposite(fill.side), fill.lots);
                 }
                 counted.push_front((fill.number, Slot(fill.slot)));
             }
             before = oldest.number;
         }
-        if let Some((slot, assets)) = &line.mark.stops.uncleared {
-            let quoted = positions.iter_mut().filter(|position| assets.contains(&position.asset.0));
-            quoted.for_each(|position| position.exposure.offer_unknown(*slot));
+        if let Some(slot) = line.mark.stops.untold.latest() {
+            // What a void result told may be false, and so any asset may have traded in the one before it.
+            let may_have_traded =
+                |it: &&mut Position| line.is_void(slot) || line.mark.stops.untold.has_quoted(it.asset);
+            positions.iter_mut().filter(may_have_traded).for_each(|position| position.exposure.offer_unknown(slot));
         }
         let (announced, first_sent, packet, quoted, not_live, told) = Default::default();
         let (funds, trimmed, activity) = Default::default();
@@ -426,6 +429,23 @@ impl Quoter {
         }
     }
 
+    /// Counts a result's quotes as filled in full, if it is the next that will tell of their trades.
+    fn await_trades(&mut self, line: &mut Line, slot: Slot, own: &MakerOutcome) {
+        // A predecessor's program says only that there were quotes.
+        let (quotes, is_unknown) = (own.quotes.as_deref().unwrap_or_default(), own.quotes == Some(Vec::new()));
+        let quoted = line.listing.assets().filter(|&asset| is_unknown || is_quoted(asset, quotes));
+        let untold = &mut line.mark.stops.untold;
+        untold.read(slot, own.cleared.slot, quoted.map(|asset| asset.0).collect(), &line.mark.gaps);
+        for position in
+            self.positions.iter_mut().filter(|it| untold.latest() == Some(slot) && untold.has_quoted(it.asset))
+        {
+            match is_unknown {
+                true => position.exposure.offer_unknown(slot),
+                false => position.exposure.offer(&line.listing.limits, position.asset, slot, quotes),
+            }
+        }
+    }
+
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         self.guard_earlier(line, settled);
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
@@ -450,6 +470,7 @@ impl Quoter {
             line.events.push(Event::Fill(fill));
             self.positions[traded.book.asset.index()].exposure.fill(made_in, traded.book.side, traded.lots.0);
         }
+        self.await_trades(line, slot, own);
         if !line.is_latest(settled.slot) {
             // Caps are judged in order of slot.
             if line.mark.stops.skipped.contains(slot) && !cleared.lines.is_empty() {
@@ -468,17 +489,11 @@ impl Quoter {
         let quotes = own.quotes.as_deref().unwrap_or_default();
         let before = self.last_quotes.replace((slot, quotes.to_vec())).filter(|(of, _)| *of == made_in);
         // A predecessor of formats 1 to 3 told of a slot's trades in its own result.
-        let is_cleared = cleared.slot == Some(slot);
-        let traded_on = if is_cleared { quotes } else { before.as_ref().map_or(&[][..], |(_, quotes)| quotes) };
+        let traded_on = before.as_ref().map(|(_, quotes)| &quotes[..]).or((made_in == slot).then_some(quotes));
         for position in &mut self.positions {
             position.in_force = position.since <= slot && is_quoted(position.asset, quotes);
-            position.judge_caps(line, made_in, traded_on);
-            if !quotes.is_empty() {
-                position.exposure.offer(&line.listing.limits, position.asset, slot, quotes);
-            }
+            position.judge_caps(line, made_in, traded_on.unwrap_or_default());
         }
-        let quoted = line.listing.assets().filter(|&asset| is_quoted(asset, quotes)).map(|asset| asset.0);
-        line.mark.stops.uncleared = (!is_cleared).then(|| (slot, quoted.collect()));
         let needs = line.listing.ladder.standing_needs(&line.listing.limits, references, quotes);
         self.not_live = self.funds.learn(&line.listing, &line.tally, &needs, &own.short);
     }
@@ -497,8 +512,8 @@ impl Keeper for Quoter {
                 if !line.precedes_this_life(settled.slot) {
                     self.activity.read(&line.listing, &self.positions, settled);
                 }
-                let uncleared = line.mark.stops.uncleared.as_ref().map(|(slot, _)| *slot);
-                self.positions.iter_mut().for_each(|it| it.exposure.reported(settled.slot.next(), uncleared));
+                let untold = line.mark.stops.untold.latest();
+                self.positions.iter_mut().for_each(|it| it.exposure.reported(settled.slot.next(), untold));
             }
             Report::Missing(slots)
                 if line.mark.next.is_some_and(|next| next < slots.end)

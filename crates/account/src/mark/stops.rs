@@ -9,6 +9,7 @@ use qm_client::Gaps;
 use qm_market::{Asset, Price, Side, Slot};
 use serde::{Deserialize, Serialize};
 
+use super::Untold;
 use crate::editions::OldStops;
 
 /// When a stop lapses.
@@ -37,9 +38,8 @@ pub struct Stops {
     /// By asset, the first slot without the last streamed rule. The rule itself is not kept, and it may have been a
     /// stop or a cap, so a daemon that no longer has it quotes nothing in that asset before then.
     pub streamed_until: BTreeMap<u8, Slot>,
-    /// The last result, if the maker has yet to be told of its trades there, and the assets that it quoted in it.
     #[serde(default)]
-    pub uncleared: Option<(Slot, BTreeSet<u8>)>,
+    pub untold: Untold,
     /// By asset, the caps of streamed rules and the slots that each is for, until those have been reported.
     #[serde(default)]
     pub streamed_caps: BTreeMap<u8, Vec<(Cap, Range<Slot>)>>,
@@ -66,19 +66,9 @@ impl Stops {
         self.halted.get_or_insert(why);
     }
 
-    /// The last result, if the maker quoted in it and has yet to be told what traded.
-    pub fn untold(&self) -> Option<Slot> {
-        self.uncleared.as_ref().filter(|(_, assets)| !assets.is_empty()).map(|(slot, _)| *slot)
-    }
-
-    /// Whether these are a maker's, which has read a result that tells of the one before.
-    pub fn is_told_late(&self) -> bool {
-        self.uncleared.is_some()
-    }
-
     /// The first slot whose trades are not known, if all before `next` have been read.
     pub fn first_unreported(&self, next: Option<Slot>) -> Slot {
-        self.uncleared.as_ref().map(|(slot, _)| *slot).or(next).unwrap_or_default()
+        self.untold.latest().or(next).unwrap_or_default()
     }
 
     /// Takes the cap of a rule that has been streamed for these slots, and forgets those that end by `unreported`.

@@ -80,7 +80,7 @@ impl Row {
         account: Account,
         &Entry { slot, time, epoch, activity, is_proved, is_void }: &Entry,
     ) -> Self {
-        let (time, account) = (timestamp(time), account.to_string().replace(' ', ""));
+        let (time, account) = (time.map(timestamp).unwrap_or_default(), account.to_string().replace(' ', ""));
         let common = Self { time, slot: slot.0, epoch: epoch.0, account, proved: is_proved, ..Self::default() };
         let row = match activity {
             Activity::Order { order, receipts, outcome } => Self {
@@ -105,8 +105,7 @@ impl Row {
                 fills: (fills > 0).then_some(fills),
                 ..common
             },
-            Activity::Fill { made_in, book, fills, lots, price } => Self {
-                slot: made_in.0,
+            Activity::Fill { book, fills, lots, price, .. } => Self {
                 kind: "fill",
                 symbol: listing.symbol(book.asset).into(),
                 side: Some(book.side.to_string()),

@@ -41,7 +41,7 @@ pub fn print(
         let ((read, unread), count) = (coverage(report, viewer), viewer.entries().count());
         lines.push(format!("history    {}: {count} entries, from slots {}", viewer.account(), list_slots(&read)));
         if !unread.is_empty() {
-            let why = "the viewing keys are for other epochs, or the slots are not covered";
+            let why = "the viewing keys are for other epochs, the slots are not covered, or no result that was read tells of their fills";
             lines.push(format!("NOT READ   slots {}: {why}", list_slots(&unread)));
         }
         lines.extend(entries(viewer).iter().map(Row::to_string));

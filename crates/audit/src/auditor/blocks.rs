@@ -108,8 +108,8 @@ impl Auditor {
         }
         self.clerk.observe(block).into_iter().try_for_each(|dossier| self.take_slashing(dossier, source))?;
         self.start_checks();
-        let range = self.range();
-        self.view(|viewer, ledger| viewer.observe(ledger, block, &range));
+        let (range, teller) = (self.range(), self.teller);
+        self.view(|viewer, ledger| viewer.observe(ledger, block, &range, teller));
         if let Some(state) = applied.snapshot.filter(|_| self.next_place.is_none()) {
             let checkpoint = Snapshot { certificate: block.certificate.clone(), state };
             let place = Place { checkpoint, clerk: self.clerk.clone() };
@@ -144,7 +144,10 @@ impl Auditor {
     fn take_result(&mut self, slot: Slot) {
         self.last_result = Some(slot);
         self.note_result(Some(slot));
-        if !self.to_cover(slot..slot.next()).is_empty() {
+        if self.range().end <= slot && self.lacks_teller() {
+            self.teller = Some(slot);
+        }
+        if !self.to_cover(slot..slot.next()).is_empty() || self.teller == Some(slot) {
             let pending = Pending { since: self.clock, proved: None, is_released: false, checked: None, lacks: None };
             self.pending.insert(slot, pending);
         }

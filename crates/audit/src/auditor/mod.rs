@@ -120,6 +120,8 @@ pub struct Auditor {
     next_place: Option<(Slot, Arc<Place>)>,
     /// The slot after the last that it answers for, once that is known.
     end: Option<Slot>,
+    /// The first result from there on, if a maker's history needs it for the fills of the one before.
+    teller: Option<Slot>,
     reading: Reading,
 }
 
@@ -159,7 +161,8 @@ impl Pending {
 
 impl Auditor {
     /// Has read nothing. It shows each of `viewers` every slot in its scope.
-    pub fn new(venue: Arc<Venue>, scope: Scope, viewers: Vec<Viewer>) -> Self {
+    pub fn new(venue: Arc<Venue>, scope: Scope, mut viewers: Vec<Viewer>) -> Self {
+        viewers.iter_mut().for_each(|viewer| viewer.begin_at(scope.from));
         Self {
             clerk: Clerk::new(&venue),
             scope: Scope { from: scope.from.max(venue.first_slot()), ..scope },
@@ -182,6 +185,7 @@ impl Auditor {
             place: None,
             next_place: None,
             end: scope.to.map(Slot::next),
+            teller: None,
             reading: Reading::NotBegun,
         }
     }
@@ -310,7 +314,11 @@ impl Auditor {
         let is_up_to_date = self.scope.as_of.is_some_and(|as_of| as_of <= self.ledger.steady_time());
         let is_awaited = |pending: &Pending| !(is_up_to_date && self.is_overdue(pending));
         matches!(self.reading, Reading::NotBegun | Reading::On)
-            && (!has_verdicts || self.pending.values().any(is_awaited))
+            && (!has_verdicts || self.pending.values().any(is_awaited) || self.lacks_teller() && !is_up_to_date)
+    }
+
+    fn lacks_teller(&self) -> bool {
+        self.teller.is_none() && self.halt.is_none() && self.viewers.iter().any(Viewer::is_told_late)
     }
 
     fn is_overdue(&self, pending: &Pending) -> bool {

@@ -257,6 +257,35 @@ fn a_makers_viewing_key_shows_the_quotes_that_it_gave_in_every_slot() {
     assert!(fills > 5);
 }
 
+#[test]
+fn a_makers_fills_are_in_the_history_of_the_slots_in_which_they_traded_wherever_a_range_is_cut() {
+    let (venue, maker) = (RUN.0.ledger.venue(), Account::Maker(qm_market::MakerId(1)));
+    let fills = |from: u64, to: u64, last_epoch: u32| {
+        let committees = RUN.0.ledger.epochs().iter().filter_map(|record| record.committee.as_deref());
+        let committees = committees.filter(|committee| committee.epoch.0 <= last_epoch);
+        let keys = ViewingKeys::new(venue.id, maker, &RUN.0.keyring.maker(1), committees).expect("they are points");
+        let scope = Scope { from: Slot(from), to: Some(Slot(to)), ..Scope::default() };
+        let mut auditor = Auditor::new(venue.clone(), scope, vec![Viewer::new(maker, keys.keys)]);
+        let mut history = History::whole();
+        while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
+        let viewer = &auditor.viewers()[0];
+        assert!(auditor.report().passes() && viewer.entries().all(|it| (from..=to).contains(&it.slot.0)));
+        let fills = viewer.entries().filter(|it| matches!(it.activity, Activity::Fill { .. }));
+        (Vec::from_iter(fills.copied()), viewer.slots_read() & &auditor.report().asked)
+    };
+    let ((all, read), schedule) = (fills(0, 30, u32::MAX), RUN.0.ledger.schedule().expect("it has opened"));
+    assert!(all.len() > 2 && read == [0..=30].into());
+    for fill in &all {
+        assert!(matches!(fill.activity, Activity::Fill { told_in, .. } if told_in == fill.slot.next()));
+        assert!(fill.is_proved && fill.time == Some(schedule.close(fill.slot)));
+    }
+    let cut = all[1].slot.0;
+    assert_eq!([fills(0, cut, u32::MAX).0, fills(cut + 1, 30, u32::MAX).0].concat(), all);
+
+    let rotation = RUN.0.ledger.epochs()[1].first_slot().expect("the second epoch has served").0;
+    assert_eq!(fills(0, rotation, 0).1, [0..=rotation - 2].into(), "only the next key reads the last slot's fills");
+}
+
 /// All of another run's history.
 struct Whole<'a>(&'a Record, Vec<FinalBlock>);
 
