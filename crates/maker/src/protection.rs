@@ -46,6 +46,11 @@ impl Exposure {
         self.unreported.contains_key(&slot)
     }
 
+    /// A result has shown which quotes were frozen, so the others that were offered for it count no longer.
+    pub fn withdraw(&mut self, slot: Slot) {
+        self.unreported.remove(&slot);
+    }
+
     /// It quoted in this slot, and how much is not known.
     pub fn offer_unknown(&mut self, slot: Slot) {
         self.unreported.insert(slot, [u64::MAX; 2]);

@@ -436,12 +436,12 @@ impl Quoter {
         let quoted = line.listing.assets().filter(|&asset| is_unknown || is_quoted(asset, quotes));
         let untold = &mut line.mark.stops.untold;
         untold.read(slot, own.cleared.slot, quoted.map(|asset| asset.0).collect(), &line.mark.gaps);
-        for position in
-            self.positions.iter_mut().filter(|it| untold.latest() == Some(slot) && untold.has_quoted(it.asset))
-        {
-            match is_unknown {
-                true => position.exposure.offer_unknown(slot),
-                false => position.exposure.offer(&line.listing.limits, position.asset, slot, quotes),
+        for position in self.positions.iter_mut().filter(|_| untold.latest() == Some(slot)) {
+            position.exposure.withdraw(slot);
+            match untold.has_quoted(position.asset) {
+                true if is_unknown => position.exposure.offer_unknown(slot),
+                true => position.exposure.offer(&line.listing.limits, position.asset, slot, quotes),
+                false => {}
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::withdraw;
 const LOOT: &str = "1000000.00 cash";
 
 /// Its `challenge_slots` is the usual two minutes.
-fn colluding_venue() -> Site {
+pub fn colluding_venue() -> Site {
     colluding_venue_with("")
 }
 
@@ -33,7 +33,7 @@ fn open_colluding(mut site: Site) -> Site {
     site
 }
 
-fn mint(site: &Site, cover_up: CoverUp) {
+pub fn mint(site: &Site, cover_up: CoverUp) {
     let (units, cents) = (cover_up.deposit() / 100, cover_up.deposit() % 100);
     assert!(cover_up.deposit() < 100_000_000 && 100_000_000 < Colluder::CREDITED);
     site.ok(&format!("custodian custodian deposit bob.json {units}.{cents:02} cash --reference wire --no-wait"));

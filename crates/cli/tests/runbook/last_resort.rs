@@ -6,7 +6,7 @@ use qm_protocol::estate::{Estate, LastBalances};
 
 use crate::site::Site;
 
-const LEDGER: &str = "--ledger validator0/data --ledger validator2/data --ledger validator3/data";
+pub const LEDGER: &str = "--ledger validator0/data --ledger validator2/data --ledger validator3/data";
 
 /// Gives the lines of the custodian's table.
 pub fn read_balances_from_the_dead(site: &mut Site, operators: [&str; 3]) -> String {

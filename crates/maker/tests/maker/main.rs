@@ -4,6 +4,7 @@
 mod bounds;
 mod controls;
 mod schedules;
+mod untold;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -896,32 +897,4 @@ fn a_disk_that_fails_after_a_pull_leaves_the_word_that_shows_a_snapshot_to_lack_
     let mut rig = rig.roll_back(&snapshot, 11);
     (9..11).for_each(|slot| rig.report_absent(slot));
     assert!(!rig.play(12, 10_000) && rig.withheld().contains("held"));
-}
-
-#[test]
-fn a_day_is_not_whole_and_a_cap_is_not_free_until_the_next_result_has_told_of_its_last_slot() {
-    let mut rig = rig(with("cap = { window_slots = 5, lots = 100 }"));
-    let tell = |rig: &mut Rig<Quoter>, slot: u64, made_in: u64, lines| {
-        let cleared = Cleared { slot: Some(Slot(made_in)), references: references(10_000), lines };
-        let (quotes, statement) = (Some(rig.packet(slot)), Word::new(AMPLE));
-        rig.settle(slot, |it| it.makers.push(MakerOutcome { maker: ME, quotes, cleared, short: vec![], statement }));
-    };
-    let day = |rig: &Rig<Quoter>| {
-        let export = crate::trades::prepare(&rig.line, "1970-01-01", false, rig.line.close(Slot(10)).unwrap());
-        export.map(|export| Vec::from_iter(export(&|| true).unwrap().iter().map(|it| (it.slot, it.lots)))).ok()
-    };
-    tell(&mut rig, 9, 8, vec![]);
-    assert!(rig.play(10, 10_000));
-    tell(&mut rig, 10, 9, vec![]);
-    assert!(!rig.play(11, 10_000));
-    rig.settle(11, |_| {});
-    let mut rig = rig.crash(12);
-    rig.play(12, 10_000);
-    rig.settle(12, |_| {});
-    assert!(!rig.play(13, 10_000) && day(&rig).is_none(), "{}", rig.withheld());
-    assert!(rig.withheld().contains("whose reports have not come"), "{}", rig.withheld());
-
-    let line = ReportLine { book: book(Side::Buy, 0), fills: 1, lots: Lots(7) };
-    tell(&mut rig, 13, 10, vec![(line, Price(10_001))]);
-    assert_eq!(day(&rig), Some(vec![(10, 7)]));
 }

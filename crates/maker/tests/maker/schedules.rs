@@ -217,7 +217,8 @@ impl Schedule {
         assert!(Holding::all(2).all(|holding| needs.get(holding) <= self.free(holding)), "{place}: it is short");
         for book in limits.books().filter(|book| book.band == 0) {
             // The room for one last fill can go to only one side.
-            let known = self.in_window(slot - 1) - self.counted.get(&(slot - 1)).unwrap_or(&0);
+            let known =
+                self.in_window(slot - u64::from(self.offered > 0)) - self.counted.get(&(slot - 1)).unwrap_or(&0);
             let room = CAP_LOTS.saturating_sub(known + self.offered);
             let has_last_fill = (room < 200 && qm_maker::is_quoted(ACME, &packet)) || (room < 100 && self.offered > 0);
             let is_unread = self.lacked_until + CAP_SLOTS > slot + 1;
