@@ -28,6 +28,21 @@ fn a_trader_notices_an_order_that_the_nodes_forged_while_it_was_away() {
     assert!(mismatches(&rig, alice) == [4] && !rig.proved(alice).contains(&4));
 }
 
+/// The salt does not cover the reach. A buyer with more than its own is turned away, and a seller may sell below its limit.
+#[test]
+fn a_trader_notices_that_the_nodes_changed_the_reach_of_its_own_order() {
+    let order = |side| qm_market::Order { side, limit: qm_market::Price(1000), ..buy(1) };
+    for side in qm_market::Side::BOTH {
+        let mut rig = Rig::new();
+        let alice = rig.alice(Config::default(), Some(&MemoryDisk::default()));
+        rig.backstage().nodes.conduct.stretched = Some(Slot(3));
+        (2..5).for_each(|slot| rig.order(alice, slot, order(side)));
+        rig.run_to(5, 900);
+        assert_eq!(rig.troubles(alice), [&Trouble::ForeignPacket(Slot(3), ALICE)]);
+        assert!(mismatches(&rig, alice) == [3] && rig.proved(alice).contains(&4));
+    }
+}
+
 #[test]
 fn a_trader_notices_even_cover_that_a_thief_of_its_keys_sent_while_it_was_away() {
     let (mut rig, disk) = (Rig::new(), MemoryDisk::default());

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use qm_ledger::testing::Stage;
-use qm_market::{Asset, MakerId, Price, Slot};
+use qm_market::{Account, Asset, Direction, Holding, MakerId, Price, Slot, TraderId, Transfer};
 use qm_primitives::{Digest, NodeId};
 use qm_protocol::{Announced, Bulletin, FullReceipt, PacketTable, References, Row, Seal, Transaction};
 
@@ -152,6 +152,31 @@ fn attempt(word: u32, lacking: u32) -> (Digest, Vec<qm_primitives::Word>) {
     );
     let input = attempt.inputs(&stage.venue, Digest::default()).unwrap().packets;
     (attempt.check_seed, input[qm_matching::PACKET_WORDS * layout.traders as usize..].to_vec())
+}
+
+#[test]
+fn a_makers_withdrawal_is_set_aside_by_the_result_before_its_own_if_quotes_may_be_withheld() {
+    for is_quoted in [false, true] {
+        let mut stage = Stage::opened();
+        stage.is_quoted = is_quoted;
+        stage.slots(2);
+        let (maker, trader) = (Account::Maker(MakerId(0)), Account::Trader(TraderId(0)));
+        let (into, out) = (Direction::Deposit, Direction::Withdrawal);
+        for (account, direction) in [(maker, out), (maker, into), (maker, out), (trader, out)] {
+            let transfer = stage.transfer(Transfer { account, holding: Holding::Cash, amount: 5, direction });
+            accept(&mut stage, transfer);
+        }
+        stage.until(|ledger| ledger.queued_transfers().is_empty());
+        let attempts = stage.ledger.slots().filter_map(|record| record.attempt.as_ref());
+        let numbers = |transfers: &[qm_ledger::Instructed]| Vec::from_iter(transfers.iter().map(|it| it.sequence));
+        let steps = attempts.map(|it| [numbers(&it.set_aside), numbers(&it.transfers)]);
+        let steps = Vec::from_iter(steps.filter(|step| step.iter().any(|numbers| !numbers.is_empty())));
+        let expected: &[[&[u64]; 2]] = match is_quoted {
+            false => &[[&[], &[0, 3]], [&[], &[1]], [&[], &[2]]],
+            true => &[[&[0], &[3]], [&[], &[0]], [&[], &[1]], [&[2], &[]], [&[], &[2]]],
+        };
+        assert_eq!(steps, expected);
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use qm_primitives::{Digest, Word};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::scene::{Scene, keys_of, opening_accounts, opening_state, spendable};
+use crate::scene::{Scene, keys_of, one_of, opening_accounts, opening_state, spendable};
 use crate::{CROWDED, with_assets};
 
 /// A market after some slots, and the plain matcher beside it.
@@ -109,6 +109,40 @@ fn every_attempt_at_a_later_slot_clears_the_same_makers_and_tells_them_though_th
             assert_eq!(after.clone().play(&circuit, &scene, rng.random()), after.pending(2));
         }
     }
+}
+
+/// The verdict is public. It is the one that the whole balance gives, as it stood when the withdrawal was set aside.
+#[test]
+fn a_withdrawal_that_was_set_aside_has_one_verdict_whatever_its_maker_quotes() {
+    let mut swayed_without = 0;
+    for seed in 0..4 {
+        let (before, mut rng) = (After::ties(seed), ChaCha8Rng::seed_from_u64(seed));
+        let (matching, circuit) = (&before.matching, before.matching.circuit());
+        let free = spendable(&before.accounts, &before.uncleared);
+        for _ in 0..6 {
+            let (maker, holding) =
+                (rng.random_range(0..7), one_of(&[Holding::Cash, Holding::Lots(Asset(0))], &mut rng));
+            let (whole, free) = (before.accounts.makers[maker].get(holding), free.makers[maker].get(holding));
+            let amount = one_of(&[whole + 1, whole, whole, free, free / 2], &mut rng);
+            let account = Account::Maker(MakerId(maker as u16));
+            let withdrawal = vec![Transfer { account, holding, amount, direction: Direction::Withdrawal }];
+            let mut scene = |slot| Scene::deep(matching, Slot(slot), 40, &before.accounts, &mut rng);
+            let (mut first, second) = (scene(8), Scene { transfers: withdrawal.clone(), ..scene(9) });
+            let verdict = |first: &Scene| {
+                let mut after = before.clone();
+                after.play(&circuit, first, seed);
+                let outcomes = run(matching, &circuit, &second, (&after.state, &after.seating), seed).outcomes;
+                outcomes[matching.outcome_range(matching.public_party())][0] == Word::new(1)
+            };
+            swayed_without += usize::from(verdict(&first) != (whole >= amount));
+            first.set_aside = withdrawal;
+            for is_quoting in [true, false] {
+                first.quoting[maker] = is_quoting;
+                assert_eq!(verdict(&first), whole >= amount, "seed {seed}");
+            }
+        }
+    }
+    assert!(swayed_without > 3, "{swayed_without}");
 }
 
 #[test]

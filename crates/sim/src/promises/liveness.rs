@@ -110,7 +110,7 @@ impl Strikes {
         onsets.map(|onset| self.at(onset)).fold(self.at(ms.start), Hardship::max)
     }
 
-    fn touch(&self, ms: &Range<u64>, is_kind: impl Fn(Role) -> bool) -> bool {
+    pub fn touch(&self, ms: &Range<u64>, is_kind: impl Fn(Role) -> bool) -> bool {
         self.0.iter().any(|(role, when)| is_kind(*role) && when.start < ms.end && ms.start < when.end)
     }
 
