@@ -60,8 +60,8 @@ pub struct Stage {
     pub is_audited: bool,
     /// The traders below this send packets.
     pub senders: u32,
-    /// Whether the first maker sends packets too.
-    pub is_quoted: bool,
+    /// A maker that sends packets too.
+    pub quoting: Option<qm_market::MakerId>,
     /// How long its proofs are made, by zeros at their end.
     pub proof_bytes: usize,
     /// What runs say of their transfers.
@@ -117,7 +117,7 @@ impl Stage {
             is_scheduled: true,
             is_audited: false,
             proof_bytes: 8,
-            is_quoted: false,
+            quoting: None,
             covered: true,
             state: |tape| Digest::of("staged state", &tape),
             roots: |_, item, makers| Roots::placeholder(Digest::of("staged", &item), makers),
@@ -385,8 +385,8 @@ impl Stage {
             let row = [trader, slot.0 as u32, 1];
             table.insert(TraderId(trader), [row, [0; _], row]);
         }
-        if self.is_quoted {
-            table.insert_quotes(qm_market::MakerId(0), &vec![[1; 3]; table.layout().maker_rows.into()]);
+        if let Some(maker) = self.quoting {
+            table.insert_quotes(maker, &vec![[1; 3]; table.layout().maker_rows.into()]);
         }
         let side = if self.cut_off.contains(node) { self.cut_off } else { NodeSet::ALL - self.cut_off };
         let heard = if self.hearing_all.contains(node) { NodeSet::ALL } else { self.up & side };

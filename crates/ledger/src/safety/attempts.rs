@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Account, Direction, ReferencePrices, Slot};
+use qm_market::{Account, Direction, MakerId, ReferencePrices, Slot};
 use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
@@ -35,8 +35,9 @@ pub struct HiddenState {
     pub tape: Option<(Epoch, JobId)>,
     /// The order that the traders' accounts are in.
     pub seating: Seating,
-    /// Whether their slot read a maker's packet. Only the next result tells that maker of its fills, and frees its balances.
-    pub awaits_clearing: bool,
+    /// Their slot read no packet of a maker with this number or a higher one. Only the next result tells the others of
+    /// their fills and frees their balances, so it must cover them.
+    pub makers_to_clear: u16,
     /// The numbers of the withdrawals that their slot [set aside](Attempt::set_aside).
     pub set_aside: Vec<u64>,
 }
@@ -45,24 +46,25 @@ impl HiddenState {
     /// Whether the verdict on this transfer could tell of a maker's last quotes, whose worst case is withheld.
     fn must_set_aside(&self, Instructed { sequence, transfer, .. }: &Instructed) -> bool {
         matches!((transfer.account, transfer.direction), (Account::Maker(_), Direction::Withdrawal))
-            && self.awaits_clearing
+            && self.makers_to_clear > 0
             && !self.set_aside.contains(sequence)
     }
 
     /// A predecessor's state has the opening seating too, as that is how the first circuit lays it out.
     pub(super) fn opening(venue: &Venue) -> Self {
         let seating = Seating::opening(&venue.genesis.shape);
-        let awaits_clearing = venue.predecessor().and_then(Estate::inheritance).is_some_and(|old| old.depth.is_some());
+        let has_pending = |estate: &&Estate| estate.inheritance().is_some_and(|old| old.depth.is_some());
+        let makers_to_clear = venue.predecessor().filter(has_pending).map_or(0, |old| old.makers.len() as u16);
         match venue.predecessor().and_then(Estate::masked) {
             Some(old) => Self {
                 slot: Some(old.slot),
                 digest: old.digest,
                 tape: Some((Epoch(old.epoch), old.tape)),
                 seating,
-                awaits_clearing,
+                makers_to_clear,
                 set_aside: Vec::new(),
             },
-            None => Self { slot: None, digest: venue.id, tape: None, seating, awaits_clearing, set_aside: Vec::new() },
+            None => Self { slot: None, digest: venue.id, tape: None, seating, makers_to_clear, set_aside: Vec::new() },
         }
     }
 }
@@ -127,16 +129,23 @@ impl Attempt {
         HiddenState { seating, ..self.state_to_come() }
     }
 
-    fn may_trade(&self) -> bool {
+    fn makers_to_clear(&self) -> u16 {
         let has_packet = |maker| self.reads(Account::Maker(maker)) && self.packets.quotes(maker).is_some();
-        (0..self.roster.makers).map(qm_market::MakerId).any(has_packet)
+        (0..self.roster.makers).rfind(|&maker| has_packet(MakerId(maker))).map_or(0, |last| last + 1)
     }
 
     /// Only the slot and the tape are true.
     fn state_to_come(&self) -> HiddenState {
         let (slot, tape, seating) = (Some(self.slot), Some((self.epoch, self.tape)), self.parent.seating.clone());
         let set_aside = self.set_aside.iter().map(|it| it.sequence).collect();
-        HiddenState { slot, digest: Digest::default(), tape, seating, awaits_clearing: self.may_trade(), set_aside }
+        HiddenState {
+            slot,
+            digest: Digest::default(),
+            tape,
+            seating,
+            makers_to_clear: self.makers_to_clear(),
+            set_aside,
+        }
     }
 
     /// This attempt, given the state that the run before it has left. A full crew's words are right, so a member that
@@ -199,9 +208,9 @@ impl Safety {
         if self.has_slack(cx, item) { self.makers_of(item) } else { NodeSet::EMPTY }
     }
 
-    /// Whether the state that the next attempt would start from [awaits clearing](HiddenState::awaits_clearing).
-    pub fn awaits_clearing(&self) -> bool {
-        self.chain().next_back().map_or(self.hidden.awaits_clearing, |(_, last)| last.may_trade())
+    /// The [makers](HiddenState::makers_to_clear) that the next attempt must cover.
+    pub fn makers_to_clear(&self) -> u16 {
+        self.chain().next_back().map_or(self.hidden.makers_to_clear, |(_, last)| last.makers_to_clear())
     }
 
     /// Opens an attempt at a slot, and takes its tape out of the stock for good.
@@ -216,9 +225,11 @@ impl Safety {
             Digest::of("quillmark quote checks", &(cx.venue.id, slot, packets.root(), sheet.roots.origin()));
         valid_if(unused.roster >= self.assured(slot), "the tape would leave out an account that has not been warned")?;
         let (roster, sheet) = (self.covered_from(slot, unused.roster.common(sheet.roster)), sheet.id);
+        valid_if(roster.makers >= self.makers_to_clear(), "a maker would never hear of its fills")?;
         // Only traders who take part hide each other.
         let taking_part = packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
-        let (floor, barred) = (cx.registry.floor_of(slot) as usize, cx.registry.barred(slot));
+        let (floor, mut barred) = (cx.registry.floor_of(slot) as usize, cx.registry.barred(slot));
+        barred.extend((self.makers_in_reserve(epoch, slot)..roster.makers).map(|it| Account::Maker(MakerId(it))));
         let taking_part = taking_part.filter(|&(trader, _)| !barred.contains(&Account::Trader(trader)));
         let below_floor = is_below_floor(taking_part.map(|(_, words)| words), floor);
         valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;

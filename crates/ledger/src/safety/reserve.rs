@@ -88,6 +88,13 @@ impl Safety {
         self.spares.get(&slot).map_or(self.established, |spare| spare.roster)
     }
 
+    /// The makers that may quote in a slot. One on a spare sheet leaves out those whom the next could not tell of their fills.
+    pub(super) fn makers_in_reserve(&self, epoch: Epoch, slot: Slot) -> u16 {
+        let later = self.spares.range(slot..).map(|(_, spare)| spare.roster);
+        let rosters = later.chain(self.reserve.stalest(epoch, true).map(|sheet| sheet.roster));
+        rosters.map(|roster| roster.makers).min().filter(|_| self.spares.contains_key(&slot)).unwrap_or(u16::MAX)
+    }
+
     /// How many sheets an epoch should have in the reserve, or tapes. The tapes make up the stock with the working ones.
     /// The sheets do so alone, as an outage leaves no others.
     pub fn reserve_wanted(&self, cx: Context, epoch: Epoch, of_sheets: bool) -> usize {

@@ -132,7 +132,7 @@ impl Safety {
 
     /// Those of some accounts that this slot's own sheet and those of all later ones cover, made or being made. A sheet
     /// that was made again may have more than the next, and an account that has taken part must not be left out again.
-    pub(super) fn covered_from(&self, slot: Slot, accounts: Roster) -> Roster {
+    pub fn covered_from(&self, slot: Slot, accounts: Roster) -> Roster {
         let is_own = |item: &&StockItem| item.sheet_of >= Some(slot) && !item.pad.is_some_and(Pad::is_spare);
         let made = self.stock().filter(is_own).map(|item| item.roster);
         let coming = self.jobs().filter_map(|work| match work.job.task {

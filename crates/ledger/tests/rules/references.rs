@@ -158,7 +158,7 @@ fn attempt(word: u32, lacking: u32) -> (Digest, Vec<qm_primitives::Word>) {
 fn a_makers_withdrawal_is_set_aside_by_the_result_before_its_own_if_quotes_may_be_withheld() {
     for is_quoted in [false, true] {
         let mut stage = Stage::opened();
-        stage.is_quoted = is_quoted;
+        stage.quoting = is_quoted.then_some(MakerId(0));
         stage.slots(2);
         let (maker, trader) = (Account::Maker(MakerId(0)), Account::Trader(TraderId(0)));
         let (into, out) = (Direction::Deposit, Direction::Withdrawal);

@@ -101,6 +101,27 @@ fn three_nodes_use_all_of_a_deep_stock_with_no_refusal_though_it_lacks_the_newes
     assert!(!without.is_empty() && without.iter().all(|(pad, _)| pad.is_spare()));
 }
 
+/// Only the next result tells a maker of its fills, and only if it covers that maker.
+#[test]
+fn a_new_makers_quotes_are_never_followed_by_a_result_that_leaves_it_out() {
+    let (maker, mut stage) = (qm_market::MakerId(2), deep(86_400));
+    stage.slots(1);
+    let admit = Command::Admit(Account::Maker(maker), stage.keyring.maker(2).account_keys());
+    stage.block(vec![stage.instruct(admit, &[])]);
+    stage.quoting = Some(maker);
+    let mut seen = std::collections::BTreeMap::new();
+    for step in 0..WORKING + 4 + DEEP {
+        stage.up = if step < WORKING + 4 { NodeSet::ALL } else { nodes(0..3) };
+        stage.slots(1);
+        let attempts = stage.ledger.slots().filter(|it| it.is_settled()).filter_map(|it| it.attempt.as_ref());
+        seen.extend(attempts.map(|it| (it.slot, (it.reads(Account::Maker(maker)), it.roster.makers > maker.0))));
+    }
+    let seen = Vec::from_iter(seen.into_values().skip_while(|&(is_read, _)| !is_read));
+    assert!(seen.iter().any(|&(_, is_covered)| !is_covered), "the reserve has the new maker");
+    assert!(seen.windows(2).all(|pair| !pair[0].0 || pair[1].1));
+    assert_eq!(stage.refusals(), []);
+}
+
 #[test]
 fn the_reserve_is_made_anew_for_a_new_account_and_is_never_short_meanwhile() {
     let mut stage = deep(86_400);
