@@ -132,6 +132,21 @@ fn a_trader_from_whom_they_keep_them_holds_its_order_back() {
     assert_eq!(declined(&rig, alice), [Declined::Unannounced(Slot(3))]);
 }
 
+/// One with secrets waits for that seal in any case, and its header repeats the references.
+#[test]
+fn a_late_seal_keeps_no_order_back_from_a_client_without_secrets() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config::default(), None);
+    (2..7).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(2, 400);
+    rig.backstage().nodes.conduct.unsealing = true;
+    rig.run_to(5, -10);
+    rig.backstage().nodes.conduct.unsealing = false;
+    rig.run_to(7, 400);
+    assert_eq!(declined(&rig, alice), []);
+    assert!(rig.statuses(alice).contains(&(5, qm_market::Status::Filled)));
+}
+
 /// The source says 10 for 1,000, at the last moment before a close. A maker that prices from a fair value of its own
 /// trades at that value, or not at all.
 #[test]

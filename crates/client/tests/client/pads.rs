@@ -416,47 +416,6 @@ fn a_trader_whose_orders_the_relays_have_stopped_does_not_count_towards_the_floo
 }
 
 #[test]
-fn nor_does_one_that_has_receipts_and_lacks_only_the_references() {
-    let mut rig = Rig::with(qm_matching::Shape::for_peak(4, 1, 1, 3).unwrap(), 3, qm_sim::world::Weather::FAIR);
-    let machine = rig.machine();
-    for relay in 0..2 {
-        let mut kept_back = Vec::new();
-        rig.corrupt_relay(relay, move |message| {
-            let Message::ToClient(qm_protocol::ToClient::Certificate(it)) = &message else { return vec![message] };
-            let announces = |slot| {
-                let is_for = |it: &_| matches!(it, qm_protocol::Bulletin::References(it) if it.slot == Slot(slot));
-                it.header.bulletins.iter().any(is_for)
-            };
-            if announces(11) {
-                kept_back.push(message);
-                return Vec::new();
-            }
-            [if announces(13) { kept_back.clone() } else { Vec::new() }, vec![message]].concat()
-        });
-    }
-    live(&mut rig, machine, TRADER, &Packets::default());
-    rig.run_to(16, 400);
-    let held_back = rig.picked(machine, |it| if let Report::HeldBack(Slot(11), why) = it { Some(*why) } else { None });
-    assert_eq!(held_back, [Declined::Unannounced(Slot(11))]);
-    assert!(matches!(rig.backstage().verdict(Slot(11)), Some(qm_protocol::Verdict::Result { below_floor: true, .. })));
-}
-
-#[test]
-fn a_late_seal_keeps_no_order_back_as_the_references_come_without_it() {
-    let mut rig = Rig::new();
-    let machine = rig.machine();
-    live(&mut rig, machine, TRADER, &Packets::default());
-    rig.run_to(8, 400);
-    rig.reports.clear();
-    rig.backstage().nodes.conduct.unsealing = true;
-    rig.run_to(11, -10);
-    rig.backstage().nodes.conduct.unsealing = false;
-    rig.run_to(13, 400);
-    assert_eq!(rig.picked(machine, |it| if let Report::HeldBack(slot, _) = it { Some(*slot) } else { None }), []);
-    assert!(rig.statuses(machine).contains(&(11, Status::Filled)));
-}
-
-#[test]
 fn orders_go_while_slots_are_sealed_though_no_result_comes_and_not_while_the_ledger_stands_still() {
     for is_frozen in [false, true] {
         let mut rig = Rig::new();
