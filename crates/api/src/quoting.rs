@@ -38,7 +38,7 @@ pub struct Fill {
 
 impl Fill {
     /// The result that it stands or falls with.
-    pub(crate) fn result(&self) -> qm_market::Slot {
+    pub fn result(&self) -> qm_market::Slot {
         qm_market::Slot(self.told_in.unwrap_or(self.slot))
     }
 }

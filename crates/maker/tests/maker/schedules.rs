@@ -249,7 +249,7 @@ impl Schedule {
         let stated = std::mem::replace(&mut self.stated, self.held.clone());
         let words = [stated.lots[0].0.into(), stated.lots[1].0.into(), stated.cash, stated.cash >> 27];
         Holding::all(2).for_each(|it| self.withheld.set(it, if short.contains(&it) { 0 } else { needs.get(it) }));
-        self.offered = Side::BOTH.map(|side| 100 * position::fills(ACME, side, &packet)).iter().sum();
+        self.offered = Side::BOTH.map(|side| 100 * qm_maker::fills(ACME, side, &packet)).iter().sum();
         let price =
             |book: Book| ladder.prices(book, &references).unwrap().prices[usize::from(packet[book.index()].rung)];
         let (prices, mut lines) = (Vec::from_iter(limits.books().map(price)), Vec::new());

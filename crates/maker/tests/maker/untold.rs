@@ -1,9 +1,10 @@
 //! Fills that the next result tells of, with refused slots, gaps, restarts and successions between the two.
 
+use qm_migrate::testing::Succeeding;
 use serde_json::json;
 
 use super::*;
-use crate::testing::{estate, missed};
+use qm_account::testing::{estate, missed};
 
 const ONE_FILL: &str = "cap = { window_slots = 50, lots = 100 }";
 
@@ -14,6 +15,7 @@ fn outcome(rig: &Rig<Quoter>, slot: u64, made_in: u64, sold: u32) -> MakerOutcom
     MakerOutcome { maker: ME, quotes: Some(rig.packet(slot)), cleared, short: vec![], statement: Word::new(AMPLE) }
 }
 
+#[easy_ext::ext(Telling)]
 impl Rig<Quoter> {
     fn tell(&mut self, slot: u64, made_in: u64, sold: u32) {
         let outcome = outcome(self, slot, made_in, sold);
@@ -25,12 +27,12 @@ impl Rig<Quoter> {
         self.announce(slot, 10_000, 2);
         let why = self.withheld();
         self.sent(slot);
-        why.contains("whose reports have not come") && !position::is_quoted(ACME, &self.packet(slot))
+        why.contains("whose reports have not come") && !qm_maker::is_quoted(ACME, &self.packet(slot))
     }
 
     /// The slots and lots of the fills that stand, if the export up to this slot is whole.
     fn day_until(&self, slot: u64) -> Option<Vec<(u64, u32)>> {
-        let export = crate::trades::prepare(&self.line, "1970-01-01", false, self.line.close(Slot(slot)).unwrap());
+        let export = qm_account::trades::prepare(&self.line, "1970-01-01", false, self.line.close(Slot(slot)).unwrap());
         let trades = export.ok()?(&|| true).unwrap();
         Some(trades.iter().filter(|it| !it.void).map(|it| (it.slot, it.lots)).collect())
     }
