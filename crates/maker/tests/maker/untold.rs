@@ -77,6 +77,7 @@ fn a_day_is_not_whole_while_the_result_that_tells_of_it_is_in_a_later_gap() {
 fn quotes_that_an_archive_shows_in_the_last_result_take_up_the_cap() {
     let mut rig = has_quoted_in_slot_10(ONE_FILL);
     let quoted = outcome(&rig, 10, 10, 0);
+    (11..13).for_each(|slot| rig.sent(slot));
     rig.hear(Report::Missing(Slot(11)..Slot(12)));
     rig.settle(12, |_| {});
     rig.recover(11, |settled| settled.makers.push(quoted));
@@ -107,8 +108,9 @@ fn a_fill_that_a_void_result_told_of_counts_once_when_the_successor_tells_it_aga
     let mut ended = estate(10, 12);
     ended.end.void_from = Some(Slot(11));
     let mut new = old.succeed(ended, true);
-    assert!(new.awaits_a_report(12) && new.day_until(11).is_none());
-    new.tell(12, 10, 90);
+    new.settle(12, |_| {});
+    assert!(new.awaits_a_report(13) && new.day_until(11).is_none());
+    new.tell(13, 10, 90);
     assert_eq!(new.day_until(11), Some(vec![(10, 90)]));
-    assert!(new.play(13, 10_000), "{}", new.withheld());
+    assert!(new.play(14, 10_000), "{}", new.withheld());
 }
