@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use qm_audit::{Acceptance, Activity, Auditor, Event, Fetched, Kind, Next, Report, Scope, Source, Standing, Step};
-use qm_audit::{Place, Unverified, Viewer};
+use qm_audit::{Entry, Place, Slots, Unverified, Viewer};
 use qm_ledger::{Ledger, ProofError};
 use qm_market::{Account, Slot, TraderId};
 use qm_primitives::{Digest, NodeSet, Time};
@@ -257,33 +258,51 @@ fn a_makers_viewing_key_shows_the_quotes_that_it_gave_in_every_slot() {
     assert!(fills > 5);
 }
 
+/// A maker's fills in these slots, by its keys for these epochs, and the slots that those read.
+fn makers_fills(slots: RangeInclusive<u64>, epochs: RangeInclusive<u32>, maker: u16) -> (Vec<Entry>, Slots) {
+    let (venue, account) = (RUN.0.ledger.venue(), Account::Maker(qm_market::MakerId(maker)));
+    let committees = RUN.0.ledger.epochs().iter().filter_map(|record| record.committee.as_deref());
+    let committees = committees.filter(|committee| epochs.contains(&committee.epoch.0));
+    let keys = ViewingKeys::new(venue.id, account, &RUN.0.keyring.maker(maker.into()), committees);
+    let scope = Scope { from: Slot(*slots.start()), to: Some(Slot(*slots.end())), ..Scope::default() };
+    let mut auditor =
+        Auditor::new(venue.clone(), scope, vec![Viewer::new(account, keys.expect("they are points").keys)]);
+    let mut history = History::whole();
+    while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
+    let viewer = &auditor.viewers()[0];
+    assert!(auditor.report().passes() && viewer.entries().all(|it| slots.contains(&it.slot.0)));
+    let fills = viewer.entries().filter(|it| matches!(it.activity, Activity::Fill { .. }));
+    (fills.copied().collect(), viewer.slots_read() & &auditor.report().asked)
+}
+
+fn first_slot_of_epoch_1() -> u64 {
+    RUN.0.ledger.epochs()[1].first_slot().expect("the second epoch has served").0
+}
+
 #[test]
 fn a_makers_fills_are_in_the_history_of_the_slots_in_which_they_traded_wherever_a_range_is_cut() {
-    let (venue, maker) = (RUN.0.ledger.venue(), Account::Maker(qm_market::MakerId(1)));
-    let fills = |from: u64, to: u64, last_epoch: u32| {
-        let committees = RUN.0.ledger.epochs().iter().filter_map(|record| record.committee.as_deref());
-        let committees = committees.filter(|committee| committee.epoch.0 <= last_epoch);
-        let keys = ViewingKeys::new(venue.id, maker, &RUN.0.keyring.maker(1), committees).expect("they are points");
-        let scope = Scope { from: Slot(from), to: Some(Slot(to)), ..Scope::default() };
-        let mut auditor = Auditor::new(venue.clone(), scope, vec![Viewer::new(maker, keys.keys)]);
-        let mut history = History::whole();
-        while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
-        let viewer = &auditor.viewers()[0];
-        assert!(auditor.report().passes() && viewer.entries().all(|it| (from..=to).contains(&it.slot.0)));
-        let fills = viewer.entries().filter(|it| matches!(it.activity, Activity::Fill { .. }));
-        (Vec::from_iter(fills.copied()), viewer.slots_read() & &auditor.report().asked)
-    };
-    let ((all, read), schedule) = (fills(0, 30, u32::MAX), RUN.0.ledger.schedule().expect("it has opened"));
+    let fills = |slots| makers_fills(slots, 0..=u32::MAX, 1);
+    let ((all, read), schedule) = (fills(0..=30), RUN.0.ledger.schedule().expect("it has opened"));
     assert!(all.len() > 2 && read == [0..=30].into());
     for fill in &all {
         assert!(matches!(fill.activity, Activity::Fill { told_in, .. } if told_in == fill.slot.next()));
         assert!(fill.is_proved && fill.time == Some(schedule.close(fill.slot)));
     }
     let cut = all[1].slot.0;
-    assert_eq!([fills(0, cut, u32::MAX).0, fills(cut + 1, 30, u32::MAX).0].concat(), all);
+    assert_eq!([fills(0..=cut).0, fills(cut + 1..=30).0].concat(), all);
 
-    let rotation = RUN.0.ledger.epochs()[1].first_slot().expect("the second epoch has served").0;
-    assert_eq!(fills(0, rotation, 0).1, [0..=rotation - 2].into(), "only the next key reads the last slot's fills");
+    let next = first_slot_of_epoch_1();
+    assert_eq!(makers_fills(0..=next, 0..=0, 1).1, [0..=next - 2].into(), "only the next key reads the last fills");
+}
+
+/// P180. An epoch's first result reports the fills of the one before.
+#[test]
+#[should_panic(expected = "it opens an earlier fill")]
+fn a_makers_viewing_key_opens_no_fill_of_an_earlier_epoch() {
+    let last = first_slot_of_epoch_1() - 1;
+    for maker in 0..RUN.0.ledger.roster().makers {
+        assert!(makers_fills(last..=last, 1..=1, maker).0.is_empty(), "it opens an earlier fill");
+    }
 }
 
 /// All of another run's history.
