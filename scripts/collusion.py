@@ -15,7 +15,7 @@ from blackbox import isolate
 from outside.experiment import Experiment
 from outside.history import ticket
 from outside.market import POOR_TRADER, RECOVERY, SYMBOLS, TRADERS, cents
-from outside.promises import opening, reports, settle, settle_fill, sign
+from outside.promises import opening, reached_the_market, reports, settle, settle_fill, sign
 from outside.users import verdict_of
 from outside.venue import AUDITOR_FOLDER, Venue
 
@@ -29,13 +29,14 @@ class ColludingVenue(Venue):
         return "collude" if name in self.nodes else super().command_of(name)
 
 
-def balances_before(history, slot):
+def balances_before(history, slot, last):
+    """Without the makers' fills in the `last` result that stands, of which only a void one told."""
     held = opening(history)
     for order in history["orders"].values():
         if ticket(order)["state"] == "filled" and ticket(order)["slot"] < slot:
             settle_fill(held, order["trader"], ticket(order))
     for maker, (filled_in, symbol, side, _, price), _, lots in reports(history):
-        settle(held, maker, symbol, sign(side) * lots * (filled_in < slot), price)
+        settle(held, maker, symbol, sign(side) * lots * (filled_in < last), price)
     for transfer in (it for it in history["transfers"] if it["verdicts"]):
         held[transfer["account"]][transfer["holding"]] += transfer["amount"] * transfer["verdicts"][0][1]
     return held
@@ -77,8 +78,19 @@ def breaches(venue, way):
     if sum(node["bond"] == 0 for node in status["nodes"]) != 3 or len(files) != 3:
         yield "not just three signers have lost their bonds, each with evidence"
     yield from (f"{file} does not verify" for file in files if venue.command("verify", file, "--genesis", "genesis.json") is None)
-    held = balances_before(history, void)
     given = {(name, holding): cents(amount) for name, holding, amount in venue.last_resort(test.dice.sample(venue.nodes, 3))[0]}
+    served = [it for order in history["orders"].values() if reached_the_market(it := ticket(order)) and it["slot"] < void]
+    last = max(it["slot"] for it in served)
+    held, unmatched = balances_before(history, void, last), Counter()
+    for fill in served:
+        if (fill["slot"], fill["state"]) == (last, "filled"):
+            unmatched[fill["symbol"], -sign(fill["side"]), cents(fill["price"])] += fill["size"]
+    for maker, verb, lots, symbol, price in venue.last_fills:
+        bought = 1 if verb == "bought" else -1
+        settle(held, f"maker{maker}", symbol, bought * int(lots), cents(price))
+        unmatched[symbol, bought, cents(price)] -= int(lots)
+    if any(unmatched.values()):
+        yield f"the last resort's fills of slot {last} are not the traders': {dict(unmatched)}"
     due = {(name, holding): held[name][holding] for name in held for holding in ("cash", *SYMBOLS)}
     yield from (f"the last resort gives {given.get(key)} for {key}, and not {due[key]}" for key in due if given.get(key, 0) != due[key])
 
