@@ -66,8 +66,7 @@ fn the_last_fill_reaches_the_maker(mut site: Site) {
         site.ok(&format!("succeed {name} {endorsed} --ledger validator0/data"));
     }
     site.write("genesis.json", &site.read("next.json"));
-    for seat in 0..7 {
-        let name = if kept.contains(&seat) { names[seat].clone() } else { format!("new{seat}") };
+    for name in kept.iter().map(|&seat| names[seat].clone()).chain(ejected.iter().map(|seat| format!("new{seat}"))) {
         site.hand_genesis_to(&name);
         site.start_unit("node", &name);
     }
