@@ -150,14 +150,14 @@ pub async fn lie(audience: &mut Audience) -> Result<()> {
 }
 
 pub async fn kill_four(audience: &mut Audience) -> Result<()> {
-    // The last two acts spoilt some of the stock, and three nodes can make none.
+    // The last two acts spoilt some of the stock. Three nodes can make none, and can prove only with what they have joined.
+    let survivors: NodeSet = NodeId::all().take(SMALL_CREW).collect();
     let is_restocked = |Audience { ledger, .. }: &Audience| {
-        let has_sheets =
-            (0..LAST_ACT_SLOTS as u64).all(|ahead| ledger.sheet_of(Slot(ledger.next_seal().0 + ahead)).is_some());
-        (has_sheets && ledger.tapes(ledger.latest_epoch().epoch).count() >= LAST_ACT_SLOTS).then_some(())
+        let (joined, last_tape) =
+            (ledger.stock_joined_by(survivors), ledger.stock_item(ledger.hidden_state().tape?.1)?);
+        (joined.tapes.min(joined.sheets) >= LAST_ACT_SLOTS && last_tape.makers().covers(survivors)).then_some(())
     };
     audience.until("the nodes to make up their stock", is_restocked).await?;
-    let survivors: NodeSet = NodeId::all().take(SMALL_CREW).collect();
     tell!("   {} are killed with SIGKILL.", names(NodeSet::ALL - survivors));
     (SMALL_CREW..NODES).for_each(|index| audience.local.host.inflict(member(index), Harm::Kill, Duration::MAX));
     let slot = fill(audience).await?;
