@@ -41,13 +41,13 @@ pub struct Orders<'b> {
 }
 
 pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) -> Orders<'b> {
-    let (builder, count) = (packets.builder(), matching.shape.lanes());
+    let builder = packets.builder();
     builder.stage("gather");
     let seated = lanes.to_seats(&deal(matching, packets, 1..PACKET_WORDS).wire()).wire();
 
     builder.stage("decode");
-    let [head, limit, doubled] =
-        [0, 1, 2].map(|word| Split::new(lanes.offsets.to_lanes(&seated.slice(1, word..word + 1)).reshape(&[count])));
+    let words = lanes.offsets.to_lanes(&seated).relay();
+    let [head, limit, doubled] = [0, 1, 2].map(|word| Split::new(words.at(1, word)));
     let digit = |word: &Split<'b>, values: usize| word.digit(0, bits_of(values - 1), values).shared();
     let (late_book, late_reach) = (digit(&head, matching.limits.book_count()), digit(&doubled, matching.rungs() + 1));
     let (book, reach) = (late_book.wire(), late_reach.wire());
