@@ -12,7 +12,7 @@ use qm_market::{BANDS, BOOKS_PER_ASSET, Book, Lots, PRICE_BOUND};
 use qm_primitives::Word;
 
 use super::bits_of;
-use super::lanes::{Lanes, deal};
+use super::lanes::{Lanes, deal, long_digit};
 use crate::packet::{BOOK_AT, SIZE_AT};
 use crate::{Matching, PACKET_WORDS};
 
@@ -21,7 +21,7 @@ pub const TESTS: usize = 5;
 
 /// Each lane's order. All but the first three are early.
 pub struct Orders<'b> {
-    /// The same as `book`, a round sooner. Public tables can be read with it.
+    /// The same as `book`, and a round sooner if the lanes are few. Public tables can be read with it.
     pub late_book: Secret<'b>,
     pub late_sells: Secret<'b>,
     /// How many of the tests it passes. One is that its lane is not spoilt.
@@ -49,7 +49,9 @@ pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) 
     let words = lanes.offsets.to_lanes(&seated).relay();
     let [head, limit, doubled] = [0, 1, 2].map(|word| Split::new(words.at(1, word)));
     let digit = |word: &Split<'b>, values: usize| word.digit(0, bits_of(values - 1), values).shared();
-    let (late_book, late_reach) = (digit(&head, matching.limits.book_count()), digit(&doubled, matching.rungs() + 1));
+    let (books, late_reach) = (matching.limits.book_count(), digit(&doubled, matching.rungs() + 1));
+    let late_book =
+        if matching.is_hurried() { digit(&head, books) } else { long_digit(&head, bits_of(books - 1), books).shared() };
     let (book, reach) = (late_book.wire(), late_reach.wire());
 
     let (asset, kind, late_kind) = (assets_of(&book), kinds_of(&book), kinds_of(&late_book));

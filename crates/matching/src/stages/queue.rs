@@ -12,6 +12,7 @@ use qm_circuit::{Builder, Quadratic, Secret};
 use qm_primitives::Word;
 
 use super::bits_of;
+use super::lanes::long_digit;
 use super::polynomial::one_hots;
 use super::ties::digits;
 use crate::Matching;
@@ -45,7 +46,11 @@ impl<'b> Queue<'b> {
         let bits = bits.min(bits_of(lanes - 1)).clamp(1, MOST_COLUMN_BITS);
         // Doubling gives it a guard.
         let doubled = Split::new(places * 2);
-        let columns = doubled.digit(0, bits, 1 << bits).wire();
+        let columns = if bits < MOST_COLUMN_BITS {
+            doubled.digit(0, bits, 1 << bits).wire()
+        } else {
+            long_digit(&doubled, bits, 1 << bits)
+        };
         let row = doubled.value() - columns.weigh(1, |column| 2 * column as i64);
         let rows = one_hots(row.scale(Word::ONE.div_2exp_u64(bits as u64 + 1)), lanes.div_ceil(1 << bits));
         Self { rows: rows.wire(), columns }
