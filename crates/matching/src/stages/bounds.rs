@@ -23,24 +23,43 @@ const ROWS: usize = 2;
 const COLS: usize = 3;
 const CHECKS: usize = ROWS * COLS;
 
-/// For `[word of a quote, maker, book]`: the same words, early, and whether each maker's are all in bounds.
-pub fn check<'b>(matching: &Matching, words: &Secret<'b>) -> (Secret<'b>, Secret<'b>) {
+/// The makers' words. All are early.
+pub struct Checked<'b> {
+    /// `[word of a quote, maker, book]`.
+    pub words: Secret<'b>,
+    /// For each digit of the rungs, `[maker, book]`: its powers from the square on, as far as the tape has them anyway.
+    pub powers: [Vec<Secret<'b>>; 2],
+    /// `[maker]`: whether its words are all in bounds.
+    pub sound: Secret<'b>,
+}
+
+/// For `[word of a quote, maker, book]`.
+pub fn check<'b>(matching: &Matching, words: &Secret<'b>) -> Checked<'b> {
     let (builder, &[_, makers, books]) = (words.builder(), words.shape()) else { panic!("expected quotes") };
     builder.stage("quote powers");
     let bounds = [matching.stretches(), matching.stretch(), usize::from(matching.ladder.most_fills) + 1];
-    let functions = bounds.map(|bound| Functions::polynomials(root_and_rest(zero_below(bound))));
+    let exponents = [2..bounds[0] / 2 + 1, 2..bounds[1] / 2 + 1, 0..0];
+    let functions: [_; QUOTE_WORDS] = std::array::from_fn(|word| {
+        let power = |exponent: usize| Vec::from_iter((0..=exponent).map(|k| Word::from_bool(k == exponent)));
+        Functions::polynomials(
+            root_and_rest(zero_below(bounds[word])).into_iter().chain(exponents[word].clone().map(power)),
+        )
+    });
     let (found, kept) = look_up_and_keep(words.reshape(&[QUOTE_WORDS, makers * books]), &functions);
+    let mut rows = (0..found.shape()[0]).map(|row| found.at(0, row).reshape(&[makers, books]));
+    let [mut high, mut low, fills] = exponents.map(|more| Vec::from_iter(rows.by_ref().take(2 + more.len())));
+    let powers = [&mut high, &mut low].map(|rows| Vec::from_iter(rows.drain(2..).map(|power| power.wire())));
+    let [roots, rests] = [0, 1].map(|row| Secret::stack(1, &[&high, &low, &fills].map(|rows| rows[row].clone())));
 
     builder.stage("quote checks");
     let inner = QUOTE_WORDS * books;
-    let found = found.reshape(&[QUOTE_WORDS, 2, makers, books]).permute(&[1, 2, 0, 3]);
-    let roots = found.at(0, 0).map(&[makers, inner], Diagonal::Public(Input::CheckWeights as usize)).wire();
+    let roots = roots.map(&[makers, inner], Diagonal::Public(Input::CheckWeights as usize)).wire();
     let scaled = |k: usize| roots.map(roots.shape(), Diagonal::Fixed((0..inner).map(|at| factor(at, k)).collect()));
     let left = Secret::stack(1, &Vec::from_iter((0..ROWS).map(|row| scaled(row * COLS))));
     let right = Secret::stack(2, &Vec::from_iter((0..COLS).map(scaled)));
-    let rests = Matrix { matrix: Input::RestWeights as usize, inner, cols: CHECKS };
-    let sums = left.matmul(&right) + found.at(0, 1).map(&[makers, ROWS, COLS], rests);
-    (kept.reshape(words.shape()), all_zero(sums.wire().reshape(&[makers, CHECKS])))
+    let weights = Matrix { matrix: Input::RestWeights as usize, inner, cols: CHECKS };
+    let sums = left.matmul(&right) + rests.map(&[makers, ROWS, COLS], weights);
+    Checked { words: kept.reshape(words.shape()), powers, sound: all_zero(sums.wire().reshape(&[makers, CHECKS])) }
 }
 
 fn factor(word: usize, check: usize) -> Word {

@@ -69,8 +69,8 @@ pub fn count<'b>(matching: &Matching, quotes: &Quotes<'b>, order: &Secret<'b>) -
     let [high, low, names] = [0, 1, 2].map(|word| rest.at(2, word).shared());
 
     builder.stage("histogram");
-    let highs = Secret::stack(2, &powers_of(&high, matching.stretches()));
-    let lows = Secret::stack(2, &powers_of(&low, matching.stretch())[1..]);
+    let highs = Secret::stack(2, &powers_of(&high, &[], matching.stretches()));
+    let lows = Secret::stack(2, &powers_of(&low, &[], matching.stretch())[1..]);
     let weighted = Secret::concat(2, &[fills.repeat(2, 1), fills.times_each(&lows).wire()]);
     by_bench(matching, &highs, &weighted, &names)
 }
