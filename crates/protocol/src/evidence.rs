@@ -177,7 +177,7 @@ pub struct FalseProof {
 
 impl FalseProof {
     /// The longest that validators take. At 40,000 traders one is about 5.5 MB.
-    pub const MAX_BYTES: usize = 16 << 20;
+    pub const MAX_BYTES: usize = 20 << 20;
 
     /// Its name in a slashing, and in a validator's answer.
     pub fn id(&self) -> Digest {

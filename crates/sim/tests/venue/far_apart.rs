@@ -14,8 +14,8 @@ pub fn apart(round_trip_ms: u64, slots: u64) -> Plan {
 
 #[test]
 fn runs_whose_hops_outlast_a_slot_build_no_queue() {
-    let record = costs_no_slot(&apart(74, 12));
-    assert_arose(&record, record.ledger.venue().circuit().rounds * 37 >= 1020, "a run outlasts its slot");
+    let record = costs_no_slot(&apart(114, 12));
+    assert_arose(&record, record.ledger.venue().circuit().rounds * 57 >= 1020, "a run outlasts its slot");
     let waits = record.waits_ms();
     assert!(waits[11] < waits[1] + 60, "{waits:?}");
 }
@@ -29,7 +29,7 @@ fn a_node_that_becomes_40_ms_late_costs_no_slot_100_ms() {
 
 #[test]
 fn two_nodes_that_die_in_mid_run_cost_that_run_under_a_round_trip() {
-    let record = costs_no_slot(&apart(20, 4).with(2200..5000, Role::nodes([0, 4]), KILL));
+    let record = costs_no_slot(&apart(20, 4).with(2130..5000, Role::nodes([0, 4]), KILL));
     let (run, waits) = (record.runs[&qm_market::Slot(2)].0.job, record.waits_ms());
     let last = record.ledger.venue().circuit().rounds as u32 - 1;
     assert_arose(&record, [0, last].map(|round| record.signers[&(run, round)].len()) == [7, 5], "they die in mid-run");

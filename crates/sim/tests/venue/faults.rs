@@ -83,7 +83,7 @@ fn the_proofs_of_the_stock_outlast_its_makers_disks() {
 #[test]
 fn servers_whose_disks_fill_up_in_mid_slot_stop_and_say_so_and_cost_no_slot() {
     let full = Vec::from_iter(Role::nodes([1, 4]).chain([Role::Validator(2)]));
-    let record = costs_no_slot(&Plan::calm(23, 10).with(2030..6000, full.clone(), Harm::FullDisk));
+    let record = costs_no_slot(&Plan::calm(23, 10).with(2018..6000, full.clone(), Harm::FullDisk));
     for role in full {
         assert!(record.halts.iter().any(|(halted, why)| *halted == role && why.contains("full")), "{:?}", record.halts);
     }
@@ -190,8 +190,8 @@ fn a_liar_among_three_causes_no_wrong_answer_and_is_named_when_five_are_back() {
 fn one_side_trades_on_when_the_nodes_alone_are_split_three_and_four() {
     for side in [[0, 1, 2], [1, 3, 5], [0, 5, 6]] {
         let plan = Plan { stock_slots: 16, ..Plan::calm(14, 12) };
-        let record = keeps_its_promises(&plan.with(2030..9000, Role::nodes(side), Harm::SplitFromNodes(1)));
-        assert_arose(&record, is_in_a_run(&record, 2030), "the split cuts a run short");
+        let record = keeps_its_promises(&plan.with(2018..9000, Role::nodes(side), Harm::SplitFromNodes(1)));
+        assert_arose(&record, is_in_a_run(&record, 2018), "the split cuts a run short");
         assert_a_triple_traded(&record);
         assert_eq!(record.refused(), [], "{side:?}");
     }
@@ -200,8 +200,8 @@ fn one_side_trades_on_when_the_nodes_alone_are_split_three_and_four() {
 #[test]
 fn two_disjoint_triples_never_yield_two_results() {
     let plan = Plan { stock_slots: 12, ..Plan::calm(13, 10) }
-        .with(2030..8000, Role::nodes([0, 1, 2]), Harm::SplitFromNodes(1))
-        .with(2030..8000, Role::nodes([3, 4, 5]), Harm::SplitFromNodes(2));
+        .with(2018..8000, Role::nodes([0, 1, 2]), Harm::SplitFromNodes(1))
+        .with(2018..8000, Role::nodes([3, 4, 5]), Harm::SplitFromNodes(2));
     let triples = |record: &qm_sim::Record| {
         let attempts = record.attempts.values().filter(|it| it.slot == Slot(2) && it.crew.members.len() == 3);
         Vec::from_iter(attempts.map(|it| (it.crew.members, record.ms(it.opened))))
@@ -209,7 +209,7 @@ fn two_disjoint_triples_never_yield_two_results() {
     let (first, opened_ms) = triples(&keeps_its_promises(&plan))[0];
 
     // The first loses the ledger in mid-run, so the other takes its slot.
-    let record = keeps_its_promises(&plan.with(opened_ms + 30..5000, first.iter().map(Role::Node), Harm::Partition(1)));
+    let record = keeps_its_promises(&plan.with(opened_ms + 18..5000, first.iter().map(Role::Node), Harm::Partition(1)));
     let members = triples(&record).into_iter().fold(NodeSet::EMPTY, |all, (triple, _)| all | triple);
     assert_arose(&record, members.len() == 6, "both triples are given one slot");
 }
