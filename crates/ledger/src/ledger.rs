@@ -263,7 +263,7 @@ impl Ledger {
         self.state.checkpoint.1.0 += skipped;
         let State { registry, safety, .. } = &mut self.state;
         registry.end_moves(safety.next_seal(), skipped);
-        let rekeyed = registry.end_notices(safety.next_seal(), skipped);
+        let rekeyed = registry.end_notices(safety.next_seal(), skipped, |it, end| safety.has_told(it, end));
         if !rekeyed.is_empty() {
             safety.last_words = safety.last_words.forgetting(rekeyed, safety.next_seal());
         }

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_client::{Client, Config, Report};
 use qm_ledger::Ledger;
+use qm_matching::Uncleared;
 use qm_node::{Heirlooms, late_releases};
 use qm_primitives::NODES;
 use qm_protocol::{Conclusion, Disk, Genesis, Venue};
 
-use crate::cast::Cast;
+use crate::cast::{Cast, TRADER_CLIENTS};
+use crate::promises::market::replay;
 use crate::run::{Run, on_one_thread};
 use crate::{Harm, Plan, Record, Role};
 
@@ -19,7 +22,7 @@ const DOWN_FOR: Duration = Duration::from_mins(10);
 /// that `old` had yet to end does its damage to the disk in between.
 pub fn simulate_succession(old: &Plan, dies: fn(&Ledger) -> bool, new: impl FnOnce(u64) -> Plan + Send) -> [Record; 2] {
     on_one_thread(|| {
-        let (old, old_cast) = Run::new(old).play_until(dies);
+        let (mut old, old_cast) = Run::new(old).play_until(dies);
         for fault in old.plan.faults.iter().filter(|fault| fault.ms.end > old.ms(old.ledger.time())) {
             if let Harm::Kill(leftovers) = fault.harm {
                 old_cast.leave(fault.role, leftovers).expect("a disk in memory never fails");
@@ -38,9 +41,28 @@ pub fn simulate_succession(old: &Plan, dies: fn(&Ledger) -> bool, new: impl FnOn
         }
         let opening = old.balances.clone().expect("the last resort gives the old balances");
         let mut new = run.play();
-        (new.opening, new.uncleared) = (opening, crate::promises::market::replay(&old, &mut Vec::new()));
+        (new.opening, new.uncleared) = (opening, left_uncleared(&mut old, &old_cast, &venue.genesis.conclusion));
         [old, new]
     })
+}
+
+/// What the dead venue's last result left to be cleared. Its clients may not have heard of that one, and read it now.
+fn left_uncleared(old: &mut Record, cast: &Cast, conclusion: &Conclusion) -> Uncleared {
+    let heard = old.reports.clone();
+    for role in (0..TRADER_CLIENTS).map(Role::Traders).chain([Role::Makers]) {
+        let (venue, link) = (old.ledger.venue().clone(), cast.secrets(role).identity.public());
+        let client = Client::new(venue, link, cast.accounts(role), Config::default(), None, [0; 32]);
+        let (mut client, last) =
+            (client.expect("it is set up right"), old.settled(role).next_back().map(|it| it.1.slot));
+        for record in old.ledger.slots().filter(|record| Some(record.slot) > last) {
+            let read = client.read_result(&old.ledger, record, conclusion.nonces.get(&record.slot), None);
+            let report = read.map(|read| (old.ledger.time(), Report::Settled(Arc::new(read.settled))));
+            old.reports.entry(role).or_default().extend(report);
+        }
+    }
+    let left = replay(old, &mut Vec::new());
+    old.reports = heard;
+    left
 }
 
 fn successor(ledger: &Ledger, cast: &Cast) -> Arc<Venue> {

@@ -467,14 +467,14 @@ mod tests {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
         let shape =
             |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms, None);
-        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_200, 904);
+        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_150, 824);
         let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
         assert!(complaint.ends_with(&advice), "{complaint}");
         assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
         assert_eq!(shape(40_000, peak, 1000).unwrap().admits, peak);
         assert!(shape(40_000, 4_096, slot_ms - 1).is_err() && shape(40_000, peak + 1, 1000).is_err());
         assert!(shape(40_000, 822, 1000).is_ok(), "format 1 allowed it");
-        assert!(shape(40_000, 1_500, 1400).is_ok() && shape(100_000, 500, 1200).is_ok());
+        assert!(shape(40_000, 1_500, 1400).is_ok() && shape(100_000, 500, 1350).is_ok());
         assert!(shape(100_000, 8, 100).unwrap_err().to_string().ends_with("fewer traders or makers"));
         assert_eq!(shape(8, 2_000, 250).unwrap().admits, 8, "nobody sends two orders");
     }

@@ -51,7 +51,10 @@ impl Registry {
     /// The accounts that take no part in a slot.
     pub fn barred(&self, slot: Slot) -> BTreeSet<Account> {
         let frozen = self.measures.frozen.iter().filter(|&(_, &from)| from <= slot).map(|(&account, _)| account);
-        frozen.chain(self.between_keys(slot)).collect()
+        let is_leaving =
+            |(account, (ends, _)): &(&Account, &(Slot, _))| matches!(account, Account::Maker(_)) && *ends <= slot;
+        let leaving = self.measures.notices.iter().filter(is_leaving).map(|(&account, _)| account);
+        frozen.chain(leaving).chain(self.between_keys(slot)).collect()
     }
 
     /// Those of them that wait for the epoch of a new key.
@@ -138,7 +141,14 @@ impl Registry {
     }
 
     /// Gives their keys to the accounts whose notices have run out, and names them. Nobody could veto in the slots that were `skipped`.
-    pub fn end_notices(&mut self, next_seal: Slot, skipped: u64) -> Vec<Account> {
+    ///
+    /// A maker is barred from then on, and keeps its old key until it has been told of its last fills.
+    pub fn end_notices(
+        &mut self,
+        next_seal: Slot,
+        skipped: u64,
+        is_told: impl Fn(Account, Slot) -> bool,
+    ) -> Vec<Account> {
         if self.measures.notices.values().all(|&(ends, _)| skipped == 0 && next_seal < ends) {
             return Vec::new();
         }
@@ -146,7 +156,8 @@ impl Registry {
         let Measures { notices, rekeyed, .. } = Arc::make_mut(&mut self.measures);
         notices.values_mut().for_each(|(ends, _)| ends.0 += skipped);
         let mut given = Vec::new();
-        for (account, (_, new)) in notices.extract_if(.., |_, &mut (ends, _)| ends <= next_seal) {
+        for (account, (_, new)) in notices.extract_if(.., |&it, &mut (ends, _)| ends <= next_seal && is_told(it, ends))
+        {
             rekeyed.insert((account, Epoch(latest.0 + 1)), new);
             self.departure = Departure::after(latest);
             given.push(account);

@@ -213,6 +213,12 @@ impl Safety {
         self.chain().next_back().map_or(self.hidden.makers_to_clear, |(_, last)| last.makers_to_clear())
     }
 
+    /// Whether final results have told an account of all its fills, if no slot from `end` on reads its packets.
+    pub fn has_told(&self, account: Account, end: Slot) -> bool {
+        let Account::Maker(MakerId(maker)) = account else { return true };
+        end <= self.next_verdict && (Some(end) <= self.hidden.slot || self.hidden.makers_to_clear <= maker)
+    }
+
     /// Opens an attempt at a slot, and takes its tape out of the stock for good.
     pub(super) fn start_attempt(&mut self, cx: Context, slot: Slot, crew: Crew, tape: JobId) -> Checked {
         let record = self.first_waiting(slot)?;

@@ -92,6 +92,27 @@ fn a_new_key_waits_out_its_notice_and_is_only_for_epochs_that_come_after() {
     assert!(is_invalid(&stage, &stage.measure(Measure::Rekey(ALICE, stage.keyring.trader(0).account_keys()))));
 }
 
+/// The next result tells of a maker's fills, under the key of that result's epoch.
+#[test]
+fn a_makers_new_key_waits_for_the_result_that_tells_the_old_one_of_its_last_fills() {
+    let (mut stage, maker) = (opened(), Account::Maker(MakerId(1)));
+    let new = stage.keyring.maker(20).account_keys();
+    let has_new_key = |stage: &Stage| stage.ledger.account(maker).unwrap().identity == new.identity;
+    stage.quoting = Some(MakerId(1));
+    take(&mut stage, Measure::Rekey(maker, new.clone()));
+    stage.until(|ledger| ledger.next_verdict() == Slot(NOTICE));
+    assert_eq!(stage.ledger.hidden_state().makers_to_clear, 2);
+
+    stage.hold = |job| matches!(job.task, Task::Run(_));
+    stage.slots(6);
+    assert!(!has_new_key(&stage) && stage.ledger.barred(Slot(NOTICE)).contains(&maker));
+    stage.hold = |_| false;
+    stage.until(|ledger| ledger.hidden_state().slot >= Some(Slot(NOTICE)));
+    stage.step();
+    let told = stage.ledger.hidden_state();
+    assert!(has_new_key(&stage) && told.makers_to_clear == 0 && told.tape.unwrap().0 == Epoch(0));
+}
+
 #[test]
 fn only_the_old_key_vetoes_a_notice_and_only_the_one_that_it_names() {
     let mut stage = opened();
