@@ -11,7 +11,7 @@ use crate::Secret;
 
 /// With more digits than this, in more comparisons than that, a second round saves more words than it is worth.
 const ONE_ROUND_DIGITS: usize = 6;
-const ONE_ROUND_COLUMNS: usize = 2048;
+const ONE_ROUND_COLUMNS: usize = 1024;
 /// The first round then joins this many digits at a time.
 const GROUP: usize = 3;
 
