@@ -10,7 +10,7 @@ use qm_circuit::gadgets::Packed;
 use qm_circuit::maps::Matrix;
 
 use super::bits_of;
-use super::polynomial::{by_value, powers_of};
+use super::polynomial::{by_value, powers_of, times_powers};
 use super::quotes::Quotes;
 use super::shuffle::Shuffle;
 use crate::Matching;
@@ -70,8 +70,7 @@ pub fn count<'b>(matching: &Matching, quotes: &Quotes<'b>, order: &Secret<'b>) -
 
     builder.stage("histogram");
     let highs = Secret::stack(2, &powers_of(&high, &[], matching.stretches()));
-    let lows = Secret::stack(2, &powers_of(&low, &[], matching.stretch())[1..]);
-    let weighted = Secret::concat(2, &[fills.repeat(2, 1), fills.times_each(&lows).wire()]);
+    let weighted = times_powers(&fills, &low, matching.stretch());
     by_bench(matching, &highs, &weighted, &names)
 }
 
