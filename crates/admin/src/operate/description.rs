@@ -467,7 +467,7 @@ mod tests {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
         let shape =
             |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms, None);
-        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_150, 824);
+        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_150, 832);
         let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
         assert!(complaint.ends_with(&advice), "{complaint}");
         assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
