@@ -45,6 +45,8 @@ enum Command {
     /// Check a range of slots in a record, an archive or a running venue: every block, proof and piece of evidence
     Audit(audit::Audit),
     /// Write a key that reads an account's history in some epochs, and cannot trade
+    ///
+    /// A maker's key also opens its fills in the last result before those epochs.
     ViewingKey(audit::MakeViewingKey),
     /// Check one piece of evidence offline, and explain it
     Verify(audit::Verify),

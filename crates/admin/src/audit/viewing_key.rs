@@ -99,6 +99,9 @@ impl MakeViewingKey {
             return Ok(output::print(&format!("{value}\n"))?);
         }
         tell!("Whoever has {file} can read all that {account} did in epochs {first} to {last}, from {from}.");
+        if matches!(account, qm_market::Account::Maker(_)) && first > 0 {
+            tell!("It also opens the fills of the last result before them, as the next result reports those.");
+        }
         if reads_on {
             tell!(
                 "THIS KEY READS ON: epoch {last} has not ended. Until it does, the holder can read each new order, as \

@@ -9,12 +9,13 @@ use crate::last_resort::{LEDGER, read_balances_from_the_dead};
 use crate::site::{Site, servers};
 
 const BUY: &str = "order buy 1 ACME --limit 101.00 --daemon alice";
+const COPIES: &str = "--ledger copy0 --ledger copy2 --ledger copy3";
 const OTHERS: [&str; 6] = ["archive", "custodian", "prices", "alice", "bob", "maker"];
 
 /// A daemon's rows that are fills, oldest first.
 fn fills(site: &Site, daemon: &str) -> Vec<Value> {
-    let rows: Vec<Value> =
-        serde_json::from_str(&site.ok(&format!("history --partial --json --daemon {daemon}"))).unwrap();
+    let (_, rows, errors) = site.run(&format!("history --count 99 --json --daemon {daemon}"), "");
+    let rows: Vec<Value> = serde_json::from_str(&rows).expect(&errors);
     let mut fills = Vec::from_iter(rows.into_iter().filter(|it| it["state"] == "filled" || it["void"] == false));
     fills.sort_by_key(|it| it["slot"].as_u64());
     fills
@@ -58,12 +59,18 @@ fn the_last_fill_reaches_the_maker(mut site: Site) {
     let head = format!("predecessor = \"estate.json\"\naccept_unfinished = {slots_left:?}\nreleases = {releases:?}");
     site.write("next.toml", &format!("{head}\n{described}"));
     site.ok("genesis next.toml --out next.json");
+    // A validator's own ledger is set aside as it moves.
+    for index in [0, 2, 3] {
+        let (own, copy) = (site.path(&format!("validator{index}/data")), site.path(&format!("copy{index}")));
+        assert!(std::process::Command::new("cp").arg("-r").args([own, copy]).status().unwrap().success());
+    }
     for name in (0..4).map(|index| format!("validator{index}")) {
-        site.write(&format!("{name}.says"), &site.ok(&format!("succeed {name} --genesis next.json {LEDGER}")));
+        site.write(&format!("{name}.says"), &site.ok(&format!("succeed {name} --genesis next.json {COPIES}")));
     }
     let endorsed = "--genesis next.json --endorsement validator0.says validator1.says validator2.says";
     for name in kept.iter().map(|&seat| &*names[seat]).chain(["relay0", "relay1"]).chain(OTHERS) {
-        site.ok(&format!("succeed {name} {endorsed} --ledger validator0/data"));
+        let copy = if ["archive", "alice", "bob", "maker"].contains(&name) { "--ledger copy0" } else { "" };
+        site.ok(&format!("succeed {name} {endorsed} {copy}"));
     }
     site.write("genesis.json", &site.read("next.json"));
     for name in kept.iter().map(|&seat| names[seat].clone()).chain(ejected.iter().map(|seat| format!("new{seat}"))) {
