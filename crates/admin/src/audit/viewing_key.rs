@@ -99,7 +99,7 @@ impl MakeViewingKey {
             return Ok(output::print(&format!("{value}\n"))?);
         }
         tell!("Whoever has {file} can read all that {account} did in epochs {first} to {last}, from {from}.");
-        if matches!(account, qm_market::Account::Maker(_)) && first > 0 {
+        if matches!(account, qm_market::Account::Maker(_)) && *first > 0 {
             tell!("It also opens the fills of the last result before them, as the next result reports those.");
         }
         if reads_on {
