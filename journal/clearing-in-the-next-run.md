@@ -43,8 +43,52 @@ An earlier prototype had 18 rounds for 1,878 ms. It made a buyer fund the ladder
 
 The profile is flat. At full size the traders' table, seats and admission are 570 ms, the quotes 415, and the lanes most of the rest. No change that keeps the market's rules was found for a quarter of that.
 
+## What was wrong with the first build
+| found by reading | cure |
+| --- | --- |
+| The public verdict on a maker's withdrawal depended on what its last quotes withheld. It told of quotes, and could refuse money that the maker had | The result before sets the amount aside, as one more public need in the test of liveness. If the quotes are live the withdrawal is covered. If not, nothing is withheld. So the verdict is the old circuit's, a result later, for no word |
+| A result on an old spare sheet could leave a new maker out, and its report was the only one of that maker's fills | A slot on a spare reads no maker that the reserve lacks, and the ledger admits no attempt that leaves out a maker with fills pending |
+| After an outage, a maker's new key could be told of its old key's last fills | The maker is barred when the notice ends, and the key changes after the next result |
+| A false proof grew past the 16 MB that validators took, at sizes that `genesis` had allowed | They take 20 |
+
+Three other ways to judge the withdrawal were given up. Testing the cleared balance needs the makers' search first, which is 15 rounds. Leaving out the maker's packet for a slot shows that it had no quotes. Leaving it to the daemon is only a warning.
+
+**A wrong guess:** that needing the references would cost traders slots. A client with secrets already waits for the seal of the slot before last, whose header repeats them, and the simulator's checker now excuses no such client.
+Only clients without secrets, which load tests use, had never waited. They send cover, and not an idle packet, so that no slot falls below the floor. And relays pass on an announcement whose seal is late, so they lose no order to that.
+
+**Still open:** a maker's viewing key opens the fills of the result before its first epoch. A slot without quotes before each rotation would not end that, as it can be refused.
+
+## Cuts
+On separate machines with slow cores the first build's stock ran out at 500 ms slots, where the old circuit's held. These followed. Each row has those above it. All are counted, and none is timed.
+
+| cut | 40,000, 120, 500 | 10,000, 60, 200 | 10,000, 60, 2,000 |
+| --- | ---: | ---: | ---: |
+| the first build, ms | 1,897 | 636 | 2,392 |
+| a packet's words, and the two limbs of cash, reach the lanes in one product | -5 | 0 | -1 |
+| long one-hots are products of two short ones, where there is a round for it | -5 | 0 | -72 |
+| many lanes wait for the last test of funds, and need no three ways | 0 | 0 | -58 |
+| a rung's first powers come from the tape of its check | -9 | -5 | -5 |
+| over 1,024 comparisons are joined in two rounds, and not over 2,048 | 0 | -3 | -14 |
+| a cost has six bits below its point, and a size three digits | -15 | -6 | +9 |
+| the shuffled fills are weighed by doubling | -4 | -2 | -2 |
+| **work** | **1,859** | **620** | **2,249** |
+| **the tape, millions of words** | 12.10 to 11.71 | 4.17 to 3.97 | 15.72 to 14.09 |
+| **rounds** | 18 | 18 | 38 to 41 |
+
+That is 2 to 6%, where 37% was wanted at full size, and 16% for 2,000 orders in one-second slots. A peak of 822 at 40,000 traders, which format 1 allowed, fits again.
+
+| not built | what it would save at 10,000, 60 and 200 |
+| --- | --- |
+| writing a pass's matrices once | nothing: the copy is made in any case |
+| a transfer's lane as two digits | 2 ms, for a 19th round |
+| four or five benches in place of six | 3 to 5 ms |
+| packing the benches' counts before their product; a test for zero that compares no digits | about 3 ms and 1, on paper |
+| the price by selection, a round after the search | about 15 ms on paper, for a 19th round |
+
+No cheaper way was found to rank pairs: the product of two comparisons needs six powers of a mask, or three more gates.
+
 ## What it costs users
 - A maker hears of its fills a result later, needs twice its worst case to quote in every slot, and needs cap room for one more slot.
-- A trader that has not heard a slot's references sends an idle packet.
+- A maker's withdrawal takes a result longer.
 - A seller's reach is not held to its limit, as it can harm only itself.
 - The last resort shows the custodian the last slot's live quotes.
