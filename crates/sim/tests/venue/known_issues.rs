@@ -45,11 +45,12 @@ fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
 #[test]
 #[should_panic(expected = "though three nodes could finish")]
 fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() {
-    let moments = [2850, 2781, 2700, 2875].into_iter().chain((2650..3000).step_by(10));
+    let moments = [2700, 2850, 2781, 2875].into_iter().chain((2650..3000).step_by(10));
     for (at_ms, saboteur) in moments.flat_map(|at_ms| [1, 0, 2, 3].map(|seat| (at_ms, seat))) {
-        let plan = Plan { costs: Some(Costs::FULL_SIZE), stock_slots: 20, ..Plan::calm(13, 10) }
-            .with(at_ms..9500, Role::nodes(4..7), Harm::Pause)
-            .with(1000..9000, Role::nodes([saboteur]), Harm::Misbehave(Squander));
+        let plan =
+            Plan { costs: Some(Costs { run_ms: 630, ..Costs::FULL_SIZE }), stock_slots: 20, ..Plan::calm(13, 10) }
+                .with(at_ms..9500, Role::nodes(4..7), Harm::Pause)
+                .with(1000..9000, Role::nodes([saboteur]), Harm::Misbehave(Squander));
         may_refuse(&plan, 2..9, 4).assert_promises_kept();
     }
 }
