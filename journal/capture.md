@@ -137,3 +137,5 @@ So it would have seen 24 to 42 µs, where the earlier runs on a quiet machine wo
 **The whole run, at 7c7e5509,** [passed](capture/7c7e5509.md): 2,000 slots, no test fired, and both planted leaks were caught. It would have seen 33 to 52 µs.
 
 **On 152be26e,** which is format 4, a run of 500 slots on four cores beside CI's venues exited with 1, and **shows nothing about timing:** it missed the planted leak of 100 µs (p = 7e-6). It caught the extra byte. No test fired on the honest venue, where it would have seen 79 to 161 µs.
+
+**The whole run, at 30d380a8,** which is format 4 with the circuit of 28 rounds, [passed](capture/30d380a8.md): 2,000 slots, no test fired, and both planted leaks were caught. It had four cores of its own on a machine whose load reached 650, and would have seen 50 to 77 µs.

@@ -1,6 +1,6 @@
 # The cost of format 4
 
-At full size on one machine, format 4 was slower than format 3 in each of three pairs of runs, and **refused slots with no fault in two**. The cause is not known.
+At full size on one machine, format 4 was slower than format 3 in each of three pairs of runs, and **refused slots with no fault in two**. The likely cause is the auditor that `replay` now runs, which takes 1.3 cores: [on separate machines](where-the-time-goes.md#what-they-showed) format 4 was no slower.
 The fast venue did not open behind `scripts/wan`, with either format.
 
 Each series ran on a quiet 32-core machine: a virtual AMD EPYC of family 25, with 128 GiB, on a shared host. The two commits took turns, and each pair had a new seed. Every run is here. Waits are in milliseconds.

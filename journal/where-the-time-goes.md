@@ -1,0 +1,96 @@
+# Where the time goes
+
+The main job on separate machines, 20 ms apart, with a link for each trader. `scripts/time_table.py` makes the tables from the servers' traces, and from the kernel's counters on every machine, read 25 times a second.
+
+    scripts/machines.py play --index I --hosts ... --set-clock --relays 8 \
+        --workload "--traders 10000 --makers 60 --assets 32 --rate 250 --reprice 1 --slots 140 --seed SEED" \
+        --replay "--slot-ms 500 --stock 48 --own-connections"
+
+That is the fast venue. The full one has 40,000 traders, 120 makers, a rate of 500, slots of 1,000 ms, 16 relays and a stock of 24. The stock is 24 seconds' in both, where the default is 120 slots. A deeper one would only put off running out.
+
+**How to read a table.** Times are milliseconds from the slot's close, in the median slot. Of seven nodes or four validators, the one at 90% is the last. The shares are of all the cores of that phase's machines, from when half had ended the phase before until 90% had ended this one.
+They include background work. `kernel` is mostly sending and receiving, `disk` is idle with a disk awaited, and `stolen` is what the host withheld. An idle machine is waiting for the phase before, or for a peer's round.
+
+## The limit
+| | fast | full | how it is counted |
+| --- | ---: | ---: | --- |
+| the slowest call waits for the next packet | 500 | 1,000 | one slot |
+| hops, at 10 ms | 410 | 410 | 2 to the nodes, 4 for the seal, 1 for the lottery, 28 rounds, 4 for the verdict, 2 to the trader |
+| a run's bytes | 80 | 200 | 62 MB at full size, and by our guess 24 at the fast venue, at the 300 MB/s that these machines carried. The first rounds' bytes could overlap with hops |
+| **with 28 rounds** | **990** | **1,610** | computing is left out, as about 20 ms would do on eight whole cores |
+| **with 18** | **910** | **1,570** | ten hops fewer, and a quarter more bytes |
+
+So with these slots and this wire no program reaches 1,000 and 1,700 by much. The targets need the early start (four hops) and shorter slots, and both need cheaper slots.
+
+## The first machines
+Nodes had 8 virtual cores of an AMD EPYC of family 25, with AVX2 alone. Validators had 4, relays 6, and each of 16 machines for traders 4. Links were tunnels that use the machines' own cores.
+Sending to all six peers at once, a node carried 255 to 325 MiB/s, and 158 while its host withheld a third of its cores. **What the hosts withheld moved more than any change did:** from 1% to 63% of a node.
+
+| | program | venue | slots | refused | packets missed | median | slowest 1% | from call to fill | the most stolen from a node |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| a | 30d380a8 | full, relays of 2 cores | 120 | 89 | 66% | for ever | for ever | for ever | 9% |
+| b | 30d380a8 | full | 100 | 10 | 29% | 3,875 | for ever | for ever | 8% |
+| c | 59b94395 | full, shared links, 2 relays | 60 | 14 | 0 | 1,182 | for ever | for ever | 34% |
+| d | 30d380a8 | the same, on c's seed | 60 | 4 | 0 | 1,339 | for ever | for ever | 18% |
+| e | 59b94395 | fast | 140 | 0 | 205 | 654 | 792 | **1,439** | 5% |
+| f | 30d380a8 | fast, on e's seed | 140 | 0 | 101 | 649 | 741 | **1,383** | 4% |
+| g | 18 rounds, before its cuts | fast, on e's seed | 140 | 18 | 39% | 2,498 | for ever | for ever | 11% |
+| h | the same | fast | 140 | 34 | 11% | 962 | for ever | for ever | 5% |
+| i | the same, with [wider windows](short-slots-windows.patch) | fast, on h's seed | 140 | 33 | 49% | for ever | for ever | for ever | 11% |
+| j | as i | fast, shared links | 70 | 5 | one slot's | 725 | for ever | for ever | 17% |
+| k | as i, under `perf` | fast, shared links | 40 | 3 | 0 | 1,579 | for ever | for ever | 63% |
+
+`audit` passed on each. e and f pass all three checkers.
+
+### The fast venue, with 28 rounds (f)
+The typical call waited 1,041 ms, and the slowest 1% **1,383, which is 1.4 times the limit.**
+
+| phase, ms | half | 90% | last | half, in the worst 1% of slots | user | kernel | disk | stolen | idle | MB/s out | most often last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| traders send | -145 | -130 | -130 | -137 |  |  |  |  |  |  | traders1, 48% |
+| relays pass packets on | -75 | -74 | -74 | -25 | 16% | 23% | 0% | 7% | 53% | 32 | relay0, 23% |
+| nodes sign receipts | -8 | -5 | -5 | 1 | 33% | 19% | 0% | 2% | 45% | 108 | node6, 19% |
+| the seal | 58 | 60 | 60 | 101 | 9% | 13% | 2% | 2% | 74% | 14 | validator3, 34% |
+| the lottery | 69 | 70 | 70 | 111 | 35% | 19% | 1% | 2% | 44% | 91 | node5, 19% |
+| the run | 519 | 522 | 522 | 582 | 36% | 19% | 0% | 2% | 43% | 108 | node1, 20% |
+| state to disk, and vote | 523 | 527 | 527 | 600 | 33% | 19% | 1% | 3% | 45% | 88 | node5, 19% |
+| the verdict | 588 | 590 | 590 | 666 | 9% | 13% | 3% | 2% | 73% | 9 | validator3, 42% |
+| nodes release nonces | 590 | 594 | 594 | 672 | 35% | 20% | 1% | 3% | 42% | 99 | node5, 23% |
+| relays have the nonces | 605 | 617 | 617 | 701 | 10% | 15% | 0% | 7% | 68% | 41 | relay0, 84% |
+| relays queue answers | 607 | 621 | 621 | 704 | 10% | 16% | 0% | 8% | 67% | 46 | relay0, 81% |
+
+Half of the orders had their outcome at 649, 90% at 683, and 99% at 741. A node's run computed for 93 ms and waited 344 for peers, of which the hops are 280.
+
+**Why the last were last.** Nodes move in step, so none was last much more often than the others, and their tail is under 5 ms. One relay was last in four slots of five: its host withheld 30% of its cores, and its device dropped 11,673 packets. The others dropped 1,048 at most.
+
+### The full venue, with 28 rounds (b)
+It did not hold. The first slot took 929 ms from its close. The stock fell by two thirds of a tape a slot, and was gone at slot 35. From then on a run waited for its tape, which the table shows as the lottery.
+
+| phase, ms | half | 90% | last | half, in the worst 1% of slots | user | kernel | disk | stolen | idle | MB/s out | most often last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| traders send | -470 | -380 | -320 | -235 |  |  |  |  |  |  | traders7, 46% |
+| relays pass packets on | -50 | -49 | -49 | -50 | 15% | 27% | 0% | 9% | 49% | 40 | relay0, 20% |
+| nodes sign receipts | 0 | 3 | 3 | 3 | 32% | 21% | 0% | 4% | 43% | 191 | node0, 28% |
+| the seal | 162 | 180 | 180 | 683 | 7% | 15% | 2% | 8% | 67% | 11 | validator2, 44% |
+| the lottery | 1599 | 2331 | 2331 | 3942 | 36% | 18% | 0% | 2% | 44% | 129 | node6, 39% |
+| the run | 2747 | 2754 | 2754 | 5112 | 35% | 20% | 0% | 4% | 41% | 149 | node2, 24% |
+| state to disk, and vote | 2716 | 2746 | 2746 | 4588 | 34% | 22% | 0% | 4% | 39% | 163 | node4, 20% |
+| the verdict | 2783 | 2786 | 2786 | 4702 | 8% | 15% | 2% | 8% | 67% | 20 | validator2, 41% |
+| nodes release nonces | 2784 | 2788 | 2788 | 4710 | 35% | 22% | 0% | 4% | 39% | 157 | node6, 23% |
+| relays have the nonces | 2890 | 2908 | 2910 | 5749 | 18% | 32% | 0% | 11% | 39% | 57 | relay0, 30% |
+| relays queue answers | 2898 | 2919 | 2922 | 5749 | 18% | 33% | 0% | 10% | 39% | 66 | relay0, 31% |
+
+A run computed for about 225 ms and waited 530. Nodes were a third to a half idle, so they mostly waited: for peers in a run, and then for the stock.
+The last traders were last for lost packets. Each relay's device dropped 2,000 to 5,000 packets a slot in its bursts, relays sent twice what their links need, and three machines of traders had a fifth to a third of their cores withheld.
+
+## What they showed
+- **The stock is what fails, and not the run.** A making needs every member, in step, so it goes at the pace of the slowest host. In the healthy fast venue five tapes were under way, each for about 2.5 s. With 18 rounds a node sends 120 MB/s and not 108, and the stock fell by half a tape a slot. In j, whose jobs were logged, tapes took 5 to 7 s.
+- **The circuit of 18 rounds shortened the run from 450 ms to 365,** and its first 20 slots took about 610 ms and not 650. Then it ran out of stock, in both runs. The old circuit had held in both of its own, just before. The hosts were getting busier, and the two were not run in turn.
+- **Falling behind feeds itself at the nodes too.** As jobs pile up they take fresh memory, and in k a quarter of one node's samples were the kernel clearing pages. That is one profile of four seconds, on the worst hosts.
+- **Late verdicts alone made traders fall behind** (g, i), by up to 98 s, with cores idle at the relays.
+- **Relays of two cores cannot carry 5,000 links** through such tunnels (a): 29% in the program, 44% in the kernel, and 19% withheld.
+- **Format 4 is no slower than format 3 at the nodes** (c against d, e against f). [What it costs](the-cost-of-format-4.md) is elsewhere. The auditor that `replay` now runs took 1.3 cores at full size and 1.8 at the fast venue, where we had reckoned on a third of one, and relays took about a fifth more at full size. On one machine that was already full, that would be enough. We did not run that machine without the auditor.
+
+### A wrong guess: windows and allowances that count slots
+In slots of 500 ms a background job has 1.5 s to wait and 4.5 s to live, and a healthy run that overlaps the next seal counts as "behind", which lets half of the stock be spent. With cores 40% idle we took that for the cause.
+[The patch](short-slots-windows.patch) gives those their time, and doubles the windows. The stock fell just as fast (i, j), and nodes took 10 GB and not 8, as more jobs were under way. The hosts were worse by then, so it is not shown to do harm either. It is left out.
