@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Halted;
 use crate::clock::Clock;
 use crate::frame::LinkError;
-use crate::inbox::Inbox;
+use crate::inbox::{self, Inbox, Post};
 use crate::link::{Lane, Ticket};
 use crate::links::{Arrival, Links};
 use crate::threads::spawn_in_pool;
@@ -51,7 +51,7 @@ pub(crate) struct Driver<Note> {
 }
 
 pub(crate) struct Worker<Note> {
-    inbox: Sender<Letter<Note>>,
+    inbox: Post<Note>,
     _stops_when_dropped: tokio_util::sync::DropGuard,
 }
 
@@ -75,20 +75,20 @@ impl<Note: Send + 'static> Driver<Note> {
     pub fn start_main(
         self: &Arc<Self>,
         core: Box<dyn Core<Note = Note>>,
-        inbox: Receiver<Letter<Note>>,
+        inbox: Inbox<Note>,
         started: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
         let mut seat = Seat::main(self, core);
         let run = move || {
             seat.step((Event::Start, None));
             started();
-            seat.run(Inbox::new(inbox));
+            seat.run(inbox);
         };
         thread::Builder::new().name("core".into()).spawn(run).map(drop)
     }
 
     fn start_worker(self: &Arc<Self>, id: WorkerId, urgency: Urgency, core: Box<dyn Core<Note = Note>>) {
-        let ((sender, inbox), stopped) = (channel(), self.links.stopped.child_token());
+        let ((sender, inbox), stopped) = (inbox::open(), self.links.stopped.child_token());
         let worker = Worker { inbox: sender, _stops_when_dropped: stopped.clone().drop_guard() };
         self.with_workers(|workers| workers.insert(id, worker));
         let is_parallel = core.is_parallel();
@@ -96,7 +96,7 @@ impl<Note: Send + 'static> Driver<Note> {
         let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, clock: Clock::read() };
         let run = move || {
             seat.step((Event::Start, None));
-            seat.run(Inbox::new(inbox));
+            seat.run(inbox);
         };
         let started = match urgency {
             Urgency::Now if !is_parallel => thread::Builder::new().name(name).spawn(run).map(drop),
@@ -192,7 +192,7 @@ impl<Note: Send + 'static> Seat<Note> {
             Action::Spawn(id, urgency, core) => self.driver.start_worker(id, urgency, core),
             Action::Tell(id, note) => {
                 if let Some(worker) = workers.lock().get(&id) {
-                    let _ = worker.inbox.send((Event::Note(note), ticket.cloned()));
+                    worker.inbox.send((Event::Note(note), ticket.cloned()));
                 }
             }
             Action::Stop(id) => self.driver.with_workers(|workers| workers.remove(&id)),

@@ -50,8 +50,25 @@ pub(crate) enum LinkError {
     Io(#[from] io::Error),
 }
 
+/// Measures a short message, which is quicker than growing its frame. It gives up on a long one.
+struct Room(usize);
+
+impl io::Write for Room {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len();
+        if self.0 > RECORD_BYTES { Err(io::ErrorKind::WriteZero.into()) } else { Ok(bytes.len()) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 pub(crate) fn encode(message: &Message) -> io::Result<Frame> {
-    let mut bytes = HEARTBEAT.to_vec();
+    let mut room = Room(PREFIX);
+    let _ = borsh::to_writer(&mut room, message);
+    let mut bytes = Vec::with_capacity(room.0.min(RECORD_BYTES));
+    bytes.extend(HEARTBEAT);
     borsh::to_writer(&mut bytes, message)?;
     let length = u32::try_from(bytes.len() - PREFIX).map_err(io::Error::other)?;
     bytes[..PREFIX].copy_from_slice(&length.to_le_bytes());

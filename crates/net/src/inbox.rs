@@ -6,7 +6,9 @@
 //! each flooder's, whatever those have waiting. Each sender's letters stay in order.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use qm_protocol::{Event, Peer};
@@ -18,6 +20,9 @@ use crate::driver::Letter;
 const MOST_CHARGED: Duration = Duration::from_millis(250);
 /// Among guests a charge must be made up by each of thousands before it is paid.
 const MOST_CHARGED_A_GUEST: Duration = Duration::from_millis(1);
+/// Waking a core costs more than a trader's packet does. So while guests' letters come closer together than this, they are
+/// fetched this often, and only others' letters wake the core.
+const NAP: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Source {
@@ -26,30 +31,61 @@ enum Source {
     Guests,
 }
 
+/// The way into an [`Inbox`].
+pub(crate) struct Post<Note> {
+    letters: Sender<Letter<Note>>,
+    reader: Arc<OnceLock<Thread>>,
+}
+
 pub(crate) struct Inbox<Note> {
     arriving: Receiver<Letter<Note>>,
+    reader: Arc<OnceLock<Thread>>,
+    /// When the last two letters of guests' were handled.
+    guests_served: [Option<Instant>; 2],
     /// A guest's letter has `None` here, which stands for whichever guest's turn it then is.
     sources: Fair<Source, Option<Letter<Note>>>,
     guests: Fair<u64, Letter<Note>>,
 }
 
-impl<Note> Inbox<Note> {
-    pub fn new(arriving: Receiver<Letter<Note>>) -> Self {
-        Self { arriving, sources: Fair::new(), guests: Fair::new() }
-    }
+pub(crate) fn open<Note>() -> (Post<Note>, Inbox<Note>) {
+    let ((letters, arriving), reader) = (channel(), Arc::<OnceLock<Thread>>::default());
+    let post = Post { letters, reader: reader.clone() };
+    (post, Inbox { arriving, reader, guests_served: [None; 2], sources: Fair::new(), guests: Fair::new() })
+}
 
+fn sender<Note>(letter: &Letter<Note>) -> Option<Peer> {
+    match letter.0 {
+        Event::Connected { peer, .. } | Event::Disconnected(peer) | Event::Message(peer, _) => Some(peer),
+        _ => None,
+    }
+}
+
+impl<Note> Post<Note> {
+    /// The letter is dropped if the core has stopped.
+    pub fn send(&self, letter: Letter<Note>) {
+        let may_wait = matches!(sender(&letter), Some(Peer::Guest(_)));
+        drop(self.letters.send(letter));
+        self.reader.get().filter(|_| !may_wait).into_iter().for_each(Thread::unpark);
+    }
+}
+
+impl<Note> Inbox<Note> {
     /// Waits up to `patience` for a letter, and handles the one whose turn it is.
     pub fn handle_next(
         &mut self,
         patience: Duration,
         handle: impl FnOnce(Letter<Note>),
     ) -> Result<(), RecvTimeoutError> {
+        self.fetch();
         if self.sources.turns.is_empty() {
-            let letter = self.arriving.recv_timeout(patience)?;
-            self.file(letter);
-        }
-        while let Ok(letter) = self.arriving.try_recv() {
-            self.file(letter);
+            if self.guests_served[0].is_some_and(|at| at.elapsed() < NAP) {
+                self.reader.get_or_init(thread::current);
+                thread::park_timeout(patience.min(NAP));
+            } else {
+                let letter = self.arriving.recv_timeout(patience)?;
+                self.file(letter);
+            }
+            self.fetch();
         }
         self.serve(|letter| {
             let began = Instant::now();
@@ -59,16 +95,20 @@ impl<Note> Inbox<Note> {
         Ok(())
     }
 
+    fn fetch(&mut self) {
+        while let Ok(letter) = self.arriving.try_recv() {
+            self.file(letter);
+        }
+    }
+
     fn file(&mut self, letter: Letter<Note>) {
-        match letter.0 {
-            Event::Connected { peer, .. } | Event::Disconnected(peer) | Event::Message(peer, _) => match peer {
-                Peer::Guest(link) => {
-                    self.guests.push(link, letter);
-                    self.sources.push(Source::Guests, None);
-                }
-                _ => self.sources.push(Source::Listed(peer), Some(letter)),
-            },
-            _ => self.sources.push(Source::Own, Some(letter)),
+        match sender(&letter) {
+            Some(Peer::Guest(link)) => {
+                self.guests.push(link, letter);
+                self.sources.push(Source::Guests, None);
+            }
+            Some(peer) => self.sources.push(Source::Listed(peer), Some(letter)),
+            None => self.sources.push(Source::Own, Some(letter)),
         }
     }
 
@@ -81,6 +121,7 @@ impl<Note> Inbox<Note> {
             let Some((link, letter)) = self.guests.pop() else { return };
             let is_last = matches!(letter.0, Event::Disconnected(_));
             let took = handle(letter);
+            self.guests_served = [self.guests_served[1], Some(Instant::now())];
             self.guests.charge(link, took.min(MOST_CHARGED_A_GUEST));
             if is_last {
                 self.guests.flows.remove(&link);
@@ -162,10 +203,9 @@ mod tests {
 
     /// For how long 100 letters of an honest sender's wait, while each flooder has 256 waiting.
     fn wait(honest: Option<Peer>, flooders: impl Iterator<Item = Peer>) -> Duration {
-        let mut inbox = Inbox::<()>::new(std::sync::mpsc::channel().1);
+        let mut inbox = open::<()>().1;
         let letter =
             |from: Option<Peer>| (from.map_or(Event::Note(()), |it| Event::Message(it, Message::Heartbeat)), None);
-        let sender = |letter: &Letter<()>| if let Event::Message(peer, _) = letter.0 { Some(peer) } else { None };
         flooders.flat_map(|peer| [peer; 256]).for_each(|peer| inbox.file(letter(Some(peer))));
         (0..100).for_each(|_| inbox.serve(|_| FLOODED));
         (0..100).for_each(|_| inbox.file(letter(honest)));

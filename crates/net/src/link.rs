@@ -6,8 +6,8 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use qm_protocol::Peer;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
@@ -34,6 +34,9 @@ const CLIENT_BEAT: Duration = Duration::from_secs(1);
 /// On a client's link any frame stands for a heartbeat, and one is sent only after this long without. It is a little
 /// over the usual slot, in which each side sends something anyway, order or no order.
 const CLIENT_LULL: Duration = Duration::from_millis(1250);
+/// Clients' links share their timers' moments, which are this far apart. Thousands would otherwise wake their thread in
+/// every millisecond.
+const GRID: Duration = Duration::from_millis(50);
 /// After this many missed beats the caller looks for a new way through, and keeps the old link meanwhile.
 const DOUBTFUL_BEATS: u32 = 3;
 /// A delay that sets in looks like silence for as long as it is. This is over the ledger's usual tolerance, so no delay
@@ -96,6 +99,13 @@ impl Pulse {
         self.held_up.store(false, Relaxed);
         got
     }
+}
+
+/// The first point of the [`GRID`] that is at least so far off.
+fn on_grid(wait: Duration) -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let (origin, at) = (*ORIGIN, Instant::now() + wait);
+    at + GRID - Duration::from_nanos(((at - origin).as_nanos() % GRID.as_nanos()) as u64)
 }
 
 /// Moves a socket to the current runtime, so that its link does not wait for the threads that took the call.
@@ -274,7 +284,10 @@ impl Link {
                 batch = poll_fn(|cx| outbox.poll_take(cx)) => Some(batch),
             };
             if self.bulk.is_none() {
-                beat.reset_after(CLIENT_LULL);
+                beat.reset_at(on_grid(CLIENT_LULL));
+            }
+            if self.holding.is_some() {
+                links.pace.turn().await;
             }
             links.cable.reaching(self.peer).await;
             stream.write_all(batch.as_ref().map_or(&HEARTBEAT, |batch| batch.bytes.as_slice())).await?;
@@ -288,6 +301,9 @@ impl Link {
 
     async fn watch(&self, pulse: &Pulse, dead_after: Duration) -> LinkError {
         let mut beat = self.beat();
+        if self.bulk.is_none() {
+            beat.reset_at(on_grid(Duration::ZERO));
+        }
         loop {
             beat.tick().await;
             if !pulse.held_up.load(Relaxed) && beat.period() * pulse.missed.fetch_add(1, Relaxed) > dead_after {

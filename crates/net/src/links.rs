@@ -23,6 +23,7 @@ use crate::connect::{self, PATIENCE};
 use crate::frame::{self, Frame, LinkError};
 use crate::link::{Lane, Link, Pulse, Ticket};
 use crate::outbox::Outbox;
+use crate::pace::Pace;
 use crate::pass::{Pass, PassKey};
 use crate::threads::{CallersThreads, Threads};
 use crate::tls::{Stream, Tls};
@@ -52,12 +53,15 @@ pub(crate) struct Links {
     pub cable: Cable,
     pub meter: Meter,
     pub threads: &'static Threads,
+    /// Where its urgent lanes are served.
+    pub home: &'static Runtime,
     /// Only a server has these.
     pub callers_threads: Option<&'static CallersThreads>,
     pub stopped: CancellationToken,
     pub admission: Admission,
     pub budget: Arc<Budget>,
     pub bounds: Bounds,
+    pub pace: Pace,
     burst_bytes: usize,
     identity: SigningKey,
     has_passes: bool,
@@ -99,7 +103,16 @@ struct Acquaintance {
 }
 
 impl Links {
+    #[cfg(test)]
     pub fn new(settings: Settings, to_core: impl Fn(Arrival) + Send + Sync + 'static) -> io::Result<Arc<Self>> {
+        Self::at(&Threads::shared()?.urgent, settings, to_core)
+    }
+
+    pub fn at(
+        home: &'static Runtime,
+        settings: Settings,
+        to_core: impl Fn(Arrival) + Send + Sync + 'static,
+    ) -> io::Result<Arc<Self>> {
         let bounds = settings.bounds.within_file_limit();
         Ok(Arc::new(Self {
             key: settings.identity.public(),
@@ -113,11 +126,13 @@ impl Links {
             cable: settings.cable,
             meter: settings.meter,
             threads: Threads::shared()?,
+            home,
             stopped: CancellationToken::new(),
             callers_threads: settings.listen.as_ref().map(|_| CallersThreads::shared()).transpose()?,
             admission: settings.admission,
             budget: Budget::new(bounds.all_guests_bytes),
             bounds,
+            pace: Pace::new(),
             guest_places: Arc::new(Semaphore::new(2 * bounds.guests)),
             guests_second_lanes: Arc::new(Semaphore::new(bounds.guests_with_two_lanes)),
             to_core: Box::new(to_core),
@@ -183,8 +198,8 @@ impl Links {
     /// The threads that move a link's frames. Guests have their own, so that no flood of theirs holds up a listed peer.
     pub fn runtime_for(&self, peer: Peer, lane: Lane) -> &'static Runtime {
         match (peer, self.callers_threads, lane) {
-            (Peer::Guest(_), Some(threads), _) => &threads.guests,
-            (_, _, Lane::Urgent) => &self.threads.urgent,
+            (Peer::Guest(number), Some(threads), _) => threads.guests.get(number),
+            (_, _, Lane::Urgent) => self.home,
             (_, _, Lane::Bulk) => &self.threads.bulk,
         }
     }

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, mpsc::channel};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use qm_primitives::{Digest, SigningKey};
 use qm_protocol::{
     Admission, ArchiveId, Core, Endpoint, Event, FalseProof, LONGEST_MESSAGE_BYTES, Peer, Recipient, Venue,
 };
 use rustix::process::{Resource, getrlimit};
+use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -16,7 +18,8 @@ use crate::connect::bind;
 use crate::door::keep_answering;
 use crate::driver::{Driver, Mailbox, letter};
 use crate::links::Links;
-use crate::{Cable, Meter};
+use crate::threads::{Shards, Threads};
+use crate::{Cable, Meter, inbox};
 
 /// How many notes may wait for the core, and how many reports for the embedder, before the sender waits in turn.
 pub(crate) const WAITING_NOTES: usize = 1 << 16;
@@ -156,8 +159,8 @@ pub struct Shell<Note: Send + 'static> {
 impl<Note: Send + 'static> Shell<Note> {
     /// Starts `core` on a thread of its own. The caller needs no runtime.
     pub fn start(core: impl Core<Note = Note>, settings: Settings) -> io::Result<Self> {
-        let ((main, inbox), address) = (channel(), settings.listen.clone());
-        let shell = Self::new(settings, Arc::new(move |letter| drop(main.send(letter))))?;
+        let ((main, inbox), address) = (inbox::open(), settings.listen.clone());
+        let shell = Self::new(&Threads::shared()?.urgent, settings, Arc::new(move |letter| main.send(letter)))?;
         let links = shell.driver.links.clone();
         let threads = links.callers_threads;
         let listener = threads.zip(address).map(|(threads, address)| bind(&threads.door, &address)).transpose()?;
@@ -174,21 +177,29 @@ impl<Note: Send + 'static> Shell<Note> {
     /// signatures. It must be quick over every event, so it can have only a few accounts, and no disk. It takes no
     /// calls.
     pub fn start_among_many(core: impl Core<Note = Note>, settings: Settings) -> io::Result<Self> {
-        let (main, inbox) = mpsc::unbounded_channel();
-        let shell = Self::new(Settings { listen: None, ..settings }, Arc::new(move |letter| drop(main.send(letter))))?;
-        shell.driver.links.threads.urgent.spawn(crate::task::run(shell.driver.clone(), Box::new(core), inbox));
+        static STARTED: AtomicU64 = AtomicU64::new(0);
+        let (home, (main, inbox)) =
+            (Shards::of_clients()?.get(STARTED.fetch_add(1, Relaxed)), mpsc::unbounded_channel());
+        let settings = Settings { listen: None, ..settings };
+        let shell = Self::new(home, settings, Arc::new(move |letter| drop(main.send(letter))))?;
+        home.spawn(crate::task::run(shell.driver.clone(), Box::new(core), inbox));
         Ok(shell)
     }
 
-    fn new(settings: Settings, main: Mailbox<Note>) -> io::Result<Self> {
+    fn new(home: &'static Runtime, settings: Settings, main: Mailbox<Note>) -> io::Result<Self> {
         let (arrivals, (reporter, reports)) = (main.clone(), mpsc::channel(WAITING_NOTES));
         let archives = (0..=u8::MAX).map(ArchiveId).zip(settings.archives.clone());
-        let links = Links::new(settings, move |arrival| arrivals(letter(arrival)))?;
+        let links = Links::at(home, settings, move |arrival| arrivals(letter(arrival)))?;
         archives.for_each(|(id, endpoint)| links.know(Peer::Archive(id), endpoint, false));
         let room = Arc::new(Semaphore::new(WAITING_NOTES));
         let notes = Notes { main: main.clone(), room, stopped: links.stopped.clone() };
         let driver = Driver { links, main, reports: reporter, workers: Default::default(), halted: Default::default() };
         Ok(Self { driver: Arc::new(driver), reports, notes })
+    }
+
+    /// The threads of its links. A task there takes the reports of one client among many without waking another thread.
+    pub fn runtime(&self) -> &'static Runtime {
+        self.driver.links.home
     }
 
     /// The way to send the core notes.

@@ -1,4 +1,4 @@
-//! Drives a main core as a task on the links' own threads, for a process that holds hundreds of small clients.
+//! Drives a main core as a task on its links' own thread, for a process that holds hundreds of small clients.
 //!
 //! A thread for each would cost two switches for every message. And as they are all sent the same certificates,
 //! receipts and nonces, a thread that has checked some bytes for one does not check the very same for the next.

@@ -450,6 +450,25 @@ async fn what_a_client_sends_in_one_step_takes_one_tls_record() {
     }
 }
 
+/// A core naps between guests' letters only while they come thick, so this sends them in pairs.
+#[tokio::test]
+async fn a_core_that_guests_keep_busy_gets_their_letters_in_order_and_its_own_between() {
+    let host = Party::new(1);
+    let mut shell = host.start(&[]);
+    let mut stream = host.raw_call().await.unwrap();
+    connected(&mut shell).await;
+    for number in 0..100 {
+        let pair = [small(number), small(number + 1)];
+        stream.write_all(&pair.each_ref().map(|it| encode(&encode(it))).concat()).await.unwrap();
+        stream.flush().await.unwrap();
+        assert_eq!([message(&mut shell).await, message(&mut shell).await], pair);
+        if number % 2 == 0 {
+            act(&shell, Action::Report(Note::Saw(Box::new(Event::Tick)))).await;
+            assert!(matches!(next(&mut shell).await, Event::Tick));
+        }
+    }
+}
+
 /// The core is held up in the middle of its actions, by reports that nobody takes.
 #[tokio::test]
 async fn a_guests_frames_of_one_step_leave_together_whatever_lies_between() {

@@ -16,6 +16,8 @@ const WORKER_THREADS: usize = 4;
 const BACKGROUND_JOBS: usize = 2;
 /// The most that an urgent one has.
 const URGENT_THREADS: usize = 16;
+/// The most threads that guests have, or a process's many clients.
+const SHARDS: usize = 4;
 /// On a core that both want, a normal thread gets nine times as much as one this nice. In the idle class it would be
 /// 340 times, but that holds for other programs' threads too, and one busy neighbour would starve the stock.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -46,7 +48,7 @@ pub(crate) struct CallersThreads {
     pub listed: Runtime,
     /// These leave half the processors to the links that are up, however many call at once.
     pub handshakes: Runtime,
-    pub guests: Runtime,
+    pub guests: Shards,
 }
 
 impl CallersThreads {
@@ -60,8 +62,28 @@ impl CallersThreads {
             door: runtime("door-io", 1)?,
             listed: runtime("listed-io", 1)?,
             handshakes: runtime("handshake-io", rayon::current_num_threads().div_ceil(2).min(4))?,
-            guests: runtime("guest-io", 4)?,
+            guests: Shards::start("guest-io")?,
         })
+    }
+}
+
+/// Threads for thousands of small tasks, each of which stays on one. Threads that share their tasks wake each other for
+/// every event, which costs more than a client's frame does.
+pub(crate) struct Shards(Vec<Runtime>);
+
+impl Shards {
+    /// For a process that holds many clients.
+    pub fn of_clients() -> io::Result<&'static Self> {
+        static SHARDS: OnceLock<io::Result<Shards>> = OnceLock::new();
+        once(&SHARDS, || Self::start("client-io"))
+    }
+
+    fn start(name: &str) -> io::Result<Self> {
+        (0..rayon::current_num_threads().clamp(1, SHARDS)).map(|_| runtime(name, 1)).collect::<Result<_, _>>().map(Self)
+    }
+
+    pub fn get(&self, number: u64) -> &Runtime {
+        &self.0[number as usize % self.0.len()]
     }
 }
 

@@ -23,7 +23,10 @@ use crate::client::{new_client, next_report};
 /// References are posted this many slots before the orders that they are for, so as to be in time for their announcement.
 const POSTED_AHEAD: u64 = ANNOUNCED_AHEAD + 1;
 
-/// One client's report, and when it came.
+/// Many clients' reports are read this often, so that each need not wake the reader.
+const NAP: Duration = Duration::from_millis(1);
+
+/// One client's report, and when it was made.
 type Heard = (usize, Time, Result<Report>);
 
 struct Crowd {
@@ -70,12 +73,12 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
         let mut client = start(client, settings)?;
         let reporter = reporter.clone();
         clients.push(client.notes());
-        tokio::spawn(async move {
+        client.runtime().spawn(async move {
             loop {
                 let report = next_report(&mut client).await;
                 if matches!(
                     (&report, number),
-                    (Ok(Report::Sent(_) | Report::Lead(_)), 1..) | (Ok(Report::Placed(..)), _)
+                    (Ok(Report::Sent(_) | Report::Lead(_) | Report::References(_)), 1..) | (Ok(Report::Placed(..)), _)
                 ) {
                     continue;
                 }
@@ -102,6 +105,9 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
     // The first slots' references are announced as the venue opens.
     crowd.post_references(Slot(first.0 + POSTED_AHEAD - 1)).await?;
     while !crowd.diary.as_ref().is_some_and(Diary::is_complete) {
+        if crowd.clients.len() > 1 && reports.is_empty() {
+            tokio::time::sleep(NAP).await;
+        }
         let due = crowd.cue_time();
         tokio::select! {
             Some((client, at, report)) = reports.recv() => crowd.hear(client, at, report?).await?,
