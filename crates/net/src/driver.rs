@@ -45,7 +45,8 @@ pub(crate) type Mailbox<Note> = Arc<dyn Fn(Letter<Note>) + Send + Sync>;
 pub(crate) struct Driver<Note> {
     pub links: Arc<Links>,
     pub main: Mailbox<Note>,
-    pub reports: mpsc::Sender<Note>,
+    /// A channel keeps room for about a hundred, and a process may have thousands of channels.
+    pub reports: mpsc::Sender<Box<Note>>,
     pub workers: Mutex<HashMap<WorkerId, Worker<Note>>>,
     pub halted: OnceLock<Halted>,
 }
@@ -196,7 +197,7 @@ impl<Note: Send + 'static> Seat<Note> {
                 }
             }
             Action::Stop(id) => self.driver.with_workers(|workers| workers.remove(&id)),
-            Action::Report(note) if self.role == Role::Main => drop(reports.blocking_send(note)),
+            Action::Report(note) if self.role == Role::Main => drop(reports.blocking_send(Box::new(note))),
             Action::Report(note) => main((Event::Note(note), ticket.cloned())),
             Action::Trace(slot, step, timing) => links.meter.traces.record(self.clock.now(), slot, step, timing),
             Action::Halt(reason) => self.driver.halt(reason),

@@ -152,7 +152,7 @@ pub struct Halted(pub String);
 /// A running core. Dropping this stops it, with its workers and links.
 pub struct Shell<Note: Send + 'static> {
     driver: Arc<Driver<Note>>,
-    reports: mpsc::Receiver<Note>,
+    reports: mpsc::Receiver<Box<Note>>,
     notes: Notes<Note>,
 }
 
@@ -181,7 +181,7 @@ impl<Note: Send + 'static> Shell<Note> {
         let (home, (main, inbox)) =
             (Shards::of_clients()?.get(STARTED.fetch_add(1, Relaxed)), mpsc::unbounded_channel());
         let settings = Settings { listen: None, ..settings };
-        let shell = Self::new(home, settings, Arc::new(move |letter| drop(main.send(letter))))?;
+        let shell = Self::new(home, settings, Arc::new(move |letter| drop(main.send(Box::new(letter)))))?;
         home.spawn(crate::task::run(shell.driver.clone(), Box::new(core), inbox));
         Ok(shell)
     }
@@ -212,7 +212,7 @@ impl<Note: Send + 'static> Shell<Note> {
     pub async fn report(&mut self) -> Result<Note, Halted> {
         tokio::select! {
             biased;
-            Some(note) = self.reports.recv() => Ok(note),
+            Some(note) = self.reports.recv() => Ok(*note),
             () = self.driver.links.stopped.cancelled() => Err(self.driver.halted.get().cloned().unwrap_or_else(stopped)),
         }
     }

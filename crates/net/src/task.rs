@@ -18,7 +18,7 @@ use crate::driver::{Driver, Letter, Seat, after_sends};
 pub(crate) async fn run<Note: Send + 'static>(
     driver: Arc<Driver<Note>>,
     core: Box<dyn Core<Note = Note>>,
-    mut inbox: UnboundedReceiver<Letter<Note>>,
+    mut inbox: UnboundedReceiver<Box<Letter<Note>>>,
 ) {
     let mut seat = Seat::main(&driver, core);
     step(&driver, &mut seat, (Event::Start, None)).await;
@@ -32,7 +32,7 @@ pub(crate) async fn run<Note: Send + 'static>(
         tokio::select! {
             biased;
             letter = inbox.recv() => match letter {
-                Some(letter) => step(&driver, &mut seat, letter).await,
+                Some(letter) => step(&driver, &mut seat, *letter).await,
                 None => return,
             },
             () = &mut alarm => {}
@@ -48,7 +48,7 @@ async fn step<Note: Send + 'static>(driver: &Driver<Note>, seat: &mut Seat<Note>
     }
     for action in after_sends(&driver.links, actions) {
         match action {
-            Action::Report(note) => drop(driver.reports.send(note).await),
+            Action::Report(note) => drop(driver.reports.send(Box::new(note)).await),
             action => seat.act(action, ticket.as_ref()),
         }
     }
