@@ -31,14 +31,14 @@ def is_healthy(url: str) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("program", type=Path)
-    for name, usual in {"traders": 40_000, "slot-ms": 2000, "restarts": 3, "threads": 1, "limit": 5}.items():
+    for name, usual in {"traders": 40_000, "slot-ms": 2000, "restarts": 3, "limit": 5}.items():
         parser.add_argument(f"--{name}", type=int, default=usual)
     args = parser.parse_args()
     nodes = [f"node{6 - nth % 7}" for nth in range(args.restarts)]
     faults = [word for nth, node in enumerate(nodes) for word in ("--fault", f"{FIRST_SLOT + nth * EVERY_SLOTS},kill,{node},1")]
-    size = f"--traders {args.traders} --makers 2 --assets 2 --rate 4 --slot-ms {args.slot_ms} --threads {args.threads}"
+    size = f"--traders {args.traders} --makers 2 --assets 2 --rate 4 --slot-ms {args.slot_ms}"
     with tempfile.TemporaryDirectory(prefix="quillmark-restart-") as place, open(Path(place, "up.log"), "w") as log:
-        venue = subprocess.Popen([args.program, "up", "--dir", place, *size.split(), *faults], stdout=log, stderr=log)
+        venue = subprocess.Popen([args.program.resolve(), "up", "--dir", place, *size.split(), *faults], stdout=log, stderr=log)
 
         def until(holds: Callable[[], object]) -> float:
             give_up = time.monotonic() + 600
