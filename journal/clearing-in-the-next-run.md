@@ -49,7 +49,7 @@ The profile is flat. At full size the traders' table, seats and admission are 57
 | The public verdict on a maker's withdrawal depended on what its last quotes withheld. It told of quotes, and could refuse money that the maker had | The result before sets the amount aside, as one more public need in the test of liveness. If the quotes are live the withdrawal is covered. If not, nothing is withheld. So the verdict is the old circuit's, a result later, for no word |
 | A result on an old spare sheet could leave a new maker out, and its report was the only one of that maker's fills | A slot on a spare reads no maker that the reserve lacks, and the ledger admits no attempt that leaves out a maker with fills pending |
 | After an outage, a maker's new key could be told of its old key's last fills | The maker is barred when the notice ends, and the key changes after the next result |
-| A false proof grew past the 16 MB that validators took, at sizes that `genesis` had allowed | They take 20 |
+| A false proof grew past the 16 MB that validators took, at sizes that `genesis` had allowed | They take 18.75. With 19, a checkpoint with four of them outgrew a frame at 160,000 traders |
 
 Three other ways to judge the withdrawal were given up. Testing the cleared balance needs the makers' search first, which is 15 rounds. Leaving out the maker's packet for a slot shows that it had no quotes. Leaving it to the daemon is only a warning.
 
@@ -91,4 +91,4 @@ No cheaper way was found to rank pairs: the product of two comparisons needs six
 - A maker hears of its fills a result later, needs twice its worst case to quote in every slot, and needs cap room for one more slot.
 - A maker's withdrawal takes a result longer.
 - A seller's reach is not held to its limit, as it can harm only itself.
-- The last resort shows the custodian the last slot's live quotes.
+- The last resort shows the custodian the last slot's quotes.

@@ -176,8 +176,9 @@ pub struct FalseProof {
 }
 
 impl FalseProof {
-    /// The longest that validators take. At 40,000 traders one is about 5.5 MB.
-    pub const MAX_BYTES: usize = 20 << 20;
+    /// The longest that validators take. At 40,000 traders one is about 5.5 MB. At 160,000, a checkpoint with four of
+    /// these only just fits in a message.
+    pub const MAX_BYTES: usize = 75 << 18;
 
     /// Its name in a slashing, and in a validator's answer.
     pub fn id(&self) -> Digest {

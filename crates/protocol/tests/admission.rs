@@ -179,7 +179,11 @@ fn the_longest_honest_messages_are_taken_at_every_size_of_venue() {
         for (recipient, from, message) in longest_messages(&venue) {
             let (kind, bytes) = (message.kind(), encode(&message));
             assert_eq!(Kind::of(&bytes[..bytes.len().min(2)]), Some(kind));
-            assert!(Admission::new(&venue, recipient).admits(from, &message), "{kind:?} at {traders} traders");
+            assert!(
+                Admission::new(&venue, recipient).admits(from, &message),
+                "{kind:?} at {traders} traders: {}",
+                bytes.len()
+            );
             assert!(borsh::from_slice::<Message>(&bytes).is_ok(), "{kind:?}");
         }
     }
