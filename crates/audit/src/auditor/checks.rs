@@ -121,7 +121,7 @@ impl Auditor {
                 }
                 if check.is_released {
                     self.cover(slot, body(&check.proofs.slot_digest()));
-                    self.report.verified += 1;
+                    self.report.verified += u64::from(self.teller != Some(slot));
                     self.events.push(Event::Verified(slot));
                 }
             }
