@@ -23,7 +23,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-SERVERS, TRADERS = "10.77.0.1", "10.77.0.2"
+SERVERS, TRADERS = "198.18.0.1", "198.18.0.2"
 BURST_MS = 50
 RECOVERY_SECONDS = 5
 TRADERS_A_PROCESS = 2_500

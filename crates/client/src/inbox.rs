@@ -136,6 +136,13 @@ impl Inbox {
         self.receipts.len() >= SMALL_CREW
     }
 
+    /// The roots under which it has every account's stretch. A table counts only if three receipts name it, and none another.
+    pub fn whole_roots(&self) -> Vec<(Subject, Digest)> {
+        let is_placed = |root| self.has_honest_receipt() && self.receipts.values().all(|it| it.body.root == root);
+        let whole = self.shown.iter().filter(|(_, shown)| !shown.has.contains(&false)).map(|(&key, _)| key);
+        whole.filter(|&(subject, root)| subject != Subject::Packets || is_placed(root)).take(MAX_ROOTS).collect()
+    }
+
     /// The table behind each receipt in hand, and how many nodes signed it.
     pub fn receipts<'a>(&'a self, places: &'a Places) -> Vec<(View<'a>, u8)> {
         let mut signers = BTreeMap::<Digest, u8>::new();

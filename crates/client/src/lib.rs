@@ -15,7 +15,7 @@
 //! | once it has also read the ledger's last words | ends its packets with those, or with its embedder's | `last_word`, `tails` |
 //! | if a slot holds another life's packet | keeps them out again | `fence` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
-//! | if its first relay fails it | has the others send it the slot too | `standby` |
+//! | if its first relay fails it | has the others send it the slot too, while its path has room | `standby`, `path` |
 //! | if no relay has a slot | asks an archive for it | `recall`, `gaps` |
 //! | if a node's receipts disagree | brings them to the ledger | `witness` |
 //!
@@ -39,6 +39,7 @@ mod lead;
 mod lead_in;
 mod moving;
 mod outbox;
+mod path;
 mod quoting;
 mod reading;
 mod recall;

@@ -117,6 +117,8 @@ impl Client {
             step.shift([&mut shifted]);
             *sent = shifted.min(*sent);
         }
+        self.relays.values_mut().for_each(|state| state.marks.clock_set(step));
+        self.standby.clock_set(step);
         self.pending.clock_set(step);
         self.recalling.clock_set(step);
         if let Some(Clock { timetable, has_sent: true, .. }) = self.clock

@@ -107,7 +107,7 @@ impl Kind {
             [0, 3, ..] => Self::Position,
             [1, 0, ..] => Self::Certificate,
             [1, 2, ..] => Self::Openings,
-            [1, 1 | 3..=8, ..] => Self::ShortToClient,
+            [1, 1 | 3..=9, ..] => Self::ShortToClient,
             [2, ..] => Self::Batch,
             [3, ..] => Self::Receipt,
             [4 | 8 | 16..=18, ..] => Self::ShortToNode,
@@ -186,6 +186,7 @@ impl Message {
                 | ToClient::CarryAgain
                 | ToClient::Margin(..)
                 | ToClient::Offer(_)
+                | ToClient::Mark(_)
                 | ToClient::Grievance(_),
             ) => Kind::ShortToClient,
             Self::Packets(_) => Kind::Batch,

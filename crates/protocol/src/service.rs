@@ -9,9 +9,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Slot};
 use qm_mpc::Reveals;
-use qm_primitives::{Signature, Signed, Statement, VerifyingKey};
+use qm_primitives::{Digest, Signature, Signed, Statement, VerifyingKey};
 
-use crate::{Certificate, Epoch, Openings, Packet, QuotePacket, Receipt};
+use crate::{Certificate, Epoch, Openings, Packet, QuotePacket, Receipt, Subject};
 
 /// The most accounts that one message speaks of. A link that carries more sends several.
 pub const ACCOUNTS_PER_MESSAGE: usize = 1024;
@@ -19,7 +19,7 @@ pub const ACCOUNTS_PER_MESSAGE: usize = 1024;
 pub const MAKERS_PER_MESSAGE: usize = 64;
 /// A client takes what it is sent for this many slots, from the first whose verdict it lacks.
 pub const CATCH_UP_SLOTS: u64 = 16;
-/// The most proofs, and the most committees, that a [`Position`] may name.
+/// The most proofs, committees or roots that a [`Position`] may name.
 pub const MAX_NAMED: usize = 64;
 
 /// From a client to a relay.
@@ -58,7 +58,18 @@ pub struct Position {
     pub stands_by: bool,
     /// Its packets are idle until it knows its accounts' last words, so it is to be shown those at each seal.
     pub wants_words: bool,
+    /// A mark that it has read on this link: as a rule the last.
+    pub read: Mark,
+    /// When it calls on a relay that stood by: the roots under which it needs nothing more of the slot `next`.
+    pub shown: Vec<(Subject, Digest)>,
 }
+
+/// A point in what a relay sends on a link: the microseconds for which the relay had then run.
+///
+/// A link keeps its order, so a client that has read a mark has read all that went before. And how late a mark comes is
+/// how long the link's bytes wait on their way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Mark(pub u64);
 
 /// From a relay to a client.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +92,8 @@ pub enum ToClient {
     Margin(Slot, i32),
     /// From a relay that stands by: it has had the whole of this slot for a moment, so the client should have it too.
     Offer(Slot),
+    /// Opens a link, follows the end of each slot and each answer to a position, and goes before an offer.
+    Mark(Mark),
 }
 
 /// Why a relay did not take something.
@@ -133,7 +146,8 @@ impl ToClient {
             | Self::CarryAgain
             | Self::Grievance(_)
             | Self::Margin(..)
-            | Self::Offer(_) => None,
+            | Self::Offer(_)
+            | Self::Mark(_) => None,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qm_market::{Account, Slot};
-use qm_primitives::{ClockStep, Pages, Time};
+use qm_primitives::{ClockStep, Digest, Pages, Time};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Message, Openings, Peer, Subject, ToClient, Venue};
 use rayon::prelude::*;
 
@@ -102,6 +102,28 @@ impl Archive {
 }
 
 impl Item {
+    /// Whether it tells a client something before that has the slots which come first.
+    pub fn is_of_use_at_once(&self) -> bool {
+        matches!(
+            self,
+            Self::Common(ToClient::Certificate(_) | ToClient::Receipts(..))
+                | Self::Tree(Subject::Packets, _)
+                | Self::Table(..)
+        )
+    }
+
+    /// Whether it is only paths to these roots, or receipts for them.
+    pub fn lies_under(&self, roots: &[(Subject, Digest)]) -> bool {
+        match self {
+            Self::Tree(subject, pages) => roots.contains(&(*subject, pages.root())),
+            Self::Table(pages, _) => roots.contains(&(Subject::Packets, pages.root())),
+            Self::Common(ToClient::Receipts(_, receipts)) | Self::Spare(ToClient::Receipts(_, receipts)) => {
+                receipts.iter().all(|receipt| roots.contains(&(Subject::Packets, receipt.body.root)))
+            }
+            Self::Common(_) | Self::Spare(_) => false,
+        }
+    }
+
     /// Sends this to some links. A link that carries many accounts gets what is common to them once.
     pub fn send<'a>(&self, venue: &Venue, slot: Slot, to: impl Iterator<Item = (u64, &'a Guest)>, out: &mut Out) {
         let (subject, pages, only) = match self {

@@ -3,7 +3,8 @@
 //! It keeps nothing on disk either: after a restart it reads the ledger again, from as far back as it keeps slots, and
 //! the ledger has every packet, outcome and nonce.
 //!
-//! - `guests`, `mandates`, `unchecked` and `serving` deal with clients, and `intake` takes their packets to the nodes.
+//! - `guests`, `mandates`, `unchecked` and `serving` deal with clients, `supply` says which slots they are sent, and
+//!   `intake` takes their packets to the nodes.
 //! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out.
 //! - `proofs` and `passing` pass on proofs, transactions and blocks.
 //!
@@ -20,6 +21,7 @@ mod reading;
 mod relay;
 mod serving;
 mod signatures;
+mod supply;
 mod transits;
 mod unchecked;
 

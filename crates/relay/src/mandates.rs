@@ -46,7 +46,13 @@ impl Core for Checker {
 }
 
 impl Relay {
-    pub(crate) fn carry(&mut self, link: u64, named: &[(Account, Signature)], out: &mut Out) -> Result<(), Grievance> {
+    pub(crate) fn carry(
+        &mut self,
+        now: Time,
+        link: u64,
+        named: &[(Account, Signature)],
+        out: &mut Out,
+    ) -> Result<(), Grievance> {
         if named.len() > ACCOUNTS_PER_MESSAGE {
             return Err(Grievance::TooLong);
         }
@@ -65,7 +71,7 @@ impl Relay {
                 self.guests.await_check(link, first, claims, accounts, out)?;
                 self.start_check(out);
             } else {
-                self.conclude(Mandates { link, mandate, claims, valid }, out);
+                self.conclude(now, Mandates { link, mandate, claims, valid }, out);
             }
         }
         unknown.map_or(Ok(()), Err)
@@ -79,19 +85,19 @@ impl Relay {
     }
 
     /// Takes the worker's answer.
-    pub(crate) fn checked(&mut self, mandates: Mandates, out: &mut Out) {
+    pub(crate) fn checked(&mut self, now: Time, mandates: Mandates, out: &mut Out) {
         self.guests.unchecked.is_worker_busy = false;
         if let Some(guest) = self.guests.get_mut(mandates.link) {
             guest.checking -= mandates.claims.len();
-            self.conclude(mandates, out);
+            self.conclude(now, mandates, out);
         }
         self.start_check(out);
     }
 
-    fn conclude(&mut self, Mandates { link, claims, valid, .. }: Mandates, out: &mut Out) {
+    fn conclude(&mut self, now: Time, Mandates { link, claims, valid, .. }: Mandates, out: &mut Out) {
         if valid {
             self.guests.grant(link, claims.into_keys().collect(), out);
-            self.sync(link, out);
+            self.sync(now, link, out);
         } else {
             self.guests.complain(link, Grievance::Mandate, out);
             self.guests.hang_up(link, out);

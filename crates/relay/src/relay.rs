@@ -6,11 +6,11 @@ use std::sync::Arc;
 use qm_ledger::Follower;
 use qm_market::Slot;
 use qm_primitives::{ClockStep, NODES, NodeId, NodeSet, Time, VerifyingKey};
-use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Message, Peer, Subject, ToClient, Urgency};
-use qm_protocol::{Shelf, ValidatorId, Venue};
+use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Mark, Message, Peer, Subject, ToClient};
+use qm_protocol::{Shelf, Urgency, ValidatorId, Venue};
 
 use crate::archive::{Archive, Item};
-use crate::guests::Guests;
+use crate::guests::{Guests, tell};
 use crate::intake::Intake;
 use crate::mandates::{CHECKER, Checker};
 use crate::passing::Passing;
@@ -45,9 +45,12 @@ pub struct Relay {
     pub(crate) held: Held,
     /// When to offer this slot to the links that stand by.
     pub(crate) offer: Option<(Time, Slot)>,
+    /// The latest that has been offered.
+    pub(crate) offered: Slot,
     /// The certificate that sealed each slot with no verdict, and when to publish it.
     pub(crate) seals: BTreeMap<Slot, (Time, Item)>,
     quiet_at: Time,
+    started: Time,
 }
 
 /// What all guests together may still make the relay do in this slot.
@@ -92,14 +95,22 @@ impl Relay {
             allowance: Allowance::new(&venue),
             held: Held::default(),
             offer: None,
+            offered: Slot(0),
             seals: BTreeMap::new(),
             quiet_at: Time(0),
+            started: Time(0),
             venue,
             config,
         }
     }
 
-    fn start(&mut self, out: &mut Out) {
+    /// The mark of a moment. Setting the clock does not change it.
+    pub(crate) fn mark(&self, at: Time) -> Mark {
+        Mark(at.0.saturating_sub(self.started.0))
+    }
+
+    fn start(&mut self, now: Time, out: &mut Out) {
+        self.started = now;
         for (id, endpoint) in (0..).zip(&self.venue.genesis.validators) {
             out.push(Action::Know { peer: Peer::Validator(ValidatorId(id)), endpoint: endpoint.clone(), dial: true });
         }
@@ -138,7 +149,7 @@ impl Relay {
         self.passing.clock_set(step);
         self.archive.clock_set(step);
         self.held.release(out);
-        step.shift(self.offer.iter_mut().map(|(at, _)| at).chain([&mut self.quiet_at]));
+        step.shift(self.offer.iter_mut().map(|(at, _)| at).chain([&mut self.quiet_at, &mut self.started]));
         step.shift(self.seals.values_mut().map(|(at, _)| at));
     }
 
@@ -154,7 +165,10 @@ impl Relay {
         }
         if let Some((_, slot)) = self.offer.take_if(|(at, _)| *at <= now) {
             let standing_by = self.guests.clients().filter(|(_, guest)| guest.stands_by() && guest.awaits(slot));
-            Item::Common(ToClient::Offer(slot)).send(&self.venue, slot, standing_by, out);
+            for message in [ToClient::Mark(self.mark(now)), ToClient::Offer(slot)] {
+                Item::Common(message).send(&self.venue, slot, standing_by.clone(), out);
+            }
+            self.offered = slot;
         }
         self.publish_late_seals(now, out);
         self.shelf.ask(now, out);
@@ -181,7 +195,8 @@ impl Relay {
             record.proof.finished = Some(now);
             record.proof.items =
                 vec![Item::Common(ToClient::Certificate(certificate)), Item::Tree(Subject::Fingerprints, pages.into())];
-            record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, self.guests.served(), out));
+            let to = self.guests.served().filter(|(_, guest)| slot < guest.window.end);
+            record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, to.clone(), out));
         }
         self.guests.tell_margins(out);
         let (links, accounts) = self.guests.counts();
@@ -201,10 +216,14 @@ impl Core for Relay {
 
     fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
         match event {
-            Event::Start => self.start(out),
+            Event::Start => self.start(now, out),
             Event::Tick => self.tick(now, out),
             Event::ClockSet(step) => self.clock_set(now, step, out),
-            Event::Connected { peer: Peer::Guest(link), key } => self.guests.connect(link, key),
+            Event::Connected { peer: Peer::Guest(link), key } => {
+                self.guests.connect(link, key);
+                // A client measures later marks against one that had nothing before it, on this link or its other.
+                out.push(tell(link, ToClient::Mark(self.mark(now))));
+            }
             Event::Connected { peer: Peer::Node(node), .. } => self.linked.insert(node),
             Event::Disconnected(Peer::Node(node)) => {
                 self.linked.remove(node);
@@ -220,7 +239,7 @@ impl Core for Relay {
                 }
             }
             Event::Message(peer, Message::Ledger(message)) => self.hear_validator(now, peer, message, out),
-            Event::Note(Note::Internal(mandates)) => self.checked(mandates, out),
+            Event::Note(Note::Internal(mandates)) => self.checked(now, mandates, out),
             Event::Message(..) | Event::Note(Note::Status(_)) => {}
         }
     }

@@ -11,6 +11,7 @@ mod lead;
 mod making;
 mod measures;
 mod moving;
+mod narrow;
 mod pads;
 mod privacy;
 mod recovery;

@@ -11,14 +11,14 @@ use qm_sim::world::MachineId;
 use crate::rig::{Rig, buy, sending_early};
 
 /// The standby relay's delay, a beat, and a round trip.
-const MOST_EXTRA_MS: u128 = 63 + 125 + 10;
+pub const MOST_EXTRA_MS: u128 = 63 + 125 + 10;
 
-fn waits_ms(rig: &mut Rig, client: MachineId) -> Vec<u128> {
+pub fn waits_ms(rig: &mut Rig, client: MachineId) -> Vec<u128> {
     let schedule = rig.schedule();
     rig.settled(client).iter().map(|it| it.heard.since(schedule.close(it.slot)).as_millis()).collect()
 }
 
-fn turns(rig: &Rig, client: MachineId) -> Vec<bool> {
+pub fn turns(rig: &Rig, client: MachineId) -> Vec<bool> {
     rig.picked(client, |it| if let Report::AllRelays(all) = it { Some(*all) } else { None })
 }
 

@@ -236,6 +236,11 @@ impl World {
         self.network.lags.insert(id, lag);
     }
 
+    /// Makes all that is sent to a machine queue for one path, which carries this many bytes a second.
+    pub fn set_width(&mut self, id: MachineId, bytes: u64) {
+        self.network.widths.entry(id).or_insert((0, Time(0))).0 = bytes.max(1);
+    }
+
     /// Makes a proof take this much longer than other messages to reach a validator.
     pub fn set_proof_travel(&mut self, time: Duration) {
         self.network.proof_travel = time;

@@ -84,6 +84,8 @@ pub struct Network {
     pub narrow: BTreeMap<MachineId, Duration>,
     /// Until when each validator's link is filled, by all its peers together.
     filled: BTreeMap<MachineId, Time>,
+    /// How many bytes a second reach a machine, from all its peers together, and until when they are taken.
+    pub widths: BTreeMap<MachineId, (u64, Time)>,
     links_made: u64,
     /// Ends that were closed by their own side, which has yet to be told.
     closed: Vec<(MachineId, Peer)>,
@@ -105,6 +107,7 @@ impl Network {
             proof_travel,
             narrow,
             filled,
+            widths: BTreeMap::new(),
             links_made: 0,
             closed,
         }
@@ -175,7 +178,12 @@ impl Network {
             return Vec::new();
         }
         let delay = Duration::from_micros(weather.delay_us + rng.random_range(0..=weather.jitter_us));
-        let sent = now + self.lags.get(&from).copied().unwrap_or_default();
+        let mut sent = now + self.lags.get(&from).copied().unwrap_or_default();
+        if let Some((width, taken)) = self.widths.get_mut(&to) {
+            let bytes = borsh::object_length(message).unwrap_or(0) as u64;
+            sent = sent.max(*taken) + Duration::from_micros(bytes * 1_000_000 / *width);
+            *taken = sent;
+        }
         let travel = self.narrow.get(&to).copied().unwrap_or(self.proof_travel);
         if let (Peer::Validator(_), Message::Fetched(digest, Some(goods))) = (peer, message) {
             let filled = self.filled.entry(to).or_default();

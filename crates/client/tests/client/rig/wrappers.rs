@@ -1,7 +1,7 @@
 //! Cores that misbehave.
 
 use qm_primitives::Time;
-use qm_protocol::{Action, Core, Endpoint, Event, Message, Peer, RelayId};
+use qm_protocol::{Action, Core, Endpoint, Event, Message, Peer, RelayId, ToClient};
 
 /// An honest core, each of whose messages is replaced by what a function makes of it.
 pub struct Tampering<C, F>(pub C, pub F);
@@ -27,7 +27,7 @@ impl<C: Core, F: FnMut(Message) -> Vec<Message> + Send + 'static> Core for Tampe
     }
 }
 
-/// A guest of one relay that sends what it is told to. It reports what it gets, and `None` when it is cut off.
+/// A guest of one relay that sends what it is told to. It reports what it gets but marks, and `None` when it is cut off.
 pub struct Bare(pub Endpoint);
 
 impl Core for Bare {
@@ -38,9 +38,10 @@ impl Core for Bare {
         out.extend(match event {
             Event::Start => Some(Action::Know { peer, endpoint: self.0.clone(), dial: true }),
             Event::Note(message) => message.map(|message| Action::Send(vec![peer], message)),
+            Event::Tick | Event::ClockSet(_) | Event::Connected { .. } => None,
+            Event::Message(_, Message::ToClient(ToClient::Mark(_))) => None,
             Event::Message(_, message) => Some(Action::Report(Some(message))),
             Event::Disconnected(_) => Some(Action::Report(None)),
-            Event::Tick | Event::ClockSet(_) | Event::Connected { .. } => None,
         });
     }
 
