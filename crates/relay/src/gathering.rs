@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | three receipts have one root | those receipts, and each account's path |
 //! | the seal is final | nothing, if it bears those out. Otherwise the other receipts, paths in the sealed table, and paths in a node's own table to the traders that still lack three receipts |
-//! | three nodes vote for one set of outcomes | each party's path. Consensus is still at work, so this takes nobody's time |
+//! | three nodes vote for one set of outcomes | each party's path, which is cut while consensus is still at work |
 //! | the verdict is late, or a refusal | the seal's certificate |
 //! | the verdict is final | the certificate, which waits a moment for the nonces |
 //! | three nodes have released | the nonces |

@@ -5,7 +5,8 @@
 //!
 //! - `guests`, `mandates`, `unchecked` and `serving` deal with clients, `supply` says which slots they are sent, and
 //!   `intake` takes their packets to the nodes.
-//! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out.
+//! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out,
+//!   and `writes` says when.
 //! - `proofs` and `passing` pass on proofs, transactions and blocks.
 //!
 //! Whatever a guest can make the relay do has an allowance, renewed in every slot. `docs/client.md` lists them.
@@ -24,6 +25,7 @@ mod signatures;
 mod supply;
 mod transits;
 mod unchecked;
+mod writes;
 
 pub use mandates::Mandates;
 pub use relay::Relay;

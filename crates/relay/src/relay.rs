@@ -6,17 +6,17 @@ use std::sync::Arc;
 use qm_ledger::Follower;
 use qm_market::Slot;
 use qm_primitives::{ClockStep, NODES, NodeId, NodeSet, Time, VerifyingKey};
-use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Mark, Message, Peer, Subject, ToClient};
+use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Mark, Message, Peer, ToClient};
 use qm_protocol::{Shelf, Urgency, ValidatorId, Venue};
 
 use crate::archive::{Archive, Item};
-use crate::guests::{Guests, tell};
+use crate::guests::{Guest, Guests, tell};
 use crate::intake::Intake;
 use crate::mandates::{CHECKER, Checker};
 use crate::passing::Passing;
 use crate::proofs::Proofs;
-use crate::reading::Held;
 use crate::signatures::Signatures;
+use crate::writes::{Held, Waves};
 use crate::{Config, Note, Out, Status};
 
 /// The relay's core.
@@ -43,6 +43,7 @@ pub struct Relay {
     pub(crate) seats: [Option<VerifyingKey>; NODES],
     pub(crate) allowance: Allowance,
     pub(crate) held: Held,
+    pub(crate) waves: Waves,
     /// When to offer this slot to the links that stand by.
     pub(crate) offer: Option<(Time, Slot)>,
     /// The latest that has been offered.
@@ -94,6 +95,7 @@ impl Relay {
             seats: [None; NODES],
             allowance: Allowance::new(&venue),
             held: Held::default(),
+            waves: Waves::default(),
             offer: None,
             offered: Slot(0),
             seals: BTreeMap::new(),
@@ -148,6 +150,7 @@ impl Relay {
         self.shelf.clock_set(step);
         self.passing.clock_set(step);
         self.archive.clock_set(step);
+        self.waves.clock_set(step);
         self.held.release(out);
         step.shift(self.offer.iter_mut().map(|(at, _)| at).chain([&mut self.quiet_at, &mut self.started]));
         step.shift(self.seals.values_mut().map(|(at, _)| at));
@@ -160,16 +163,18 @@ impl Relay {
                 self.read(now, followed, out);
             }
         }
-        if self.held.until().is_some_and(|at| at <= now) {
+        if self.held.until.is_some_and(|at| at <= now) {
             self.held.release(out);
         }
         if let Some((_, slot)) = self.offer.take_if(|(at, _)| *at <= now) {
+            self.guests.tell_margins(Guest::stands_by, out);
             let standing_by = self.guests.clients().filter(|(_, guest)| guest.stands_by() && guest.awaits(slot));
             for message in [ToClient::Mark(self.mark(now)), ToClient::Offer(slot)] {
                 Item::Common(message).send(&self.venue, slot, standing_by.clone(), out);
             }
             self.offered = slot;
         }
+        self.waves.send(now, out);
         self.publish_late_seals(now, out);
         self.shelf.ask(now, out);
         self.feed_followers(now, out);
@@ -190,15 +195,11 @@ impl Relay {
         self.passing.renew_allowances();
         self.passing.rotate_followers(&self.guests);
 
-        for (slot, certificate, pages) in self.proofs.harvest(self.archive.kept_from, out) {
-            let Some(record) = self.archive.entry(slot) else { continue };
-            record.proof.finished = Some(now);
-            record.proof.items =
-                vec![Item::Common(ToClient::Certificate(certificate)), Item::Tree(Subject::Fingerprints, pages.into())];
-            let to = self.guests.served().filter(|(_, guest)| slot < guest.window.end);
-            record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, to.clone(), out));
-        }
-        self.guests.tell_margins(out);
+        self.publish_proofs(now, out);
+        // A margin goes by itself if the packets were late, or nothing has been sent for a slot.
+        let open = self.follower.ledger().schedule().map_or(0, |schedule| schedule.open_slot(now).0);
+        let is_due = |&(slot, micros): &(Slot, i32)| micros < 0 || slot.0 + 1 < open;
+        self.guests.tell_margins(|guest| guest.margins.iter().any(is_due), out);
         let (links, accounts) = self.guests.counts();
         out.push(Action::Report(Note::Status(Status {
             height: self.follower.ledger().height(),
@@ -246,7 +247,8 @@ impl Core for Relay {
 
     fn wake_at(&self) -> Option<Time> {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
-        let more = [self.shelf.wake_at(), self.held.until(), self.offer.map(|(at, _)| at), Some(self.quiet_at)];
-        wakes.into_iter().chain(more).flatten().chain(self.seals.values().map(|&(at, _)| at)).min()
+        let more = [self.shelf.wake_at(), self.held.until, self.offer.map(|(at, _)| at), Some(self.quiet_at)];
+        let seals = self.seals.values().map(|&(at, _)| at);
+        wakes.into_iter().chain(more).flatten().chain(self.waves.wake_at()).chain(seals).min()
     }
 }

@@ -45,7 +45,8 @@ impl Relay {
         if let (Some(intake), Some(guest), Some((slot, _))) =
             (&self.intake, self.guests.get_mut(link), packets.first().map(&sender))
         {
-            guest.margin = intake.margin(now, slot).map(|margin| (slot, margin));
+            guest.margins.retain(|&(earlier, _)| earlier != slot);
+            guest.margins.extend(intake.margin(now, slot).map(|micros| (slot, micros)));
         }
         let take = |packet: P| match (sender(&packet), &mut self.intake) {
             ((_, account), _) if !self.guests.carries(link, account) => Err(Grievance::NotCarried(account)),

@@ -20,3 +20,4 @@ mod rig;
 mod sending;
 mod standby;
 mod trading;
+mod writes;

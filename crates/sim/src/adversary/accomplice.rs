@@ -49,20 +49,19 @@ impl Adversary for Accomplice {
 
     fn rewrite(&mut self, _: &Scene<'_>, sent: &mut Vec<Sent>) {
         sent.retain(|(_, it)| !matches!(it, Message::Ledger(LedgerMessage::Submit(Transaction::Evidence(..)))));
-        let mut shown = Vec::new();
-        for (peers, message) in sent.iter_mut() {
-            match message {
+        for (peers, mut message) in std::mem::take(sent) {
+            let shown = match &mut message {
                 Message::ToClient(ToClient::Receipts(slot, receipts)) if self.given.contains_key(slot) => {
                     receipts.retain(|receipt| receipt.body.node != self.node);
+                    None
                 }
                 Message::ToClient(ToClient::Openings(paths)) if paths.subject == Subject::Outcomes => {
-                    shown.extend(
-                        self.beside(paths).into_iter().flatten().map(|it| (peers.clone(), Message::ToClient(it))),
-                    );
+                    self.beside(paths)
                 }
-                _ => {}
-            }
+                _ => None,
+            };
+            sent.push((peers.clone(), message));
+            sent.extend(shown.into_iter().flatten().map(|it| (peers.clone(), Message::ToClient(it))));
         }
-        sent.append(&mut shown);
     }
 }
