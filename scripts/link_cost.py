@@ -63,7 +63,7 @@ class Replay:
     def prepare(self) -> None:
         args = self.args
         self.dir.mkdir()
-        crowds = max(len(self.other_cores) // 4, -(-args.traders // TRADERS_A_PROCESS))
+        crowds = max(len(self.other_cores) // 2, -(-args.traders // TRADERS_A_PROCESS))
         counts = {"validator": 4, "node": 7, "relay": args.relays, "traders": crowds, "makers": 1, "prices": 1, "recorder": 1}
         names = (f"{role}{nth}" for role, count in counts.items() for nth in range(count))
         (self.dir / "hosts").write_text(f"127.0.0.1 {' '.join(names)}\n")
