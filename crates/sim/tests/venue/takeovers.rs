@@ -150,7 +150,7 @@ fn a_triple_that_starts_late_does_not_lose_its_whole_chain() {
 #[test]
 fn a_triple_that_is_behind_keeps_its_chain_when_the_others_come_back() {
     let healed_ms = 24_553;
-    let plan = priced(Costs::FULL_SIZE, Plan { rotation_slots: Some(24), ..stocked(27, 32, 25) })
+    let plan = priced(Costs::FULL_SIZE, Plan { rotation_slots: Some(24), ..stocked(27, 29, 25) })
         .with(3105..13_151, Role::nodes([3, 5, 0]), Harm::SplitFromNodes(1))
         .with(19_298..healed_ms, Role::nodes([0]), Harm::SplitFromNodes(1))
         .with(19_303..healed_ms, Role::nodes([6]), Harm::SplitFromNodes(1))
