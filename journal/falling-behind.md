@@ -38,17 +38,70 @@ So the standby starts it, and the copies make it ten times worse. We had expecte
 
 A first try on a crowded machine collapsed with or without the bursts, and showed nothing: the nodes were short of processors too.
 
-## What to build
-Neither switch can ship. `ONE_RELAY` lets a first relay withhold slots for good, and `SEND_ONCE` never mends a slot that the client had dropped.
+## What was built
+Neither switch could ship. `ONE_RELAY` lets a first relay withhold slots for good, and `SEND_ONCE` never mends a slot that the client had dropped.
 
-- **Ask the link before sending again.** After anything that it sends again, a relay sends a numbered mark, and positions give the last mark that was read. A slot is sent again only if it went before that mark, and is still lacking. So a copy never queues behind its original, and a link has one batch on its way at most.
-- **Swap the relays, and do not add one.** A client that is overtaken makes the standby its first, and the first its standby. It then pays for the slots that it lacks, once. A relay that withholds still loses the client. A slot without three receipts needs only the other's receipts, and not its outcomes.
-- **Be slower to swap than the path is.** A first relay whose bytes are still arriving is not withholding. The least wait should grow with each swap that did not help.
-- **Catch up from one relay,** at a pace that the marks set.
+- **Marks.** A relay sends its running time after each slot and each answer, and a position names one that was read. Nothing goes again until a mark that followed it has been read.
+- **A window.** A link is sent only the 16 slots that its client has room for, and each position opens it further. Beyond that it gets certificates and receipts, and nothing if it is clogged. A link that stands by is offered slots, and never sent them.
+- **A call names what the client has,** so the standby leaves out the receipts and paths that came.
+- **A late relay is set aside.** Once both serve, and one supplies a slot while the other's marks are over 150 ms late, that one stands by from the next beat. So a lost tail costs at most three quarters of one slot's bytes, where it cost 4 to 1,024 slots of both relays. Makers and clients that are starting follow the same rule.
+- **Patience is the standby's own delay,** as its latest mark shows it. It ends with the first mark that is in time.
 
-None of these may depend on an order. Each follows from what a link has carried, which is the same for cover.
+Only a relay's own lateness is held against it, so a hostile one cannot keep the client from a prompt one. The exception is a relay that is set aside twice over one backlog. It rests for four times its delay, as each call on it would otherwise copy the backlog again.
+
+### The design that lost
+A first draft took the path to be narrow if *both* relays' marks had been late within 32 slots, and then waited one to eight slots and swapped. So one stall of both links let a relay that withheld add 1.3 s to a slot, against the promise of 200 ms.
+On a quiet machine it did end the collapse of the table's last row: in three runs 3.4 to 4.7% of packets were missed, and the last five slots had median waits of 233 to 385 ms and 11 to 25% more bytes than usual. The script still exited with 1. It is `journal/drafts/relays` at 30d380a8. **The two designs have not been run in turn,** and its memory may be what a short queue needs.
+
+### What went wrong on the way
+| first form | what it did |
+| --- | --- |
+| whoever's message completed a slot was its supplier | a relay that withheld only outcomes completed the other's slots, and stayed first. And a relay that stood by won its place back with its old backlog, so a maker swapped in every slot |
+| a link's first mark followed its first answer | it had queued behind 16 slots, so a delay of 12 s read as none. A mark now opens each link |
+| a client that found itself behind took both relays at once | each time that cost 16 slots' copies, on a path that gains a quarter of a slot in each |
+| marks were dated to the microsecond | **a leak, found in review.** A relay could choose two marks so that the second was late just if the thread had paused between them, as it does to take an order. Marks are now dated on a grid of 25 ms, and only four in a slot set the origin |
+| one rest for all relays | found in review: a hostile standby could earn it, and an honest relay then served it |
+
+**What a position shows.** The mark that it names, like its next slot, says which messages were handled before the freeze. On virtual time positions are the same with orders and without, with marks sent all round the freeze. On a real machine an order's few microseconds can move that edge, under the network's jitter. The capture test has no probe of marks.
+
+## Fewer writes
+| in a healthy slot | before | now |
+| --- | ---: | ---: |
+| writes to a link that is served | 4 | 3 |
+| writes to one that stands by | 2 | 1 |
+| frames, from both | 10 | 12 |
+| bytes at full size, from both | about 4,550 | 4,528 |
+
+The writes are counted by a test on virtual time. **Frames rose, by the marks, and no time was measured,** as the machine was too crowded.
+An outcome's path now goes with the nonces, and a margin with the receipts or the offer. Fingerprints went to every link just as packets came in, and are now spread over the slot by account number.
+
+Two more writes could go, and were kept. Fingerprints with the receipts would be checked while the outcome is awaited, and would stand before it on a narrow path. Receipts with the outcome would end *placed*.
+Packets are not spread: whatever a client sends earlier is added to its wait from call to fill.
+
+## What is left
+On virtual time, behind a long queue that loses nothing, traders and makers come level (`client/tests/client/narrow.rs`). **Behind a short queue on real links they still take a quarter more bytes, and in one run did not recover.**
+
+    scripts/lossy_links.py PROGRAM --dir D --seed 1 --traders 800 --rate 20 --slot-ms 1000 --before 15 --during 20 --after 20 --bottleneck 1.5 --bursts 0.1
+
+Each row is one run, on six or eight cores of a machine whose load was 300 to 900. A healthy slot costs the relays 2.8 MB. "After" is from the end of the bursts.
+
+| the bottleneck | build | packets missed | sampled orders missed after | the last five slots: MB a slot; median wait, slowest, ms | links made again | the script |
+| --- | --- | ---: | ---: | --- | ---: | --- |
+| ends | 17ad9113, release | 3.7% | 0 of 400 | 2.9; 270, 378 | 2,297 | recovered in 0.0 s |
+| stays | the same | 2.7% | 0 of 400 | 3.6; 816, 1,877 | 97 | **fails,** for waits of over a slot |
+| stays | just before it, lightly optimized, `--after 25` | **28%** | **202 of 500** | 10.1; 5,710, 27,632 | 11,546 in one of two processes | **fails, and did not recover** |
+| stays | without this change, `--after 25` | | | | | never finished |
+
+In the second row the venue was already slow before the harm, with a median of up to 741. Three runs with 2,000 traders and slots of 500 ms missed most orders before any harm, and show nothing.
+
+The third row shows a third loop. The likely chain is this, and none of it has been tested alone.
+
+1. A slot's outcomes leave within a few milliseconds, and a queue of 256 KB passes a fifth of them. The rest are all sent again at one moment, and again after twice as long.
+2. After three silent seconds a client calls again. That costs a handshake, and the relay sends the new link its whole window.
+3. A new link has a new origin for its marks, so the client forgets that the path was slow.
+
+To try, in this order: let a relay spread its outcomes over more time while most of its links' marks are read late; open a new link's window two slots at a time; and keep a relay's rest over a new link.
 
 ## Not known
 - Whether this is all that happened on separate machines. Their relays' 1.6 to 2.8 times the usual bytes fit it. Their tunnels were short of packets a second, and not of bytes.
-- Calls that are made again after three silent seconds, with their handshakes, were not counted.
 - Bursts cost 1 to 3% of packets, and sometimes a slot for its floor, as all traders send at one instant and to both relays at once. No switch helps that.

@@ -42,6 +42,12 @@ The folders were in `/dev/shm`. Format 3 is 59b94395, and format 4 is 7aeea9f5. 
 This machine is marginal for both formats: format 3's proofs also fell 22 and 32 s behind, and its own median ranged from 415 to 539. The host withheld more from format 4 in two of the pairs.
 Eleven refusals in a row, with proofs 33 s late, fit a venue that is [catching up](../docs/protocol.md#overload). That is a guess, as the logs and traces were not kept. The next step is a pair of runs that keeps `trace.csv`, and a run on separate machines.
 
+### Why the relays send more
+Over half of it is the [last word](the-last-word.md)'s row. It adds 12 bytes to each packet, which a relay passes to seven nodes and shows to its trader. With 2,000 traders on shared links, in one healthy slot of each format, a relay sent 589,086 bytes and 789,782: 100 more for each trader. At full size that is 4.0 MB a slot, of the 6.3 to 7.9 that were seen.
+The rest fits late clients calling on their standby, in runs that were slower. That was not counted.
+
+**It was not taken back.** The row is under each node's tag and in its receipt. The trader's number, 4 of a packet's 44 bytes to a node, could become a bitmap.
+
 ## The fast venue
 
     scripts/workload.py --out W --traders 10000 --makers 60 --assets 32 --rate 250 --reprice 1 --slots 100 --seed SEED
