@@ -92,3 +92,8 @@ No cheaper way was found to rank pairs: the product of two comparisons needs six
 - A maker's withdrawal takes a result longer.
 - A seller's reach is not held to its limit, as it can harm only itself.
 - The last resort shows the custodian the last slot's quotes.
+
+## What the new timing showed in the simulator
+- **An old flaw in the scheduler.** A run that was given up as its turn came was timed at zero. That became the quickest of the last three, so the next doomed run went on to its deadline, and cost two more slots. Such a run is no longer timed.
+- **Seed 259 left `refusals.txt`, and 213, 364 and 439 came in.** All have runs of 700 ms or more. The first is a liar among three, the second five slow nodes on a lossy network, and the third a change of epoch with no time to spare. None is refused by a rule of clearing. Other changes of timing landed with this one, and we did not tell them apart.
+- **A venue that runs out of stock refuses twenty slots in a row to catch up,** also the last few of an epoch whose tapes then lapse. One test's plan is within a tape of that.
