@@ -54,7 +54,8 @@ impl HiddenState {
     pub(super) fn opening(venue: &Venue) -> Self {
         let seating = Seating::opening(&venue.genesis.shape);
         let has_pending = |estate: &&Estate| estate.inheritance().is_some_and(|old| old.depth.is_some());
-        let makers_to_clear = venue.predecessor().filter(has_pending).map_or(0, |old| old.makers.len() as u16);
+        // An estate in a genesis file lists no accounts: those of the file are its own.
+        let makers_to_clear = venue.predecessor().filter(has_pending).map_or(0, |_| venue.genesis.makers.len() as u16);
         match venue.predecessor().and_then(Estate::masked) {
             Some(old) => Self {
                 slot: Some(old.slot),

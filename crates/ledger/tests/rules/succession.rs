@@ -298,3 +298,15 @@ fn a_larger_successor_has_each_last_word_and_knows_that_a_predecessor_of_format_
     assert_eq!(words(&new), vec![Remembered::Forgotten(old.ledger.next_seal().0 as u32); accounts.len()]);
     assert_eq!(new.ledger.last_words().get(Account::Trader(TraderId(11))), Remembered::Nothing);
 }
+
+/// Its verdict would otherwise tell of the quotes that the predecessor's last result holds back.
+#[test]
+fn a_successors_first_result_sets_a_makers_withdrawal_aside() {
+    let mut new = successor(&predecessor()).open();
+    let (account, direction) = (Account::Maker(qm_market::MakerId(1)), Direction::Withdrawal);
+    let withdrawal = Transfer { account, holding: Holding::Cash, amount: 1, direction };
+    assert_eq!(new.block(vec![new.transfer(withdrawal)]).rejected, []);
+    new.until(has_taken_over);
+    let first = new.ledger.slot(new.venue.first_slot()).unwrap().attempt.clone().unwrap();
+    assert_eq!(Vec::from_iter(first.set_aside.iter().map(|it| it.transfer)), [withdrawal]);
+}
