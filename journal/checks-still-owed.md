@@ -64,14 +64,21 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 `blackbox.py` also failed then, on seven cores that it shared with compilers. Its stock ran out, a proof was late, and it refused one slot as below the floor. We did not find out whether idle marks had a part in that. It has since passed twice on cores of its own.
 
 ## Owed for format 4
-- **The whole capture test.** The freeze now branches on orders and retired ids, before the fixed send point. Only [a short run](capture.md) has been made, which missed its planted leak of time.
-- **Full size.** [Two of three runs refused slots](the-cost-of-format-4.md). Suspects, none tested: the larger tables at every server, and the auditor that `replay` now runs beside them.
-- **The fast venue has no figure,** as it does not open behind `scripts/wan` with a link for each trader.
+- **Full size.** [Two of three runs refused slots](the-cost-of-format-4.md). The auditor is [the likely cause](where-the-time-goes.md#what-they-showed), and that machine has not been run without it.
 - **Rigs from before format 4** need a time on each feed line, `--reference` on deposits, a voucher in place of "Pay instruction", and a repeat of a brake that answers `not_saved`. With those changes the scripts of the eight reported faults exit with 0.
 - **Never run on real processes:** a second auditor, daemons beside a lone triple's very late verdicts, and a consent that expires. Simulated venues have no auditor, so no sweep covers that rule. S3 was tried only on a mock and on moto.
 - **Not reviewed:** the stores' leases, consensus's files, the parsing of price lines, `day_value` and `Claim::adopt`. Most new tests were not seen to fail without their fixes.
-- **Tests that are weaker than those they replace,** by [the review](review-of-format-4.md): brakes across a snapshot, the two FIX ids, the ledger model's deadline, a maker's copied folder, idle packets, and `check.py` for an order that went as cover. P155 is broken for a folder that lacks no confirmed brake, and no test is expected to fail for that.
+- **Tests that are weaker than those they replace,** by [the review](review-of-format-4.md): brakes across a snapshot, the two FIX ids, the ledger model's deadline, a maker's copied folder, idle packets, and `check.py` for an order that went as cover.
 - **A ledger that seemed to stand for 71 s** after nodes were wiped in turn on busy cores did not show again in two runs. Its cause is not known.
 - **Deletions that were planned, and not made:** twins' claims, and most of `desk/unlisted.rs` and `line/hold.rs`.
-- **Open bugs with no test that is expected to fail:** an unconfirmed brake or an `unfilled` id across a restore, an early `confirm-brakes`, a rival's brake showing to relays, and a deposit repeated after the books and the key are both lost.
 - **The review was of 3de7a99e,** and so was the outside check. The review's own two fixes, and the later changes to auditors and to the order of token checks, have had neither.
+
+## Owed for the 18 rounds and the relays
+- **The capture test** last ran on 30d380a8, before the reach, the marks and the paced writes. It has no probe for marks, which is where [the review](review-of-the-18-rounds-and-the-relays.md) found a leak.
+- **The outside check** was of 17ad9113. The scheduler's timing of a run that never began, and a successor's first withdrawals, changed after it. It reached no succession, standby or copied folder, and no cap was filled.
+- **No test is expected to fail** for a maker's refused withdrawal showing in its quotes, the stock that runs out in short slots, the slow start after all the first relays are retired, or traders that stay behind.
+- **`refusals.txt` lists five seeds of 500, and listed three.** Which change moved them is not known.
+- **A relay's death** under thousands of links has not been shown to miss no packet. No run with own links has passed at 40,000 traders.
+- **A successor that keeps its traders** skips the check of a false proof's size, and false proofs have grown. The size at which that matters has not been reckoned again.
+- **Not reviewed:** the split of the daemon, the maker's restated schedules, and the comments on switches that are off.
+- **The full venue has never run behind `scripts/wan`.**

@@ -94,3 +94,71 @@ The last traders were last for lost packets. Each relay's device dropped 2,000 t
 ### A wrong guess: windows and allowances that count slots
 In slots of 500 ms a background job has 1.5 s to wait and 4.5 s to live, and a healthy run that overlaps the next seal counts as "behind", which lets half of the stock be spent. With cores 40% idle we took that for the cause.
 [The patch](short-slots-windows.patch) gives those their time, and doubles the windows. The stock fell just as fast (i, j), and nodes took 10 GB and not 8, as more jobs were under way. The hosts were worse by then, so it is not shown to do harm either. It is left out.
+
+## The second machines
+These were of family 25 with AVX-512, though the programs were still built for AVX2. Relays had 8 cores. From n on, the nodes were the seven of 27 such machines that had lost least to their hosts in a trial of 15 s.
+**That did not help: in every run but p some node lost over a quarter of its cores.** 75383b65 has the circuit of 18 rounds. 17ad9113 also has the relays' marks, and fewer and paced writes.
+
+| | program | venue | slots | refused | packets missed | median | slowest 1% | from call to fill | the most stolen from a node |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| l | 75383b65 | fast | 140 | 32 | 17% | 2,066 | for ever | for ever | 45% |
+| n | 75383b65 | fast | 140 | 39 | 33% | for ever | for ever | for ever | 28% |
+| o | 17ad9113 | fast, on n's seed | 140 | 52 | 2.3% | 2,413 | for ever | for ever | 33% |
+| p | 30d380a8 | fast, on n's seed | 140 | 0 | 0.6% | 873 | 1,305 | **2,055** | 15% |
+| q | 17ad9113 | full, in slots of 2,000 ms with 500 orders each, 7 relays and one added | 110 | 0 | 15% | 1,182 | for ever | for ever | 31% |
+| r | 17ad9113 | the same slots, shared links, 5 relays | 50 | 0 | 0 | 1,085 | 1,608 | 3,998 | 38% |
+| s | 17ad9113 | fast, in slots of 800 ms with 400 orders each | 110 | 0 | 1.6% | 807 | for ever | for ever | 44% |
+
+Run m never began, as we started it while l was still being judged. `audit` passed on all the others. p and r pass all three checkers.
+
+### The fast venue, with 18 rounds and the new relays (o)
+The stock was gone at slot 55. Before that the median wait was 620 to 910 ms.
+
+| phase, ms | half | 90% | last | half, in the worst 1% of slots | user | kernel | disk | stolen | idle | MB/s out | most often last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| traders send | -250 | -232 | -232 | -185 |  |  |  |  |  |  | traders0, 40% |
+| relays pass packets on | -42 | -25 | -25 | -24 | 8% | 15% | 0% | 18% | 60% | 18 | relay6, 21% |
+| nodes sign receipts | -3 | 2 | 2 | 2 | 28% | 15% | 0% | 11% | 46% | 92 | node1, 59% |
+| the seal | 127 | 169 | 169 | 417 | 6% | 11% | 2% | 17% | 64% | 9 | validator2, 84% |
+| the lottery | 273 | 462 | 462 | 2048 | 22% | 12% | 0% | 9% | 56% | 64 | node1, 58% |
+| the run | 758 | 946 | 946 | 2493 | 31% | 17% | 0% | 11% | 41% | 100 | node1, 50% |
+| state to disk, and vote | 765 | 789 | 789 | 2499 | 26% | 16% | 0% | 11% | 46% | 94 | node3, 31% |
+| the verdict | 883 | 954 | 954 | 2621 | 7% | 11% | 2% | 18% | 63% | 6 | validator2, 89% |
+| nodes release nonces | 887 | 1037 | 1037 | 2614 | 33% | 17% | 0% | 12% | 38% | 90 | node1, 63% |
+| relays have the nonces | 1927 | 1942 | 1942 | 2666 | 10% | 14% | 0% | 15% | 61% | 46 | relay4, 29% |
+| relays queue answers | 1934 | 1950 | 1950 | 2668 | 10% | 15% | 0% | 17% | 59% | 52 | relay4, 31% |
+
+**Why the last were last.** `node1` was last in half of the slots or more, and its host withheld a third of its cores. It computed a run for 199 ms where three others took about 80. Nodes were a third to a half idle, and waited for the stock.
+
+### The full venue, with 18 rounds, the new relays and slots of two seconds (q)
+| phase, ms | half | 90% | last | half, in the worst 1% of slots | user | kernel | disk | stolen | idle | MB/s out | most often last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| traders send | -1000 | -730 | -560 | -970 |  |  |  |  |  |  | traders0, 37% |
+| relays pass packets on | -100 | -99 | -99 | -99 | 9% | 19% | 0% | 25% | 46% | 18 | relay2, 20% |
+| nodes sign receipts | -47 | -34 | -34 | 3 | 18% | 10% | 0% | 11% | 60% | 85 | node4, 36% |
+| the seal | 101 | 132 | 132 | 355 | 7% | 11% | 2% | 10% | 71% | 25 | validator2, 43% |
+| the lottery | 110 | 129 | 129 | 441 | 23% | 13% | 0% | 14% | 50% | 98 | node4, 36% |
+| the run | 768 | 829 | 829 | 1150 | 22% | 14% | 0% | 14% | 50% | 129 | node4, 53% |
+| state to disk, and vote | 778 | 803 | 803 | 1154 | 19% | 10% | 0% | 12% | 59% | 72 | node4, 33% |
+| the verdict | 857 | 870 | 870 | 1246 | 7% | 11% | 2% | 11% | 69% | 11 | validator1, 42% |
+| nodes release nonces | 860 | 910 | 910 | 1257 | 45% | 9% | 0% | 13% | 32% | 39 | node4, 50% |
+| relays have the nonces | 886 | 1145 | 1145 | 1280 | 11% | 22% | 0% | 26% | 41% | 36 | relay0, 96% |
+| relays queue answers | 902 | 1159 | 1159 | 1293 | 11% | 22% | 0% | 27% | 40% | 38 | relay0, 92% |
+
+**Why the last were last.** `relay0` was last in nine slots of ten, and its host withheld 57% of its cores. Each relay had 10,000 links or more, and six of the eight dropped 3,400 to 6,800 packets a slot.
+No order was missed in the first ten slots, and a third were in the last twenty. Some traders were 238 s behind. So **at full size falling behind still feeds itself,** with twice the links for each relay that the manual advises.
+258 orders had no outcome when the run ended, so `check.py` found makers' reports with no trader's row. All 50 such fills were in books with one of those orders, and every trader's fill had its report.
+
+### What they showed
+- **The relays' changes end the collapse after late verdicts** (n against o, one run each). Missed packets fell from 33% to 2.3%, the slowest answer from 61 s to 3.6, and a relay's bytes from 31-49 MB/s to 11-23. Their devices dropped 30,000 packets and not 340,000.
+- **With 18 rounds the fast venue ran out of stock in all five runs (g, h, l, n, o). With 28 it held in all three (e, f, p).** The hosts withheld more in four of those five than in e or f, so the runs do not say how much is the circuit's. In p the proofs were 26 s behind, so it was not keeping up either.
+- **Where the stock lasts, the venue gets round slow hosts.** In s two nodes lost over 40% of their cores, and sent half as much as the others. The stock fell to a third, and then rose again.
+- `check.py` wrongly objects to a slot below the floor, which now has a result while makers have fills to be told of. That is most of what it counted as broken in g to j.
+
+## What stands in the way
+1. **A making goes at the pace of its slowest member,** and a slow crew is kept until it fails. One or two of seven hosts were slow in most of these runs. Leave a slow node out as soon as the stock falls.
+2. **Work and bytes.** A healthy node takes 3.5 of its 8 cores, and sends 108 to 120 MB/s on a wire that carries 160 to 300. Shorter slots need both to fall first.
+3. **A slot's outcomes leave a relay together.** Pacing at 83,000 writes a second is still too quick for these tunnels.
+4. Only then the hops: [the early start](drafts/early-start/README.md), the lead of 140 to 300 ms, and 55 ms from the verdict to the trader.
+
+The two sets of machines took 444 core-hours.
