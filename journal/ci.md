@@ -134,3 +134,7 @@ As ordinary dependencies those features would have put the tests' hooks into `ca
 
 ## The split of the program
 `cli` became `home`, `serve`, `trade`, `admin` and `lab`, by moves alone. `folder.rs` called upwards in three places, so cards, thread pools and the folder of predecessors moved down into `home`. The crates are side by side in `crates/`, as a folder of their own would not match the workspace's one pattern. `gateway` is not yet split.
+
+## With the 18 rounds
+`.ci/run` passed whole on 667aca89, in 1,888 s on a quiet 32-core machine with warm dependencies. All but the venues had ended at 926 s, and the 44 venues took 962 s more. Later commits change only documents.
+An earlier run, on 17ad9113 beside other work, failed two of the simulator's tests and the list of refusals. It was stopped after 19 venues had passed.

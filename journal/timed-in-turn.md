@@ -37,7 +37,8 @@ The trace, in ms, as the median slot and the 99th percentile:
 | 70303 | old | 76, 1,911 | 136, 185 | 330, 390 | 618, 2,415 | 3.47 | 83.8 | 41.6 |
 | 70303 | new | 76, 148 | 160, 204 | 216, 247 | 474, 560 | 3.14 | 106.0 | 41.9 |
 
-- **The failed audit is open.** It exited with 1, so it was no timeout, on a record that `check.py` passed. Our command printed only the exit code and then deleted the record, which was a mistake. The whole run took as long as that of seed 70301, so the audit probably read to the end. The run was not repeated. Until it is explained, a false proof or a fault in the auditor cannot be ruled out. Repeat seed 70303, and keep the record and the audit's output.
+- **The failed audit is open.** It exited with 1, so it was no timeout, on a record that `check.py` passed. Our command printed only the exit code and then deleted the record, which was a mistake. The whole run took as long as that of seed 70301, so the audit probably read to the end. Until it is explained, a false proof or a fault in the auditor cannot be ruled out.
+- **Four repeats of seed 70303 passed their audits, and so explain nothing.** Three on a third such machine refused 33, 15 and 13 slots, while their processors waited 7, 279 and 316 s for the host. One on 22 cores of another, built for AVX2, refused 54. The first run had refused none. A record keeps only ten results' proofs, so each audit verified ten.
 - **The new stock drains on steady cores too.** With 0.15% stolen it was empty by slot 109, and the slowest order took 1.7 s. With 0.05% it was down to 4.5 s by slot 114. Neither run refused a slot, but they were only a minute long.
 - **The old stock ran out as well,** in two runs of three, with more time stolen. All seven nodes, and their proving, shared 32 cores here. So these runs neither confirm nor refute that the old stock holds better, as it did on separate hosts. The quietest runs lean that way: a median of 18 s against 13.5.
 - **The gain is about 75 ms, or 11%:** a median of 592 and 595 against 668, the one old run whose stock held. At the 99th percentile it is 694 against 732 at best. The run waits 115 ms less, and computes about 20 ms more. From call to fill, the two steady new runs gave 2,233 and 1,329 ms. The old `check.py` lacks that figure.
