@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | seats | `[place, seat]` | one where the trader in that place took that seat of its block |
 //! | table | `[row, account]` | the traders' accounts before the slot's transfers and trades |
-//! | moves | `[transfer, limb]` | what that transfer adds to its balance. Lots are a high limb |
+//! | moves | `[transfer, limb]` | what a trader's transfer adds to its balance. Lots are a high limb. For a maker's, one in the low limb if it was [turned down](crate::stages::transfers) |
 //! | changes | `[block, seat, account]` | what the trade in that seat adds to its trader's account |
 //! | makers | `[maker, account + 1]` | with three limbs of cash, worth `low + 2^13 * middle + 2^27 * high`. What each can spend |
 //! | held back | `[maker, account + 1]` | the worst case of its live quotes |

@@ -238,7 +238,7 @@ impl Model for Attempts {
             Property::always("the seating is dealt once for each result", |_, world: &World| {
                 let shape = &world.ledger.venue.genesis.shape;
                 let deal = |seating: Seating, (it, _): (&Attempt, _)| {
-                    let transfers = Vec::from_iter(it.transfers.iter().map(|it| it.transfer));
+                    let transfers = Vec::from_iter(it.transfers.iter().chain(&it.set_aside).map(|it| it.transfer));
                     seating.next(shape, &result_of(it).claim.lottery, &transfers)
                 };
                 world.settled().fold(Seating::opening(shape), deal) == world.ledger.hidden_state().seating

@@ -125,7 +125,7 @@ impl Attempt {
 
     /// All of that but the hash, which is as much as the next run needs for its first rounds.
     pub fn state_dealt(&self, venue: &Venue, lottery: &Digest) -> HiddenState {
-        let transfers = Vec::from_iter(self.transfers.iter().map(|it| it.transfer));
+        let transfers = Vec::from_iter(self.transfers.iter().chain(&self.set_aside).map(|it| it.transfer));
         let seating = self.parent.seating.next(&venue.genesis.shape, lottery, &transfers);
         HiddenState { seating, ..self.state_to_come() }
     }

@@ -3,8 +3,8 @@
 //! No test waits for a transfer's verdict. Each balance is tested as if its transfer had taken effect, which it has if
 //! that test passes. A balance that has a transfer is tested without it too, and that counts if the transfer is refused.
 //!
-//! A withdrawal that is set aside counts as one more need. So the next slot finds it covered, or else withholds nothing
-//! of that balance, and the public verdict is the same whatever the quotes.
+//! A withdrawal that is set aside is tested so too. Unless it is turned down, the next slot finds it covered, or else
+//! withholds nothing of that balance. So the public verdict is the same whatever the quotes.
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
@@ -28,7 +28,7 @@ pub fn covered<'b>(
 ) -> Secret<'b> {
     makers.builder().stage("live quotes");
     let (count, assets, moved) = (matching.makers(), matching.assets(), transfers.points.size());
-    let needs = needs(matching, fills) + makers.builder().public(makers.shape(), Input::SetAside.constant());
+    let needs = needs(matching, fills);
     let before = (makers.map(makers.shape(), Input::MakersByDraw.rows(0, assets + 3)) - needs).shared();
     let after = &before + transfers.amounts.map(makers.shape(), Input::SpareWrites.entries());
 
@@ -57,14 +57,7 @@ pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &
         inputs.extend(Input::Needs, three_limbs(worst).map(Word::from_i64));
     }
     let assets = matching.assets();
-    let mut set_aside = vec![Word::ZERO; matching.makers() * (assets + 3)];
-    for (maker, column, limb) in matching.layout().makers_limbs(sealed.set_aside) {
-        let amount = sealed.set_aside[limb / 3].amount;
-        let part = if column < assets { amount as i64 } else { three_limbs(amount)[limb % 3] };
-        set_aside[places[maker] * (assets + 3) + column] = Word::from_i64(part);
-    }
-    inputs.extend(Input::SetAside, set_aside);
-    for (maker, column, limb) in matching.layout().makers_limbs(sealed.transfers) {
+    for (maker, column, limb) in matching.layout().makers_limbs(&sealed.tested()) {
         let word = places[maker] * (assets + 3) + column;
         inputs.entry(Input::SpareReads, limb, word, 1);
         inputs.entry(Input::SpareWrites, word, limb, 1);

@@ -62,7 +62,7 @@ impl After {
         let run = run(matching, circuit, scene, (state, seating), seed);
         let keys = keys_of(matching, circuit, |bits| run.values[bits.0].clone());
         let expected = scene.plain(matching, (seating, &keys), accounts, uncleared);
-        (*state, *seating) = (run.state, seating.next(matching.shape(), &scene.lottery, &scene.transfers));
+        (*state, *seating) = (run.state, seating.next(matching.shape(), &scene.lottery, &scene.tested()));
         assert!(matching.balances(state, seating).unwrap() == *accounts);
         let told = |party| matching.read_report(&run.outcomes[matching.outcome_range(party)]).unwrap().0;
         let told = Vec::from_iter((expected.outcomes.len()..matching.public_party()).map(told));
@@ -111,7 +111,7 @@ fn every_attempt_at_a_later_slot_clears_the_same_makers_and_tells_them_though_th
     }
 }
 
-/// The verdict is public. It is the one that the whole balance gives, as it stood when the withdrawal was set aside.
+/// The verdict is public. It is the one that the whole balance gives, with and without the trades that were then pending.
 #[test]
 fn a_withdrawal_that_was_set_aside_has_one_verdict_whatever_its_maker_quotes() {
     let mut swayed_without = 0;
@@ -135,14 +135,61 @@ fn a_withdrawal_that_was_set_aside_has_one_verdict_whatever_its_maker_quotes() {
                 outcomes[matching.outcome_range(matching.public_party())][0] == Word::new(1)
             };
             swayed_without += usize::from(verdict(&first) != (whole >= amount));
+            let due = whole.min(before.uncleared.before[maker].get(holding)) >= amount;
             first.set_aside = withdrawal;
             for is_quoting in [true, false] {
                 first.quoting[maker] = is_quoting;
-                assert_eq!(verdict(&first), whole >= amount, "seed {seed}");
+                assert_eq!(verdict(&first), due, "seed {seed}");
             }
         }
     }
     assert!(swayed_without > 3, "{swayed_without}");
+}
+
+/// How often a refused withdrawal changes what anybody is told, in its two slots. Its `amount` is given the balance
+/// without the trades that are pending, and with them.
+fn changed_by_refusals(amount: impl Fn(u64, u64) -> Option<u64>) -> usize {
+    let (mut tried, mut changed) = (0, 0);
+    for seed in 0..4 {
+        let (before, mut rng) = (After::ties(seed), ChaCha8Rng::seed_from_u64(seed));
+        let (matching, circuit) = (&before.matching, before.matching.circuit());
+        for (maker, holding) in (0..7).flat_map(|it| [(it, Holding::Cash), (it, Holding::Lots(Asset(0)))]) {
+            let [without, with] = [&before.uncleared.before, &before.accounts.makers].map(|it| it[maker].get(holding));
+            let Some(amount) = amount(without, with).filter(|_| rng.random_ratio(1, 2)) else { continue };
+            let account = Account::Maker(MakerId(maker as u16));
+            let withdrawal = [Transfer { account, holding, amount, direction: Direction::Withdrawal }];
+            let mut scenes = [8, 9].map(|slot| Scene::deep(matching, Slot(slot), 40, &before.accounts, &mut rng));
+            let mut told = |asked: &[Transfer]| {
+                (scenes[0].set_aside, scenes[1].transfers) = (asked.into(), asked.into());
+                let mut after = before.clone();
+                let told = scenes.each_ref().map(|scene| {
+                    let outcomes = run(matching, &circuit, scene, (&after.state, &after.seating), seed).outcomes;
+                    after.play(&circuit, scene, seed);
+                    outcomes
+                });
+                (told.concat(), after.accounts)
+            };
+            let ((mut words, accounts), unasked) = (told(&withdrawal), told(&[]));
+            let verdict = matching.outcomes_len() + matching.outcome_range(matching.public_party()).start;
+            assert_eq!(std::mem::replace(&mut words[verdict], Word::new(1)), Word::new(0), "it is refused");
+            (tried, changed) = (tried + 1, changed + usize::from((words, accounts) != unasked));
+        }
+    }
+    assert!(tried > 3, "{tried}");
+    changed
+}
+
+#[test]
+fn a_withdrawal_of_more_than_its_maker_has_been_told_that_it_holds_is_refused_and_changes_no_word_but_its_verdict() {
+    assert_eq!(changed_by_refusals(|without, with| Some(without.max(with) + 1)), 0);
+    assert_eq!(changed_by_refusals(|without, with| (with > without).then_some(without + 1)), 0);
+}
+
+/// Its slot's quotes are judged before the pending fills are cleared. So they must leave room, as if it were to be paid.
+#[test]
+#[should_panic(expected = "it stops the quotes")]
+fn a_withdrawal_that_only_pending_fills_leave_uncovered_changes_no_word_but_its_verdict() {
+    assert_eq!(changed_by_refusals(|without, with| (with < without).then_some(without)), 0, "it stops the quotes");
 }
 
 #[test]
@@ -208,7 +255,7 @@ fn an_order_that_is_not_filled_changes_no_word_that_anybody_else_is_told() {
         let second = Scene { lottery: Digest([1; 32]), ..Scene::deep(&matching, Slot(2), 24, &accounts, &mut rng) };
         let told = |scene: &Scene| {
             let first = run(&matching, &circuit, scene, (&state, &seating), seed);
-            let seating = seating.next(&shape, &scene.lottery, &scene.transfers);
+            let seating = seating.next(&shape, &scene.lottery, &scene.tested());
             [run(&matching, &circuit, &second, (&first.state, &seating), seed).outcomes, first.outcomes]
         };
         let with_all = told(&scene);
