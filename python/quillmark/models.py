@@ -38,12 +38,22 @@ class Request(BaseModel):
         return Decimal(decimal(value)) if is_foreign else value
 
 
+class SlowPace(Answer):
+    """The venue trades in one slot of `every`, and orders are held for the next."""
+
+    every: int
+    next_slot: int
+    next_ms: int
+    is_rationed: bool
+
+
 class Status(Answer):
     venue: str
     account: str
     ready: bool
     relays: int
     slot_ms: int
+    pace: SlowPace | None = None
     send_lead_ms: int | None
     sent: int | None
     settled: int | None
@@ -135,6 +145,7 @@ class Order(Answer):
     state: Literal["queued", "placed", "unknown", "filled", "unfilled", "lost", "void"]
     slot: int
     try_slot: int
+    due_ms: int | None = None
     last_slot: int
     tries: int
     receipts: int

@@ -11,6 +11,7 @@ mod hold;
 mod lists;
 mod original;
 mod owed;
+mod pace;
 mod readiness;
 mod versions;
 mod word;
@@ -127,6 +128,10 @@ pub struct Line {
     references_at: Duration,
     /// Those of the later slots, as far as they have been announced.
     announced: BTreeMap<Slot, Announced>,
+    /// The venue's, whose schedule is not yet known.
+    calendar: qm_protocol::Pace,
+    /// The latest slot that has been announced, and the ration as it stood then.
+    ration: (Slot, Option<qm_protocol::Ration>),
     stored: Mark,
     /// An outage's slots come a thousand at once, and hearing one again changes nothing. They get no write each.
     is_in_outage: bool,
@@ -147,6 +152,7 @@ impl Line {
             ready: false,
             relays: 0,
             slot_ms: venue.genesis.terms.slot_ms,
+            pace: None,
             send_lead_ms: None,
             sent: None,
             settled: None,
@@ -210,6 +216,8 @@ impl Line {
             references: None,
             references_at: Duration::ZERO,
             announced: BTreeMap::new(),
+            calendar: venue.pace(qm_protocol::Schedule::new(Time(0), venue.genesis.terms.slot_ms), None),
+            ration: Default::default(),
             stored: mark.clone(),
             is_in_outage: false,
             told: None,

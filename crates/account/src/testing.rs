@@ -288,7 +288,7 @@ pub fn missed(slot: u64, field: &str, value: serde_json::Value) -> serde_json::V
 /// Both assets have this reference, and it is fresh.
 pub fn announced(slot: u64, price: u32) -> qm_protocol::Announced {
     let prices = [Some(qm_market::Price(price)); 2].into_iter().collect();
-    qm_protocol::Announced { slot: Slot(slot), prices, ages: vec![2; 2] }
+    qm_protocol::Announced { slot: Slot(slot), prices, ages: vec![2; 2], turn: Default::default() }
 }
 
 /// One with no outcomes.

@@ -20,7 +20,7 @@ pub struct ParentRequest {
     pub id: String,
     /// One for each asset. Nothing is bought until every sale has filled.
     pub legs: Vec<LegRequest>,
-    /// For how many slots it works. What is left then is not sent.
+    /// For how many slots that trade it works. What is left then is not sent.
     #[serde(default = "usual_slots", deserialize_with = "crate::numeral::whole")]
     #[schema(default = 60)]
     pub slots: u32,

@@ -78,7 +78,7 @@ pub struct Standing {
     pub offer: Offer,
     /// Why that is nothing.
     pub withheld: Option<String>,
-    /// Whether that is only because the last packet's quotes take up its cap. Their report usually comes before the next packet goes.
+    /// Whether that is only because the last packet's quotes take up its cap, or the venue does not trade in the slot.
     #[serde(default)]
     pub waits: bool,
     /// Each reason why a side or a band has less than the rule asks for.

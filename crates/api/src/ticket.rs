@@ -38,7 +38,7 @@ pub struct OrderRequest {
     // Gives an order that did not fill more tries, with no risk of a second fill. Zero by default, as with it an order
     // can trade later than it was meant to. Set it if a later fill will do. See journal/the-order-desk.md.
     /// For how many slots after its first it may try again, not counting up to 128 that go to the account's other orders. It
-    /// still fills at most once.
+    /// still fills at most once. If the venue trades in only some slots at its first try, only those count.
     #[serde(default, deserialize_with = "crate::numeral::whole")]
     pub retry_slots: u32,
 }
@@ -102,6 +102,8 @@ pub struct Ticket {
     pub slot: u64,
     /// The slot of its latest known try. Once it has ended, that of the try which its reason and its proof are about.
     pub try_slot: u64,
+    /// While it works at a venue that trades in only some slots: when that slot closes, in milliseconds since 1970.
+    pub due_ms: Option<u64>,
     /// The last slot in which it may try. It is fixed when the order is taken, and only a stop lowers it.
     pub last_slot: u64,
     /// Counted from 1.

@@ -23,6 +23,9 @@ pub struct Status {
     pub relays: usize,
     /// The length of a slot.
     pub slot_ms: u32,
+    /// Null while the venue trades in every slot.
+    #[serde(default)]
+    pub pace: Option<SlowPace>,
     /// How long before the next close it sends, once it knows when slots close.
     pub send_lead_ms: Option<u64>,
     /// The last slot that it sent for.
@@ -61,6 +64,19 @@ pub struct Status {
     /// The ledger has noted the last halt, pull, limits and revocation. So no restore, snapshot or standby can undo those unnoticed.
     #[serde(default)]
     pub brakes_kept: bool,
+}
+
+/// The venue trades in only some slots, and orders are held for those.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SlowPace {
+    /// It trades in one slot of so many.
+    pub every: u32,
+    /// The next that an order could be in.
+    pub next_slot: u64,
+    /// When that closes, in milliseconds since 1970.
+    pub next_ms: u64,
+    /// Too few nodes are left to make stock. Otherwise the venue is outside its hours.
+    pub is_rationed: bool,
 }
 
 /// What the account holds. The venue states one balance in each slot, so a new daemon takes a few to learn them all.

@@ -45,7 +45,7 @@ pub enum Command {
         order: Order,
         /// It goes with the order, and only the trader can read it back.
         label: Label,
-        /// The slot that it is for, or `None` for the next that the client sends for.
+        /// The slot that it is for, or `None` for the next that is expected to [trade](qm_protocol::Pace).
         slot: Option<Slot>,
     },
     /// Takes an order back, until its slot is frozen. It is answered by [`Report::Cancelled`] or [`Report::Declined`].
@@ -182,7 +182,7 @@ pub enum Report {
     /// only its word.
     Rejected(Digest, String),
     /// The references that a coming slot will be matched on, whatever the price source says from now on. Its makers may
-    /// now give their [quotes](Command::Quotes) for that slot. A trader is told before that slot can hold an order.
+    /// now give their [quotes](Command::Quotes) for that slot, if its [turn](Announced::turn) is to trade. A trader is told before that slot can hold an order.
     References(Announced),
     /// Something that an operator should look into. The client carries on.
     Trouble(Trouble),
@@ -438,6 +438,8 @@ pub enum Declined {
     Quote(#[from] QuoteError),
     #[error("the references of slot {0} have not been announced, so nobody knows its prices")]
     Unannounced(Slot),
+    #[error("the venue does not trade in slot {0}: name a slot that trades, or none")]
+    Paused(Slot),
     #[error("it is too late for slot {0}: name a later slot, or none")]
     TooLate(Slot),
     #[error("slot {0} carried cover, because the disk had not reserved it in time: check the disk")]

@@ -39,6 +39,7 @@ mod lead;
 mod lead_in;
 mod moving;
 mod outbox;
+mod pacing;
 mod path;
 mod quoting;
 mod reading;

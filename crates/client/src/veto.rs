@@ -38,7 +38,7 @@ impl Client {
         self.outbox.quotes.clear(slot, &veto.stopped_books(self.venue.genesis.limits.books().collect()));
         let may_pass = |(book, ceiling): (Book, Price)| {
             let highest = |references| self.venue.genesis.ladder.highest_bid(book, references);
-            self.announced.get(&slot).is_none_or(|references| highest(references).is_some_and(|bid| bid.0 > ceiling.0))
+            self.announced.get(&slot).is_none_or(|it| highest(&it.prices).is_some_and(|bid| bid.0 > ceiling.0))
         };
         if veto.stops_orders(slot) || veto.ceiling(slot).is_some_and(may_pass) {
             let traders = self.outbox.cancel_next().into_iter().map(|index| self.wallet.traders[index]);

@@ -119,14 +119,11 @@ impl Blotter {
         self.open.iter().filter(|open| open.sending.is_some()).map(|open| Slot(open.ticket.try_slot))
     }
 
-    /// The first from `slot` on that is in use by no order but the one at `index`.
-    pub(super) fn free_slot(&self, index: usize, mut slot: Slot) -> Slot {
+    /// The first from `slot` on that trades, and is in use by no order but the one at `index`.
+    pub(super) fn free_slot(&self, line: &Line, index: usize, slot: Slot) -> Slot {
         let mut in_use = BTreeSet::from_iter(self.slots_in_use());
         self.open.get(index).inspect(|own| _ = in_use.remove(&Slot(own.ticket.try_slot)));
-        while in_use.contains(&slot) {
-            slot = slot.next();
-        }
-        slot
+        line.trading(slot).find(|slot| !in_use.contains(slot)).unwrap_or(slot)
     }
 
     /// The end of the claims whose packets would be like such an order's.
@@ -261,7 +258,7 @@ impl Blotter {
     /// Finds the next slot for an order of this life's that has no try out, and says whether it has one.
     fn plan(&mut self, line: &mut Line, now: Time, index: usize) -> bool {
         let Open { claim, sending: Some(sending), .. } = &self.open[index] else { return false };
-        let slot = self.free_slot(index, line.first_open(now).max(claim.slots().start));
+        let slot = self.free_slot(line, index, line.first_open(now).max(claim.slots().start));
         let (end, own) = (sending.end.min(claim.window_end()), Slot(self.open[index].ticket.try_slot));
         // It gets back the slots of the tries that are ahead of it, but only once their verdicts have come.
         let turns = self.slots_in_use().filter(|&other| other != own && other < slot).count() as u64;
@@ -270,7 +267,8 @@ impl Blotter {
             self.open[index].ticket.timed_out = true;
             return false;
         }
-        if sending.is_stopped || slot.0 >= end.0 + turns || !claim.allows(slot) || line.mark.void_from.is_some() {
+        let is_over = sending.is_stopped || claim.is_spent() || slot >= claim.strides.after_tries(end, turns);
+        if is_over || !claim.allows(slot) || line.mark.void_from.is_some() {
             return false;
         }
         // An order with one try cannot wait for the last slots of an absence, which are too few for a standby to begin in.
@@ -287,6 +285,7 @@ impl Blotter {
         ticket.placed_before |= ticket.was_placed() || claim.ending.is_served();
         (ticket.state, ticket.try_slot, ticket.tries, ticket.receipts) =
             (OrderState::Queued, slot.0, claim.tries + 1, 0);
+        ticket.due_ms = line.slow_close_ms(slot);
         if claim.tries > 0 {
             ticket.reason = claim.ending.reason;
             ticket.reference = claim.ending.reference.map(|price| line.listing.cash(price.0));
@@ -369,7 +368,8 @@ impl Keeper for Blotter {
                 Declined::Stalled(slot)
                 | Declined::Displaced(slot)
                 | Declined::Unanswered(slot)
-                | Declined::Unannounced(slot),
+                | Declined::Unannounced(slot)
+                | Declined::Paused(slot),
             ) => self.out_in(slot).into_iter().for_each(Open::hold_back),
             Report::Declined(_, Declined::TooLate(slot)) => {
                 // Once the client has the order, it may be the calling back that came too late.

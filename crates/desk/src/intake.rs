@@ -2,7 +2,7 @@
 
 use qm_account::label;
 use qm_account::line::{IN_DOUBT, LOST_IDS, Line};
-use qm_account::mark::claim::{Claim, Fact};
+use qm_account::mark::claim::{Claim, Fact, Strides};
 use qm_api::{Code, MAX_RETRY_SLOTS, OrderRequest, Problem, Ticket};
 use qm_market::{Order, Price, Slot};
 use qm_primitives::Time;
@@ -19,7 +19,7 @@ pub const MAX_WORKING: usize = 32;
 const SPARE_SLOTS: u64 = 1;
 /// An order has this many more slots if it must hear of a verdict before it goes, as that may be late.
 const VERDICT_SLOTS: u64 = 4;
-/// An order whose first try would not be within this many slots is refused.
+/// An order whose first try would not be within this many slots that trade is refused.
 pub const MAX_WAIT_SLOTS: u64 = 48;
 const UNREAD: &str = "the records have no order with that id, but they may be a backup, and the daemon has yet to read slots from \
     before its start or from an absence. If it was sent before, it may have filled: do not replace it, and ask again";
@@ -128,22 +128,28 @@ impl Blotter {
         request.retry_slots = asked_slots.min(slots_left);
         let label = label::of(&request.id).with_mark(session.as_deref().map_or(0, label::session_mark));
         let start = first.max(self.twins_end(order, label));
-        let slot = self.free_slot(index, start);
-        if slot.0 >= first.0 + MAX_WAIT_SLOTS {
+        let slot = self.free_slot(line, index, start);
+        if line.trading(first).nth(MAX_WAIT_SLOTS as usize).is_some_and(|too_late| slot >= too_late) {
             return Err(Code::TooMany.because(
                 "an earlier order has these very terms, and an id that a packet cannot tell from this one: give this order \
                  another id. Nothing was sent",
             ));
         }
         if last.is_some_and(|last| slot > last) {
-            let advice =
-                format!("other orders have the slots before {slot}, and it ends before that. Nothing was sent");
-            return Err(Code::TooMany.because(advice));
+            let is_paced = slot > first && line.trading(first).next() == Some(slot);
+            let why = if is_paced { "the venue next trades in slot" } else { "other orders have the slots before" };
+            return Err(Code::TooMany.because(format!("{why} {slot}, and it ends before that. Nothing was sent")));
         }
         let spare = SPARE_SLOTS + if replaced.is_some() { VERDICT_SLOTS } else { 0 };
-        let end = Slot(slot.0 + u64::from(request.retry_slots) + spare + 1);
+        let (pace, tries) = (line.pace(), u64::from(request.retry_slots) + spare);
+        let end = Strides { tries: pace.stride(slot), patience: 1 }.after_tries(slot, tries).next();
+        // One that expires is not kept waiting by what comes after that.
+        let working =
+            slot..last.map_or(end, |last| end.min(last.next())).min(Slot(slot.0 + u64::from(MAX_RETRY_SLOTS)));
+        let strides = Strides { tries: pace.stride(slot), patience: pace.slowest(working) };
         let taken = line.mark.next.unwrap_or_default();
-        let claim = Claim::new(line.number(), order, label, request.retry_slots, taken, start..end, slot);
+        let claim =
+            Claim::new(line.number(), order, label, request.retry_slots, taken, start..end, slot).with_strides(strides);
         let claim = if request.retry_slots > 0 { claim.with_room_for_turns() } else { claim };
         let deadline = line.uptime + line.span(end.0 - first.0 + line.reach_slots);
         let follows = replaced.map(|at| self.open[at].claim.number);

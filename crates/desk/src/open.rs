@@ -221,6 +221,7 @@ impl Open {
             self.retired = Some(retired::retire(line, &ticket.id, Retirement::Cancelled));
         }
         self.claim.close();
+        ticket.due_ms = None;
         (ticket.state, ticket.try_slot, ticket.tries) = (state, ending.slot.0, self.claim.tries.max(1));
         (ticket.slot, ticket.reason, ticket.receipts) = (slot.0, ending.reason, ending.receipts);
         [ticket.price, ticket.reference] = [ending.price, ending.reference].map(|it| Some(line.listing.cash(it?.0)));
@@ -281,6 +282,7 @@ pub fn new_ticket(line: &Line, now: Time, id: String, claim: &Claim, retry_slots
         state: OrderState::Queued,
         slot: claim.ending.slot.0,
         try_slot: claim.ending.slot.0,
+        due_ms: line.slow_close_ms(claim.ending.slot),
         last_slot: claim.slots().end.0 - 1,
         tries: 1,
         receipts: 0,

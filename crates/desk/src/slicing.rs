@@ -273,9 +273,12 @@ impl Blotter {
             slice: terms.largest_slice(&line.listing),
             out: None,
         });
+        // A slice must expire within the most slots that any order may take.
+        let latest = Slot(first.0 + u64::from(qm_api::MAX_RETRY_SLOTS) - 2);
+        let last = line.trading(first).take(request.slots as usize).take_while(|&slot| slot <= latest).last();
         let mut plan = Plan {
             user: user.into(),
-            slots: line.mark.next.unwrap_or_default()..=Slot(first.0 + u64::from(request.slots) - 1),
+            slots: line.mark.next.unwrap_or_default()..=last.unwrap_or(first),
             legs: legs.collect(),
             state: ParentState::Working,
             stop: None,

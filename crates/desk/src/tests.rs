@@ -15,6 +15,7 @@ use super::*;
 mod controls;
 mod holds;
 mod ids;
+mod pace;
 mod parents;
 mod restores;
 mod standing;

@@ -314,12 +314,13 @@ fn explain(ticket: &Ticket, what: char, status: char) -> String {
         Some(Proof::Unchecked) => "; the proof could not be checked",
         Some(Proof::Pending) | None => "",
     };
+    let queued = || ticket.due_ms.map_or("queued".into(), |ms| format!("queued until {}", timestamp(Time(1000 * ms))));
     match (status, ticket.reason) {
-        _ if what == PENDING_NEW => "queued".into(),
+        _ if what == PENDING_NEW => queued(),
         _ if what == NEW => "placed".into(),
         _ if ticket.state == OrderState::Unknown => "the answer is late. It may have filled: do not replace it".into(),
         _ if ticket.state == OrderState::Void => VOID.into(),
-        (PENDING_NEW, _) => "queued".into(),
+        (PENDING_NEW, _) => queued(),
         (PENDING_CANCEL | PENDING_REPLACE, _) => "a try that has gone may still fill".into(),
         (NEW, _) if ticket.state == OrderState::Queued => "queued, after a try that was placed".into(),
         (NEW, _) => "placed".into(),

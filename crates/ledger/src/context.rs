@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_primitives::{NodeId, NodeSet, Time, VerifyingKey};
-use qm_protocol::{Bulletin, Epoch, Terms, Venue};
+use qm_protocol::{Bulletin, Epoch, SetBack, Terms, Venue};
 
 use crate::registry::Registry;
 use crate::{Attempt, Instructed, OpenJob, SettledTransfer};
@@ -17,6 +17,7 @@ pub(crate) struct Context<'a> {
     pub venue: &'a Venue,
     pub height: u64,
     pub time: Time,
+    pub set_back: SetBack,
     pub registry: &'a Registry,
 }
 

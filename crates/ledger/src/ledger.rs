@@ -209,6 +209,10 @@ impl Ledger {
     }
 
     pub(crate) fn record_seal(&mut self, seal: &Seal) {
+        self.spend_budget();
+        // A slot can be sealed unannounced, and its attempt and its verdict must agree all the same.
+        let pace = self.cx().pace();
+        self.state.registry.turns.fix(&pace, seal.slot);
         self.state.lineage.witness(seal.nodes());
         let (cx, safety, accountability, out) = self.parts();
         safety.record_seal(cx, seal, out);
@@ -236,6 +240,7 @@ impl Ledger {
             self.advance_epochs();
         }
         self.skip_outage();
+        self.end_rationing();
         let held_back = self.held_back();
         let (cx, safety, _, out) = self.parts();
         safety.cancel_unwanted(cx);
@@ -246,11 +251,13 @@ impl Ledger {
 
     fn announce_references(&mut self) {
         if let Some(schedule) = self.state.registry.schedule() {
+            let pace = self.cx().pace();
             let State { registry, safety, time, .. } = &mut self.state;
             // A late seal must not cost the makers their quotes in a later slot, so it is waited for only so long.
             let waited_for = schedule.open_slot(*time - schedule.slot_length() / 2).max(safety.next_seal());
             let slots = safety.next_seal()..Slot(waited_for.0 + ANNOUNCED_AHEAD);
-            registry.references.announce(&self.venue, slots, &registry.measures.halted, &mut self.effects);
+            let fix_turn = |slot| registry.turns.fix(&pace, slot);
+            registry.references.announce(&self.venue, slots, &registry.measures.halted, fix_turn, &mut self.effects);
             self.dispatch();
         }
     }
@@ -264,6 +271,7 @@ impl Ledger {
         let State { registry, safety, .. } = &mut self.state;
         registry.end_moves(safety.next_seal(), skipped);
         let rekeyed = registry.end_notices(safety.next_seal(), skipped, |it, end| safety.has_told(it, end));
+        registry.postpone_plan(skipped);
         if !rekeyed.is_empty() {
             safety.last_words = safety.last_words.forgetting(rekeyed, safety.next_seal());
         }
@@ -280,14 +288,20 @@ impl Ledger {
             && latest.ceremony.is_complete
             && (self.schedule().is_some() || self.state.safety.has_opening_stock(self.cx(), latest.epoch))
         {
+            let horizon = Slot(next_seal.0 + u64::from(self.venue.genesis.terms.working_slots()));
+            let (are_few, served) = (self.are_few_linked(), self.cx().served(next_seal.0..horizon.0).count());
             let State { time, registry, safety, .. } = &mut self.state;
             let mut first = safety.first_unstocked();
             // Only a routine rotation waits for the reserve's tapes to be used up.
             if registry.is_rotation_routine() {
                 let reserve = safety.reserve().count(registry.epoch_of(next_seal).epoch, false);
                 let planned = registry.plan(Slot(first.0 + reserve as u64));
-                if planned > first.max(Slot(next_seal.0 + u64::from(self.venue.genesis.terms.working_slots()))) {
+                if planned > first.max(horizon) {
                     return;
+                }
+                // Nodes that can make no stock must not lose any to a rotation that can wait.
+                if are_few && reserve > served {
+                    return registry.postpone_plan(first.max(horizon).next().0 - planned.0);
                 }
                 first = first.max(planned);
             }
@@ -327,20 +341,22 @@ impl Ledger {
         safety.prune(cx);
         accountability.prune(cx, safety);
         let State { registry, safety, .. } = &mut self.state;
+        registry.turns.prune(safety.next_verdict());
         registry.prune_transfers(|| safety.undoable_from());
         let in_use = self.epochs_in_use().map(|record| record.epoch).collect();
         self.state.registry.prune_epochs(&in_use, &self.state.accountability.epochs_named());
     }
 
     pub(crate) fn cx(&self) -> Context<'_> {
-        Context { venue: &self.venue, height: self.state.height, time: self.state.time, registry: &self.state.registry }
+        let State { height, time, set_back, ref registry, .. } = self.state;
+        Context { venue: &self.venue, height, time, set_back, registry }
     }
 
     /// The parts that read the registry, and where they leave their effects.
     pub(crate) fn parts(&mut self) -> (Context<'_>, &mut Safety, &mut Accountability, &mut Vec<Effect>) {
-        let State { height, time, registry, safety, accountability, .. } = &mut self.state;
+        let State { height, time, set_back, registry, safety, accountability, .. } = &mut self.state;
         (
-            Context { venue: &self.venue, height: *height, time: *time, registry },
+            Context { venue: &self.venue, height: *height, time: *time, set_back: *set_back, registry },
             safety,
             accountability,
             &mut self.effects,

@@ -34,6 +34,31 @@ impl Ledger {
         self.state.registry.schedule().map(|schedule| Schedule { set_back: self.state.set_back, ..schedule })
     }
 
+    /// Which slots will trade, unless an outage begins or ends.
+    pub fn pace(&self) -> qm_protocol::Pace {
+        self.cx().pace()
+    }
+
+    /// What the venue is to do in a slot that has no verdict.
+    pub fn turn(&self, slot: Slot) -> qm_protocol::Turn {
+        self.cx().turn(slot)
+    }
+
+    /// The last slot that was to trade and has its verdict, if it served no order, and why.
+    pub fn refusing(&self) -> Option<(Slot, qm_protocol::Refusal)> {
+        self.state.safety.refusing
+    }
+
+    /// The slots from this one on that will need a tape and a sheet.
+    pub fn served_from(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        self.cx().served(slot.0..u64::MAX)
+    }
+
+    /// How many tapes, and how many sheets, a full working stock has at the present pace.
+    pub fn working_level(&self) -> usize {
+        self.state.safety.served_ahead(self.cx(), self.venue.genesis.terms.working_slots() as usize)
+    }
+
     /// The fewest traders among whom orders are served in `slot`, which must not yet have its verdict.
     pub fn floor_of(&self, slot: Slot) -> u32 {
         self.state.registry.floor_of(slot)

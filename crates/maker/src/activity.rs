@@ -26,7 +26,7 @@ pub struct Activity {
     pub symbol: String,
     /// The first slot that is counted.
     pub first_slot: u64,
-    /// The slots with a verdict in which it had a rule.
+    /// The slots with a verdict in which it had a rule, and the venue was to trade.
     pub slots: u64,
     /// Those in which a bid was live.
     pub bid_slots: u64,
@@ -122,7 +122,7 @@ fn fate(asset: Asset, side: Side, intent: Option<&str>, settled: &Settled) -> Op
     let own = settled.makers.first();
     let is_quoted = own.and_then(|own| own.quotes.as_deref()).is_some_and(|quotes| fills(asset, side, quotes) > 0);
     let is_short = own.is_some_and(|own| own.short.contains(&Book { asset, side, band: 0 }.maker_pays()));
-    if !is_quoted && intent.is_none() {
+    if !is_quoted && intent.is_none() || settled.verdict.refusal() == Some(qm_protocol::Refusal::Paused) {
         return None;
     }
     Some(if let Some(refusal) = settled.verdict.refusal() {

@@ -17,7 +17,7 @@ use qm_api::{Event, Fill, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, S
 use qm_client::{Command, MakerOutcome, Recalled, Report, Settled};
 use qm_market::{Asset, MAX_ASSETS, MakerId, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
-use qm_protocol::Announced;
+use qm_protocol::{Announced, Refusal, Service};
 use qm_store::{Entry, StoreError};
 
 use super::activity::{Activity, ActivityLog};
@@ -31,6 +31,7 @@ const FILLS_IN_A_READ: usize = 1000;
 const STOPPED: &str =
     "a streamed rule has stopped it, by lapsing or by having no fills: send another to quote it again";
 const PULLED: &str = "the quotes were pulled";
+const PAUSED: &str = "the venue does not trade in this slot";
 const UNANNOUNCED: &str = "the slot's references have not come";
 
 /// What is worth an event: the halt and the pulls; each rule, whether it is streamed, why it is withheld and whether it is in
@@ -343,6 +344,7 @@ impl Quoter {
         let is_fresh = announced.ages[asset.index()] <= rule.max_age;
         require(is_fresh, "its reference is older than max_reference_age_slots")?;
         rule.check_own_prices(listing, &announced.prices)?;
+        require(announced.turn.service == Service::Trading, PAUSED)?;
         let held = position.held(line);
         require(held.is_some() || rule.spec.inventory.is_none(), "the venue has not yet stated its inventory")
     }
@@ -355,14 +357,16 @@ impl Quoter {
             // A restart loses the rule that stopped an asset, and the file may have none for it.
             let stop = position.is_stopped(stops).then(|| Rule::stop(position.asset, &line.listing));
             let (rule, own_reason) = (position.rule().or(stop.as_ref())?, position.withheld.as_deref());
-            let withheld = own_reason.filter(|&why| why != UNANNOUNCED).or(cut_off.as_deref()).or(own_reason);
+            let withheld =
+                own_reason.filter(|&why| why != UNANNOUNCED && why != PAUSED).or(cut_off.as_deref()).or(own_reason);
             Some(Standing {
                 rule: rule.spec.clone(),
                 lapses: position.streamed.as_ref().filter(|(_, lapses)| *lapses != NEVER).map(|(_, lapses)| lapses.0),
                 stopped: position.is_stopped(stops),
                 offer: rule.offer(&line.listing, &references, position.held(line), quotes.unwrap_or_default()),
                 withheld: withheld.map(str::to_owned),
-                waits: cut_off.is_none() && slot.is_some_and(|slot| position.waits(slot)),
+                waits: cut_off.is_none()
+                    && (own_reason == Some(PAUSED) || slot.is_some_and(|slot| position.waits(slot))),
                 reduced: position.cuts.iter().map(|(_, why)| why.clone()).collect(),
                 in_force: position.in_force && cut_off.is_none(),
             })
@@ -491,7 +495,9 @@ impl Quoter {
         // A predecessor of formats 1 to 3 told of a slot's trades in its own result.
         let traded_on = before.as_ref().map(|(_, quotes)| &quotes[..]).or((made_in == slot).then_some(quotes));
         for position in &mut self.positions {
-            position.in_force = position.since <= slot && is_quoted(position.asset, quotes);
+            if settled.verdict.refusal() != Some(Refusal::Paused) {
+                position.in_force = position.since <= slot && is_quoted(position.asset, quotes);
+            }
             position.judge_caps(line, made_in, traded_on.unwrap_or_default());
         }
         let needs = line.listing.ladder.standing_needs(&line.listing.limits, references, quotes);

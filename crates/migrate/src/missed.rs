@@ -117,6 +117,7 @@ impl MissedResult {
     fn recalled(self, account: Account) -> Recalled {
         let verdict = Verdict::Result {
             references: Announced {
+                turn: Default::default(),
                 slot: self.slot,
                 prices: self.references.iter().copied().collect(),
                 ages: Vec::new(),

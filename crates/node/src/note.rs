@@ -41,7 +41,7 @@ pub struct Status {
     pub answering: usize,
     /// The sealed slots for which the ledger has neither its receipt nor its excuse.
     pub receipts_owed: u64,
-    /// Whether the last verdict was a refusal.
+    /// Whether the last slot that was to trade was refused.
     pub is_refusing: bool,
     /// The slots for which the worst three of the nodes that answer have stock.
     pub stock: usize,

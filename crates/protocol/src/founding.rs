@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::estate::FORMAT;
 use crate::secrets::derive;
-use crate::{AccountKeys, Audits, Build, Endpoint, Genesis, Secrets, Terms};
+use crate::{AccountKeys, Audits, Build, Endpoint, Genesis, Pacing, Secrets, Terms};
 
 /// A genesis file without its keys.
 #[derive(Clone, Debug)]
@@ -26,6 +26,8 @@ pub struct Blueprint {
     pub proof: Params,
     /// The ledger's deadlines and penalties.
     pub terms: Terms,
+    /// When it serves only some slots.
+    pub pacing: Pacing,
     /// How many auditors it has.
     pub auditors: usize,
     /// Where each node listens.
@@ -54,6 +56,7 @@ impl Blueprint {
             shape,
             proof,
             terms: Terms::new(1000),
+            pacing: Pacing::default(),
             auditors: 1,
             nodes: std::array::from_fn(|i| format!("node{i}:1")),
             validators: names("validator", 4),
@@ -99,6 +102,7 @@ impl Blueprint {
             conclusion: Default::default(),
             build: Build::default(),
             audits: Some(audits),
+            pacing: self.pacing,
         }
     }
 }

@@ -14,7 +14,7 @@ use qm_proof::Params;
 use serde::{Deserialize, Serialize};
 
 use crate::estate::Estate;
-use crate::{Audits, Conclusion, json};
+use crate::{Audits, Conclusion, Pacing, json};
 
 /// Everything that is fixed when a venue is set up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -71,6 +71,10 @@ pub struct Genesis {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(serialize_with = "Audits::serialize_last")]
     pub audits: Option<Audits>,
+    /// When it serves only some slots.
+    #[serde(default, skip_serializing_if = "Pacing::is_full")]
+    #[borsh(serialize_with = "Pacing::serialize_last")]
+    pub pacing: Pacing,
 }
 
 /// The identity key that signs [decrees](crate::Decree).
@@ -110,7 +114,7 @@ pub struct Terms {
     pub challenge_slots: u32,
     /// Slot 0 starts once this many tapes and sheets are in stock.
     pub opening_stock_slots: u32,
-    /// For how many slots three or four nodes can go on alone, also after an outage.
+    /// How many slots three or four nodes can serve alone, also after an outage.
     pub stock_slots: u32,
     /// A slot with fewer traders in it serves no order, so that nobody can be singled out. The custodian may change it.
     pub floor_traders: u32,

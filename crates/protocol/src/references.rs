@@ -12,6 +12,8 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Asset, MAX_ASSETS, PRICE_BOUND, Price, ReferencePrices, Slot};
 
+use crate::Turn;
+
 /// A slot's references are fixed when the slot this many before it is sealed, or is half a slot late. Makers send half
 /// a slot before the close, so they go without only if the ledger stalls for over a slot.
 pub const ANNOUNCED_AHEAD: u64 = 2;
@@ -30,6 +32,8 @@ pub struct Announced {
     pub prices: ReferencePrices,
     /// For each asset, how many slots before this one its price was seen.
     pub ages: Vec<u32>,
+    /// Whether the slot trades at all.
+    pub turn: Turn,
 }
 
 impl Announced {
@@ -46,7 +50,7 @@ impl Announced {
 /// Every client is sent two in each slot.
 impl BorshSerialize for Announced {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.slot, self.ages.len() as u16).serialize(writer)?;
+        (self.slot, self.turn, self.ages.len() as u16).serialize(writer)?;
         for (price, age) in self.by_asset() {
             (age.min(LONG_AGE) * PRICE_BOUND + price.unwrap_or_default().0).serialize(writer)?;
             if age >= LONG_AGE {
@@ -59,7 +63,7 @@ impl BorshSerialize for Announced {
 
 impl BorshDeserialize for Announced {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (slot, assets) = <(Slot, u16)>::deserialize_reader(reader)?;
+        let (slot, turn, assets) = <(Slot, Turn, u16)>::deserialize_reader(reader)?;
         if usize::from(assets) > MAX_ASSETS {
             return Err(io::Error::other("there are too many references"));
         }
@@ -70,7 +74,7 @@ impl BorshDeserialize for Announced {
             Ok((Some(Price(packed % PRICE_BOUND)), age))
         };
         let (prices, ages): (Vec<_>, _) = (0..assets).map(read_one).collect::<io::Result<_>>()?;
-        Ok(Self { slot, prices: prices.into_iter().collect(), ages })
+        Ok(Self { slot, prices: prices.into_iter().collect(), ages, turn })
     }
 }
 
@@ -81,8 +85,9 @@ mod tests {
     #[test]
     fn a_recent_price_and_its_age_take_four_bytes_and_any_age_is_exact() {
         let prices = ReferencePrices::from_iter([Some(Price(PRICE_BOUND - 1)), None, Some(Price(1))]);
-        for (ages, bytes) in [([62, 0, 2], 22), ([63, 64, u32::MAX], 34)] {
-            let announced = Announced { slot: Slot(7), prices: prices.clone(), ages: ages.into() };
+        for (ages, bytes) in [([62, 0, 2], 24), ([63, 64, u32::MAX], 36)] {
+            let announced =
+                Announced { slot: Slot(7), prices: prices.clone(), ages: ages.into(), turn: Turn::default() };
             let encoded = borsh::to_vec(&announced).unwrap();
             assert_eq!((encoded.len(), borsh::from_slice::<Announced>(&encoded).unwrap()), (bytes, announced));
         }

@@ -5,7 +5,7 @@ use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_mpc::{JobId, Reveal};
 use qm_primitives::{Digest, NodeId, Pages, Signature, Statement, Words, encode};
 
-use crate::{Announced, Epoch};
+use crate::{Announced, Epoch, Service};
 
 /// What came of one attempt. A node has the new state on disk before it signs this.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,7 +76,8 @@ pub enum Verdict {
         pad: crate::Pad,
         /// The accounts that took part. Only with a spare's pad can they be fewer than in an earlier result.
         roster: crate::Roster,
-        /// The slot was run with no packets, for its transfers alone. Every order in it is refused.
+        /// The slot was run with no packets, as too few traders were in it, or it was [for clearing](Service::Clearing).
+        /// Every order in it is refused.
         below_floor: bool,
         /// The Merkle root of the packets that were in the slot.
         packets: Digest,
@@ -108,6 +109,9 @@ impl Verdict {
     /// Why the slot served no order, if it served none.
     pub fn refusal(&self) -> Option<Refusal> {
         match *self {
+            Self::Result { below_floor: true, ref references, .. } if references.turn.service != Service::Trading => {
+                Some(Refusal::Paused)
+            }
             Self::Result { below_floor, .. } => below_floor.then_some(Refusal::BelowFloor),
             Self::Refused(refusal) => Some(refusal),
         }
@@ -157,4 +161,7 @@ pub enum Refusal {
     /// Nodes took no packets, so that history which no archive has would not fill the servers' disks.
     #[error("the servers have no room for history that no archive has")]
     NoRoom,
+    /// It was [announced](crate::Turn) as one that does not trade.
+    #[error("the venue was trading in only some slots, and not in that one")]
+    Paused,
 }

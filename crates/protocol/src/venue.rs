@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use qm_circuit::Circuit;
 use qm_market::{Account, Holding, LimitsError, MakerId, TraderId};
@@ -12,7 +13,7 @@ use qm_proof::Setting;
 use rayon::prelude::*;
 
 use crate::estate::FORMAT;
-use crate::{AccountKeys, Audits, Endpoint, Genesis, TableLayout, Task, Terms};
+use crate::{AccountKeys, Audits, CalendarError, Endpoint, Genesis, Hours, LONGEST_PAUSE, TableLayout, Task, Terms};
 
 /// A checked genesis file, and what follows from it.
 #[derive(Debug)]
@@ -23,6 +24,8 @@ pub struct Venue {
     pub id: Digest,
     /// The meaning of the circuit's words.
     pub matching: Matching,
+    /// Its calendar, and the stride while that is closed.
+    pub(crate) hours: Option<(Arc<Hours>, u32)>,
     circuit: OnceLock<Arc<Circuit>>,
     first_circuit: OnceLock<Arc<Circuit>>,
 }
@@ -41,6 +44,8 @@ pub enum GenesisError {
     Format(u32),
     #[error("limits: {0}")]
     Limits(#[from] LimitsError),
+    #[error("pace.{0}")]
+    Calendar(#[from] CalendarError),
     #[error("{0}")]
     Field(&'static str),
     #[error("the address {0:?} is not host:port")]
@@ -105,12 +110,23 @@ impl Genesis {
         self.nodes.iter().map(|node| &node.endpoint).chain(&self.validators).chain(&self.relays)
     }
 
+    fn hours(&self) -> Result<Option<(Arc<Hours>, u32)>, GenesisError> {
+        let Some(calendar) = &self.pacing.calendar else { return Ok(None) };
+        let gap = Duration::from_millis(calendar.closed_every_ms.into());
+        need(
+            gap > self.terms.span(2) && gap <= LONGEST_PAUSE,
+            "pace.closed_every: over two slots, and at most an hour",
+        )?;
+        Ok(Some((Arc::new(Hours::new(calendar)?), self.stride(gap))))
+    }
+
     fn check(&self) -> Result<(), GenesisError> {
         if self.format != FORMAT {
             return Err(GenesisError::Format(self.format));
         }
         self.limits.validate()?;
         self.terms.check()?;
+        need(self.pacing.outage_seconds != Some(0), "pace.outage: at least a second")?;
         let audits = self.audits.as_ref().ok_or(GenesisError::Field("audits: it must say who audits the venue"))?;
         need(audits.auditors.len() <= Audits::MOST_AUDITORS, "audits.auditors: at most two")?;
         need(
@@ -184,7 +200,7 @@ impl Venue {
         let matching = Matching::new(genesis.shape, genesis.limits, genesis.ladder.clone())?;
         genesis.check_predecessor(&matching)?;
         let (circuit, first_circuit) = Default::default();
-        Ok(Self { id: genesis.id(), genesis, matching, circuit, first_circuit })
+        Ok(Self { id: genesis.id(), hours: genesis.hours()?, genesis, matching, circuit, first_circuit })
     }
 
     /// Reads a genesis file for a real process, which refuses weak proofs.

@@ -36,6 +36,8 @@ pub struct Plan {
     pub stock_slots: u32,
     /// The tolerance, if it is not the usual one. Silence is fined after five times that, and two beats.
     pub tolerance_slots: Option<u32>,
+    /// When the venue serves only some slots. A run starts at 08:00 UTC on a Friday, and slot 0 closes a few seconds later.
+    pub pacing: qm_protocol::Pacing,
     /// The network.
     pub weather: Weather,
     // Off in a calm plan. `--costs` in examples/simulate.rs has its gain, why it is off and when to turn it on. See
@@ -197,6 +199,7 @@ impl Plan {
             slots,
             stock_slots: 4,
             tolerance_slots: None,
+            pacing: Default::default(),
             weather: Weather::FAIR,
             costs: None,
             demand: Demand::Mixed,

@@ -25,6 +25,8 @@ use crate::{Broken, Fault, Harm, JobHistory, Plan, Role};
 pub struct Record {
     /// Every slot that has been given a spare sheet.
     pub spares: BTreeMap<Slot, qm_protocol::Spare>,
+    /// What was announced of each slot's place in the pace.
+    pub turns: BTreeMap<Slot, qm_protocol::Turn>,
     /// What was run.
     pub plan: Plan,
     /// An observer's ledger, which is given each block the moment that it is final.
@@ -186,6 +188,7 @@ impl Record {
             asked,
             quoted: BTreeMap::new(),
             spares: BTreeMap::new(),
+            turns: BTreeMap::new(),
             reports,
             halts,
             on_the_wire,
@@ -230,6 +233,7 @@ impl Record {
                     self.usable.push(self.ledger.usable_stock().slots());
                 }
                 Bulletin::Proved { slot, .. } => self.proved.push(slot),
+                Bulletin::References(announced) => _ = self.turns.insert(announced.slot, announced.turn),
                 Bulletin::Spare(spare) => _ = self.spares.insert(spare.slot, spare),
                 Bulletin::Demanded(..) => self.demands += 1,
                 Bulletin::Absent(slot, node, _) => _ = self.absences.insert((node, slot)),
@@ -237,6 +241,11 @@ impl Record {
                 _ => {}
             }
         }
+    }
+
+    /// What the venue was to do in a slot.
+    pub fn service(&self, slot: Slot) -> qm_protocol::Service {
+        self.turns.get(&slot).copied().unwrap_or_default().service
     }
 
     pub(crate) fn first_slot(&self) -> Slot {

@@ -222,8 +222,12 @@ impl Run {
                 decree.into_iter().for_each(|decree| self.command(Role::Feed, decree));
             }
             Cue::Orders(slot) => {
-                for (trader, order) in self.flow.orders(self.record.plan.demand, slot) {
-                    self.record.asked.insert((slot, trader), order);
+                // As at a desk, an order is held for the next slot that trades, unless its trader has one there. A client
+                // that has started again meanwhile is given it again.
+                let (orders, slot) =
+                    (self.flow.orders(self.record.plan.demand, slot), self.record.ledger.pace().next_trading(slot));
+                for (trader, order) in orders {
+                    let order = *self.record.asked.entry((slot, trader)).or_insert(order);
                     self.command(
                         Role::of(trader),
                         Command::Order { trader, order, label: Label::default(), slot: Some(slot) },

@@ -34,11 +34,13 @@ pub(crate) fn news(bulletin: &Bulletin) -> Option<String> {
 }
 
 impl Record {
-    /// One character for each slot: a dot for a result, a comma for one below the floor, or the initial of the reason for a refusal.
+    /// One character for each slot: a dot for a result, a comma for one that read no packet, a line for a pause, or the
+    /// initial of the reason for another refusal.
     pub fn strip(&self) -> String {
         let mark = |(_, verdict): &(Slot, Verdict)| match verdict {
             Verdict::Result { below_floor: true, .. } => ',',
             Verdict::Result { .. } => '.',
+            Verdict::Refused(qm_protocol::Refusal::Paused) => '_',
             Verdict::Refused(why) => format!("{why:?}").chars().next().unwrap_or('?'),
         };
         self.verdicts.iter().map(mark).collect()

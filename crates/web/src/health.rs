@@ -5,7 +5,7 @@ use std::time::Duration;
 use qm_api::Listing;
 use qm_ledger::{Bond, Ledger};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet};
-use qm_protocol::{Refusal, Verdict};
+use qm_protocol::Refusal;
 use serde::Serialize;
 
 /// Something that an operator should see to.
@@ -37,8 +37,8 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
         raise("SeatChanging", true, format!("{seat} and its keys are going to a new operator, at {address}"));
     }
     let Some(last) = ledger.slots().rev().find(|record| record.verdict.is_some()) else { return alarms };
-    if let Some(why) = last.verdict.as_ref().and_then(Verdict::refusal) {
-        raise("SlotsRefused", true, format!("slot {} served no order, as {why}", last.slot));
+    if let Some((slot, why)) = ledger.refusing() {
+        raise("SlotsRefused", true, format!("slot {slot} served no order, as {why}"));
     }
     let (floor, connected) = (ledger.floor_of(ledger.next_seal()), connected(ledger));
     let detail = format!("relays could narrow the {connected} traders who are connected down to {floor}");

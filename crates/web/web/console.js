@@ -77,7 +77,7 @@ function traffic(view, last) {
 }
 
 function slots(view) {
-  const verdict = (row) => (row.refused ? pill("bad", `refused: ${row.refused}`)
+  const verdict = (row) => (row.paused ? pill("faint", "paused") : row.refused ? pill("bad", `refused: ${row.refused}`)
     : row.proved_ms != null ? pill("good", "proved") : row.final_ms != null ? pill("other", "settled") : pill("faint", "sealed"));
   const cells = (row) => [
     grouped(row.slot), verdict(row), grouped(row.packets), `${row.receipts.length} of ${view.nodes.length}`, row.crew.length || "–",

@@ -46,7 +46,9 @@ export function say(id, text) {
 
 // The worst comes first, and hides none of the others.
 export function showNotices(status) {
-  const notices = [status.halted, status.new_key, status.alarm && `Alarm: ${status.alarm}`, status.desk_halt, status.trouble, ...(status.restrictions ?? [])];
+  const cause = status.pace?.is_rationed ? "has too few nodes" : "is outside its hours";
+  const pace = status.pace && `The venue ${cause}, and trades in one slot of ${status.pace.every}: next at ${new Date(status.pace.next_ms).toLocaleTimeString()}`;
+  const notices = [status.halted, status.new_key, status.alarm && `Alarm: ${status.alarm}`, status.desk_halt, status.trouble, ...(status.restrictions ?? []), pace];
   say("notice", [...new Set(notices.filter(Boolean))].join("\n"));
 }
 

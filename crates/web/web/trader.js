@@ -268,6 +268,7 @@ function outcome(order) {
   if (order.state === "void") return "any fill that it had was undone when the venue was halted";
   if (order.state === "unknown" || order.state === "lost") return `${order.stopped ? "stopped, but " : ""}it may have filled: do not replace it`;
   if (order.stopped) return "stopped, but its last try may still fill";
+  if (order.state === "queued" && order.due_ms) return `held until ${new Date(order.due_ms).toLocaleTimeString()}`;
   if (order.tries > 1) return `try ${order.tries}, as ${order.why}`;
   return order.why ?? (order.receipts ? `${order.receipts} receipts` : "");
 }

@@ -36,7 +36,9 @@ impl Line {
         self.hear_word(keeper, report);
         keeper.hear(self, now, report);
         match report {
-            Report::Settled(settled) if settled.verdict.references().is_some() => {
+            Report::Settled(settled)
+                if matches!(settled.verdict, Verdict::Result { .. } | Verdict::Refused(Refusal::Paused)) =>
+            {
                 self.events.extend(self.quotes().ok().map(Event::Quotes));
             }
             Report::Missing(slots) if self.mark.next < Some(slots.end) => {
@@ -117,7 +119,9 @@ impl Line {
 
     fn note_verdict(&mut self, settled: &Settled) {
         if settled.slot >= self.heard {
-            (self.heard, self.is_refused) = (settled.slot.next(), settled.verdict.refusal().is_some());
+            let refusal = settled.verdict.refusal();
+            self.heard = settled.slot.next();
+            self.is_refused = if refusal == Some(Refusal::Paused) { self.is_refused } else { refusal.is_some() };
         }
         self.mark.outage_from = match settled.verdict {
             Verdict::Refused(Refusal::Outage) => self.mark.outage_from.or(self.mark.next),
@@ -193,12 +197,21 @@ impl Line {
                 self.status.settled = Some(settled.slot.0);
                 self.note_verdict(settled);
                 self.mark.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
+                let of_a_pause = self
+                    .announced
+                    .remove(&settled.slot)
+                    .filter(|_| settled.verdict == Verdict::Refused(Refusal::Paused));
                 self.announced = self.announced.split_off(&settled.slot.next());
-                if let Some(announced) = settled.verdict.announced() {
+                if let Some(announced) = settled.verdict.announced().or(of_a_pause.as_ref()) {
                     (self.references, self.references_at) = (Some((settled.slot, announced.current())), self.uptime);
                 }
             }
-            Report::References(announced) => _ = self.announced.insert(announced.slot, announced.clone()),
+            Report::References(announced) => {
+                if announced.slot >= self.ration.0 {
+                    self.ration = (announced.slot, announced.turn.ration);
+                }
+                self.announced.insert(announced.slot, announced.clone());
+            }
             Report::Halted(halt) if self.mark.void_from.is_none_or(|from| halt.void_from < from) => {
                 let why = Refusal::Halted(*halt).to_string();
                 error!("{why}");

@@ -7,6 +7,9 @@
 //!
 //! An order that tries again claims room for the turns of other orders, and has a [`Window`] in which it does try.
 //!
+//! At a venue that trades in only some slots, each of those counts for as many as the [`Strides`] say. They too are fixed when the
+//! order is taken, whatever becomes of the pace.
+//!
 //! A life that starts on other records knows nothing of the claim, and may have an order with the same terms and label. But
 //! it sends none until a result has shown its [`Life`], and that ends the claim ahead of them. If it was given the same id, the order
 //! [adopts](Claim::adopt) its tries.
@@ -109,6 +112,36 @@ impl Fact {
     }
 }
 
+/// How many slots an order allows for each that trades.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Strides {
+    /// For its tries: the venue's stride at its first.
+    pub tries: u32,
+    /// For its wait between two: the longest that the venue was expected to have while it works.
+    pub patience: u32,
+}
+
+impl Default for Strides {
+    fn default() -> Self {
+        Self { tries: 1, patience: 1 }
+    }
+}
+
+impl Strides {
+    fn are_one(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// The slot by which it has had so many more tries after one in `slot`.
+    pub fn after_tries(self, slot: Slot, tries: u64) -> Slot {
+        Slot(slot.0 + tries * u64::from(self.tries))
+    }
+
+    fn after_waits(self, slot: Slot, waits: u64) -> Slot {
+        Slot(slot.0 + waits * u64::from(self.patience))
+    }
+}
+
 /// A part of a claim that its order must be sent in. Each slot of it that is shown to have served another order makes it a
 /// slot longer. Once all its slots have been heard of, the claim ends with it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -131,11 +164,11 @@ impl Window {
     }
 
     /// Counts the turns before `doubt`, until it ends at `most`.
-    fn grow(&mut self, doubt: Slot, most: Slot) -> u64 {
+    fn grow(&mut self, doubt: Slot, most: Slot, stride: u32) -> u64 {
         let before = self.end;
         while self.end < most && self.yielded.first().is_some_and(|&slot| slot < self.end.min(doubt)) {
             self.yielded.pop_first();
-            self.end = self.end.next();
+            self.end = Slot(self.end.0 + u64::from(stride)).min(most);
         }
         self.end.0 - before.0
     }
@@ -170,6 +203,9 @@ pub struct Claim {
     /// Another life has had a try of it.
     #[serde(default)]
     pub is_shared: bool,
+    /// See the module.
+    #[serde(default, skip_serializing_if = "Strides::are_one")]
+    pub strides: Strides,
 }
 
 impl Claim {
@@ -199,13 +235,20 @@ impl Claim {
             tries: 0,
             ending,
             is_shared: false,
+            strides: Strides::default(),
         }
+    }
+
+    /// Has a new claim count only the slots that trade.
+    pub fn with_strides(self, strides: Strides) -> Self {
+        Self { strides, lapse: strides.after_waits(self.ending.slot, LAPSE_SLOTS), ..self }
     }
 
     /// Makes the slots of a new claim its window, and claims more for the turns of other orders.
     pub fn with_room_for_turns(self) -> Self {
         let [window, patience] = [self.end, self.lapse].map(|end| Some(Window::new(self.taken..end)));
-        let [end, lapse] = [self.end, self.lapse].map(|end| Slot(end.0 + TURN_SLOTS));
+        let (end, lapse) =
+            (self.strides.after_tries(self.end, TURN_SLOTS), self.strides.after_waits(self.lapse, TURN_SLOTS));
         Self { end, lapse, window, patience, ..self }
     }
 
@@ -255,8 +298,8 @@ impl Claim {
     /// Counts the turns of others before `doubt`, which is the first slot that may still hold the order, and says by how many
     /// slots the window grew. `is_heard` says whether all of some slots have been heard of.
     pub fn count_turns(&mut self, doubt: Slot, is_heard: impl Fn(Range<Slot>) -> bool) -> u64 {
-        let turns = self.window.as_mut().map_or(0, |window| window.grow(doubt, self.end));
-        self.patience.iter_mut().for_each(|patience| _ = patience.grow(doubt, self.lapse));
+        let turns = self.window.as_mut().map_or(0, |window| window.grow(doubt, self.end, self.strides.tries));
+        self.patience.iter_mut().for_each(|patience| _ = patience.grow(doubt, self.lapse, self.strides.patience));
         let end = self.window_end();
         if end < self.end && end <= doubt && is_heard(self.taken..end) {
             (self.end, self.lapse, self.window, self.patience) = (end, self.lapses_at(), None, None);
@@ -289,9 +332,14 @@ impl Claim {
         self.end = self.end.min(self.lapse);
     }
 
+    /// Whether it has had all the tries that were asked for. If the pace has quickened, it has slots left for more.
+    pub fn is_spent(&self) -> bool {
+        self.tries > self.retry_slots
+    }
+
     /// The end of the tries of an order that had its first in `slot`.
     pub fn tries_end(&self, slot: Slot) -> Slot {
-        Slot(slot.0 + u64::from(self.retry_slots) + 1)
+        self.strides.after_tries(slot, self.retry_slots.into()).next()
     }
 
     /// No slot before this one holds the order, but for those that have been taken in.
@@ -310,10 +358,10 @@ impl Claim {
                 Some(window) => window.renew(fact.slot..end),
                 None => (self.end, self.window) = (self.end.min(end), None),
             }
-            (self.ending, self.lapse) = (fact, Slot(fact.slot.0 + LAPSE_SLOTS));
+            (self.ending, self.lapse) = (fact, self.strides.after_waits(fact.slot, LAPSE_SLOTS));
             if let Some(patience) = &mut self.patience {
                 patience.renew(fact.slot..self.lapse);
-                self.lapse = Slot(self.lapse.0 + TURN_SLOTS);
+                self.lapse = self.strides.after_waits(self.lapse, TURN_SLOTS);
             }
         } else if self.ending.reason == Some(Reason::Missed) && fact.reason != Some(Reason::Missed) {
             self.ending = fact;

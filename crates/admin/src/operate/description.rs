@@ -20,6 +20,7 @@ use qm_protocol::{AccountKeys, Audits, Conclusion, FalseProof, Genesis, LONGEST_
 use serde::Deserialize;
 
 use super::estate::read_estate;
+use super::pace_table::{self, PaceTable};
 use crate::succeed::{Change, Effect, Founding, changes, check_accepted, gather_releases};
 
 #[derive(clap::Args)]
@@ -74,6 +75,8 @@ struct Description {
     /// Those of [`Terms`] that are not the usual ones.
     #[serde(default)]
     terms: toml::Table,
+    #[serde(default)]
+    pace: PaceTable,
     #[serde(default)]
     traders: Vec<Opening>,
     #[serde(default)]
@@ -134,6 +137,7 @@ impl MakeGenesis {
             shape.lanes(),
             terms.floor_traders
         );
+        tell!("  pace      {}", pace_table::in_words(&venue.genesis));
         tell!(
             "  bonds     {}. The tolerance is {} slots, and silence is fined after {}",
             terms.bond,
@@ -261,9 +265,10 @@ impl Description {
         let unaudited_slots = self.terms.remove("unaudited_slots").map(toml::Value::try_into::<u32>).transpose();
         let unaudited_slots = unaudited_slots.context("in [terms]: unaudited_slots")?;
         let terms = terms(self.terms, traders as u32).context("in [terms]")?;
+        let pacing = self.pace.pacing()?;
         let ladder = self.ladder.ladder(&self.symbols)?;
         let shape =
-            self.capacity.shape(limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Pace::of(&it.venue)))?;
+            self.capacity.shape(limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Workload::of(&it.venue)))?;
         let matching = Matching::new(shape, limits, ladder.clone())?;
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
@@ -302,6 +307,7 @@ impl Description {
             conclusion: Conclusion { accepted: self.accept_unfinished, nonces: nonces.unwrap_or_default() },
             build: Default::default(),
             audits: Some(audits),
+            pacing,
         };
         Ok(match estate {
             Some(estate) => genesis.succeeding(estate),
@@ -312,13 +318,13 @@ impl Description {
 
 /// What a venue has asked of its nodes.
 #[derive(Clone, Copy)]
-struct Pace {
+struct Workload {
     shape: Shape,
     assets: u8,
     slot_ms: u32,
 }
 
-impl Pace {
+impl Workload {
     fn of(venue: &qm_protocol::estate::Charter) -> Self {
         Self { shape: venue.shape, assets: venue.limits.assets, slot_ms: venue.slot_ms }
     }
@@ -330,13 +336,13 @@ impl Pace {
 }
 
 impl Capacity {
-    /// A successor may keep its `predecessor`'s pace, which its operators have seen their own machines hold.
-    fn shape(&self, limits: Limits, ladder: &Ladder, slot_ms: u32, predecessor: Option<Pace>) -> Result<Shape> {
+    /// A successor may keep its `predecessor`'s workload, which its operators have seen their own machines hold.
+    fn shape(&self, limits: Limits, ladder: &Ladder, slot_ms: u32, predecessor: Option<Workload>) -> Result<Shape> {
         let Self { traders, makers, peak } = *self;
         let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
         let needed_ms = Matching::new(shape, limits, ladder.clone())?.shortest_slot_ms();
         if needed_ms > slot_ms
-            && !predecessor.is_some_and(|it| it.covers(Pace { shape, assets: limits.assets, slot_ms }))
+            && !predecessor.is_some_and(|it| it.covers(Workload { shape, assets: limits.assets, slot_ms }))
         {
             let smaller = Shape::highest_peak((traders, makers), (limits, ladder), peak, slot_ms)
                 .map_or("make room for fewer traders or makers".into(), |it| format!("lower capacity.peak to {it}"));
@@ -482,7 +488,7 @@ mod tests {
     #[test]
     fn a_successor_may_keep_its_predecessors_size_and_slots_but_not_ask_more() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
-        let before = Pace { shape: Shape::for_peak(160_000, 120, 32, 822).unwrap(), assets: 32, slot_ms: 1000 };
+        let before = Workload { shape: Shape::for_peak(160_000, 120, 32, 822).unwrap(), assets: 32, slot_ms: 1000 };
         let is_allowed = |(traders, peak, slot_ms), before| {
             Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms, before).is_ok()
         };

@@ -13,6 +13,7 @@ mod final_ledger;
 mod in_force;
 mod keygen;
 mod last_resort;
+mod pace_table;
 mod post;
 mod price_feed;
 mod price_lines;

@@ -72,6 +72,13 @@ struct Status {
     /// The sheets that no outage uses up.
     spare_sheets: usize,
     stock_wanted: u32,
+    /// For how long those three could go on alone.
+    stock_lasts_seconds: u64,
+    /// The venue trades in one slot of so many, and next in this one.
+    trades_every: u32,
+    next_trading_slot: u64,
+    /// The slot from which an outage slows it.
+    rationed_from: Option<u64>,
     backlog: usize,
     backlog_limit: u32,
     /// The results that await an auditor, unless the venue has none.
@@ -178,6 +185,10 @@ impl Status {
             sheets: stock.sheets,
             spare_sheets: stock.spares,
             stock_wanted: venue.genesis.terms.stock_slots,
+            stock_lasts_seconds: ledger.endurance().as_secs(),
+            trades_every: ledger.pace().stride(ledger.next_seal()),
+            next_trading_slot: ledger.pace().next_trading(ledger.next_seal()).0,
+            rationed_from: ledger.turn(ledger.next_seal()).ration.map(|ration| ration.from.0),
             backlog: ledger.backlog(),
             backlog_limit: venue.genesis.terms.backlog_slots,
             unaudited: ledger.audited_before().map(|_| ledger.unaudited()),
@@ -237,7 +248,13 @@ impl fmt::Display for Status {
         let [run, proof, stock] = [&self.run_by, &self.proved_by, &self.stock_made_by].map(|seats| crew(seats));
         writeln!(f, "crews     last run by {run}; proof by {proof}; tape by {stock}. {} jobs open", self.open_jobs)?;
         writeln!(f, "stock     {tapes} tapes and {sheets} sheets for any three, of {}", self.stock_wanted)?;
-        writeln!(f, "reserve   {} spare sheets, for after an outage", self.spare_sheets)?;
+        let (spares, lasts) = (self.spare_sheets, jiff::SignedDuration::from_secs(self.stock_lasts_seconds as i64));
+        writeln!(f, "reserve   {spares} spare sheets, for after an outage. Any three could go on for {lasts:#}")?;
+        let ration = self.rationed_from.map(|from| format!(". The stock is rationed from slot {from}"));
+        match (self.trades_every, self.next_trading_slot, ration.unwrap_or_default()) {
+            (1, _, ration) => writeln!(f, "pace      every slot trades{ration}")?,
+            (every, next, ration) => writeln!(f, "pace      one slot in {every} trades, and next slot {next}{ration}")?,
+        }
         writeln!(f, "proofs    {} results await theirs. Slots are refused above {}", self.backlog, self.backlog_limit)?;
         let limit = self.unaudited_limit;
         match self.unaudited {
@@ -390,6 +407,22 @@ mod tests {
         stage.hold = |_| false;
         stage.slots(4);
         assert!(!raises(&stage, "StockLow"));
+    }
+
+    #[test]
+    fn a_pause_is_no_alarm_and_hides_none_and_the_reserve_is_given_in_time() {
+        let mut stage = Stage::new(|it| {
+            let (zone, hours) = ("UTC0".into(), vec!["Mon 09:00-10:00".into()]);
+            it.pacing.calendar = Some(qm_protocol::Calendar { zone, hours, holidays: vec![], closed_every_ms: 9000 });
+        })
+        .open();
+        stage.slots(16);
+        let shown = Status::of(&stage.ledger, false).to_string();
+        assert!(shown.contains("one slot in 9 trades, and next slot 18") && shown.contains("go on for 8s"), "{shown}");
+        assert!(!raises(&stage, "SlotsRefused") && !raises(&stage, "StockLow"));
+        stage.senders = 0;
+        stage.slots(10);
+        assert!(raises(&stage, "SlotsRefused"));
     }
 
     #[test]

@@ -19,6 +19,8 @@ pub struct Founding {
     terms: Map<String, Value>,
     trustee: Option<Trustee>,
     audits: Option<Audits>,
+    #[serde(default)]
+    pacing: qm_protocol::Pacing,
 }
 
 impl Founding {
@@ -215,6 +217,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         trustee,
         predecessor,
         audits,
+        pacing,
         // No venue is made with others than its predecessor's.
         cash_decimals: _,
         proof: _,
@@ -290,6 +293,9 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
     }
     changes.of_terms(&founding.terms(terms)?, terms, |name| founding.terms.contains_key(name));
     changes.of_audits(founding.audits.as_ref(), audits.as_ref().context("it names no auditors")?);
+    changes.compare("pace", &founding.pacing.calendar, &pacing.calendar);
+    let [old_outage, outage] = [&founding.pacing, pacing].map(|it| it.outage_seconds.unwrap_or(0));
+    changes.count("outage", format!("{old_outage} s"), format!("{outage} s"), outage < old_outage);
     changes.of_end(end, terms);
     changes.of_measures(since_format_1, *old_slot_ms, terms);
     Ok(changes.0)

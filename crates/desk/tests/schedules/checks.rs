@@ -26,7 +26,7 @@ macro_rules! require {
 /// The daemon must have been left in peace for long enough to hear of everything. It gives the first broken promise.
 pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), String> {
     let (words, line, history) = (&daemon.words, &daemon.office.as_ref().unwrap().line, daemon.history());
-    let backstage = rig.backstage();
+    let (backstage, stride) = (rig.backstage(), u64::from(rig.venue.pace(schedule, None).stride(Slot(0))));
     let mut served = BTreeMap::<&str, Tries>::new();
     for (&(_, slot), &(order, outcome)) in backstage.nodes.served.iter().filter(|((it, _), _)| *it == daemon.trader) {
         if backstage.verdict(slot).is_some_and(|verdict| verdict.refusal().is_none()) {
@@ -73,11 +73,11 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
         let turns = served.iter().filter(|(other, _)| **other != id);
         let turns = turns.flat_map(|(_, tries)| slots(tries)).filter(|&slot| slot >= unheard.0);
         let wait = words.next.get(id).map_or(0, |next| first.try_slot - next.0);
-        require!(wait < MAX_WAIT_SLOTS, "{id} was taken for a slot {wait} after the next");
-        let last_slot = last_slot(first, turns.collect());
+        require!(wait < stride * MAX_WAIT_SLOTS, "{id} was taken for a slot {wait} after the next");
+        let last_slot = last_slot(first, turns.collect(), stride);
         require!(slots(tries_of(id)).iter().all(|&slot| slot <= last_slot), "{id} went after slot {last_slot}");
         // The slot that was next when it was taken is not shown, so allow for its whole wait in the queue.
-        let left = last_slot.saturating_sub(schedule.open_slot(taken).0).min(super::LONGEST_SPAN);
+        let left = last_slot.saturating_sub(schedule.open_slot(taken).0).min(stride * super::LONGEST_SPAN);
         let limit = taken + line.span(left + 2 * line.reach_slots + 2) + Duration::from_millis(100);
         require!(tries_of(id).iter().all(|&(slot, _)| schedule.close(slot) <= limit), "{id} went after its time");
         let was_held_up = daemon.held_up.iter().any(|&at| taken < at && at <= limit);
@@ -103,9 +103,9 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
 
 /// The last that an order may be sent in: after its first come its retries, a spare one, four more if it may have to wait for a
 /// verdict on the order that it replaces, and one for each of those that was the turn of another order.
-fn last_slot(first: &Ticket, turns: BTreeSet<u64>) -> u64 {
-    let own = first.try_slot + u64::from(first.retry_slots) + 1 + 4 * u64::from(first.replaces.is_some());
-    turns.into_iter().fold(own, |last, turn| last + u64::from(turn <= last)).min(first.last_slot)
+fn last_slot(first: &Ticket, turns: BTreeSet<u64>, stride: u64) -> u64 {
+    let own = first.try_slot + stride * (u64::from(first.retry_slots) + 1 + 4 * u64::from(first.replaces.is_some()));
+    turns.into_iter().fold(own, |last, turn| last + stride * u64::from(turn <= last)).min(first.last_slot)
 }
 
 /// An order ends as its last try did that was served, and no try comes after that.

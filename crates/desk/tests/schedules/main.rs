@@ -33,7 +33,7 @@ use qm_client::Label;
 use qm_market::{Side, Slot, TraderId};
 use qm_matching::Shape;
 use qm_primitives::Time;
-use qm_protocol::{Action, Core, Endpoint, Event, FromArchive, Message, ToClient};
+use qm_protocol::{Action, Calendar, Core, Endpoint, Event, FromArchive, Message, Pacing, ToClient};
 use qm_relay::Relay;
 use qm_sim::world::{MachineId, Weather};
 use rand::seq::IndexedRandom;
@@ -134,8 +134,20 @@ fn lie(kind: u8, message: Message) -> Option<Message> {
 
 impl Venue {
     fn new(seed: u64) -> Self {
+        Self::paced(seed, Pacing::default())
+    }
+
+    /// One that is outside its hours throughout, and trades in one slot of four.
+    fn closed(seed: u64) -> Self {
+        let (zone, hours) = ("UTC0".into(), vec!["Sat 12:00-13:00".into()]);
+        let calendar = Calendar { zone, hours, holidays: Vec::new(), closed_every_ms: 4000 };
+        Self::paced(seed, Pacing { calendar: Some(calendar), outage_seconds: None })
+    }
+
+    fn paced(seed: u64, pacing: Pacing) -> Self {
         let (mut dice, traders) = (ChaCha8Rng::seed_from_u64(seed), rig::TRADERS + DAEMONS);
-        let mut rig = Rig::with(Shape::for_peak(traders + 1, 1, 1, DAEMONS / 3).unwrap(), traders, Weather::FAIR);
+        let mut rig =
+            Rig::paced(pacing, 1, Shape::for_peak(traders + 1, 1, 1, DAEMONS / 3).unwrap(), traders, Weather::FAIR);
         rig.has_secrets = true;
         let lies: [Arc<AtomicU8>; 4] = Default::default();
         let retention_slots = *[4, 8, 300].choose(&mut dice).unwrap();
@@ -339,8 +351,17 @@ fn play_with(
     prepare: fn(&Trader, &Venue),
     call: fn(&mut Trader, &Listing),
 ) -> (Venue, Vec<Trader>, Vec<String>) {
-    let mut venue = Venue::new(seed);
+    play_in(Venue::new(seed), seed, prepare, call)
+}
+
+fn play_in(
+    mut venue: Venue,
+    seed: u64,
+    prepare: fn(&Trader, &Venue),
+    call: fn(&mut Trader, &Listing),
+) -> (Venue, Vec<Trader>, Vec<String>) {
     let (schedule, listing) = (venue.rig.schedule(), Listing::of(&venue.rig.venue.genesis));
+    let stride = u64::from(venue.rig.venue.pace(schedule, None).stride(Slot(0)));
     let mut traders = Vec::from_iter(
         (rig::TRADERS..rig::TRADERS + DAEMONS)
             .map(|id| Trader::new(&mut venue, id, Duration::from_millis(if id % 4 == 0 { 200 } else { 0 }))),
@@ -348,7 +369,7 @@ fn play_with(
     traders.iter().for_each(|trader| prepare(trader, &venue));
     traders.iter_mut().for_each(|trader| trader.start(&mut venue));
     let peace = TROUBLED_SLOTS * STEPS_IN_A_SLOT;
-    for step in 0..peace + PEACEFUL_SLOTS * STEPS_IN_A_SLOT {
+    for step in 0..peace + stride * PEACEFUL_SLOTS * STEPS_IN_A_SLOT {
         venue.step = step;
         if step == peace {
             venue.make_peace();
@@ -404,6 +425,16 @@ fn every_word_that_a_caller_is_given_is_what_the_ledger_settled() {
         pool.install(|| Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(play).unzip());
     assert!(broken.iter().all(Vec::is_empty), "{:#?}", broken.concat());
     assert!(fills.iter().sum::<usize>() >= DAEMONS as usize * fills.len(), "too few fills to show much: {fills:?}");
+}
+
+#[test]
+fn the_same_holds_at_a_slow_pace() {
+    for seed in venues("0..2") {
+        let (venue, _, broken) = play_in(Venue::closed(seed), seed, |_, _| {}, Trader::call);
+        let fills = venue.rig.backstage().nodes.served.values().filter(|(_, outcome)| outcome.fill.is_some()).count();
+        assert!(broken.is_empty(), "{broken:#?}");
+        assert!(fills >= 10, "too few fills to show much: {fills}");
+    }
 }
 
 /// Two lives of trader 41 send for one slot, and the ledger has the packet that the journal lacks.

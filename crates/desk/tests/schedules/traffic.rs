@@ -11,8 +11,8 @@ const WATCHED: u32 = 6;
 const SLOTS: u64 = 40;
 
 /// What the daemons' links carried, and how many orders were served. The caller has dice of its own.
-fn observe(seed: u64, call: fn(&mut Trader, &Listing)) -> (Vec<Transmission>, usize) {
-    let (mut venue, mut callers_dice) = (Venue::new(seed), ChaCha8Rng::seed_from_u64(!seed));
+fn observe(venue: fn(u64) -> Venue, seed: u64, call: fn(&mut Trader, &Listing)) -> (Vec<Transmission>, usize) {
+    let (mut venue, mut callers_dice) = (venue(seed), ChaCha8Rng::seed_from_u64(!seed));
     let listing = Listing::of(&venue.rig.venue.genesis);
     venue.rig.schedule();
     venue.rig.world.set_weather(Weather { jitter_us: 0, ..Weather::FAIR });
@@ -60,10 +60,20 @@ fn observe(seed: u64, call: fn(&mut Trader, &Listing)) -> (Vec<Transmission>, us
 
 #[test]
 fn a_daemons_traffic_is_the_same_with_orders_and_without_through_drawn_faults() {
+    orders_do_not_show(Venue::new);
+}
+
+#[test]
+fn a_daemons_traffic_is_the_same_while_it_holds_orders_for_a_slow_pace() {
+    orders_do_not_show(Venue::closed);
+}
+
+fn orders_do_not_show(venue: fn(u64) -> Venue) {
     let mut differences = Vec::new();
     for seed in venues("0..1") {
-        let (idle, _) = observe(seed, |_, _| {});
-        for (busy, served) in [Trader::call, Trader::manage, Trader::work_blocks].map(|call| observe(seed, call)) {
+        let (idle, _) = observe(venue, seed, |_, _| {});
+        for (busy, served) in [Trader::call, Trader::manage, Trader::work_blocks].map(|call| observe(venue, seed, call))
+        {
             assert!(served > 0, "venue {seed} shows nothing");
             println!("venue {seed}: {} messages, {served} orders served", idle.len());
             let first = (0..idle.len().max(busy.len())).find(|&at| idle.get(at) != busy.get(at));

@@ -370,6 +370,7 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
         tries: 1,
         receipts,
         placed_before: false,
+        due_ms: None,
         placed_ms: None,
         cancel_ms: None,
         cancel_came_first: false,

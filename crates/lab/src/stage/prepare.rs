@@ -229,6 +229,7 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
     let limits = workload.limits;
     let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
     Ok(Blueprint {
+        pacing: Default::default(),
         limits,
         ladder: workload.ladder.clone(),
         shape,

@@ -34,6 +34,8 @@ pub(crate) struct Accountability {
     /// At most seven for each operator.
     slashings: Vec<Slashing>,
     metronome: Metronome,
+    /// If the venue may pause, the latest slots that it has not paused in, as many as absences are remembered for.
+    served: std::collections::VecDeque<Slot>,
     /// The nodes in the last seal that said that they hear enough peers to finish a run.
     in_touch: NodeSet,
     demandable: BTreeMap<JobId, Demandable>,
@@ -57,6 +59,7 @@ impl Accountability {
                 .collect(),
             slashings: Vec::new(),
             metronome: Metronome::default(),
+            served: Default::default(),
             in_touch: NodeSet::EMPTY,
             demandable: BTreeMap::new(),
             nonces_called_before: venue.first_slot(),

@@ -96,6 +96,13 @@ impl Accountability {
         let (terms, patience) = (cx.terms(), Patience::from(cx.terms()));
         let is_after_an_outage = self.metronome.note_seal(slot);
         self.note_links(seal);
+        let is_served = |slot| cx.service(slot) != qm_protocol::Service::Paused;
+        if !cx.venue.genesis.pacing.is_full() && is_served(slot) {
+            self.served.push_back(slot);
+            self.served.drain(..self.served.len().saturating_sub(super::attendance::window(terms) as usize));
+        }
+        // A rest in a pause would make up for nothing.
+        let (runs_from, has_a_run) = (self.served.front().copied().unwrap_or(slot), is_served(slot.next()));
         for node in cx.members(epoch).iter() {
             let (attendance, is_in_seal) = (&mut self.seated(cx, epoch, node).attendance, receipts.contains(node));
             if is_after_an_outage {
@@ -104,8 +111,8 @@ impl Accountability {
             if is_in_seal {
                 attendance.hear(slot);
             }
-            let can_be_spared = (receipts - node.into()).len() >= FULL_CREW;
-            if let Some(ground) = attendance.review(slot, is_in_seal, can_be_spared, terms) {
+            let can_be_spared = has_a_run && (receipts - node.into()).len() >= FULL_CREW;
+            if let Some(ground) = attendance.review(slot, runs_from, is_in_seal, can_be_spared, terms) {
                 self.take_a_tenth(cx, safety, (epoch, node), ground, out);
             }
         }

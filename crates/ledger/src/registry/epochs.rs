@@ -5,7 +5,8 @@
 //! run starts from a state under the old epoch's masks. That is the **handover**.
 //!
 //! A routine epoch lets the old reserve be used up too, which can take an hour. Meanwhile it is only **planned**. Clients hear
-//! of it when the working stock reaches its first slot, so until then any other rotation can take its place.
+//! of it when the working stock reaches its first slot, so until then any other rotation can take its place, and an outage
+//! can put it off.
 //!
 //! Shares belong to seats, and so do keys: whoever takes a seat over is given that seat's keys for the epochs in use.
 //! So a handover has all seven seats to draw on, like any other run, and two of them cannot stop it.
@@ -197,6 +198,11 @@ impl Registry {
         let slot = self.planned_for(epoch).unwrap_or(slot);
         self.planned = Some((epoch, slot));
         slot
+    }
+
+    /// Puts the planned epoch off by so many slots, if there is one.
+    pub fn postpone_plan(&mut self, slots: u64) {
+        self.planned.iter_mut().for_each(|(_, first)| first.0 += slots);
     }
 
     /// The operator that may have a seat's keys for an epoch: the one that sits on it, or else its successor, once a

@@ -1,4 +1,4 @@
-//! Who takes part, and under which keys: accounts, committees and their key ceremonies, the floor of traders, decrees, measures, and reference prices.
+//! Who takes part, and under which keys: accounts, committees and their key ceremonies, the floor of traders, decrees, measures, reference prices, and which slots are served.
 //!
 //! It reads no other part of the ledger.
 
@@ -13,6 +13,7 @@ mod names;
 mod references;
 mod relays;
 mod spares;
+mod turns;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use qm_protocol::{Epoch, Floor, Measures, Posts, Schedule, Venue};
 use references::ReferenceBook;
 pub use spares::LeftKeys;
 use spares::Spares;
+use turns::Turns;
 
 use crate::context::Effect;
 
@@ -56,6 +58,7 @@ pub(crate) struct Registry {
     has_standing: bool,
     pub references: ReferenceBook,
     pub spares: Spares,
+    pub turns: Turns,
 }
 
 impl Registry {
@@ -78,6 +81,7 @@ impl Registry {
             names: venue.predecessor().map(Names::inherited).unwrap_or_default(),
             references: ReferenceBook::default(),
             spares: Spares::new(venue),
+            turns: Turns::default(),
         };
         genesis.late_verdicts().into_iter().flatten().for_each(|settled| registry.settle(settled));
         // A successor may have fewer auditors.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Asset, PRICE_BOUND, Price, ReferencePrices, Slot};
 use qm_primitives::{Signed, VerifyingKey};
-use qm_protocol::{ANNOUNCED_AHEAD, Announced, Bulletin, References, Venue};
+use qm_protocol::{ANNOUNCED_AHEAD, Announced, Bulletin, References, Turn, Venue};
 
 use crate::context::Effect;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
@@ -36,7 +36,14 @@ impl ReferenceBook {
     }
 
     /// Fixes the references of `slots`, unless they have been. The first is the next to be sealed.
-    pub fn announce(&mut self, venue: &Venue, slots: Range<Slot>, halted: &BTreeSet<Asset>, out: &mut Vec<Effect>) {
+    pub fn announce(
+        &mut self,
+        venue: &Venue,
+        slots: Range<Slot>,
+        halted: &BTreeSet<Asset>,
+        mut fix_turn: impl FnMut(Slot) -> Turn,
+        out: &mut Vec<Effect>,
+    ) {
         self.announced = self.announced.split_off(&slots.start);
         for slot in (slots.start.0 + self.announced.len() as u64..slots.end.0).map(Slot) {
             let due = self.waiting.extract_if(..(slot.next(), Asset(0)), |_, _| true);
@@ -50,7 +57,8 @@ impl ReferenceBook {
             let assets = 0..venue.genesis.limits.assets;
             let prices = ReferencePrices::from_iter(assets.clone().map(|asset| Some(fresh(asset)?.0)));
             let ages = assets.map(|asset| fresh(asset).map_or(0, |(_, age)| age)).collect();
-            let announced = self.announced.entry(slot).or_insert(Announced { slot, prices, ages });
+            let announced =
+                self.announced.entry(slot).or_insert(Announced { slot, prices, ages, turn: fix_turn(slot) });
             out.push(Bulletin::References(announced.clone()).into());
         }
     }
@@ -77,7 +85,8 @@ impl ReferenceBook {
 
     /// What was announced for a slot. One that is sealed unannounced has no references, and so no quotes.
     pub fn announced(&self, slot: Slot) -> Announced {
-        self.announced.get(&slot).cloned().unwrap_or(Announced { slot, prices: Default::default(), ages: Vec::new() })
+        let none = || Announced { slot, prices: Default::default(), ages: Vec::new(), turn: Turn::default() };
+        self.announced.get(&slot).cloned().unwrap_or_else(none)
     }
 
     /// The price that was signed for this slot, if it stands or waits.

@@ -14,7 +14,7 @@ use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
 use qm_protocol::estate::Estate;
-use qm_protocol::{Claim, Epoch, PacketTable, PacketWords, Pad, Roster, Task, Venue, is_idle};
+use qm_protocol::{Claim, Epoch, PacketTable, PacketWords, Pad, Roster, Service, Task, Venue, is_idle};
 
 use super::Safety;
 use crate::context::{Context, Effect};
@@ -93,7 +93,7 @@ pub struct Attempt {
     pub roster: Roster,
     /// Those of them whose packets it does not read. Honest nodes leave those out of their receipts, and others may not.
     pub barred: std::collections::BTreeSet<Account>,
-    /// Too few of them sent packets to hide each other. It then reads no packet, and only applies its transfers.
+    /// Too few of them sent packets to hide each other, or the slot is for clearing. It then reads no packet.
     pub below_floor: bool,
     /// The balances that it starts from. While it `follows` a run, only their slot and tape are known.
     pub parent: HiddenState,
@@ -238,7 +238,8 @@ impl Safety {
         let (floor, mut barred) = (cx.registry.floor_of(slot) as usize, cx.registry.barred(slot));
         barred.extend((self.makers_in_reserve(epoch, slot)..roster.makers).map(|it| Account::Maker(MakerId(it))));
         let taking_part = taking_part.filter(|&(trader, _)| !barred.contains(&Account::Trader(trader)));
-        let below_floor = is_below_floor(taking_part.map(|(_, words)| words), floor);
+        let below_floor =
+            is_below_floor(taking_part.map(|(_, words)| words), floor) || cx.service(slot) != Service::Trading;
         valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
         valid_if(!self.is_backlogged(cx), "too many results lack their proofs")?;
         valid_if(!self.awaits_auditor(cx), "too many results await the custodian's auditor")?;

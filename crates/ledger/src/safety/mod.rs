@@ -79,6 +79,8 @@ pub(crate) struct Safety {
     /// How many slots have been sealed. Nobody can bring evidence in an outage, and this leaves those out.
     pub seals: u64,
     halt: Option<Halt>,
+    /// The last slot that was to trade and has its verdict, if it served no order, and why.
+    pub refusing: Option<(Slot, Refusal)>,
     jobs_opened: u64,
     jobs: BTreeMap<JobId, OpenJob>,
     failed: BTreeMap<JobId, FailedJob>,
@@ -134,6 +136,7 @@ impl Safety {
             unaudited: Unaudited::opening(venue),
             seals,
             halt: None,
+            refusing: None,
             jobs_opened,
             jobs: BTreeMap::new(),
             failed: BTreeMap::new(),

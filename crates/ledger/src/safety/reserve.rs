@@ -14,6 +14,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::JobId;
+use qm_primitives::NodeSet;
 use qm_protocol::{Bulletin, Epoch, Pad, Roster, Spare};
 
 use super::Safety;
@@ -21,12 +22,10 @@ use crate::context::{Context, Effect};
 use crate::rejection::{Checked, valid_if};
 use crate::{Rejection, StockItem};
 
-type Items = BTreeMap<JobId, Arc<StockItem>>;
-
 /// It may have thousands of items, so the work of a block reads only its lots.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Reserve {
-    items: Items,
+    items: BTreeMap<JobId, Arc<StockItem>>,
     /// The oldest item of each lot, and how many it has.
     lots: Vec<(JobId, u32)>,
 }
@@ -62,15 +61,36 @@ impl Reserve {
         self.lots_of(epoch, of_sheets).map(|(item, _)| item).min_by_key(|item| item.roster)
     }
 
-    fn change<T>(self: &mut Arc<Self>, change: impl FnOnce(&mut Items) -> T) -> T {
-        let reserve = Arc::make_mut(self);
-        let (changed, mut lots) = (change(&mut reserve.items), BTreeMap::new());
-        for it in reserve.items() {
-            lots.entry((it.epoch, it.is_sheet(), it.roster, it.makers(), it.openings)).or_insert((it.id, 0)).1 += 1;
-        }
-        reserve.lots = lots.into_values().collect();
-        changed
+    /// The place of an item's lot, or where that would be.
+    fn place_of(&self, item: &StockItem) -> Result<usize, usize> {
+        self.lots.binary_search_by_key(&lot_of(item), |(oldest, _)| lot_of(&self.items[oldest]))
     }
+
+    fn insert(self: &mut Arc<Self>, item: StockItem) {
+        let reserve = Arc::make_mut(self);
+        match reserve.place_of(&item) {
+            Ok(at) => reserve.lots[at] = (reserve.lots[at].0.min(item.id), reserve.lots[at].1 + 1),
+            Err(at) => reserve.lots.insert(at, (item.id, 1)),
+        }
+        reserve.items.insert(item.id, item.into());
+    }
+
+    fn remove(self: &mut Arc<Self>, id: JobId) -> Option<StockItem> {
+        let at = self.place_of(self.get(id)?).ok()?;
+        let Self { items, lots } = Arc::make_mut(self);
+        let (item, (oldest, count)) = (items.remove(&id)?, lots[at]);
+        if count == 1 {
+            lots.remove(at);
+        } else {
+            let (&next, _) = items.range(oldest..).find(|(_, it)| lot_of(it) == lot_of(&item))?;
+            lots[at] = (next, count - 1);
+        }
+        Some(Arc::unwrap_or_clone(item))
+    }
+}
+
+fn lot_of(item: &StockItem) -> (Epoch, bool, Roster, NodeSet, u8) {
+    (item.epoch, item.is_sheet(), item.roster, item.makers(), item.openings)
 }
 
 impl Safety {
@@ -99,24 +119,27 @@ impl Safety {
     /// The sheets do so alone, as an outage leaves no others.
     pub fn reserve_wanted(&self, cx: Context, epoch: Epoch, of_sheets: bool) -> usize {
         let within = |slots: u32| self.slots_ahead(cx, epoch, slots as usize);
-        within(cx.terms().stock_slots) - if of_sheets { 0 } else { within(cx.terms().working_slots()) }
+        let working = if of_sheets { 0 } else { cx.served(within(cx.terms().working_slots())).count() };
+        within(cx.terms().stock_slots).count() - working
     }
 
     /// Changes a tape or sheet, wherever it is.
     pub(super) fn change_item(&mut self, id: JobId, change: impl FnOnce(&mut StockItem)) {
-        match self.stock.get_mut(&id) {
-            Some(item) => change(item),
-            None => _ = self.reserve.change(|items| items.get_mut(&id).map(|item| change(Arc::make_mut(item)))),
+        if let Some(item) = self.stock.get_mut(&id) {
+            change(item);
+        } else if let Some(mut item) = self.reserve.remove(id) {
+            change(&mut item);
+            self.reserve.insert(item);
         }
     }
 
     /// Puts an item in the reserve. If that was full, the one with the fewest accounts goes.
     pub(super) fn set_aside(&mut self, cx: Context, item: StockItem) {
         let (epoch, is_sheet) = (item.epoch, item.is_sheet());
-        self.reserve.change(|items| items.insert(item.id, item.into()));
+        self.reserve.insert(item);
         if self.reserve.count(epoch, is_sheet) > self.reserve_wanted(cx, epoch, is_sheet) {
             let stalest = self.reserve.stalest(epoch, is_sheet).expect("one has just been put in").id;
-            self.reserve.change(|items| items.remove(&stalest));
+            self.reserve.remove(stalest);
         }
     }
 
@@ -151,8 +174,8 @@ impl Safety {
     }
 
     fn draw(&mut self, id: JobId, sheet_of: Option<Slot>) {
-        let item = self.reserve.change(|items| items.remove(&id)).expect("it has been looked up");
-        self.stock.insert(id, StockItem { sheet_of, ..Arc::unwrap_or_clone(item) });
+        let item = self.reserve.remove(id).expect("it has been looked up");
+        self.stock.insert(id, StockItem { sheet_of, ..item });
     }
 
     pub(super) fn prune_reserve(&mut self, cx: Context) {
@@ -160,7 +183,9 @@ impl Safety {
         self.spares.retain(|&slot, _| slot >= next);
         let may_serve = |item: &StockItem| cx.registry.slots_of(item.epoch).end > next.0;
         if !self.reserve.lots().all(|(item, _)| may_serve(item)) {
-            self.reserve.change(|items| items.retain(|_, item| may_serve(item)));
+            let Reserve { items, lots } = Arc::make_mut(&mut self.reserve);
+            lots.retain(|(oldest, _)| may_serve(&items[oldest]));
+            items.retain(|_, item| may_serve(item));
         }
     }
 }

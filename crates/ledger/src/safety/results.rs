@@ -118,7 +118,8 @@ impl Safety {
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
-        let announced = Announced { slot, prices: attempt.references.clone(), ages: self.slots[&slot].ages.clone() };
+        let (prices, ages) = (attempt.references.clone(), self.slots[&slot].ages.clone());
+        let announced = Announced { slot, prices, ages, turn: cx.turn(slot) };
         let (claim, references) = (claim.digest().into(), announced.into());
         let transferred = attempt.transfers.iter().map(|it| (it.transfer.account, it.transfer.holding)).collect();
         self.give_verdict(
@@ -143,6 +144,9 @@ impl Safety {
     fn give_verdict(&mut self, cx: Context, verdict: Verdict, out: &mut Vec<Effect>) {
         let slot = self.next_verdict;
         self.next_verdict = slot.next();
+        if verdict.refusal() != Some(Refusal::Paused) {
+            self.refusing = verdict.refusal().map(|why| (slot, why));
+        }
         self.slots.entry(slot).and_modify(|record| record.verdict = Some(verdict.clone()));
         out.push(Bulletin::Verdict(slot, verdict).into());
         out.extend(cx.registry.coming_floor(slot).map(|floor| Bulletin::Floor(floor).into()));

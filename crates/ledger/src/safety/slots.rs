@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{ReferencePrices, Slot};
 use qm_mpc::{Crew, PairSet, Reveal};
 use qm_primitives::{NodeSet, SMALL_CREW, Signed, Time};
-use qm_protocol::{Announced, Bulletin, Epoch, PacketTable, Pad, Receipt, Refusal, Seal, SlotResult, Verdict};
+use qm_protocol::{Announced, Bulletin, Epoch, PacketTable, Pad, Receipt, Refusal, Seal, Service, SlotResult, Verdict};
 
 use super::Safety;
 use crate::context::{Context, Effect};
@@ -168,7 +168,10 @@ impl Safety {
             verdict: None,
             nonces: Vec::new(),
             proof: None,
-            refusal: self.halt.map(Refusal::Halted),
+            refusal: self
+                .halt
+                .map(Refusal::Halted)
+                .or((cx.service(slot) == Service::Paused).then_some(Refusal::Paused)),
             tried: Vec::new(),
             candidate_run: None,
             words_lost: false,

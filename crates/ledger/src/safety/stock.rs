@@ -4,6 +4,7 @@
 //! commitment one of its openings.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
@@ -71,7 +72,7 @@ pub struct Making {
 pub struct StockLevel {
     /// The unused tapes of every epoch.
     pub tapes: usize,
-    /// The sheets from the next slot's on, as far as the first that is lacking.
+    /// The sheets of the next slots to be served, as far as the first that is lacking.
     pub sheets: usize,
     /// The spare sheets of every epoch, which are all that an outage leaves.
     pub spares: usize,
@@ -148,12 +149,12 @@ impl Safety {
         self.stock().rfind(|item| (item.sheet_of, item.pad, item.epoch) == (Some(slot), Some(pad), epoch))
     }
 
-    /// The same for each slot from the next to be sealed, as far as the first that has none. It reads the stock only once.
+    /// The same for each slot that is to be served, as far as the first that has none. It reads the stock only once.
     fn sheets_ahead(&self, cx: Context) -> Vec<&StockItem> {
         let sheets = self.stock().filter_map(|item| Some((item.sheet_of?, item)));
         let mut by_slot = BTreeMap::new();
         by_slot.extend(sheets.filter(|&(slot, item)| cx.registry.epoch_of(slot).epoch == item.epoch));
-        (self.next_seal.0..).map_while(|slot| by_slot.get(&Slot(slot)).copied()).collect()
+        cx.served(self.next_seal.0..u64::MAX).map_while(|slot| by_slot.get(&slot).copied()).collect()
     }
 
     /// Whether a new sheet by `crew` would take this one's place, as failed joins have left no opening for those who lack
@@ -233,13 +234,19 @@ impl Safety {
     /// is running out it keeps a few more, for attempts that fail.
     pub fn tapes_wanted(&self, cx: Context, epoch: Epoch, level: usize) -> usize {
         let is_serving = cx.registry.slots_of(epoch).contains(&self.next_seal.0);
-        (self.slots_ahead(cx, epoch, level) + if is_serving { level.div_ceil(16) } else { 0 }).min(level)
+        let (own, all) = (cx.served(self.slots_ahead(cx, epoch, level)).count(), self.served_ahead(cx, level));
+        (own + if is_serving { all.div_ceil(16) } else { 0 }).min(all)
     }
 
-    /// How many of the next `count` slots to be sealed an epoch serves.
-    pub(super) fn slots_ahead(&self, cx: Context, epoch: Epoch, count: usize) -> usize {
+    /// How many of the next `count` slots to be sealed are to be served.
+    pub fn served_ahead(&self, cx: Context, count: usize) -> usize {
+        cx.served(self.next_seal.0..self.next_seal.0 + count as u64).count()
+    }
+
+    /// Those of the next `count` slots to be sealed that are in an epoch.
+    pub(super) fn slots_ahead(&self, cx: Context, epoch: Epoch, count: usize) -> Range<u64> {
         let (slots, next) = (cx.registry.slots_of(epoch), self.next_seal.0);
-        slots.end.min(next + count as u64).saturating_sub(slots.start.max(next)) as usize
+        slots.start.max(next)..slots.end.min(next + count as u64)
     }
 
     /// Whether an epoch's unused tape, or its sheet for a slot, can still be given to an attempt.

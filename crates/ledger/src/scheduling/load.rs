@@ -95,7 +95,7 @@ impl View<'_> {
         let has_run_out = safety.failed_jobs().any(|failed| failed.ended.since(failed.work.job.opened) >= life);
         self.own.load.outlived.is_some_and(|at| cx.since(at) < life / 3)
             || safety.jobs().any(|work| self.has_outlived(work))
-            || has_run_out && safety.slots().any(|record| record.refusal.is_some())
+            || has_run_out && safety.slots().any(|record| record.refusal.is_some_and(|why| why != Refusal::Paused))
     }
 
     /// Whether other work has slowed the runs until they near their deadlines, while there is stock to spend in its place.

@@ -5,7 +5,7 @@
 
 use qm_market::Slot;
 use qm_primitives::{FULL_CREW, NodeSet};
-use qm_protocol::{ANNOUNCED_AHEAD, Epoch, Task};
+use qm_protocol::{ANNOUNCED_AHEAD, Epoch, Service, Task};
 
 use super::View;
 use crate::safety::RESERVED_OPENINGS;
@@ -19,7 +19,8 @@ const TAPES_AT_HAND: usize = 4;
 impl<'a> View<'a> {
     /// What is to move into the reserve, or out of it. That takes no job.
     pub(super) fn next_move(self) -> Option<Proposal> {
-        let has_tapes = self.cx.terms().stock_slots > self.cx.terms().working_slots();
+        let has_tapes =
+            self.cx.terms().stock_slots > self.cx.terms().working_slots() || !self.cx.venue.genesis.pacing.is_full();
         let mut epochs = has_tapes.then(|| self.safety.epochs_in_use(self.cx)).into_iter().flatten();
         self.next_spare().or_else(|| epochs.find_map(|record| self.next_tape_to_move(record.epoch)))
     }
@@ -52,12 +53,12 @@ impl<'a> View<'a> {
     fn spare_for(self, slot: Slot) -> Option<Proposal> {
         let (cx, safety) = (self.cx, self.safety);
         let epoch = cx.registry.epoch_of(slot).epoch;
-        if self.can_make_stock(epoch) || safety.pad_of(slot).is_spare() {
+        if self.can_make_stock(epoch) || safety.pad_of(slot).is_spare() || cx.service(slot) == Service::Paused {
             return None;
         }
         let is_usable = |item: &&StockItem| self.users(item).is_some();
         let tapes = safety.tapes(epoch).filter(is_usable);
-        let untried = safety.waiting().map(|record| record.slot).chain((safety.next_seal().0..slot.0).map(Slot));
+        let untried = safety.waiting().map(|record| record.slot).chain(cx.served(safety.next_seal().0..slot.0));
         let earlier = untried.filter(|&slot| safety.sheet_of(cx, slot).is_some_and(|it| it.epoch == epoch)).count();
         let shelved = safety.reserve().lots_of(epoch, false).map(|(tape, _)| tape).filter(is_usable);
         let has_tape = |is_fit: &dyn Fn(&&StockItem) -> bool| {

@@ -20,6 +20,7 @@ mod known_issues;
 mod measures;
 mod names;
 mod openings;
+mod pace;
 mod proofs;
 mod proposals;
 mod references;

@@ -21,7 +21,7 @@ fn post(stage: &mut Stage, from: u64, price: u32) {
 fn announced(stage: &Stage) -> Vec<(u64, Option<u32>, u32)> {
     let bulletins = stage.blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
     let announced = bulletins.filter_map(|bulletin| match bulletin {
-        Bulletin::References(Announced { slot, prices, ages }) => {
+        Bulletin::References(Announced { slot, prices, ages, .. }) => {
             Some((slot.0, prices.get(Asset(1)).map(|it| it.0), ages[1]))
         }
         _ => None,

@@ -3,6 +3,7 @@
 
 mod bounds;
 mod controls;
+mod pace;
 mod schedules;
 mod untold;
 
@@ -66,7 +67,12 @@ fn rig(own: RuleSet) -> Rig<Quoter> {
 #[easy_ext::ext(Steps)]
 impl Rig<Quoter> {
     fn announce(&mut self, slot: u64, price: u32, age: u32) {
-        self.hear(Report::References(Announced { slot: Slot(slot), prices: references(price), ages: vec![age; 2] }));
+        self.hear(Report::References(Announced {
+            slot: Slot(slot),
+            prices: references(price),
+            ages: vec![age; 2],
+            turn: Default::default(),
+        }));
     }
 
     /// What the client holds for a slot.

@@ -115,8 +115,7 @@ impl VoidTapes {
 
 /// Whether runs keep up, cores are to spare, and the stock is nearly full.
 fn has_lull(cx: &Context) -> bool {
-    let (full, stock) =
-        (cx.own.venue.genesis.terms.working_slots() as usize, cx.ledger.stock_joined_by(NodeSet::EMPTY));
+    let (full, stock) = (cx.ledger.working_level(), cx.ledger.stock_joined_by(NodeSet::EMPTY));
     !cx.ledger.is_behind() && !cx.ledger.is_busy() && stock.tapes.min(stock.sheets) >= full * 3 / 4
 }
 

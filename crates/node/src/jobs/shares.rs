@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use qm_ledger::StockItem;
-use qm_market::Slot;
 use qm_mpc::{JobId, Shares, Tape, TapeShares, carry_masks};
 use qm_protocol::{Epoch, Urgency};
 
@@ -164,7 +163,7 @@ impl Prepared {
         tapes.extend(next_tapes.iter().take(AHEAD_SLOTS));
         // Each new tape goes before the old ones, which must not be expanded over and over.
         next_tapes.iter().take(2 * AHEAD_SLOTS).for_each(|tape| _ = self.tapes.keep(tape.id));
-        sheets.extend((next_slot.0..).take(AHEAD_SLOTS).filter_map(|slot| ledger.sheet_of(Slot(slot))));
+        sheets.extend(ledger.served_from(next_slot).take(AHEAD_SLOTS).filter_map(|slot| ledger.sheet_of(slot)));
         // A proof may have to wait before it starts, and must not then find its run's tape thrown away.
         let mine = ledger.jobs().filter(|work| work.job.crew.members.contains(cx.seat) && work.asked.is_empty());
         for id in mine.filter_map(|work| work.attempt.as_ref()).flat_map(|attempt| attempt.stock()) {

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_primitives::{FULL_CREW, NODES, NodeSet, SMALL_CREW};
-use qm_protocol::{Refusal, Verdict};
+use qm_protocol::{Refusal, Service, Verdict};
 
 use super::{promise, service};
 use crate::cast::TRADER_CLIENTS;
@@ -171,6 +171,8 @@ pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) 
     let mut lost_at_takeover = BTreeMap::<_, Vec<_>>::new();
     for (slot, verdict) in &record.verdicts {
         let why = match *verdict {
+            Verdict::Refused(Refusal::Paused) if record.service(*slot) == Service::Paused => continue,
+            Verdict::Result { .. } if record.service(*slot) == Service::Clearing => continue,
             Verdict::Refused(why) => why,
             Verdict::Result { below_floor: true, .. } => Refusal::BelowFloor,
             Verdict::Result { .. } => continue,
@@ -192,6 +194,17 @@ pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) 
     }
     for lost in lost_at_takeover.values() {
         promise!(broken, TRADES, lost.len() <= LOST_AT_A_TAKEOVER, "slots {lost:?}, though three nodes could finish");
+    }
+}
+
+/// A slot is announced not to trade only by the calendar, or while under five nodes have been sound of late.
+pub fn the_pace_has_a_cause(record: &Record, broken: &mut Vec<Broken>) {
+    let Some(schedule) = record.ledger.schedule() else { return };
+    let (strikes, by_calendar) = (Strikes::of(record), record.ledger.venue().pace(schedule, None));
+    for (&slot, turn) in record.turns.iter().filter(|(_, turn)| turn.service != Service::Trading) {
+        let lately = (slot.0 * SLOT_MS).saturating_sub(RECOVERY_MS)..slot.0 * SLOT_MS;
+        let is_rationed = turn.ration.is_some() && strikes.worst(&lately) > Hardship::Tolerated;
+        promise!(broken, "the pace has a cause", is_rationed || !by_calendar.trades(slot), "slot {slot}: {turn:?}");
     }
 }
 

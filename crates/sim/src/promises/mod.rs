@@ -54,6 +54,7 @@ impl Record {
         service::answers_come_in_time(self, &mut broken);
         service::nothing_is_amiss(self, &mut broken);
         liveness::no_slot_is_refused_needlessly(self, &mut broken);
+        liveness::the_pace_has_a_cause(self, &mut broken);
         market::a_flood_trades(self, &mut broken);
         self.unfinished(&mut broken);
         broken

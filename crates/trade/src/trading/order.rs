@@ -110,6 +110,7 @@ fn steps(ticket: &Ticket) -> Vec<(&'static str, String)> {
         None => ("queued", format!("{side} {size} {symbol}, limit {limit}, for slot {slot}. Its id is {id}")),
     }];
     steps.extend(ticket.why.clone().filter(|_| show::why_unfilled(ticket).is_none()).map(|why| ("waiting", why)));
+    steps.extend(show::held_until(ticket).map(|until| ("held", until)));
     if ticket.tries > 1 && !ticket.state.is_working() {
         steps.clear();
     }

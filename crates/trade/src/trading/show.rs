@@ -94,6 +94,13 @@ pub fn why_unfilled(ticket: &Ticket) -> Option<String> {
     ticket.why.clone().filter(|_| has_failed).or(ticket.reason.map(|reason| reason.to_string()))
 }
 
+/// When a queued order's slot closes, if the venue trades in only some.
+pub fn held_until(ticket: &Ticket) -> Option<String> {
+    let due = ticket.due_ms.filter(|_| ticket.state == OrderState::Queued)?;
+    let time = chrono::DateTime::from_timestamp_millis(due.try_into().ok()?)?.format("%T");
+    Some(format!("until {time} UTC, as the venue is trading in only some slots"))
+}
+
 /// An order's state, and what it means.
 pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
     let Ticket { size, symbol, side, .. } = ticket;
@@ -102,7 +109,13 @@ pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
             let too_late =
                 ticket.stopped.then(|| "the stop came too late for its last try, which may still fill".into());
             let state = if ticket.state == OrderState::Queued { "queued" } else { "placed" };
-            (state, too_late.or(ticket.why.clone().filter(|_| ticket.reason.is_none())).unwrap_or_default())
+            (
+                state,
+                too_late
+                    .or(ticket.why.clone().filter(|_| ticket.reason.is_none()))
+                    .or(held_until(ticket))
+                    .unwrap_or_default(),
+            )
         }
         OrderState::Unknown => ("unknown", "no word yet. It may have filled, so do not replace it".into()),
         OrderState::Lost => ("lost", "its outcome cannot be read: three or more nodes are corrupt".into()),

@@ -43,10 +43,9 @@ struct Health {
 impl Health {
     fn of(ledger: &Ledger, stalled_for: Option<Duration>) -> Self {
         let (listing, halted) = (Listing::of(&ledger.venue().genesis), &ledger.measures().halted);
-        let last = ledger.slots().rev().find_map(|record| Some((record.verdict.as_ref()?, &record.references)));
-        let has_served = last.is_some_and(|(verdict, references)| {
-            verdict.refusal().is_none() && listing.assets().any(|asset| references.get(asset).is_some())
-        });
+        let last = ledger.slots().rev().find(|record| record.verdict.is_some());
+        let has_served = ledger.refusing().is_none()
+            && last.is_some_and(|record| listing.assets().any(|asset| record.references.get(asset).is_some()));
         Self {
             trading: has_served && stalled_for.is_none() && ledger.halt().is_none(),
             alarms: alarms(ledger, stalled_for),
@@ -105,6 +104,8 @@ struct SlotRow {
     outcome_bytes: Option<usize>,
     crew: Vec<usize>,
     refused: Option<String>,
+    /// It was refused as one that was not to trade.
+    paused: bool,
     digest: Option<String>,
     final_ms: Option<u64>,
     proved_ms: Option<u64>,
@@ -199,7 +200,7 @@ impl Chronicle {
                 let row = self.slots.get_mut(&slot)?;
                 (row.final_ms, row.digest) = (wait_ms(slot), Some(verdict.digest(slot).to_string()));
                 if let Verdict::Refused(refusal) = verdict {
-                    row.refused = Some(refusal.to_string());
+                    (row.refused, row.paused) = (Some(refusal.to_string()), *refusal == Refusal::Paused);
                 } else {
                     let record = ledger.slot(slot)?;
                     row.crew = numbers(record.attempt.as_ref()?.crew.members);

@@ -91,7 +91,7 @@ fn quoting_rig() -> Rig<Quoter> {
         Quoter::load(MakerId(0), rules.checked(&line.listing).unwrap(), line).unwrap()
     });
     let prices = [Some(Price(10_000)); 2].into_iter().collect();
-    rig.hear(Report::References(Announced { slot: Slot(10), prices, ages: vec![2; 2] }));
+    rig.hear(Report::References(Announced { slot: Slot(10), prices, ages: vec![2; 2], turn: Default::default() }));
     assert!(rig.commands.iter().any(|it| matches!(it, Command::Quotes { .. })));
     rig
 }

@@ -91,9 +91,14 @@ impl Rig {
 
     /// The same with more assets, of which only the first is quoted.
     pub fn listing(assets: u8, shape: Shape, traders: u32, weather: Weather) -> Self {
+        Self::paced(qm_protocol::Pacing::default(), assets, shape, traders, weather)
+    }
+
+    /// The same, at this pace. It opens on a Monday.
+    pub fn paced(pacing: qm_protocol::Pacing, assets: u8, shape: Shape, traders: u32, weather: Weather) -> Self {
         let limits = Limits { assets, bands: [10, 20, 50, 100].map(Lots) };
         let (mut blueprint, keyring) = (Blueprint::new(limits, shape, qm_proof::Params::toy()), Keyring::new(&[7; 32]));
-        blueprint.auditors = 0;
+        (blueprint.auditors, blueprint.pacing) = (0, pacing);
         (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (3, 3);
         let rungs = vec![-20, -10, 0, 5, 10, 20, 30, 40];
         blueprint.ladder = Ladder { rungs, steps: vec![[1_000; 4]; assets.into()], most_fills: 4 };
