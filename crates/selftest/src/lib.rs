@@ -10,6 +10,7 @@
 //! | ledger | every header, and every rejection, in a recorded run of a small venue, and the label of the rules | `ledger` |
 //! | lottery | the draws and the other public inputs of each slot of that run | `ledger` |
 //! | messages | the encoding of some messages, and the labels that only links and consensus use | `ledger` |
+//! | pace | when the venue's own calendar, and another, are open in two years | `pace` |
 //! | keys | a key ceremony's dealings, a complaint, a handover, a viewing key and a packet's tag | `engine` |
 //! | pads | each party's pads and outcome masks, and a node's shares of them | `engine` |
 //! | shares | all that is signed in making a tape and a sheet, in a join, and in two runs | `engine` |
@@ -28,6 +29,7 @@ mod evidence;
 mod ledger;
 mod lockstep;
 mod node;
+mod pace;
 #[cfg(test)]
 mod rekeying;
 mod script;
@@ -104,6 +106,7 @@ impl Answers {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
         let mut work = || {
             let sample = run?.replay(&mut answers)?;
+            pace::answer(venue, &mut answers);
             circuit::answer(&sample, &mut answers);
             if extent >= Extent::WithCircuit {
                 circuit::answer_at_full_size(venue, &sample, &mut answers);

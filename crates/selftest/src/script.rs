@@ -29,6 +29,9 @@ fn staged() -> Stage {
         (terms.opening_stock_slots, terms.stock_slots) = (4, 4);
         (terms.tolerance_slots, terms.reference_life_slots) = (1, 4);
         (terms.floor_notice_slots, terms.rekey_notice_slots) = (2, 16);
+        // A stage begins at 00:16:40 on a Thursday.
+        let (zone, hours) = ("UTC0".into(), vec!["Thu 00:00-00:20".into()]);
+        blueprint.pacing.calendar = Some(Calendar { zone, hours, holidays: vec![], closed_every_ms: 3000 });
     });
     stage.step();
     deal_falsely(&mut stage);
@@ -39,8 +42,8 @@ fn staged() -> Stage {
     stage.slots(5);
     lie(&mut stage);
     rotate(&mut stage);
-    // Every process was down for a while, and three nodes are back before the rest.
-    (stage.now, stage.up) = (stage.now + Duration::from_secs(8), nodes(0..3));
+    // Every process was down until after hours, and three nodes are back before the rest.
+    (stage.now, stage.up) = (stage.now + Duration::from_mins(4), nodes(0..3));
     stage.step();
     stage.slots(4);
     stage.up = NodeSet::ALL;
@@ -251,5 +254,8 @@ mod tests {
         let by_later_epoch = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { epoch, .. }) if *epoch > FIRST);
         assert!(stage.bulletins().any(by_later_epoch) && !stage.refusals().is_empty() && !stage.snapshots.is_empty());
         assert!(stage.bulletins().any(|bulletin| matches!(bulletin, Bulletin::Spare(_))));
+        for service in [Service::Clearing, Service::Paused] {
+            assert!(stage.bulletins().any(|it| matches!(it, Bulletin::References(it) if it.turn.service == service)));
+        }
     }
 }

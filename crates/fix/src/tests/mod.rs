@@ -427,6 +427,16 @@ fn the_reports_are_the_same_whether_a_client_follows_an_order_or_comes_back_to_i
 }
 
 #[test]
+fn an_order_that_is_held_for_the_pace_says_until_when() {
+    let text = |due_ms| {
+        let held = Ticket { due_ms, ..ticket(OrderState::Queued, 0, None) };
+        Vec::from_iter(due(Told::Nothing, &held, START).iter().map(|it| show(it, &[150, 58])))
+    };
+    assert_eq!(text(Some(1_800_000_029_500)), ["8|150=A|58=slot 1: queued until 20270115-08:00:29.500"]);
+    assert_eq!(text(None), ["8|150=A|58=slot 1: queued"]);
+}
+
+#[test]
 fn two_orders_that_a_restore_gave_one_number_share_no_order_id_and_no_exec_id() {
     let ids = |id: &str, taken_ms, now| {
         let order = Ticket { id: id.into(), taken_ms, slot: taken_ms / 1000, ..ticket(OrderState::Filled, 7, None) };
