@@ -145,9 +145,14 @@ class AsyncTrader(AsyncDaemon):
         """
         return Preview.model_validate(await self._link.post("preview", {"id": "preview", "legs": in_json(legs)}))
 
-    async def send_parent(self, *legs: Leg, slots: int = 60, id: str | None = None) -> Parent:
-        """Has the daemon work a block or a list in slices. Asking in many slots helps those who would name a trader."""
-        request = {"legs": in_json(legs), "slots": slots}
+    async def send_parent(
+        self, *legs: Leg, slots: int | None = None, over_seconds: int | None = None, id: str | None = None
+    ) -> Parent:
+        """Has the daemon work a block or a list in slices: at once, for 60 `slots` by default, or spread over a time.
+
+        Asking in many slots helps those who would name a trader.
+        """
+        request = {"legs": in_json(legs), "slots": slots, "over_seconds": over_seconds}
         return Parent.model_validate(await self._link.place("parents", request, id))
 
     async def parent(self, parent: str | Parent) -> Parent:

@@ -211,6 +211,7 @@ class Leg(Request):
     limit: Decimal | None = None
     limit_bps: int | None = None
     slice: int | None = None
+    min_slice: int | None = None
 
 
 class LegProgress(Answer):
@@ -230,6 +231,7 @@ class Parent(Answer):
     legs: list[LegProgress]
     user: str
     last_slot: int
+    ends_ms: int | None = None
     cancel: Cancel | None
     revision: int
     warning: str

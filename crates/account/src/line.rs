@@ -33,6 +33,7 @@ pub use calendar::Calendar;
 pub use days::DAY_US;
 pub use hold::{Edition, Hold};
 pub use owed::{OWED, Owed};
+pub use versions::draw;
 pub use word::{Said, unconfirmed};
 
 use crate::mark::Earlier;

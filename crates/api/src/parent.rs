@@ -11,6 +11,7 @@ use crate::{Cancel, Code, Listing, OrderRequest, Problem};
 pub const WARNING: &str =
     "asking in many slots helps those who would name a trader: use few slices, and a limit with room";
 const BPS: u64 = 10_000;
+const USUAL_SLOTS: u32 = 60;
 
 /// A parent order, which the daemon works in slices. A block has one leg, and a list several. Each slice is an order.
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -20,14 +21,12 @@ pub struct ParentRequest {
     pub id: String,
     /// One for each asset. Nothing is bought until every sale has filled.
     pub legs: Vec<LegRequest>,
-    /// For how many slots that trade it works. What is left then is not sent.
-    #[serde(default = "usual_slots", deserialize_with = "crate::numeral::whole")]
-    #[schema(default = 60)]
-    pub slots: u32,
-}
-
-fn usual_slots() -> u32 {
-    60
+    /// For how many slots that trade it works, as fast as it can: 60 by default. What is left then is not sent.
+    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
+    pub slots: Option<u32>,
+    /// In place of `slots`: it is spread over this time, and its slices go at random moments.
+    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
+    pub over_seconds: Option<u32>,
 }
 
 /// What to trade of one asset. It needs a `limit`, a `limit_bps` or both, of which the tighter holds.
@@ -47,19 +46,27 @@ pub struct LegRequest {
     /// The worst price, in basis points from the latest reference as each slice is made.
     #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
     pub limit_bps: Option<u32>,
-    /// The largest slice. By default, the venue's largest order. One that finds no quote is followed by a smaller.
+    /// The largest slice. By default, the venue's largest order. After one that finds no quote they shrink, and then grow back.
     #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
     pub slice: Option<u32>,
+    /// The smallest slice. Only the last may be smaller.
+    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
+    pub min_slice: Option<u32>,
 }
 
 impl ParentRequest {
+    /// For how many slots it works, unless it has a time.
+    pub fn slots(&self) -> u32 {
+        self.slots.unwrap_or(USUAL_SLOTS)
+    }
+
     /// Whether another differs at most in how its limits are written.
     pub fn means_the_same(&self, other: &Self, listing: &Listing) -> bool {
         let plainly = |mut request: Self| {
             for limit in request.legs.iter_mut().flat_map(|leg| &mut leg.limit) {
                 listing.price(limit).into_iter().for_each(|price| *limit = listing.cash(price.0));
             }
-            request
+            Self { slots: Some(request.slots()), ..request }
         };
         plainly(self.clone()) == plainly(other.clone())
     }
@@ -67,8 +74,11 @@ impl ParentRequest {
     /// Each leg as one order at its worst price, by these references.
     pub fn orders(&self, listing: &Listing, reference: impl Fn(Asset) -> Option<Price>) -> Result<Vec<Order>, Problem> {
         OrderRequest::check_id(&self.id)?;
-        if self.legs.is_empty() || !(1..MAX_RETRY_SLOTS).contains(&self.slots) {
+        if self.legs.is_empty() || !(1..MAX_RETRY_SLOTS).contains(&self.slots()) {
             return Err(Code::Malformed.because(format!("it needs a leg, and from 1 to {} slots", MAX_RETRY_SLOTS - 1)));
+        }
+        if self.slots.is_some() && self.over_seconds.is_some() {
+            return Err(Code::Malformed.because("give slots or over_seconds, and not both"));
         }
         let order = |(at, leg): (usize, &LegRequest)| match self.legs[..at].iter().any(|it| it.symbol == leg.symbol) {
             true => Err(Code::Malformed.because(format!("{} has two legs: make one of them", leg.symbol))),
@@ -89,11 +99,20 @@ impl LegRequest {
         listing.limits.bands.iter().map(|top| top.0).max().into_iter().chain(self.slice).fold(self.size, u32::min)
     }
 
+    /// The sizes of its slices, in lots.
+    pub fn slices(&self, listing: &Listing) -> std::ops::RangeInclusive<u32> {
+        self.min_slice.unwrap_or(1)..=self.largest_slice(listing)
+    }
+
     /// As one order at its worst price, by these references.
     pub fn order(&self, listing: &Listing, reference: impl Fn(Asset) -> Option<Price>) -> Result<Order, Problem> {
         let (asset, side) = (listing.asset(&self.symbol)?, self.side);
         if self.size == 0 || self.slice == Some(0) || u64::from(self.size) >= Holding::Lots(asset).bound() {
             return Err(Code::BadSize.because("its size and its slice must be from 1 lot to what an account can hold"));
+        }
+        if self.min_slice == Some(0) || self.slices(listing).is_empty() {
+            let most = self.largest_slice(listing);
+            return Err(Code::BadSize.because(format!("its smallest slice must be from 1 lot to its largest, {most}")));
         }
         let fixed = self.limit.as_deref().map(|limit| listing.price(limit)).transpose()?;
         let floating = self.limit_bps.map(u64::from).map(|bps| {
@@ -130,6 +149,8 @@ pub struct Parent {
     pub user: String,
     /// No slice is sent after it.
     pub last_slot: u64,
+    /// Nor in a slot that closes after this time, in milliseconds since 1970. Null in records of formats 1 to 3.
+    pub ends_ms: Option<u64>,
     /// What a cancel or a halt achieved, if one came while it was working. `cancelled` is of what was left.
     pub cancel: Option<Cancel>,
     /// Rises with each change.
@@ -144,7 +165,8 @@ pub struct Parent {
 pub enum ParentState {
     /// More of it may fill.
     Working,
-    /// The daemon has been restarted, and sends no more of it. More may have filled than it shows, so do not replace it.
+    /// The daemon has been restarted or out of touch, and goes on once it has read those slots. More may have filled than it
+    /// shows, so do not replace it.
     Unknown,
     /// Every leg has filled whole.
     Filled,
@@ -194,7 +216,7 @@ pub struct LegPreview {
     pub terms: LegRequest,
     /// The largest size of the band that its first slice is in.
     pub band: u32,
-    /// The fewest slices that it takes. One goes in each slot.
+    /// The fewest slices that it takes.
     pub slices: u32,
     /// Null if it is not fresh.
     pub reference: Option<String>,

@@ -50,6 +50,8 @@ pub struct Blotter {
     pub(super) open: Vec<Open>,
     /// The parent orders that are working.
     pub(super) plans: Vec<Plan>,
+    /// The labels that are known to be retired, and that those have yet to heed.
+    pub(super) just_retired: Vec<Label>,
     /// Those that no order has taken in yet.
     facts: BTreeMap<Slot, Fact>,
     /// No earlier life gave its client an order for this slot, or for a later one.
@@ -66,7 +68,7 @@ impl Blotter {
     pub fn load(trader: TraderId, line: &mut Line) -> Result<Self, StoreError> {
         line.store.latest(u64::MAX, RECALLED_ORDERS)?.iter().rev().for_each(|ticket| _ = note_spread(line, ticket));
         super::limits::count_history(line)?;
-        retired::take_over(line);
+        let just_retired = retired::take_over(line);
         let load = |claim: &Claim| {
             let told: Ticket = line.store.entry(claim.number)?;
             let state = if told.state.is_working() { OrderState::Unknown } else { told.state };
@@ -84,6 +86,7 @@ impl Blotter {
             limits: RiskLimits::default(),
             open,
             plans,
+            just_retired,
             facts,
             horizon: None,
             inherited: line.mark.entries,
@@ -160,7 +163,10 @@ impl Blotter {
         if let Some(own) = settled.traders.first().filter(|_| line.is_latest(slot)) {
             line.tally.add_trader(settled, own);
         }
-        settled.packets.iter().filter_map(|said| said.retired).for_each(|label| self.carrier.note(line, label));
+        for label in settled.packets.iter().filter_map(|said| said.retired) {
+            self.carrier.note(line, label);
+            self.just_retired.push(label);
+        }
         self.pass_over(&(slot..slot.next()), settled.verdict.refusal().is_some());
         if let Some(sending) = self.out_in(slot).and_then(|open| open.sending.as_mut()) {
             sending.refusal = settled.verdict.refusal().or(sending.refusal);
@@ -348,7 +354,7 @@ impl Blotter {
 
 impl Keeper for Blotter {
     const NOT_SAVED: &str = "it has acted, and what it names gets no further try, but the disk is slow and has not saved it \
-        yet. A restart now would end a halt. A try that had gone may still fill: ask again to see";
+        yet. A restart now would end a halt, or resume a block. A try that had gone may still fill: ask again to see";
 
     fn tries(&self) -> BTreeMap<Slot, Try> {
         self.open.iter().filter_map(|open| Some((Slot(open.ticket.try_slot), self.try_of(open)?))).collect()

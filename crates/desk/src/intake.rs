@@ -107,7 +107,9 @@ impl Blotter {
         }
         check_no_parent(line, &request.id)?;
         unlisted::check_not_rejected(line, &request.id)?;
-        unlisted::suspects(line, &request.id, Some(order))?.check()?;
+        let suspects = unlisted::suspects(line, &request.id, Some(order))?;
+        // A slice shares its label with its parent's others, of which one may have missed its slot.
+        unlisted::Suspects { retired: suspects.retired.filter(|_| parent.is_none()), ..suspects }.check()?;
         check_no_fact(line, &request.id, Some(order))?;
         super::halt::check(line)?;
         let replaced = replaces.as_deref().map(|id| self.replaceable(line, id, order)).transpose()?;
@@ -198,7 +200,7 @@ pub fn check_dated(line: &Line, id: &str, first: Slot) -> Result<(), Problem> {
 }
 
 /// The last slot that closes by this time, for an order whose `first` is known.
-fn last_slot_by(line: &Line, first: Slot, time: Time) -> Result<Slot, Problem> {
+pub fn last_slot_by(line: &Line, first: Slot, time: Time) -> Result<Slot, Problem> {
     let close = line.close(first).filter(|&close| close <= time);
     let close =
         close.ok_or_else(|| Code::Malformed.because("it expires before the next slot closes. Nothing was sent"))?;

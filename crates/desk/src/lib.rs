@@ -25,6 +25,7 @@ use tokio::time::timeout_at;
 pub use blotter::Blotter;
 pub use intake::{MAX_WAIT_SLOTS, MAX_WORKING, NOTES, Origin};
 pub use limits::{Limit, write_unlimited};
+pub use slicing::{Block, BlockFill, ParentOrigin};
 
 /// A running trader: it sends cover in every slot, and verifies all that it is told.
 ///
@@ -133,14 +134,14 @@ pub impl Desk {
         let user = user.clone();
         self.call(move |blotter, line| {
             user.check_not_revoked()?;
-            blotter.take_parent(line, Time::now(), request, &user.name)
+            blotter.take_parent(line, Time::now(), request, ParentOrigin { user: user.name, ..ParentOrigin::default() })
         })
         .await
     }
 
     /// Makes those checks, and sends nothing.
     async fn preview(&self, request: ParentRequest) -> Result<Preview, Problem> {
-        self.call(move |blotter, line| Ok(blotter.preview(line, Time::now(), &request)?.0)).await
+        self.call(move |blotter, line| blotter.preview(line, Time::now(), &request)).await
     }
 
     /// The block or list with this id.
@@ -160,9 +161,8 @@ pub impl Desk {
     /// Makes no more slices of one, and cancels those that are out.
     async fn cancel_parent(&self, id: String, user: &User) -> Result<Parent, Problem> {
         let (brake, user) = (Brake::Named(Name::parent(&id)), user.name.clone());
-        let cancel = move |blotter: &mut Blotter, line: &mut Line| {
-            Ok(blotter.cancel_parents(line, &user, |plan, _| plan.request.id == id).map(|()| id)?)
-        };
+        let cancel =
+            move |blotter: &mut Blotter, line: &mut Line| Ok(blotter.cancel_parent(line, &id, &user).map(|()| id)?);
         self.brake(brake, cancel, |_, line, id| Blotter::find_parent(line, &id)).await?
     }
 

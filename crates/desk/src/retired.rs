@@ -23,14 +23,15 @@ pub enum Retirement {
     Cancelled,
 }
 
-/// Has records that are a backup owe what the later ones did.
-pub fn take_over(line: &mut Line) {
-    for label in
-        line.hold.owed().filter(|copy| line.mark.said.take_over(&copy.said)).into_iter().flat_map(|it| it.labels)
-    {
+/// Has records that are a backup owe what the later ones did, and gives those labels.
+pub fn take_over(line: &mut Line) -> Vec<Label> {
+    let later = line.hold.owed().filter(|copy| line.mark.said.take_over(&copy.said));
+    let labels = later.map(|copy| copy.labels).unwrap_or_default();
+    for &label in &labels {
         keep(line, label);
         owe(line, label);
     }
+    labels
 }
 
 /// Gives the number that the word must [confirm](Line::has_confirmed_ids).

@@ -1,15 +1,21 @@
 //! Works parent orders, and why none fills more than its size.
 //!
 //! 1. A leg has one slice out at a time, of at most what is left. The next is made only once that has ended.
-//! 2. Only the life of the daemon that took a parent makes slices of it.
-//! 3. Each slice has its parent's [label]. So records that have lost slices find them again: they refuse
-//!    the parent's id if they have lost that too, and otherwise count those fills before they say that it has ended.
+//! 2. Each slice has its parent's [label]. So records that have lost slices find them again. They refuse the parent's id if
+//!    they have lost that too.
+//! 3. A parent makes a slice, or says that it has ended, only once it has read every slot in which another life of the daemon
+//!    may have sent one, and has counted those fills. So it can go on after a restart, a restore or a succession.
+//! 4. A stop is [retired](super::retired) as a cancelled id is, and the parent has ended only once the ledger has that. So no
+//!    older records go on with it.
+
+mod resuming;
+mod sizing;
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use qm_account::label;
 use qm_account::line::Line;
-use qm_account::trades::{ADOPTED, Adoption};
 use qm_api::{
     Cancel, Code, Event, Leg, OrderRequest, OrderState, Parent, ParentRequest, ParentState, Preview, Problem, Reason,
     Ticket, WARNING,
@@ -19,8 +25,9 @@ use qm_primitives::Time;
 use qm_store::{Shelf, StoreError};
 use serde::{Deserialize, Serialize};
 
-use super::intake::{Origin, check_dated, check_no_fact};
-use super::unlisted;
+use self::sizing::{Reach, SLOTS_FOR_A_SLICE, Spread};
+use super::intake::{Origin, check_dated, check_no_fact, last_slot_by};
+use super::{retired, unlisted};
 use crate::Blotter;
 
 /// With their slices they take at most half of the working orders.
@@ -28,11 +35,56 @@ const MAX_PARENTS: usize = 8;
 const SLICES_AT_ONCE: usize = 2;
 /// The only stop that calls back no slice, as each has expired by then.
 const OVER: &str = "its slots are over";
+const UNREAD: &str =
+    "its next slice waits until the daemon has read the slots from before its start, or from an absence";
 
 /// By id, under the number 0.
 pub const PLANS: Shelf<Plan> = Shelf::new("parents");
 /// By the parent's id and the slot, so that a halt of the venue can undo them.
 const FILLS: Shelf<(usize, Sum)> = Shelf::new("parents' fills");
+
+/// What a door knows of a parent besides its request.
+#[derive(Clone, Default)]
+pub struct ParentOrigin {
+    /// The name of the token that it came with.
+    pub user: String,
+    /// Its FIX session.
+    pub session: Option<String>,
+    /// It works until then, whatever its request says.
+    pub expires: Option<Time>,
+    /// It is spread over all that time.
+    pub is_spread: bool,
+}
+
+/// A parent with one leg, for a door that shows it as one order.
+pub struct Block {
+    /// As any caller sees it.
+    pub parent: Parent,
+    /// The FIX session that sent it.
+    pub session: Option<String>,
+    /// When the desk took it.
+    pub taken: Time,
+    /// The time that its door said it is to work until.
+    pub expires: Option<Time>,
+    /// When it ended.
+    pub ended: Option<Time>,
+    /// No slice of it is in an earlier one.
+    pub first_slot: Slot,
+    /// It stopped because its time was over.
+    pub timed_out: bool,
+    /// Less what a halt has undone.
+    pub filled: Lots,
+    /// What those came to.
+    pub value: u64,
+}
+
+/// A slice that filled, though a halt may have undone that.
+#[allow(missing_docs, reason = "the names say it")]
+pub struct BlockFill {
+    pub slot: Slot,
+    pub lots: Lots,
+    pub price: Price,
+}
 
 /// A parent order, as it is kept.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -49,6 +101,22 @@ pub struct Plan {
     /// The leg whose turn is next.
     turn: usize,
     revision: u32,
+    /// Formats 1 to 3 retired no stop, so a restart ends theirs. They lack the fields below too.
+    #[serde(default)]
+    resumes: bool,
+    session: Option<String>,
+    #[serde(default)]
+    taken_us: u64,
+    /// As its door gave it.
+    expires_us: Option<u64>,
+    /// When its last slot was to close. A successor's slots close at other times.
+    ends_us: Option<u64>,
+    ended_us: Option<u64>,
+    /// Its stop has been retired, and the ledger has that once it has [this number](Line::has_confirmed_ids).
+    retired: Option<u64>,
+    /// It has looked at the found orders up to this number.
+    #[serde(default)]
+    counted: u64,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -57,8 +125,9 @@ struct Progress {
     whole: Order,
     arrival: Option<Price>,
     filled: Sum,
-    /// The largest that its next slice may be.
-    slice: u32,
+    #[serde(flatten)]
+    reach: Reach,
+    spread: Option<Spread>,
     /// The number and the size of the slice that is out.
     out: Option<(u64, u32)>,
 }
@@ -77,18 +146,26 @@ impl Progress {
 }
 
 impl Plan {
-    fn view(&self, line: &Line) -> Result<Parent, StoreError> {
+    /// Each leg's fills, less those that a halt has undone.
+    fn standing(&self, line: &Line) -> Result<Vec<Sum>, StoreError> {
         let mut sums = Vec::from_iter(self.legs.iter().map(|leg| leg.filled));
-        let (mut state, mut why) = (self.state, self.stop.clone().or(self.waits_for.clone()));
         for void in line.voids() {
             for (_, (leg, undone)) in
                 FILLS.range(&line.store, &self.request.id, void.start.0..=void.end.0 - 1, usize::MAX)?
             {
                 let Sum { lots, found, value } = sums[leg];
                 sums[leg] = Sum { lots: lots - undone.lots, found: found - undone.found, value: value - undone.value };
-                why = Some("the venue was halted, which undid fills of it".into());
-                state = if state == ParentState::Filled { ParentState::Stopped } else { state };
             }
+        }
+        Ok(sums)
+    }
+
+    fn view(&self, line: &Line) -> Result<Parent, StoreError> {
+        let sums = self.standing(line)?;
+        let (mut state, mut why) = (self.state, self.stop.clone().or(self.waits_for.clone()));
+        if sums.iter().zip(&self.legs).any(|(sum, leg)| *sum != leg.filled) {
+            why = Some("the venue was halted, which undid fills of it".into());
+            state = if state == ParentState::Filled { ParentState::Stopped } else { state };
         }
         let legs = self.request.legs.iter().zip(sums).map(|(terms, Sum { lots, found, value })| {
             let average = (value + u64::from(lots) / 2).checked_div(lots.into()).map(|units| line.listing.cash(units));
@@ -106,9 +183,25 @@ impl Plan {
             legs: legs.collect(),
             user: self.user.clone(),
             last_slot: self.slots.end().0,
+            ends_ms: self.ends_us.map(|us| us / 1000),
             cancel,
             revision: self.revision,
             warning: WARNING.into(),
+        })
+    }
+
+    fn block(&self, line: &Line) -> Result<Block, StoreError> {
+        let Sum { lots, value, .. } = self.standing(line)?[0];
+        Ok(Block {
+            parent: self.view(line)?,
+            session: self.session.clone(),
+            taken: Time(self.taken_us),
+            expires: self.expires_us.map(Time),
+            ended: self.ended_us.map(Time),
+            first_slot: *self.slots.start(),
+            timed_out: self.stop.as_deref() == Some(OVER),
+            filled: Lots(lots),
+            value,
         })
     }
 
@@ -122,6 +215,11 @@ impl Plan {
 
     fn stop(&mut self, why: impl Into<String>) {
         self.stop.get_or_insert_with(|| why.into());
+    }
+
+    /// Whether it can have no slice in this slot, or in any later one.
+    fn is_over(&self, line: &Line, slot: Slot) -> bool {
+        slot > *self.slots.end() || line.close(slot).zip(self.ends_us).is_some_and(|(close, ends)| close.0 > ends)
     }
 
     /// The leg that an order with the parent's label would be of.
@@ -144,65 +242,56 @@ impl Plan {
     /// Takes in the ending of a leg's slice.
     fn take_in(&mut self, line: &mut Line, at: usize, slice: &Ticket) {
         (self.legs[at].out, self.waits_for) = (None, slice.why.clone());
+        let (bands, sizes) = (line.listing.limits.bands, self.request.legs[at].slices(&line.listing));
         match (slice.state, slice.reason) {
-            (OrderState::Filled, _) => self.count_fill(line, at, slice),
+            (OrderState::Filled, _) => {
+                self.count_fill(line, at, slice);
+                self.legs[at].reach.fill(&bands, &sizes);
+            }
             (OrderState::Lost, _) => {
                 self.stop(format!("the outcome of {} cannot be read, and it may have filled", slice.id))
             }
             (_, Some(reason @ (Reason::Unfunded | Reason::Invalid))) => self.stop(format!("{}: {reason}", slice.id)),
-            // Makers may quote only the smaller bands. After the smallest it is the price that is in the way.
-            (_, Some(Reason::NoQuote)) => {
-                let smaller = line.listing.limits.bands.iter().map(|top| top.0).rfind(|&top| top < slice.size);
-                self.legs[at].slice = smaller.unwrap_or(self.request.legs[at].largest_slice(&line.listing));
-            }
+            (_, Some(Reason::NoQuote)) => self.legs[at].reach.miss(slice.size, &bands, &sizes),
             _ => {}
         }
     }
 
-    /// Counts the fills of an earlier life's slices that the records lacked. It says so if it cannot know them all yet.
-    fn count_found(&mut self, line: &mut Line) -> Result<bool, StoreError> {
-        let is_unread = line.may_lack_an_order(*self.slots.start(), &line.mark.gaps);
-        if is_unread || !line.is_stored(line.mark.entries) || check_no_fact(line, &self.request.id, None).is_err() {
-            return Ok(false);
-        }
-        for found in unlisted::suspects(line, &self.request.id, None)?.tickets {
-            if found.state == OrderState::Filled
-                && self.slots.contains(&Slot(found.slot))
-                && let Some(at) = Self::leg_of(&self.request, &found).filter(|&at| found.size <= self.legs[at].left())
-            {
-                self.count_fill(line, at, &found);
-                let (parent, user, arrival) = (self.request.id.clone(), self.user.clone(), self.legs[at].arrival);
-                line.changes.push(ADOPTED.put("", found.number, &Adoption { parent, user, arrival }));
-            }
-        }
-        Ok(true)
-    }
-
-    /// The leg that is to have a slice now.
-    fn next_leg(&self) -> Option<usize> {
+    /// The leg that is to have a slice in this slot, and how many of its lots are due.
+    fn next_leg(&self, line: &Line, slot: Slot) -> Option<(usize, u32)> {
         if self.stop.is_some() || self.legs.iter().filter(|leg| leg.out.is_some()).count() >= SLICES_AT_ONCE {
             return None;
         }
+        // However it is spread, it leaves itself the time for slices of the size that is filling.
+        let slices = self.legs.iter().map(|leg| u64::from(leg.left().div_ceil(leg.reach.slice))).sum::<u64>();
+        let slots = slices * SLOTS_FOR_A_SLICE * u64::from(line.pace().stride(slot));
+        let must_hurry = self.is_over(line, Slot(slot.0 + slots));
         let is_selling = self.legs.iter().any(|leg| leg.whole.side == Side::Sell && leg.left() > 0);
-        let is_due =
-            |leg: &Progress| leg.out.is_none() && leg.left() > 0 && (leg.whole.side == Side::Sell) == is_selling;
-        (0..self.legs.len()).map(|nth| (self.turn + nth) % self.legs.len()).find(|&at| is_due(&self.legs[at]))
+        let due = |at: usize| {
+            let leg = &self.legs[at];
+            let size = leg.whole.size.0;
+            let due = leg.spread.as_ref().filter(|_| !must_hurry).map_or(size, |spread| spread.due(size));
+            let has_turn = leg.out.is_none() && (leg.whole.side == Side::Sell) == is_selling;
+            (has_turn && due > leg.filled.lots).then(|| (at, due - leg.filled.lots))
+        };
+        (0..self.legs.len()).find_map(|nth| due((self.turn + nth) % self.legs.len()))
     }
 
-    fn slice(&self, line: &Line, at: usize) -> Result<(OrderRequest, Origin), Problem> {
+    fn slice(&self, line: &Line, at: usize, due: u32) -> Result<(OrderRequest, Origin), Problem> {
         let (leg, terms) = (&self.legs[at], &self.request.legs[at]);
         let limit = line.listing.cash(terms.order(&line.listing, |asset| line.reference(asset))?.limit.0);
         let settled = line.mark.next.unwrap_or_default().0.saturating_sub(1);
         let request = OrderRequest {
             id: label::slice_id(&self.request.id, settled, line.mark.entries + 1),
             side: terms.side,
-            size: leg.slice.min(leg.left()),
+            size: leg.reach.size(due, leg.left(), *terms.slices(&line.listing).start()),
             symbol: terms.symbol.clone(),
             limit,
             retry_slots: 0,
         };
         let (user, parent) = (Some(self.user.clone()), Some((self.request.id.clone(), leg.arrival)));
-        Ok((request, Origin { user, parent, expires: line.close(*self.slots.end()), ..Origin::default() }))
+        let expires = line.close(*self.slots.end()).into_iter().chain(self.ends_us.map(Time)).min();
+        Ok((request, Origin { user, parent, expires, session: self.session.clone(), replaces: None }))
     }
 }
 
@@ -212,20 +301,27 @@ pub fn load(line: &mut Line) -> Result<Vec<Plan>, StoreError> {
     let load = |id: &String| {
         let mut plan = PLANS.get(&line.store, id, 0)?.ok_or(StoreError::Damaged)?;
         plan.state = ParentState::Unknown;
-        plan.stop("the daemon was restarted");
+        if !plan.resumes {
+            plan.stop("the daemon was restarted");
+        }
         plan.publish(line).map(|_| plan)
     };
     ids.iter().map(load).collect()
 }
 
 impl Blotter {
-    /// Checks every leg as [`Self::take_parent`] does. It gives the first slot, and each leg as one order.
-    pub(crate) fn preview(
+    /// Checks every leg as [`Self::take_parent`] does.
+    pub(crate) fn preview(&self, line: &Line, now: Time, request: &ParentRequest) -> Result<Preview, Problem> {
+        Ok(self.draft(line, now, request.clone(), ParentOrigin::default())?.0)
+    }
+
+    fn draft(
         &self,
         line: &Line,
         now: Time,
-        request: &ParentRequest,
-    ) -> Result<(Preview, Slot, Vec<Order>), Problem> {
+        request: ParentRequest,
+        ParentOrigin { user, session, expires, is_spread }: ParentOrigin,
+    ) -> Result<(Preview, Plan), Problem> {
         let orders = request.orders(&line.listing, |asset| line.reference(asset))?;
         let first = line.next_for_an_order(now)?;
         let mut committed = self.committed(line, None, None);
@@ -233,7 +329,61 @@ impl Blotter {
             self.limits.check(line, first, order, &committed).map_err(|problem| leg.blame(problem))?;
             committed.push(order);
         }
-        Ok((super::preview::of(line, &request.legs, &orders)?, first, orders))
+        let mut preview = super::preview::of(line, &request.legs, &orders)?;
+        // A slice must expire within the most slots that any order may take.
+        let latest = Slot(first.0 + u64::from(qm_api::MAX_RETRY_SLOTS) - 2);
+        let last = match expires.or(request.over_seconds.map(|seconds| now + Duration::from_secs(seconds.into()))) {
+            Some(time) => last_slot_by(line, first, time)?.min(latest),
+            None => {
+                let slots = line.trading(first).take(request.slots() as usize);
+                slots.take_while(|&slot| slot <= latest).last().unwrap_or(first)
+            }
+        };
+        let time = line.close(first).zip(line.close(last));
+        let slots = (last.0 + 1 - first.0) / u64::from(line.pace().stride(first)) / orders.len() as u64;
+        let spread = |whole: Order, sizes| {
+            let (from, until) = time.filter(|_| is_spread || request.over_seconds.is_some())?;
+            // Nothing is bought until every sale has filled, so each side has half of the time.
+            let middle = Time(from.0.midpoint(until.0));
+            let own = match whole.side {
+                _ if orders.iter().all(|other| other.side == whole.side) => from..until,
+                Side::Sell => from..middle,
+                Side::Buy => middle..until,
+            };
+            Some(Spread::new(whole.size.0, &sizes, own, slots))
+        };
+        let legs = Vec::from_iter(request.legs.iter().zip(&orders).map(|(terms, &whole)| Progress {
+            whole,
+            arrival: line.reference(whole.asset),
+            filled: Sum::default(),
+            reach: Reach::new(terms.largest_slice(&line.listing)),
+            spread: spread(whole, terms.slices(&line.listing)),
+            out: None,
+        }));
+        for (shown, leg) in preview.legs.iter_mut().zip(&legs) {
+            shown.slices = leg.spread.as_ref().map_or(shown.slices, Spread::slices);
+        }
+        let plan = Plan {
+            user,
+            slots: line.mark.next.unwrap_or_default()..=last,
+            legs,
+            state: ParentState::Working,
+            stop: None,
+            waits_for: None,
+            is_cancelled: false,
+            turn: 0,
+            revision: 0,
+            resumes: true,
+            session,
+            taken_us: now.0,
+            expires_us: expires.map(|time| time.0),
+            ends_us: time.map(|(_, until)| until.0),
+            ended_us: None,
+            retired: None,
+            counted: 0,
+            request,
+        };
+        Ok((preview, plan))
     }
 
     /// The flag says whether it is new.
@@ -242,52 +392,31 @@ impl Blotter {
         line: &mut Line,
         now: Time,
         request: ParentRequest,
-        user: &str,
+        origin: ParentOrigin,
     ) -> Result<(Parent, bool), Problem> {
         let (id, in_use) =
             (&request.id, || Code::IdInUse.because("that id names something else: give this one a new id"));
         if let Some(known) = PLANS.get(&line.store, id, 0)? {
-            return if known.request.means_the_same(&request, &line.listing) {
-                Ok((known.view(line)?, false))
-            } else {
-                Err(in_use())
-            };
+            let is_spread = origin.is_spread || request.over_seconds.is_some();
+            let is_same = known.request.means_the_same(&request, &line.listing)
+                && known.expires_us == origin.expires.map(|time| time.0)
+                && known.legs.iter().all(|leg| leg.spread.is_some() == is_spread);
+            return if is_same { Ok((known.view(line)?, false)) } else { Err(in_use()) };
         }
         if line.store.named::<Ticket>(id)?.is_some() {
             return Err(in_use());
         }
         unlisted::check_not_rejected(line, id)?;
-        let suspects = unlisted::parents_suspects(line, id, |found| Plan::leg_of(&request, found).is_some())?;
+        let mut suspects = unlisted::parents_suspects(line, id, |found| Plan::leg_of(&request, found).is_some())?;
+        suspects.retired = suspects.retired.or(retired::find(line, &resuming::stop_name(id))?);
         suspects.check().and(check_no_fact(line, id, None)).and(super::halt::check(line))?;
         if self.plans.iter().filter(|plan| plan.stop.is_none()).count() >= MAX_PARENTS {
             return Err(
                 Code::TooMany.because(format!("{MAX_PARENTS} blocks and lists are working: wait for one to end"))
             );
         }
-        let (_, first, orders) = self.preview(line, now, &request)?;
-        check_dated(line, id, first)?;
-        let legs = request.legs.iter().zip(orders).map(|(terms, whole)| Progress {
-            whole,
-            arrival: line.reference(whole.asset),
-            filled: Sum::default(),
-            slice: terms.largest_slice(&line.listing),
-            out: None,
-        });
-        // A slice must expire within the most slots that any order may take.
-        let latest = Slot(first.0 + u64::from(qm_api::MAX_RETRY_SLOTS) - 2);
-        let last = line.trading(first).take(request.slots as usize).take_while(|&slot| slot <= latest).last();
-        let mut plan = Plan {
-            user: user.into(),
-            slots: line.mark.next.unwrap_or_default()..=last.unwrap_or(first),
-            legs: legs.collect(),
-            state: ParentState::Working,
-            stop: None,
-            waits_for: None,
-            is_cancelled: false,
-            turn: 0,
-            revision: 0,
-            request,
-        };
+        let (_, mut plan) = self.draft(line, now, request, origin)?;
+        check_dated(line, &plan.request.id, line.next_for_an_order(now)?)?;
         let view = plan.publish(line)?;
         self.plans.push(plan);
         Ok((view, true))
@@ -301,6 +430,32 @@ impl Blotter {
                 Self::find(line, id).and(Err(Code::IdInUse.because("that id names an order, and no block or list")))
             }
         }
+    }
+
+    /// The parent with this id, if it has one leg.
+    pub fn block(line: &Line, id: &str) -> Result<Option<Block>, StoreError> {
+        let Some(plan) = PLANS.get(&line.store, id, 0)?.filter(|plan| plan.legs.len() == 1) else { return Ok(None) };
+        plan.block(line).map(Some)
+    }
+
+    /// The same for one that is working, which need not be on disk yet.
+    pub fn working_block(&self, line: &Line, id: &str) -> Result<Option<Block>, StoreError> {
+        self.plans.iter().find(|plan| plan.request.id == id).map(|plan| plan.block(line)).transpose()
+    }
+
+    /// Its fills from this slot on.
+    pub fn block_fills(line: &Line, id: &str, from: Slot) -> Result<Vec<BlockFill>, StoreError> {
+        let fill = |(slot, (_, Sum { lots, value, .. }))| BlockFill {
+            slot: Slot(slot),
+            lots: Lots(lots),
+            price: Price((value / u64::from(lots)) as u32),
+        };
+        Ok(FILLS.range(&line.store, id, from.0..=u64::MAX, usize::MAX)?.into_iter().map(fill).collect())
+    }
+
+    /// Makes no more slices of one, and cancels those that are out.
+    pub fn cancel_parent(&mut self, line: &mut Line, id: &str, user: &str) -> Result<(), StoreError> {
+        self.cancel_parents(line, user, |plan, _| plan.request.id == id)
     }
 
     /// Gives a parent a new revision, once a halt has undone fills of it.
@@ -354,8 +509,10 @@ impl Blotter {
 
     /// Takes in the slices that have ended, and makes the next.
     pub(super) fn work_parents(&mut self, line: &mut Line, now: Time) -> Result<(), StoreError> {
+        let retired = std::mem::take(&mut self.just_retired);
         for index in 0..self.plans.len() {
             let mut plan = self.plans[index].clone();
+            plan.heed_other_records(line, &retired);
             for at in 0..plan.legs.len() {
                 let out = plan.legs[at].out.map(|(number, _)| number);
                 let Some(slice) = self.open.iter().find(|open| Some(open.claim.number) == out) else { continue };
@@ -366,23 +523,14 @@ impl Blotter {
                     plan.take_in(line, at, &slice.ticket);
                 }
             }
-            self.make_slices(line, now, &mut plan);
+            self.make_slices(line, now, &mut plan)?;
             if plan.stop.as_ref().is_some_and(|why| why != OVER) {
                 let slices = self.open.iter_mut().filter(|open| open.ticket.parent.as_ref() == Some(&plan.request.id));
                 for slice in slices.filter(|slice| slice.sending.as_ref().is_some_and(|it| !it.is_stopped)) {
                     slice.cancel(line, self.trader, None);
                 }
             }
-            if plan.legs.iter().all(|leg| leg.out.is_none())
-                && (plan.state == ParentState::Working || plan.count_found(line)?)
-            {
-                let is_filled = plan.legs.iter().all(|leg| leg.left() == 0);
-                plan.state = match plan.stop {
-                    _ if is_filled => ParentState::Filled,
-                    Some(_) => ParentState::Stopped,
-                    None => ParentState::Working,
-                };
-            }
+            self.conclude_parent(line, now, &mut plan)?;
             if plan != self.plans[index] {
                 plan.publish(line)?;
                 self.plans[index] = plan;
@@ -393,23 +541,58 @@ impl Blotter {
         Ok(())
     }
 
-    fn make_slices(&mut self, line: &mut Line, now: Time, plan: &mut Plan) {
-        if line.mark.void_from.is_some() {
+    fn conclude_parent(&self, line: &mut Line, now: Time, plan: &mut Plan) -> Result<(), StoreError> {
+        let is_filled = |plan: &Plan| plan.legs.iter().all(|leg| leg.left() == 0);
+        let has_stopped = plan.make_stop_last(line);
+        let is_idle = plan.legs.iter().all(|leg| leg.out.is_none());
+        let may_change = is_filled(plan) || plan.stop.is_some() || plan.state == ParentState::Unknown;
+        if is_idle && may_change && plan.count_found(line, now, &self.open)? {
+            plan.state = match (is_filled(plan), has_stopped) {
+                (true, _) => ParentState::Filled,
+                (false, true) => ParentState::Stopped,
+                (false, false) => ParentState::Working,
+            };
+        } else if plan.is_in_doubt(line, now) {
+            plan.state = ParentState::Unknown;
+        }
+        plan.ended_us = (!plan.state.is_working()).then_some(now.0);
+        Ok(())
+    }
+
+    fn make_slices(&mut self, line: &mut Line, now: Time, plan: &mut Plan) -> Result<(), StoreError> {
+        let slot = line.first_open(now);
+        if line.voids().any(|void| void.end > *plan.slots.start()) {
             plan.stop("the venue is halted");
-        } else if line.first_open(now) > *plan.slots.end() {
+        } else if let Some(halt) = line.desk_halt() {
+            plan.stop(halt);
+        } else if plan.is_over(line, slot) {
             plan.stop(OVER);
         }
-        while let Some(at) = plan.next_leg() {
+        let spreads = plan.legs.iter_mut().flat_map(|leg| &mut leg.spread);
+        spreads.for_each(|spread| spread.advance(line.close(slot).unwrap_or_default()));
+        if plan.next_leg(line, slot).is_none() {
+            return Ok(());
+        } else if let Some(hold) = line.hold.why() {
+            plan.waits_for = Some(format!("its next slice waits: {hold}"));
+            return Ok(());
+        } else if !plan.count_found(line, now, &self.open)? {
+            plan.waits_for = Some(UNREAD.into());
+            return Ok(());
+        }
+        plan.state = ParentState::Working;
+        plan.waits_for.take_if(|why| why == UNREAD);
+        while let Some((at, due)) = plan.next_leg(line, slot) {
             let has_room = line.next_for_an_order(now).and_then(|_| self.check_room(line, false));
-            let slice = has_room.and_then(|()| plan.slice(line, at));
+            let slice = has_room.and_then(|()| plan.slice(line, at, due));
             match slice.and_then(|(request, origin)| self.take(line, now, request, origin)) {
                 Ok((ticket, _)) => (plan.legs[at].out, plan.turn) = (Some((ticket.number, ticket.size)), at + 1),
                 Err(problem) if matches!(problem.code, Code::NotReady | Code::TooMany) => {
                     plan.waits_for = Some(format!("its next slice waits: {problem}"));
-                    return;
+                    break;
                 }
                 Err(problem) => plan.stop(format!("its next slice was refused: {problem}")),
             }
         }
+        Ok(())
     }
 }

@@ -12,6 +12,7 @@ use self::parents::ParentsSteps;
 use super::intake::MAX_WORKING;
 use super::*;
 
+mod blocks;
 mod controls;
 mod holds;
 mod ids;

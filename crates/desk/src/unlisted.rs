@@ -72,7 +72,7 @@ pub struct Suspects {
     /// Oldest first.
     pub tickets: Vec<Ticket>,
     /// Format 1 kept only the last with each label and terms, under the bare trace.
-    may_be_more: bool,
+    pub(super) may_be_more: bool,
     /// None of them has the terms that the id has now come with.
     pub have_other_terms: bool,
     /// How other records have ended it.

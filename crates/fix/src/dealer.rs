@@ -13,12 +13,13 @@ use qm_account::line::Line;
 use qm_account::{Role, User, Users};
 use qm_api::{Code, OrderRequest, OrderState, Problem, Selection, Ticket};
 use qm_desk::unlisted::{self, FINDS, LATE_FILLS};
-use qm_desk::{Blotter, MAX_WORKING, Origin};
+use qm_desk::{Blotter, MAX_WORKING, Origin, ParentOrigin};
 use qm_market::Slot;
 use qm_primitives::Time;
 use qm_store::StoreError;
 
 use super::amend::{self, Amendment, Obstacle};
+use super::blocks::{self, Slicing};
 use super::denial::{Denial, deny, refuse};
 use super::market;
 use super::notes::{Notes, way_back};
@@ -200,10 +201,11 @@ impl Dealer {
         for ticket in &tickets {
             if self.owed.watched.contains_key(&ticket.id) {
                 self.tell(turn, &turn.subject(ticket)?)?;
-            } else {
+            } else if !blocks::will_tell(turn, &self.owed.blocks, ticket)? {
                 turn.tell_find(ticket, false)?;
             }
         }
+        blocks::catch_up(turn, &mut self.owed.blocks)?;
         // Even an engine that keeps its numbers resends nothing if the records are from before its last reset.
         self.owed.must_ask |= !finds.is_empty() && std::mem::take(&mut self.needs_news);
         // A gap fill would take the place of a News that went before the client had caught up.
@@ -269,7 +271,14 @@ impl Dealer {
 
     fn carry_out(&mut self, turn: &mut Turn, message: &Message) -> Result<(), Problem> {
         let now = turn.now;
-        match Request::read(message, &turn.line.listing, &self.visitor.profile) {
+        let request = Request::read(message, &turn.line.listing, &self.visitor.profile);
+        if let Ok(request) = &request
+            && let Some(answer) = self.about_a_block(turn, message, request)?
+        {
+            turn.send(answer);
+            return Ok(());
+        }
+        match request {
             Err(flaw) => turn.session.reject(message, &flaw, now),
             Ok(
                 Request::Order { .. } | Request::BadOrder { .. } | Request::Cancel { .. } | Request::CancelAll { .. },
@@ -282,8 +291,8 @@ impl Dealer {
                 turn.send(market::security_list(message, &turn.line.listing, &self.visitor.profile, now))
             }
             Ok(Request::Refused(answer)) => turn.send(answer),
-            Ok(Request::Order { request, first_sent, expires }) => {
-                self.order(turn, message, request, first_sent, expires)?
+            Ok(Request::Order { request, first_sent, expires, slicing }) => {
+                self.order(turn, message, (request, slicing), first_sent, expires)?
             }
             Ok(Request::BadOrder { id, why, advice }) => match turn.line.store.named(&id)? {
                 Some(other) => refuse_duplicate(turn, message, &other)?,
@@ -305,11 +314,56 @@ impl Dealer {
         Ok(())
     }
 
+    /// The answer to a request that names a block which the records have.
+    fn about_a_block(
+        &mut self,
+        turn: &mut Turn,
+        message: &Message,
+        request: &Request,
+    ) -> Result<Option<Message>, Problem> {
+        let (id, old) = match request {
+            Request::Status(id) => (id, None),
+            _ if self.is_copy() => return Ok(None),
+            Request::Cancel { id, order } => (id, Some(&**order)),
+            Request::Order { request: OrderRequest { id, .. }, .. } | Request::BadOrder { id, .. } => {
+                (id, message.get(tag::ORIG_CL_ORD_ID))
+            }
+            _ => return Ok(None),
+        };
+        let is_new = old.is_none() && !matches!(request, Request::Status(_));
+        let named = if is_new { id.clone() } else { orders_id(turn, old.unwrap_or(id))? };
+        let Some(block) = blocks::Subject::named(turn, &named)? else { return Ok(None) };
+        let (watched, user) = (&mut self.owed.blocks, &self.visitor.user.name);
+        Ok(Some(match request {
+            Request::Status(_) => block.show(turn, message)?,
+            Request::Cancel { .. } => {
+                turn.changes.push(CANCELS.put(turn.session.name(), PutOff::key(id), &named));
+                block.cancel(turn, watched, id, user)?
+            }
+            _ if old.is_some() => {
+                block.reject(Amendment::Replace, id, Obstacle::Other, "a block cannot be replaced: cancel it")
+            }
+            Request::Order { request, expires, slicing: Some(slicing), .. } => {
+                let expires =
+                    if let Expiry::At(time) = expires { Some(*time) } else { block.expires().map(end_of_day) };
+                let origin = ParentOrigin { expires, is_spread: slicing.is_spread, ..ParentOrigin::default() };
+                if turn.blotter.take_parent(turn.line, turn.now, slicing.of(request.clone()), origin).is_err() {
+                    return Ok(Some(block.duplicate(turn, message)?));
+                }
+                if block.is_working() {
+                    block.watch(turn, watched)?;
+                }
+                block.show(turn, message)?
+            }
+            _ => block.duplicate(turn, message)?,
+        }))
+    }
+
     fn order(
         &mut self,
         turn: &mut Turn,
         message: &Message,
-        request: OrderRequest,
+        (request, slicing): (OrderRequest, Option<Slicing>),
         first_sent: Time,
         expiry: Expiry,
     ) -> Result<(), Problem> {
@@ -334,6 +388,18 @@ impl Dealer {
             (Expiry::Day, Some(expires_ms)) => Some(end_of_day(Time(1000 * expires_ms))),
             (Expiry::Day, None) => Some(end_of_day(self.by_own_clock(first_sent, message, now))),
         };
+        if let Some(slicing) = slicing {
+            let (user, session) = (self.visitor.user.name.clone(), Some(turn.session.name().into()));
+            let origin = ParentOrigin { user, session, expires, is_spread: slicing.is_spread };
+            return match turn.blotter.take_parent(turn.line, now, slicing.of(request), origin) {
+                Ok(_) => {
+                    let taken = blocks::Subject::take(turn, &mut self.owed.blocks, &id, message)?;
+                    turn.send(taken);
+                    Ok(())
+                }
+                Err(problem) => refuse_order(turn, message, (&id, terms), known, problem),
+            };
+        }
         let origin = Origin {
             user: Some(self.visitor.user.name.clone()),
             session: Some(turn.session.name().into()),
@@ -357,12 +423,7 @@ impl Dealer {
                 replaced.iter().for_each(|old| self.watch(old));
             }
             (Ok((ticket, false)), _) => self.show(turn, &ticket, message)?,
-            (Err(problem), _) if problem.code == Code::Stopped => return Err(problem),
-            // The client must not think the other order rejected.
-            (Err(_), Some(other)) => refuse_duplicate(turn, message, &other)?,
-            (Err(Problem { code, message: advice }), None) => {
-                refuse(turn, PutOff::new(&id, terms, reports::rejection(message, code.into(), &advice, now)))?;
-            }
+            (Err(problem), known) => refuse_order(turn, message, (&id, terms), known, problem)?,
         }
         Ok(())
     }
@@ -427,14 +488,18 @@ impl Dealer {
         }
         // After a restore an engine resends all that it ever sent, and today's orders were never meant.
         let stopped = if resent_from.is_some_and(|time| self.may_precede_this_life(message, time)) {
-            Err(Code::Malformed
-                .because("it was first sent before the daemon started, which stopped every order. Send it afresh"))
+            Err(Code::Malformed.because(
+                "it was first sent before the daemon started, which stopped every order but the blocks. Send it afresh",
+            ))
         } else {
             which.and_then(|which| turn.blotter.cancel_all(turn.line, &which, &user))
         };
         let answer = amend::mass_report(message, stopped.clone().map(|ids| ids.len()), turn.now);
         if let Ok(ids) = stopped {
-            turn.blotter.working().iter().filter(|ticket| ids.contains(&ticket.id)).for_each(|it| self.watch(it));
+            let mut stopped = turn.blotter.working();
+            let is_told_as_a_block = |id: &String| self.owed.blocks.contains_key(id);
+            stopped.retain(|it| ids.contains(&it.id) && !it.parent.as_ref().is_some_and(is_told_as_a_block));
+            stopped.iter().for_each(|ticket| self.watch(ticket));
             turn.changes.push(MASS_CANCELS.put(&user, key, &answer));
         }
         turn.send(answer);
@@ -614,6 +679,25 @@ fn orders_id(turn: &Turn, id: &str) -> Result<String, StoreError> {
     Ok(CANCELS.get(&turn.line.store, turn.session.name(), PutOff::key(id))?.unwrap_or_else(|| id.into()))
 }
 
+/// Answers an order that the desk would not take. Another may be `known` by its id.
+fn refuse_order(
+    turn: &mut Turn,
+    message: &Message,
+    (id, terms): (&str, Option<qm_market::Order>),
+    known: Option<Ticket>,
+    problem: Problem,
+) -> Result<(), Problem> {
+    match known {
+        _ if problem.code == Code::Stopped => Err(problem),
+        // The client must not think the other order rejected.
+        Some(other) => refuse_duplicate(turn, message, &other),
+        None => {
+            let rejection = reports::rejection(message, problem.code.into(), &problem.message, turn.now);
+            refuse(turn, PutOff::new(id, terms, rejection))
+        }
+    }
+}
+
 fn refuse_duplicate(turn: &mut Turn, message: &Message, other: &Ticket) -> Result<(), Problem> {
     let in_force = Blotter::in_force(turn.line, other)?;
     let answer = reports::duplicate(message, &turn.subject(&in_force)?, turn.now).set(tag::CL_ORD_ID, &other.id);
@@ -630,7 +714,7 @@ fn waited(message: &Message, since: Time) -> Duration {
 fn undo_known_fills(turn: &mut Turn, void: RangeInclusive<u64>) -> Result<(), StoreError> {
     for (slot, fill) in FILLS.range(&turn.line.store, turn.session.name(), void, usize::MAX)? {
         if let Fill::Stands(report) = fill {
-            turn.undo(slot, &report);
+            turn.undo(slot, &report)?;
         }
     }
     Ok(())

@@ -102,7 +102,8 @@ impl<'a> Lookout<'a> {
             match Request::read(message, self.desk.listing(), &self.settings.profile).ok()? {
                 Request::Cancel { order, .. } => {
                     let ids = Vec::from_iter(self.replaced.get(&order).cloned().into_iter().chain([order]));
-                    (ids.iter().map(|id| Brake::Named(Name::order(id))).collect(), Target::Orders(ids))
+                    let names = ids.iter().flat_map(|id| [Name::order(id), Name::parent(id)]);
+                    (names.map(Brake::Named).collect(), Target::Orders(ids))
                 }
                 Request::CancelAll { which: Ok(which), resent_from } => {
                     let brake = Brake::books(self.desk.listing(), which.symbol.as_deref(), which.side).ok()?;
@@ -162,7 +163,10 @@ impl<'a> Lookout<'a> {
         match cancel.target {
             _ if !is_owed => {}
             Target::Resent => {}
-            Target::Orders(ids) => ids.into_iter().for_each(|id| _ = self.desk.cancel(id, self.user).now_or_never()),
+            Target::Orders(ids) => ids.into_iter().for_each(|id| {
+                _ = self.desk.cancel(id.clone(), self.user).now_or_never();
+                _ = self.desk.cancel_parent(id, self.user).now_or_never();
+            }),
             Target::All(which) => _ = self.desk.cancel_all(which, self.user).now_or_never(),
         }
         self.desk.let_go(cancel.brakes);

@@ -8,7 +8,7 @@ use super::wire::Message;
 #[rustfmt::skip]
 const ECHOED: &[u32] = &[
     tag::ACCOUNT, tag::CURRENCY, tag::SECURITY_ID, tag::SECURITY_ID_SOURCE, tag::SECURITY_EXCHANGE,
-    tag::TIME_IN_FORCE, tag::EXPIRE_TIME, tag::EXPIRE_DATE, tag::MIN_QTY, tag::EXEC_INST,
+    tag::TIME_IN_FORCE, tag::EXPIRE_TIME, tag::EXPIRE_DATE, tag::MIN_QTY, tag::EXEC_INST, tag::TARGET_STRATEGY,
     21, 167, 526, 528, 582, 583,
 ];
 

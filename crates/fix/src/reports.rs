@@ -17,19 +17,19 @@ use super::tag::{self, kind};
 use super::wire::{Message, timestamp};
 
 // OrdStatus (39) and ExecType (150) share most of their values.
-const NEW: char = '0';
-const FILLED: char = '2';
+pub const NEW: char = '0';
+pub const FILLED: char = '2';
 pub const CANCELED: char = '4';
 const REPLACED: char = '5';
-const PENDING_CANCEL: char = '6';
+pub const PENDING_CANCEL: char = '6';
 pub const REJECTED: char = '8';
 const SUSPENDED: char = '9';
 const PENDING_NEW: char = 'A';
-const EXPIRED: char = 'C';
+pub const EXPIRED: char = 'C';
 const PENDING_REPLACE: char = 'E';
-const TRADE: char = 'F';
+pub const TRADE: char = 'F';
 const TRADE_CANCEL: char = 'H';
-const ORDER_STATUS: char = 'I';
+pub const ORDER_STATUS: char = 'I';
 
 const VOID: &str = "void: its fill was undone when the venue was halted";
 
@@ -138,8 +138,12 @@ impl<'a> Subject<'a> {
 
     /// An account has one order in each slot. So records that have lost an order give its fill the same name.
     fn fill_id(&self, slot: u64) -> String {
-        self.account.as_ref().map_or_else(|| exec_id(self.ticket, "end"), |account| format!("{account}-{slot}-end"))
+        self.account.as_ref().map_or_else(|| exec_id(self.ticket, "end"), |account| fill_id(account, slot))
     }
+}
+
+pub fn fill_id(account: &str, slot: u64) -> String {
+    format!("{account}-{slot}-end")
 }
 
 fn exec_id(ticket: &Ticket, event: &str) -> String {
@@ -330,7 +334,7 @@ fn explain(ticket: &Ticket, what: char, status: char) -> String {
     }
 }
 
-fn refusal_id(message: &Message, now: Time) -> String {
+pub fn refusal_id(message: &Message, now: Time) -> String {
     format!("refused-{}-{}", now.0, message.get(tag::MSG_SEQ_NUM).unwrap_or_default())
 }
 

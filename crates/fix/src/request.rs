@@ -8,6 +8,7 @@ use qm_api::{Code, Listing, OrderRequest, Problem, Selection, read_whole};
 use qm_market::Side;
 use qm_primitives::Time;
 
+use super::blocks::{self, Slicing};
 use super::market;
 use super::profile::Profile;
 use super::reports::{self, Refusal};
@@ -27,6 +28,8 @@ pub enum Request {
         first_sent: Time,
         /// Until when it tries.
         expires: Expiry,
+        /// If it is a block.
+        slicing: Option<Slicing>,
     },
     /// One that it could not.
     BadOrder {
@@ -125,15 +128,36 @@ fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
             [check_honoured(message).err(), profile.check(message).err(), expires.clone().err(), symbol.clone().err()];
         together(faults.into_iter().flatten())?;
         let (expires, symbol, size) = (expires?, symbol?, lots(size.unwrap_or_default())?);
-        check_least(message, size)?;
+        let slicing = slicing(message)?;
+        match slicing {
+            Some(_) => blocks::check(message, matches!(expires, Expiry::Once))?,
+            None => check_least(message, size)?,
+        }
         let limit = limit.ok_or_else(|| Code::BadPrice.because("a limit order needs a Price (44)"))?.into();
         let request = OrderRequest { id: id.into(), side, size, symbol, limit, retry_slots: 0 };
-        request.order(listing).map(|_| Request::Order { request, first_sent, expires })
+        match slicing {
+            Some(slicing) => drop(slicing.of(request.clone()).orders(listing, |_| None)?),
+            None => drop(request.order(listing)?),
+        }
+        Ok(Request::Order { request, first_sent, expires, slicing })
     };
     Ok(read().unwrap_or_else(|Problem { code, message: advice }| {
         let why = if code == Code::Malformed { Refusal::Unsupported } else { code.into() };
         Request::BadOrder { id: id.into(), why, advice }
     }))
+}
+
+/// Zero stands for no MaxFloor, and for no MinQty.
+fn slicing(message: &Message) -> Result<Option<Slicing>, Problem> {
+    let size = |tag| {
+        let not_whole = || Code::BadSize.because(format!("{} must be a whole number", tag::name(tag)));
+        message.get(tag).map_or(Some(0), read_whole).map(|size| (size > 0).then_some(size)).ok_or_else(not_whole)
+    };
+    let (largest, is_spread) = (size(tag::MAX_FLOOR)?, message.get(tag::TARGET_STRATEGY).is_some());
+    if largest.is_none() && !is_spread {
+        return Ok(None);
+    }
+    Ok(Some(Slicing { largest, smallest: size(tag::MIN_QTY)?, is_spread }))
 }
 
 /// A MinQty below the size asks for a fill in part, unless the order also says that it takes none. Zero stands for no MinQty.

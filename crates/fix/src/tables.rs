@@ -71,6 +71,8 @@ pub struct Owed {
     /// By a watched order's ClOrdID, that of the request to cancel it.
     #[serde(default)]
     pub cancels: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub blocks: super::blocks::Watched,
     /// Only for a drop copy: the number of the first order that it has yet to watch. Older records have 0 until it has begun.
     pub copy_from: Option<u64>,
 }

@@ -56,6 +56,7 @@ tags! {
     ORD_REJ_REASON OrdRejReason 103,
     HEART_BT_INT HeartBtInt 108,
     MIN_QTY MinQty 110,
+    MAX_FLOOR MaxFloor 111,
     TEST_REQ_ID TestReqID 112,
     QUOTE_ID QuoteID 117,
     ORIG_SENDING_TIME OrigSendingTime 122,
@@ -98,6 +99,7 @@ tags! {
     NEXT_EXPECTED_MSG_SEQ_NUM NextExpectedMsgSeqNum 789,
     ORD_STATUS_REQ_ID OrdStatusReqID 790,
     COPY_MSG_INDICATOR CopyMsgIndicator 797,
+    TARGET_STRATEGY TargetStrategy 847,
     LAST_FRAGMENT LastFragment 893,
 }
 
@@ -114,7 +116,7 @@ const UNDERSTOOD: &[u32] = &[
     89, 93,             // Signature
     // The terms.
     CL_ORD_ID, SYMBOL, SIDE, ORDER_QTY, ORD_TYPE, PRICE, TIME_IN_FORCE, TRANSACT_TIME, QUOTE_REQ_ID, NO_RELATED_SYM,
-    ORIG_CL_ORD_ID, ORDER_ID, EXPIRE_TIME, EXPIRE_DATE, MIN_QTY,
+    ORIG_CL_ORD_ID, ORDER_ID, EXPIRE_TIME, EXPIRE_DATE, MIN_QTY, MAX_FLOOR,
     586,                // OrigOrdModTime
     // What the profile checks.
     ACCOUNT, CURRENCY, SECURITY_ID, SECURITY_ID_SOURCE, EX_DESTINATION, SECURITY_EXCHANGE, DELIVER_TO_COMP_ID,
@@ -127,12 +129,13 @@ const UNDERSTOOD: &[u32] = &[
 ];
 
 /// The tags that it may have with one value, which says what the venue does anyway.
-const USUAL: [(u32, &str); 5] = [
+const USUAL: [(u32, &str); 6] = [
     (167, "CS"), // SecurityType: common stock
     (423, "2"),  // PriceType: for each unit
     (854, "0"),  // QtyType: units
     (63, "0"),   // SettlType: regular
     (QUOTE_TYPE, "0"),
+    (TARGET_STRATEGY, "3"), // minimize market impact, as a block that is spread does
 ];
 
 /// An integer may have zeros before it.

@@ -101,8 +101,8 @@ impl<'a> Turn<'a> {
             }
             OrderState::Void => match self.fill(slot)? {
                 Some(Fill::Undone) => {}
-                Some(Fill::Stands(report)) => self.undo(slot, &report),
-                None => self.undo(slot, &reports::fill(subject, slot)),
+                Some(Fill::Stands(report)) => self.undo(slot, &report)?,
+                None => self.undo(slot, &reports::fill(subject, slot))?,
             },
             _ => {}
         }
@@ -121,9 +121,10 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    pub fn undo(&mut self, slot: u64, fill: &Message) {
-        let cancel = reports::trade_cancel(fill, slot);
+    pub fn undo(&mut self, slot: u64, fill: &Message) -> Result<(), StoreError> {
+        let cancel = super::blocks::with_what_stands(self, reports::trade_cancel(fill, slot))?;
         self.send(if self.line.precedes_this_life(Slot(slot)) { reports::perhaps_again(cancel) } else { cancel });
         self.note(slot, Fill::Undone);
+        Ok(())
     }
 }

@@ -192,6 +192,10 @@ function showSend() {
   $("keep").hidden = !old || sent?.awaited > 0;
 }
 
+function clearSlices() {
+  form.slice.value = form.min_slice.value = form.minutes.value = "";
+}
+
 // Gives a function that readies the ticket for a new order, unless the person has since begun another on it.
 // The form cannot be sent without a size, so a double click places no second order.
 function clearer() {
@@ -200,7 +204,8 @@ function clearer() {
   return () => {
     if (draft() !== sent) return;
     edit(null);
-    form.size.value = form.slice.value = "";
+    form.size.value = "";
+    clearSlices();
   };
 }
 
@@ -215,7 +220,7 @@ function edit(order) {
   showSend();
   if (!order) return;
   for (const field of ["side", "size", "symbol", "limit", "retry_slots"]) form[field].value = order[field];
-  form.slice.value = "";
+  clearSlices();
   form.limit.focus();
   showWorth();
 }
@@ -349,8 +354,9 @@ function showParent(parent) {
   const legs = parent.legs.map((it) => `${grouped(it.filled)} of ${grouped(it.terms.size)} ${it.terms.symbol}${it.average ? ` at ${it.average}` : ""}`);
   line.revision = parent.revision;
   line.news.textContent = [`${parent.state}: ${legs.join(", ")}`, parent.why].filter(Boolean).join("; ");
-  if (parent.state !== "working") holdFocus(line.row);
-  line.button.hidden = parent.state !== "working" || me.role === "read";
+  const mayFill = ["working", "unknown"].includes(parent.state);
+  if (!mayFill) holdFocus(line.row);
+  line.button.hidden = !mayFill || me.role === "read";
   showCancelAll();
 }
 
@@ -398,22 +404,25 @@ function whole(name, text) {
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const { side, symbol, limit, ...typed } = readTicket();
-  let size, retry_slots, slice;
+  let size, retry_slots, slice, min_slice, minutes, isBlock;
   lastSent = null;
   say("answer");
   try {
     [size, retry_slots] = [whole("Lots", typed.size), whole("The slots to try again for", typed.retry_slots || "0")];
     if (!limit) throw "The limit is blank: give the worst price that will do. Nothing was sent.";
-    slice = typed.slice?.trim() ? whole("The largest slice", typed.slice) : null;
-    if (slice !== null && replacing) throw "A block cannot replace an order. Nothing was sent.";
-    if (slice !== null && !retry_slots) throw "A block needs the slots to try for. Nothing was sent.";
+    const optional = (name, text) => (text?.trim() ? whole(name, text) : null);
+    [slice, min_slice] = [optional("The largest slice", typed.slice), optional("The smallest slice", typed.min_slice)];
+    minutes = optional("The minutes", typed.minutes);
+    isBlock = (slice ?? min_slice ?? minutes) !== null;
+    if (isBlock && replacing) throw "A block cannot replace an order. Nothing was sent.";
+    if (isBlock && !retry_slots === !minutes) throw "A block needs the slots to try for, or else the minutes to spread it over. Nothing was sent.";
   } catch (advice) {
     return say("refusal", advice);
   }
   // The daemon refuses a limit that is no number, and says how to write it.
   if (isDecimal(limit) && !isMeant({ side, size, symbol, limit })) return say("refusal", "Nothing was sent.");
   // An order that is typed anew is the same, however its numbers are written and however long it may try.
-  const terms = `${side} ${size} ${symbol}, limit ${Number(limit)}${slice === null ? "" : ", as a block"}`;
+  const terms = `${side} ${size} ${symbol}, limit ${Number(limit)}${isBlock ? ", as a block" : ""}`;
   recall(terms);
   const own = unanswered.get(terms) ?? { id: newId(), sends: 0 };
   // A replacement that went again as a plain order could fill beside the old one.
@@ -434,8 +443,9 @@ form.addEventListener("submit", async (event) => {
   showSend();
   try {
     const order = { id: own.id, side, size, symbol, limit, retry_slots };
-    const block = { id: own.id, legs: [{ side, size, symbol, limit: order.limit, slice }], slots: retry_slots };
-    const request = own.replaces ? [`orders/${own.replaces}/replace`, order, 3 * slotMs] : slice === null ? ["orders", order] : ["parents", block];
+    const time = minutes ? { over_seconds: 60 * minutes } : { slots: retry_slots };
+    const block = { id: own.id, legs: [{ side, size, symbol, limit, slice, min_slice }], ...time };
+    const request = own.replaces ? [`orders/${own.replaces}/replace`, order, 3 * slotMs] : isBlock ? ["parents", block] : ["orders", order];
     const { value, status } = await exchange(...request);
     if (value.legs) {
       showParent(value);

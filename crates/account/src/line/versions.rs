@@ -68,7 +68,8 @@ impl<const BITS: u32> Versions<BITS> {
     }
 }
 
-fn draw(range: Range<u64>) -> u64 {
+/// A secret random number, unless a test has seeded them.
+pub fn draw(range: Range<u64>) -> u64 {
     #[cfg(feature = "testing")]
     if let Some(drawn) = crate::testing::draw_seeded(range.clone()) {
         return drawn;

@@ -23,7 +23,12 @@ fn namesake(beginning: &str) -> String {
 }
 
 fn sale_in_slices(id: &str) -> ParentRequest {
-    ParentRequest { id: id.into(), legs: vec![parents::leg(Side::Sell, 9, "BOLT")], slots: 20 }
+    ParentRequest {
+        id: id.into(),
+        legs: vec![parents::leg(Side::Sell, 9, "BOLT")],
+        slots: Some(20),
+        over_seconds: None,
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::controls::limited;
 use super::*;
 
 pub fn leg(side: Side, size: u32, symbol: &str) -> LegRequest {
-    LegRequest { side, size, symbol: symbol.into(), limit: None, limit_bps: Some(20), slice: None }
+    LegRequest { side, size, symbol: symbol.into(), limit: None, limit_bps: Some(20), slice: None, min_slice: None }
 }
 
 /// It buys 250 ACME, in slices of 100.
@@ -12,7 +12,8 @@ fn block() -> ParentRequest {
     ParentRequest {
         id: "block".into(),
         legs: vec![LegRequest { slice: Some(100), ..leg(Side::Buy, 250, "ACME") }],
-        slots: 20,
+        slots: Some(20),
+        over_seconds: None,
     }
 }
 
@@ -21,7 +22,7 @@ fn a_preview_gives_a_worst_price_and_the_most_cash_only_where_a_fixed_limit_boun
     let rig = limited("order_lots = 1000");
     let preview = |limit: Option<&str>| {
         let legs = vec![LegRequest { limit: limit.map(str::to_owned), ..leg(Side::Buy, 10, "ACME") }];
-        let (mut preview, ..) = rig.keeper.preview(&rig.line, rig.now, &ParentRequest { legs, ..block() }).unwrap();
+        let mut preview = rig.keeper.preview(&rig.line, rig.now, &ParentRequest { legs, ..block() }).unwrap();
         let leg = preview.legs.remove(0);
         assert_eq!([leg.limit_now, preview.cash_now], ["100.20", "1002.00"]);
         [leg.worst_price, preview.cash_needed]
@@ -33,7 +34,12 @@ fn a_preview_gives_a_worst_price_and_the_most_cash_only_where_a_fixed_limit_boun
 #[easy_ext::ext(ParentsSteps)]
 pub(super) impl Rig<Blotter> {
     fn work(&mut self, request: ParentRequest) -> Result<bool, Problem> {
-        let taken = self.keeper.take_parent(&mut self.line, self.now, request, "ann");
+        let taken = self.keeper.take_parent(
+            &mut self.line,
+            self.now,
+            request,
+            ParentOrigin { user: "ann".into(), ..ParentOrigin::default() },
+        );
         self.commit();
         taken.map(|(_, is_new)| is_new)
     }
@@ -71,20 +77,23 @@ fn a_block_goes_down_to_a_band_that_is_quoted_and_fills_exactly_its_size() {
     let mut rig = limited("collar_bps = 50");
     let request = ParentRequest { legs: vec![leg(Side::Buy, 2500, "ACME")], ..block() };
     assert_eq!([request.clone(), request].map(|it| rig.work(it)), [Ok(true), Ok(false)]);
-    assert_eq!(terms(&rig.serve(10..30, 1000)), [2500, 1000, 1000, 500].map(|size| format!("buy {size} at 10020")));
+    assert_eq!(
+        terms(&rig.serve(10..30, 1000)),
+        [2500, 1000, 1500, 1000, 500].map(|size| format!("buy {size} at 10020"))
+    );
     assert_eq!(rig.progress(), (ParentState::Filled, vec![2500]));
     assert_eq!(
         [rig.work(block()).map_err(|it| it.code), rig.submit(super::request("block", 0))],
         [Err(Code::IdInUse); 2]
     );
-    rig.hear(Report::Halted(qm_protocol::Halt { void_from: Slot(12) }));
+    rig.hear(Report::Halted(qm_protocol::Halt { void_from: Slot(13) }));
     assert_eq!(rig.progress(), (ParentState::Stopped, vec![1000]));
 }
 
 #[test]
 fn a_list_buys_only_once_its_sales_have_filled_and_sends_nothing_after_its_end() {
     let purchase = LegRequest { limit: Some("100.05".into()), ..leg(Side::Buy, 5, "ACME") };
-    let list = ParentRequest { legs: vec![purchase, leg(Side::Sell, 9, "BOLT")], slots: 2, ..block() };
+    let list = ParentRequest { legs: vec![purchase, leg(Side::Sell, 9, "BOLT")], slots: Some(2), ..block() };
     for (most, second, progress) in [
         (9, "buy 5 at 10005", (ParentState::Filled, vec![5, 9])),
         (5, "sell 9 at 9980", (ParentState::Stopped, vec![0, 0])),
@@ -123,7 +132,7 @@ fn what_is_left_of_a_block_counts_against_the_limits_until_a_cancel_of_all_ends_
 }
 
 #[test]
-fn a_backup_sends_no_more_of_a_block_and_counts_or_names_the_slices_that_it_lacks() {
+fn a_backup_sends_only_the_rest_of_a_block_and_counts_or_names_the_slices_that_it_lacks() {
     for has_the_block in [true, false] {
         let mut rig = limited("collar_bps = 50");
         let older = rig.backup();
@@ -136,13 +145,13 @@ fn a_backup_sends_no_more_of_a_block_and_counts_or_names_the_slices_that_it_lack
             rig.settle(slot, |it| it.traders.push(own));
         }
         let again = rig.work(block()).map_err(|problem| problem.code);
-        assert!(terms(&rig.serve(12..20, 100)).is_empty());
+        assert_eq!(terms(&rig.serve(12..20, 100)), Vec::from_iter(has_the_block.then_some("buy 50 at 10020")));
         if has_the_block {
-            assert_eq!((again, rig.progress()), (Ok(false), (ParentState::Stopped, vec![200])));
+            assert_eq!((again, rig.progress()), (Ok(false), (ParentState::Filled, vec![250])));
             let trades =
                 qm_account::trades::prepare(&rig.line, "1970-01-01", true, rig.now).unwrap()(&|| true).unwrap();
             let whose = Vec::from_iter(trades.iter().map(|it| (it.parent.as_deref(), it.user.as_deref())));
-            assert_eq!(whose, [(Some("block"), Some("ann")); 2]);
+            assert_eq!(whose, [(Some("block"), Some("ann")); 3]);
         } else {
             assert_eq!(
                 (again, Blotter::find_parent(&rig.line, "block").err().unwrap().code),
@@ -156,7 +165,7 @@ fn a_backup_sends_no_more_of_a_block_and_counts_or_names_the_slices_that_it_lack
 fn a_block_that_can_get_no_slot_before_its_end_makes_no_slice_and_holds_up_no_order() {
     let mut rig = limited("order_lots = 999");
     submit_others(&mut rig, 5, 0);
-    rig.work(ParentRequest { slots: 3, ..block() }).unwrap();
+    rig.work(ParentRequest { slots: Some(3), ..block() }).unwrap();
     rig.serve(10..15, 0);
     assert_eq!((rig.progress(), rig.line.mark.entries), ((ParentState::Stopped, vec![0]), 5));
     rig.submit(OrderRequest { size: 100, limit: "100.20".into(), ..request("alike", 0) }).unwrap();

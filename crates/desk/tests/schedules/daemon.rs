@@ -340,7 +340,10 @@ impl Office {
             }
             Some(Input::Unhalt) => words.is_halted = blotter.unhalt(line).is_err(),
             Some(Input::Repeat(_) | Input::Parent(_)) if resumes && line.mark.gaps.count() > 0 => {}
-            Some(Input::Parent(request)) => _ = blotter.take_parent(line, clock, request, "owner"),
+            Some(Input::Parent(request)) => {
+                let origin = qm_desk::ParentOrigin { user: "owner".into(), ..Default::default() };
+                _ = blotter.take_parent(line, clock, request, origin);
+            }
             Some(Input::Repeat(request)) => {
                 let id = request.id.clone();
                 words

@@ -15,8 +15,21 @@ impl Trader {
             let taken = self.daemon.words.parents.iter().filter(|parent| parent.revision == 1).count() as u64;
             let number = taken.saturating_sub(self.dice.random_range(0..6));
             let (symbol, limit) = (listing.symbols[0].clone(), Some(listing.cash(1100 + number)));
-            let legs = vec![LegRequest { side: Side::Buy, size: SIZE, symbol, limit, limit_bps: None, slice: Some(5) }];
-            office.inputs.push_back(Input::Parent(ParentRequest { id: format!("block-{number}"), legs, slots: 15 }));
+            let legs = vec![LegRequest {
+                side: Side::Buy,
+                size: SIZE,
+                symbol,
+                limit,
+                limit_bps: None,
+                slice: Some(5),
+                min_slice: None,
+            }];
+            office.inputs.push_back(Input::Parent(ParentRequest {
+                id: format!("block-{number}"),
+                legs,
+                slots: Some(15),
+                over_seconds: None,
+            }));
         }
     }
 

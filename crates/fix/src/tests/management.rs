@@ -93,8 +93,8 @@ fn an_orders_account_security_parties_and_route_are_checked_and_are_in_each_of_i
 #[test]
 fn a_rejection_names_each_field_that_is_wrong() {
     let (mut desk, mut caller) = start();
-    let told = caller.ask(&mut desk, &[&(order("a", 1).replace("59=4", "59=1") + "|1=X|15=JPY|48=X|22=4|111=1")]);
-    for tag in ["(1)", "(15)", "(48)", "(59)", "111"] {
+    let told = caller.ask(&mut desk, &[&(order("a", 1).replace("59=4", "59=1") + "|1=X|15=JPY|48=X|22=4|210=1")]);
+    for tag in ["(1)", "(15)", "(48)", "(59)", "210"] {
         assert!(told[0].get(58).unwrap().contains(tag), "{tag}");
     }
 }

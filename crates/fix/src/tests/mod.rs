@@ -1,5 +1,6 @@
 //! The codec and the session layer, on virtual time. The program's own tests run them against another engine.
 
+mod blocks;
 mod chains;
 mod conversations;
 mod copies;

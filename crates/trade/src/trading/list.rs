@@ -8,7 +8,8 @@ use qm_market::Side;
 use super::typed::{TypedLeg, parse_bps};
 
 /// The last three are not read. Any other may be a limit that is misspelt.
-const COLUMNS: [&str; 9] = ["side", "size", "symbol", "limit", "limit_bps", "slice", "notes", "remarks", "comment"];
+const COLUMNS: [&str; 10] =
+    ["side", "size", "symbol", "limit", "limit_bps", "slice", "min_slice", "notes", "remarks", "comment"];
 
 pub fn read(text: &str) -> Result<Vec<LegRequest>> {
     // No column's name has one of these in it.
@@ -66,6 +67,7 @@ fn leg(names: &[String], row: &StringRecord) -> Result<LegRequest> {
         limit: cell("limit").map(str::to_owned),
         limit_bps: bps.transpose()?,
         slice: count("slice")?,
+        min_slice: count("min_slice")?,
     };
     leg.meant()
 }
@@ -85,6 +87,7 @@ mod tests {
             limit: Some("101.25".into()),
             limit_bps: None,
             slice: None,
+            min_slice: None,
         };
         for text in [CLEAN, "\u{feff}Symbol;Side; Size ;Limit\r\n\r\n\"ACME\";BUY;1500.0;101.25\r\n;;;"] {
             assert!(read(text).unwrap() == [leg.clone()], "{text}");

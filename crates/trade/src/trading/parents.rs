@@ -12,7 +12,7 @@ use super::lists;
 use super::order::new_id;
 use super::remote::{Owner, Remote, Target};
 use super::show::table;
-use super::typed::{Count, TypedLeg, check_limits, parse_bps};
+use super::typed::{Count, TypedLeg, check_limits, parse_bps, parse_seconds};
 
 const NOT_DONE: i32 = 3;
 
@@ -38,12 +38,15 @@ pub enum Parents {
         /// The largest slice [default: the venue's largest order]
         #[arg(long)]
         slice: Option<Count>,
+        /// The smallest slice. Only the last may be smaller
+        #[arg(long)]
+        min_slice: Option<Count>,
         #[command(flatten)]
         how: How,
     },
     /// Check every leg of a list, then work its sales, and then its purchases. It exits as `block` does
     List {
-        /// A CSV file with the columns side, size and symbol, then limit or limit_bps, and perhaps slice
+        /// A CSV file with the columns side, size and symbol, then limit or limit_bps, and perhaps slice and min_slice
         file: PathBuf,
         #[command(flatten)]
         how: How,
@@ -55,9 +58,12 @@ pub enum Parents {
 
 #[derive(clap::Args)]
 pub struct How {
-    /// For how many slots to work it
-    #[arg(long, default_value = "60")]
-    slots: Count,
+    /// For how many slots to work it, as fast as it can go [default: 60]
+    #[arg(long)]
+    slots: Option<Count>,
+    /// Spread it over this time, such as 90s, 30m or 2h, and send its slices at random moments
+    #[arg(long, conflicts_with = "slots", value_parser = parse_seconds, value_name = "TIME")]
+    over: Option<u32>,
     /// Your own name for it. The same command with the same id shows it, and sends nothing [default: a new one]
     #[arg(long)]
     id: Option<String>,
@@ -87,9 +93,9 @@ pub enum Manage {
 impl Parents {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Block { side, size, symbol, limit, limit_bps, slice, how } => {
+            Self::Block { side, size, symbol, limit, limit_bps, slice, min_slice, how } => {
                 let side = if side == "buy" { Side::Buy } else { Side::Sell };
-                how.work(vec![TypedLeg { side, size, symbol, limit, limit_bps, slice }.meant()?])
+                how.work(vec![TypedLeg { side, size, symbol, limit, limit_bps, slice, min_slice }.meant()?])
             }
             Self::List { file, how } => {
                 how.work(super::list::read(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?)
@@ -129,9 +135,11 @@ impl Parents {
 impl How {
     fn work(self, legs: Vec<LegRequest>) -> Result<()> {
         let (remote, target) = (self.target.trader()?, &self.target);
-        let slots = self.slots.meant(u32::MAX, legs.iter().find_map(|leg| leg.limit.as_deref()))?;
+        let limit = legs.iter().find_map(|leg| leg.limit.as_deref());
+        let slots = self.slots.map(|slots| slots.meant(u32::MAX, limit)).transpose()?;
         check_limits(&remote, legs.iter().filter_map(|leg| Some((&*leg.symbol, leg.limit.as_deref()?))))?;
-        let request = ParentRequest { id: self.id.map_or_else(|| new_id(&remote), Ok)?, legs, slots };
+        let id = self.id.map_or_else(|| new_id(&remote), Ok)?;
+        let request = ParentRequest { id, legs, slots, over_seconds: self.over };
         if self.preview {
             return target.print(&remote.post("/v1/preview", &request)?, preview);
         }

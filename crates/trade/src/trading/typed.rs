@@ -48,6 +48,12 @@ pub fn parse_bps(text: &str) -> Result<u32, &'static str> {
     text.parse().map(|count: Count| count.value)
 }
 
+/// A time such as `90s`, `30m` or `2h`, in seconds.
+pub fn parse_seconds(text: &str) -> Result<u32, &'static str> {
+    let in_unit = |(unit, seconds): (char, u32)| text.strip_suffix(unit)?.parse::<u32>().ok()?.checked_mul(seconds);
+    [('s', 1), ('m', 60), ('h', 3600)].into_iter().find_map(in_unit).ok_or("give a time such as 90s, 30m or 2h")
+}
+
 /// A leg of a block or a list, as it was written.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TypedLeg {
@@ -57,15 +63,17 @@ pub struct TypedLeg {
     pub limit: Option<String>,
     pub limit_bps: Option<u32>,
     pub slice: Option<Count>,
+    pub min_slice: Option<Count>,
 }
 
 impl TypedLeg {
     /// Its limit has yet to be [checked](check_limits).
     pub fn meant(self) -> Result<LegRequest> {
-        let Self { side, size, symbol, limit, limit_bps, slice } = self;
+        let Self { side, size, symbol, limit, limit_bps, slice, min_slice } = self;
         let size = size.meant(u32::MAX, limit.as_deref())?;
-        let slice = slice.map(|slice| slice.meant(LARGEST_ORDER, limit.as_deref())).transpose()?;
-        Ok(LegRequest { side, size, symbol, limit, limit_bps, slice })
+        let meant = |slice: Option<Count>| slice.map(|slice| slice.meant(LARGEST_ORDER, limit.as_deref())).transpose();
+        let (slice, min_slice) = (meant(slice)?, meant(min_slice)?);
+        Ok(LegRequest { side, size, symbol, limit, limit_bps, slice, min_slice })
     }
 }
 

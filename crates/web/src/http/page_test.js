@@ -10,7 +10,7 @@ function open(localStorage = {}, account = "trader0", more = {}) {
   const [elements, calls, nothing] = [{}, [], () => {}];
   const $ = (id) => (elements[id] ??= {
     scrollIntoView: nothing, addEventListener: (_, handle) => (elements[id].handle = handle), replaceChildren: (...children) => (elements[id].children = children),
-    side: {}, limit: { focus: nothing }, retry_slots: {}, size: {}, slice: {}, symbol: [0], rows: [], append: (row) => (row.remove = () => (row.isGone = true), elements[id].rows.push(row)),
+    side: {}, limit: { focus: nothing }, retry_slots: {}, size: {}, slice: {}, min_slice: {}, minutes: {}, symbol: [0], rows: [], append: (row) => (row.remove = () => (row.isGone = true), elements[id].rows.push(row)),
   });
   let typed;
   const globals = {

@@ -76,7 +76,14 @@ fn desk(is_a_block: bool) -> Daemon<Blotter> {
     let mut terms = json!({"side": "buy", "size": 9, "symbol": "ACME", "limit": "101"});
     if is_a_block {
         let block = serde_json::from_value(json!({"id": "b", "legs": [terms]})).unwrap();
-        rig.keeper.take_parent(&mut rig.line, rig.now, block, "ann").unwrap();
+        rig.keeper
+            .take_parent(
+                &mut rig.line,
+                rig.now,
+                block,
+                qm_desk::ParentOrigin { user: "ann".into(), ..Default::default() },
+            )
+            .unwrap();
     } else {
         terms["id"] = "a".into();
         rig.keeper.submit(&mut rig.line, rig.now, serde_json::from_value(terms).unwrap()).unwrap();

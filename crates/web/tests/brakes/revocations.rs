@@ -44,9 +44,9 @@ fn a_revocation_cancels_just_its_tokens_orders_and_parents_unless_told_not_to() 
         let is_idle = |desk: &Office<Blotter>| {
             let (orders, parents) =
                 daemon.runtime.block_on(async { (desk.working(true).await, desk.working_parents(true).await) });
-            // By the clock the daemon has been away for years, so no order ends unfilled before it has caught up.
+            // By the clock the daemon has been away for years, so no order or parent ends unfilled before it has caught up.
             orders.unwrap().iter().all(|order| order.state == qm_api::OrderState::Unknown && order.cancel.is_some())
-                && parents.unwrap().is_empty()
+                && parents.unwrap().iter().all(|it| it.state == qm_api::ParentState::Unknown && it.cancel.is_some())
         };
         until("its work ends", || is_idle(&daemon.office));
     }

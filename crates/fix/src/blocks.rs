@@ -1,0 +1,287 @@
+//! An order that the desk works in slices. Its client sees one order, which fills in part.
+//!
+//! A fill has the ExecID that its slice has for a drop copy, and after any restore.
+
+use std::collections::BTreeMap;
+
+use qm_api::{Cancel, Code, OrderRequest, ParentRequest, ParentState, Problem, Ticket};
+use qm_desk::{Block, Blotter, unlisted};
+use qm_market::{Side, Slot};
+use qm_primitives::Time;
+use qm_store::StoreError;
+use serde::{Deserialize, Serialize};
+
+use super::amend::{Amendment, Obstacle};
+use super::notes::Notes;
+use super::reports::{self, CANCELED, EXPIRED, FILLED, NEW, ORDER_STATUS, PENDING_CANCEL, REJECTED, Refusal, TRADE};
+use super::tables::{Fill, NOTES};
+use super::tag::{self, kind};
+use super::turn::Turn;
+use super::wire::{Message, timestamp};
+
+const PARTLY_FILLED: char = '1';
+/// How a block's OrderID begins.
+const BLOCK: &str = "block-";
+
+/// What an order says of its slices.
+#[derive(Clone, Copy)]
+pub struct Slicing {
+    /// MaxFloor.
+    pub largest: Option<u32>,
+    /// MinQty.
+    pub smallest: Option<u32>,
+    /// By its TargetStrategy.
+    pub is_spread: bool,
+}
+
+impl Slicing {
+    /// The block that an order with these terms is.
+    pub fn of(self, order: OrderRequest) -> ParentRequest {
+        let OrderRequest { id, side, size, symbol, limit, .. } = order;
+        let (slice, min_slice) = (self.largest, self.smallest);
+        let leg = qm_api::LegRequest { side, size, symbol, limit: Some(limit), limit_bps: None, slice, min_slice };
+        ParentRequest { id, legs: vec![leg], slots: None, over_seconds: None }
+    }
+}
+
+/// By ClOrdID, the blocks that a session has yet to hear the end of.
+pub type Watched = BTreeMap<String, Told>;
+
+/// How much a session has been told of a block.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Told {
+    /// It has had the fills before this slot.
+    until: u64,
+    /// What those came to.
+    total: Total,
+    /// The ClOrdID of its request to cancel it.
+    cancel: Option<String>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Total {
+    lots: u32,
+    value: u64,
+}
+
+/// A block, as one session is to see it.
+pub struct Subject {
+    block: Block,
+    id: String,
+}
+
+impl Subject {
+    /// The block with this ClOrdID, if it names one.
+    pub fn named(turn: &Turn, id: &str) -> Result<Option<Self>, StoreError> {
+        Ok(Blotter::block(turn.line, id)?.map(|block| Self { block, id: id.into() }))
+    }
+
+    fn order_id(&self) -> String {
+        format!("{BLOCK}{}-{:x}", self.block.taken.0 / 1000, qm_account::label::of(&self.id).bits())
+    }
+
+    fn total(&self) -> Total {
+        Total { lots: self.block.filled.0, value: self.block.value }
+    }
+
+    fn status(&self) -> char {
+        match (self.block.parent.state, self.block.parent.cancel) {
+            (ParentState::Filled, _) => FILLED,
+            (ParentState::Stopped, _) if self.block.timed_out => EXPIRED,
+            (ParentState::Stopped, _) => CANCELED,
+            (_, Some(Cancel::Pending)) => PENDING_CANCEL,
+            _ if self.block.filled.0 > 0 => PARTLY_FILLED,
+            _ => NEW,
+        }
+    }
+
+    fn report(
+        &self,
+        turn: &Turn,
+        id: String,
+        kinds: [char; 2],
+        total: Total,
+        time: Time,
+    ) -> Result<Message, StoreError> {
+        let ([what, status], terms) = (kinds, &self.block.parent.legs[0].terms);
+        let is_working = matches!(status, NEW | PARTLY_FILLED | PENDING_CANCEL);
+        let mut notes = NOTES.get(&turn.line.store, &self.id, 0)?.unwrap_or_default();
+        if self.block.session.as_deref() != Some(turn.session.name()) {
+            notes.route.clear();
+        }
+        let report = Message::new(kind::EXECUTION_REPORT)
+            .with(tag::ORDER_ID, self.order_id())
+            .with(tag::CL_ORD_ID, &self.id)
+            .with(tag::EXEC_ID, id)
+            .with(tag::EXEC_TYPE, what)
+            .with(tag::ORD_STATUS, status)
+            .with(tag::SYMBOL, &terms.symbol)
+            .with(tag::SIDE, if terms.side == Side::Buy { 1 } else { 2 })
+            .with(tag::ORDER_QTY, terms.size)
+            .with(tag::ORD_TYPE, 2)
+            .with_any(tag::PRICE, terms.limit.as_ref())
+            .with(tag::LEAVES_QTY, if is_working { terms.size.saturating_sub(total.lots) } else { 0 })
+            .with(tag::TRANSACT_TIME, timestamp(time));
+        let report = notes.add_to(with_total(turn, report, total));
+        let is_old = turn.line.precedes_this_life(self.block.first_slot);
+        Ok(if is_old && reports::is_event(&report) { reports::perhaps_again(report) } else { report })
+    }
+
+    fn event(&self, turn: &Turn, name: &str, status: char, time: Time) -> Result<Message, StoreError> {
+        let report = self.report(turn, format!("{}-{name}", self.order_id()), [status; 2], self.total(), time)?;
+        Ok(report.with_any(tag::TEXT, self.block.parent.why.as_ref()))
+    }
+
+    /// The first report of the block that this `order` has just become. From then on the session hears what becomes of it.
+    pub fn take(turn: &mut Turn, watched: &mut Watched, id: &str, order: &Message) -> Result<Message, StoreError> {
+        let block = turn.blotter.working_block(turn.line, id)?.ok_or(StoreError::Damaged)?;
+        let (subject, notes) = (Self { block, id: id.into() }, Notes::of(order));
+        watched.insert(id.into(), Told::default());
+        turn.changes.push(NOTES.put(id, 0, &notes));
+        let report = subject.event(turn, "taken", NEW, subject.block.taken)?.without(tag::POSS_RESEND);
+        Ok(notes.add_to(report.set(tag::TEXT, &subject.block.parent.warning)))
+    }
+
+    /// The time that it was sent to work until.
+    pub fn expires(&self) -> Option<Time> {
+        self.block.expires
+    }
+
+    /// How it stands.
+    pub fn show(&self, turn: &Turn, asked: &Message) -> Result<Message, StoreError> {
+        let report = self.report(turn, "0".into(), [ORDER_STATUS, self.status()], self.total(), turn.now)?;
+        Ok(reports::echo(report, asked, &[tag::ORD_STATUS_REQ_ID]).with_any(tag::TEXT, self.block.parent.why.as_ref()))
+    }
+
+    /// Has the session hear of it from how it stands now, unless it does already.
+    pub fn watch<'a>(&self, turn: &Turn, watched: &'a mut Watched) -> Result<&'a mut Told, StoreError> {
+        let until = Blotter::block_fills(turn.line, &self.id, Slot(0))?.last().map_or(0, |fill| fill.slot.0 + 1);
+        Ok(watched.entry(self.id.clone()).or_insert(Told { until, total: self.total(), cancel: None }))
+    }
+
+    pub fn is_working(&self) -> bool {
+        self.block.parent.state.is_working()
+    }
+
+    /// Refuses other terms under its ClOrdID.
+    pub fn duplicate(&self, turn: &Turn, message: &Message) -> Result<Message, StoreError> {
+        let id = reports::refusal_id(message, turn.now);
+        Ok(self
+            .report(turn, id, [REJECTED, self.status()], self.total(), turn.now)?
+            .with(tag::ORD_REJ_REASON, Refusal::Duplicate as u8)
+            .with(tag::TEXT, "that ClOrdID (11) names a block with other terms: give this one a new id"))
+    }
+
+    /// Refuses the request with this `id` to cancel or replace it.
+    pub fn reject(&self, what: Amendment, id: &str, why: Obstacle, advice: &str) -> Message {
+        what.reject(id, &self.id, why, advice).set(tag::ORDER_ID, self.order_id()).set(tag::ORD_STATUS, self.status())
+    }
+
+    fn too_late(&self, id: &str) -> Message {
+        let advice = if self.status() == FILLED { "too late: it has filled" } else { "too late: it has ended" };
+        self.reject(Amendment::Cancel, id, Obstacle::TooLate, advice)
+    }
+
+    /// Carries out the request with this `id`, and gives its first answer.
+    pub fn cancel(&self, turn: &mut Turn, watched: &mut Watched, id: &str, user: &str) -> Result<Message, StoreError> {
+        if !self.is_working() {
+            return Ok(self.too_late(id));
+        }
+        let told = self.watch(turn, watched)?;
+        if told.cancel.as_ref().is_some_and(|other| other != id) {
+            return Ok(self.reject(Amendment::Cancel, id, Obstacle::Pending, "a cancel of it is pending already"));
+        }
+        turn.blotter.cancel_parent(turn.line, &self.id, user)?;
+        let pending = self.event(turn, &format!("cancel-{id}"), PENDING_CANCEL, turn.now)?;
+        let pending = pending.set(tag::CL_ORD_ID, id).with(tag::ORIG_CL_ORD_ID, &self.id);
+        Ok(if told.cancel.replace(id.into()).is_some() { reports::restate(pending) } else { pending })
+    }
+
+    /// Sends the reports that are due, and says whether more may follow.
+    fn tell(&self, turn: &mut Turn, told: &mut Told) -> Result<bool, StoreError> {
+        for fill in Blotter::block_fills(turn.line, &self.id, Slot(told.until))? {
+            told.until = fill.slot.0 + 1;
+            if turn.line.is_void(fill.slot) {
+                continue;
+            }
+            let value = u64::from(fill.lots.0) * u64::from(fill.price.0);
+            told.total = Total { lots: told.total.lots + fill.lots.0, value: told.total.value + value };
+            let status = if told.total.lots < self.block.parent.legs[0].terms.size { PARTLY_FILLED } else { FILLED };
+            let id = reports::fill_id(&turn.line.alias(fill.slot), fill.slot.0);
+            let report = self
+                .report(turn, id, [TRADE, status], told.total, turn.line.close(fill.slot).unwrap_or(self.block.taken))?
+                .with(tag::LAST_QTY, fill.lots)
+                .with(tag::LAST_PX, turn.line.listing.cash(fill.price.0))
+                .with(tag::TEXT, format!("slot {}: a slice filled", fill.slot));
+            // The session may have named the slice itself.
+            let is_known = turn.fill(fill.slot.0)?.is_some();
+            turn.send(if is_known { reports::perhaps_again(report.clone()) } else { report.clone() });
+            turn.note(fill.slot.0, Fill::Stands(report));
+        }
+        if self.is_working() {
+            return Ok(true);
+        }
+        let (status, mut cancel) = (self.status(), told.cancel.take());
+        if status != FILLED {
+            let end = self.event(turn, "end", status, self.block.ended.unwrap_or(self.block.taken))?;
+            turn.send(match cancel.take_if(|_| status == CANCELED) {
+                Some(id) => end.set(tag::CL_ORD_ID, id).with(tag::ORIG_CL_ORD_ID, &self.id),
+                None => end,
+            });
+        }
+        cancel.into_iter().for_each(|id| turn.send(self.too_late(&id)));
+        Ok(false)
+    }
+}
+
+fn with_total(turn: &Turn, report: Message, Total { lots, value }: Total) -> Message {
+    let average = (value + u64::from(lots) / 2).checked_div(lots.into()).map(|units| turn.line.listing.cash(units));
+    report.set(tag::CUM_QTY, lots).set(tag::AVG_PX, average.as_deref().unwrap_or("0"))
+}
+
+/// Sends every report that is due on a session's blocks.
+pub fn catch_up(turn: &mut Turn, watched: &mut Watched) -> Result<(), StoreError> {
+    for (id, mut told) in std::mem::take(watched) {
+        if let Some(subject) = Subject::named(turn, &id)?
+            && subject.tell(turn, &mut told)?
+        {
+            watched.insert(id, told);
+        }
+    }
+    Ok(())
+}
+
+/// Whether a fill that the records had lost is to be told as a slice of one of these.
+pub fn will_tell(turn: &Turn, watched: &Watched, found: &Ticket) -> Result<bool, StoreError> {
+    for id in watched.keys() {
+        let Some(Subject { block, .. }) = Subject::named(turn, id)? else { continue };
+        let terms = &block.parent.legs[0].terms;
+        if (terms.side, &terms.symbol) == (found.side, &found.symbol)
+            && Slot(found.slot) >= block.first_slot
+            && unlisted::suspects(turn.line, id, None)?.tickets.iter().any(|it| it.number == found.number)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// A Trade Cancel of a block's fill leaves it those from before the halt.
+pub fn with_what_stands(turn: &Turn, cancel: Message) -> Result<Message, StoreError> {
+    let id = cancel.get(tag::CL_ORD_ID).filter(|_| cancel.get(tag::ORDER_ID).is_some_and(|it| it.starts_with(BLOCK)));
+    let Some(subject) = id.map(|id| Subject::named(turn, id)).transpose()?.flatten() else { return Ok(cancel) };
+    Ok(with_total(turn, cancel.set(tag::LEAVES_QTY, 0), subject.total()))
+}
+
+/// Fails for a request to replace, or for an order that has one try.
+pub fn check(message: &Message, tries_once: bool) -> Result<(), Problem> {
+    if message.kind == kind::ORDER_REPLACE_REQUEST {
+        return Err(Code::Malformed.because("a block replaces no order: cancel that, and send the block as a new one"));
+    }
+    if tries_once || message.get(tag::EXEC_INST).is_some_and(|all| all.split(' ').any(|it| it == "G")) {
+        let advice = "MaxFloor (111) and TargetStrategy (847) ask for a block, which fills in part: send it with TimeInForce \
+            (59) 0 or 6, and without 18=G";
+        return Err(Code::Malformed.because(advice));
+    }
+    Ok(())
+}

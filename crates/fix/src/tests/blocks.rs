@@ -1,0 +1,129 @@
+//! Orders that the desk works in slices.
+
+use qm_client::{Command, TraderOutcome};
+use qm_market::{Outcome, Price, Slot, Status};
+
+use super::conversations::{Caller, Desk, ME, brief, desk, halt, of_type};
+use super::*;
+use crate::engine::Habit;
+
+const BLOCK: &str = "D|11=b|55=ACME|54=1|38=250|40=2|44=101.25|111=100";
+const TAGS: [u32; 8] = [11, 150, 39, 32, 31, 14, 151, 6];
+
+/// Fills the slice in each slot, at a price that rises, and gives what they held.
+fn serve(desk: &mut Desk, slots: std::ops::Range<u64>) -> Vec<TraderOutcome> {
+    let serve = |slot| {
+        let held = desk.commands.iter().find_map(|command| match *command {
+            Command::Order { order, label, slot: Some(Slot(of)), .. } if of == slot => Some((order, label)),
+            _ => None,
+        });
+        let (order, label) = held.unzip();
+        let outcome =
+            order.map_or(Outcome::unfilled(Status::Cover), |_| Outcome::filled(Price(9900 + 10 * slot as u32)));
+        let own = TraderOutcome { trader: ME, order, label, outcome, receipts: 7, statement: None };
+        desk.sent(slot);
+        desk.settle(slot, |it| it.traders.push(own));
+        own
+    };
+    slots.map(serve).collect()
+}
+
+fn working() -> (Desk, Caller) {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+    assert_eq!(brief(&caller.ask(&mut desk, &[BLOCK]), &TAGS), ["8|11=b|150=0|39=0|14=0|151=250|6=0"]);
+    (desk, caller)
+}
+
+#[test]
+fn a_block_is_one_order_that_fills_in_part() {
+    let (mut desk, mut caller) = working();
+    serve(&mut desk, 10..14);
+    let reports = [
+        "8|11=b|150=F|39=1|32=100|31=100.00|14=100|151=150|6=100.00",
+        "8|11=b|150=F|39=1|32=100|31=100.10|14=200|151=50|6=100.05",
+        "8|11=b|150=F|39=2|32=50|31=100.20|14=250|151=0|6=100.08",
+    ];
+    assert_eq!(brief(&caller.hear(&mut desk), &TAGS), reports);
+    let other = BLOCK.replace("111=100", "111=99");
+    let answers = caller.ask(&mut desk, &[BLOCK, "H|11=b|55=ACME|54=1", &other, "F|11=c|41=b"]);
+    let status = "8|150=I|39=2|14=250";
+    assert_eq!(
+        brief(&answers, &[150, 39, 14, 103, 102]),
+        [status, status, "8|150=8|39=2|14=250|103=6", "9|39=2|102=0"]
+    );
+}
+
+#[test]
+fn a_block_can_be_cancelled_and_not_replaced() {
+    let (mut desk, mut caller) = working();
+    let answers = caller.ask(&mut desk, &["G|11=r|41=b|55=ACME|54=1|38=1|40=2|44=101", "F|11=c|41=b"]);
+    assert_eq!(brief(&answers, &[11, 41, 150, 39]), ["9|11=r|41=b|39=0", "8|11=c|41=b|150=6|39=6"]);
+    serve(&mut desk, 10..14);
+    let reports = ["8|11=b|150=F|39=1|14=100|151=150", "8|11=c|150=4|39=4|14=100|151=0"];
+    assert_eq!(brief(&caller.hear(&mut desk), &[11, 150, 39, 14, 151]), reports);
+}
+
+#[test]
+fn a_spread_block_expires_with_what_it_has() {
+    let mut desk = desk();
+    let (mut caller, end) = (Caller::logged_on(&mut desk, "FUND", Habit::Asks), desk.now + Duration::from_secs(3));
+    caller.ask(&mut desk, &[&format!("{}|110=50|847=3|59=6|126={}", BLOCK.replace("250", "900"), timestamp(end))]);
+    serve(&mut desk, 10..16);
+    assert_eq!(brief(&caller.hear(&mut desk)[2..], &[150, 39, 14, 151]), ["8|150=C|39=C|14=200|151=0"]);
+}
+
+#[test]
+fn a_block_that_cannot_fill_in_part_is_rejected() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    for (nth, more) in ["59=4", "18=G", "110=101", "847=1"].into_iter().enumerate() {
+        let order = format!("{}|{more}", BLOCK.replace("11=b", &format!("11=b{nth}")));
+        assert_eq!(brief(&caller.ask(&mut desk, &[&order]), &[150, 39]), ["8|150=8|39=8"], "{more}");
+    }
+    assert!(desk.commands.is_empty());
+}
+
+#[test]
+fn after_a_restore_a_block_goes_on_and_each_fill_is_booked_once() {
+    for has_the_block in [true, false] {
+        let mut desk = desk();
+        let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+        let older = desk.backup();
+        caller.ask(&mut desk, &[BLOCK]);
+        let backup = if has_the_block { desk.backup() } else { older };
+        let mut held = serve(&mut desk, 10..11);
+        caller.hear(&mut desk);
+        held.extend(serve(&mut desk, 11..12));
+        let mut desk = desk.restore(&backup, 12);
+        caller.log_on(&mut desk);
+        for (slot, own) in (10..).zip(held) {
+            desk.settle(slot, |it| it.traders.push(own));
+            caller.hear(&mut desk);
+        }
+        serve(&mut desk, 12..20);
+        caller.hear(&mut desk);
+        let (mut seen, mut fills) = (std::collections::BTreeSet::new(), of_type(&caller.engine.told, "F"));
+        fills.retain(|fill| seen.insert(fill.get(17).map(str::to_owned)) || !fill.flag(97));
+        if has_the_block {
+            assert_eq!(
+                brief(&fills, &[11, 32, 14]),
+                ["8|11=b|32=100|14=100", "8|11=b|32=100|14=200", "8|11=b|32=50|14=250"]
+            );
+        } else {
+            assert_eq!(brief(&fills, &[32]), ["8|32=100"; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_halt_undoes_a_blocks_later_fills_and_leaves_it_the_rest() {
+    let (mut desk, mut caller) = working();
+    serve(&mut desk, 10..12);
+    let fills = caller.hear(&mut desk);
+    halt(&mut desk, 11);
+    let told = caller.hear(&mut desk);
+    let undone = of_type(&told, "H");
+    assert_eq!(brief(&undone, &[11, 32, 14, 151, 6]), ["8|11=b|32=100|14=100|151=0|6=100.00"]);
+    assert_eq!((undone[0].get(19), brief(&of_type(&told, "4"), &[14])), (fills[1].get(17), vec!["8|14=100".into()]));
+}
