@@ -18,6 +18,13 @@ pub(crate) fn choose(socket: &impl AsFd) -> bool {
     set(&SockRef::from(socket), "bbr")
 }
 
+/// Has a client's link send a lost packet again at even intervals, for the first six times. It has too few on their way to add to
+/// anybody's congestion, and after a few losses in a row it would otherwise be silent for seconds.
+pub(crate) fn persist(socket: &impl AsFd) {
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(socket).set_tcp_thin_linear_timeouts(true);
+}
+
 /// A connection between servers that carries what traders wait for.
 #[derive(Debug)]
 pub(crate) struct Bursts(Option<Socket>);

@@ -23,8 +23,10 @@ use tracing::warn;
 use crate::budget::{Allowance, Holding};
 use crate::congestion::{self, Bursts};
 use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PADDING, PREFIX, RECORD_BYTES};
+use crate::gauge::TcpGauge;
 use crate::links::Links;
 use crate::outbox::{self, Outbox};
+use crate::pace::{Cargo, Flow};
 use crate::tls::Stream;
 use crate::warming::Warming;
 
@@ -144,9 +146,14 @@ impl Link {
     }
 
     /// Never waits: a peer that lets its queue fill up loses its link.
-    pub fn push<'a>(&self, lane: Lane, frames: impl Iterator<Item = &'a Frame> + Clone) -> Result<(), LinkError> {
+    pub fn push<'a>(
+        &self,
+        lane: Lane,
+        frames: impl Iterator<Item = &'a Frame> + Clone,
+        cargo: Cargo,
+    ) -> Result<(), LinkError> {
         self.holding.iter().for_each(|holding| holding.add(frames.clone().map(outbox::cost).sum()));
-        self.outbox(lane).push(frames)
+        self.outbox(lane).push(frames, cargo)
     }
 
     /// Moves one lane's frames both ways until the link ends. The socket is from now on watched by the caller's runtime.
@@ -163,14 +170,20 @@ impl Link {
         } else {
             congestion::choose(socket);
         }
-        self.move_frames(&links, lane, stream).await;
+        if self.bulk.is_none() {
+            congestion::persist(socket);
+        }
+        let is_paced = self.holding.is_some() || !links.is_server;
+        let gauge = || TcpGauge::on(&stream.get_ref().0.tcp, &stream.get_ref().0.written);
+        let flow = links.pace.as_ref().filter(|_| is_paced).map(|pace| pace.flow(gauge()));
+        self.move_frames(&links, lane, stream, flow).await;
     }
 
     /// Takes this end's next turn at [warming](crate::warming) the urgent lane.
     fn pad(&self, links: &Links) {
         if let Some(length) = self.warming.take_turn() {
             let padding = frame::padding(length);
-            if links.push(self, Lane::Urgent, [&padding].into_iter()) {
+            if links.push(self, Lane::Urgent, [&padding].into_iter(), Cargo::default()) {
                 links.meter.sent(None, padding.len(), 1);
             }
         }
@@ -187,7 +200,13 @@ impl Link {
         }
     }
 
-    pub async fn move_frames(&self, links: &Links, lane: Lane, stream: impl AsyncRead + AsyncWrite) {
+    pub async fn move_frames(
+        &self,
+        links: &Links,
+        lane: Lane,
+        stream: impl AsyncRead + AsyncWrite,
+        flow: Option<Flow>,
+    ) {
         let (reader, writer) = tokio::io::split(stream);
         // The bulk lane may be slow for a while, so it says nothing about the peer's health until it is dead.
         let bulk_pulse = Pulse::default();
@@ -195,7 +214,7 @@ impl Link {
             Lane::Urgent => (&self.pulse, DEAD_AFTER),
             Lane::Bulk => (&bulk_pulse, BULK_DEAD_AFTER),
         };
-        let mut writing = pin!(self.write(links, lane, writer));
+        let mut writing = pin!(self.write(links, lane, writer, flow));
         let error = tokio::select! {
             () = self.ended.cancelled() => {
                 // What a core sent before it hung up still leaves, if the socket has room for it.
@@ -274,21 +293,28 @@ impl Link {
         }
     }
 
-    async fn write(&self, links: &Links, lane: Lane, mut stream: impl AsyncWrite + Unpin) -> Result<(), LinkError> {
+    async fn write(
+        &self,
+        links: &Links,
+        lane: Lane,
+        mut stream: impl AsyncWrite + Unpin,
+        mut flow: Option<Flow>,
+    ) -> Result<(), LinkError> {
         // Between servers heartbeats go out whatever else does, so they say nothing about the traffic.
         let (outbox, mut beat) = (self.outbox(lane), self.beat());
         loop {
-            let batch = tokio::select! {
+            let is_beat = tokio::select! {
                 biased;
-                _ = beat.tick() => None,
-                batch = poll_fn(|cx| outbox.poll_take(cx)) => Some(batch),
+                _ = beat.tick() => true,
+                () = poll_fn(|cx| outbox.poll_ready(cx)) => false,
             };
+            if let Some(flow) = &mut flow {
+                flow.turn(outbox).await;
+            }
             if self.bulk.is_none() {
                 beat.reset_at(on_grid(CLIENT_LULL));
             }
-            if self.holding.is_some() {
-                links.pace.turn().await;
-            }
+            let batch = if is_beat && self.bulk.is_some() { None } else { outbox.take() };
             links.cable.reaching(self.peer).await;
             stream.write_all(batch.as_ref().map_or(&HEARTBEAT, |batch| batch.bytes.as_slice())).await?;
             stream.flush().await?;

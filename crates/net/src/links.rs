@@ -23,7 +23,7 @@ use crate::connect::{self, PATIENCE};
 use crate::frame::{self, Frame, LinkError};
 use crate::link::{Lane, Link, Pulse, Ticket};
 use crate::outbox::Outbox;
-use crate::pace::Pace;
+use crate::pace::{Cargo, Pace};
 use crate::pass::{Pass, PassKey};
 use crate::threads::{CallersThreads, Threads};
 use crate::tls::{Stream, Tls};
@@ -61,7 +61,8 @@ pub(crate) struct Links {
     pub admission: Admission,
     pub budget: Arc<Budget>,
     pub bounds: Bounds,
-    pub pace: Pace,
+    /// For a server's guests, or for all of a process's many clients.
+    pub pace: Option<Pace>,
     burst_bytes: usize,
     identity: SigningKey,
     has_passes: bool,
@@ -105,11 +106,12 @@ struct Acquaintance {
 impl Links {
     #[cfg(test)]
     pub fn new(settings: Settings, to_core: impl Fn(Arrival) + Send + Sync + 'static) -> io::Result<Arc<Self>> {
-        Self::at(&Threads::shared()?.urgent, settings, to_core)
+        Self::at(&Threads::shared()?.urgent, None, settings, to_core)
     }
 
     pub fn at(
         home: &'static Runtime,
+        shared_pace: Option<Pace>,
         settings: Settings,
         to_core: impl Fn(Arrival) + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
@@ -117,6 +119,7 @@ impl Links {
         Ok(Arc::new(Self {
             key: settings.identity.public(),
             venue: settings.venue,
+            pace: shared_pace.or_else(|| settings.listen.as_ref().map(|_| Pace::new(settings.meter.clone()))),
             burst_bytes: settings.burst_bytes,
             is_server: settings.listen.is_some(),
             has_passes: settings.listen.is_some() || settings.is_listed,
@@ -132,7 +135,6 @@ impl Links {
             admission: settings.admission,
             budget: Budget::new(bounds.all_guests_bytes),
             bounds,
-            pace: Pace::new(),
             guest_places: Arc::new(Semaphore::new(2 * bounds.guests)),
             guests_second_lanes: Arc::new(Semaphore::new(bounds.guests_with_two_lanes)),
             to_core: Box::new(to_core),
@@ -157,7 +159,7 @@ impl Links {
             match frame::encode(&message) {
                 Ok(frame) => {
                     order.extend(peers.into_iter().map(|peer| (peer, frames.len())));
-                    frames.push((lane, frame, message.counted_under()));
+                    frames.push((lane, frame, message.counted_under(), Cargo::of(&message)));
                 }
                 Err(error) => error!(%error, "a message cannot be encoded"),
             }
@@ -170,19 +172,26 @@ impl Links {
             let Some(link) = self.link_to(own[0].0) else { continue };
             let lane_of = |&(_, nth): &(Peer, usize)| link.lane(frames[nth].0);
             for run in own.chunk_by(|a, b| lane_of(a) == lane_of(b)) {
-                if self.push(&link, lane_of(&run[0]), run.iter().map(|&(_, nth)| &frames[nth].1)) {
+                let cargo = run.iter().map(|&(_, nth)| frames[nth].3).fold(Cargo::default(), Cargo::and);
+                if self.push(&link, lane_of(&run[0]), run.iter().map(|&(_, nth)| &frames[nth].1), cargo) {
                     run.iter().for_each(|&(_, nth)| copies[nth] += 1);
                 }
             }
         }
-        for ((_, frame, under), copies) in frames.iter().zip(copies) {
+        for ((_, frame, under, _), copies) in frames.iter().zip(copies) {
             self.meter.sent(*under, frame.len(), copies);
         }
     }
 
     /// Says whether the link took them.
-    pub fn push<'a>(&self, link: &Link, lane: Lane, frames: impl Iterator<Item = &'a Frame> + Clone) -> bool {
-        let pushed = link.push(lane, frames).inspect_err(|error| self.end(link, error));
+    pub fn push<'a>(
+        &self,
+        link: &Link,
+        lane: Lane,
+        frames: impl Iterator<Item = &'a Frame> + Clone,
+        cargo: Cargo,
+    ) -> bool {
+        let pushed = link.push(lane, frames, cargo).inspect_err(|error| self.end(link, error));
         if link.holding.is_some() {
             self.keep_guests_within_budget();
         }

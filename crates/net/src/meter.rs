@@ -46,6 +46,8 @@ pub struct Meter {
     pub(crate) callers_refused: Counter,
     messages_unread: Counter,
     pub(crate) workers: Gauge,
+    pub(crate) write_window: Gauge,
+    pub(crate) writes_lost: Counter,
     by_slot: Arc<Mutex<BTreeMap<Slot, SlotTraffic>>>,
 }
 
@@ -84,6 +86,8 @@ impl Meter {
             self.messages_unread.clone(),
         );
         registry.register("workers", "Workers running", self.workers.clone());
+        registry.register("write_window", "Writes to guests that may be on their way", self.write_window.clone());
+        registry.register("writes_lost", "Writes to clients that had to be sent again", self.writes_lost.clone());
     }
 
     /// A frame has been queued on so many links.

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::Mutex;
 
 use crate::frame::{Frame, LinkError, RECORD_BYTES};
+use crate::pace::Cargo;
 
 /// What a queued frame costs besides its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 64;
@@ -27,7 +28,15 @@ struct Queue {
     frames: VecDeque<Frame>,
     /// The cost of those, and of what is being written.
     cost: usize,
+    /// What has been pushed since it was last empty.
+    cargo: Cargo,
     writer: Option<Waker>,
+}
+
+impl Queue {
+    fn wake_on_push(&mut self, cx: &Context<'_>) {
+        self.writer.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
+    }
 }
 
 /// Whole frames for one write. They count against the limit until they are [written](Outbox::written).
@@ -46,8 +55,9 @@ impl Outbox {
     }
 
     /// Never waits. It takes a frame of any length unless it is over its limit already.
-    pub fn push<'a>(&self, frames: impl Iterator<Item = &'a Frame>) -> Result<(), LinkError> {
+    pub fn push<'a>(&self, frames: impl Iterator<Item = &'a Frame>, cargo: Cargo) -> Result<(), LinkError> {
         let mut queue = self.queue.lock();
+        queue.cargo = queue.cargo.and(cargo);
         for frame in frames {
             if queue.cost > self.limit {
                 return Err(LinkError::Stuck);
@@ -61,26 +71,46 @@ impl Outbox {
         Ok(())
     }
 
-    /// The first frame, with as many of the next as fit in its record.
-    pub fn poll_take(&self, cx: &Context<'_>) -> Poll<Batch> {
+    /// Waits for a frame.
+    pub fn poll_ready(&self, cx: &Context<'_>) -> Poll<()> {
         let mut queue = self.queue.lock();
-        let Some(first) = queue.frames.pop_front() else {
-            queue.frames.shrink_to(KEPT_FRAMES);
-            queue.writer.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
-            return Poll::Pending;
-        };
+        if !queue.frames.is_empty() {
+            return Poll::Ready(());
+        }
+        queue.frames.shrink_to(KEPT_FRAMES);
+        queue.wake_on_push(cx);
+        Poll::Pending
+    }
+
+    pub fn wake_on_push(&self, cx: &Context<'_>) {
+        self.queue.lock().wake_on_push(cx);
+    }
+
+    /// What waits, and its cost.
+    pub fn load(&self) -> (Cargo, usize) {
+        let queue = self.queue.lock();
+        (queue.cargo, queue.cost)
+    }
+
+    /// The first frame, with as many of the next as fit in its record.
+    pub fn take(&self) -> Option<Batch> {
+        let mut queue = self.queue.lock();
+        let first = queue.frames.pop_front()?;
         let (mut length, mut more) = (first.len(), 0);
         while let Some(next) = queue.frames.get(more).filter(|next| length + next.len() <= RECORD_BYTES) {
             (length, more) = (length + next.len(), more + 1);
         }
         let cost = length + (1 + more) * FRAME_OVERHEAD_BYTES;
+        if more == queue.frames.len() {
+            queue.cargo = queue.cargo.unloaded();
+        }
         if more == 0 {
-            return Poll::Ready(Batch { bytes: first, cost });
+            return Some(Batch { bytes: first, cost });
         }
         let mut joined = Vec::with_capacity(length);
         joined.extend_from_slice(&first);
         queue.frames.drain(..more).for_each(|frame| joined.extend_from_slice(&frame));
-        Poll::Ready(Batch { bytes: Arc::new(joined), cost })
+        Some(Batch { bytes: Arc::new(joined), cost })
     }
 
     pub fn written(&self, batch: Batch) {
@@ -98,17 +128,16 @@ mod tests {
 
     #[test]
     fn frames_are_joined_up_to_a_record_and_count_until_they_are_written() {
-        let (outbox, cx) = (Outbox::new(3 * RECORD_BYTES), Context::from_waker(Waker::noop()));
+        let (outbox, cargo) = (Outbox::new(3 * RECORD_BYTES), Cargo::default());
         let lengths = [10, 20, RECORD_BYTES - 30, 1, 2 * RECORD_BYTES];
         let frames = Vec::from_iter((0..).zip(lengths).map(|(byte, length)| Arc::new(vec![byte; length])));
-        outbox.push(frames.iter()).unwrap();
-        let take = || if let Poll::Ready(batch) = outbox.poll_take(&cx) { Some(batch) } else { None };
-        let batches = Vec::from_iter(std::iter::from_fn(take));
+        outbox.push(frames.iter(), cargo).unwrap();
+        let batches = Vec::from_iter(std::iter::from_fn(|| outbox.take()));
         let joined = |frames: &[Frame]| Vec::from_iter(frames.iter().flat_map(|frame| frame.iter().copied()));
         assert!(batches.iter().map(|batch| batch.bytes.to_vec()).eq([0..3, 3..4, 4..5].map(|at| joined(&frames[at]))));
 
-        assert!(matches!(outbox.push(frames[..1].iter()), Err(LinkError::Stuck)));
+        assert!(matches!(outbox.push(frames[..1].iter(), cargo), Err(LinkError::Stuck)));
         batches.into_iter().for_each(|batch| outbox.written(batch));
-        assert!(outbox.is_empty() && outbox.push(frames.iter()).is_ok());
+        assert!(outbox.is_empty() && outbox.push(frames.iter(), cargo).is_ok());
     }
 }

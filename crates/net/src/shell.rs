@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use qm_primitives::{Digest, SigningKey};
 use qm_protocol::{
@@ -18,6 +18,7 @@ use crate::connect::bind;
 use crate::door::keep_answering;
 use crate::driver::{Driver, Mailbox, letter};
 use crate::links::Links;
+use crate::pace::Pace;
 use crate::threads::{Shards, Threads};
 use crate::{Cable, Meter, inbox};
 
@@ -160,7 +161,7 @@ impl<Note: Send + 'static> Shell<Note> {
     /// Starts `core` on a thread of its own. The caller needs no runtime.
     pub fn start(core: impl Core<Note = Note>, settings: Settings) -> io::Result<Self> {
         let ((main, inbox), address) = (inbox::open(), settings.listen.clone());
-        let shell = Self::new(&Threads::shared()?.urgent, settings, Arc::new(move |letter| main.send(letter)))?;
+        let shell = Self::new(&Threads::shared()?.urgent, None, settings, Arc::new(move |letter| main.send(letter)))?;
         let links = shell.driver.links.clone();
         let threads = links.callers_threads;
         let listener = threads.zip(address).map(|(threads, address)| bind(&threads.door, &address)).transpose()?;
@@ -173,23 +174,25 @@ impl<Note: Send + 'static> Shell<Note> {
         Ok(shell)
     }
 
-    /// Starts a client's `core` as one of many in this process, which share their threads and their checks of
+    /// Starts a client's `core` as one of many in this process, which share their threads, their pace and their checks of
     /// signatures. It must be quick over every event, so it can have only a few accounts, and no disk. It takes no
     /// calls.
     pub fn start_among_many(core: impl Core<Note = Note>, settings: Settings) -> io::Result<Self> {
         static STARTED: AtomicU64 = AtomicU64::new(0);
+        static PACE: OnceLock<Pace> = OnceLock::new();
         let (home, (main, inbox)) =
             (Shards::of_clients()?.get(STARTED.fetch_add(1, Relaxed)), mpsc::unbounded_channel());
         let settings = Settings { listen: None, ..settings };
-        let shell = Self::new(home, settings, Arc::new(move |letter| drop(main.send(Box::new(letter)))))?;
+        let pace = PACE.get_or_init(|| Pace::new(settings.meter.clone())).clone();
+        let shell = Self::new(home, Some(pace), settings, Arc::new(move |letter| drop(main.send(Box::new(letter)))))?;
         home.spawn(crate::task::run(shell.driver.clone(), Box::new(core), inbox));
         Ok(shell)
     }
 
-    fn new(home: &'static Runtime, settings: Settings, main: Mailbox<Note>) -> io::Result<Self> {
+    fn new(home: &'static Runtime, pace: Option<Pace>, settings: Settings, main: Mailbox<Note>) -> io::Result<Self> {
         let (arrivals, (reporter, reports)) = (main.clone(), mpsc::channel(WAITING_NOTES));
         let archives = (0..=u8::MAX).map(ArchiveId).zip(settings.archives.clone());
-        let links = Links::at(home, settings, move |arrival| arrivals(letter(arrival)))?;
+        let links = Links::at(home, pace, settings, move |arrival| arrivals(letter(arrival)))?;
         archives.for_each(|(id, endpoint)| links.know(Peer::Archive(id), endpoint, false));
         let room = Arc::new(Semaphore::new(WAITING_NOTES));
         let notes = Notes { main: main.clone(), room, stopped: links.stopped.clone() };

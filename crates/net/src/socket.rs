@@ -5,6 +5,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
@@ -16,6 +18,8 @@ const GROWTH: usize = 4;
 
 #[derive(Debug)]
 pub(crate) struct Socket {
+    /// How many bytes it has taken.
+    pub written: Arc<AtomicU64>,
     pub tcp: TcpStream,
     ahead: Vec<u8>,
     /// How much of `ahead` has been handed on.
@@ -27,7 +31,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(tcp: TcpStream) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
-        Ok(Self { tcp, ahead: Vec::new(), taken: 0, appetite: 0 })
+        Ok(Self { written: Arc::default(), tcp, ahead: Vec::new(), taken: 0, appetite: 0 })
     }
 
     fn note_read(&mut self, got: usize, asked: usize) {
@@ -63,8 +67,8 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write(cx, bytes)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
     /// One record goes by `send`, which costs the kernel less than `writev`.
@@ -73,10 +77,12 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         records: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        match records {
-            [record] => self.poll_write(cx, record),
+        let taken = ready!(match records {
+            [record] => Pin::new(&mut self.tcp).poll_write(cx, record),
             _ => Pin::new(&mut self.tcp).poll_write_vectored(cx, records),
-        }
+        })?;
+        self.written.fetch_add(taken as u64, Relaxed);
+        Poll::Ready(Ok(taken))
     }
 
     fn is_write_vectored(&self) -> bool {

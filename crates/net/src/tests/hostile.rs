@@ -450,7 +450,7 @@ async fn a_link_ends_if_only_its_bulk_lane_falls_silent_and_not_if_that_is_only_
     let link_of = |number| {
         let links = Links::new(Party::new(number).settings, drop).unwrap();
         let link = links.admit(SigningKey::from_seed(&[9; 32]).public(), Some([10, 0, 0, 1].into()), true).unwrap();
-        move |stream| async move { link.move_frames(&links, Lane::Bulk, stream).await }
+        move |stream| async move { link.move_frames(&links, Lane::Bulk, stream, None).await }
     };
     let (near, far) = tokio::io::duplex(MB);
     let idle = async { tokio::join!(link_of(1)(near), link_of(2)(far)) };
