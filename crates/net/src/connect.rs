@@ -27,7 +27,7 @@ use tracing::warn;
 
 use crate::Cable;
 use crate::frame::LinkError;
-use crate::link::Lane;
+use crate::link::{Lane, Link};
 use crate::links::Links;
 use crate::tls::Stream;
 
@@ -40,6 +40,8 @@ const SYN_HEDGE: Duration = Duration::from_millis(700);
 const REDIAL: Duration = Duration::from_millis(100);
 /// A client that has called in vain for a while calls less often, or thousands would swamp a relay as it starts.
 const SLOWEST_REDIAL: Duration = Duration::from_secs(1);
+/// A client that hears another relay bears with a silent one for so long. That may be short of room, and a handshake takes more.
+const SPARE_SILENCE: Duration = Duration::from_secs(8);
 const BACKLOG: u32 = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -140,7 +142,8 @@ pub(crate) async fn look_up(address: &str) -> Vec<IpAddr> {
 }
 
 fn needs_link(links: &Links, peer: Peer) -> bool {
-    links.link_to(peer).is_none_or(|link| link.is_doubtful())
+    let can_wait = |link: &Link| !links.is_server && link.silence() < SPARE_SILENCE && links.has_link_besides(peer);
+    links.link_to(peer).is_none_or(|link| link.is_doubtful() && !can_wait(&link))
 }
 
 async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result<()> {

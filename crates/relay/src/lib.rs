@@ -6,7 +6,7 @@
 //! - `guests`, `mandates`, `unchecked` and `serving` deal with clients, `supply` says which slots they are sent, and
 //!   `intake` takes their packets to the nodes.
 //! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out,
-//!   and `writes` says when.
+//!   and `writes` and `rounds` say when.
 //! - `proofs` and `passing` pass on proofs, transactions and blocks.
 //!
 //! Whatever a guest can make the relay do has an allowance, renewed in every slot. `docs/client.md` lists them.
@@ -20,6 +20,7 @@ mod passing;
 mod proofs;
 mod reading;
 mod relay;
+mod rounds;
 mod serving;
 mod signatures;
 mod supply;

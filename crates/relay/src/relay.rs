@@ -15,8 +15,9 @@ use crate::intake::Intake;
 use crate::mandates::{CHECKER, Checker};
 use crate::passing::Passing;
 use crate::proofs::Proofs;
+use crate::rounds::Rounds;
 use crate::signatures::Signatures;
-use crate::writes::{Held, Waves};
+use crate::writes::Held;
 use crate::{Config, Note, Out, Status};
 
 /// The relay's core.
@@ -43,13 +44,15 @@ pub struct Relay {
     pub(crate) seats: [Option<VerifyingKey>; NODES],
     pub(crate) allowance: Allowance,
     pub(crate) held: Held,
-    pub(crate) waves: Waves,
+    pub(crate) rounds: Rounds,
     /// When to offer this slot to the links that stand by.
     pub(crate) offer: Option<(Time, Slot)>,
     /// The latest that has been offered.
     pub(crate) offered: Slot,
     /// The certificate that sealed each slot with no verdict, and when to publish it.
     pub(crate) seals: BTreeMap<Slot, (Time, Item)>,
+    /// The last verdict came after its seal was due.
+    pub(crate) are_verdicts_late: bool,
     quiet_at: Time,
     started: Time,
 }
@@ -95,10 +98,11 @@ impl Relay {
             seats: [None; NODES],
             allowance: Allowance::new(&venue),
             held: Held::default(),
-            waves: Waves::default(),
+            rounds: Rounds::default(),
             offer: None,
             offered: Slot(0),
             seals: BTreeMap::new(),
+            are_verdicts_late: false,
             quiet_at: Time(0),
             started: Time(0),
             venue,
@@ -150,7 +154,7 @@ impl Relay {
         self.shelf.clock_set(step);
         self.passing.clock_set(step);
         self.archive.clock_set(step);
-        self.waves.clock_set(step);
+        self.rounds.clock_set(step);
         self.held.release(out);
         step.shift(self.offer.iter_mut().map(|(at, _)| at).chain([&mut self.quiet_at, &mut self.started]));
         step.shift(self.seals.values_mut().map(|(at, _)| at));
@@ -174,8 +178,8 @@ impl Relay {
             }
             self.offered = slot;
         }
-        self.waves.send(now, out);
         self.publish_late_seals(now, out);
+        self.go_round(now, out);
         self.shelf.ask(now, out);
         self.feed_followers(now, out);
         if self.quiet_at <= now {
@@ -249,6 +253,6 @@ impl Core for Relay {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
         let more = [self.shelf.wake_at(), self.held.until, self.offer.map(|(at, _)| at), Some(self.quiet_at)];
         let seals = self.seals.values().map(|&(at, _)| at);
-        wakes.into_iter().chain(more).flatten().chain(self.waves.wake_at()).chain(seals).min()
+        wakes.into_iter().chain(more).flatten().chain(self.rounds.wake_at()).chain(seals).min()
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qm_client::Config;
+use qm_client::{Config, Report};
 use qm_matching::Shape;
+use qm_primitives::Time;
 use qm_sim::world::{MachineId, Weather};
 
 use crate::rig::{Rig, buy};
@@ -22,28 +23,44 @@ fn in_a_healthy_slot_a_trader_is_written_to_three_times_by_its_first_relay_and_o
     assert_eq!(writes, [3 * 4, 4]);
 }
 
+const LINKS: u32 = 130;
+
+/// The links of trader 0 and of the traders from 20 up, which call the relays in the reverse order. The crowd has some in between.
+fn many_links() -> (Rig, Vec<(u32, MachineId)>) {
+    let mut rig = Rig::with(Shape::for_peak(LINKS + 20, 1, 1, 8).unwrap(), LINKS + 20, Weather::FAIR);
+    let links = Vec::from_iter((20..LINKS + 19).rev().chain([0]).map(|account| {
+        let machine = rig.machine();
+        rig.start(machine, rig.traders(account..account + 1), Config::default(), None);
+        (account, machine)
+    }));
+    (rig, links)
+}
+
+/// When the first relay has written to each link since the tap, by account.
+fn writes(rig: &Rig, links: &[(u32, MachineId)]) -> BTreeMap<u32, BTreeSet<Time>> {
+    let to = |link| rig.world.trace().iter().filter(move |sent| (sent.from, sent.to) == (rig.relays[0], link));
+    links.iter().map(|&(account, link)| (account, to(link).map(|sent| sent.at).collect())).collect()
+}
+
 #[test]
-fn many_links_get_their_fingerprints_in_the_order_of_their_accounts_whoever_has_orders() {
-    const LINKS: u32 = 130;
+fn many_links_are_written_to_in_waves_by_their_accounts_and_twice_a_slot_at_most_whoever_has_orders() {
     let observe = |has_orders: bool| {
-        let mut rig = Rig::with(Shape::for_peak(LINKS + 20, 1, 1, 8).unwrap(), LINKS + 20, Weather::FAIR);
-        // The crowd has the accounts in between.
-        let accounts = (20..LINKS + 19).rev().chain([0]);
-        let links = Vec::from_iter(accounts.map(|account| {
-            let machine = rig.machine();
-            rig.start(machine, rig.traders(account..account + 1), Config::default(), None);
-            machine
-        }));
-        (0..3).filter(|_| has_orders).for_each(|slot| rig.order(links[links.len() - 1], slot, buy(1)));
-        rig.run_to(2, -300);
+        let (mut rig, links) = many_links();
+        let alice = links[links.len() - 1].1;
+        (0..4).filter(|_| has_orders).for_each(|slot| rig.order(alice, slot, buy(1)));
+        rig.run_to(3, -10);
         rig.world.tap();
-        rig.run_to(2, -100);
-        assert!(links.iter().all(|&link| rig.proved(link) == [0, 1]));
-        let sent = rig.world.trace().iter().filter(|sent| sent.from == rig.relays[0]);
-        let times = BTreeMap::<MachineId, _>::from_iter(sent.map(|sent| (sent.to, sent.at)));
-        Vec::from_iter(links.iter().rev().map(|link| times[link]))
+        rig.run_to(4, -10);
+        for &(_, link) in &links {
+            let placed = rig.picked(link, |it| if let Report::Placed(slot, _) = it { Some(slot.0) } else { None });
+            assert_eq!((placed, rig.proved(link)), (vec![0, 1, 2, 3], vec![0, 1, 2]));
+            rig.assert_settled(link, 0..4);
+        }
+        writes(&rig, &links)
     };
     let idle = observe(false);
-    assert!(idle.is_sorted() && BTreeSet::from_iter(&idle).len() == 3, "{idle:?}");
+    assert!(idle.values().all(|times| times.len() <= 2), "{idle:?}");
+    let waves = Vec::from_iter((32..48).map(|account| idle[&account].first()));
+    assert!(waves.is_sorted() && waves[0] < waves[1] && idle[&32] == idle[&48], "{idle:?}");
     assert_eq!(idle, observe(true));
 }
