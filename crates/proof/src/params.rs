@@ -46,8 +46,8 @@ impl Params {
         // Columns shrink as rows grow, and the responses, paths and trees grow. They balance near this ratio.
         let words = Layout::of(circuit).tape_words().max(1);
         let log_columns = ((words * 512).ilog2() / 2).clamp(14, 17) as u8;
-        // A large venue is short of time before bytes. Rate 1/2 halves its encoding and hashing.
-        let log_blowup = if log_columns < 16 { 2 } else { 1 };
+        // All but the smallest venues are short of time before bytes. Rate 1/2 halves its encoding and hashing.
+        let log_blowup = if log_columns < 15 { 2 } else { 1 };
         let log_row = log_columns - log_blowup;
         Self { log_row, log_blowup, log_tile: 10, queries: 1, openings: OPENINGS }.with_enough_queries()
     }
