@@ -13,6 +13,8 @@ mod prss;
 mod seat;
 mod short;
 mod source;
+#[cfg_attr(not(target_feature = "avx2"), path = "no_vaes.rs")]
+mod vaes;
 
 pub(crate) use hook::Hook;
 pub use hook::Stream;

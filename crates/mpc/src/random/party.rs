@@ -3,8 +3,9 @@
 use qm_primitives::Word;
 use zeroize::Zeroizing;
 
-use super::source::{Source, mix};
-use super::{Hook, Seat, Stream};
+use super::source::{BLOCK_WORDS, Source, mix};
+use super::vaes::Vaes;
+use super::{Hook, Seat, Stream, short};
 use crate::{JobId, PAIRS, Pair, PairSet, Point};
 
 pub(crate) type PartyKey = Zeroizing<[u8; 32]>;
@@ -20,20 +21,27 @@ impl PartyPurpose<'_> {
     ///
     /// A nonce goes into the cipher's key, and not only its counter. A party knows its own key and can guess some of
     /// its outcome, so it could run the cipher backwards, learn the counter, and read the rest before it is final.
-    #[inline]
-    fn source(&self, party: usize, (pair, weight): (Pair, i32), key: &[u8; 32]) -> Source {
+    #[inline(always)]
+    fn key_and_origin(&self, party: usize, pair: Pair, key: &[u8; 32]) -> (u128, u128) {
         let half = |bytes: &[u8; 32], half: usize| u128::from_le_bytes(bytes.as_chunks().0[half]);
-        let (stream, key, origin) = match *self {
-            Self::Pad(slot) => {
-                (Stream::Pad { party, slot }, half(key, 0), u128::from(slot) << 64 | (pair.index() as u128) << 56)
-            }
-            Self::Outcome(tape, nonces) => {
+        let (key, origin) = match *self {
+            Self::Pad(slot) => (half(key, 0), u128::from(slot) << 64 | (pair.index() as u128) << 56),
+            Self::Outcome(_, nonces) => {
                 let nonce = &nonces[pair.index()].0;
-                (Stream::Outcome { party, tape }, half(key, 1) ^ half(nonce, 0), half(nonce, 1))
+                (half(key, 1) ^ half(nonce, 0), half(nonce, 1))
             }
         };
-        let (pairs, origin) = (PairSet::from_iter([pair]), origin ^ (party as u128) << 32);
-        Source { pairs, weight, stream, key: key.into(), origin }
+        (key, origin ^ (party as u128) << 32)
+    }
+
+    #[inline]
+    fn source(&self, party: usize, (pair, weight): (Pair, i32), key: &[u8; 32]) -> Source {
+        let stream = match *self {
+            Self::Pad(slot) => Stream::Pad { party, slot },
+            Self::Outcome(tape, _) => Stream::Outcome { party, tape },
+        };
+        let (key, origin) = self.key_and_origin(party, pair, key);
+        Source { pairs: PairSet::from_iter([pair]), weight, stream, key: key.into(), origin }
     }
 }
 
@@ -46,6 +54,16 @@ pub(crate) fn party_words(
     purpose: &PartyPurpose,
     out: &mut [Word],
 ) {
+    if let Some(vaes) = Vaes::detect().filter(|_| !hook.is_set() && out.len() <= short::BLOCKS * BLOCK_WORDS) {
+        let stream = |at: usize| {
+            let (pair, weight) = seat.weights[at];
+            let (key, origin) = purpose.key_and_origin(party, pair, &keys[at]);
+            (key, origin, weight)
+        };
+        if vaes.sum_short(seat.weights.len().min(keys.len()), stream, out) {
+            return;
+        }
+    }
     let sources =
         Vec::from_iter(seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key)));
     mix(&sources, hook, 0, out);

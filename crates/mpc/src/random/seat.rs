@@ -6,6 +6,7 @@ use qm_primitives::vectors::{LANES, U32s, U64s};
 use qm_primitives::{MODULUS, NodeId, NodeSet, Word};
 use wide::bytemuck::cast;
 
+use super::source::BLOCK_WORDS;
 use crate::{Pair, PairSet};
 
 /// A multiple of `a * b` for any two points `a` and `b`.
@@ -47,22 +48,33 @@ impl Seat {
 /// A weight, in the form in which it multiplies draws.
 #[derive(Clone, Copy)]
 pub(super) struct Weight {
-    size: u32,
+    size: U32s,
     /// 31 ones if it is negative, as flipping a word's bits negates it.
-    flip: u32,
+    flip: U32s,
 }
 
 impl Weight {
     #[inline(always)]
     pub fn new(weight: i32) -> Self {
-        Self { size: weight.unsigned_abs(), flip: (weight >> 31) as u32 & MODULUS }
+        Self::by_block([weight; _])
+    }
+
+    /// One for each block of a vector.
+    #[inline(always)]
+    pub fn by_block(weights: [i32; LANES / BLOCK_WORDS]) -> Self {
+        let (mut size, mut flip) = ([0; LANES], [0; LANES]);
+        for lane in 0..LANES {
+            let weight = weights[lane / BLOCK_WORDS];
+            (size[lane], flip[lane]) = (weight.unsigned_abs(), (weight >> 31) as u32 & MODULUS);
+        }
+        Self { size: size.into(), flip: flip.into() }
     }
 
     /// Adds the weight times each of these numbers of 31 bits, by turns to `even` and `odd`.
     #[inline(always)]
     pub fn accumulate(self, [even, odd]: &mut [U64s; 2], words: U32s) {
-        let words: U64s = cast(words ^ U32s::splat(self.flip));
-        let size = low_half(cast(U32s::splat(self.size)));
+        let words: U64s = cast(words ^ self.flip);
+        let size = low_half(cast(self.size));
         (*even, *odd) = (*even + low_half(words) * size, *odd + (words >> 32) * size);
     }
 }

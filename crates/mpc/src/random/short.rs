@@ -11,6 +11,12 @@ use super::source::Source;
 /// Enough for all of a trader's words. Only the few makers have more.
 pub(super) const BLOCKS: usize = 2;
 
+#[cfg_attr(not(any(target_feature = "aes", target_feature = "avx2")), allow(dead_code))]
+pub(super) const ROUND_CONSTANTS: [u32; 10] = [1, 2, 4, 8, 16, 32, 64, 128, 27, 54];
+/// The bytes of a key's last word, rotated.
+#[cfg_attr(not(any(target_feature = "aes", target_feature = "avx2")), allow(dead_code))]
+pub(super) const ROTATION: u32 = 0x0c0f_0e0d;
+
 fn blocks(draws: &mut U32s) -> &mut [[u8; 16]] {
     &mut cast_slice_mut(std::slice::from_mut(draws))[..BLOCKS]
 }
@@ -33,11 +39,10 @@ pub(super) fn draw(sources: &[Source], draws: &mut [U32s]) {
 
     /// So many keys and their blocks fit the registers. A node has 15, and a party 21.
     const KEYS: usize = 3;
-    const ROUND_CONSTANTS: [u32; 10] = [1, 2, 4, 8, 16, 32, 64, 128, 27, 54];
 
     // With the key's last word, rotated, in every column, a last round only substitutes its bytes and adds the constant.
     let next_key = |key: m128i, constant: u32| {
-        let added = last_round(shuffle(key, [0x0c0f_0e0d_u32; 4].into()), [constant; 4].into());
+        let added = last_round(shuffle(key, [ROTATION; 4].into()), [constant; 4].into());
         let pairs = key ^ shifted::<4>(key);
         pairs ^ shifted::<8>(pairs) ^ added
     };

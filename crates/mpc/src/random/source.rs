@@ -8,10 +8,11 @@ use wide::bytemuck::{cast, cast_slice_mut};
 use zeroize::Zeroizing;
 
 use super::seat::{Weight, reduce};
+use super::vaes::Vaes;
 use super::{Hook, Stream, short};
 use crate::{PAIRS, PairSet};
 
-const BLOCK_WORDS: usize = 4;
+pub(super) const BLOCK_WORDS: usize = 4;
 /// The cipher is called for so many words at once. That is whole batches for it, whether those are 8, 30 or 64 blocks.
 pub(super) const BATCH_WORDS: usize = 960 * BLOCK_WORDS;
 /// So many vectors are summed side by side, and share the work of loading a weight.
@@ -71,7 +72,22 @@ impl Source {
 }
 
 /// Writes the weighted sum of the sources' words from `start` on.
-pub(super) fn mix(sources: &[Source], hook: &Hook, mut start: usize, mut out: &mut [Word]) {
+pub(super) fn mix(sources: &[Source], hook: &Hook, start: usize, out: &mut [Word]) {
+    let Some(vaes) = Vaes::detect().filter(|_| !hook.is_set()) else { return mix_in_memory(sources, hook, start, out) };
+    let (head, out) = out.split_at_mut(out.len().min(start.next_multiple_of(BLOCK_WORDS) - start));
+    if !head.is_empty() {
+        mix_in_memory(sources, hook, start, head);
+    }
+    let streams = vaes.streams(sources);
+    for (start, out) in (start + head.len()..).step_by(BATCH_WORDS).zip(out.chunks_mut(BATCH_WORDS)) {
+        if !streams.sum(start / BLOCK_WORDS, out) {
+            mix_in_memory(sources, hook, start, out);
+        }
+    }
+}
+
+/// The same on any processor, with each source's draws written out.
+fn mix_in_memory(sources: &[Source], hook: &Hook, mut start: usize, mut out: &mut [Word]) {
     let weights = sources.iter().map(|source| Weight::new(source.weight));
     if start == 0 && out.len() <= short::BLOCKS * BLOCK_WORDS {
         let draws = &mut [U32s::ZERO; PAIRS][..sources.len()];
@@ -139,7 +155,7 @@ fn sum<const N: usize>(
     words
 }
 
-fn wipe(draws: &mut [U32s]) {
+pub(super) fn wipe(draws: &mut [U32s]) {
     draws.fill(U32s::ZERO);
     zeroize::optimization_barrier(draws);
 }
@@ -170,9 +186,48 @@ mod tests {
             -Word::new(u32::from_le_bytes(block.as_slice().as_chunks().0[index % BLOCK_WORDS]) & MODULUS)
         };
         for (start, len) in [(0, 0), (0, 3), (0, 8), (0, 9), (1, 2), (5, 40), (1001, 700), (2, 2 * BATCH_WORDS + 21)] {
-            let mut words = vec![Word::default(); len];
-            mix(&source, &Hook::default(), start, &mut words);
-            assert!(words == Vec::from_iter((start..start + len).map(word)), "{len} from {start}");
+            for mix in [mix, mix_in_memory] {
+                let mut words = vec![Word::default(); len];
+                mix(&source, &Hook::default(), start, &mut words);
+                assert!(words == Vec::from_iter((start..start + len).map(word)), "{len} from {start}");
+            }
+        }
+    }
+
+    /// Some sources, of which the one at `spoilt` draws all ones for the word at `index`.
+    fn with_all_ones(count: usize, spoilt: usize, index: usize) -> Vec<Source> {
+        use aes::cipher::BlockCipherDecrypt;
+        let source = |at: usize| {
+            let (key, mut origin) = (3u128.wrapping_pow(99 + at as u32), 7u128.wrapping_pow(99 + at as u32));
+            if at == spoilt {
+                let mut block = (u128::from(MODULUS) << (32 * (index % BLOCK_WORDS))).to_le_bytes().into();
+                aes::Aes128::new(&key.to_le_bytes().into()).decrypt_block(&mut block);
+                origin = u128::from_le_bytes(block.into()) ^ (index / BLOCK_WORDS) as u128;
+            }
+            let (weight, stream) = (6000 * (at as i32 - 10) + 1, Stream::Pad { party: 0, slot: 0 });
+            Source { pairs: PairSet::ALL, weight, stream, key: key.into(), origin }
+        };
+        (0..count).map(source).collect()
+    }
+
+    #[test]
+    fn sums_in_registers_are_those_in_memory_and_all_ones_is_drawn_again_in_both() {
+        for (count, spoilt) in [(1, 0), (8, 7), (15, 3), (15, 14), (15, 15), (21, 20), (21, 21)] {
+            for (start, len, index) in (0..70).map(|at| (0, 70, at)).chain([(3, 2 * BATCH_WORDS, BATCH_WORDS + 9)]) {
+                let sources = with_all_ones(count, spoilt, index);
+                let [fast, plain] = [mix, mix_in_memory].map(|mix| {
+                    let mut words = vec![Word::default(); len];
+                    mix(&sources, &Hook::default(), start, &mut words);
+                    words
+                });
+                assert!(fast == plain, "source {spoilt} of {count}, word {index}");
+
+                let (Some(vaes), 0, ..8) = (Vaes::detect(), start, index) else { continue };
+                let stream = |at: usize| (*sources[at].key, sources[at].origin, sources[at].weight);
+                let mut words = vec![Word::default(); index + 1];
+                assert_eq!(vaes.sum_short(count, stream, &mut words), spoilt == count);
+                assert!(spoilt < count || words == plain[..=index]);
+            }
         }
     }
 
