@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use p3_field::{Field, PackedFieldPow2, PackedValue, PrimeCharacteristicRing};
 use qm_primitives::Word;
-pub use sums::{Weight, weight, weighted_sums};
+pub use sums::{Ready, Weight, sums_of_products, weight};
 
 /// As many words as one instruction works on.
 pub type Packed = <Word as Field>::Packing;
@@ -15,8 +15,31 @@ pub type Packed = <Word as Field>::Packing;
 /// The words in a vector.
 pub const WIDTH: usize = Packed::WIDTH;
 
-/// The most terms that [`weighted_sums`] takes.
+/// The most terms that [`sums_of_products`] takes.
 pub const MAX_TERMS: usize = 512;
+
+/// For each list of weights, `sum(weights[k] * vector(k))`. The lists are equally long.
+#[inline(always)]
+pub fn weighted_sums<const N: usize>(weights: [&[Weight]; N], vector: impl Fn(usize) -> Packed) -> [Packed; N] {
+    ready_sums(
+        weights,
+        #[inline(always)]
+        |k| Ready::of(vector(k)),
+    )
+}
+
+/// The same, for vectors that are ready.
+#[inline(always)]
+pub fn ready_sums<const N: usize>(weights: [&[Weight]; N], vector: impl Fn(usize) -> Ready) -> [Packed; N] {
+    let terms = weights[0].len();
+    assert!(weights.iter().all(|weights| weights.len() == terms));
+    sums_of_products(
+        terms,
+        #[inline(always)]
+        |list, k| Ready::splat(weights[list][k]),
+        vector,
+    )
+}
 
 /// The first `len` words. Zeros follow the last, if there are too few.
 #[inline(always)]
@@ -40,7 +63,7 @@ pub fn padded_vector(words: &[Word]) -> Packed {
     }
 }
 
-/// Adds to the first words of `out`. Lanes that it has no room for must be zero.
+/// Adds to the first words of `out`. Lanes that it has no room for are left out.
 #[inline(always)]
 pub fn add_vector(words: &Packed, out: &mut [Word]) {
     match out.get_mut(..WIDTH) {
@@ -49,9 +72,38 @@ pub fn add_vector(words: &Packed, out: &mut [Word]) {
     }
 }
 
+/// `out[lane * stride + j] += columns[j][lane]`, for the first `lanes`. Words that `out` has no room for must be zero.
+#[inline(always)]
+pub(crate) fn add_columns(columns: &[Packed], out: &mut [Word], stride: usize, lanes: usize) {
+    // A vector that overlaps the one before it would wait for that to reach the cache.
+    if columns.len() <= stride && stride < WIDTH {
+        for (lane, out) in out.chunks_mut(stride).take(lanes).enumerate() {
+            out.iter_mut().zip(columns).for_each(|(out, column)| *out += column.as_slice()[lane]);
+        }
+        return;
+    }
+    for (first, columns) in (0..).step_by(WIDTH).zip(columns.chunks(WIDTH)) {
+        let square = transposed(array::from_fn(|j| columns.get(j).copied().unwrap_or_default()));
+        for (lane, row) in square.iter().enumerate().take(lanes) {
+            add_vector(row, &mut out[lane * stride + first..]);
+        }
+    }
+}
+
 /// Reads a square of words whose rows are `stride` apart, and gives its columns. Zeros follow the last word.
 #[inline(always)]
 pub(crate) fn columns_at(words: &[Word], start: usize, stride: usize) -> [Packed; WIDTH] {
+    let mut square = [Packed::ZERO; WIDTH];
+    if start + (WIDTH - 1) * stride + WIDTH <= words.len() {
+        square.iter_mut().enumerate().for_each(|(row, vector)| *vector = vector_at(words, start + row * stride));
+    } else {
+        square = cut_square(words, start, stride);
+    }
+    transposed(square)
+}
+
+#[inline(always)]
+fn transposed(mut square: [Packed; WIDTH]) -> [Packed; WIDTH] {
     #[inline(always)]
     fn exchange<const BLOCK: usize>(square: &mut [Packed; WIDTH]) {
         for pair in 0..if BLOCK < WIDTH { WIDTH / 2 } else { 0 } {
@@ -60,12 +112,6 @@ pub(crate) fn columns_at(words: &[Word], start: usize, stride: usize) -> [Packed
         }
     }
     const { assert!(WIDTH <= 16) };
-    let mut square = [Packed::ZERO; WIDTH];
-    if start + (WIDTH - 1) * stride + WIDTH <= words.len() {
-        square.iter_mut().enumerate().for_each(|(row, vector)| *vector = vector_at(words, start + row * stride));
-    } else {
-        square = cut_square(words, start, stride);
-    }
     exchange::<1>(&mut square);
     exchange::<2>(&mut square);
     exchange::<4>(&mut square);
@@ -101,18 +147,42 @@ mod sums {
         word.as_canonical_u32() as Weight
     }
 
-    /// For each list of weights, `sum(weights[k] * vector(k))`. The lists are equally long.
-    #[inline(always)]
-    pub fn weighted_sums<const N: usize>(weights: [&[Weight]; N], vector: impl Fn(usize) -> Packed) -> [Packed; N] {
-        let terms = weights[0].len();
-        assert!(terms <= MAX_TERMS && weights.iter().all(|weights| weights.len() == terms));
-        let halves = |k: usize| {
-            let words = vector(k);
+    /// A vector, in the form in which it is multiplied.
+    #[derive(Clone, Copy)]
+    pub struct Ready([U64s; 2]);
+
+    impl Ready {
+        /// Zero in each lane.
+        pub const ZERO: Self = Self([U64s::ZERO; 2]);
+
+        /// One weight in each lane.
+        #[inline(always)]
+        pub fn splat(weight: Weight) -> Self {
+            #[cfg(target_feature = "avx512ifma")]
+            return Self([U64s::splat(weight); 2]);
+            #[cfg(not(target_feature = "avx512ifma"))]
+            Self([cast(U32s::splat(weight)); 2])
+        }
+
+        /// Any vector.
+        #[inline(always)]
+        pub fn of(words: Packed) -> Self {
             let pairs: U64s = cast::<[u32; WIDTH], _>(array::from_fn(|i| words.0[i].as_canonical_u32()));
-            [low_half(pairs), pairs >> 32]
-        };
+            // Without IFMA a product reads only the low half of a lane.
+            Self([if cfg!(target_feature = "avx512ifma") { low_half(pairs) } else { pairs }, pairs >> 32])
+        }
+    }
+
+    /// For each `i`, `sum(left(i, k) * right(k))`.
+    #[inline(always)]
+    pub fn sums_of_products<const N: usize>(
+        terms: usize,
+        left: impl Fn(usize, usize) -> Ready,
+        right: impl Fn(usize) -> Ready,
+    ) -> [Packed; N] {
+        assert!(terms <= MAX_TERMS);
         let mut out = [Packed::ZERO; N];
-        for (out, [even, odd]) in out.iter_mut().zip(short_sums(weights, halves)) {
+        for (out, [even, odd]) in out.iter_mut().zip(short_sums::<N>(terms, left, right)) {
             // One fold takes each below twice the modulus.
             let folded: U32s = cast::<U64s, _>(fold(even) | fold(odd) << 32);
             let words = folded.min(folded - U32s::splat(MODULUS)).to_array();
@@ -126,14 +196,17 @@ mod sums {
     /// sums, and another adds the rest.
     #[cfg(target_feature = "avx512ifma")]
     #[inline(always)]
-    fn short_sums<const N: usize>(weights: [&[Weight]; N], halves: impl Fn(usize) -> [U64s; 2]) -> [[U64s; 2]; N] {
+    fn short_sums<const N: usize>(
+        terms: usize,
+        left: impl Fn(usize, usize) -> Ready,
+        right: impl Fn(usize) -> Ready,
+    ) -> [[U64s; 2]; N] {
         let [mut low, mut high] = [[[U64s::ZERO; 2]; N]; 2];
-        for k in 0..weights[0].len() {
-            let halves = halves(k);
-            for ((low, high), weights) in low.iter_mut().zip(&mut high).zip(weights) {
-                let weight = U64s::splat(weights[k]);
-                for ((low, high), words) in low.iter_mut().zip(high).zip(halves) {
-                    (*low, *high) = (low.add_mul_lo::<52>(words, weight), high.add_mul_hi::<52>(words, weight));
+        for k in 0..terms {
+            let Ready(right) = right(k);
+            for (i, (low, high)) in low.iter_mut().zip(&mut high).enumerate() {
+                for (((low, high), a), b) in low.iter_mut().zip(high).zip(right).zip(left(i, k).0) {
+                    (*low, *high) = (low.add_mul_lo::<52>(a, b), high.add_mul_hi::<52>(a, b));
                 }
             }
         }
@@ -146,26 +219,33 @@ mod sums {
     /// has room for them.
     #[cfg(not(target_feature = "avx512ifma"))]
     #[inline(always)]
-    fn short_sums<const N: usize>(weights: [&[Weight]; N], halves: impl Fn(usize) -> [U64s; 2]) -> [[U64s; 2]; N] {
-        let (mut sums, terms) = ([[U64s::ZERO; 2]; N], weights[0].len());
+    fn short_sums<const N: usize>(
+        terms: usize,
+        left: impl Fn(usize, usize) -> Ready,
+        right: impl Fn(usize) -> Ready,
+    ) -> [[U64s; 2]; N] {
+        let mut sums = [[U64s::ZERO; 2]; N];
         // A closure would not be inlined so often.
         macro_rules! add {
             ($($k:expr),*) => {{
-                $(let [even, odd] = halves($k);
-                for (sums, weights) in sums.iter_mut().zip(weights) {
-                    let weight = low_half(cast(U32s::splat(weights[$k])));
-                    *sums = [sums[0] + even * weight, sums[1] + odd * weight];
+                $(let Ready([even, odd]) = right($k);
+                for (i, sums) in sums.iter_mut().enumerate() {
+                    let Ready([a, b]) = left(i, $k);
+                    *sums = [sums[0] + low_half(even) * low_half(a), sums[1] + low_half(odd) * low_half(b)];
                 })*
-                sums.as_flattened_mut().iter_mut().for_each(|sum| *sum = fold(*sum));
             }};
         }
         let mut k = 0;
         while k + 3 < terms {
             add!(k, k + 1, k + 2, k + 3);
+            sums.as_flattened_mut().iter_mut().for_each(|sum| *sum = fold(*sum));
             k += 4;
         }
-        for k in k..terms {
-            add!(k);
+        if k < terms {
+            for k in k..terms {
+                add!(k);
+            }
+            sums.as_flattened_mut().iter_mut().for_each(|sum| *sum = fold(*sum));
         }
         sums
     }
@@ -185,8 +265,6 @@ mod sums {
 /// Otherwise the field library adds up a few products at a time.
 #[cfg(not(target_feature = "avx2"))]
 mod sums {
-    use p3_field::Algebra;
-
     use super::*;
 
     /// A word, in the form in which it multiplies vectors.
@@ -198,14 +276,39 @@ mod sums {
         word
     }
 
-    /// For each list of weights, `sum(weights[k] * vector(k))`. The lists are equally long.
+    /// A vector, in the form in which it is multiplied.
+    #[derive(Clone, Copy)]
+    pub struct Ready(Packed);
+
+    impl Ready {
+        /// Zero in each lane.
+        pub const ZERO: Self = Self(Packed::ZERO);
+
+        /// One weight in each lane.
+        #[inline(always)]
+        pub fn splat(weight: Weight) -> Self {
+            Self(Packed::from_fn(|_| weight))
+        }
+
+        /// Any vector.
+        #[inline(always)]
+        pub fn of(words: Packed) -> Self {
+            Self(words)
+        }
+    }
+
+    /// For each `i`, `sum(left(i, k) * right(k))`.
     #[inline(always)]
-    pub fn weighted_sums<const N: usize>(weights: [&[Weight]; N], vector: impl Fn(usize) -> Packed) -> [Packed; N] {
-        let (mut sums, terms) = ([Packed::ZERO; N], weights[0].len());
+    pub fn sums_of_products<const N: usize>(
+        terms: usize,
+        left: impl Fn(usize, usize) -> Ready,
+        right: impl Fn(usize) -> Ready,
+    ) -> [Packed; N] {
+        let mut sums = [Packed::ZERO; N];
         let (eights, fours) = (terms - terms % 8, terms - terms % 4);
-        (0..eights).step_by(8).for_each(|first| add::<N, 8>(&mut sums, first, weights, &vector));
-        (eights..fours).step_by(4).for_each(|first| add::<N, 4>(&mut sums, first, weights, &vector));
-        (fours..terms).for_each(|first| add::<N, 1>(&mut sums, first, weights, &vector));
+        (0..eights).step_by(8).for_each(|first| add::<N, 8>(&mut sums, first, &left, &right));
+        (eights..fours).step_by(4).for_each(|first| add::<N, 4>(&mut sums, first, &left, &right));
+        (fours..terms).for_each(|first| add::<N, 1>(&mut sums, first, &left, &right));
         sums
     }
 
@@ -213,13 +316,12 @@ mod sums {
     fn add<const N: usize, const TERMS: usize>(
         sums: &mut [Packed; N],
         first: usize,
-        weights: [&[Weight]; N],
-        vector: &impl Fn(usize) -> Packed,
+        left: &impl Fn(usize, usize) -> Ready,
+        right: &impl Fn(usize) -> Ready,
     ) {
-        let mut vectors = [Packed::ZERO; TERMS];
-        vectors.iter_mut().zip(first..).for_each(|(out, k)| *out = vector(k));
-        for (sum, weights) in sums.iter_mut().zip(weights) {
-            *sum += Packed::mixed_dot_product(&vectors, &weights[first..].as_chunks().0[0]);
+        let right: [_; TERMS] = array::from_fn(|k| right(first + k).0);
+        for (i, sum) in sums.iter_mut().enumerate() {
+            *sum += Packed::dot_product(&right, &array::from_fn(|k| left(i, first + k).0));
         }
     }
 }

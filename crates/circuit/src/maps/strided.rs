@@ -6,6 +6,7 @@ use p3_field::{PackedValue, PrimeCharacteristicRing};
 use qm_primitives::Word;
 use qm_primitives::vectors::{LINE_WORDS, prefetch};
 
+use super::sideways::Sideways;
 use super::{PARALLEL_WORDS, ROWS_AHEAD};
 use crate::lanes::{Packed, WIDTH, add_vector, columns_at, padded_vector, vector_at};
 use crate::{Constant, Known, Map, kernel};
@@ -68,9 +69,38 @@ impl Block {
         Self::new(self.coefficient, self.to, self.from, steps.collect())
     }
 
+    pub(super) fn steps(&self) -> &[Step] {
+        &self.steps
+    }
+
+    pub(super) fn terms(&self) -> usize {
+        self.steps.iter().map(|step| step.count).product()
+    }
+
+    /// Roughly the instructions that [`Self::add`] takes.
+    pub(super) fn cost(&self) -> usize {
+        let (each_line, each_vector) = match self.steps[..] {
+            [.., Step { from: 1, count: 4.., .. }, Step { from: 2.., to: 1, count: SHORT_LOOP.. }] => (0, 18),
+            [.., Step { from: 0 | 1, to: 0 | 1, .. }] => (30, 6),
+            _ => (80, 5 * WIDTH),
+        };
+        let line = self.steps.last().map_or(1, |step| step.count);
+        self.terms() / line * (each_line + each_vector * line.div_ceil(WIDTH))
+    }
+
+    /// Each term's coefficient, source and target, in the first turn of one of its loops.
+    pub(super) fn pattern(&self, along: Step) -> Vec<(Word, usize, usize)> {
+        let skipped = self.steps.iter().position(|&step| step == along);
+        let others = self.steps.iter().enumerate().filter(|&(at, _)| Some(at) != skipped);
+        others.fold(vec![(self.coefficient, self.from, self.to)], |terms, (_, step)| {
+            let turn = |i| terms.iter().map(move |&(it, from, to)| (it, from + i * step.from, to + i * step.to));
+            (0..step.count).flat_map(turn).collect()
+        })
+    }
+
     /// The innermost loop, if it skips words and the block is too small for several threads.
     fn column(&self) -> Option<Step> {
-        let is_small = self.steps.iter().map(|step| step.count).product::<usize>() <= PARALLEL_WORDS;
+        let is_small = self.terms() <= PARALLEL_WORDS;
         self.steps.last().copied().filter(|last| is_small && last.from.max(last.to) > 1)
     }
 
@@ -225,17 +255,37 @@ fn add_blocks(blocks: &[Block], x: &[Word], out: &mut [Word]) {
     }
 }
 
+/// The quicker way to add some blocks.
+#[derive(Debug)]
+enum Way {
+    Blocks(Vec<Block>),
+    Sideways(Sideways),
+}
+
+impl Way {
+    fn of(blocks: Vec<Block>) -> Self {
+        Sideways::of(&blocks).map_or(Self::Blocks(blocks), Self::Sideways)
+    }
+
+    fn add(&self, x: &[Word], out: &mut [Word]) {
+        match self {
+            Self::Blocks(blocks) => add_blocks(blocks, x, out),
+            Self::Sideways(sideways) => sideways.add(x, out),
+        }
+    }
+}
+
 /// A sum of blocks. As a constant, it is their image of the single word one.
 #[derive(Debug)]
 pub(crate) struct Strided {
-    forward: Vec<Block>,
-    backward: Vec<Block>,
+    forward: Way,
+    backward: Way,
 }
 
 impl Strided {
     pub fn new(mut forward: Vec<Block>) -> Self {
         forward.retain(|block| block.steps.iter().all(|step| step.count > 0));
-        Self { backward: forward.iter().map(Block::transposed).collect(), forward }
+        Self { backward: Way::of(forward.iter().map(Block::transposed).collect()), forward: Way::of(forward) }
     }
 }
 
@@ -245,11 +295,11 @@ impl Map for Strided {
     }
 
     fn add_image(&self, _: &dyn Known, x: &[Word], out: &mut [Word]) {
-        add_blocks(&self.forward, x, out);
+        self.forward.add(x, out);
     }
 
     fn add_transposed(&self, _: &dyn Known, weights: &[Word], out: &mut [Word]) {
-        add_blocks(&self.backward, weights, out);
+        self.backward.add(weights, out);
     }
 }
 

@@ -1,5 +1,5 @@
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::kernel::{Dims, add_matmul, evaluate_each, quadratic_characters};
+use qm_circuit::kernel::{Dims, add_matmul, add_row_sums, evaluate_each, quadratic_characters};
 use qm_primitives::{MODULUS, Word};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -36,11 +36,26 @@ fn products_that_are_split_among_threads_are_right() {
 }
 
 #[test]
+fn rows_of_any_length_are_summed_under_four_columns() {
+    let mut rng = ChaCha8Rng::seed_from_u64(4);
+    for (rows, inner) in [(0, 3), (1, 1), (7, 2), (16, 8), (33, 13), (19, 64), (41, 131), (2_101, 130)] {
+        let (left, columns) = (random_words(rows * inner, &mut rng), [(); 4].map(|()| random_words(inner, &mut rng)));
+        let before = [(); 4].map(|()| random_words(rows, &mut rng));
+        let mut outs = before.clone();
+        add_row_sums(&left, columns.each_ref().map(Vec::as_slice), outs.each_mut().map(Vec::as_mut_slice));
+        for (col, row) in (0..4).flat_map(|col| (0..rows).map(move |row| (col, row))) {
+            let sum: Word = (0..inner).map(|k| left[row * inner + k] * columns[col][k]).sum();
+            assert_eq!(outs[col][row], before[col][row] + sum, "{rows} by {inner}");
+        }
+    }
+}
+
+#[test]
 fn the_largest_words_do_not_overflow() {
     // A word holds zero as either 0 or p.
     for word in [Word::NEG_ONE, Word::new_checked(MODULUS).unwrap()] {
-        for cols in [1, 19] {
-            check(Dims { batch: 1, rows: 5, inner: 5_000, cols }, |len| vec![word; len]);
+        for [batch, rows, inner, cols] in [[1, 5, 5_000, 1], [1, 5, 5_000, 19], [1, 11, 5_003, 19], [17, 1, 63, 1]] {
+            check(Dims { batch, rows, inner, cols }, |len| vec![word; len]);
         }
     }
 }

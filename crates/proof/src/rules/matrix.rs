@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use p3_field::PackedValue;
-use qm_circuit::kernel::{Dims, add_matmul};
+use qm_circuit::kernel::{Dims, add_matmul, add_row_sums};
 use qm_circuit::lanes::{add_vector, padded_vector};
 use qm_circuit::{Gate, Product, TensorId};
 use qm_mpc::Shares;
@@ -131,10 +131,9 @@ impl<'a> GateWeights<'a> {
         if self.gate.cols == 1 && !has_common_rows(self.gate) {
             return right.to_vec().into();
         }
-        let dims = Dims { batch: 1, rows: right.len() / self.gate.cols, inner: self.gate.cols, cols: DEGREE };
-        let mut sums = Shares::zeros(dims.rows * DEGREE);
-        add_matmul(dims, right, &interleave(&self.v, 1), &mut sums);
-        deinterleave(&sums, 1)
+        let mut sums = Vector::zero(right.len() / self.gate.cols);
+        add_row_sums(right, self.v.view().0, sums.view_mut());
+        sums
     }
 
     /// Adds `u[b, i] * weights[b, k]` to the weights on `left[b, i, k]`.
