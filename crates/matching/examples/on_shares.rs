@@ -28,8 +28,8 @@ fn timed<T>(what: &str, nodes: usize, work: impl FnOnce() -> T) -> T {
     output
 }
 
-/// Plays a job, prints its time and what one node sent, and gives one node's result.
-fn play<T>(what: &str, mut network: Network<T>) -> Result<T, Fault> {
+/// Plays a job, prints its time and what one node sent, and gives each node's result.
+fn play<T>(what: &str, mut network: Network<T>) -> Result<Vec<T>, Fault> {
     let mut sent = Vec::new();
     timed(what, network.sessions.len(), || {
         network.settle_with(|envelope| {
@@ -39,7 +39,7 @@ fn play<T>(what: &str, mut network: Network<T>) -> Result<T, Fault> {
     });
     let bytes: usize = sent.iter().map(|message| encode(message).len()).sum();
     println!("{:<24} {:>8.1} MB in {} messages", "", bytes as f64 / 1e6, sent.len());
-    network.results().into_values().next().unwrap_or(Err(Fault::Stopped))
+    network.results().into_values().collect()
 }
 
 fn main() -> Outcome<()> {
@@ -69,14 +69,14 @@ fn measure() -> Outcome<()> {
     };
     let public = timed("public inputs", 1, || matching.public_inputs(&sealed))?;
     let words = play("making a tape", dealer.start_tape(&circuit, tape, NodeSet::ALL))?;
-    println!("{:<24} {:?}", "", words.0);
+    println!("{:<24} {:?} words", "", Vec::from_iter(words[0].0.iter().map(|stage| stage.len())));
 
     let start = |me: NodeId, crew: Crew| -> Outcome<_> {
         let (accounts, prss) = (Accounts::new(dealer.node(me).clone(), circuit.parties), dealer.node(me).prss(tape));
         let (circuit, public) = (circuit.clone(), public.clone());
         let (pads, outcomes) = (accounts.pad_shares(&circuit, 0, &[])?, accounts.outcome_shares(&circuit, tape, &[])?);
         let (tape, state_masks) =
-            (Tape::expand(&circuit, &prss, words.clone(), outcomes)?, state_masks(&circuit, &prss));
+            (Tape::expand(&circuit, &prss, words[me.index()].clone(), outcomes)?, state_masks(&circuit, &prss));
         let [state, packets] = [state_masks.len(), pads.len()].map(|len| Words::from(vec![Default::default(); len]));
         let session = Session::new(dealer.setup(me, JobId(1), crew), |mut link| async move {
             let (state, state_masks, packets, pads) = (&state, &state_masks, &packets, &pads);

@@ -97,7 +97,7 @@ pub enum Kind {
 pub enum Payload {
     /// The header is all.
     None,
-    /// All the author's words, or in a [`Kind::Products`] round the receiver's slice.
+    /// All the author's words, or in a [`Kind::Products`] round the receiver's slice. One who needs no words gets none.
     Words(#[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
     /// What the author announces.
     Bytes(Arc<Vec<u8>>),

@@ -30,6 +30,7 @@ mod packing;
 mod polynomial;
 mod products;
 mod session;
+mod sliced;
 mod vouch;
 
 pub(crate) use exchange::MAX_CHUNKS;
@@ -38,8 +39,11 @@ pub use folds::fold;
 pub use link::{Announcement, Link};
 pub use message::*;
 pub use polynomial::Opening;
+pub(crate) use products::Audience;
 use qm_primitives::NodeSet;
 pub use session::{Inquiry, Patience, Program, Session, Setup};
+pub(crate) use sliced::Slice;
+pub use sliced::Sliced;
 
 /// Why a job gave no result. It steers the choice of the next crew, and is no evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

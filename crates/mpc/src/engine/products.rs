@@ -3,6 +3,9 @@
 //! Five shares fix a word. So a sixth and a seventh member are a slice's **witnesses**, and send none of theirs: its opener
 //! works out what they must be, and checks that against their headers. If both differ, it asks for them, to find the liar.
 //!
+//! The opener then tells its words to an [`Audience`]. Those outside it get only the header, so every slice's hashes are in
+//! every member's transcript before anything follows from the words.
+//!
 //! With exactly five members a wrong share cannot be seen here, and a wrong slice never can. The tape proof catches
 //! both, and the tape's seeds then show who sent it.
 
@@ -13,8 +16,16 @@ use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Word, Words};
 
 use super::chase::Chase;
 use super::exchange::Exchange;
-use super::{CHUNK_WORDS, Fault, Part, Payload, Want, hash_chunks};
+use super::{CHUNK_WORDS, Fault, Kind, Part, Payload, Slice, Sliced, Want, hash_chunks, hash_of_chunks};
 use crate::{interpolate, point};
+
+/// Who is told a slice's words.
+#[derive(Clone, Copy)]
+pub(crate) enum Audience {
+    All,
+    /// The five members whose shares fixed it. So the nodes outside the crew are the first to be spared.
+    Five,
+}
 
 /// How a list of words is shared out. One chunk or less is not divided: every member opens all of it.
 #[derive(Clone, Copy)]
@@ -48,6 +59,14 @@ impl Slices {
         let ring = self.members.iter().chain(self.members.iter()).skip_while(|&node| node != opener);
         ring.take(self.members.len()).skip(FULL_CREW).filter(|_| !self.is_undivided()).collect()
     }
+
+    /// The nodes that are not told the words of `opener`'s slice: none, or two.
+    pub fn spared(self, opener: NodeId, audience: Audience) -> NodeSet {
+        match audience {
+            Audience::All => NodeSet::EMPTY,
+            Audience::Five => NodeSet::ALL - (self.members - self.witnesses(opener)),
+        }
+    }
 }
 
 impl Exchange {
@@ -56,6 +75,12 @@ impl Exchange {
         let slices = Slices::new(self.setup.crew.members, shares.len());
         let is_needed = !slices.witnesses(to).contains(self.setup.me) || self.peers[to.index()].asked_for(round);
         Payload::Words(shares[if is_needed { slices.words(to) } else { 0..0 }].to_vec().into())
+    }
+
+    /// Enters the round in which this node tells the `words` of its slice to all but the `spared`.
+    pub fn post_slice(&mut self, words: Vec<Word>, spared: NodeSet) -> Result<(), Fault> {
+        self.rounds.entry(self.next_round).or_default().spared = spared;
+        self.post(Kind::Slice, hash_chunks(&words), Payload::Words(words.into()))
     }
 
     /// Goes back into the round that gave these `parts`, to wait for the shares of its `witnesses` too.
@@ -86,9 +111,9 @@ pub(super) enum Unopened {
 }
 
 /// A part's words, if there are `len` of them and they have these hashes. Otherwise its author.
-fn checked<'a>(part: &'a Part, len: usize, hashes: Option<&[Digest]>) -> Result<&'a [Word], NodeId> {
+fn checked<'a>(part: &'a Part, len: usize, hashes: Option<&[Digest]>) -> Result<&'a Words, NodeId> {
     let words = part.payload.words().filter(|words| words.len() == len && Some(&*hash_chunks(words)) == hashes);
-    words.map(|words| &**words).ok_or(part.header.body.author)
+    words.ok_or(part.header.body.author)
 }
 
 /// The hashes that a member signed for this node's slice.
@@ -105,7 +130,7 @@ fn shares<'a>(
 ) -> Result<Vec<(NodeId, &'a [Word])>, NodeId> {
     let share = |part: &'a Part| match (part.header.body.author, part.payload.words()) {
         (author, Some(own)) if author == me => Ok((me, &own[slices.words(me)])),
-        (author, _) => Ok((author, checked(part, slices.words(me).len(), signed(me, slices, part))?)),
+        (author, _) => Ok((author, &**checked(part, slices.words(me).len(), signed(me, slices, part))?)),
     };
     parts.into_iter().map(share).collect()
 }
@@ -146,13 +171,21 @@ fn has_degree_four(shares: &[(NodeId, &[Word])]) -> bool {
     rest.iter().all(|&(node, words)| interpolate(basis, point(node)) == words)
 }
 
-/// Puts the opened slices together.
-pub(super) fn join(slices: Slices, parts: &[Part]) -> Result<Words, Fault> {
-    let mut words = Vec::with_capacity(slices.len);
-    for part in parts {
-        let header = &part.header.body;
-        let slice = checked(part, slices.words(header.author).len(), Some(&header.hashes));
-        words.extend_from_slice(slice.map_err(|liar| Fault::Spoilt(liar.into()))?);
-    }
-    Ok(words.into())
+/// The opened slices: the words of those that this node is told, and the hashes of the others.
+pub(super) fn join(me: NodeId, slices: Slices, audience: Audience, parts: &[Part]) -> Result<Sliced, Fault> {
+    let slice = |part: &Part| {
+        let (opener, hashes) = (part.header.body.author, &part.header.body.hashes);
+        let (spared, len) = (slices.spared(opener, audience), slices.words(opener).len());
+        let words = match opener == me {
+            true => part.payload.words(),
+            false if spared.contains(me) => None,
+            false => Some(checked(part, len, Some(hashes))?),
+        };
+        let slice = Slice { spared, len, hash: hash_of_chunks(hashes), words: words.cloned() };
+        if hashes.len() == slices.chunks(opener).len() { Ok(slice) } else { Err(opener) }
+    };
+    let slices: Result<Vec<_>, NodeId> = parts.iter().map(slice).collect();
+    let mut slices = slices.map_err(|liar| Fault::Spoilt(liar.into()))?;
+    slices.retain(|slice| slice.len > 0);
+    Ok(Sliced(slices))
 }

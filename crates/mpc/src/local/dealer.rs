@@ -137,7 +137,7 @@ impl Dealer {
         })
     }
 
-    /// Has five nodes make a tape, with no proof.
+    /// Has five nodes make a tape, with no proof. Each of five holds all its words.
     pub fn make_tape(&self, circuit: &Arc<Circuit>, job: JobId) -> Result<TapeWords, Fault> {
         let mut network = self.start_tape(circuit, job, NodeId::all().take(5).collect());
         network.settle();

@@ -1,14 +1,17 @@
 //! A node's shares of a tape, on their way from pseudorandom to corrected. Making and expanding both go through here.
 
+use std::ops::Range;
+
 use p3_field::{PrimeCharacteristicRing, batch_multiplicative_inverse};
 use qm_circuit::{Circuit, Facts, Gate, Role, Source, TensorId};
-use qm_primitives::{Word, Words};
+use qm_primitives::{FULL_CREW, NODES, NodeId, Word};
 use rayon::prelude::*;
 
 use super::STATE;
-use super::field::inverse_roots;
+use super::field::{has_zero, inverse_roots};
+use crate::engine::{Audience, Slice};
 use crate::shares::{split, update};
-use crate::{Fault, Label, Memo, Prss, Shares};
+use crate::{Label, Memo, Prss, Shares, Sliced, point};
 
 /// A node draws a tape's words to make it, and again to run it.
 const DRAWN: Memo = Memo { name: "drawn", keeps: 150 };
@@ -21,6 +24,7 @@ pub(super) struct Stage {
 
 pub(super) struct Draft<'a> {
     circuit: &'a Circuit,
+    me: NodeId,
     masks: Vec<Shares>,
     /// Whether each tensor's masks are final.
     settled: Vec<bool>,
@@ -49,19 +53,65 @@ impl Stage {
         self.tensors.iter().map(|tensor| circuit.tensors[tensor.0].len)
     }
 
-    /// Turns the opened words into what is stored. Roots and inverses are taken now, so that expanding is cheap.
-    pub fn corrections(&self, circuit: &Circuit, opened: Words) -> Result<Words, Fault> {
-        let mut words = opened.into_vec();
-        for (tensor, words) in self.tensors.iter().zip(split(&mut words, self.lens(circuit))) {
-            match circuit.tensors[tensor.0].source {
-                Source::Bits | Source::Units if words.contains(&Word::ZERO) => return Err(Fault::Unlucky),
+    /// The tensors' parts of a slice: each as its tensor, its place in that, and its place in the slice.
+    fn parts(&self, circuit: &Circuit, slice: Range<usize>) -> Vec<(TensorId, Range<usize>, Range<usize>)> {
+        let mut end = 0;
+        let part = |(&tensor, len): (&TensorId, usize)| {
+            end += len;
+            let start = end - len;
+            let (from, to) = (start.max(slice.start), end.min(slice.end));
+            (from < to).then(|| (tensor, from - start..to - start, from - slice.start..to - slice.start))
+        };
+        self.tensors.iter().zip(self.lens(circuit)).filter_map(part).collect()
+    }
+
+    /// A correction that multiplies a share is needed by every node. One that is added can be [short](super).
+    pub fn audience(&self, circuit: &Circuit) -> Audience {
+        let multiplies = |&tensor: &TensorId| is_multiplied(&circuit[tensor].source);
+        if self.tensors.iter().any(multiplies) { Audience::All } else { Audience::Five }
+    }
+
+    /// Turns the opened words from `start` on into corrections. Each word's map is one to one, and keeps a zero. So a slice's
+    /// opener can do that for all, and gains no lie by it.
+    pub fn finish(&self, circuit: &Circuit, start: usize, words: &mut [Word]) {
+        for (tensor, _, within) in self.parts(circuit, start..start + words.len()) {
+            let words = &mut words[within];
+            match circuit[tensor].source {
                 Source::Bits => inverse_roots(words),
-                Source::Units => words.copy_from_slice(&batch_multiplicative_inverse(words)),
+                Source::Units if !words.contains(&Word::ZERO) => {
+                    words.copy_from_slice(&batch_multiplicative_inverse(words));
+                }
                 _ => {}
             }
         }
-        Ok(words.into())
     }
+
+    /// Whether the correction of a bit or a unit is zero.
+    pub fn is_unlucky(&self, circuit: &Circuit, corrections: &Sliced) -> bool {
+        placed(corrections).any(|(place, slice)| {
+            let words = slice.words.as_deref().unwrap_or_default();
+            let mut parts = self.parts(circuit, place).into_iter();
+            parts.any(|(tensor, _, within)| is_multiplied(&circuit[tensor].source) && has_zero(&words[within]))
+        })
+    }
+
+    /// Whether these could be the stage's corrections.
+    pub fn fits(&self, circuit: &Circuit, corrections: &Sliced) -> bool {
+        let most_spared = if matches!(self.audience(circuit), Audience::All) { 0 } else { NODES - FULL_CREW };
+        corrections.len() == self.len && corrections.0.iter().all(|slice| slice.spared.len() <= most_spared)
+    }
+}
+
+fn is_multiplied(source: &Source) -> bool {
+    matches!(source, Source::Bits | Source::Units)
+}
+
+/// Each slice, with its place in the list.
+fn placed(list: &Sliced) -> impl Iterator<Item = (Range<usize>, &Slice)> {
+    list.0.iter().scan(0, |end, slice| {
+        *end += slice.len;
+        Some((*end - slice.len..*end, slice))
+    })
 }
 
 impl<'a> Draft<'a> {
@@ -97,7 +147,8 @@ impl<'a> Draft<'a> {
         let (masks, extras) = prss.inputs().map_or_else(draw_all, |inputs| DRAWN.on(circuit, &inputs, draw_all));
         let settled =
             circuit.tensors.iter().map(|tensor| matches!(tensor.source, Source::Words | Source::Gate(_))).collect();
-        let mut draft = Self { circuit, masks, settled, extras, own: vec![Shares::default(); circuit.tensors.len()] };
+        let own = vec![Shares::default(); circuit.tensors.len()];
+        let mut draft = Self { circuit, me: prss.node(), masks, settled, extras, own };
         draft.derive();
         draft
     }
@@ -142,20 +193,29 @@ impl<'a> Draft<'a> {
         own
     }
 
-    pub fn correct(&mut self, stage: &Stage, mut corrections: &[Word]) {
-        for &TensorId(t) in &stage.tensors {
-            let (tensor, mask, extra) = (&self.circuit.tensors[t], &mut self.masks[t], &mut self.extras[t]);
-            let words = corrections.split_off(..tensor.len).unwrap_or_default();
-            match tensor.source {
-                Source::Bits => update!(mask, words, words, |r, over_root, _| -(r * over_root + Word::ONE).halve()),
-                Source::Units => update!(extra, words, words, |r, inverse, _| r * inverse),
-                Source::Monomials(..) | Source::MaskProducts(_) => {
-                    update!(mask, words, words, |r, opened, _| opened - r)
+    /// The corrections must [fit](Stage::fits), and be enough for this node.
+    pub fn correct(&mut self, stage: &Stage, corrections: &Sliced) {
+        for (place, slice) in placed(corrections) {
+            // The polynomial that is one at zero, and vanishes at the spared nodes.
+            let weight: Word = slice.spared.iter().map(|node| Word::ONE - point(self.me) / point(node)).product();
+            for (TensorId(t), at, within) in stage.parts(self.circuit, place) {
+                let source = &self.circuit.tensors[t].source;
+                let is_extra = matches!(source, Source::Units | Source::Gate(_));
+                let shares = &mut (if is_extra { &mut self.extras } else { &mut self.masks })[t][at];
+                let Some(words) = slice.words.as_ref().map(|words| &words[within]) else {
+                    shares.iter_mut().for_each(|r| *r = -*r);
+                    continue;
+                };
+                match source {
+                    Source::Bits => {
+                        update!(shares, words, words, |r, over_root, _| -(r * over_root + Word::ONE).halve())
+                    }
+                    Source::Units => update!(shares, words, words, |r, inverse, _| r * inverse),
+                    _ => update!(shares, words, words, |r, opened, _| opened * weight - r),
                 }
-                _ => update!(extra, words, words, |r, opened, _| opened - r),
             }
-            self.settled[t] = true;
         }
+        stage.tensors.iter().for_each(|tensor| self.settled[tensor.0] = true);
         self.derive();
     }
 

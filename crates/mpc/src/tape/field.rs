@@ -9,6 +9,11 @@ use crate::shares::{GRAIN_WORDS, Packed};
 /// Each product waits for the one before, so this many vectors are taken side by side.
 const VECTORS: usize = 4;
 
+/// It reads them all, which is quicker than stopping at the first.
+pub(super) fn has_zero(words: &[Word]) -> bool {
+    words.iter().fold(false, |found, &word| found | (word == Word::ZERO))
+}
+
 /// Raises each word to the power `(p - 3) / 4`, which takes a square to the inverse of one of its roots.
 pub(super) fn inverse_roots(squares: &mut [Word]) {
     squares.par_chunks_mut(GRAIN_WORDS).for_each(|squares| {

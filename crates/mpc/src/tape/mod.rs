@@ -7,34 +7,35 @@
 //! | --- | --- | --- |
 //! | a bit | `r^2` | `-(r / sqrt(r^2) + 1) / 2` |
 //! | a unit `u`, and its inverse | `u * r` | `u`, and `r / (u * r)` |
-//! | a monomial, or a product of masks `p` | `p + r` | `(p + r) - r` |
+//! | a monomial, or a product of masks `p` | `p + r` | `(p + r) * q - r` |
 //!
-//! The corrections are public and the same at every node, so they are all that has to be stored. A zero in either of
+//! `q` is a public quadratic that is one at zero. After the first round it vanishes at two nodes, which then need no word: the
+//! correction is **short**. Each slice spares another two, and nodes outside the crew first, so five makers hold it. `r` alone
+//! hides `p`, whatever `q` is.
+//!
+//! The corrections are public, and are all that has to be stored. A zero in either of
 //! the first two rows ends the making, and only its seeds show whether that was chance. A liar can also spoil a tape
 //! unseen, so none may be used until its makers have checked it.
 
 mod draft;
 mod field;
+mod words;
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use draft::{Draft, Stage};
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::{Circuit, TensorId};
 use qm_primitives::{Digest, SMALL_CREW, Word, Words};
 use rayon::prelude::*;
+pub use words::TapeWords;
 
 use crate::engine::{CHUNK_WORDS, MAX_CHUNKS};
 use crate::shares::update;
-use crate::{Fault, JobId, Label, Link, NodeKeys, OutcomeShares, Prss, Shares, hash_words, interpolate};
+use crate::{Fault, JobId, Label, Link, NodeKeys, OutcomeShares, Prss, Shares, interpolate};
 
 /// One stream masks the whole state, so that its masks can be had without the rest of the tape.
 const STATE: Label = Label("state mask", 0);
-
-/// What is public about a tape: the corrections of each round of its making, and then any [claim](Tape::with_claim).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TapeWords(pub Vec<Words>);
 
 /// A node's shares of a tape that has not been run. A run consumes it.
 #[derive(Debug)]
@@ -52,8 +53,6 @@ struct Expanded {
     job: JobId,
     name: Digest,
     words: TapeWords,
-    /// Of each list of words.
-    hashes: Vec<Digest>,
     claim: Words,
     masks: Vec<Shares>,
     products: Vec<Shares>,
@@ -61,21 +60,6 @@ struct Expanded {
 }
 
 opaque_debug!(TapeShares);
-
-impl TapeWords {
-    /// The hash that the ledger knows the words by.
-    pub fn digest(&self) -> Digest {
-        digest_of(&self.hashes())
-    }
-
-    fn hashes(&self) -> Vec<Digest> {
-        self.0.iter().map(|words| hash_words(words)).collect()
-    }
-}
-
-fn digest_of(hashes: &[Digest]) -> Digest {
-    Digest::of("quillmark tape words", hashes)
-}
 
 /// Whether each round of a circuit's makings and runs is short enough for one header.
 pub fn rounds_fit(circuit: &Circuit) -> bool {
@@ -96,9 +80,12 @@ pub async fn make_tape(
     link.absorb(&("make tape", prss.name()));
     let (mut draft, mut words) = (Draft::new(circuit, prss), Vec::new());
     for (number, stage) in Stage::all(circuit).iter().enumerate() {
-        let opened =
-            link.open_products(draft.message(stage, prss.zero(Label("tape zero", number as u64), stage.len))).await?;
-        let corrections = stage.corrections(circuit, opened)?;
+        let shares = draft.message(stage, prss.zero(Label("tape zero", number as u64), stage.len));
+        let finish = |start, words: &mut _| stage.finish(circuit, start, words);
+        let corrections = link.open_in_slices(shares, stage.audience(circuit), finish).await?;
+        if stage.is_unlucky(circuit, &corrections) {
+            return Err(Fault::Unlucky);
+        }
         draft.correct(stage, &corrections);
         words.push(corrections);
     }
@@ -131,9 +118,12 @@ impl Tape {
         mut words: TapeWords,
         outcomes: OutcomeShares,
     ) -> Result<Self, Fault> {
+        if !words.are_enough_for(prss.node()) {
+            return Err(Fault::Unfit("some of the tape's words are missing"));
+        }
         let stages = Stage::all(circuit);
-        let claim = if words.0.len() > stages.len() { words.0.pop() } else { None };
-        if !stages.iter().map(|stage| stage.len).eq(words.0.iter().map(|words| words.len())) {
+        let claim = if words.0.len() > stages.len() { words.0.pop().map(|it| it.to_vec().into()) } else { None };
+        if stages.len() != words.0.len() || !stages.iter().zip(&words.0).all(|(stage, it)| stage.fits(circuit, it)) {
             return Err(Fault::Unfit("the tape is for another circuit"));
         }
         let mut draft = Draft::new(circuit, prss);
@@ -148,8 +138,7 @@ impl Tape {
     #[must_use]
     pub fn with_claim(mut self, claim: Words) -> Self {
         let expanded = Arc::get_mut(&mut self.shares.0).expect("a new tape's shares have one owner");
-        expanded.words.0.push(claim.clone());
-        expanded.hashes.push(hash_words(&claim));
+        expanded.words.0.push(claim.clone().into());
         expanded.claim = claim;
         self
     }
@@ -162,11 +151,9 @@ impl Tape {
         offsets.par_iter_mut().zip(&masks).zip(&products).for_each(|((offset, mask), product)| {
             update!(offset, mask, product, |own, mask, product| mask + product - own);
         });
-        let hashes = words.hashes();
-        let name = Digest::of("quillmark tape", &(prss.name(), digest_of(&hashes)));
+        let name = Digest::of("quillmark tape", &(prss.name(), words.digest()));
         let claim = Words::default();
-        let expanded =
-            Expanded { job: prss.job(), name, words, hashes, claim, masks, products, blinders: outcomes.blinders };
+        let expanded = Expanded { job: prss.job(), name, words, claim, masks, products, blinders: outcomes.blinders };
         Self { shares: TapeShares(Arc::new(expanded)), offsets }
     }
 
@@ -203,7 +190,7 @@ impl TapeShares {
 
     /// The [`TapeWords::digest`] of those.
     pub fn digest(&self) -> Digest {
-        digest_of(&self.0.hashes)
+        self.0.words.digest()
     }
 
     /// See [`Tape::with_claim`].

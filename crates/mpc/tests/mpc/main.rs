@@ -7,5 +7,6 @@ mod folds;
 mod handover;
 mod keys;
 mod runs;
+mod short;
 mod tapes;
 mod world;

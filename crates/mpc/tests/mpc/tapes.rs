@@ -24,7 +24,10 @@ fn every_crew_makes_the_same_tape_on_a_bad_network() {
     for (seed, members) in (0..).zip([NodeSet::ALL, nodes(&[0, 1, 3, 4, 5, 6]), nodes(&[1, 2, 4, 5, 6])]) {
         let mut network = world.dealer.start_tape(&world.circuit, TAPE, members);
         network.settle_with(bad_network(seed));
-        assert_eq!(Vec::from_iter(network.results().into_values()), vec![Ok(world.tape.1.clone()); members.len()]);
+        let held = Vec::from_iter(network.results().into_values().map(Result::unwrap));
+        assert_eq!(Vec::from_iter(held.iter().map(TapeWords::digest)), vec![held[0].digest(); members.len()]);
+        let words = |tape: &TapeWords| Vec::from_iter(tape.0.iter().map(Sliced::to_vec));
+        assert!(words(&held.into_iter().reduce(TapeWords::pooled_with).unwrap()) == words(&world.tape.1));
     }
 }
 

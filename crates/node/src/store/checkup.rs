@@ -41,10 +41,10 @@ impl Store {
         }
         let next = std::iter::from_fn(|| self.checkup.unread.pop()).find(in_stock);
         self.checkup.reading = next.map(|label| {
-            let own = cx.own.clone();
+            let (own, seat) = (cx.own.clone(), cx.seat);
             let read = move || {
                 let bytes = own.disk.read(&label.file_name())?;
-                Ok(bytes.is_some_and(|bytes| label.check(&own.venue, Arc::new(bytes)).is_some()))
+                Ok(bytes.and_then(|bytes| label.check(&own.venue, Arc::new(bytes))).is_some_and(|it| it.serve(seat)))
             };
             (label, cx.disk_chore(Urgency::Background, read))
         });

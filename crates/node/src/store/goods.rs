@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qm_ledger::{HiddenState, Making, StockItem};
 use qm_market::Slot;
 use qm_mpc::{JobId, Part, RunWords, TapeWords, hash_words};
-use qm_primitives::{Digest, Words, encode};
+use qm_primitives::{Digest, NodeId, Words, encode};
 use qm_protocol::{Claim, Venue, proof_digest, rounds_digest};
 
 use crate::memory::Scale;
@@ -105,7 +105,7 @@ impl Label {
         Some(Self { kind, number: number.parse().ok()?, digest: Digest(hex::FromHex::from_hex(digest).ok()?) })
     }
 
-    /// Decodes bytes from a disk or a peer, if they are what this label names.
+    /// Decodes bytes from a disk or a peer, if they are what this label names. Of a tape they may be [only a part](Goods::serve).
     pub fn check(&self, venue: &Venue, bytes: Arc<Vec<u8>>) -> Option<Goods> {
         let goods = match self.kind {
             Kind::State => Goods::State(borsh::from_slice(&bytes).ok()?),
@@ -122,6 +122,24 @@ impl Label {
 }
 
 impl Goods {
+    /// Whether they are all that the node in this seat needs.
+    pub fn serve(&self, seat: NodeId) -> bool {
+        if let Self::Tape(words) = self { words.are_enough_for(seat) } else { true }
+    }
+
+    /// Leaves out what the node in this seat does not need.
+    pub fn only_for(self, seat: NodeId) -> Self {
+        if let Self::Tape(words) = self { Self::Tape(words.only_for(seat)) } else { self }
+    }
+
+    /// Adds what another copy has, and this one lacks.
+    pub fn pooled_with(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Tape(own), Self::Tape(other)) => Self::Tape(own.pooled_with(other)),
+            (whole, _) => whole,
+        }
+    }
+
     pub fn encode(&self) -> Arc<Vec<u8>> {
         match self {
             Self::State(words) => Arc::new(encode(words)),

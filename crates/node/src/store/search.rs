@@ -1,4 +1,5 @@
-//! Looking for one thing: on the disk, and then from one peer after another.
+//! Looking for one thing: on the disk, and then from one peer after another. A peer may have only a part of a tape, and
+//! any three makers have all of it between them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ pub(super) struct Search {
     reading: Option<Later<Option<Goods>>>,
     /// The answers that are being checked, at most one from each peer.
     checking: Vec<(Peer, Later<Option<Goods>>)>,
+    /// What the right answers have had between them, while that is too little.
+    found: Option<Goods>,
     pub fetching: Fetching,
 }
 
@@ -27,6 +30,7 @@ impl Search {
             label,
             reading: on_disk.then(|| cx.disk_chore(Urgency::Now, read)),
             checking: Vec::new(),
+            found: None,
             fetching: Fetching::new(cx.now, label.digest, label.kind.words(&cx.own.scale) as usize),
         }
     }
@@ -39,16 +43,18 @@ impl Search {
     /// Takes the next step, or gives the goods.
     pub fn advance(&mut self, cx: &mut Context, archives: &BTreeSet<Peer>) -> Option<Goods> {
         if let Some(reading) = &self.reading {
-            if let Some(goods) = reading.get()? {
+            if let Some(goods) = reading.get()?.as_ref().filter(|goods| goods.serve(cx.seat)) {
                 return Some(goods.clone());
             }
             tracing::warn!(file = self.label.file_name(), "a file is damaged, and will be fetched again");
             self.reading = None;
         }
-        if let Some(goods) = self.checking.iter().find_map(|(_, check)| check.get()?.clone()) {
-            return Some(goods);
+        let checked = self.checking.extract_if(.., |(_, check)| check.get().is_some());
+        let right = checked.filter_map(|(_, check)| check.get()?.clone());
+        self.found = self.found.take().into_iter().chain(right).reduce(Goods::pooled_with);
+        if let Some(goods) = self.found.take_if(|goods| goods.serve(cx.seat)) {
+            return Some(goods.only_for(cx.seat));
         }
-        self.checking.retain(|(_, check)| check.get().is_none());
         if self.checking.is_empty() {
             let turn = usize::from(Task::serial(JobId(self.label.number)) as u8) + cx.seat.index();
             let again = self.fetching.ask(cx.now, &self.sources(cx, archives), turn, cx.out);

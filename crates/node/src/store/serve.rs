@@ -59,14 +59,20 @@ impl Store {
             return cx.send([from], Message::Fetched(digest, None));
         };
         if self.serving.has_room_for(from) {
-            let (goods, disk) = (held.map(|(_, goods)| goods.clone()), cx.own.disk.clone());
+            let (goods, own) = (held.map(|(_, goods)| goods.clone()), cx.own.clone());
             // Without the state a node is out of the crew, and without its copies a triple has no verdict.
             let is_awaited = label.kind == Kind::State || matches!(from, Peer::Validator(_));
             let urgency = if is_awaited { Urgency::Now } else { Urgency::Background };
-            let bytes = cx.disk_chore(urgency, move || match goods {
-                Some(goods) => Ok(Some(goods.encode())),
+            let bytes = cx.disk_chore(urgency, move || {
                 // No caller can halt the node by what it asks for.
-                None => Ok(disk.read(&label.file_name()).unwrap_or_default().map(Arc::new)),
+                let read = || own.disk.read(&label.file_name()).unwrap_or_default().map(Arc::new);
+                Ok(match (from, label.kind) {
+                    // One that was not a maker needs under a third of it.
+                    (Peer::Node(seat), Kind::Tape) => {
+                        goods.or_else(|| label.check(&own.venue, read()?)).map(|tape| tape.only_for(seat).encode())
+                    }
+                    _ => goods.map(|goods| goods.encode()).or_else(read),
+                })
             });
             self.serving.answers.push(Answer { to: from, digest, bytes });
         }

@@ -148,7 +148,7 @@ fn each_challenge_covers_every_message_before_it() {
 fn each_challenge_of_a_tape_covers_its_first_roots_and_every_word_before_it_and_the_ledger_names_its_claim() {
     let world = world(SMALL);
     let [tape, other] = [(); 2].map(|()| world.make_tape(NodeSet::ALL).unwrap());
-    let (setting, roots, words) = (world.setting(), &tape.proved.roots, tape.words.0.last().unwrap());
+    let (setting, roots, words) = (world.setting(), &tape.proved.roots, &tape.words.0.last().unwrap().to_vec()[..]);
     // The weight on the fold pad has the last challenge in it.
     let last_challenge = |roots: &Roots, words: &[Word]| {
         let claim = crate::rules::TapeRules(&world.circuit).claim(setting.tape_folding(roots), words);

@@ -67,9 +67,12 @@ impl Seen {
     /// Each tape's folded `X`, and what its making opened to invert a unit. Later shares are not linear in these.
     fn early(&self) -> Vec<Word> {
         let of_tape = |tape: &MadeTape| {
-            let claim = tape.words.0.last().unwrap();
-            [&claim[claim.len() - DEGREE * TINY.tile()..], &batch_multiplicative_inverse(&tape.words.0[0][..2])]
-                .concat()
+            let claim = tape.words.0.last().unwrap().to_vec();
+            [
+                &claim[claim.len() - DEGREE * TINY.tile()..],
+                &batch_multiplicative_inverse(&tape.words.0[0].to_vec()[..2]),
+            ]
+            .concat()
         };
         self.slots.iter().flat_map(|(play, _)| of_tape(&play.tape)).collect()
     }

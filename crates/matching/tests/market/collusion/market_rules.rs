@@ -169,6 +169,7 @@ fn a_tape_cannot_leave_the_next_run_a_wrong_product_of_masks() {
         world.verdict_on_tape(&Play { tape, ..play.clone() }).unwrap()
     };
     assert_eq!(verdict(&words), Ok(()));
-    words.0[0] = Words::from_iter((0..).zip(words.0[0].iter()).map(|(it, &word)| word + Word::from_bool(it == at)));
+    words.0[0] =
+        Words::from_iter((0..).zip(words.0[0].to_vec()).map(|(it, word)| word + Word::from_bool(it == at))).into();
     assert_eq!(verdict(&words), Err(Rejected::Response));
 }

@@ -148,7 +148,7 @@ impl Venue {
     fn play_slot(&self, slot: u64, state: &Words, public: Vec<Words>, inputs: Vec<Word>) -> Played {
         let (job, packets) = (tape_job(slot), self.dealer.packets(&self.circuit, slot, &inputs));
         let (tape, making, mut messages) = self.make_tape(slot);
-        let (run, _, of_run) = self.work(JobId(job.0 + 1), Mode::Vouched, |mut link| {
+        let (mut runs, _, of_run) = self.work(JobId(job.0 + 1), Mode::Vouched, |mut link| {
             let (me, circuit) = (link.me(), self.circuit.clone());
             let masks = match slot.checked_sub(1) {
                 Some(parent) => state_masks(&circuit, &self.dealer.node(me).prss(tape_job(parent))),
@@ -167,17 +167,18 @@ impl Venue {
         let values =
             |id| self.dealer.reconstruct(|it| tapes[it.index()].shares().mask(id).iter().map(|&m| -m).collect());
         let dice = (0..self.circuit.tensors.len()).map(qm_circuit::TensorId).map(values).collect();
-        Played { slot, view: View { packets, tape, run, messages }, public, making, dice, inputs }
+        Played { slot, view: View { packets, tape, run: runs.remove(0), messages }, public, making, dice, inputs }
     }
 
     pub fn make_tape(&self, slot: u64) -> (TapeWords, Opened, Vec<(NodeId, NodeId, Message)>) {
-        self.work(tape_job(slot), Mode::Whole, |mut link| {
+        let (held, opened, messages) = self.work(tape_job(slot), Mode::Whole, |mut link| {
             let (circuit, prss) = (self.circuit.clone(), self.dealer.node(link.me()).prss(link.job()));
             async move {
                 let tape = make_tape(&mut link, &circuit, &prss, OutcomeShares::zeros(&circuit)).await?;
                 Ok(tape.shares().words().clone())
             }
-        })
+        });
+        (held.into_iter().reduce(TapeWords::pooled_with).unwrap(), opened, messages)
     }
 
     /// Has all seven do a job, and listens in.
@@ -186,7 +187,7 @@ impl Venue {
         job: JobId,
         mode: Mode,
         program: impl Fn(Link) -> F,
-    ) -> (T, Opened, Vec<(NodeId, NodeId, Message)>) {
+    ) -> (Vec<T>, Opened, Vec<(NodeId, NodeId, Message)>) {
         let (opened, mut messages) = (Arc::new(Mutex::new(Opened::new())), Vec::new());
         let mut network = self.dealer.start(job, Crew { members: NodeSet::ALL, mode }, |mut link| {
             let (me, opened) = (link.me(), opened.clone());
@@ -200,7 +201,7 @@ impl Venue {
             messages.push((envelope.from, envelope.to, envelope.message.clone()));
             vec![envelope]
         });
-        let made = network.results().into_values().next().unwrap().unwrap();
+        let made = network.results().into_values().map(Result::unwrap).collect();
         (made, std::mem::take(&mut opened.lock().unwrap()), messages)
     }
 }

@@ -1,0 +1,52 @@
+//! Nodes hold different slices of a tape, and one that has lost its own gets them back.
+
+use qm_node::Shortfall;
+use qm_primitives::NodeSet;
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::{Harm, Leftovers, Plan, Record, Role};
+
+use crate::privacy::every_demand_looks_idle;
+use crate::situations::assert_a_triple_traded;
+use crate::{KILL, assert_arose, keeps_its_promises, seats};
+
+const WIPE: Harm = Harm::Kill(Leftovers::Nothing);
+const HOARD: Harm = Harm::Misbehave(Misbehaviour::Hoard);
+
+/// Node 0 loses its disk. From 5 s on it must trade with nodes 3 and 4 alone.
+fn wiped_and_then_needed(plan: Plan) -> Plan {
+    let plan = Plan { sliced_tapes: true, stock_slots: 8, ..plan }.with(500..600, Role::nodes([0]), WIPE);
+    plan.with(5000..9000, Role::nodes([1, 2, 5, 6]), KILL)
+}
+
+#[track_caller]
+fn assert_node_0_got_its_tapes(record: &Record) {
+    let node = Role::nodes([0]).next().expect("there is such a seat");
+    let said = || record.health[&node].iter().flat_map(|(_, shortfalls)| shortfalls);
+    assert_arose(record, said().any(|it| *it == Shortfall::Files), "it lacks files");
+    assert!(!said().any(|it| *it == Shortfall::LostFiles));
+    assert_a_triple_traded(record);
+    assert_eq!(record.refused(), [], "{}", record.timeline());
+}
+
+/// Two of the three that answer are neighbours, so both lack one of its slices.
+#[test]
+fn a_wiped_node_gets_the_tapes_of_seven_from_three_peers_and_trades_on_them() {
+    for answering in [[1, 2, 4], [2, 3, 5], [4, 5, 6]] {
+        let silent = NodeSet::ALL - seats(&answering) - seats(&[0]);
+        let plan = wiped_and_then_needed(Plan::calm(3, 9)).with(0..5000, silent.iter().map(Role::Node), HOARD);
+        assert_node_0_got_its_tapes(&keeps_its_promises(&plan));
+    }
+}
+
+#[test]
+fn one_of_five_makers_is_wiped_while_two_withhold_and_still_trades_on_their_tapes() {
+    let plan = wiped_and_then_needed(Plan { latecomers: seats(&[5, 6]), ..Plan::calm(4, 9) });
+    let record = keeps_its_promises(&plan.with(0..5000, Role::nodes([1, 2]), HOARD));
+    assert_node_0_got_its_tapes(&record);
+}
+
+#[test]
+fn the_traffic_is_the_same_with_orders_and_without_while_slices_are_fetched() {
+    let plan = Plan { sliced_tapes: true, latecomers: seats(&[6]), ..Plan::calm(5, 4) };
+    every_demand_looks_idle(&plan.with(500..600, Role::nodes([0]), WIPE));
+}
