@@ -9,7 +9,7 @@ use qm_audit::Clerk;
 use qm_ledger::Ledger;
 use qm_market::{Asset, Price, ReferencePrices, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Announced, Bulletin, Schedule, Venue, Verdict};
+use qm_protocol::{Announced, Bulletin, Refusal, Schedule, Venue, Verdict};
 use qm_record::{Manifest, Record, Writer};
 
 use super::collect::table;
@@ -67,11 +67,12 @@ impl History {
             }
         }
         let schedule = ledger.schedule().context("the recorded blocks end before the venue opened")?;
-        let mut table = table(record, "slots", "slot,verdict,digest,proved_ms")?;
+        let mut table = table(record, "slots", "slot,verdict,digest,proved_ms,below_floor")?;
         for (slot, verdict) in verdicts {
             let kind = if matches!(verdict, Verdict::Result { .. }) { "result" } else { "refused" };
             let proved_ms = proved.get(&slot).map(|at| at.since(schedule.close(slot)).as_millis());
-            table.serialize((slot, kind, verdict.digest(slot).to_string(), proved_ms))?;
+            let below_floor = u8::from(verdict.refusal() == Some(Refusal::BelowFloor));
+            table.serialize((slot, kind, verdict.digest(slot).to_string(), proved_ms, below_floor))?;
         }
         [table, slashings, market].iter_mut().try_for_each(csv::Writer::flush)?;
         blocks.flush()?;
