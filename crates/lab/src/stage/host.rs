@@ -32,7 +32,8 @@ const STEP: Duration = Duration::from_millis(5);
 const MEASURE_EVERY: Duration = Duration::from_millis(200);
 /// For the keys and the opening stock, which at full size on a small machine take minutes.
 const OPENING_PATIENCE: Duration = Duration::from_secs(3600);
-/// For proofs and evidence, after the last slot. The record is written even if they never come.
+/// For the clients to see their last proofs and leave. And then as long again for the proofs and evidence of the slots
+/// that were served meanwhile, which an audit asks for too. The record is written even if they never come.
 const CLOSING_PATIENCE_SLOTS: u32 = 90;
 /// For a machine that is down, or cut off, to hear that the run is over.
 const PARTING_PATIENCE: Duration = Duration::from_secs(20);
@@ -144,10 +145,10 @@ impl Host {
         let after = self.measure_at(last, slots, &mut status).await?;
 
         let patience = self.venue.genesis.terms.span(CLOSING_PATIENCE_SLOTS).max(Duration::from_secs(60));
-        let give_up = Time::now() + patience;
+        let give_up = Time::now() + 2 * patience;
         match company.filter(|_| !has_recorder) {
             Some(company) => self.await_leave(&company, give_up + PARTING_PATIENCE, &mut status).await?,
-            None => self.await_record(&curtain, give_up, &mut status).await?,
+            None => self.await_record(&curtain, patience, &mut status).await?,
         }
 
         self.processes.iter_mut().for_each(Process::kill);
@@ -174,8 +175,9 @@ impl Host {
     }
 
     /// Until every machine's clients have finished, and the recorder lacks nothing as of a later block.
-    async fn await_record(&mut self, curtain: &Curtain, give_up: Time, status: &mut StatusLine) -> Result<()> {
-        let (path, mut playing_at) = (Part::of(&self.folder).standing(), Time::now());
+    async fn await_record(&mut self, curtain: &Curtain, patience: Duration, status: &mut StatusLine) -> Result<()> {
+        let (path, began) = (Part::of(&self.folder).standing(), Time::now());
+        let mut playing_at = began;
         loop {
             let elsewhere = curtain.playing().map(|machine| format!("the clients of machine {machine}"));
             let playing = self.playing().map(|member| member.to_string()).or(elsewhere);
@@ -187,6 +189,7 @@ impl Host {
                 Some(Standing { at_micros, awaited }) if awaited.is_some() || at_micros > playing_at.0 => awaited,
                 _ => Some("the recorder's next block".into()),
             };
+            let give_up = if playing.is_some() { began } else { playing_at } + patience;
             let Some(awaited) = playing.map(|who| format!("{who} to finish")).or(lacking) else { return Ok(()) };
             if Time::now() > give_up {
                 status.say(format_args!("gave up waiting for {awaited}"));
