@@ -30,6 +30,10 @@ impl<'a> Context<'a> {
         self.terms().span(slots)
     }
 
+    pub fn allowance(self, slots: u32) -> Duration {
+        self.terms().allowance(slots)
+    }
+
     /// How long a node may be silent at no cost.
     pub fn tolerance(self) -> Duration {
         self.span(self.terms().tolerance_slots)

@@ -83,6 +83,11 @@ impl<'a> Context<'a> {
         self.own.venue.genesis.terms.span(count)
     }
 
+    /// The same, and at least as many seconds.
+    pub fn allowance(&self, slots: u32) -> Duration {
+        self.own.venue.genesis.terms.allowance(slots)
+    }
+
     /// How long ago a slot closed, for the log of its phases.
     pub fn since_close_ms(&self, slot: Slot) -> u128 {
         self.ledger.schedule().map_or(0, |schedule| self.now.since(schedule.close(slot)).as_millis())

@@ -70,7 +70,7 @@ impl Copies {
     pub fn pass(&mut self, cx: &mut Context, store: &mut Store) {
         let (ledger, mut is_fetching) = (cx.ledger, false);
         self.missing.retain(|(_, label, since)| {
-            !store.has(&label.digest) && ledger.steady_time().since(*since) < cx.slots(GIVE_UP_SLOTS)
+            !store.has(&label.digest) && ledger.steady_time().since(*since) < cx.allowance(GIVE_UP_SLOTS)
         });
         if cx.is_disk_stuck() {
             return;
@@ -83,7 +83,7 @@ impl Copies {
                 }
             }
             if store.is_seeking(&label.digest)
-                || !is_fetching && ledger.steady_time().since(since) >= cx.slots(FETCH_AFTER_SLOTS)
+                || !is_fetching && ledger.steady_time().since(since) >= cx.allowance(FETCH_AFTER_SLOTS)
             {
                 is_fetching |= store.need(cx, label).is_none() && !store.is_lost(&label.digest);
             }

@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::estate::Estate;
 use crate::{Audits, Conclusion, Pacing, json};
 
+/// Shorter slots than this [stretch](Terms::stretched) no count further, as each count also bounds memory.
+const SHORTEST_STRETCHED_MS: u32 = 250;
+
 /// Everything that is fixed when a venue is set up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -133,16 +136,17 @@ impl Terms {
     /// [`Self::usual_floor`].
     pub fn new(slot_ms: u32) -> Self {
         let slots_in = |ms: u32, least: u32| ms.div_ceil(slot_ms.max(1)).max(least);
+        let stock = 120_000_u32.div_ceil(slot_ms.max(SHORTEST_STRETCHED_MS)).max(120);
         Self {
             slot_ms,
-            deadline_slots: 5,
+            deadline_slots: slots_in(2_500, 5),
             tolerance_slots: slots_in(10_000, 10),
             reference_life_slots: slots_in(30_000, 30),
             backlog_slots: slots_in(30_000, 30),
             keep_proofs_slots: slots_in(7 * 24 * 3_600_000, 1),
             challenge_slots: slots_in(120_000, 120),
-            opening_stock_slots: 120,
-            stock_slots: 120,
+            opening_stock_slots: stock,
+            stock_slots: stock,
             floor_traders: 2,
             floor_notice_slots: slots_in(3_600_000, 1),
             rekey_notice_slots: slots_in(3 * 86_400_000, 16),
@@ -168,9 +172,20 @@ impl Terms {
     }
 
     /// The part of the stock that turns over, which is how long a new account waits. It outlasts the search for a sound
-    /// crew, which takes no less time for slots under half a second. The rest is set aside as a reserve.
+    /// crew. The rest is set aside as a reserve.
     pub fn working_slots(&self) -> u32 {
-        self.stock_slots.min(60_000_u32.div_ceil(self.slot_ms.max(1)).max(120))
+        self.stock_slots.min(self.stretched(120))
+    }
+
+    /// So many slots, or as many more as take that many seconds. No job, disk or link is quicker for shorter slots, so
+    /// what is allowed for them keeps its time.
+    pub fn stretched(&self, slots: u32) -> u32 {
+        slots.max(slots.saturating_mul(1000).div_ceil(self.slot_ms.max(SHORTEST_STRETCHED_MS)))
+    }
+
+    /// The length of so many slots, and at least that many seconds.
+    pub fn allowance(&self, slots: u32) -> Duration {
+        self.span(slots).max(Duration::from_secs(slots.into()))
     }
 
     /// The length of this many slots.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use qm_market::Slot;
 use qm_primitives::{FULL_CREW, NODES};
+use qm_protocol::Terms;
 use serde::{Deserialize, Serialize};
 
 use super::{Member, Role};
@@ -109,21 +110,23 @@ pub fn split_from(faults: &[Fault], member: Member, slot: Slot) -> Vec<usize> {
 }
 
 /// How many tapes and sheets must be in stock at slot 0, for `slots` slots with these faults.
-pub fn stock_needed(faults: &[Fault], slots: u64) -> u32 {
+pub fn stock_needed(faults: &[Fault], slots: u64, terms: &Terms) -> u32 {
     /// Covers the time that makings take, when all eight that were under way have been lost.
-    const WORKING: usize = 24;
+    const WORKING: u32 = 24;
     /// The slots that a node takes to be back in a crew.
-    const RECOVERY: u64 = 5;
+    const RECOVERY: u32 = 5;
     /// Spent on attempts and makings that a fault spoils.
-    const SPOILT: usize = 2;
+    const SPOILT: u32 = 2;
 
     let on_nodes = || faults.iter().filter(|fault| fault.target.role == Role::Node);
     let is_out = |node: Member, slot: u64| {
-        let end = |fault: &Fault| if fault.action.is_crime() { u64::MAX } else { fault.span().end.0 + RECOVERY };
+        let end = |fault: &Fault| {
+            if fault.action.is_crime() { u64::MAX } else { fault.span().end.0 + u64::from(terms.stretched(RECOVERY)) }
+        };
         on_nodes().any(|fault| fault.target == node && (fault.slot.0..end(fault)).contains(&slot))
     };
     let too_few = |&slot: &u64| Role::Node.members(NODES).filter(|&node| !is_out(node, slot)).count() < FULL_CREW;
-    (WORKING + (0..slots).filter(too_few).count() + SPOILT * on_nodes().count()) as u32
+    terms.stretched(WORKING + SPOILT * on_nodes().count() as u32) + (0..slots).filter(too_few).count() as u32
 }
 
 #[cfg(test)]
@@ -142,7 +145,7 @@ mod tests {
     fn the_stock_covers_every_slot_in_which_no_tape_can_be_made() {
         let kill = |target| Fault { slot: Slot(10), action: Harm::Kill, target, slots: 20 };
         let faults: Vec<_> = Role::Node.members(3).map(kill).collect();
-        assert!(stock_needed(&faults[..2], 60) < stock_needed(&[], 60) + 20);
-        assert!(stock_needed(&faults, 60) > stock_needed(&[], 60) + 20);
+        assert!(stock_needed(&faults[..2], 60, &Terms::new(1000)) < stock_needed(&[], 60, &Terms::new(1000)) + 20);
+        assert!(stock_needed(&faults, 60, &Terms::new(1000)) > stock_needed(&[], 60, &Terms::new(1000)) + 20);
     }
 }

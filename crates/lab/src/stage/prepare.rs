@@ -213,7 +213,8 @@ pub fn prepare(
 }
 
 fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32) -> Result<Blueprint> {
-    let stock = staging.stock.unwrap_or_else(|| stock_needed(&workload.faults, workload.cues.len() as u64));
+    let mut terms = Terms::new(staging.slot_ms);
+    let stock = staging.stock.unwrap_or_else(|| stock_needed(&workload.faults, workload.cues.len() as u64, &terms));
     let (traders, makers) = (workload.traders.len() as u32, workload.makers.len() as u16);
     let (mut relays, least) = (layout.addresses(Role::Relay), least_relays(traders));
     relays.truncate(staging.decrees.founding_relays(layout));
@@ -222,7 +223,6 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
         "{traders} traders need at least {least} relays from the start, and not {}",
         relays.len()
     );
-    let mut terms = Terms::new(staging.slot_ms);
     if staging.archive.is_some() {
         terms.keep_proofs_slots = TRIAL_PROOF_MS.div_ceil(staging.slot_ms);
     }

@@ -174,7 +174,7 @@ impl Accountability {
             let calls = &mut self.seated(cx, cx.registry.latest_epoch().epoch, node).attendance.calls;
             calls.retain(|open| cx.registry.epoch(open.epoch).is_some());
         }
-        self.demandable.retain(|_, job| cx.since(job.ended) < cx.span(DEMANDABLE_SLOTS));
+        self.demandable.retain(|_, job| cx.since(job.ended) < cx.allowance(DEMANDABLE_SLOTS));
     }
 }
 

@@ -19,7 +19,7 @@ use qm_primitives::{MAX_CORRUPT, NODES, NodeId, Time};
 use qm_protocol::{Epoch, Refusal, Task};
 
 use super::View;
-use super::background::{LEAST_MAKINGS, MAX_MAKING, MAX_PROVING, USUAL_BACKLOG};
+use super::background::{LEAST_MAKINGS, MAX_MAKING, MAX_PROVING};
 use crate::{Ledger, OpenJob};
 
 /// Every node must have room for so many jobs that work on a whole tape or run.
@@ -113,8 +113,8 @@ impl View<'_> {
     /// Whether a slot has lately been lost, and more soon would be, for want of cores.
     fn must_catch_up(self, epoch: Epoch) -> bool {
         let (safety, is_short) = (self.safety, self.is_busy());
-        let is_proving =
-            safety.jobs().filter(|work| matches!(work.job.task, Task::Prove(_))).count() >= MAX_PROVING / 2;
+        let is_proving = safety.jobs().filter(|work| matches!(work.job.task, Task::Prove(_))).count()
+            >= self.widened(MAX_PROVING / 2);
         let is_out = safety.tapes(epoch).count() <= safety.waiting().count();
         self.own.load.lost.is_some_and(|at| self.cx.since(at) < self.life())
             && (is_short && is_out || (is_short || is_out) && is_proving && self.is_far_behind_with_proofs())
@@ -122,7 +122,7 @@ impl View<'_> {
 
     /// Why a slot is to be refused on purpose. That cures nothing while a member holds the work up.
     pub(super) fn reason_to_catch_up(self, epoch: Epoch) -> Option<Refusal> {
-        let is_of_use = self.cx.since(self.own.load.catching_up?) < self.cx.span(CATCH_UP_SLOTS)
+        let is_of_use = self.cx.since(self.own.load.catching_up?) < self.cx.allowance(CATCH_UP_SLOTS)
             && self.can_be_robust(self.present(epoch))
             && !self.safety.jobs().any(|work| self.is_overdue(work));
         self.arrears().filter(|_| is_of_use)
@@ -134,8 +134,8 @@ impl View<'_> {
         let (full, epochs) = (cx.terms().working_slots() as usize, || safety.epochs_in_use(cx).map(|it| it.epoch));
         let wanted: usize = epochs().map(|epoch| safety.tapes_wanted(cx, epoch, full)).sum();
         let made: usize = epochs().map(|epoch| safety.tapes(epoch).count()).sum();
-        let coming = self.all_makings(false).take(LEAST_MAKINGS).count();
-        if safety.backlog() > USUAL_BACKLOG {
+        let coming = self.all_makings(false).take(self.widened(LEAST_MAKINGS)).count();
+        if self.is_short_of_proofs() {
             Some(Refusal::Backlog)
         } else {
             (made + coming < wanted).then_some(Refusal::NoStock)

@@ -17,6 +17,7 @@ mod follower;
 mod hostile;
 mod keeping;
 mod known_issues;
+mod machines;
 mod measures;
 mod names;
 mod openings;

@@ -95,7 +95,7 @@ impl VoidTapes {
             let (id, is_suspect) = (failed.work.job.id, failed.is_spoilt() || failed.is_suspect() && can_spare);
             let is_timely = is_suspect || has_lull && ledger.time().since(failed.ended) >= tolerance;
             let open = || {
-                let is_due = is_suspect || is_timely && cx.repeat(&mut self.open_at, cx.slots(1) / 2);
+                let is_due = is_suspect || is_timely && cx.repeat(&mut self.open_at, cx.allowance(1) / 2);
                 is_due.then(|| Case::new(cx, keys, failed))?
             };
             if let Some(mut case) = earlier.remove(&id).or_else(open) {
@@ -130,7 +130,7 @@ impl Case {
     /// Says whether its replay is due, and has all that it needs.
     fn advance(&mut self, cx: &mut Context, jobs: &Jobs, void: &FailedJob, is_busy: bool) -> bool {
         let job = &void.work.job;
-        if cx.repeat(&mut self.send_at, cx.slots(1)) {
+        if cx.repeat(&mut self.send_at, cx.allowance(1)) {
             cx.send_to_nodes(job.crew.members, Message::Seeds(job.id, self.own.clone()));
         }
         if let Some(found) = self.replay.as_ref().and_then(Later::get).filter(|_| !self.is_closed) {
@@ -145,7 +145,7 @@ impl Case {
         // A replay does the work of the whole crew, so the makers take turns, and the first honest one is enough.
         let rank = job.crew.members.iter().take_while(|&node| node != cx.seat).count() as u32;
         let is_due =
-            !self.is_closed && !is_busy && self.replay.is_none() && cx.is_due(self.opened + cx.slots(2 * rank));
+            !self.is_closed && !is_busy && self.replay.is_none() && cx.is_due(self.opened + cx.allowance(2 * rank));
         is_due && self.seeds.revealed().is_some() && jobs.post(job.id).is_some_and(|post| post.record.is_some())
     }
 

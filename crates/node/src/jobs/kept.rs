@@ -13,8 +13,8 @@ use qm_proof::Leaves;
 
 /// Of so many tapes the shares are kept. Runs take the newest first, and any other is expanded again.
 const MOST_TAPES: usize = 2;
-/// The most tapes and sheets of which anything is kept: the usual working stock, and those of the longest backlog.
-const MOST_ITEMS: usize = 320;
+/// The most tapes and sheets of which anything is kept: the largest working stock, and those of the longest backlog.
+const MOST_ITEMS: usize = 1280;
 
 /// What is kept of one tape or sheet.
 #[derive(Default)]

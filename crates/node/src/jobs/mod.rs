@@ -229,7 +229,11 @@ impl Jobs {
             return None;
         };
         let allowance = cx.ledger.patience(work);
-        let allowance = if urgency == Urgency::Now { allowance } else { self.distance.stretch(allowance) };
+        let allowance = match urgency {
+            Urgency::Now => allowance,
+            Urgency::Background if cx.ledger.can_spare_patience(work.job.crew.members) => allowance * 2,
+            Urgency::Background => self.distance.stretch(allowance),
+        };
         let member = member(cx, work, (urgency, allowance), (played, inquiry), own_keys, plan)?;
         // Traders wait for a candidate's proof, but it gives way to the next run: proofs can overlap, and runs cannot.
         let has_run_behind = cx.ledger.chain().any(|(record, _)| record.slot > work.job.slot);
@@ -263,7 +267,7 @@ fn provers_elsewhere(cx: &Context, job: JobId) -> NodeSet {
 /// When a session asks again. Every wait is longer than any in a healthy job, or
 /// healthy slots would differ in their traffic.
 fn patience(slot: Duration, urgency: Urgency, mode: Mode) -> Patience {
-    let unit = slot.max(Duration::from_millis(500));
+    let unit = slot.max(Duration::from_millis(if urgency == Urgency::Now { 500 } else { 1000 }));
     match urgency {
         // A triple's slots are not healthy, and it has less time to lose.
         Urgency::Now if mode == Mode::Whole => Patience { late: unit / 4, retry: unit / 4 },

@@ -13,7 +13,7 @@ use qm_protocol::Urgency;
 const STEPS: u32 = 8;
 
 /// A background job has several times a run's hops, and long rounds, so it may wait so many times as long for them.
-const BACKGROUND_RUNS: u32 = 10;
+const BACKGROUND_RUNS: u32 = 16;
 
 /// A member of a background job may wait so many times as long as it has worked.
 const WAITS_PER_WORK: u32 = 2;
@@ -116,7 +116,7 @@ mod tests {
     fn the_allowance_follows_the_least_of_the_last_three_runs_and_is_at_most_doubled() {
         let (mut distance, ms) = (Distance::default(), Duration::from_millis);
         assert_eq!(distance.stretch(ms(3000)), ms(3000));
-        for (waited, allowance) in [(500, 5000), (20, 3000), (2000, 3000), (2000, 3000), (2000, 6000)] {
+        for (waited, allowance) in [(300, 4800), (20, 3000), (2000, 3000), (2000, 3000), (2000, 6000)] {
             distance.note(ms(waited));
             assert_eq!(distance.stretch(ms(3000)), ms(allowance));
         }

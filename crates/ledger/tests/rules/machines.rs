@@ -1,0 +1,153 @@
+//! The stock, on machines whose cores its jobs share, and in short slots.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use qm_ledger::testing::{BLOCK_TIME, Stage, nodes};
+use qm_mpc::JobId;
+use qm_primitives::{NODES, NodeId, NodeSet};
+use qm_protocol::{Failure, Job, Says, Terms};
+
+use crate::scheduling::hold_up_and_frame;
+use crate::*;
+
+/// What a job's hops take, however fast its machines are.
+const RUN_SECONDS: f64 = 0.4;
+const BACKGROUND_HOPS_SECONDS: f64 = 1.8;
+
+thread_local!(static FINISHED: RefCell<BTreeSet<JobId>> = RefCell::default());
+
+fn with_slots_of(slot_ms: u32) -> Stage {
+    Stage::new(|it| it.terms = Terms::new(slot_ms)).open()
+}
+
+/// A member's work in a job, where a healthy slot gives each node about one in all.
+fn work_of(job: &Job) -> f64 {
+    let among = job.crew.members.len() as f64;
+    match job.task {
+        Task::MakeTape(_) => 0.4 + 1.4 / among,
+        Task::MakeSheet(..) => 0.05,
+        Task::Prove(_) => 0.8,
+        _ => 0.3,
+    }
+}
+
+#[derive(Debug)]
+struct Outcome {
+    refused: usize,
+    /// As a share of the whole stock.
+    least_stock: f64,
+    most_unproved: Duration,
+    /// The makings of tapes that did not deliver, for each slot.
+    wasted: f64,
+}
+
+fn allowance_of(stage: &Stage, work: &OpenJob) -> f64 {
+    stage.ledger.patience(work).as_secs_f64()
+        * if stage.ledger.can_spare_patience(work.job.crew.members) { 2.0 } else { 1.0 }
+}
+
+/// A background job so far. Times are in seconds.
+#[derive(Default)]
+struct Progress {
+    share_done: f64,
+    worked: [f64; NODES],
+    /// The share of the last step in which each member computed.
+    computing: [f64; NODES],
+    told_of_labour: NodeSet,
+    allowance: f64,
+}
+
+/// Plays three minutes. Each node's speed is the work that it can do in a slot, which the jobs that are computing share
+/// evenly. Every round waits for the slowest member, and members report their waits and their labour as nodes do.
+fn play(slot_ms: u32, speeds: [f64; NODES]) -> Outcome {
+    let mut stage = with_slots_of(slot_ms);
+    stage.hold = |job| FINISHED.with_borrow(|finished| !finished.contains(&job.id));
+    let (full, end) = (stage.ledger.tapes(FIRST).count() as f64, stage.now + Duration::from_secs(180));
+    let (mut jobs, mut makings) = (BTreeMap::<JobId, Progress>::new(), BTreeSet::new());
+    let (mut least, mut most_unproved, step) = (full, 0, BLOCK_TIME.as_secs_f64());
+    while stage.now < end {
+        jobs.retain(|&id, it| stage.ledger.job(id).is_some() && it.share_done < 1.0);
+        let load: [f64; NODES] = std::array::from_fn(|at| jobs.values().map(|it| it.computing[at]).sum());
+        let mut said = Vec::new();
+        for work in stage.ledger.jobs().filter(|work| (stage.hold)(&work.job)) {
+            let (Job { id, crew, .. }, age) = (&work.job, stage.now.since(work.job.opened).as_secs_f64());
+            let it = jobs
+                .entry(*id)
+                .or_insert_with(|| Progress { allowance: allowance_of(&stage, work), ..Default::default() });
+            let own_time = |node: NodeId| {
+                let sharing = 1.0 + load[node.index()] - it.computing[node.index()];
+                work_of(&work.job) * sharing / speeds[node.index()] * f64::from(slot_ms) / 1000.0
+            };
+            let times = Vec::from_iter(crew.members.iter().map(|node| (node, own_time(node))));
+            let &(slowest, longest) = times.iter().max_by(|a, b| a.1.total_cmp(&b.1)).unwrap();
+            let whole = if is_run(&work.job.task) { RUN_SECONDS } else { BACKGROUND_HOPS_SECONDS + longest };
+            it.share_done += step / whole;
+            if it.share_done >= 1.0 {
+                FINISHED.with_borrow_mut(|finished| finished.insert(*id));
+            }
+            for &(node, time) in times.iter().filter(|_| !is_run(&work.job.task)) {
+                it.computing[node.index()] = time / whole;
+                it.worked[node.index()] += step * time / whole;
+                let worked = it.worked[node.index()];
+                let is_spent = age - worked >= it.allowance.max(2.0 * worked);
+                if (is_spent || !work.gave_up.is_empty()) && !work.has_spoken(node) {
+                    let awaited = NodeSet::from(slowest) - node.into();
+                    said.push(stage.says(FIRST, node, Says::Failed(*id, Failure::Stalled(awaited))));
+                } else if worked >= it.allowance && !it.told_of_labour.contains(node) {
+                    it.told_of_labour.insert(node);
+                    said.push(stage.says(FIRST, node, Says::Busy(*id)));
+                }
+            }
+            makings.extend(is_tape(&work.job.task).then_some(*id));
+        }
+        if !said.is_empty() {
+            stage.block(said);
+            stage.now = stage.now - BLOCK_TIME;
+        }
+        stage.step();
+        least = least.min(stage.ledger.tapes(FIRST).count() as f64);
+        most_unproved = most_unproved.max(stage.ledger.backlog() as u32);
+    }
+    let is_wasted = |&&id: &&JobId| stage.ledger.job(id).is_none() && FINISHED.with_borrow(|it| !it.contains(&id));
+    let outcome = Outcome {
+        refused: stage.refusals().len(),
+        least_stock: least / full,
+        most_unproved: stage.venue.genesis.terms.span(most_unproved),
+        wasted: makings.iter().filter(is_wasted).count() as f64 / stage.ledger.next_seal().0 as f64,
+    };
+    FINISHED.take();
+    outcome
+}
+
+#[test]
+fn short_slots_keep_their_stock_and_their_proofs_though_runs_overlap_and_jobs_last_many_slots() {
+    for slot_ms in [300, 500] {
+        let it = play(slot_ms, [1.8; NODES]);
+        assert!(it.refused == 0 && it.least_stock > 0.9 && it.wasted == 0.0, "{slot_ms} ms: {it:?}");
+        assert!(it.most_unproved < Duration::from_secs(5), "{slot_ms} ms: {it:?}");
+    }
+}
+
+/// Each try of a slow host wastes the makings that are then under way, so it is tried ever more seldom.
+#[test]
+fn one_or_two_slow_hosts_hold_up_few_makings() {
+    for (slot_ms, slow) in [(350, &[0.2][..]), (1000, &[0.2]), (1000, &[0.8, 0.5])] {
+        let mut speeds = [1.8; NODES];
+        speeds[1..=slow.len()].copy_from_slice(slow);
+        let it = play(slot_ms, speeds);
+        assert!(it.refused == 0 && it.least_stock > 0.85 && it.wasted < 0.09, "{slot_ms} ms, {slow:?}: {it:?}");
+    }
+}
+
+#[test]
+fn the_usual_stock_of_short_slots_outlasts_two_nodes_that_adapt_and_frame_the_others() {
+    let mut stage = with_slots_of(300);
+    stage.hold = |job| Task::commits_to_stock(job.id) && job.crew.members & nodes([0, 1]) != NodeSet::EMPTY;
+    assert!(stage.ledger.can_spare_patience(NodeSet::ALL));
+    let least = hold_up_and_frame(&mut stage, 700);
+    assert!(!stage.ledger.can_spare_patience(NodeSet::ALL));
+    assert_eq!(stage.refusals(), []);
+    assert!(least < 240, "the attack is too weak to test the bound: {least} tapes were always left");
+}
