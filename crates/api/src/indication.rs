@@ -89,7 +89,7 @@ impl Spreads {
             AssetQuotes {
                 symbol: listing.symbol(asset).to_owned(),
                 reference: references.get(asset).map(|price| listing.cash(price.0)),
-                bands: (0..).zip(listing.limits.bands).map(band).collect(),
+                bands: (0..).zip(listing.limits.bands(asset)).map(band).collect(),
             }
         };
         Quotes { slot: slot.0, assets: listing.assets().map(asset).collect() }

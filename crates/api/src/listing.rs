@@ -24,7 +24,7 @@ impl Listing {
         Self {
             symbols: genesis.symbols.clone(),
             decimals: genesis.cash_decimals,
-            limits: genesis.limits,
+            limits: genesis.limits.clone(),
             ladder: genesis.ladder.clone(),
         }
     }

@@ -96,7 +96,8 @@ impl LegRequest {
 
     /// In lots.
     pub fn largest_slice(&self, listing: &Listing) -> u32 {
-        listing.limits.bands.iter().map(|top| top.0).max().into_iter().chain(self.slice).fold(self.size, u32::min)
+        let tops = listing.asset(&self.symbol).map(|asset| listing.limits.bands(asset));
+        tops.map(|[.., top]| top.0).into_iter().chain(self.slice).fold(self.size, u32::min)
     }
 
     /// The sizes of its slices, in lots.

@@ -350,7 +350,7 @@ impl Viewer {
             }
             Account::Maker(_) => {
                 let cleared = matching.read_report(&words)?.0.cleared;
-                let own = own_quotes(matching, record, account, &pad).unwrap_or_default();
+                let own = own_quotes(ledger, record, account, &pad).unwrap_or_default();
                 let is_read = record.attempt.as_ref().is_some_and(|attempt| attempt.reads(account));
                 self.quoted_in.extend((is_read && own.iter().any(|quote| quote.fills > 0)).then_some(slot));
                 Ok((quoted, self.take_fills(ledger, record, cleared)?))
@@ -384,7 +384,7 @@ impl Viewer {
     fn changed_quotes(&mut self, ledger: &Ledger, record: &SlotRecord) -> Option<Vec<Activity>> {
         let matching = &ledger.venue().matching;
         let pad = self.keys_for(ledger, record.epoch)?.pad(record.pad.0, matching.packet_words(self.account));
-        let quotes = &own_quotes(matching, record, self.account, &pad)?;
+        let quotes = &own_quotes(ledger, record, self.account, &pad)?;
         let (close, references) = (close(ledger, record.slot), record.references.clone());
         self.uncleared.insert(record.slot, Offered { close, quotes: quotes.to_vec(), references });
         let before = self.quoted.replace((record.slot, quotes.to_vec())).filter(|(slot, _)| slot.next() == record.slot);
@@ -401,11 +401,14 @@ impl Viewer {
 }
 
 /// A maker's quotes, by book. It has none if its packet is not in the slot, or is out of bounds.
-fn own_quotes(matching: &Matching, record: &SlotRecord, account: Account, pad: &[Word]) -> Option<Vec<Quote>> {
+fn own_quotes(ledger: &Ledger, record: &SlotRecord, account: Account, pad: &[Word]) -> Option<Vec<Quote>> {
     let Account::Maker(maker) = account else { return None };
+    let matching = &ledger.venue().matching;
     let decoded = record.packets.quotes(maker).and_then(|words| {
         let plain = words.as_flattened().iter().zip(pad).map(|(&word, &pad)| Word::new(word) - pad);
-        matching.decode_quotes(&Vec::from_iter(plain))
+        let mut plain = Vec::from_iter(plain);
+        matching.keep_to_panels(&mut plain, maker, &ledger.venue().genesis.panels);
+        matching.decode_quotes(&plain)
     });
     Some(decoded.unwrap_or_else(|| vec![Quote::default(); matching.limits().book_count()]))
 }

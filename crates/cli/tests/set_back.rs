@@ -23,7 +23,7 @@ use tempfile::TempDir;
 /// Seven blocks. From the first on, the steady time is a day ahead of the clock.
 fn set_back(adjust: impl FnOnce(&mut Blueprint)) -> Stage {
     let mut stage = Stage::new(|it| {
-        it.proof = Params::secure(&Matching::new(it.shape, it.limits, it.ladder.clone()).unwrap().circuit());
+        it.proof = Params::secure(&Matching::new(it.shape, it.limits.clone(), it.ladder.clone()).unwrap().circuit());
         adjust(it);
     });
     stage.now = Time::now() + Duration::from_hours(24);
@@ -216,7 +216,8 @@ fn replay(first_host: u8, others: &[Conduct]) -> (Stage, Vec<Shell<Slot>>, TempD
     let (addresses, began) = (Vec::from_iter((0..4).map(free)), Time::now());
     let history = || {
         let mut stage = Stage::new(|it| {
-            it.proof = Params::secure(&Matching::new(it.shape, it.limits, it.ladder.clone()).unwrap().circuit());
+            it.proof =
+                Params::secure(&Matching::new(it.shape, it.limits.clone(), it.ladder.clone()).unwrap().circuit());
             it.validators.clone_from(&addresses);
             it.relays = (1..=2).map(|nth| format!("127.0.79.4:{nth}")).collect();
         });

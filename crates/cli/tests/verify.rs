@@ -64,7 +64,7 @@ fn after(harm: Harm, slots: u64, words: [&str; 2]) {
 fn staged(play: impl FnOnce(&mut Stage), words: [&str; 2]) {
     let secure = |it: &mut Blueprint| {
         (it.proof, it.terms.tolerance_slots) =
-            (Params::secure(&Matching::new(it.shape, it.limits, it.ladder.clone()).unwrap().circuit()), 2);
+            (Params::secure(&Matching::new(it.shape, it.limits.clone(), it.ladder.clone()).unwrap().circuit()), 2);
     };
     let mut stage = Stage::new(secure).open();
     play(&mut stage);
@@ -174,7 +174,7 @@ fn two_messages_for_one_round() {
 #[test]
 fn a_false_proof() {
     let mut stage = Stage::new(|it| {
-        it.proof = Params::secure(&Matching::new(it.shape, it.limits, it.ladder.clone()).unwrap().circuit())
+        it.proof = Params::secure(&Matching::new(it.shape, it.limits.clone(), it.ladder.clone()).unwrap().circuit())
     });
     stage.up = nodes([0, 1, 3, 4, 5]);
     let mut stage = stage.open();

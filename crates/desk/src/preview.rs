@@ -31,7 +31,7 @@ pub fn of(line: &Line, legs: &[LegRequest], orders: &[Order]) -> Result<Preview,
         let (slice, worst) = (terms.largest_slice(listing), at_worst((terms, order)));
         LegPreview {
             terms: terms.clone(),
-            band: listing.limits.bands.iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice),
+            band: listing.limits.bands(order.asset).iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice),
             slices: terms.size.div_ceil(slice),
             reference: line.reference(order.asset).map(|price| listing.cash(price.0)),
             limit_now: listing.cash(order.limit.0),

@@ -242,7 +242,10 @@ impl Plan {
     /// Takes in the ending of a leg's slice.
     fn take_in(&mut self, line: &mut Line, at: usize, slice: &Ticket) {
         (self.legs[at].out, self.waits_for) = (None, slice.why.clone());
-        let (bands, sizes) = (line.listing.limits.bands, self.request.legs[at].slices(&line.listing));
+        let (listing, terms) = (&line.listing, &self.request.legs[at]);
+        let bands =
+            listing.asset(&terms.symbol).map_or(listing.limits.usual_bands, |asset| listing.limits.bands(asset));
+        let sizes = terms.slices(listing);
         match (slice.state, slice.reason) {
             (OrderState::Filled, _) => {
                 self.count_fill(line, at, slice);

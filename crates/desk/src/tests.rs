@@ -754,7 +754,7 @@ fn a_halt_makes_its_fills_void_and_ends_every_order_even_across_a_restart() {
     }
     [10, 11].into_iter().for_each(|slot| rig.hear(Report::Proved(Slot(slot))));
     rig.submit(request("unreleased", 9)).unwrap();
-    let balances = qm_market::Balances { cash: 5, lots: Default::default() };
+    let balances = qm_market::Balances { cash: 5, ..Default::default() };
     rig.line.tally = qm_client::Tally::new(&rig.line.listing.limits, Some(&balances));
     rig.hear(Report::Halted(qm_protocol::Halt { void_from: Slot(11) }));
     let rig = rig.crash(20);

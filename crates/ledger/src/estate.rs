@@ -126,7 +126,7 @@ fn charter(venue: &Venue, posts: &Posts) -> Charter {
         name: genesis.name.clone(),
         symbols: genesis.symbols.clone(),
         cash_decimals: genesis.cash_decimals,
-        limits: genesis.limits,
+        limits: genesis.limits.clone(),
         ladder: genesis.ladder.clone(),
         shape: genesis.shape,
         proof: genesis.proof,

@@ -321,7 +321,7 @@ impl Rule {
         Offer {
             symbol: self.spec.symbol.clone(),
             reference: references.get(self.asset).map(|price| listing.cash(price.0)),
-            bands: (0..).zip(listing.limits.bands).map(band).collect(),
+            bands: (0..).zip(listing.limits.bands(self.asset)).map(band).collect(),
             widened: self.targets.iter().filter_map(remark).collect(),
         }
     }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::units::number;
-use crate::{Asset, CASH_BOUND, LOTS_BOUND, Lots, MAX_ASSETS};
+use crate::{Asset, CASH_BOUND, LOTS_BOUND};
 
 number! {
     /// A trader, counted from 0 in the order of admission.
@@ -70,39 +70,6 @@ impl fmt::Display for Holding {
         match self {
             Self::Cash => f.write_str("cash"),
             Self::Lots(asset) => write!(f, "asset {asset}"),
-        }
-    }
-}
-
-/// All that one account holds.
-#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Balances {
-    /// In cash units.
-    pub cash: u64,
-    /// By asset. Zero for assets that the venue does not list.
-    pub lots: [Lots; MAX_ASSETS],
-}
-
-opaque_debug!(Balances);
-
-impl Balances {
-    /// The balance of one holding. Zero for an asset that cannot exist.
-    pub fn get(&self, holding: Holding) -> u64 {
-        match holding {
-            Holding::Cash => self.cash,
-            Holding::Lots(asset) => self.lots.get(asset.index()).map_or(0, |lots| lots.0.into()),
-        }
-    }
-
-    /// Sets one balance. An asset that cannot exist is ignored, and a count of lots saturates.
-    pub fn set(&mut self, holding: Holding, amount: u64) {
-        match holding {
-            Holding::Cash => self.cash = amount,
-            Holding::Lots(asset) => {
-                if let Some(lots) = self.lots.get_mut(asset.index()) {
-                    *lots = Lots(amount.try_into().unwrap_or(u32::MAX));
-                }
-            }
         }
     }
 }

@@ -12,6 +12,8 @@ use crate::{Asset, BANDS, Balances, Book, Holding, Limits, MAX_FILLS, Order, PRI
 const MILLION: i64 = 1_000_000;
 const MAX_RUNGS: usize = 256;
 const MAX_STEP: u32 = 1_000;
+/// A bound on assets times `most_fills`. It keeps the worst case of one maker's quotes below 2^54.
+const MAX_ALL_FILLS: usize = 1024;
 
 /// The spreads at which makers may quote. It is fixed in the genesis file.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -105,7 +107,9 @@ impl Ladder {
             Err(LadderError::Assets)
         } else if !self.steps.as_flattened().iter().all(|step| (1..=MAX_STEP).contains(step)) {
             Err(LadderError::Step)
-        } else if !(1..=MAX_FILLS).contains(&self.most_fills) {
+        } else if !(1..=MAX_FILLS).contains(&self.most_fills)
+            || self.steps.len() * usize::from(self.most_fills) > MAX_ALL_FILLS
+        {
             Err(LadderError::Fills)
         } else {
             Ok(())
@@ -210,7 +214,7 @@ pub enum LadderError {
     Assets,
     #[error("ladder.steps: each must be from 1 to {MAX_STEP} millionths")]
     Step,
-    #[error("ladder.most_fills: from 1 to {MAX_FILLS}")]
+    #[error("ladder.most_fills: from 1 to {MAX_FILLS}, and at most {MAX_ALL_FILLS} divided by the number of assets")]
     Fills,
 }
 

@@ -1,7 +1,7 @@
 //! What things are counted in, and how large the counts may be.
 
 /// The most assets that a venue can list.
-pub const MAX_ASSETS: usize = 32;
+pub const MAX_ASSETS: usize = 128;
 /// The number of size bands.
 pub const BANDS: usize = 4;
 /// Two sides of [`BANDS`] books each.

@@ -9,12 +9,12 @@ const REFERENCE: Price = Price(1_000_000);
 const BUY: Book = Book { asset: Asset(0), side: Side::Buy, band: 0 };
 
 fn references(reference: Option<Price>) -> ReferencePrices {
-    (0..MAX_ASSETS).map(|_| reference).collect()
+    (0..32).map(|_| reference).collect()
 }
 
 /// At the usual reference, a step is one cash unit.
 fn ladder() -> Ladder {
-    Ladder { rungs: vec![-10, 0, 10, 20, 30], steps: vec![[1; BANDS]; MAX_ASSETS], most_fills: 8 }
+    Ladder { rungs: vec![-10, 0, 10, 20, 30], steps: vec![[1; BANDS]; 32], most_fills: 8 }
 }
 
 /// Quotes the first band of asset 0, on both sides.
@@ -33,7 +33,10 @@ fn trade(
     let (limits, references) = (&Limits::default(), &references(Some(REFERENCE)));
     let draws = &vec![Vec::from_iter(draw.iter().copied().map(MakerId)); limits.book_count()];
     let orders = Vec::from_iter(orders.iter().map(|&(id, order)| (id, ladder().request(limits, references, order))));
-    accounts.trade(&Offers { limits, ladder: &ladder(), references, quotes, draws, set_aside: &[] }, &orders)
+    accounts.trade(
+        &Offers { limits, ladder: &ladder(), references, panels: Panels::NONE, quotes, draws, set_aside: &[] },
+        &orders,
+    )
 }
 
 fn holding(cash: u64, lots: u64) -> Balances {
@@ -172,4 +175,42 @@ fn debug_shows_nothing_of_an_order_or_of_what_came_of_it() {
 fn debugging_shows_no_order_quote_outcome_or_balance() {
     let shown = format!("{:?}", (buys(&[7])[0].1, filled(7), quotes(0, 7), rich(1, 1)));
     assert!(!shown.contains(|it: char| it.is_ascii_digit()), "{shown}");
+}
+
+/// Genesis files and records of earlier formats are named by the hashes of these bytes.
+#[test]
+fn balances_and_limits_that_earlier_formats_could_hold_keep_their_bytes_and_all_others_come_back_whole() {
+    let (mut held, mut limits) = (Balances { cash: 7, ..Balances::default() }, Limits::default());
+    held.lots[31] = Lots(9);
+    let old_lots = [[0u32; 31].as_slice(), &[9]].concat();
+    assert_eq!(
+        borsh::to_vec(&held).unwrap(),
+        borsh::to_vec(&(7u64, <[u32; 32]>::try_from(&*old_lots).unwrap())).unwrap()
+    );
+    assert_eq!(serde_json::to_value(&held).unwrap(), serde_json::json!({ "cash": 7, "lots": old_lots }));
+    assert_eq!(borsh::to_vec(&limits).unwrap(), borsh::to_vec(&(32u8, [100u32, 1_000, 10_000, 65_535])).unwrap());
+    assert_eq!(serde_json::to_string(&limits).unwrap(), r#"{"assets":32,"bands":[100,1000,10000,65535]}"#);
+    for step in 0..4 {
+        let both = (held.clone(), limits.clone());
+        assert!(borsh::from_slice::<(Balances, Limits)>(&borsh::to_vec(&both).unwrap()).unwrap() == both);
+        assert!(serde_json::from_str::<(Balances, Limits)>(&serde_json::to_string(&both).unwrap()).unwrap() == both);
+        match step {
+            0 => (held.cash, limits.panel) = (u64::MAX, Some(3)),
+            1 => (held.cash, held.lots[32], limits.panel) = (1, Lots(1), None),
+            _ => held.lots[127] = Lots(2),
+        }
+        limits.own_bands.extend((step > 0).then_some((Asset(step), [1, 2, 3, 4].map(Lots))));
+    }
+}
+
+#[test]
+fn an_order_is_in_a_band_of_its_own_asset() {
+    let limits = Limits { own_bands: [(Asset(1), [1, 2, 3, 40].map(Lots))].into(), ..Limits::default() };
+    let band = |asset, size| {
+        limits
+            .book_of(&Order { asset: Asset(asset), side: Side::Buy, size: Lots(size), limit: Price(1) })
+            .map(|it| it.band)
+    };
+    assert_eq!([band(0, 41), band(1, 2), band(1, 40)], [Ok(0), Ok(1), Ok(3)]);
+    assert_eq!(band(1, 41), Err(OrderError::Size { most: Lots(40) }));
 }

@@ -24,7 +24,7 @@ fn time(mut work: impl FnMut()) -> Duration {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (shape, limits) = (Shape::for_peak(40_000, 120, 32, 500)?, Limits::default());
-    let matching = Matching::new(shape, limits, Ladder::usual(limits.assets))?;
+    let matching = Matching::new(shape, limits.clone(), Ladder::usual(limits.assets))?;
     let references = ReferencePrices::from_iter((0..limits.assets).map(|_| Some(Price(1_000_000))));
     let (parent, present, lottery) = (Seating::opening(&shape), vec![true; shape.traders as usize], Digest::default());
     let sealed = Sealed {
@@ -37,6 +37,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         lottery,
         parent: &parent,
         set_aside: &[],
+        panels: qm_market::Panels::NONE,
     };
     println!("seating {:.2?}", time(|| drop(parent.next(&shape, &lottery, &[]))));
     println!("public inputs {:.2?}\n", time(|| drop(matching.public_inputs(&sealed))));

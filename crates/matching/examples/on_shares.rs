@@ -52,7 +52,7 @@ fn measure() -> Outcome<()> {
     let given: Vec<u32> = std::env::args().skip(1).map(|arg| arg.parse()).collect::<Result<_, _>>()?;
     let [traders, peak, repeats] = std::array::from_fn(|i| given.get(i).copied().unwrap_or([40_000, 500, 3][i]));
     let (shape, limits) = (Shape::for_peak(traders, 120, 32, peak)?, Limits::default());
-    let matching = Matching::new(shape, limits, Ladder::usual(limits.assets))?;
+    let matching = Matching::new(shape, limits.clone(), Ladder::usual(limits.assets))?;
     let (circuit, dealer, tape) = (Arc::new(matching.circuit()), Dealer::new(0, 1), JobId(0));
     let (references, parent) = (ReferencePrices::default(), Seating::opening(&shape));
     let present = vec![true; traders as usize];
@@ -66,6 +66,7 @@ fn measure() -> Outcome<()> {
         lottery: Digest([1; 32]),
         parent: &parent,
         set_aside: &[],
+        panels: qm_market::Panels::NONE,
     };
     let public = timed("public inputs", 1, || matching.public_inputs(&sealed))?;
     let words = play("making a tape", dealer.start_tape(&circuit, tape, NodeSet::ALL))?;

@@ -18,7 +18,7 @@ use std::hint::black_box;
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_circuit::kernel::quadratic_characters;
 use qm_market::{Account, Asset, BANDS, BOOKS_PER_ASSET, Book, Lots, MAX_ASSETS, Order, PRICE_BOUND, Price, Quote};
-use qm_market::{ReferencePrices, Request, Side};
+use qm_market::{MakerId, Panels, ReferencePrices, Request, Side};
 use qm_primitives::{MODULUS, Word};
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq, ConstantTimeGreater, ConstantTimeLess};
 
@@ -86,7 +86,16 @@ impl Matching {
         quotes.iter().flat_map(|&quote| self.encode_quote(quote)).chain([Word::ZERO; QUOTE_WORDS]).collect()
     }
 
-    /// What the circuit makes of any words in a maker's packet. `None` if one of them is out of bounds.
+    /// Sets to zero the words of a maker's packet that the circuit does not read, as it is not on their assets' panels.
+    pub fn keep_to_panels(&self, words: &mut [Word], maker: MakerId, panels: &Panels) {
+        let by_asset = (0..self.limits.assets).map(Asset).zip(words.chunks_mut(BOOKS_PER_ASSET * QUOTE_WORDS));
+        by_asset
+            .filter(|(asset, _)| !panels.admits(&self.limits, *asset, maker))
+            .for_each(|(_, it)| it.fill(Word::ZERO));
+    }
+
+    /// What the circuit makes of any words in a maker's packet that [it reads](Self::keep_to_panels). `None` if one of
+    /// them is out of bounds.
     ///
     /// No branch depends on the quotes. A relay chooses when a client reads its own, and so could time it.
     pub fn decode_quotes(&self, words: &[Word]) -> Option<Vec<Quote>> {
@@ -122,7 +131,12 @@ impl Matching {
         let root = Word::new(1 + ((u128::from(random) * u128::from(MODULUS - 1)) >> 64) as u32);
         let flag = root.square() * Word::new(u32::conditional_select(&1, &(MODULUS - 1), is_real));
 
-        let band: u32 = self.limits.bands.iter().map(|top| u32::from(size.ct_gt(&top.0).unwrap_u8())).sum();
+        let mut tops = self.limits.usual_bands.map(|top| top.0);
+        for (other, own) in &self.limits.own_bands {
+            let is_meant = other.0.ct_eq(&asset.0);
+            tops.iter_mut().zip(own).for_each(|(top, own)| top.conditional_assign(&own.0, is_meant));
+        }
+        let band: u32 = tops.iter().map(|top| u32::from(size.ct_gt(top).unwrap_u8())).sum();
         let fits = asset.0.ct_lt(&self.limits.assets) & band.ct_lt(&(BANDS as u32)) & limit.ct_lt(&PRICE_BOUND);
         let book = u32::from(asset.0) * BOOKS_PER_ASSET as u32 + side as u32 * BANDS as u32 + band;
         let head = book << BOOK_AT | size << SIZE_AT;

@@ -69,17 +69,23 @@ impl Shape {
         shape.validate().map(|()| shape)
     }
 
+    /// The same for these assets and their panels.
+    pub fn for_limits(traders: u32, makers: u16, limits: &Limits, peak: u32) -> Result<Self, ShapeError> {
+        let shape = Self::for_peak(traders, makers, limits.assets, peak)?;
+        Ok(Self { benches: benches(limits.panel.unwrap_or(makers).min(makers)), ..shape })
+    }
+
     /// The highest peak up to `most` whose [shortest slot](Matching::shortest_slot_ms) is within `slot_ms`, if any is.
     /// Work does not rise quite evenly with the peak, so one that is a little higher may do too.
     pub fn highest_peak(
         (traders, makers): (u32, u16),
-        (limits, ladder): (Limits, &Ladder),
+        (limits, ladder): (&Limits, &Ladder),
         most: u32,
         slot_ms: u32,
     ) -> Option<u32> {
         let fits = |&peak: &u32| {
-            Self::for_peak(traders, makers, limits.assets, peak)
-                .and_then(|shape| Matching::new(shape, limits, ladder.clone()))
+            Self::for_limits(traders, makers, limits, peak)
+                .and_then(|shape| Matching::new(shape, limits.clone(), ladder.clone()))
                 .is_ok_and(|matching| matching.shortest_slot_ms() <= slot_ms)
         };
         let peaks = Vec::from_iter(1..=most.min(traders).min(MAX_LANES));

@@ -51,7 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [traders, makers, assets, peak] = given.first_chunk().copied().unwrap_or([40_000, 120, 32, 500]);
     let shape = Shape::for_peak(traders, makers.try_into()?, assets.try_into()?, peak)?;
     let limits = Limits { assets: assets.try_into()?, ..Limits::default() };
-    let matching = Matching::new(shape, limits, Ladder::usual(limits.assets))?;
+    let matching = Matching::new(shape, limits.clone(), Ladder::usual(limits.assets))?;
     let circuit = Arc::new(matching.circuit());
     let mut params = Params::secure(&circuit);
     if let [_, _, _, _, log_row, log_blowup] = given[..] {
@@ -71,6 +71,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         lottery: Digest::default(),
         parent: &Seating::opening(&shape),
         set_aside: &[],
+        panels: qm_market::Panels::NONE,
     };
     let public = matching.public_inputs(&sealed)?;
     let (mut world, last_opening) =

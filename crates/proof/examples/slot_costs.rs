@@ -95,7 +95,7 @@ fn measure() -> Outcome<()> {
         std::array::from_fn(|i| given.get(i).copied().unwrap_or([40_000, 120, 32, 500, 3][i]));
     let shape = Shape::for_peak(traders, makers.try_into()?, assets.try_into()?, peak)?;
     let limits = Limits { assets: assets.try_into()?, ..Limits::default() };
-    let matching = Matching::new(shape, limits, Ladder::usual(limits.assets))?;
+    let matching = Matching::new(shape, limits.clone(), Ladder::usual(limits.assets))?;
     let circuit = Arc::new(matching.circuit());
     let world = World::new(Dealer::new(1, 0), circuit.clone(), Params::secure(&circuit));
 
@@ -110,6 +110,7 @@ fn measure() -> Outcome<()> {
         lottery: Digest::default(),
         parent: &Seating::opening(&shape),
         set_aside: &[],
+        panels: qm_market::Panels::NONE,
     };
     let (public, first) = (matching.public_inputs(&sealed)?, world.make_tape(NodeSet::ALL)?);
     let parent = State { words: vec![Word::default(); circuit.state_len()].into(), tape: Some(first.clone()) };

@@ -3,7 +3,7 @@
 //! Whoever has the seed has every key. At a real venue each party makes its own [`Secrets`], and only their public
 //! parts go into the genesis file.
 
-use qm_market::{Balances, Ladder, Limits};
+use qm_market::{Balances, Ladder, Limits, Panels};
 use qm_matching::{Matching, Shape};
 use qm_primitives::NODES;
 use qm_proof::Params;
@@ -18,6 +18,8 @@ use crate::{AccountKeys, Audits, Build, Endpoint, Genesis, Pacing, Secrets, Term
 pub struct Blueprint {
     /// The bounds on orders.
     pub limits: Limits,
+    /// Who may quote each asset, if the limits have panels.
+    pub panels: Panels,
     /// The spreads at which makers may quote.
     pub ladder: Ladder,
     /// The capacity for traders and makers, and the lanes.
@@ -51,8 +53,9 @@ impl Blueprint {
     pub fn new(limits: Limits, shape: Shape, proof: Params) -> Self {
         let names = |role, count| (0..count).map(|i| format!("{role}{i}:1")).collect();
         Self {
-            limits,
             ladder: Ladder::usual(limits.assets),
+            limits,
+            panels: Panels::default(),
             shape,
             proof,
             terms: Terms::new(1000),
@@ -76,7 +79,7 @@ impl Blueprint {
         };
         let auditors = (0..self.auditors).map(|index| keyring.auditor(index).identity.public()).collect();
         // A shape that does not fit is reported when the file is checked.
-        let audits = match Matching::new(self.shape, self.limits, self.ladder.clone()) {
+        let audits = match Matching::new(self.shape, self.limits.clone(), self.ladder.clone()) {
             Ok(matching) => Audits::new(auditors, &matching, &self.terms),
             Err(_) => Audits { auditors, unaudited_slots: u32::MAX },
         };
@@ -86,6 +89,7 @@ impl Blueprint {
             symbols: (0..self.limits.assets.into()).map(symbol).collect(),
             cash_decimals: 2,
             limits: self.limits,
+            panels: self.panels,
             ladder: self.ladder,
             shape: self.shape,
             proof: self.proof,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Balances, Ladder, Limits, Slot};
+use qm_market::{Balances, Ladder, Limits, Panels, Slot};
 use qm_matching::Shape;
 use qm_mpc::{KeyError, Point, Possession};
 use qm_primitives::{NODES, Time, VerifyingKey};
@@ -33,6 +33,10 @@ pub struct Genesis {
     pub cash_decimals: u8,
     /// The bounds on orders.
     pub limits: Limits,
+    /// Who may quote each asset at first, if the limits have panels.
+    #[serde(default, skip_serializing_if = "Panels::is_empty")]
+    #[borsh(serialize_with = "serialize_panels")]
+    pub panels: Panels,
     /// The spreads at which makers may quote.
     pub ladder: Ladder,
     /// The capacity for traders and makers, and the lanes.
@@ -78,6 +82,11 @@ pub struct Genesis {
     #[serde(default, skip_serializing_if = "Pacing::is_full")]
     #[borsh(serialize_with = "Pacing::serialize_last")]
     pub pacing: Pacing,
+}
+
+/// With none they take no bytes, so a file of an earlier format keeps its hash. No ladder starts with this mark.
+fn serialize_panels<W: std::io::Write>(panels: &Panels, writer: &mut W) -> std::io::Result<()> {
+    if panels.is_empty() { Ok(()) } else { BorshSerialize::serialize(&(u32::MAX, panels), writer) }
 }
 
 /// The identity key that signs [decrees](crate::Decree).

@@ -234,7 +234,7 @@ impl Estate {
         let InheritedState { format, shape, assets, state } = self.inherited_state()?;
         let depth = match self.balances {
             LastBalances::Inherited(_) => self.since_format_3.inherited_depth,
-            _ => (format > 3).then(|| Depth::of(&self.venue.ladder)),
+            _ => (format > 3).then(|| Depth::of(&self.venue.limits, &self.venue.ladder)),
         };
         Some(Inheritance { shape, assets, seating: state.seating, has_mask_products: format > 1, depth })
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use qm_circuit::Circuit;
-use qm_market::{Account, Holding, LimitsError, MakerId, TraderId};
+use qm_market::{Account, Holding, LimitsError, MakerId, PanelError, TraderId};
 use qm_matching::{Matching, QUOTE_WORDS, ShapeError};
 use qm_mpc::JobId;
 use qm_primitives::{Digest, Word};
@@ -46,6 +46,8 @@ pub enum GenesisError {
     Limits(#[from] LimitsError),
     #[error("pace.{0}")]
     Calendar(#[from] CalendarError),
+    #[error("panels: {0}")]
+    Panels(#[from] PanelError),
     #[error("{0}")]
     Field(&'static str),
     #[error("the address {0:?} is not host:port")]
@@ -125,6 +127,7 @@ impl Genesis {
             return Err(GenesisError::Format(self.format));
         }
         self.limits.validate()?;
+        self.panels.check(&self.limits, self.shape.makers)?;
         self.terms.check()?;
         need(self.pacing.outage_seconds != Some(0), "pace.outage: at least a second")?;
         let audits = self.audits.as_ref().ok_or(GenesisError::Field("audits: it must say who audits the venue"))?;
@@ -197,7 +200,7 @@ impl Venue {
     /// Checks a genesis file, all but its strength and its accounts' proofs of possession.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check()?;
-        let matching = Matching::new(genesis.shape, genesis.limits, genesis.ladder.clone())?;
+        let matching = Matching::new(genesis.shape, genesis.limits.clone(), genesis.ladder.clone())?;
         genesis.check_predecessor(&matching)?;
         let (circuit, first_circuit) = Default::default();
         Ok(Self { id: genesis.id(), hours: genesis.hours()?, genesis, matching, circuit, first_circuit })

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use qm_market::{Limits, Lots};
+use qm_market::{Ladder, Limits};
 use qm_matching::{Matching, Shape};
 use qm_proof::Params;
 use qm_protocol::{Blueprint, Calendar, Genesis, Keyring, Venue};
@@ -31,8 +31,8 @@ fn a_build_passes_its_own_test_and_founds_the_same_venue_every_time() {
 #[test]
 fn a_circuit_that_differs_in_one_constant_is_caught_by_those_who_use_it() {
     let genesis = founded();
-    let limits = Limits { bands: genesis.limits.bands.map(|top| Lots(top.0 - 1)), ..genesis.limits };
-    let circuit = || Matching::new(genesis.shape, limits, genesis.ladder.clone()).unwrap().circuit();
+    let ladder = Ladder { most_fills: genesis.ladder.most_fills - 1, ..genesis.ladder.clone() };
+    let circuit = || Matching::new(genesis.shape, genesis.limits.clone(), ladder.clone()).unwrap().circuit();
     let other = || Venue::new(genesis.clone()).unwrap().with_circuit(circuit());
     assert_eq!(differences(other(), Extent::WithCircuit), ["circuit at full size"]);
     assert_eq!(differences(other(), Extent::Protocol), [""; 0]);

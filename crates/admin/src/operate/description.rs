@@ -11,7 +11,7 @@ use qm_home::card::{Card, read_as};
 use qm_home::folder::{read_text, read_venue};
 use qm_home::output::tell;
 use qm_home::status_line::with_progress;
-use qm_market::{BANDS, Balances, Ladder, Limits, Lots, Slot};
+use qm_market::{Asset, BANDS, Balances, Ladder, Limits, Lots, MakerId, Panels, Slot};
 use qm_matching::{Matching, Shape};
 use qm_primitives::{NODES, Word};
 use qm_proof::Params;
@@ -58,6 +58,12 @@ struct Description {
     symbols: Vec<String>,
     cash_decimals: u8,
     bands: Option<[Lots; BANDS]>,
+    /// By symbol.
+    #[serde(default)]
+    own_bands: BTreeMap<String, [Lots; BANDS]>,
+    /// By symbol.
+    #[serde(default)]
+    panels: BTreeMap<String, BTreeSet<MakerId>>,
     #[serde(default)]
     ladder: LadderTable,
     nodes: Vec<PathBuf>,
@@ -90,6 +96,10 @@ struct Capacity {
     makers: u16,
     /// Real orders in a slot.
     peak: u32,
+    // Makes a slot's cost follow the panels: with 16 of 60 makers on each of 128 assets, it saves two fifths. Off by
+    // default, as it says who may be behind a price. Set it for many assets that each have few makers. See journal/panels.md.
+    /// The most makers on an asset's panel.
+    panel: Option<u16>,
 }
 
 #[derive(Deserialize)]
@@ -217,11 +227,9 @@ struct LadderTable {
 }
 
 impl LadderTable {
-    fn ladder(mut self, symbols: &[String]) -> Result<Ladder> {
-        let steps = symbols.iter().map(|symbol| self.steps.remove(symbol).unwrap_or(Ladder::USUAL_STEPS)).collect();
-        if let Some(symbol) = self.steps.keys().next() {
-            bail!("ladder.steps: {symbol} is not one of the symbols");
-        }
+    fn ladder(self, symbols: &[String], assets: u8) -> Result<Ladder> {
+        let own = by_asset("ladder.steps", self.steps, symbols)?;
+        let steps = (0..assets).map(|asset| own.get(&Asset(asset)).copied().unwrap_or(Ladder::USUAL_STEPS)).collect();
         let usual = Ladder::usual(0);
         Ok(Ladder {
             rungs: self.rungs.unwrap_or(usual.rungs),
@@ -233,10 +241,11 @@ impl LadderTable {
 
 impl Description {
     fn genesis(mut self, folder: &Path) -> Result<Genesis> {
-        let usual = Limits::default();
         let limits = Limits {
             assets: self.symbols.len().try_into().unwrap_or(u8::MAX),
-            bands: self.bands.unwrap_or(usual.bands),
+            usual_bands: self.bands.unwrap_or(Limits::default().usual_bands),
+            own_bands: by_asset("own_bands", self.own_bands, &self.symbols)?,
+            panel: self.capacity.panel,
         };
         limits.validate()?;
         ensure!(self.cash_decimals <= 8, "cash_decimals: at most 8");
@@ -266,11 +275,13 @@ impl Description {
         let unaudited_slots = unaudited_slots.context("in [terms]: unaudited_slots")?;
         let terms = terms(self.terms, traders as u32).context("in [terms]")?;
         let pacing = self.pace.pacing()?;
-        let ladder = self.ladder.ladder(&self.symbols)?;
+        let ladder = self.ladder.ladder(&self.symbols, limits.assets)?;
         let shape =
-            self.capacity.shape(limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Workload::of(&it.venue)))?;
-        let matching = Matching::new(shape, limits, ladder.clone())?;
+            self.capacity.shape(&limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Workload::of(&it.venue)))?;
+        let matching = Matching::new(shape, limits.clone(), ladder.clone())?;
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
+        let panels = Panels(by_asset("panels", self.panels, &self.symbols)?);
+        panels.check(&limits, shape.makers).context("panels, and capacity.panel")?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
         check_relays(self.relays.len(), shape.traders)?;
 
@@ -300,7 +311,8 @@ impl Description {
             name: self.name,
             symbols: self.symbols,
             cash_decimals: self.cash_decimals,
-            limits,
+            limits: listing.limits,
+            panels,
             ladder: listing.ladder,
             shape,
             predecessor: None,
@@ -321,28 +333,32 @@ impl Description {
 struct Workload {
     shape: Shape,
     assets: u8,
+    panel: Option<u16>,
     slot_ms: u32,
 }
 
 impl Workload {
     fn of(venue: &qm_protocol::estate::Charter) -> Self {
-        Self { shape: venue.shape, assets: venue.limits.assets, slot_ms: venue.slot_ms }
+        Self { shape: venue.shape, assets: venue.limits.assets, panel: venue.limits.panel, slot_ms: venue.slot_ms }
     }
 
     fn covers(self, other: Self) -> bool {
-        let sizes = |Self { shape, assets, .. }| [shape.traders, shape.makers.into(), shape.admits, assets.into()];
+        let sizes = |Self { shape, assets, panel, .. }| {
+            [shape.traders, shape.makers.into(), panel.unwrap_or(shape.makers).into(), shape.admits, assets.into()]
+        };
         self.slot_ms <= other.slot_ms && sizes(self).into_iter().zip(sizes(other)).all(|(own, other)| own >= other)
     }
 }
 
 impl Capacity {
     /// A successor may keep its `predecessor`'s workload, which its operators have seen their own machines hold.
-    fn shape(&self, limits: Limits, ladder: &Ladder, slot_ms: u32, predecessor: Option<Workload>) -> Result<Shape> {
-        let Self { traders, makers, peak } = *self;
-        let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
-        let needed_ms = Matching::new(shape, limits, ladder.clone())?.shortest_slot_ms();
+    fn shape(&self, limits: &Limits, ladder: &Ladder, slot_ms: u32, predecessor: Option<Workload>) -> Result<Shape> {
+        let Self { traders, makers, peak, .. } = *self;
+        let shape = Shape::for_limits(traders, makers, limits, peak)?;
+        let needed_ms = Matching::new(shape, limits.clone(), ladder.clone())?.shortest_slot_ms();
         if needed_ms > slot_ms
-            && !predecessor.is_some_and(|it| it.covers(Workload { shape, assets: limits.assets, slot_ms }))
+            && !predecessor
+                .is_some_and(|it| it.covers(Workload { shape, assets: limits.assets, panel: limits.panel, slot_ms }))
         {
             let smaller = Shape::highest_peak((traders, makers), (limits, ladder), peak, slot_ms)
                 .map_or("make room for fewer traders or makers".into(), |it| format!("lower capacity.peak to {it}"));
@@ -365,6 +381,15 @@ impl Opening {
         }
         Ok((keys, balances))
     }
+}
+
+/// A table of the description, whose keys are symbols.
+fn by_asset<T>(name: &str, table: BTreeMap<String, T>, symbols: &[String]) -> Result<BTreeMap<Asset, T>> {
+    let entry = |(symbol, value): (String, T)| {
+        let asset = symbols.iter().position(|listed| *listed == symbol);
+        Ok((Asset(asset.with_context(|| format!("{name}: {symbol} is not one of the symbols"))? as u8), value))
+    };
+    table.into_iter().map(entry).collect()
 }
 
 fn each<T, U>(items: &[T], read: impl Fn(&T) -> Result<U>) -> Result<Vec<U>> {
@@ -471,9 +496,10 @@ mod tests {
     #[test]
     fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
-        let shape =
-            |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms, None);
-        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_150, 832);
+        let shape = |traders, peak, slot_ms| {
+            Capacity { traders, makers: 120, peak, panel: None }.shape(&limits, &ladder, slot_ms, None)
+        };
+        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_150, 836);
         let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
         assert!(complaint.ends_with(&advice), "{complaint}");
         assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
@@ -488,9 +514,10 @@ mod tests {
     #[test]
     fn a_successor_may_keep_its_predecessors_size_and_slots_but_not_ask_more() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
-        let before = Workload { shape: Shape::for_peak(160_000, 120, 32, 822).unwrap(), assets: 32, slot_ms: 1000 };
+        let before =
+            Workload { shape: Shape::for_peak(160_000, 120, 32, 822).unwrap(), assets: 32, panel: None, slot_ms: 1000 };
         let is_allowed = |(traders, peak, slot_ms), before| {
-            Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms, before).is_ok()
+            Capacity { traders, makers: 120, peak, panel: None }.shape(&limits, &ladder, slot_ms, before).is_ok()
         };
         assert!(is_allowed((160_000, 822, 1000), Some(before)) && !is_allowed((160_000, 822, 1000), None));
         for more in [(160_001, 822, 1000), (160_000, 823, 1000), (160_000, 822, 999)] {
@@ -514,7 +541,7 @@ mod tests {
 
     #[test]
     fn too_few_relays_are_turned_down_and_both_cures_are_named() {
-        let refusal = |relays, traders| refusal_with(relays, Capacity { traders, makers: 2, peak: 8 });
+        let refusal = |relays, traders| refusal_with(relays, Capacity { traders, makers: 2, peak: 8, panel: None });
         let complaint = refusal(2, 40_000);
         assert!(complaint.contains("List at least 5") && complaint.ends_with("traders to 16384"), "{complaint}");
         assert!(refusal(2, 16_385).starts_with("relays") && refusal(4, 40_000).starts_with("relays"));
@@ -542,7 +569,7 @@ mod tests {
 
     #[test]
     fn a_venue_whose_false_proofs_nobody_could_bring_is_turned_down() {
-        let capacity = |traders, peak| Capacity { traders, makers: 120, peak };
+        let capacity = |traders, peak| Capacity { traders, makers: 120, peak, panel: None };
         assert!(is_turned_down(capacity(280_000, 500), "a false proof"));
         assert!(
             is_turned_down(capacity(200_000, 500), "/nowhere") && is_turned_down(capacity(40_000, 4_096), "/nowhere")
@@ -570,13 +597,17 @@ mod tests {
 
     #[test]
     fn a_venue_whose_tapes_no_crew_could_make_is_turned_down() {
-        assert!(is_turned_down(Capacity { traders: 400_000, makers: 120, peak: 500 }, "too many words at once"));
+        assert!(is_turned_down(
+            Capacity { traders: 400_000, makers: 120, peak: 500, panel: None },
+            "too many words at once"
+        ));
     }
 
     #[test]
     fn a_venue_whose_tapes_no_node_could_fetch_is_turned_down() {
-        let is_too_large =
-            |traders, makers, peak| is_turned_down(Capacity { traders, makers, peak }, "cannot send more than 255");
+        let is_too_large = |traders, makers, peak| {
+            is_turned_down(Capacity { traders, makers, peak, panel: None }, "cannot send more than 255")
+        };
         assert!(is_too_large(320_000, 1_000, 1_556) && is_too_large(800_000, 120, 500));
         for (traders, makers, peak) in [(40_000, 120, 1_556), (160_000, 480, 500)] {
             check_sizes(&market(traders, makers, peak), None).unwrap();

@@ -206,6 +206,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         name,
         symbols,
         limits,
+        panels: _,
         ladder,
         shape,
         terms,
@@ -267,7 +268,14 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
     if !added.is_empty() {
         changes.add("symbols", Effect::Harmless, format!("it adds {}", added.join(", ")));
     }
-    changes.count("bands", format!("{:?}", old_limits.bands), format!("{:?}", limits.bands), false);
+    changes.count("bands", format!("{:?}", old_limits.usual_bands), format!("{:?}", limits.usual_bands), false);
+    changes.compare("own_bands", &old_limits.own_bands, &limits.own_bands);
+    changes.count(
+        "capacity.panel",
+        old_limits.panel.unwrap_or(old_shape.makers),
+        limits.panel.unwrap_or(shape.makers),
+        false,
+    );
     let steps = ladder.steps.iter().copied().take(old_ladder.steps.len()).collect();
     changes.compare("ladder", old_ladder, &qm_market::Ladder { steps, ..ladder.clone() });
     changes.count("capacity.traders", old_shape.traders, shape.traders, false);

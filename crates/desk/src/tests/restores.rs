@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn a_backups_balances_are_not_given_until_the_slots_before_the_start_have_been_read() {
     let mut rig = rig();
-    let balances = qm_market::Balances { cash: 500, lots: Default::default() };
+    let balances = qm_market::Balances { cash: 500, ..Default::default() };
     rig.line.tally = qm_client::Tally::new(&rig.line.listing.limits, Some(&balances));
     rig.idles(9..10);
     let mut rig = rig.crash(20);

@@ -226,14 +226,15 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
     if staging.archive.is_some() {
         terms.keep_proofs_slots = TRIAL_PROOF_MS.div_ceil(staging.slot_ms);
     }
-    let limits = workload.limits;
-    let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
+    let limits = &workload.limits;
+    let shape = Shape::for_limits(traders, makers, limits, peak)?;
     Ok(Blueprint {
         pacing: Default::default(),
-        limits,
+        limits: limits.clone(),
+        panels: workload.panels.clone(),
         ladder: workload.ladder.clone(),
         shape,
-        proof: Params::secure(&Matching::new(shape, limits, workload.ladder.clone())?.circuit()),
+        proof: Params::secure(&Matching::new(shape, limits.clone(), workload.ladder.clone())?.circuit()),
         terms: Terms {
             opening_stock_slots: stock,
             stock_slots: stock,

@@ -43,6 +43,7 @@ impl Workload {
         let ladder = Ladder::usual(size.assets);
         let cues = (0..CYCLE_SLOTS).map(|slot| cue(size, &ladder, slot, &mut rng)).collect();
         Self {
+            panels: Default::default(),
             limits,
             ladder,
             traders: rich(size.traders + own_traders),

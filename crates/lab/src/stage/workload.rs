@@ -1,13 +1,13 @@
 //! What the simulated parties hold and do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_home::folder::read_text;
 use qm_market::{Asset, BANDS, BOOKS_PER_ASSET, Balances, Book, Holding, Ladder, Limits, Lots, MakerId, Order, Price};
-use qm_market::{Quote, Side, Slot, TraderId};
+use qm_market::{Panels, Quote, Side, Slot, TraderId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -32,6 +32,8 @@ pub struct Cue {
 pub struct Workload {
     /// The assets and bands.
     pub limits: Limits,
+    /// Who may quote each asset, if the limits have panels.
+    pub panels: Panels,
     /// The spreads at which makers quote.
     pub ladder: Ladder,
     /// Each trader's opening balances.
@@ -55,14 +57,19 @@ struct VenueFile {
     assets: u8,
     slots: u32,
     bands: [Lots; BANDS],
+    #[serde(default)]
+    own_bands: BTreeMap<Asset, [Lots; BANDS]>,
+    /// By asset.
+    panels: Option<Vec<BTreeSet<MakerId>>>,
     ladder: LadderFile,
 }
 
-/// Every asset has the same steps.
 #[derive(Deserialize)]
 struct LadderFile {
     rungs: Vec<i32>,
     steps: [u32; BANDS],
+    #[serde(default)]
+    own_steps: BTreeMap<Asset, [u32; BANDS]>,
     most_fills: u8,
 }
 
@@ -70,10 +77,13 @@ impl Workload {
     /// Reads a folder in the format of `docs/replay.md`.
     pub fn read(folder: &Path) -> Result<Self> {
         let venue: VenueFile = serde_json::from_str(&read_text(&folder.join("venue.json"))?).context("venue.json")?;
-        let LadderFile { rungs, steps, most_fills } = venue.ladder;
+        let LadderFile { rungs, steps, own_steps, most_fills } = venue.ladder;
+        let steps = (0..venue.assets).map(|asset| own_steps.get(&Asset(asset)).copied().unwrap_or(steps)).collect();
+        let panel = venue.panels.iter().flatten().map(|panel| panel.len().clamp(1, u16::MAX.into()) as u16).max();
         let mut workload = Self {
-            limits: Limits { assets: venue.assets, bands: venue.bands },
-            ladder: Ladder { rungs, steps: vec![steps; venue.assets.into()], most_fills },
+            limits: Limits { assets: venue.assets, usual_bands: venue.bands, own_bands: venue.own_bands, panel },
+            panels: Panels((0..=u8::MAX).map(Asset).zip(venue.panels.into_iter().flatten()).collect()),
+            ladder: Ladder { rungs, steps, most_fills },
             traders: vec![Balances::default(); venue.traders as usize],
             own_traders: 0,
             own_makers: 0,
@@ -82,6 +92,7 @@ impl Workload {
             faults: Vec::new(),
         };
         workload.limits.validate().context("venue.json")?;
+        workload.panels.check(&workload.limits, venue.makers).context("venue.json")?;
         workload.ladder.validate(&workload.limits).context("venue.json")?;
         ensure!(venue.traders > 0 && venue.makers > 0 && venue.slots > 0, "venue.json: a count is zero");
         read_rows(folder, "funds.csv", "party,id,asset,amount", |row| workload.fund(row))?;
@@ -134,6 +145,7 @@ impl Workload {
         ensure!(usize::from(maker.0) < self.makers.len(), "there is no maker {maker}");
         ensure!(band < BANDS, "there is no band {band}");
         let book = Book { asset: self.listed(asset)?, side, band: band as u8 };
+        ensure!(self.panels.admits(&self.limits, asset, maker), "maker {maker} is not on the panel of asset {asset}");
         let quote = self.ladder.quote_at_spread(book, spread, fills);
         ensure!(fills <= self.ladder.most_fills, "a quote takes at most {} fills", self.ladder.most_fills);
         ensure!(

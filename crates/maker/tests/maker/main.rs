@@ -409,7 +409,7 @@ fn caps_hold_in_every_window_however_late_the_reports_are() {
                 rig.call(|quoter, line, now| quoter.stream(line, now, &rules("[8, 4", "[8, 8")));
             }
             rig.play(slot, 10_000);
-            let (packet, limits) = (rig.packet(slot), rig.line.listing.limits);
+            let (packet, limits) = (rig.packet(slot), rig.line.listing.limits.clone());
             let lots = |book: Book| {
                 f64::from(u32::from(packet[book.index()].fills) * limits.sizes(book).1.0) * greed[book.side.index()]
             };

@@ -33,27 +33,29 @@ pub struct Inheritance {
     pub depth: Option<Depth>,
 }
 
-/// The sizes of a ladder.
+/// The sizes of a book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Depth {
-    /// How many rungs it has.
+    /// How many rungs its ladder has.
     pub rungs: u16,
     /// The most orders that one quote takes.
     pub most_fills: u8,
+    /// The most makers on a panel, if there are panels.
+    pub panel: Option<u16>,
 }
 
 impl Depth {
-    /// A ladder's.
-    pub fn of(ladder: &Ladder) -> Self {
-        Self { rungs: ladder.rungs.len() as u16, most_fills: ladder.most_fills }
+    /// A venue's.
+    pub fn of(limits: &Limits, ladder: &Ladder) -> Self {
+        Self { rungs: ladder.rungs.len() as u16, most_fills: ladder.most_fills, panel: limits.panel }
     }
 }
 
 impl Inheritance {
     /// A state of this format.
     pub fn of(matching: &Matching, seating: Seating) -> Self {
-        let depth = Some(Depth::of(&matching.ladder));
+        let depth = Some(Depth::of(&matching.limits, &matching.ladder));
         Self { shape: matching.shape, assets: matching.limits.assets, seating, has_mask_products: true, depth }
     }
 
@@ -107,10 +109,14 @@ impl Inheritance {
     /// A market whose states are laid out as this one is, as far as this one goes. Its prices are not the predecessor's.
     fn market(&self) -> Result<Matching, ShapeError> {
         let (limits, usual) = (Limits { assets: self.assets, ..Limits::default() }, Ladder::usual(self.assets));
-        let Some(Depth { rungs, most_fills }) = self.depth else {
+        let Some(Depth { rungs, most_fills, panel }) = self.depth else {
             return Matching::new(Shape { stretch: 4, ..self.shape }, limits, usual);
         };
-        Matching::new(self.shape, limits, Ladder { rungs: (0..rungs.into()).collect(), most_fills, ..usual })
+        Matching::new(
+            self.shape,
+            Limits { panel, ..limits },
+            Ladder { rungs: (0..rungs.into()).collect(), most_fills, ..usual },
+        )
     }
 
     /// That market, if the state has pending fills.

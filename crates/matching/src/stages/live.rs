@@ -9,62 +9,74 @@
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
 use qm_circuit::gadgets::Split;
-use qm_circuit::maps::Matrix;
+use qm_circuit::maps::{Diagonal, Matrix};
 use qm_market::{BANDS, LOTS_BOUND, Side};
 use qm_primitives::Word;
 
 use super::cash::{Amount, ENOUGH, POINTS, passes, three_limbs};
+use super::panels::{self, Places};
 use super::transfers::Transfers;
 use crate::sealed::{Input, Inputs};
 use crate::{Matching, Sealed};
 
-/// From the state's makers and `fills[place in the lottery, asset, side, band]` to early `[place, holding]`, cash first.
-/// For a packet that is out of bounds it means nothing.
+/// From the state's makers and `fills[place, asset, side, band]` to the verdicts on the lots, as `[place, asset]`, and on the
+/// cash, as `[draw]`. They are not early. For a packet that is out of bounds they mean nothing.
 pub fn covered<'b>(
     matching: &Matching,
     makers: &Secret<'b>,
     transfers: &Transfers<'b>,
     fills: &Secret<'b>,
-) -> Secret<'b> {
+) -> [Secret<'b>; 2] {
     makers.builder().stage("live quotes");
-    let (count, assets, moved) = (matching.makers(), matching.assets(), transfers.points.size());
-    let needs = needs(matching, fills);
-    let before = (makers.map(makers.shape(), Input::MakersByDraw.rows(0, assets + 3)) - needs).shared();
-    let after = &before + transfers.amounts.map(makers.shape(), Input::SpareWrites.entries());
+    let (count, tests, moved) = (matching.makers(), matching.panel() * matching.assets(), transfers.points.size());
+    let ([lots, cash], [lots_needed, cash_needed]) = (panels::balances(matching, makers), needs(matching, fills));
+    let before = [(lots - lots_needed).reshape(&[tests]), (cash - cash_needed).reshape(&[3 * count])];
+    let before = Secret::concat(0, &before).shared();
+    let after = (&before + transfers.amounts.map(before.shape(), Input::SpareWrites.entries())).shared();
 
-    let [has_lots] = Split::new(after.slice(1, 0..assets)).reaches([0], 0..LOTS_BOUND.ilog2() as usize + 2);
-    let limbs = [after.slice(1, assets..assets + 3), before.map(&[moved, 3], Input::SpareReads.entries())];
-    let [units, middle, high] = [0, 1, 2].map(|limb| Secret::concat(0, &limbs).at(1, limb));
+    let [has_lots] = Split::new(after.slice(0, 0..tests)).reaches([0], 0..LOTS_BOUND.ilog2() as usize + 2);
+    let cash = after.slice(0, tests..after.size()).reshape(&[count, 3]);
+    let limbs = Secret::concat(0, &[cash, before.map(&[moved, 3], Input::SpareReads.entries())]);
+    let [units, middle, high] = [0, 1, 2].map(|limb| limbs.at(1, limb));
     let points = Amount { units: Split::new(units), middle: Split::new(middle) }.points(&high);
     let has_cash = passes(&points.slice(0, 0..count), POINTS, |points| points >= ENOUGH);
     let both = &transfers.points * POINTS + points.slice(0, count..count + moved);
     let is_left = passes(&both, POINTS * POINTS, |both| both / POINTS < ENOUGH && both % POINTS >= ENOUGH);
-    let live = Secret::concat(1, &[has_cash.repeat(1, 1), has_lots]);
-    (is_left.map(live.shape(), Input::RefusedWrites.entries()) + live).wire()
+    let live = is_left.map(&[tests + count], Input::RefusedWrites.entries()) + Secret::concat(0, &[has_lots, has_cash]);
+    let live = live.shared();
+    [live.slice(0, 0..tests).reshape(&fills.shape()[..2]), live.slice(0, tests..tests + count)]
 }
 
-/// `[place in the lottery, account + 1]`: the worst case of these fills. Not early.
-pub fn needs<'b>(matching: &Matching, fills: &Secret<'b>) -> Secret<'b> {
-    let lots = fills.at(2, Side::Buy as usize).weigh(2, |band| matching.limits.bands[band].0.into());
+/// The worst case of these fills, as `[place, asset]` and `[draw, limb]`. Not early.
+pub fn needs<'b>(matching: &Matching, fills: &Secret<'b>) -> [Secret<'b>; 2] {
+    let [asks, bids] = Side::BOTH.map(|side| fills.at(2, side as usize));
     let worst = Matrix { matrix: Input::Needs as usize, inner: matching.assets() * BANDS, cols: 3 };
-    Secret::concat(1, &[lots, fills.at(2, Side::Sell as usize).map(&[matching.makers(), 3], worst)]).shared()
+    let lots = asks.map(asks.shape(), Diagonal::Public(Input::Tops as usize)).sum(2);
+    [lots, panels::by_draw(matching, &bids).map(&[matching.makers(), 3], worst)]
 }
 
-/// `places` has each maker's place in the lottery.
-pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &mut Inputs) {
-    for book in matching.limits.books().filter(|book| book.side == Side::Sell) {
+pub fn publish(matching: &Matching, sealed: &Sealed, places: &Places, inputs: &mut Inputs) {
+    for book in matching.limits.books() {
         let worst = matching.ladder.worst_fill(&matching.limits, book, sealed.references);
-        inputs.extend(Input::Needs, three_limbs(worst).map(Word::from_i64));
+        match book.side {
+            Side::Buy => inputs.extend(Input::Tops, [Word::from_u64(worst)]),
+            Side::Sell => inputs.extend(Input::Needs, three_limbs(worst).map(Word::from_i64)),
+        }
     }
-    let assets = matching.assets();
+    let (assets, tests) = (matching.assets(), matching.panel() * matching.assets());
     for (maker, column, limb) in matching.layout().makers_limbs(&sealed.tested()) {
-        let word = places[maker] * (assets + 3) + column;
+        let (word, verdict) = match (column.checked_sub(assets), places.draws[maker]) {
+            (Some(of_cash), draw) => (tests + 3 * draw + of_cash, tests + draw),
+            (None, _) => {
+                let Some(place) = places.of(maker, column) else { continue };
+                (place * assets + column, place * assets + column)
+            }
+        };
         inputs.entry(Input::SpareReads, limb, word, 1);
         inputs.entry(Input::SpareWrites, word, limb, 1);
         // Every holding has a high limb.
         if limb % 3 == 2 {
-            let holding = if column < assets { column + 1 } else { 0 };
-            inputs.entry(Input::RefusedWrites, places[maker] * (assets + 1) + holding, limb / 3, 1);
+            inputs.entry(Input::RefusedWrites, verdict, limb / 3, 1);
         }
     }
 }

@@ -8,12 +8,14 @@
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
 use qm_circuit::gadgets::Split;
-use qm_market::{BANDS, BOOKS_PER_ASSET, Book, Lots, PRICE_BOUND};
+use qm_circuit::maps::Matrix;
+use qm_market::{BANDS, BOOKS_PER_ASSET, Lots, PRICE_BOUND};
 use qm_primitives::Word;
 
 use super::bits_of;
 use super::lanes::{Lanes, deal, long_digit};
 use crate::packet::{BOOK_AT, SIZE_AT};
+use crate::sealed::{Input, Inputs};
 use crate::{Matching, PACKET_WORDS};
 
 /// An order is put to this many tests, apart from those of its funds.
@@ -59,9 +61,9 @@ pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) 
 
     // A book that is not listed leaves its bits in the size, which is then in no band.
     builder.stage("validity");
-    let [least, most] = [0, 1].map(|end| {
-        late_kind.weigh(1, |kind| <[Lots; 2]>::from(matching.limits.sizes(Book::from_index(kind)))[end].0.into())
-    });
+    let sizes = Matrix { matrix: Input::Sizes as usize, inner: books, cols: 2 };
+    let sizes = late_book.map(&[matching.shape.lanes(), 2], sizes).shared();
+    let [least, most] = [0, 1].map(|end| sizes.at(1, end));
     // Two words that are below 2^30 cannot add up to the band's width by way of p.
     let [is_within] = Split::new(Secret::stack(0, &[&late_size - least, most - &late_size])).reaches([0], 0..31);
     let is_read = Split::new(doubled.value() - late_reach.weigh(1, |reach| 2 * reach as i64)).at_most(0);
@@ -92,4 +94,10 @@ fn kinds_of<'b>(book: &Secret<'b>) -> Secret<'b> {
 pub fn sells<'b>(kind: &Secret<'b>) -> Secret<'b> {
     let last = kind.shape().len() - 1;
     kind.slice(last, BANDS..BOOKS_PER_ASSET).sum(last).shared()
+}
+
+/// The smallest and the largest size in each book.
+pub fn publish(matching: &Matching, inputs: &mut Inputs) {
+    let sizes = matching.limits.books().flat_map(|book| <[Lots; 2]>::from(matching.limits.sizes(book)));
+    inputs.extend(Input::Sizes, sizes.map(|lots| Word::new(lots.0)));
 }

@@ -9,7 +9,7 @@
 
 use qm_circuit::{Builder, Secret};
 
-use crate::{Matching, Shape};
+use crate::Matching;
 
 /// The most layers in a pass.
 const LAYERS: usize = 3;
@@ -17,16 +17,19 @@ const LAYERS: usize = 3;
 const PASSES: usize = 3;
 const SPARE_LAYERS: usize = 2;
 
-impl Shape {
+impl Matching {
     /// The makers' turns. The spare ones have nobody.
     pub fn turns(&self) -> usize {
-        usize::from(self.makers).next_power_of_two().max(2)
+        self.panel().next_power_of_two().max(2)
     }
 
     /// The passes that give each book its order, and the layers in each.
     pub fn passes(&self) -> (usize, usize) {
         let bits = self.turns().ilog2() as usize;
-        (if self.key_bits == 0 { 0 } else { (bits + SPARE_LAYERS).div_ceil(LAYERS).max(PASSES) }, bits.min(LAYERS))
+        (
+            if self.shape.key_bits == 0 { 0 } else { (bits + SPARE_LAYERS).div_ceil(LAYERS).max(PASSES) },
+            bits.min(LAYERS),
+        )
     }
 }
 
@@ -36,8 +39,8 @@ pub struct Shuffle<'b>(Vec<Secret<'b>>);
 impl<'b> Shuffle<'b> {
     /// Each pass's bits are `[layer, swap, book, hand]`.
     pub fn draw(matching: &Matching, builder: &'b Builder) -> Self {
-        let ((passes, layers), books) = (matching.shape.passes(), matching.limits.book_count());
-        let (hand, hands) = (1 << layers, matching.shape.turns() >> layers);
+        let ((passes, layers), books) = (matching.passes(), matching.limits.book_count());
+        let (hand, hands) = (1 << layers, matching.turns() >> layers);
         let pass =
             |_| matrices(&builder.bits(&[layers, hand / 2, books * hands])).reshape(&[books, hands, hand - 1, hand]);
         Self((0..passes).map(pass).collect())

@@ -51,21 +51,25 @@ impl Codes {
 impl Matching {
     /// How counts of a book's tickets are packed.
     pub(crate) fn packed_starts(&self) -> Packed {
-        Packed { bits: bits_of(self.makers() * usize::from(self.ladder.most_fills)) }
+        Packed { bits: bits_of(self.panel() * usize::from(self.ladder.most_fills)) }
     }
 }
 
-/// `order` is `[place in the lottery, turn]`.
+/// `order` is `[place, turn]`.
 pub fn count<'b>(matching: &Matching, quotes: &Quotes<'b>, order: &Secret<'b>) -> Tickets<'b> {
-    let (builder, books, turns) = (order.builder(), matching.limits.book_count(), matching.shape.turns());
+    let (builder, books, turns) = (order.builder(), matching.limits.book_count(), matching.turns());
     builder.stage("book order");
     // An unsound packet gets no turn, so every digit that follows is in bounds. The rungs need not wait for the fills.
-    let (order, shuffle) = (quotes.sound.times_each(order).wire(), Shuffle::draw(matching, builder));
-    let numbers = Matrix { matrix: Input::MakersByDraw as usize, inner: matching.makers(), cols: 1 };
-    let names = order.transpose().map(&[turns], numbers).wire().repeat(0, books).repeat(0, 1);
-    let rungs = quotes.rungs.reshape(&[2 * books, matching.makers()]).matmul(&order).wire();
-    let rest = shuffle.apply(&Secret::concat(0, &[rungs.reshape(&[2, books, turns]), names]).permute(&[1, 2, 0]));
-    let fills = shuffle.apply(&quotes.fills.matmul(&order).wire().reshape(&[books, turns, 1])).at(2, 0).shared();
+    let (panels, places, own_books) = (matching.panels(), matching.panel(), books / matching.panels());
+    let numbers = Matrix { matrix: Input::Names as usize, inner: places, cols: panels };
+    let names = order.transpose().map(&[turns, panels], numbers).wire().transpose().repeat(1, own_books).repeat(1, 1);
+    let order = quotes.sound.transpose().times_each(&order.repeat(0, panels)).wire();
+    let rungs = quotes.rungs.reshape(&[panels, 2 * own_books, places]).matmul(&order).wire();
+    let rest = Secret::concat(1, &[rungs.reshape(&[panels, 2, own_books, turns]), names]).permute(&[0, 2, 3, 1]);
+    let shuffle = Shuffle::draw(matching, builder);
+    let rest = shuffle.apply(&rest.reshape(&[books, turns, 3]));
+    let fills = quotes.fills.reshape(&[panels, own_books, places]).matmul(&order).wire();
+    let fills = shuffle.apply(&fills.reshape(&[books, turns, 1])).at(2, 0).shared();
     let [high, low, names] = [0, 1, 2].map(|word| rest.at(2, word).shared());
 
     builder.stage("histogram");
@@ -78,7 +82,7 @@ pub fn count<'b>(matching: &Matching, quotes: &Quotes<'b>, order: &Secret<'b>) -
 fn by_bench<'b>(matching: &Matching, highs: &Secret<'b>, weighted: &Secret<'b>, names: &Secret<'b>) -> Tickets<'b> {
     let (books, benches, bench) = (matching.limits.book_count(), matching.benches(), matching.bench());
     let (rungs, stretch, codes) = (matching.rungs(), matching.stretch(), Codes::of(matching));
-    let seated = |words: &Secret<'b>| words.pad(1, 0, benches * bench - matching.shape.turns());
+    let seated = |words: &Secret<'b>| words.pad(1, 0, benches * bench - matching.turns());
     let by_bench = |words: &Secret<'b>| seated(words).reshape(&[books, benches, bench, words.shape()[2]]);
 
     let (right, by_low) = (by_bench(highs).shared(), by_bench(&by_value(weighted)));

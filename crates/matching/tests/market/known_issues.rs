@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::for_peak;
-use crate::scene::{Scene, opening_state};
+use crate::scene::{Scene, first_panels, opening_state};
 
 const REFERENCE: Price = Price(1_000_000);
 pub const BUY: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(1), limit: Price(1_100_000) };
@@ -31,6 +31,7 @@ pub fn books_won(
     let prices = matching.price_list(&references);
     let scene = Scene {
         set_aside: Vec::new(),
+        panels: first_panels(matching),
         slot: Slot(0),
         references,
         present,

@@ -90,7 +90,7 @@ impl After {
         let shape =
             Shape { traders: 250, makers: 12, block: 16, blocks: 4, groups: 4, stretch: 2, benches: 3, ..CROWDED };
         let ladder = Ladder { rungs: (-3..9).collect(), most_fills: 3, ..Ladder::usual(3) };
-        self.matching = Matching::new(shape, Limits { assets: 3, bands: [1, 2, 3, 4].map(Lots) }, ladder).unwrap();
+        self.matching = Matching::new(shape, Limits::with_bands(3, [1, 2, 3, 4].map(Lots)), ladder).unwrap();
         self.accounts.traders.resize(250, Balances::default());
         self.accounts.makers.resize(12, Balances::default());
         Self { seating: Seating::opening(&shape), ..self }

@@ -46,7 +46,7 @@ fn successor(old: Market, assets: u8, has_mask_products: bool) -> Market {
         assets: old.matching.limits().assets,
         seating: old.seating,
         has_mask_products,
-        depth: Some(Depth::of(old.matching.ladder())),
+        depth: Some(Depth::of(old.matching.limits(), old.matching.ladder())),
     };
     let circuit = Arc::new(matching.first_circuit(&inheritance));
     let mut world = World::new(Dealer::new(1, matching.parties()), circuit, old.world.params);

@@ -7,6 +7,7 @@
 mod clearing;
 mod known_mistakes;
 mod market_rules;
+mod panels;
 mod quotes;
 
 use std::collections::BTreeMap;
@@ -35,7 +36,7 @@ const SECOND: usize = 1;
 const RUNG_AT_100: u8 = 4;
 
 fn market() -> Matching {
-    let limits = Limits { assets: 1, bands: [10, 50, 100, LARGEST].map(Lots) };
+    let limits = Limits::with_bands(1, [10, 50, 100, LARGEST].map(Lots));
     let ladder = Ladder { rungs: vec![-39, -29, -19, -9, 0, 9, 19, 29], steps: vec![[1_000; BANDS]], most_fills: 2 };
     Matching::new(Shape::for_peak(4, 2, 1, 4).unwrap(), limits, ladder).unwrap()
 }
@@ -104,8 +105,18 @@ impl Facts {
         let references = &ReferencePrices::from_iter([Some(self.reference)]);
         let Self { present, quoting, transfers, .. } = self;
         let (check_seed, lottery) = (self.check_seed, self.lottery);
-        let sealed =
-            Sealed { slot, references, present, quoting, check_seed, transfers, set_aside: &[], lottery, parent };
+        let sealed = Sealed {
+            slot,
+            references,
+            panels: Panels::NONE,
+            present,
+            quoting,
+            check_seed,
+            transfers,
+            set_aside: &[],
+            lottery,
+            parent,
+        };
         market().public_inputs(&sealed).unwrap()
     }
 
