@@ -5,7 +5,7 @@ use std::ptr::{self, null_mut};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
-use rangemap::RangeSet;
+use crate::free::Free;
 
 /// Blocks start and end on multiples of this.
 pub(crate) const UNIT_BYTES: usize = 4096;
@@ -25,8 +25,7 @@ pub(crate) struct Arena {
 
 #[derive(Default)]
 struct Pages {
-    /// This tree's own blocks are small, so they never come from an arena.
-    free: RangeSet<usize>,
+    free: Free,
     /// The end of what may be written to, and its length.
     usable: usize,
     grown: usize,
@@ -51,7 +50,8 @@ impl Arena {
         if self.start.load(Relaxed) == 0 {
             let start = set_aside()?;
             self.start.store(start, Relaxed);
-            let free = RangeSet::from_iter(Some(start..start + ARENA_BYTES));
+            let mut free = Free::default();
+            free.insert(start..start + ARENA_BYTES);
             *pages = Pages { free, usable: start, grown: 0, reach: start, warm: start };
         }
         Some(self.start.load(Relaxed))
@@ -83,7 +83,7 @@ impl Arena {
     pub fn take(&self, bytes: usize) -> Option<*mut u8> {
         let mut pages = self.lock();
         self.open(&mut pages)?;
-        let block = pointer(pages.free.iter().find(|free| free.len() >= bytes)?.start);
+        let block = pointer(pages.free.lowest(bytes)?);
         pages.claim(span(block, bytes)).then_some(block)
     }
 

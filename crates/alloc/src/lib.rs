@@ -16,6 +16,7 @@
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
 mod arena;
+mod free;
 mod yielding;
 
 use std::alloc::{GlobalAlloc, Layout, System};
