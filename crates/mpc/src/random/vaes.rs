@@ -149,22 +149,13 @@ fn sum_long(keys: &[RoundKeys], weights: &[Weight], first_block: usize, out: &mu
         for position in &mut positions {
             (*position, next) = (cast(next), next + step);
         }
-        for (keys, weight) in keys.iter().zip(weights) {
-            let mut states = positions;
-            for state in &mut states {
-                *state ^= keys[0];
-            }
-            for &key in &keys[1..ROUNDS] {
-                for state in &mut states {
-                    *state = cast(round(cast(*state), cast(key)));
-                }
-            }
-            for (state, sums) in states.into_iter().zip(&mut sums) {
-                let words = cast::<_, U32s>(last_round(cast(state), cast(keys[ROUNDS]))) & U32s::splat(MODULUS);
-                most = most.max(words);
-                weight.accumulate(sums, words);
-            }
+        // The cipher has only half of the processor's units. So each of its rounds has one vector of the last source's
+        // draws to add beside it.
+        let mut draws = encrypt(&keys[0], &positions, |_| ());
+        for (keys, weight) in keys[1..].iter().zip(weights) {
+            draws = encrypt(keys, &positions, |at| add(*weight, draws[at], &mut sums[at], &mut most));
         }
+        (0..VECTORS).for_each(|at| add(weights[keys.len() - 1], draws[at], &mut sums[at], &mut most));
         let (whole, rest) = out.as_chunks_mut();
         for (out, &sums) in whole.iter_mut().zip(&sums) {
             *out = reduce(sums);
@@ -174,6 +165,35 @@ fn sum_long(keys: &[RoundKeys], weights: &[Weight], first_block: usize, out: &mu
         }
     }
     !most.as_array().contains(&MODULUS)
+}
+
+/// Calls `meanwhile` with each number below [`VECTORS`].
+#[cfg_attr(not(target_feature = "avx512f"), rite(v3_crypto))]
+#[cfg_attr(target_feature = "avx512f", rite(v4x))]
+fn encrypt(keys: &RoundKeys, positions: &[U32s; VECTORS], mut meanwhile: impl FnMut(usize)) -> [U32s; VECTORS] {
+    let mut states = *positions;
+    for state in &mut states {
+        *state ^= keys[0];
+    }
+    for (at, &key) in keys[1..=VECTORS].iter().enumerate() {
+        for state in &mut states {
+            *state = cast(round(cast(*state), cast(key)));
+        }
+        meanwhile(at);
+    }
+    const { assert!(VECTORS + 2 == ROUNDS) };
+    for state in &mut states {
+        *state = cast(last_round(round(cast(*state), cast(keys[ROUNDS - 1])), cast(keys[ROUNDS])));
+    }
+    states
+}
+
+/// Raises `most` to the greatest of the draws' low 31 bits.
+#[inline(always)]
+fn add(weight: Weight, draws: U32s, sums: &mut [U64s; 2], most: &mut U32s) {
+    let words = draws & U32s::splat(MODULUS);
+    *most = (*most).max(words);
+    weight.accumulate(sums, words);
 }
 
 /// Each block of a vector has a key of its own.
@@ -209,9 +229,7 @@ fn sum_short(count: usize, stream: impl Fn(usize) -> (u128, u128, i32), out: &mu
         for ((key, states), weights) in keys.into_iter().zip(states).zip(weights) {
             let (key, weight) = (next_key(key, ROUND_CONSTANTS[ROUNDS - 1]), Weight::by_block(weights));
             for (state, sums) in states.into_iter().zip(&mut sums) {
-                let words = cast::<_, U32s>(last_round(cast(state), cast(key))) & U32s::splat(MODULUS);
-                most = most.max(words);
-                weight.accumulate(sums, words);
+                add(weight, cast(last_round(cast(state), cast(key))), sums, &mut most);
             }
         }
     }
