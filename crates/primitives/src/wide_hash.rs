@@ -82,38 +82,70 @@ pub fn compress(
     let rest = [IV[0], IV[1], IV[2], IV[3], counter, 0, bytes as u32, flags | KEYED];
     let mut state = array::from_fn(|i| if i < 8 { chaining[i] } else { U32s::splat(rest[i - 8]) });
     let mut message = array::from_fn(|i| U32s::from(block[i]));
+    let rotate = Rotations::new();
     // Seven rounds. The compiler would not unroll a loop this long.
-    round(&mut state, &mut message);
-    round(&mut state, &mut message);
-    round(&mut state, &mut message);
-    round(&mut state, &mut message);
-    round(&mut state, &mut message);
-    round(&mut state, &mut message);
-    round(&mut state, &mut message);
+    round(&mut state, &mut message, &rotate);
+    round(&mut state, &mut message, &rotate);
+    round(&mut state, &mut message, &rotate);
+    round(&mut state, &mut message, &rotate);
+    round(&mut state, &mut message, &rotate);
+    round(&mut state, &mut message, &rotate);
+    round(&mut state, &mut message, &rotate);
     array::from_fn(|i| state[i] ^ state[i + 8])
 }
 
 #[inline(always)]
-fn round(state: &mut [U32s; 16], message: &mut [U32s; BLOCK_WORDS]) {
-    mix(state, [0, 4, 8, 12], [message[0], message[1]]);
-    mix(state, [1, 5, 9, 13], [message[2], message[3]]);
-    mix(state, [2, 6, 10, 14], [message[4], message[5]]);
-    mix(state, [3, 7, 11, 15], [message[6], message[7]]);
-    mix(state, [0, 5, 10, 15], [message[8], message[9]]);
-    mix(state, [1, 6, 11, 12], [message[10], message[11]]);
-    mix(state, [2, 7, 8, 13], [message[12], message[13]]);
-    mix(state, [3, 4, 9, 14], [message[14], message[15]]);
+fn round(state: &mut [U32s; 16], message: &mut [U32s; BLOCK_WORDS], rotate: &Rotations) {
+    mix(state, [0, 4, 8, 12], [message[0], message[1]], rotate);
+    mix(state, [1, 5, 9, 13], [message[2], message[3]], rotate);
+    mix(state, [2, 6, 10, 14], [message[4], message[5]], rotate);
+    mix(state, [3, 7, 11, 15], [message[6], message[7]], rotate);
+    mix(state, [0, 5, 10, 15], [message[8], message[9]], rotate);
+    mix(state, [1, 6, 11, 12], [message[10], message[11]], rotate);
+    mix(state, [2, 7, 8, 13], [message[12], message[13]], rotate);
+    mix(state, [3, 4, 9, 14], [message[14], message[15]], rotate);
     *message = array::from_fn(|i| message[PERMUTATION[i]]);
 }
 
 #[inline(always)]
-fn mix(state: &mut [U32s; 16], [a, b, c, d]: [usize; 4], words: [U32s; 2]) {
-    let rotate = |word: U32s, bits: u32| word >> bits | word << (32 - bits);
+fn mix(state: &mut [U32s; 16], [a, b, c, d]: [usize; 4], words: [U32s; 2], rotate: &Rotations) {
     for (word, [first, second]) in [(words[0], [16, 12]), (words[1], [8, 7])] {
         state[a] += state[b] + word;
-        state[d] = rotate(state[d] ^ state[a], first);
+        state[d] = rotate.right(state[d] ^ state[a], first);
         state[c] += state[d];
-        state[b] = rotate(state[b] ^ state[c], second);
+        state[b] = rotate.right(state[b] ^ state[c], second);
+    }
+}
+
+/// With AVX2 a rotation by whole bytes is one shuffle. If the compiler can see its pattern, it makes that two.
+struct Rotations(#[cfg(all(target_feature = "avx2", not(target_feature = "avx512f")))] &'static [[u8; 32]; 2]);
+
+impl Rotations {
+    #[inline(always)]
+    fn new() -> Self {
+        Self(
+            #[cfg(all(target_feature = "avx2", not(target_feature = "avx512f")))]
+            std::hint::black_box(
+                &const {
+                    let (mut patterns, mut at) = ([[0; 32]; 2], 0);
+                    while at < 64 {
+                        patterns[at / 32][at % 32] = ((at & 12) + (at + 1 + at / 32) % 4) as u8;
+                        at += 1;
+                    }
+                    patterns
+                },
+            ),
+        )
+    }
+
+    #[inline(always)]
+    fn right(&self, word: U32s, bits: u32) -> U32s {
+        #[cfg(all(target_feature = "avx2", not(target_feature = "avx512f")))]
+        if bits == 8 || bits == 16 {
+            let (word, pattern) = (word.to_array().into(), self.0[bits as usize / 8 - 1].into());
+            return <[u32; LANES]>::from(safe_arch::shuffle_av_i8z_half_m256i(word, pattern)).into();
+        }
+        word >> bits | word << (32 - bits)
     }
 }
 

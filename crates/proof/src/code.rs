@@ -11,7 +11,8 @@ use std::sync::OnceLock;
 
 use p3_field::extension::{Complex, ComplexExtendable};
 use p3_field::{PackedValue, PrimeCharacteristicRing};
-use qm_circuit::lanes::{weight, weighted_sums};
+use qm_circuit::kernel::add_scaled;
+use qm_circuit::lanes::{Ready, sums_of_products, weight};
 use qm_primitives::Word;
 
 use crate::vector::{Lanes, dot};
@@ -95,11 +96,13 @@ impl Code {
     /// Prepares to ask for some columns of many rows.
     pub fn queries(&self, columns: &[usize]) -> Queries {
         let query = |(place, &column): (usize, &usize)| {
-            let mut basis = vec![Word::ONE];
+            let mut basis = Word::zero_vec(LAST_WORDS.min(1 << self.functions.len()));
+            basis[0] = Word::ONE;
             for (bit, values) in self.functions.iter().enumerate().take(LAST_WORDS.ilog2() as usize) {
                 let value = values[column >> (bit + 1)];
                 let value = if column >> bit & 1 == 0 { value } else { -value };
-                (0..basis.len()).for_each(|index| basis.push(basis[index] * value));
+                let (lower, upper) = basis[..2 << bit].split_at_mut(1 << bit);
+                add_scaled(value, lower, upper);
             }
             Query { column, place, basis }
         };
@@ -149,12 +152,17 @@ impl Code {
     }
 
     fn spread_runs<const RUNS: usize>(&self, row: &[Word], values: &mut [Lanes]) {
-        let (run, high) = (self.run(), &self.high[..RUNS]);
-        let parts: [_; RUNS] = array::from_fn(|i| &row[i * run..][..run]);
-        for (at, value) in values[..run].iter_mut().enumerate() {
-            let mut words = [weight(Word::ZERO); RUNS];
-            words.iter_mut().zip(parts).for_each(|(word, part)| *word = weight(part[at]));
-            [*value] = weighted_sums([&words], |i| high[i]);
+        /// So many words of each run are made weights at once.
+        const BATCH: usize = 64;
+        let (run, mut words) = (self.run(), [[weight(Word::ZERO); BATCH]; RUNS]);
+        let high: [_; RUNS] = array::from_fn(|i| Ready::of(self.high[i]));
+        for (start, values) in (0..).step_by(BATCH).zip(values[..run].chunks_mut(BATCH)) {
+            for (words, part) in words.iter_mut().zip(row.chunks_exact(run)) {
+                words.iter_mut().zip(&part[start..]).for_each(|(out, &word)| *out = weight(word));
+            }
+            for (at, value) in values.iter_mut().enumerate().take(BATCH) {
+                [*value] = sums_of_products(RUNS, |_, i| Ready::splat(words[i][at]), |i| high[i]);
+            }
         }
     }
 
@@ -165,10 +173,25 @@ impl Code {
             self.transform(low, 2 * stretch);
             return self.transform(high, 2 * stretch + 1);
         }
+        if let Ok(values) = <&mut [Lanes; SHORT]>::try_from(&mut *values) {
+            self.layer::<64>(values, stretch);
+            self.layer::<32>(values, stretch);
+            self.layer::<16>(values, stretch);
+            self.layer::<8>(values, stretch);
+            self.layer::<4>(values, stretch);
+            return self.layer::<2>(values, stretch);
+        }
         for bit in (0..values.len().ilog2() as usize).rev() {
             let twiddles = &self.twiddles[bit][stretch * (values.len() >> (bit + 1))..];
             values.chunks_exact_mut(2 << bit).zip(twiddles).for_each(|(pair, &twiddle)| butterflies(pair, twiddle));
         }
+    }
+
+    /// Splits each stretch of `LEN` values. With that number known, the loops cost next to nothing.
+    #[inline(always)]
+    fn layer<const LEN: usize>(&self, values: &mut [Lanes; SHORT], stretch: usize) {
+        let twiddles = &self.twiddles[LEN.ilog2() as usize - 1][stretch * (SHORT / LEN)..][..SHORT / LEN];
+        values.as_chunks_mut::<LEN>().0.iter_mut().zip(twiddles).for_each(|(pair, &it)| butterflies(pair, it));
     }
 
     /// Turns the coefficients for one stretch into those for each of its halves.

@@ -142,7 +142,7 @@ impl Block {
             || (Shares::zeros(params.row()), Encoded::zero(params, true)),
             |(coefficients, room), row| {
                 self.read_row(params, row, coefficients);
-                code.columns(coefficients, &wanted, &mut room.values)
+                code.columns(coefficients, &wanted, room.values())
             },
         );
         let rows: Vec<_> = rows.collect();
@@ -164,13 +164,13 @@ impl Block {
         for first in (0..height.max(1)).step_by(BLOCK_WORDS) {
             let rows = rooms.par_iter_mut().zip(first..height).with_min_len(rows_a_task(params));
             encoded.par_extend(rows.map(|(coefficients, row)| {
-                let mut out = Encoded::zero(params, shape.secret);
+                let mut out = Encoded::of_row(params, shape.secret, row);
                 if let Some(word) = row.checked_sub(shape.rows()) {
                     let salts = |at| Lanes::from_fn(|lane| self.salt(lane * code.run() + at)[word]);
-                    out.values.iter_mut().enumerate().for_each(|(at, value)| *value = salts(at));
+                    out.values().iter_mut().enumerate().for_each(|(at, value)| *value = salts(at));
                 } else {
                     self.read_row(params, row, coefficients);
-                    code.encode(coefficients, &mut out.values);
+                    code.encode(coefficients, out.values());
                 }
                 out
             }));
@@ -233,8 +233,12 @@ impl Commitment {
         let Some(rows) = self.encoded.get(..self.block.shape(params).rows()) else {
             return self.block.columns(params, queries);
         };
-        let places = queries.iter().map(|&query| Code::of_length(params.columns()).place(query));
-        places.flat_map(|at| rows.iter().map(move |row| row.words()[at])).collect()
+        let places = Vec::from_iter(queries.iter().map(|&query| Code::of_length(params.columns()).place(query)));
+        let mut columns = Word::zero_vec(places.len() * rows.len());
+        for (row, words) in rows.iter().map(Encoded::words).enumerate() {
+            places.iter().enumerate().for_each(|(query, &at)| columns[query * rows.len() + row] = words[at]);
+        }
+        columns.into()
     }
 
     /// The paths to `queries`, which say nothing about any column.
@@ -325,30 +329,42 @@ impl Paths {
 pub fn evaluate(params: &Params, row: View, queries: &[usize]) -> Vec<Ext> {
     let (code, mut room) = (Code::of_length(params.columns()), Encoded::zero(params, false));
     let wanted = code.queries(queries);
-    let planes = row.0.map(|plane| code.columns(plane, &wanted, &mut room.values));
+    let planes = row.0.map(|plane| code.columns(plane, &wanted, room.values()));
     (0..queries.len()).map(|i| element(|c| planes[c][i])).collect()
 }
 
 /// One encoded row.
 struct Encoded {
-    values: Vec<Lanes>,
+    /// The values, after `skipped` others.
+    room: Vec<Lanes>,
+    skipped: usize,
     secret: bool,
 }
 
 impl Encoded {
     fn zero(params: &Params, secret: bool) -> Self {
-        Self { values: Lanes::zero_vec(params.columns() / Lanes::WIDTH), secret }
+        Self::of_row(params, secret, 0)
+    }
+
+    /// Rows that are hashed together start at different lines of a page, or they would all need one set of the cache.
+    fn of_row(params: &Params, secret: bool, row: usize) -> Self {
+        let skipped = row % BLOCK_WORDS * 4 * LINE_WORDS / Lanes::WIDTH * usize::from(params.columns() >= 1 << 14);
+        Self { room: Lanes::zero_vec(skipped + params.columns() / Lanes::WIDTH), skipped, secret }
+    }
+
+    fn values(&mut self) -> &mut [Lanes] {
+        &mut self.room[self.skipped..]
     }
 
     fn words(&self) -> &[Word] {
-        Lanes::unpack_slice(&self.values)
+        Lanes::unpack_slice(&self.room[self.skipped..])
     }
 }
 
 impl Drop for Encoded {
     fn drop(&mut self) {
         if self.secret {
-            wipe(&mut self.values);
+            wipe(self.values());
         }
     }
 }

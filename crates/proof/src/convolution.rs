@@ -27,24 +27,44 @@ type Diagonals = [Word; 2 * CROSSED - 1];
 /// One step of each of the sums of lists, below the modulus.
 type Points = [U32s; POINTS * VECTORS];
 
-/// For each of `right`, and then each of `left`: `out[i + CROSSED - 1 - j] = sum(<left[i], right[j]>)`.
-pub fn convolve(left: &[Lists], right: &[Lists]) -> Vec<Diagonals> {
-    let (Some(first), false) = (left.first(), right.is_empty()) else { return Vec::new() };
-    let mut points = vec![[U32s::ZERO; _]; left.len() + 1];
-    let mut sums = vec![[U64s::ZERO; POINTS]; left.len() * right.len()];
-    let (of_right, of_left) = points.split_at_mut(1);
-    for start in (0..first[0].len()).step_by(STEP) {
-        left.iter().zip(&mut *of_left).for_each(|(lists, points)| evaluate(lists, start, points));
-        for (lists, sums) in right.iter().zip(sums.chunks_exact_mut(left.len())) {
-            evaluate(&array::from_fn(|j| lists[CROSSED - 1 - j]), start, &mut of_right[0]);
-            add_products(of_left, &of_right[0], sums);
-        }
+/// The inner products at each point, so far, of one pair of planes.
+#[derive(Clone)]
+pub struct Sums([U64s; POINTS]);
+
+impl Sums {
+    pub const ZERO: Self = Self([U64s::ZERO; POINTS]);
+
+    /// `out[i + CROSSED - 1 - j] = sum(<left[i], right[j]>)`.
+    pub fn diagonals(&self) -> Diagonals {
+        interpolate(&self.0.map(|sum| Word::from_u64(fold(sum).reduce_add())))
     }
-    let out = sums.iter().map(|sums| interpolate(&sums.map(|sum| Word::from_u64(fold(sum).reduce_add())))).collect();
+}
+
+impl Drop for Sums {
+    fn drop(&mut self) {
+        self.0.fill(U64s::ZERO);
+        zeroize::optimization_barrier(&self.0);
+    }
+}
+
+/// Adds the products of each of `left` and each of `right` to the sums at `place(i, j)`.
+pub fn convolve(left: &[Lists], right: &[Lists], sums: &mut [Sums], place: impl Fn(usize, usize) -> usize) {
+    let (Some(first), false) = (left.first(), right.is_empty()) else { return };
+    let reversed = right.iter().map(|lists| array::from_fn(|j| lists[CROSSED - 1 - j]));
+    let lists = Vec::from_iter(left.iter().copied().chain(reversed));
+    // Each plane of the side that has fewer is split into halves once, for all of the other's.
+    let (mut points, is_left_fewer) = (vec![[U32s::ZERO; _]; lists.len()], left.len() < right.len());
+    let [few, many] = if is_left_fewer { [left, right] } else { [right, left] }.map(<[_]>::len);
+    let place = |at: usize| if is_left_fewer { place(at / many, at % many) } else { place(at % many, at / many) };
+    let places = Vec::from_iter((0..few * many).map(place));
+    for start in (0..first[0].len()).step_by(STEP) {
+        lists.iter().zip(&mut points).for_each(|(lists, points)| evaluate(lists, start, points));
+        let (left, right) = points.split_at(left.len());
+        let (few, others) = if is_left_fewer { (left, right) } else { (right, left) };
+        few.iter().zip(places.chunks_exact(many)).for_each(|(one, places)| add_products(others, one, sums, places));
+    }
     points.as_flattened_mut().fill(U32s::ZERO);
-    sums.as_flattened_mut().fill(U64s::ZERO);
-    zeroize::optimization_barrier(&(points.as_slice(), sums.as_slice()));
-    out
+    zeroize::optimization_barrier(points.as_slice());
 }
 
 /// Each of a point's three digits takes the low half of the lists, the sum of the halves, or the high half.
@@ -78,7 +98,7 @@ fn evaluate(lists: &Lists, start: usize, points: &mut Points) {
 
 /// Adds each point's products to its sum, for each of `left`.
 #[inline(never)]
-fn add_products(left: &[Points], right: &Points, sums: &mut [[U64s; POINTS]]) {
+fn add_products(left: &[Points], right: &Points, sums: &mut [Sums], places: &[usize]) {
     /// A point's even words and then its odd ones, in 64-bit lanes.
     #[inline(always)]
     fn halves(points: &Points, point: usize) -> [[U64s; VECTORS]; 2] {
@@ -91,7 +111,8 @@ fn add_products(left: &[Points], right: &Points, sums: &mut [[U64s; POINTS]]) {
     }
     for point in 0..POINTS {
         let right = halves(right, point);
-        for (left, sums) in left.iter().zip(&mut *sums) {
+        for (left, &place) in left.iter().zip(places) {
+            let sums = &mut sums[place].0;
             let mut sum = sums[point];
             for (left, right) in halves(left, point).iter().zip(&right) {
                 left.iter().zip(right).for_each(|(&a, &b)| sum += a * b);

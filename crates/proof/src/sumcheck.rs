@@ -16,7 +16,7 @@ use qm_mpc::Shares;
 use qm_primitives::Word;
 use rayon::prelude::*;
 
-use crate::convolution::{CROSSED, STEP, convolve};
+use crate::convolution::{CROSSED, STEP, Sums, convolve};
 use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, add_combination, basis, par_chunks};
 
 /// The most tiles that one round folds into one.
@@ -47,34 +47,44 @@ pub fn message_len(arity: usize) -> usize {
 pub fn cross_terms(arity: usize, left: &[View], right: &[View]) -> Vec<Ext> {
     let width = left.iter().map(|tile| tile.len()).max().unwrap_or(0);
     let stripes = width.div_ceil(STRIPE);
-    let zero = || vec![Ext::ZERO; message_len(arity)];
+    // A side has this many planes at most, and each pair of planes has its sums.
+    let planes = arity.div_ceil(CROSSED) * DEGREE;
     let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(STRIPE.div_ceil(width.max(1)));
-    let sums = work.fold(zero, |mut terms, task| {
+    let add_stripe = |(mut sums, mut used): (Vec<Sums>, Vec<bool>), task: usize| {
         let (group, start) = (task / stripes * arity, task % stripes * STRIPE);
         let len = STRIPE.min(width - start).next_multiple_of(STEP);
         let [left, right] =
             [left, right].map(|tiles| Planes::of(tiles.iter().skip(group).take(arity), start..start + len));
         let lists = [&left, &right].map(|planes| Vec::from_iter(planes.iter().map(|planes| planes.lists(len))));
-        let pairs = right.iter().flat_map(|right| left.iter().map(move |left| (left, right)));
-        for ((left, right), sums) in pairs.zip(convolve(&lists[0], &lists[1])) {
-            let weight = basis(left.coordinate) * basis(right.coordinate);
+        let place = |i: usize, j: usize| left[i].number * planes + right[j].number;
+        (0..left.len()).for_each(|i| (0..right.len()).for_each(|j| used[place(i, j)] = true));
+        convolve(&lists[0], &lists[1], &mut sums, place);
+        (sums, used)
+    };
+    let zero = || vec![Ext::ZERO; message_len(arity)];
+    let message = |(sums, used): (Vec<Sums>, Vec<bool>)| {
+        let mut terms = zero();
+        for (place, sums) in sums.iter().enumerate().filter(|&(place, _)| used[place]) {
+            let (left, right) = (place / planes, place % planes);
+            let weight = basis(left % DEGREE) * basis(right % DEGREE);
             // Entry `k` has the products of tile `i` of the left and `j` of the right, where `i - j = k + 1 - CROSSED`.
-            for (k, sum) in sums.into_iter().enumerate() {
-                let (i, j) = (left.first + k, right.first + CROSSED - 1);
+            for (k, sum) in sums.diagonals().into_iter().enumerate() {
+                let (i, j) = (left / DEGREE * CROSSED + k, right / DEGREE * CROSSED + CROSSED - 1);
                 if i != j && i.abs_diff(j) < arity {
                     terms[arity - 1 + i - j - usize::from(i > j)] += weight * sum;
                 }
             }
         }
         terms
-    });
-    sums.reduce(zero, |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())
+    };
+    let sums = work.fold(|| (vec![Sums::ZERO; planes * planes], vec![false; planes * planes]), add_stripe);
+    sums.map(message).reduce(zero, |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())
 }
 
 /// One coordinate of one stripe of [`CROSSED`] tiles.
 struct Planes<'a> {
-    first: usize,
-    coordinate: usize,
+    /// Each [`CROSSED`] tiles of a group have the next [`DEGREE`] numbers, in the order of the coordinates.
+    number: usize,
     /// Each tile's words, and if they end within the stripe, a copy that is filled up with zeros.
     words: [(&'a [Word], Shares); CROSSED],
 }
@@ -99,7 +109,8 @@ impl<'a> Planes<'a> {
                     },
                 )
             });
-            words.iter().any(|(words, _)| !words.is_empty()).then_some(Self { first, coordinate, words })
+            let number = first / CROSSED * DEGREE + coordinate;
+            words.iter().any(|(words, _)| !words.is_empty()).then_some(Self { number, words })
         };
         let all = (0..tiles.len()).step_by(CROSSED).flat_map(|first| (0..DEGREE).map(move |c| (first, c)));
         all.filter_map(planes).collect()

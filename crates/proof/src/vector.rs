@@ -382,7 +382,7 @@ pub fn multiplier<P: PackedField>([a, b, c, d]: [P; DEGREE]) -> [[P; DEGREE]; DE
 
 /// The coordinates of the products of `x` with the elements that have this [`multiplier`].
 #[inline(always)]
-pub fn times<P: PackedField>(x: &[P; DEGREE], [p, q, r, s]: &[[P; DEGREE]; DEGREE]) -> [P; DEGREE] {
+fn times<P: PackedField>(x: &[P; DEGREE], [p, q, r, s]: &[[P; DEGREE]; DEGREE]) -> [P; DEGREE] {
     [P::dot_product(x, p), P::dot_product(x, q), P::dot_product(x, r), P::dot_product(x, s)]
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use p3_field::PackedValue;
 use qm_circuit::kernel::{Dims, add_matmul, add_row_sums};
-use qm_circuit::lanes::{add_vector, padded_vector};
+use qm_circuit::lanes::{Ready, add_vector, padded_vector, sums_of_products, weight};
 use qm_circuit::{Gate, Product, TensorId};
 use qm_mpc::Shares;
 use qm_primitives::vectors::prefetch;
@@ -18,9 +18,7 @@ use rayon::prelude::*;
 use super::adjoint::Adjoint;
 use super::{RuleWeights, has_common_rows};
 use crate::vector::{DEGREE, Ext, Lanes, STRIPE, Terms, Vector, View, ViewMut};
-use crate::vector::{
-    add, add_combination, add_products, element, multiples, multiplier, par_chunks, times, update_plane,
-};
+use crate::vector::{add, add_combination, add_products, element, multiples, multiplier, par_chunks, update_plane};
 
 /// The longest rows that [`add_narrow_rows`] takes.
 const NARROW: usize = 4 * Lanes::WIDTH;
@@ -48,7 +46,7 @@ pub struct GateWeights<'a> {
     rows: Outer<'a>,
     /// `rows`, written out.
     u: OnceCell<Arc<Vector>>,
-    v: Vector,
+    v: Arc<Vector>,
     /// The seed of `u`, if gates have it in common. A tape's is not its slot's.
     common: Option<Digest>,
 }
@@ -158,7 +156,7 @@ impl<'a> GateWeights<'a> {
             let weights = weights.scaled(self.v.view().get(0));
             adjoint.on(product.right).into_iter().for_each(|out| add_outers(out, &[&weights]));
         } else if adjoint.matters(product.right) {
-            adjoint.spread(product.right, weights.spread_over(self.v.clone(), || weights.write_out().into()));
+            adjoint.spread(product.right, weights.spread_over(Vector::clone(&self.v), || weights.write_out().into()));
         }
     }
 }
@@ -318,10 +316,10 @@ fn add_narrow_rows(out: ViewMut, spreads: &[Spread]) {
             for col in (0..cols).step_by(Lanes::WIDTH) {
                 // Lanes past the end of the row add zero to the next.
                 let words = |plane: usize| padded_vector(&c.0[plane][batch * cols + col..(batch + 1) * cols]);
-                let multiplier = multiplier([words(0), words(1), words(2), words(3)]);
+                let multiplier = multiplier([words(0), words(1), words(2), words(3)]).map(|row| row.map(Ready::of));
                 for row in first.max(batch * rows)..end.min((batch + 1) * rows) {
-                    let word = |plane: usize| Lanes::from(a.0[plane][row]);
-                    let product = times(&[word(0), word(1), word(2), word(3)], &multiplier);
+                    let word = |plane: usize| Ready::splat(weight(a.0[plane][row]));
+                    let product = sums_of_products::<DEGREE>(DEGREE, |i, k| multiplier[i][k], word);
                     for (out, words) in out.iter_mut().zip(&product) {
                         prefetch(out, (row - first + 8) * cols + col);
                         add_vector(words, &mut out[(row - first) * cols + col..]);

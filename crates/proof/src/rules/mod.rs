@@ -20,7 +20,10 @@ mod slot;
 mod tape;
 mod wires;
 
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use matrix::Outer;
 use p3_field::PrimeCharacteristicRing;
@@ -53,15 +56,23 @@ pub struct Functional {
 }
 
 /// The random weights of the rules. Each is a product of at most three challenges, and no two are the same product.
-#[derive(Hash)]
 pub struct RuleWeights {
     seed: Digest,
     within_tile: Vector,
+    /// Each gate's `v`, once it has been needed. Some are long, and each is needed several times.
+    columns: Mutex<BTreeMap<TensorId, Arc<Vector>>>,
+}
+
+impl Hash for RuleWeights {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let Self { seed, within_tile, columns: _ } = self;
+        (seed, within_tile).hash(state);
+    }
 }
 
 impl RuleWeights {
     pub fn new(seed: Digest, tile: usize) -> Self {
-        Self { seed, within_tile: expand(&seed, tile).into_iter().collect() }
+        Self { seed, within_tile: expand(&seed, tile).into_iter().collect(), columns: Mutex::default() }
     }
 
     /// A weight for each of a tensor's first `len` rules.
@@ -85,9 +96,14 @@ impl RuleWeights {
 
     /// `v`: a weight for each of a gate's columns. If its rows have weights of their own then the first is one, so that
     /// a gate with one column needs no work.
-    fn columns(&self, id: TensorId, gate: &Gate) -> Vector {
+    fn columns(&self, id: TensorId, gate: &Gate) -> Arc<Vector> {
+        let known = || self.columns.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(columns) = known().get(&id) {
+            return columns.clone();
+        }
         let one = (!has_common_rows(gate)).then_some(Ext::ONE);
-        one.into_iter().chain(self.expand("columns", id, gate.cols)).take(gate.cols).collect()
+        let columns = one.into_iter().chain(self.expand("columns", id, gate.cols)).take(gate.cols).collect();
+        known().entry(id).or_insert(Arc::new(columns)).clone()
     }
 
     fn outer(&self, purpose: &str, tensor: TensorId, len: usize) -> Outer<'_> {
