@@ -34,7 +34,9 @@ fn the_version_gives_the_commit_and_the_width_of_the_vectors() {
     let (commit, vectors) = details.split_once(", ").unwrap();
     let is_a_hash = commit.len() >= 8 && commit[..8].bytes().all(|digit| digit.is_ascii_hexdigit());
     assert!(is_a_hash || commit == "unknown", "{version}");
-    assert_eq!(vectors == "512-bit vectors)\n", cfg!(target_feature = "avx512f"), "{version}");
+    let widest =
+        if cfg!(target_feature = "avx512ifma") { "512-bit vectors with IFMA)\n" } else { "512-bit vectors)\n" };
+    assert_eq!(vectors == widest, cfg!(target_feature = "avx512f"), "{version}");
 }
 
 #[test]
