@@ -11,7 +11,7 @@ use qm_alloc::Reusing;
 use qm_protocol::Venue;
 use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
-/// The bytes for each word of a run and its tape: for runs, and for about seven background jobs.
+/// The bytes for each word of a second's runs and their tapes: for runs, and for about seven background jobs.
 const BYTES_A_WORD: [usize; 2] = [40, 280];
 /// Less than this is had quickly enough when it is needed.
 const LEAST_BYTES: usize = 2 << 30;
@@ -42,14 +42,18 @@ fn choose_bound(least: u64, memory_gb: Option<u32>, total: u64, nodes: u64) -> R
 /// Starts to take the slack, and returns at once.
 pub fn take_memory(venue: &Venue) {
     let cost = venue.circuit().cost();
-    if let Some((&allocator, bytes)) =
-        ALLOCATOR.get().zip(bytes_to_take(cost.run_words + cost.tape_words, || machine().spare))
-    {
+    let words = words_a_second(cost.run_words + cost.tape_words, venue.genesis.terms.slot_ms);
+    if let Some((&allocator, bytes)) = ALLOCATOR.get().zip(bytes_to_take(words, || machine().spare)) {
         for _ in 0..THREADS {
             // Without them the node is only slower.
             let _ = std::thread::Builder::new().name("slack".into()).spawn(move || allocator.keep_warm(bytes));
         }
     }
+}
+
+/// A job waits for its peers as long in short slots, so more jobs are open at once. Long slots still need room for a burst.
+fn words_a_second(words_a_slot: usize, slot_ms: u32) -> usize {
+    words_a_slot * 1000 / slot_ms.clamp(300, 1000) as usize
 }
 
 /// It leaves half of the `room`, as a node that would fit while the venue is healthy must not be killed for its slack.
@@ -83,6 +87,7 @@ mod tests {
         assert_eq!(mb(1_000_000, 32_000), None);
         assert_eq!(mb(15_000_000, 32_000), Some([600, 4200]));
         assert_eq!(mb(15_000_000, 4000), Some([250, 1750]));
+        assert_eq!([2000, 1000, 500, 50].map(|slot_ms| words_a_second(600, slot_ms)), [600, 600, 1200, 2000]);
         assert!(machine().spare > 1 << 20);
     }
 
