@@ -136,7 +136,7 @@ impl Ledger {
 
     /// The same, under any scheduler.
     pub(crate) fn apply_with(&mut self, block: &Block, scheduler: impl FnOnce(&mut Self)) -> Applied {
-        let work_done = |ledger: &Self| (ledger.state.safety.jobs_opened(), ledger.hidden_state().slot);
+        let work_done = |it: &Self| (it.state.safety.jobs_opened(), it.booking().is_some(), it.hidden_state().slot);
         let (work_before, digest) = (work_done(self), block.digest());
         let sets_back = block.sets_back() && block.time < self.time();
         if sets_back {

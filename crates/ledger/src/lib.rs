@@ -43,10 +43,11 @@ pub use queries::ScarceState;
 pub use registry::{Ceremony, Consenters, EpochRecord, Instructed, LeftKeys, PairKey, SettledTransfer};
 pub use rejection::Rejection;
 pub use safety::{
-    Attempt, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots, Proposal,
-    ProvedResult, Reserve, RunInputs, ScarceProof, Signers, SlotRecord, StockItem, StockLevel, UnauditedState,
+    Attempt, Booking, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots,
+    Proposal, ProvedResult, Reserve, RunInputs, ScarceProof, Signers, SlotRecord, StockItem, StockLevel,
+    UnauditedState,
 };
 pub use scheduling::{AMPLE_ROOM, LEAST_ROOM};
 
 /// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
-pub const RULES_LABEL: &str = "quillmark ledger rules 10";
+pub const RULES_LABEL: &str = "quillmark ledger rules 11";

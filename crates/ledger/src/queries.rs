@@ -303,6 +303,16 @@ impl Ledger {
         self.state.safety.chain()
     }
 
+    /// The attempt that follows the chain, if it is booked.
+    pub fn booking(&self) -> Option<&crate::Booking> {
+        self.state.safety.booking()
+    }
+
+    /// What draws the lottery of a slot that is kept, or that is not yet sealed.
+    pub fn lottery_of(&self, slot: Slot) -> qm_mpc::Purpose {
+        self.state.safety.lottery_of(slot)
+    }
+
     /// Checks a result that need not have enough votes yet, and says how many it needs.
     pub fn check_vote(&self, result: &SlotResult) -> Result<usize, Rejection> {
         self.state.safety.check_vote(self.cx(), result)

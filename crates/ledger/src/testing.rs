@@ -428,7 +428,7 @@ impl Stage {
                 .zip(masks.masks())
                 .for_each(|(word, &mask)| *word = mask + Word::new(self.covered.into()));
         }
-        let (outcomes, (drawn, lottery)) = (outcomes.into(), revealed(Purpose::Lottery(slot.0)));
+        let (outcomes, (drawn, lottery)) = (outcomes.into(), revealed(attempt.lottery));
         let claim = Claim {
             epoch,
             slot,

@@ -154,7 +154,8 @@ fn runs_in_use(ledger: &Ledger) -> (BTreeSet<JobId>, BTreeSet<JobId>) {
     let failed = ledger.failed_jobs().filter(|failed| failed.work.attempt.is_some());
     // A report that a job was spoilt may come after its end, and an inquiry with it.
     let open_to_inquiry = failed.filter(|failed| failed.inquiries_left > 0 || failed.is_unsearched());
-    let attempts = Vec::from_iter(unproved.chain(open_to_inquiry.filter_map(|failed| failed.work.attempt.as_ref())));
+    let attempts = unproved.chain(open_to_inquiry.filter_map(|failed| failed.work.attempt.as_ref())).map(|it| &**it);
+    let attempts = Vec::from_iter(attempts.chain(ledger.booking().map(|booking| &booking.attempt)));
     let parents = attempts.iter().map(|attempt| &attempt.parent).chain([ledger.hidden_state()]);
     (attempts.iter().map(|attempt| attempt.tape).collect(), parents.filter_map(|it| Some(it.tape?.1)).collect())
 }

@@ -5,6 +5,7 @@
 //! [`Claim`], which becomes the [`SlotResult`]. A [`Certificate`] carries the [`Verdict`] to the trader.
 
 mod admission;
+mod agreement;
 mod archive;
 mod auditing;
 mod block;
@@ -48,6 +49,7 @@ mod viewing;
 mod vouchers;
 
 pub use admission::*;
+pub use agreement::*;
 pub use archive::*;
 pub use auditing::*;
 pub use block::*;

@@ -66,6 +66,8 @@ pub enum Message {
     Transit(u32),
     /// From a node or a validator to the nodes, every few seconds while it is [short of room](crate::Room::Short).
     NoRoom,
+    /// Between nodes, from their receipts until the seal.
+    Agreeing(Slot, crate::Agreeing),
 }
 
 /// A node's request for the keys that it was dealt.
@@ -167,7 +169,7 @@ impl Message {
             Self::Packets(batch) => Some((batch.slot, batch.packets.len() + batch.quotes.len())),
             Self::Receipt(full) => Some((full.receipt.body.slot, 1)),
             Self::BareReceipt(receipt) => Some((receipt.body.slot, 1)),
-            Self::Body(slot, _) => Some((*slot, 1)),
+            Self::Body(slot, _) | Self::Agreeing(slot, _) => Some((*slot, 1)),
             Self::Lottery(slot, _) | Self::Work(slot, _) | Self::Release(slot, _) | Self::Proof(slot, _) => {
                 Some((*slot, 1))
             }

@@ -86,14 +86,15 @@ fn trade(stage: &mut Stage) {
     transfer(stage, maker, lots, 5, Direction::Deposit, &[]);
     transfer(stage, trader, Holding::Cash, 70, Direction::Withdrawal, &[]);
     transfer(stage, trader, Holding::Cash, 70, Direction::Withdrawal, &[keyring.trader(0)]);
+    // This waits a slot behind the last. The deposit comes when that slot is booked, and waits for the one after.
+    transfer(stage, trader, Holding::Cash, 2000, Direction::Withdrawal, &[keyring.trader(0)]);
     stage.slots(1);
     stage.block([stage.countersignatures(), stage.countersignatures()].concat());
     stage.covered = false;
-    transfer(stage, trader, Holding::Cash, 2000, Direction::Withdrawal, &[keyring.trader(0)]);
+    transfer(stage, trader, lots, 1, Direction::Deposit, &[]);
     stage.slots(1);
     // Too few traders send, with a transfer waiting and then with none.
     (stage.covered, stage.senders) = (true, 1);
-    transfer(stage, trader, lots, 1, Direction::Deposit, &[]);
     stage.slots(2);
     stage.senders = 6;
     for floor in [1, 3] {

@@ -101,7 +101,8 @@ impl Costs {
         load.chores =
             vec![("tape", ms(self.expansion_ms)), ("pads", ms(self.expansion_ms / 5)), ("disk", ms(self.disk_ms))];
         let run_rounds = ledger.venue().circuit().rounds as u32;
-        for job in ledger.jobs().map(|work| &work.job) {
+        let booked = ledger.booking().map(|booking| booking.attempt.as_job());
+        for job in ledger.jobs().map(|work| &work.job).chain(&booked) {
             let is_sheet = |item| ledger.stock_item(item).is_some_and(|item| item.is_sheet());
             let (cost_ms, rounds) = match job.task {
                 Task::Run(slot) => (self.slow_run.filter(|it| it.0 == slot).map_or(self.run_ms, |it| it.1), run_rounds),

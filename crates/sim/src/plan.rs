@@ -88,6 +88,10 @@ pub struct Plan {
     // plan's situation does not arise without it. See journal/the-lead.md.
     /// Whether clients send half a slot ahead, whatever the faults.
     pub fixed_leads: bool,
+    // Keeps a fault that is aimed at a run after its seal on target. Off by default, as real runs start early. Turn it on to
+    // test the path that a missing packet or a late node forces. See journal/starting-before-the-seal.md.
+    /// Whether every run waits for its seal.
+    pub by_seals: bool,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
     pub openings: u8,
     // Its gain is that the real program can check a run's evidence. Off by default for its cost. Neither was measured.
@@ -217,6 +221,7 @@ impl Plan {
             keys: true,
             client_secrets: false,
             fixed_leads: false,
+            by_seals: false,
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,
@@ -232,6 +237,12 @@ impl Plan {
     pub fn with(mut self, ms: Range<u64>, roles: impl IntoIterator<Item = Role>, harm: Harm) -> Self {
         self.faults.extend(roles.into_iter().map(|role| Fault { ms: ms.clone(), role, harm }));
         self
+    }
+
+    /// The plan with no early start.
+    #[must_use]
+    pub fn by_seals(self) -> Self {
+        Self { by_seals: true, ..self }
     }
 
     /// A mix of faults, drawn from `seed`. At most two nodes are corrupt or lose their disks, and at most one

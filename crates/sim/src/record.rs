@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
-use qm_ledger::{Applied, Attempt, Ledger, Rejection, SlotRecord};
+use qm_ledger::{Applied, Attempt, Booking, Ledger, Rejection, SlotRecord};
 use qm_market::{Account, Balances, MakerId, Order, Quote, Slot, TraderId};
 use qm_mpc::{JobId, Kind};
 use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Time};
@@ -43,6 +43,8 @@ pub struct Record {
     pub slots: BTreeMap<Slot, SlotRecord>,
     /// Every attempt, whatever became of it.
     pub attempts: BTreeMap<JobId, Arc<Attempt>>,
+    /// Every booking, by its job, as it was made.
+    pub bookings: BTreeMap<JobId, Attempt>,
     /// Every job, whatever became of it.
     pub jobs: BTreeMap<JobId, JobHistory>,
     /// What else a timeline tells of the ledger.
@@ -167,6 +169,7 @@ impl Record {
             salvages: BTreeSet::new(),
             slots: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            bookings: BTreeMap::new(),
             levels: Vec::new(),
             usable: Vec::new(),
             unstocked: BTreeSet::new(),
@@ -214,6 +217,9 @@ impl Record {
         self.slots.extend(self.ledger.slots().map(|record| (record.slot, record.clone())));
         self.salvages.extend(self.ledger.failed_jobs().filter(|it| it.awaits_salvage()).map(|it| it.work.job.id));
         self.attempts.extend(self.ledger.chain().map(|(_, attempt)| (attempt.job, attempt.clone())));
+        if let Some(Booking { attempt, .. }) = self.ledger.booking() {
+            self.bookings.entry(attempt.job).or_insert_with(|| attempt.clone());
+        }
         self.verdicts.extend(header.verdicts().map(|(slot, verdict)| (slot, verdict.clone())));
         for bulletin in header.bulletins {
             self.news.extend(news(&bulletin).map(|news| (header.time, news)));

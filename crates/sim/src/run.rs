@@ -115,6 +115,7 @@ impl Run {
         let redraw = std::env::var("REDRAW").map_or(0, |text| text.parse::<u64>().expect("REDRAW is a number"));
         let mut world = World::new(plan.seed ^ redraw.reverse_bits(), start, plan.weather);
         world.set_proof_travel(Duration::from_millis(plan.proof_travel_ms.unwrap_or(0)));
+        world.by_seals = plan.by_seals;
         if plan.tapped {
             world.tap();
         }
@@ -388,6 +389,7 @@ impl Run {
     fn brief_adversaries(&mut self) {
         let mut loot = self.cast.loot.lock().unwrap_or_else(PoisonError::into_inner);
         loot.jobs.extend(self.record.ledger.jobs().map(|work| (work.job.id, work.job.clone())));
+        loot.jobs.extend(self.record.ledger.booking().map(|it| (it.attempt.job, it.attempt.as_job())));
         loot.spares.clone_from(&self.record.spares);
         self.record.lies.append(&mut loot.lies);
     }

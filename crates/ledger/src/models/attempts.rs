@@ -30,6 +30,8 @@ struct World {
     ledger: Ledger,
     faults: u8,
     attempts: BTreeMap<JobId, Arc<Attempt>>,
+    /// The tape of each booking, whether or not it was kept.
+    booked: BTreeMap<JobId, JobId>,
     /// Each verdict, and for a result the attempt that it settles, and whether that was proved by then.
     verdicts: Vec<(Slot, Option<(JobId, bool)>)>,
     told_too_soon: bool,
@@ -111,7 +113,7 @@ impl Attempts {
     }
 }
 
-fn result_of(attempt: &Attempt) -> SlotResult {
+pub(super) fn result_of(attempt: &Attempt) -> SlotResult {
     let (epoch, slot, parent, state) = (attempt.epoch, attempt.slot, attempt.parent.digest, state_of(attempt.job));
     let (outcomes, lottery) = (Digest::default(), Digest::of("modelled lottery", &slot));
     let claim = Claim { epoch, slot, attempt: attempt.job, parent, state, outcomes, lottery, rounds: Vec::new() };
@@ -130,6 +132,7 @@ impl World {
     fn observe(&mut self) {
         let opened = self.ledger.jobs().filter_map(|work| work.attempt.clone());
         self.attempts.extend(opened.map(|attempt| (attempt.job, attempt)));
+        self.booked.extend(self.ledger.booking().map(|it| (it.attempt.job, it.attempt.tape)));
         for bulletin in std::mem::take(&mut self.ledger.bulletins) {
             if let Bulletin::Proved { slot, .. } = bulletin {
                 self.told_too_soon |= self.verdicts.iter().all(|&(decided, _)| decided != slot);
@@ -147,7 +150,7 @@ impl World {
     fn identity(&self) -> Vec<u8> {
         let state = &self.ledger.state;
         let moving = (state.height, state.time, &state.safety, &state.scheduler);
-        encode(&(moving, self.faults, &self.attempts, &self.verdicts, self.told_too_soon))
+        encode(&(moving, self.faults, &self.attempts, &self.booked, &self.verdicts, self.told_too_soon))
     }
 }
 
@@ -160,6 +163,7 @@ impl Model for Attempts {
             ledger: self.stage.ledger.clone(),
             faults: 0,
             attempts: BTreeMap::new(),
+            booked: BTreeMap::new(),
             verdicts: Vec::new(),
             told_too_soon: false,
         }]
@@ -205,6 +209,14 @@ impl Model for Attempts {
         vec![
             Property::always("a tape serves one attempt", |_, world: &World| {
                 world.attempts.values().map(|it| it.tape).collect::<BTreeSet<_>>().len() == world.attempts.len()
+            }),
+            Property::always("a booked tape serves that booking or none", |_, world: &World| {
+                let mut pairs =
+                    world.booked.iter().flat_map(|booked| world.attempts.values().map(move |it| (booked, it)));
+                pairs.all(|((&job, &tape), it)| (it.job == job) == (it.tape == tape))
+            }),
+            Property::sometimes("a booking is settled", |_, world: &World| {
+                world.settled().any(|(it, _)| world.booked.contains_key(&it.job))
             }),
             Property::always(
                 "every job that traders wait for is the one job of an attempt in the chain",

@@ -1,5 +1,6 @@
-//! The rules for attempts and for silence, checked in every order of events within small bounds. Both models drive
+//! The rules for attempts, for early starts and for silence, checked in every order of events within small bounds. The models drive
 //! the rules' own code, and only skip the signatures.
 
 mod attempts;
+mod early;
 mod silence;

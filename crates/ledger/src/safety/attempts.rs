@@ -11,15 +11,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Direction, MakerId, ReferencePrices, Slot};
 use qm_matching::Seating;
-use qm_mpc::{Crew, JobId, Mode};
+use qm_mpc::{Crew, JobId, Mode, Purpose};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
 use qm_protocol::estate::Estate;
-use qm_protocol::{Claim, Epoch, PacketTable, PacketWords, Pad, Roster, Service, Task, Venue, is_idle};
+use qm_protocol::{Claim, Epoch, Job, PacketTable, Pad, Roster, Service, TableLayout, Task, Venue};
 
 use super::Safety;
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, valid_if};
-use crate::{Instructed, Rejection, SlotRecord};
+use crate::{Booking, Instructed, Rejection, SlotRecord, StockItem};
 
 /// The most candidates that a triple runs ahead of. So one failure burns at most this many tapes besides its own.
 const MAX_CANDIDATES: usize = 3;
@@ -106,6 +106,8 @@ pub struct Attempt {
     /// Draws the weights that check makers' packets. It hashes those packets and the sheet's commitment to their pads,
     /// so nobody knows the weights until every quote is fixed.
     pub check_seed: Digest,
+    /// What draws its lottery.
+    pub lottery: Purpose,
     /// The transfers that it applies.
     pub transfers: Vec<Instructed>,
     /// Makers' withdrawals that are left to the next result. Its quotes are live only if they leave room for these.
@@ -116,6 +118,12 @@ impl Attempt {
     /// The commitments that its proof opens: its tape, its sheet, and its parent's tape.
     pub fn stock(&self) -> impl Iterator<Item = JobId> + use<> {
         [self.tape, self.sheet].into_iter().chain(self.parent.tape.map(|(_, tape)| tape))
+    }
+
+    /// The job that runs it.
+    pub fn as_job(&self) -> Job {
+        let Self { job: id, epoch, slot, crew, opened, .. } = *self;
+        Job { id, epoch, task: Task::Run(slot), crew, slot, opened }
     }
 
     /// The balances that it leaves, if this is its claim.
@@ -155,13 +163,6 @@ impl Attempt {
     pub fn after(&self, parent: HiddenState) -> Self {
         Self { parent, follows: None, ..self.clone() }
     }
-}
-
-/// Idle packets hide nobody. But if all are idle there is no order to hide, as when a venue opens.
-fn is_below_floor(packets: impl Iterator<Item = PacketWords>, floor: usize) -> bool {
-    let mut sent = 0;
-    let could_ask = packets.inspect(|_| sent += 1).filter(|&words| !is_idle(words)).take(floor).count();
-    sent < floor || (1..floor).contains(&could_ask)
 }
 
 impl Safety {
@@ -222,25 +223,29 @@ impl Safety {
 
     /// Opens an attempt at a slot, and takes its tape out of the stock for good.
     pub(super) fn start_attempt(&mut self, cx: Context, slot: Slot, crew: Crew, tape: JobId) -> Checked {
-        let record = self.first_waiting(slot)?;
-        let (epoch, pad, packets, references) =
-            (record.epoch, record.pad, record.packets.clone(), record.references.clone());
-        let unused = self.next_tapes(cx, epoch).find(|item| item.id == tape);
-        let unused = unused.ok_or_else(|| Rejection::invalid("a tape serves one attempt, in its own epoch"))?;
+        valid_if(self.first_waiting(slot)?.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
+        let draft = self.draft(cx, slot, crew, self.unused_tape(cx, slot, tape)?)?;
+        self.take_tape(&draft);
+        self.open_attempt(cx, &draft);
+        Ok(())
+    }
+
+    pub(super) fn unused_tape(&self, cx: Context, slot: Slot, tape: JobId) -> Checked<&StockItem> {
+        let unused = self.next_tapes(cx, cx.registry.epoch_of(slot).epoch).find(|item| item.id == tape);
+        unused.ok_or_else(|| Rejection::invalid("a tape serves one attempt, in its own epoch"))
+    }
+
+    /// All that the next attempt would start from but its packets, if it may be opened.
+    pub(super) fn draft(&self, cx: Context, slot: Slot, crew: Crew, tape: &StockItem) -> Checked<Booking> {
+        let (epoch, announced) = (cx.registry.epoch_of(slot).epoch, || cx.registry.references.announced(slot).prices);
+        let references = self.slot(slot).map_or_else(announced, |record| record.references.clone());
         let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?;
-        let check_seed =
-            Digest::of("quillmark quote checks", &(cx.venue.id, slot, packets.root(), sheet.roots.origin()));
-        valid_if(unused.roster >= self.assured(slot), "the tape would leave out an account that has not been warned")?;
-        let (roster, sheet) = (self.covered_from(slot, unused.roster.common(sheet.roster)), sheet.id);
+        valid_if(tape.roster >= self.assured(slot), "the tape would leave out an account that has not been warned")?;
+        let (roster, origin) = (self.covered_from(slot, tape.roster.common(sheet.roster)), sheet.roots.origin());
+        let (tape, sheet) = (tape.id, sheet.id);
         valid_if(roster.makers >= self.makers_to_clear(), "a maker would never hear of its fills")?;
-        // Only traders who take part hide each other.
-        let taking_part = packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
-        let (floor, mut barred) = (cx.registry.floor_of(slot) as usize, cx.registry.barred(slot));
+        let mut barred = cx.registry.barred(slot);
         barred.extend((self.makers_in_reserve(epoch, slot)..roster.makers).map(|it| Account::Maker(MakerId(it))));
-        let taking_part = taking_part.filter(|&(trader, _)| !barred.contains(&Account::Trader(trader)));
-        let below_floor =
-            is_below_floor(taking_part.map(|(_, words)| words), floor) || cx.service(slot) != Service::Trading;
-        valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
         valid_if(!self.is_backlogged(cx), "too many results lack their proofs")?;
         valid_if(!self.awaits_auditor(cx), "too many results await the custodian's auditor")?;
         valid_if(self.may_follow(crew), "that crew may not follow the last attempt")?;
@@ -264,33 +269,46 @@ impl Safety {
         };
         let (set_aside, transfers) = transfers.into_iter().partition(|it| parent.must_set_aside(it));
 
-        let work = self.open_job(cx, epoch, Task::Run(slot), crew);
-        let (job, opened) = (work.job.id, work.job.opened);
         let attempt = Attempt {
-            job,
+            job: Task::Run(slot).job_id(self.jobs_opened),
             epoch,
             slot,
             crew,
-            opened,
+            opened: cx.time,
             tape,
             sheet,
-            pad,
+            pad: self.pad_of(slot),
             roster,
             barred,
-            below_floor,
+            below_floor: cx.service(slot) != Service::Trading,
             parent,
             follows,
-            packets,
+            packets: PacketTable::new(TableLayout::default()).into(),
             references,
-            check_seed,
+            check_seed: Digest::default(),
+            lottery: self.lottery_of(slot),
             transfers,
             set_aside,
         };
-        self.set_attempt(attempt);
-        self.established = self.established.max(roster);
-        self.slots.entry(slot).and_modify(|record| record.tried.push(crew));
-        self.stock.entry(tape).and_modify(|tape| (tape.assigned, tape.used_in) = (Some(job), Some(slot)));
-        Ok(())
+        Ok(Booking { attempt, height: cx.height, floor: cx.registry.floor_of(slot), origin })
+    }
+
+    /// Uses up a draft's tape, and its job's name.
+    pub(super) fn take_tape(&mut self, draft: &Booking) {
+        self.jobs_opened += 1;
+        self.stock.entry(draft.attempt.tape).and_modify(|tape| tape.assigned = Some(draft.attempt.job));
+    }
+
+    /// Opens a draft's job, on the sealed packets. Any other that was booked is dropped.
+    pub(super) fn open_attempt(&mut self, cx: Context, draft: &Booking) {
+        let Attempt { job, slot, crew, tape, roster, .. } = draft.attempt;
+        let record = self.slots.get_mut(&slot).expect("the slot is waiting");
+        let work = draft.job(cx.venue, record.packets.clone());
+        record.attempt.clone_from(&work.attempt);
+        record.tried.push(crew);
+        self.jobs.insert(job, work);
+        (self.booking, self.established) = (None, self.established.max(roster));
+        self.stock.entry(tape).and_modify(|tape| tape.used_in = Some(slot));
     }
 
     /// Tells the attempt that follows a `run`, if there is one, what that has just left.
@@ -298,6 +316,9 @@ impl Safety {
         let next = self.chain().find(|(_, attempt)| attempt.follows == Some(run));
         if let Some(attempt) = next.map(|(_, attempt)| attempt.after(self.hidden.clone())) {
             self.set_attempt(Attempt { opened: cx.time, ..attempt });
+        }
+        if let Some(booking) = self.booking.as_mut().filter(|it| it.attempt.follows == Some(run)).map(Arc::make_mut) {
+            booking.attempt = booking.attempt.after(self.hidden.clone());
         }
     }
 
@@ -310,6 +331,7 @@ impl Safety {
     /// Gives up the chain from this slot on, the last attempt first. Their jobs fail, so that a member may still say
     /// that one was spoilt.
     pub(super) fn abandon_attempts(&mut self, cx: Context, from: Slot, out: &mut Vec<Effect>) {
+        self.booking = None;
         let abandoned = self.chain().rev().map(|(_, attempt)| Arc::clone(attempt)).filter(|it| it.slot >= from);
         for attempt in Vec::from_iter(abandoned) {
             let open = self.jobs().find(|work| work.attempt.as_ref().is_some_and(|it| it.job == attempt.job));

@@ -65,10 +65,12 @@ pub struct FailedJob {
 
 impl OpenJob {
     /// Whether it is a run that a liar can have made fail with no alarm and too few witnesses.
-    fn may_hide_a_lie(&self) -> bool {
+    /// A booked crew has all seven, of whom only those in the `seal` may be there.
+    fn may_hide_a_lie(&self, seal: NodeSet) -> bool {
         let crew = self.job.crew;
         // Honest members who finish a run give nothing up, and two wrong votes leave only three against them.
-        let may_lack_votes = crew.members.len() == FULL_CREW && self.gave_up.len() <= MAX_CORRUPT && !self.follows();
+        let are_five = crew.members.len() == FULL_CREW || crew.members == NodeSet::ALL && seal.len() == FULL_CREW;
+        let may_lack_votes = are_five && self.gave_up.len() <= MAX_CORRUPT && !self.follows();
         matches!(self.job.task, Task::Run(_)) && (crew.mode == Mode::Whole || may_lack_votes)
     }
 }
@@ -188,7 +190,8 @@ impl Safety {
     }
 
     pub fn remember_failure(&mut self, cx: Context, work: OpenJob) {
-        let abandoned = work.may_hide_a_lie() && self.has_place_for_run(cx);
+        let seal = self.slot(work.job.slot).map_or(NodeSet::ALL, |record| record.receipts);
+        let abandoned = work.may_hide_a_lie(seal) && self.has_place_for_run(cx);
         let inquiries_left = if abandoned { ABANDONED_TRIES } else { work.guarded_permit().is_some().into() };
         let failed = FailedJob {
             work,

@@ -63,6 +63,7 @@ impl Safety {
         let void = self.slots.range(halt.void_from..).filter_map(|(_, record)| record.attempt.as_ref());
         out.push(Effect::Voided(halt.void_from, void.flat_map(|attempt| attempt.transfers.clone()).collect()));
         out.push(Bulletin::Halted(halt).into());
+        self.booking = None;
         self.jobs.clear();
         self.failed.clear();
         for (_, record) in self.slots.range_mut(self.next_verdict..) {

@@ -22,7 +22,7 @@ use crate::{Attempt, ProofRoots, Rejection};
 pub struct OpenJob {
     /// What is to be done, and by whom.
     pub job: Job,
-    /// The block that opened it.
+    /// The block that opened it, or that booked it.
     pub height: u64,
     /// For a run, a rerun or a proof: the attempt.
     pub attempt: Option<Arc<Attempt>>,
@@ -51,6 +51,25 @@ pub struct OpenJob {
 }
 
 impl OpenJob {
+    pub(super) fn new(job: Job, height: u64) -> Self {
+        Self {
+            job,
+            height,
+            attempt: None,
+            result: None,
+            roots: None,
+            guarded: false,
+            asked: BTreeMap::new(),
+            permit: None,
+            done: BTreeMap::new(),
+            gave_up: BTreeMap::new(),
+            keepers: None,
+            first_report: None,
+            first_complaint: None,
+            last_complaint: None,
+        }
+    }
+
     /// Whether it is a run that [follows](Attempt::follows) one which has no result yet.
     pub fn follows(&self) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| attempt.follows.is_some())
@@ -93,7 +112,8 @@ impl Safety {
     }
 
     pub fn known_job(&self, id: JobId) -> Checked<&OpenJob> {
-        early_if(Task::serial(id) >= self.jobs_opened, "that job has not been opened")?;
+        let is_booked = self.booking().is_some_and(|booking| booking.attempt.job == id);
+        early_if(is_booked || Task::serial(id) >= self.jobs_opened, "that job has not been opened")?;
         self.job(id).ok_or(Rejection::Obsolete("that job is over"))
     }
 
@@ -107,22 +127,8 @@ impl Safety {
             Task::Run(slot) | Task::Rerun(slot) | Task::Prove(slot) => slot,
             _ => self.last_sealed(),
         };
-        self.jobs.entry(id).or_insert(OpenJob {
-            job: Job { id, epoch, task, crew, slot, opened: cx.time },
-            height: cx.height,
-            attempt: None,
-            result: None,
-            roots: None,
-            guarded: false,
-            asked: BTreeMap::new(),
-            permit: None,
-            done: BTreeMap::new(),
-            gave_up: BTreeMap::new(),
-            keepers: None,
-            first_report: None,
-            first_complaint: None,
-            last_complaint: None,
-        })
+        let job = Job { id, epoch, task, crew, slot, opened: cx.time };
+        self.jobs.entry(id).or_insert(OpenJob::new(job, cx.height))
     }
 
     /// The job, if `node` is in its crew and has not yet reported.

@@ -3,7 +3,7 @@
 //! 1. A slot gets one verdict, in slot order (`results.rs`).
 //! 2. A result is final only if it is known to be right: five nodes of a robust crew signed it, or three nodes signed
 //!    and proved it. It starts from the last final state (`attempts.rs`, `results.rs`).
-//! 3. Preprocessing is used once. Two runs on one tape would reveal the difference of their inputs (`attempts.rs`).
+//! 3. Preprocessing is used once. Two runs on one tape would reveal the difference of their inputs (`attempts.rs`, `booking.rs`).
 //! 4. No column of a commitment is opened before the ledger has counted it against the padding (`permits.rs`).
 //! 5. The keys that unmask outcomes are released only for a final result (`results.rs`), and a tape's seeds only if it
 //!    never entered the stock (`failures.rs`).
@@ -16,6 +16,7 @@
 //! Two things change this state: signed transactions, and [`Proposal`]s. It reads only the registry.
 
 mod attempts;
+mod booking;
 mod failures;
 mod halt;
 mod inheritance;
@@ -36,6 +37,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use attempts::{Attempt, HiddenState};
+pub use booking::Booking;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use failures::FailedJob;
 pub use inputs::{ProofInputs, RunInputs};
@@ -68,6 +70,7 @@ pub(crate) struct Safety {
     hidden: HiddenState,
     /// The accounts that have been in an attempt.
     established: Roster,
+    booking: Option<Arc<Booking>>,
     stock: BTreeMap<JobId, StockItem>,
     reserve: Arc<Reserve>,
     /// The slots that have spare sheets, and no verdict from an earlier block.
@@ -91,6 +94,10 @@ pub(crate) struct Safety {
 pub enum Proposal {
     /// This crew runs the slot on this tape.
     Attempt(Slot, Crew, JobId),
+    /// All seven will run the next slot to be sealed on this tape.
+    Book(JobId),
+    /// The slot's booking is its attempt.
+    Keep(Slot),
     /// The slot is refused.
     Refuse(Slot, Refusal),
     /// These nodes make a tape.
@@ -129,6 +136,7 @@ impl Safety {
             last_words: Register::opening(venue),
             hidden: HiddenState::opening(venue),
             established: Roster { traders: 0, makers: 0 },
+            booking: None,
             stock: StockItem::inherited(venue).map(|tape| (tape.id, tape)).into_iter().collect(),
             reserve: Arc::default(),
             spares: BTreeMap::new(),
@@ -148,6 +156,8 @@ impl Safety {
         valid_if(self.halt.is_none(), "the venue is halted")?;
         match proposal {
             Proposal::Attempt(slot, crew, tape) => self.start_attempt(cx, slot, crew, tape),
+            Proposal::Book(tape) => self.book(cx, tape),
+            Proposal::Keep(slot) => self.keep_booking(cx, slot),
             Proposal::Refuse(slot, refusal) => self.refuse(cx, slot, refusal, out),
             Proposal::MakeTape(epoch, crew) => self.start_making(cx, epoch, Task::MakeTape, crew),
             Proposal::MakeFirstTape(epoch, crew) => self.start_first_tape(cx, epoch, crew),

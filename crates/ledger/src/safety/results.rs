@@ -26,7 +26,8 @@ impl Safety {
         let needed = self.check_signatures(cx, result)?;
         let claim = &result.claim;
         valid_if(result.lottery.len() <= PAIRS, "the lottery has too many parts")?;
-        let lottery = Revealed::from_reveals(keys(cx, claim.epoch)?, Purpose::Lottery(claim.slot.0), &result.lottery);
+        let purpose = self.attempt_to_vote_on(claim.attempt)?.lottery;
+        let lottery = Revealed::from_reveals(keys(cx, claim.epoch)?, purpose, &result.lottery);
         valid_if(lottery.is_ok_and(|it| it.digest() == claim.lottery), "the lottery is not the slot's")?;
         valid_if(result.outcomes.len() == cx.venue.matching.outcomes_len(), "there is not one outcome for each party")?;
         valid_if(outcome_pages(&result.outcomes).root() == claim.outcomes, "the outcomes are not those claimed")?;
@@ -90,6 +91,7 @@ impl Safety {
     /// Refuses the first slot that is waiting for an attempt. The verdict comes once those before it have theirs.
     pub fn refuse(&mut self, cx: Context, slot: Slot, refusal: Refusal, out: &mut Vec<Effect>) -> Checked {
         self.first_waiting(slot)?;
+        self.booking = None;
         self.slots.entry(slot).and_modify(|record| record.refusal = Some(refusal));
         self.settle_in_order(cx, out);
         Ok(())

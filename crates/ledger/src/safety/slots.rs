@@ -201,6 +201,12 @@ impl Safety {
         open.0 - first.0
     }
 
+    /// Breaks the rule for a full seal, so that a model can show that it is needed.
+    #[cfg(test)]
+    pub fn take_for_full(&mut self, slot: Slot) {
+        self.slots.entry(slot).and_modify(|record| record.receipts = NodeSet::ALL);
+    }
+
     pub fn prune_slots(&mut self) {
         let (next, is_halted) = (self.next_verdict, self.halt.is_some());
         self.slots.retain(|slot, record| slot.0 + KEPT_SLOTS >= next.0 || (record.is_in_backlog() && !is_halted));

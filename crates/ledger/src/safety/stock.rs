@@ -352,6 +352,7 @@ impl Safety {
         let of_slots = self.slots().filter_map(|record| record.attempt.as_ref());
         let of_failures = self.failed_jobs().filter_map(|failed| failed.work.attempt.as_ref());
         let mut in_use: BTreeSet<_> = of_slots.chain(of_failures).flat_map(|attempt| attempt.stock()).collect();
+        in_use.extend(self.booking().into_iter().flat_map(|booking| booking.attempt.stock()));
         in_use.extend(self.hidden.tape.map(|(_, tape)| tape));
         let has_future = |it: &StockItem| {
             it.assigned.is_none() && !self.is_outgrown(it) && self.may_yet_serve(cx, it.id, it.epoch, it.sheet_of)

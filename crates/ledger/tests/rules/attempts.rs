@@ -204,7 +204,7 @@ fn a_liar_cannot_escape_an_inquiry_by_giving_up_first() {
 }
 
 #[test]
-fn a_restarted_node_is_named_in_no_job_that_its_earlier_life_could_have_worked_on() {
+fn a_restarted_node_is_given_no_job_that_its_earlier_life_could_have_worked_on() {
     let mut stage = Stage::opened();
     let before = next_job(&mut stage, is_tape).job.id;
     let away = stage.away(node(3), 1);
@@ -215,7 +215,9 @@ fn a_restarted_node_is_named_in_no_job_that_its_earlier_life_could_have_worked_o
 
     // The receipt for slot 1 is its earlier life's.
     stage.until(|ledger| ledger.next_seal() == Slot(2));
-    assert!(stage.ledger.jobs().all(|work| !work.job.crew.members.contains(node(3))));
+    // Only that slot's run names it, which was booked before its mark, and so is not for this life.
+    let naming = stage.ledger.jobs().filter(|work| work.job.crew.members.contains(node(3)));
+    assert_eq!(Vec::from_iter(naming.map(|it| (&it.job.task, it.height < mark.height))), [(&Task::Run(Slot(1)), true)]);
     stage.until(|ledger| ledger.next_seal() == Slot(3));
     assert!(next_job(&mut stage, is_run).job.crew.members.contains(node(3)));
 }

@@ -195,8 +195,9 @@ fn an_operator_that_ignores_a_call_until_it_is_replaced_loses_the_rest() {
 #[test]
 fn those_who_said_nothing_of_a_failed_job_are_called_to_account_and_any_answer_is_free() {
     let mut stage = Stage::opened();
+    stage.slots(1);
     stage.mute = nodes([0, 6]);
-    stage.hold = |job| is_tape(&job.task) && job.slot == Slot(0);
+    stage.hold = |job| is_tape(&job.task) && job.slot == Slot(1);
     let job = next_job(&mut stage, is_tape).job.id;
     let stalled = stage.says(FIRST, node(0), Says::Failed(job, Failure::Unable));
     accept(&mut stage, stalled);

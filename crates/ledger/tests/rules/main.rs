@@ -4,6 +4,7 @@
 
 mod accounts;
 mod attempts;
+mod booking;
 mod calls;
 mod ceiling;
 mod chain;

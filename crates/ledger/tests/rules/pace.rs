@@ -13,7 +13,7 @@ use qm_protocol::{Blueprint, Bulletin, Calendar, Command, Refusal, Service, Verd
 use crate::*;
 
 /// A stage begins at 00:16:40 on a Thursday. While it is closed it trades in one slot of 29.
-fn open_in(hours: &str, stock: u32) -> Stage {
+pub fn open_in(hours: &str, stock: u32) -> Stage {
     let hours = vec![format!("Thu {hours}")];
     let adjust = |it: &mut Blueprint| {
         (it.terms.opening_stock_slots, it.terms.stock_slots) = (stock, stock);

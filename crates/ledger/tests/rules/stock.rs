@@ -14,8 +14,8 @@ fn jobs_of(stage: &mut Stage, slots: u64) -> Vec<Job> {
     let (end, mut jobs) =
         (stage.ledger.schedule().unwrap().close(Slot(stage.ledger.next_seal().0 + slots)), Vec::new());
     while stage.now < end {
-        let height = stage.step().header.height;
-        jobs.extend(stage.ledger.jobs().filter(|work| work.height == height).map(|work| work.job.clone()));
+        let now = stage.step().header.time;
+        jobs.extend(stage.ledger.jobs().filter(|work| work.job.opened == now).map(|work| work.job.clone()));
     }
     jobs
 }
@@ -27,6 +27,10 @@ fn every_healthy_slot_has_the_same_four_jobs_and_in_seven_each_node_proves_three
     for job in jobs_of(&mut stage, 40) {
         by_slot.entry(job.slot).or_default().push((std::mem::discriminant(&job.task), job.crew));
     }
+    // The first booking takes a tape a slot ahead, which is made up once.
+    let first = by_slot.get_mut(&Slot(0)).unwrap();
+    assert_eq!(first.len(), 5);
+    first.dedup();
     assert_eq!((by_slot.len(), by_slot[&Slot(0)].len()), (40, 4));
     for (slot, jobs) in &by_slot {
         let provers = nodes((0..3).map(|seat| (3 * slot.0 as usize + seat) % 7));
@@ -167,6 +171,8 @@ fn only_a_tape_that_never_entered_the_stock_can_be_void_and_it_never_does() {
     let in_stock = stage.ledger.next_tapes()[0].id;
     assert!(is_obsolete(&stage, &spoilt(&stage, used)) && is_obsolete(&stage, &spoilt(&stage, in_stock)));
 
+    // The first slot makes a second tape.
+    stage.slots(1);
     stage.hold = |job| !is_run(&job.task);
     let jobs = [is_tape, |task: &Task| task.sheet_slot().is_some(), is_proof].map(|kind| next_job(&mut stage, kind));
     stage.block(jobs.iter().map(|work| spoilt(&stage, work.job.id)).collect());

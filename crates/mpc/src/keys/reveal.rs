@@ -21,12 +21,14 @@ const VALUES: Memo = Memo { name: "values", keeps: 20_000 };
 /// What is revealed. When it is safe to do so is the ledger's to say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Purpose {
-    /// A slot's lottery: once its seal is final.
+    /// A slot's lottery: once its packets are fixed, by a full seal or by every honest node's having signed for the same.
     Lottery(u64),
     /// A tape's nonces: once the result of its attempt is final.
     Nonce(JobId),
     /// A tape's seeds: once it is void. Those of a used tape would unmask every order and balance.
     Seed(JobId),
+    /// The lottery of a slot whose seal is not full: once that is final.
+    SecondLottery(u64),
 }
 
 /// The values of some pairs, and a proof. It takes 56 bytes, and 32 more for each pair.

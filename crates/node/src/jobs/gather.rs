@@ -72,7 +72,7 @@ impl Supplies<'_, '_> {
         }
         let lottery = match &work.result {
             Some(result) => Drawn { digest: result.claim.lottery, reveals: result.lottery.clone() },
-            None => self.lotteries.drawn(attempt.slot)?,
+            None => self.lotteries.drawn(attempt)?,
         };
         let rerun = work.result.as_ref().filter(|_| matches!(work.job.task, Task::Rerun(_)));
         let (tape, pads, parent, rerun) = (tape?, pads?, parent?, rerun.map(|result| result.claim.rounds.clone()));
@@ -83,7 +83,7 @@ impl Supplies<'_, '_> {
     /// An attempt with the seating that the `last` run will leave, which follows from that one's lottery.
     fn dealt_after(&self, last: JobId, attempt: &Attempt) -> Option<Arc<Attempt>> {
         let last = self.cx.ledger.job(last)?.attempt.as_ref()?;
-        let lottery = self.lotteries.drawn(last.slot)?.digest;
+        let lottery = self.lotteries.drawn(last)?.digest;
         Some(Arc::new(Attempt { parent: last.state_dealt(&self.cx.own.venue, &lottery), ..attempt.clone() }))
     }
 

@@ -19,6 +19,8 @@ pub(crate) enum Order {
     Receive(NodeId, Message),
     /// What the run that this one follows has left.
     State(Words),
+    /// The ledger has opened the run that began early.
+    Opened,
     /// The ledger has counted an opening for this transcript.
     Grant(Digest),
     /// Another member has spent its allowance: say whom this one has waited for.
@@ -62,6 +64,8 @@ pub(crate) struct Member {
     waits: Waits,
     /// Until it has the state, no trader would be served sooner if its peers were quicker, so its waits do not count.
     follows: bool,
+    /// Nor do they before the seal, which its peers may have to wait for.
+    is_early: bool,
     /// While a slot's run goes on.
     stopwatch: Option<Stopwatch>,
 }
@@ -77,7 +81,11 @@ impl Member {
         let (job, follows) = (&work.job, work.follows());
         let stopwatch = matches!(job.task, Task::Run(_)).then(Stopwatch::default);
         let (job, slot) = (job.id, job.slot);
-        Self { job, slot, session, accusations, midway, asked_permit: None, waits, follows, stopwatch }
+        Self { job, slot, session, accusations, midway, asked_permit: None, waits, follows, is_early: false, stopwatch }
+    }
+
+    pub fn early(self, is_early: bool) -> Self {
+        Self { is_early, ..self }
     }
 
     fn take_evidence(&mut self) -> impl Iterator<Item = Evidence> {
@@ -92,6 +100,14 @@ impl Member {
                 self.follows = false;
                 self.stopwatch.iter_mut().for_each(|it| *it = Stopwatch::default());
                 self.session.give_state(state);
+            }
+            Order::Opened => {
+                self.is_early = false;
+                // If too few began early, its wait says nothing of how far away they are.
+                self.stopwatch
+                    .iter_mut()
+                    .filter(|_| self.session.rounds() <= 1)
+                    .for_each(|it| *it = Stopwatch::default());
             }
             Order::Grant(transcript) => self.session.grant(transcript),
             Order::Overhear(header) => self.session.overhear(header),
@@ -133,7 +149,7 @@ impl Core for Member {
         }
         // A poll that did any work has something to send, and so wants another at once.
         let is_idle = !self.session.is_finished() && self.session.wake_at().is_none_or(|at| at > now);
-        if is_idle && !self.follows {
+        if is_idle && !self.follows && !self.is_early {
             self.waits.begin(now, self.session.waiting_for(), self.session.is_deadlocked());
         }
         self.stopwatch.iter_mut().for_each(|it| it.note(now, from, self.session.rounds(), is_idle));

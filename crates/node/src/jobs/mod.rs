@@ -3,6 +3,8 @@
 //! For each open job that names it, a node gathers the inputs, starts a worker with a session, and passes messages to
 //! it. What the worker makes goes on disk before the node votes for it or reports it. A job is started at most once in
 //! a life, and only if it was opened in this life, so the node never signs twice for one round.
+//!
+//! A booked run starts as soon as the nodes have agreed on its packets. Until it is open, the ledger gets only evidence from it.
 
 mod gather;
 mod hush;
@@ -30,6 +32,7 @@ use qm_protocol::{Body, Peer, Says, Step, Task, Urgency};
 use shares::Prepared;
 use waits::{Distance, Waits};
 
+use crate::agreement::Agreements;
 use crate::context::Context;
 use crate::keys::Keys;
 use crate::lottery::Lotteries;
@@ -132,6 +135,7 @@ impl Jobs {
         &mut self,
         cx: &mut Context,
         mark: AwayMark,
+        agreements: &Agreements,
         (keys, lotteries, store): (&Keys, &Lotteries, &mut Store),
         budget: &mut Budget,
     ) {
@@ -139,12 +143,13 @@ impl Jobs {
         if ledger.wants_room_of(cx.seat, room) && cx.serves(ledger.latest_epoch()) {
             cx.say(ledger.latest_epoch().epoch, Says::Room(mark.height, room));
         }
+        let booked = ledger.booking().map(|booking| booking.attempt.job);
         self.posts.retain(|&id, post| match ledger.job(id) {
             Some(work) => {
                 post.advance(cx, store, work);
                 true
             }
-            None => post.wind_up(cx),
+            None => booked == Some(id) || post.wind_up(cx),
         });
         self.records_taken.retain(|&(job, from)| provers_elsewhere(cx, job).contains(from));
         // A record may have come before the block that opened its job.
@@ -158,7 +163,10 @@ impl Jobs {
 
         let is_hushed = hush::is_hushed(cx);
         let gathering = std::mem::take(&mut self.gathering);
-        for work in ledger.jobs() {
+        let booking =
+            ledger.booking().filter(|it| it.attempt.slot == ledger.next_seal() && self.post(it.attempt.job).is_none());
+        let early = booking.and_then(|it| Some(it.job(&cx.own.venue, agreements.table_for(&it.attempt)?.clone())));
+        for work in early.iter().chain(ledger.jobs()) {
             self.newest = self.newest.max(work.job.id);
             let is_mine =
                 work.job.crew.members.contains(cx.seat) && ledger.epoch(work.job.epoch).is_some_and(|it| cx.serves(it));
@@ -177,9 +185,8 @@ impl Jobs {
         self.prepared.sweep(cx);
 
         let (posts, newest) = (&self.posts, self.newest);
-        for (from, message) in
-            self.mail.take(|job| posts.contains_key(&job) || (job <= newest && ledger.job(job).is_none()))
-        {
+        let is_over = |job| job <= newest && ledger.job(job).is_none() && booked != Some(job);
+        for (from, message) in self.mail.take(|job| posts.contains_key(&job) || is_over(job)) {
             if let Some(worker) = posts.get(&message.job()).and_then(|post| post.worker) {
                 cx.tell(worker, Order::Receive(from, message));
             }
@@ -189,7 +196,8 @@ impl Jobs {
     /// A full crew's words are right, so a node that has finished a run knows the only result that the ledger can take,
     /// and the next run need not wait for it to. Any other node takes the ledger's word.
     fn hand_on_states(&mut self, cx: &mut Context, store: &mut Store) {
-        for attempt in cx.ledger.slots().filter_map(|record| record.attempt.as_ref()) {
+        let booked = cx.ledger.booking().map(|booking| &booking.attempt);
+        for attempt in cx.ledger.slots().filter_map(|record| record.attempt.as_deref()).chain(booked) {
             let own = |last| Some(self.posts.get(&last)?.claim()?.state);
             let digest = attempt.follows.map_or(Some(attempt.parent.digest), own);
             if let Some(post) = self.posts.get_mut(&attempt.job).filter(|post| post.lacks_state && post.is_working())
@@ -221,10 +229,11 @@ impl Jobs {
             }
             _ => (work, None),
         };
+        let is_early = cx.ledger.job(work.job.id).is_none();
         let own_keys = keys.of_node(played.job.epoch)?.clone();
         let mut supplies = Supplies { cx, keys, store, lotteries, prepared: &mut self.prepared, urgency };
         let Some(plan) = supplies.plan(played) else {
-            let failure = supplies.failure(played).filter(|_| !work.has_reported(cx.seat))?;
+            let failure = supplies.failure(played).filter(|_| !is_early && !work.has_reported(cx.seat))?;
             cx.say(work.job.epoch, Says::Failed(work.job.id, failure));
             return None;
         };
@@ -234,13 +243,14 @@ impl Jobs {
             Urgency::Background if cx.ledger.can_spare_patience(work.job.crew.members) => allowance * 2,
             Urgency::Background => self.distance.stretch(allowance),
         };
-        let member = member(cx, work, (urgency, allowance), (played, inquiry), own_keys, plan)?;
+        let member = member(cx, work, (urgency, allowance), (played, inquiry), own_keys, plan)?.early(is_early);
         // Traders wait for a candidate's proof, but it gives way to the next run: proofs can overlap, and runs cannot.
         let has_run_behind = cx.ledger.chain().any(|(record, _)| record.slot > work.job.slot);
         let class =
             if matches!(work.job.task, Task::Prove(_)) && has_run_behind { Urgency::Background } else { urgency };
         let (worker, others) = (cx.spawn(class, member), work.job.crew.members - cx.seat.into());
-        self.posts.insert(work.job.id, Post::new(work, worker, urgency, Weight::of(cx.ledger, &work.job.task)));
+        let post = Post::new(work, worker, urgency, Weight::of(cx.ledger, &work.job.task), is_early);
+        self.posts.insert(work.job.id, post);
         // Each goes by itself, as a session stops reading one at its first forgery.
         for (record, from) in other_records.into_iter().zip(others.iter()) {
             let record = Message::Record(work.job.id, record);

@@ -158,11 +158,12 @@ impl Prepared {
             sheets.extend(ledger.stock_item(attempt.sheet));
             states.push((attempt.epoch, attempt.tape));
         }
+        let booked = ledger.booking().and_then(|booking| ledger.stock_item(booking.attempt.tape));
         let next_slot = ledger.waiting().next().map_or(ledger.next_seal(), |record| record.slot);
         let next_tapes = ledger.next_tapes();
-        tapes.extend(next_tapes.iter().take(AHEAD_SLOTS));
+        tapes.extend(booked.iter().chain(&next_tapes).take(AHEAD_SLOTS));
         // Each new tape goes before the old ones, which must not be expanded over and over.
-        next_tapes.iter().take(2 * AHEAD_SLOTS).for_each(|tape| _ = self.tapes.keep(tape.id));
+        booked.iter().chain(&next_tapes).take(2 * AHEAD_SLOTS).for_each(|tape| _ = self.tapes.keep(tape.id));
         sheets.extend(ledger.served_from(next_slot).take(AHEAD_SLOTS).filter_map(|slot| ledger.sheet_of(slot)));
         // A proof may have to wait before it starts, and must not then find its run's tape thrown away.
         let mine = ledger.jobs().filter(|work| work.job.crew.members.contains(cx.seat) && work.asked.is_empty());

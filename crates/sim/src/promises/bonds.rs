@@ -7,7 +7,7 @@ use std::ops::Range;
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, SMALL_CREW};
-use qm_protocol::{Bulletin, Epoch, Evidence, Ground, Offence, Slashing, Transaction, WrongResult};
+use qm_protocol::{Bulletin, Epoch, Evidence, Ground, Job, Offence, Slashing, Transaction, WrongResult};
 
 use super::promise;
 use crate::adversary::Misbehaviour;
@@ -159,20 +159,22 @@ fn has_run_tampered(record: &Record, fault: &Fault) -> bool {
 }
 
 /// Those who took part in the round in which `liar` signed something false, and that nothing befell from that job on, if
-/// they are enough to convict it: four of a full crew, or all of a whole one. A triple's run that follows one which is
+/// they are enough to convict it: four of a full crew, five if its booking was dropped, or all of a whole one. A triple's run that follows one which is
 /// lost has no parent on the ledger, and cannot be played again.
 fn witnesses(record: &Record, liar: NodeId, job: JobId, round: u32) -> Option<NodeSet> {
-    let work = &record.jobs.get(&job)?.work;
+    let work = record.jobs.get(&job).map(|history| &history.work);
+    let Job { opened, crew, .. } =
+        work.map(|it| it.job.clone()).or_else(|| Some(record.bookings.get(&job)?.as_job()))?;
     let replaced = record.plan.new_epoch.map_or(NodeSet::EMPTY, |(_, seats)| seats);
     let is_sound = |&node: &NodeId| {
-        let is_over = |fault: &Fault| fault.ms.end <= record.ms(work.job.opened);
+        let is_over = |fault: &Fault| fault.ms.end <= record.ms(opened);
         !record.plan.is_corrupt(Role::Node(node)) && record.plan.faults_of(Role::Node(node)).all(is_over)
     };
     let sound: NodeSet = (*record.signers.get(&(job, round))? - replaced).iter().filter(is_sound).collect();
-    let are_enough = if work.job.crew.mode == Mode::Whole {
-        sound.covers(work.job.crew.members - liar.into()) && work.attempt.as_ref().is_none_or(|it| it.follows.is_none())
-    } else {
-        sound.len() >= FULL_CREW - 1
+    let are_enough = match work {
+        Some(work) if crew.mode == Mode::Whole => sound.covers(crew.members - liar.into()) && !work.follows(),
+        Some(_) => sound.len() >= FULL_CREW - 1,
+        None => sound.len() >= FULL_CREW,
     };
     are_enough.then_some(sound)
 }

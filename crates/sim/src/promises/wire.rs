@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use qm_market::{MakerId, Slot, TraderId};
 use qm_mpc::{JobId, Kind, Purpose, Reveal};
-use qm_primitives::Digest;
-use qm_protocol::{LedgerMessage, Message, Peer, Says, ToRelay, Transaction};
+use qm_primitives::{Digest, NodeId};
+use qm_protocol::{Agreeing, LedgerMessage, Message, Peer, Says, ToRelay, Transaction};
 
 use super::promise;
 use crate::world::Unlisted;
@@ -17,6 +17,7 @@ enum Place {
     Packet(TraderId, Slot),
     Quotes(MakerId, Slot),
     Receipt(Role, Slot),
+    Subject(Role, Slot),
     Vote(Role, JobId),
     Header(Role, JobId, u32),
     /// Shared by all honest nodes: shares that follow from two transcripts give a secret away.
@@ -79,10 +80,19 @@ impl Wire {
             Message::Lottery(slot, _) => {
                 let is_sealed = *slot < record.ledger.next_seal();
                 promise!(self.broken, "the lottery is drawn after the seal", is_sealed, "{from:?}, slot {slot}");
-                for attempt in record.ledger.jobs().filter_map(|open| open.attempt.as_ref()) {
-                    self.once(Place::Tape(attempt.tape), &attempt.job);
-                    self.once(Place::Fate(attempt.tape), &"assigned");
-                }
+                self.note_tapes(record);
+            }
+            Message::Agreeing(slot, Agreeing::Signed(showing)) => {
+                self.once(Place::Subject(from, *slot), &showing.subject)
+            }
+            Message::Agreeing(slot, Agreeing::Agreed(subject, _)) => {
+                let has_signed = |role| self.said.get(&Place::Subject(role, *slot)) == Some(&hash(subject));
+                let is_alike = |role| has_signed(role) || record.plan.is_corrupt(role);
+                let is_fixed =
+                    NodeId::all().all(|seat| [Role::Node(seat), Role::Newcomer(seat)].into_iter().any(is_alike));
+                let promise = "the lottery is drawn early only if all honest nodes have signed for one table";
+                promise!(self.broken, promise, is_fixed, "{from:?}, slot {slot}");
+                self.note_tapes(record);
             }
             Message::Seeds(tape, _) => self.once(Place::Fate(*tape), &"void"),
             Message::Release(slot, nonces) => self.release(record, from, *slot, nonces),
@@ -107,6 +117,14 @@ impl Wire {
         }
     }
 
+    fn note_tapes(&mut self, record: &Record) {
+        let open = record.ledger.jobs().filter_map(|open| open.attempt.as_deref());
+        for attempt in open.chain(record.ledger.booking().map(|booking| &booking.attempt)) {
+            self.once(Place::Tape(attempt.tape), &attempt.job);
+            self.once(Place::Fate(attempt.tape), &"assigned");
+        }
+    }
+
     fn release(&mut self, record: &Record, from: Role, slot: Slot, nonces: &Reveal) {
         // Those of an attempt that was abandoned must stay in for ever.
         let is_final = record.runs.get(&slot).is_some_and(|(attempt, _)| {
@@ -117,8 +135,12 @@ impl Wire {
     }
 
     fn once(&mut self, place: Place, what: &impl borsh::BorshSerialize) {
-        let what = Digest::of("quillmark simulator wire", what);
+        let what = hash(what);
         let first = *self.said.entry(place).or_insert(what);
         promise!(self.broken, "one thing is said in one place", first == what, "two were in {place:?}");
     }
+}
+
+fn hash(what: &impl borsh::BorshSerialize) -> Digest {
+    Digest::of("quillmark simulator wire", what)
 }

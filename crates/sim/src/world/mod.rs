@@ -115,6 +115,8 @@ pub struct World {
     network: Network,
     happenings: Vec<Happening>,
     pub(crate) load: Load,
+    /// Whether what nodes tell each other of their receipts is lost.
+    pub(crate) by_seals: bool,
     /// Sees all that main cores are given.
     pub(crate) listener: Option<Listener>,
     /// What each machine's shell would take. Its core is given the rest too, as it must be safe without that help.
@@ -149,6 +151,7 @@ impl World {
             network: Network::new(weather),
             happenings: Vec::new(),
             load: Load::default(),
+            by_seals: false,
             listener: None,
             admissions: BTreeMap::new(),
             unlisted: Vec::new(),
@@ -371,6 +374,7 @@ impl World {
     fn carry_out(&mut self, id: MachineId, effects: Vec<Effect>) {
         for effect in effects {
             match effect {
+                Effect::Send(_, Message::Agreeing(..)) if self.by_seals => {}
                 Effect::Send(peers, message) => {
                     self.send(id, &peers, &message);
                     self.happenings.push(Happening::Sent(id, Box::new(message)));

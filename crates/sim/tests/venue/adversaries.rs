@@ -274,8 +274,11 @@ fn two_nodes_and_a_validator_cannot_get_an_honest_node_slashed_or_run_up_its_abs
     assert_eq!((record.refused(), offences(&record)), (vec![], vec![]));
     assert_eq!(record.ledger.bond_of(Epoch(0), victim).map(|bond| bond.absences()), Some(0));
 
-    let troubled =
-        plan.with(2020..11_000, [Role::Node(victim)], Harm::Pause).with(15_020..20_000, [Role::Node(victim)], KILL);
+    let troubled = plan.by_seals().with(2020..11_000, [Role::Node(victim)], Harm::Pause).with(
+        15_020..20_000,
+        [Role::Node(victim)],
+        KILL,
+    );
     assert_eq!(offences(&keeps_its_promises(&troubled)), []);
 }
 

@@ -83,7 +83,7 @@ fn the_proofs_of_the_stock_outlast_its_makers_disks() {
 #[test]
 fn servers_whose_disks_fill_up_in_mid_slot_stop_and_say_so_and_cost_no_slot() {
     let full = Vec::from_iter(Role::nodes([1, 4]).chain([Role::Validator(2)]));
-    let record = costs_no_slot(&Plan::calm(23, 10).with(2018..6000, full.clone(), Harm::FullDisk));
+    let record = costs_no_slot(&Plan::calm(23, 10).by_seals().with(2018..6000, full.clone(), Harm::FullDisk));
     for role in full {
         assert!(record.halts.iter().any(|(halted, why)| *halted == role && why.contains("full")), "{:?}", record.halts);
     }
@@ -117,11 +117,11 @@ fn a_hostile_relay_and_a_hostile_validator_cost_no_slot() {
 fn no_result_is_lost_when_everything_loses_power() {
     let cut = |seed, at_ms| {
         let everything = Role::nodes(0..7).chain((0..4).map(Role::Validator)).chain((0..2).map(Role::Relay));
-        keeps_its_promises(&Plan::calm(seed, 8).with(at_ms..at_ms + 1500, everything, KILL))
+        keeps_its_promises(&Plan::calm(seed, 8).by_seals().with(at_ms..at_ms + 1500, everything, KILL))
     };
     (3000..3300).step_by(60).for_each(|at_ms| _ = cut(at_ms, at_ms));
 
-    let (_, final_ms) = simulate(&Plan::calm(1, 4)).results_ms().nth(3).expect("a calm venue trades");
+    let (_, final_ms) = simulate(&Plan::calm(1, 4).by_seals()).results_ms().nth(3).expect("a calm venue trades");
     let (run, proof) = (Task::Run(Slot(3)), Task::Prove(Slot(3)));
     for (at_ms, task) in [(final_ms.midpoint(3000), &run), (final_ms - 1, &run), (final_ms + 3, &proof)] {
         let record = cut(1, at_ms);
@@ -189,7 +189,7 @@ fn a_liar_among_three_causes_no_wrong_answer_and_is_named_when_five_are_back() {
 #[test]
 fn one_side_trades_on_when_the_nodes_alone_are_split_three_and_four() {
     for side in [[0, 1, 2], [1, 3, 5], [0, 5, 6]] {
-        let plan = Plan { stock_slots: 16, ..Plan::calm(14, 12) };
+        let plan = Plan { stock_slots: 16, ..Plan::calm(14, 12).by_seals() };
         let record = keeps_its_promises(&plan.with(2018..9000, Role::nodes(side), Harm::SplitFromNodes(1)));
         assert_arose(&record, is_in_a_run(&record, 2018), "the split cuts a run short");
         assert_a_triple_traded(&record);
@@ -199,7 +199,7 @@ fn one_side_trades_on_when_the_nodes_alone_are_split_three_and_four() {
 
 #[test]
 fn two_disjoint_triples_never_yield_two_results() {
-    let plan = Plan { stock_slots: 12, ..Plan::calm(13, 10) }
+    let plan = Plan { stock_slots: 12, ..Plan::calm(13, 10).by_seals() }
         .with(2018..8000, Role::nodes([0, 1, 2]), Harm::SplitFromNodes(1))
         .with(2018..8000, Role::nodes([3, 4, 5]), Harm::SplitFromNodes(2));
     let triples = |record: &qm_sim::Record| {

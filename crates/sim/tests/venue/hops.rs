@@ -29,18 +29,20 @@ fn between(record: &Record, earlier: Option<Step>, later: Step) -> Vec<u64> {
 /// The simulator's consensus takes none of these hops. The real one takes two from a proposal to its pledges, and one more
 /// until it is final.
 #[test]
-fn a_run_starts_two_hops_after_the_close_and_is_released_three_after_its_end_beside_those_of_consensus() {
-    let record = costs_no_slot(&far_apart(4));
+fn a_run_starts_a_hop_after_equal_receipts_or_two_after_the_close_and_is_released_three_after_its_end() {
+    let [early, record] = [far_apart(4), far_apart(4).by_seals()].map(|plan| costs_no_slot(&plan));
     let hops = |ms: &[u64]| (ms.iter().min().unwrap() + HOP_MS / 4) / HOP_MS;
     assert_eq!(hops(&between(&record, None, Step::RunStarted)), 2, "the pledges and the lottery");
-    let after = between(&record, Some(Step::RunEnded), Step::Released);
-    assert_eq!(hops(&after), 3, "the votes, the pledges and the nonces, in {after:?} ms");
+    assert_eq!(hops(&between(&early, Some(Step::ReceiptSent), Step::RunStarted)), 1, "the receipts and the lottery");
+    for after in [early, record].map(|record| between(&record, Some(Step::RunEnded), Step::Released)) {
+        assert_eq!(hops(&after), 3, "the votes, the pledges and the nonces, in {after:?} ms");
+    }
 }
 
 #[test]
 fn a_node_that_is_40_ms_late_is_in_every_seal_and_puts_none_off() {
     let late = Plan::calm(1, 4).with(0..5000, [Role::Node(qm_primitives::NodeId::new(3).unwrap())], Harm::Lag(40));
-    let [healthy, late] = [Plan::calm(1, 4), late].map(|plan| costs_no_slot(&plan));
+    let [healthy, late] = [Plan::calm(1, 4), late].map(|plan| costs_no_slot(&plan.by_seals()));
     assert!((1..4).all(|slot| late.slots[&Slot(slot)].receipts == qm_primitives::NodeSet::ALL));
     let [healthy, late] = [healthy, late].map(|record| between(&record, None, Step::Lottery));
     assert!(healthy.iter().zip(&late).all(|(&ms, &late)| ms > 0 && late <= ms + 2), "{late:?} ms, against {healthy:?}");
