@@ -159,6 +159,6 @@ No order was missed in the first ten slots, and a third were in the last twenty.
 1. **A making goes at the pace of its slowest member,** and a slow crew is kept until it fails. One or two of seven hosts were slow in most of these runs. Leave a slow node out as soon as the stock falls.
 2. **Work and bytes.** A healthy node takes 3.5 of its 8 cores, and sends 108 to 120 MB/s on a wire that carries 160 to 300. Shorter slots need both to fall first.
 3. **A slot's outcomes leave a relay together.** Pacing at 83,000 writes a second is still too quick for these tunnels.
-4. Only then the hops: [the early start](drafts/early-start/README.md), the lead of 140 to 300 ms, and 55 ms from the verdict to the trader.
+4. Only then the hops: [the early start](starting-before-the-seal.md), the lead of 140 to 300 ms, and 55 ms from the verdict to the trader.
 
 The two sets of machines took 444 core-hours.
