@@ -21,6 +21,7 @@ use crate::frame::LinkError;
 use crate::inbox::{self, Inbox, Post};
 use crate::link::{Lane, Ticket};
 use crate::links::{Arrival, Links};
+use crate::shortcuts::{Shortcuts, stream_of};
 use crate::threads::spawn_in_pool;
 
 /// A sleeping core reads the clock again this often, in case it has been set.
@@ -48,6 +49,7 @@ pub(crate) struct Driver<Note> {
     /// A channel keeps room for about a hundred, and a process may have thousands of channels.
     pub reports: mpsc::Sender<Box<Note>>,
     pub workers: Mutex<HashMap<WorkerId, Worker<Note>>>,
+    pub shortcuts: Arc<Shortcuts<Note>>,
     pub halted: OnceLock<Halted>,
 }
 
@@ -90,6 +92,7 @@ impl<Note: Send + 'static> Driver<Note> {
 
     fn start_worker(self: &Arc<Self>, id: WorkerId, urgency: Urgency, core: Box<dyn Core<Note = Note>>) {
         let ((sender, inbox), stopped) = (inbox::open(), self.links.stopped.child_token());
+        core.shortcut().into_iter().for_each(|shortcut| self.shortcuts.add(id, sender.clone(), shortcut));
         let worker = Worker { inbox: sender, _stops_when_dropped: stopped.clone().drop_guard() };
         self.with_workers(|workers| workers.insert(id, worker));
         let is_parallel = core.is_parallel();
@@ -119,6 +122,7 @@ impl<Note: Send + 'static> Driver<Note> {
         self.halted.get_or_init(|| Halted(reason));
         self.links.stopped.cancel();
         self.with_workers(HashMap::clear);
+        self.shortcuts.remove(|_| true);
         // Wakes the main core.
         (self.main)((Event::Tick, None));
     }
@@ -169,10 +173,11 @@ impl<Note: Send + 'static> Seat<Note> {
         if self.stopped.is_cancelled() {
             return;
         }
-        let (now, mut actions) = (self.clock.now(), Vec::new());
+        let (now, stream, mut actions) = (self.clock.now(), stream_of(&event), Vec::new());
         self.core.handle(now, event, &mut actions);
         if self.role == Role::Main {
             after_sends(&self.driver.links, actions).for_each(|action| self.act(action, ticket.as_ref()));
+            self.driver.shortcuts.after_step(stream);
         } else {
             let actions = actions.into_iter().take_while(|_| !self.stopped.is_cancelled());
             actions.for_each(|action| self.act(action, ticket.as_ref()));
@@ -196,7 +201,10 @@ impl<Note: Send + 'static> Seat<Note> {
                     worker.inbox.send((Event::Note(note), ticket.cloned()));
                 }
             }
-            Action::Stop(id) => self.driver.with_workers(|workers| workers.remove(&id)),
+            Action::Stop(id) => {
+                self.driver.shortcuts.remove(|worker| worker == id);
+                self.driver.with_workers(|workers| workers.remove(&id));
+            }
             Action::Report(note) if self.role == Role::Main => drop(reports.blocking_send(Box::new(note))),
             Action::Report(note) => main((Event::Note(note), ticket.cloned())),
             Action::Trace(slot, step, timing) => links.meter.traces.record(self.clock.now(), slot, step, timing),

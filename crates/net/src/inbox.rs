@@ -60,6 +60,12 @@ fn sender<Note>(letter: &Letter<Note>) -> Option<Peer> {
     }
 }
 
+impl<Note> Clone for Post<Note> {
+    fn clone(&self) -> Self {
+        Self { letters: self.letters.clone(), reader: self.reader.clone() }
+    }
+}
+
 impl<Note> Post<Note> {
     /// The letter is dropped if the core has stopped.
     pub fn send(&self, letter: Letter<Note>) {

@@ -19,6 +19,7 @@ use crate::door::keep_answering;
 use crate::driver::{Driver, Mailbox, letter};
 use crate::links::Links;
 use crate::pace::Pace;
+use crate::shortcuts::Shortcuts;
 use crate::threads::{Shards, Threads};
 use crate::{Cable, Meter, inbox};
 
@@ -192,11 +193,21 @@ impl<Note: Send + 'static> Shell<Note> {
     fn new(home: &'static Runtime, pace: Option<Pace>, settings: Settings, main: Mailbox<Note>) -> io::Result<Self> {
         let (arrivals, (reporter, reports)) = (main.clone(), mpsc::channel(WAITING_NOTES));
         let archives = (0..=u8::MAX).map(ArchiveId).zip(settings.archives.clone());
-        let links = Links::at(home, pace, settings, move |arrival| arrivals(letter(arrival)))?;
+        let shortcuts = Arc::new(Shortcuts::new());
+        let sorting = shortcuts.clone();
+        let to_core = move |arrival| sorting.sort(letter(arrival)).into_iter().for_each(&*arrivals);
+        let links = Links::at(home, pace, settings, to_core)?;
         archives.for_each(|(id, endpoint)| links.know(Peer::Archive(id), endpoint, false));
         let room = Arc::new(Semaphore::new(WAITING_NOTES));
         let notes = Notes { main: main.clone(), room, stopped: links.stopped.clone() };
-        let driver = Driver { links, main, reports: reporter, workers: Default::default(), halted: Default::default() };
+        let driver = Driver {
+            links,
+            main,
+            reports: reporter,
+            workers: Default::default(),
+            shortcuts,
+            halted: Default::default(),
+        };
         Ok(Self { driver: Arc::new(driver), reports, notes })
     }
 

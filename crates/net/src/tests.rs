@@ -1,6 +1,7 @@
 //! Real shells on loopback. Nothing here asserts how long a thing takes, only that it happens.
 
 mod hostile;
+mod shortcuts;
 
 use std::net::TcpListener;
 use std::sync::Arc;

@@ -72,6 +72,19 @@ pub trait Core: Send + 'static {
     fn name(&self) -> &'static str {
         "worker"
     }
+
+    /// For a worker to which the main core passes a job's messages, and does nothing else with them.
+    fn shortcut(&self) -> Option<Shortcut<Self::Note>> {
+        None
+    }
+}
+
+/// Lets the shell pass nodes' [`Message::Work`] to a worker without the main core, which is given heartbeats in their place.
+pub struct Shortcut<Note> {
+    /// Whose messages they are.
+    pub job: qm_mpc::JobId,
+    /// The note that the main core would make of one.
+    pub note: fn(NodeId, qm_mpc::Message) -> Note,
 }
 
 /// What happens to a core. A worker gets only `Start`, `Tick` and `Note`.

@@ -7,7 +7,7 @@ use qm_ledger::OpenJob;
 use qm_market::Slot;
 use qm_mpc::{Demand, Fault, Header, JobId, Message, Owed, Part, RunWords, Session};
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time, Words};
-use qm_protocol::{Action, Core, Event, Evidence, Peer, Step, Task, Timing};
+use qm_protocol::{Action, Core, Event, Evidence, Peer, Shortcut, Step, Task, Timing};
 
 use super::Made;
 use super::stopwatch::Stopwatch;
@@ -173,6 +173,10 @@ impl Core for Member {
 
     fn is_parallel(&self) -> bool {
         true
+    }
+
+    fn shortcut(&self) -> Option<Shortcut<Note>> {
+        Some(Shortcut { job: self.job, note: |from, it| Inner::Order(Box::new(Order::Receive(from, it))).into() })
     }
 }
 
