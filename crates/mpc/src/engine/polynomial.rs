@@ -1,15 +1,13 @@
 //! The polynomial through three members' shares, and what it says every header should be.
 
-use std::borrow::Cow;
-
 use p3_field::PrimeCharacteristicRing;
-use qm_primitives::{Digest, NODES, NodeId, NodeSet, SMALL_CREW, Signed, Word, Words};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, Word, Words};
 use rayon::prelude::*;
 
-use super::folds::{FOLDS_NEEDED, Unfolding, fold};
+use super::folds::{Unfolded, Unfolding, fold};
 use super::{CHUNK_WORDS, Header, Kind, Payload, hash_chunk, hash_chunks, hash_of_chunks};
+use crate::lagrange;
 use crate::shares::combine;
-use crate::{interpolate, lagrange, point};
 
 /// What fixes a round's polynomial: this node's shares, and two peers' shares or four peers' folds.
 #[derive(Clone, Debug)]
@@ -17,7 +15,12 @@ pub(super) struct Basis {
     own: (NodeId, Words),
     peers: Vec<(NodeId, Words)>,
     unfolding: Option<Unfolding>,
+    /// For whole shares: what takes them to the value at zero, and at each node's point.
+    weights: Vec<Vec<Word>>,
 }
+
+/// What one thread unfolds its chunks in.
+type Room = Option<Unfolded>;
 
 /// The outcome of opening degree-2 shares.
 #[derive(Clone, Debug)]
@@ -42,38 +45,55 @@ pub(super) struct Polynomial {
 impl Basis {
     /// The peers' lists are folds if there are four of them.
     pub fn new(own: (NodeId, Words), peers: Vec<(NodeId, Words)>) -> Self {
-        let folders = Vec::from_iter(peers.iter().map(|&(node, _)| node)).try_into().ok();
-        Self { unfolding: folders.map(|folders| Unfolding::new(own.0, folders)), own, peers }
+        let nodes = Vec::from_iter([&own].into_iter().chain(&peers).map(|&(node, _)| node));
+        let unfolding = nodes[1..].try_into().ok().map(|folders| Unfolding::new(own.0, folders));
+        let points = (0..=NODES).filter(|_| unfolding.is_none());
+        Self { weights: points.map(|x| lagrange(&nodes, Word::from_usize(x))).collect(), unfolding, own, peers }
     }
 
-    fn nodes(&self) -> [NodeId; SMALL_CREW] {
-        [self.own.0, self.peers[0].0, self.peers[1].0]
-    }
-
-    /// Those three nodes' shares of a chunk.
-    fn chunk(&self, chunk: usize) -> [Cow<'_, [Word]>; SMALL_CREW] {
-        let own = self.own.1.chunks(CHUNK_WORDS).nth(chunk).unwrap_or_default();
-        let of_peer = |peer: usize, words: usize| self.peers[peer].1.chunks(words).nth(chunk).unwrap_or_default();
-        let [a, b] = match &self.unfolding {
-            Some(unfolding) => {
-                let folds = std::array::from_fn::<_, FOLDS_NEEDED, _>(|peer| of_peer(peer, CHUNK_WORDS / 2));
-                unfolding.apply(own, folds).map(Cow::Owned)
+    /// Shows `look` a chunk's shares at each of `nodes`, and then leaves its words in `out`, which is as long.
+    fn evaluate(
+        &self,
+        chunk: usize,
+        nodes: NodeSet,
+        room: &mut Room,
+        out: &mut [Word],
+        mut look: impl FnMut(NodeId, &[Word]),
+    ) {
+        let of = |list, words| <[Word]>::chunks(list, words).nth(chunk).unwrap_or_default();
+        let own = of(&self.own.1, CHUNK_WORDS);
+        if let Some(unfolding) = &self.unfolding {
+            let unfolded = room.get_or_insert_with(|| Unfolded::new(self.own.1.len()));
+            unfolding.apply(own, std::array::from_fn(|peer| of(&self.peers[peer].1, CHUNK_WORDS / 2)), unfolded);
+            nodes.iter().for_each(|node| look(node, unfolded.shares(node)));
+            return out.copy_from_slice(unfolded.words());
+        }
+        let given = [self.own.0, self.peers[0].0, self.peers[1].0];
+        let lists = [own, of(&self.peers[0].1, CHUNK_WORDS), of(&self.peers[1].1, CHUNK_WORDS)];
+        for node in nodes.iter() {
+            match given.iter().position(|&given| given == node) {
+                Some(given) => look(node, lists[given]),
+                None => {
+                    combine(&self.weights[node.index() + 1], &lists, 0, out);
+                    look(node, out);
+                }
             }
-            None => [0, 1].map(|peer| of_peer(peer, CHUNK_WORDS).into()),
-        };
-        [own.into(), a, b]
+        }
+        combine(&self.weights[0], &lists, 0, out);
     }
 
     fn share(&self, node: NodeId, chunk: usize) -> Vec<Word> {
-        let lists = self.chunk(chunk);
-        interpolate(&Vec::from_iter(self.nodes().into_iter().zip(lists.iter().map(|list| &**list))), point(node))
+        let len = self.own.1.chunks(CHUNK_WORDS).nth(chunk).map_or(0, <[_]>::len);
+        let mut share = Vec::new();
+        self.evaluate(chunk, node.into(), &mut None, &mut Word::zero_vec(len), |_, shares| share = shares.to_vec());
+        share
     }
 }
 
 impl Opening {
     /// A node's shares of the words: for a member of a whole crew, the very ones that it signed for.
     pub fn share(&self, node: NodeId) -> Vec<Word> {
-        (0..self.words.len().div_ceil(CHUNK_WORDS)).flat_map(|chunk| self.chunk(node, chunk)).collect()
+        Vec::from_iter((0..self.words.len().div_ceil(CHUNK_WORDS)).map(|chunk| self.chunk(node, chunk))).concat()
     }
 
     pub(crate) fn chunk(&self, node: NodeId, chunk: usize) -> Vec<Word> {
@@ -84,27 +104,14 @@ impl Opening {
 impl Polynomial {
     /// Interpolates, and hashes the shares of `others`, in one pass. `own` is the header for this node's shares.
     pub fn new(basis: Basis, own: &Header, others: NodeSet) -> Self {
-        let nodes = basis.nodes();
-        let at_zero = lagrange(&nodes, Word::ZERO);
-        let at_others = Vec::from_iter(others.iter().map(|node| lagrange(&nodes, point(node))));
         let mut words = Word::zero_vec(basis.own.1.len());
-        let hash = |(chunk, out): (usize, &mut [Word])| {
-            let (lists, mut hashes) = (basis.chunk(chunk), [Digest::default(); NODES]);
-            let lists = lists.each_ref().map(|list| &**list);
-            for (node, weights) in others.iter().zip(&at_others) {
-                hashes[node.index()] = match nodes.iter().position(|&given| given == node) {
-                    Some(given) => hash_chunk(lists[given]),
-                    None => {
-                        combine(weights, &lists, 0, out);
-                        hash_chunk(out)
-                    }
-                };
-            }
-            combine(&at_zero, &lists, 0, out);
+        let hash = |room: &mut Room, (chunk, out): (usize, &mut [Word])| {
+            let mut hashes = [Digest::default(); NODES];
+            basis.evaluate(chunk, others, room, out, |node, shares| hashes[node.index()] = hash_chunk(shares));
             (hash_chunk(out), hashes)
         };
         let (opened, by_chunk): (Vec<_>, Vec<_>) =
-            words.par_chunks_mut(CHUNK_WORDS).enumerate().with_min_len(3).map(hash).unzip();
+            words.par_chunks_mut(CHUNK_WORDS).enumerate().with_min_len(3).map_init(|| None, hash).unzip();
         let mut hashes = std::array::from_fn(|node| by_chunk.iter().map(|hashes| hashes[node]).collect());
         hashes[own.author.index()] = own.hashes.clone();
         Self { basis, words: words.into(), digest: hash_of_chunks(&opened), hashes }
