@@ -20,16 +20,16 @@ const STRETCH: u8 = 4;
 /// So few lanes are never cheaper as two groups, as each group needs spare ones.
 const SMALL_GROUP: u32 = 256;
 const MOST_GROUPS: u32 = 16;
-/// The most [work](qm_circuit::Cost::work), in microseconds, that a node of eight cores is given for each millisecond of
-/// a slot. `journal/a-ceiling-on-jobs.md` has the measurements.
-const WORK_PER_MS: u128 = 2_000;
+/// The most [work](qm_circuit::Cost::work), in microseconds, that each of a node's cores is given for each millisecond of
+/// a slot. `journal/a-ceiling-on-jobs.md` has the measurements, which are of eight cores.
+const WORK_PER_MS: u128 = 250;
 /// Slots' lengths are named in steps of so many milliseconds.
 const SLOT_STEP_MS: u128 = 50;
 
 impl Matching {
-    /// The shortest slot in which nodes of eight cores keep up with this market.
-    pub fn shortest_slot_ms(&self) -> u32 {
-        let ms = self.circuit().cost().work().as_micros().div_ceil(WORK_PER_MS);
+    /// The shortest slot in which nodes with so many cores keep up with this market.
+    pub fn shortest_slot_ms(&self, cores: u8) -> u32 {
+        let ms = self.circuit().cost().work().as_micros().div_ceil(WORK_PER_MS * u128::from(cores.max(1)));
         ms.next_multiple_of(SLOT_STEP_MS).try_into().unwrap_or(u32::MAX)
     }
 }
@@ -81,12 +81,12 @@ impl Shape {
         (traders, makers): (u32, u16),
         (limits, ladder): (&Limits, &Ladder),
         most: u32,
-        slot_ms: u32,
+        (slot_ms, cores): (u32, u8),
     ) -> Option<u32> {
         let fits = |&peak: &u32| {
             Self::for_limits(traders, makers, limits, peak)
                 .and_then(|shape| Matching::new(shape, limits.clone(), ladder.clone()))
-                .is_ok_and(|matching| matching.shortest_slot_ms() <= slot_ms)
+                .is_ok_and(|matching| matching.shortest_slot_ms(cores) <= slot_ms)
         };
         let peaks = Vec::from_iter(1..=most.min(traders).min(MAX_LANES));
         peaks[..peaks.partition_point(fits)].last().copied()

@@ -100,7 +100,13 @@ struct Capacity {
     // default, as it says who may be behind a price. Set it for many assets that each have few makers. See journal/panels.md.
     /// The most makers on an asset's panel.
     panel: Option<u16>,
+    /// The cores of the smallest node.
+    node_cores: Option<u8>,
 }
+
+/// Only eight have been measured, so the rest go by proportion, and no further than this.
+const NODE_CORES: std::ops::RangeInclusive<u8> = 2..=32;
+const USUAL_NODE_CORES: u8 = 8;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -353,17 +359,24 @@ impl Workload {
 impl Capacity {
     /// A successor may keep its `predecessor`'s workload, which its operators have seen their own machines hold.
     fn shape(&self, limits: &Limits, ladder: &Ladder, slot_ms: u32, predecessor: Option<Workload>) -> Result<Shape> {
-        let Self { traders, makers, peak, .. } = *self;
+        let Self { traders, makers, peak, node_cores, .. } = *self;
+        let cores = node_cores.unwrap_or(USUAL_NODE_CORES);
+        ensure!(
+            NODE_CORES.contains(&cores),
+            "capacity.node_cores: from {} to {}",
+            NODE_CORES.start(),
+            NODE_CORES.end()
+        );
         let shape = Shape::for_limits(traders, makers, limits, peak)?;
-        let needed_ms = Matching::new(shape, limits.clone(), ladder.clone())?.shortest_slot_ms();
+        let needed_ms = Matching::new(shape, limits.clone(), ladder.clone())?.shortest_slot_ms(cores);
         if needed_ms > slot_ms
             && !predecessor
                 .is_some_and(|it| it.covers(Workload { shape, assets: limits.assets, panel: limits.panel, slot_ms }))
         {
-            let smaller = Shape::highest_peak((traders, makers), (limits, ladder), peak, slot_ms)
+            let smaller = Shape::highest_peak((traders, makers), (limits, ladder), peak, (slot_ms, cores))
                 .map_or("make room for fewer traders or makers".into(), |it| format!("lower capacity.peak to {it}"));
             bail!(
-                "capacity: nodes of eight cores cannot keep up with {traders} traders, {makers} makers and {peak} \
+                "capacity: nodes of {cores} cores (node_cores) cannot keep up with {traders} traders, {makers} makers and {peak} \
                  orders in slots of {slot_ms} ms. Raise terms.slot_ms to {needed_ms}, or {smaller}"
             );
         }
@@ -497,7 +510,8 @@ mod tests {
     fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
         let shape = |traders, peak, slot_ms| {
-            Capacity { traders, makers: 120, peak, panel: None }.shape(&limits, &ladder, slot_ms, None)
+            Capacity { traders, makers: 120, peak, panel: None, node_cores: None }
+                .shape(&limits, &ladder, slot_ms, None)
         };
         let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_150, 836);
         let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
@@ -512,12 +526,25 @@ mod tests {
     }
 
     #[test]
+    fn larger_nodes_are_allowed_shorter_slots_and_smaller_ones_are_not() {
+        let shape = |cores, slot_ms| {
+            let capacity = Capacity { traders: 40_000, makers: 120, peak: 500, panel: None, node_cores: Some(cores) };
+            capacity.shape(&Limits::default(), &Ladder::usual(32), slot_ms, None).map_err(|error| error.to_string())
+        };
+        assert!(shape(16, 500).is_ok() && shape(8, 1000).is_ok());
+        assert!(shape(8, 500).is_err() && shape(4, 1000).unwrap_err().contains("nodes of 4 cores"));
+        assert_eq!(shape(0, 1000).unwrap_err(), "capacity.node_cores: from 2 to 32");
+    }
+
+    #[test]
     fn a_successor_may_keep_its_predecessors_size_and_slots_but_not_ask_more() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
         let before =
             Workload { shape: Shape::for_peak(160_000, 120, 32, 822).unwrap(), assets: 32, panel: None, slot_ms: 1000 };
         let is_allowed = |(traders, peak, slot_ms), before| {
-            Capacity { traders, makers: 120, peak, panel: None }.shape(&limits, &ladder, slot_ms, before).is_ok()
+            Capacity { traders, makers: 120, peak, panel: None, node_cores: None }
+                .shape(&limits, &ladder, slot_ms, before)
+                .is_ok()
         };
         assert!(is_allowed((160_000, 822, 1000), Some(before)) && !is_allowed((160_000, 822, 1000), None));
         for more in [(160_001, 822, 1000), (160_000, 823, 1000), (160_000, 822, 999)] {
@@ -541,7 +568,9 @@ mod tests {
 
     #[test]
     fn too_few_relays_are_turned_down_and_both_cures_are_named() {
-        let refusal = |relays, traders| refusal_with(relays, Capacity { traders, makers: 2, peak: 8, panel: None });
+        let refusal = |relays, traders| {
+            refusal_with(relays, Capacity { traders, makers: 2, peak: 8, panel: None, node_cores: None })
+        };
         let complaint = refusal(2, 40_000);
         assert!(complaint.contains("List at least 5") && complaint.ends_with("traders to 16384"), "{complaint}");
         assert!(refusal(2, 16_385).starts_with("relays") && refusal(4, 40_000).starts_with("relays"));
@@ -569,7 +598,7 @@ mod tests {
 
     #[test]
     fn a_venue_whose_false_proofs_nobody_could_bring_is_turned_down() {
-        let capacity = |traders, peak| Capacity { traders, makers: 120, peak, panel: None };
+        let capacity = |traders, peak| Capacity { traders, makers: 120, peak, panel: None, node_cores: None };
         assert!(is_turned_down(capacity(280_000, 500), "a false proof"));
         assert!(
             is_turned_down(capacity(200_000, 500), "/nowhere") && is_turned_down(capacity(40_000, 4_096), "/nowhere")
@@ -598,7 +627,7 @@ mod tests {
     #[test]
     fn a_venue_whose_tapes_no_crew_could_make_is_turned_down() {
         assert!(is_turned_down(
-            Capacity { traders: 400_000, makers: 120, peak: 500, panel: None },
+            Capacity { traders: 400_000, makers: 120, peak: 500, panel: None, node_cores: None },
             "too many words at once"
         ));
     }
@@ -606,7 +635,10 @@ mod tests {
     #[test]
     fn a_venue_whose_tapes_no_node_could_fetch_is_turned_down() {
         let is_too_large = |traders, makers, peak| {
-            is_turned_down(Capacity { traders, makers, peak, panel: None }, "cannot send more than 255")
+            is_turned_down(
+                Capacity { traders, makers, peak, panel: None, node_cores: None },
+                "cannot send more than 255",
+            )
         };
         assert!(is_too_large(320_000, 1_000, 1_556) && is_too_large(800_000, 120, 500));
         for (traders, makers, peak) in [(40_000, 120, 1_556), (160_000, 480, 500)] {
