@@ -36,7 +36,7 @@ Sending to all six peers at once, a node carried 255 to 325 MiB/s, and 158 while
 | f | 30d380a8 | fast, on e's seed | 140 | 0 | 101 | 649 | 741 | **1,383** | 4% |
 | g | 18 rounds, before its cuts | fast, on e's seed | 140 | 18 | 39% | 2,498 | for ever | for ever | 11% |
 | h | the same | fast | 140 | 34 | 11% | 962 | for ever | for ever | 5% |
-| i | the same, with [wider windows](short-slots-windows.patch) | fast, on h's seed | 140 | 33 | 49% | for ever | for ever | for ever | 11% |
+| i | the same, with wider windows | fast, on h's seed | 140 | 33 | 49% | for ever | for ever | for ever | 11% |
 | j | as i | fast, shared links | 70 | 5 | one slot's | 725 | for ever | for ever | 17% |
 | k | as i, under `perf` | fast, shared links | 40 | 3 | 0 | 1,579 | for ever | for ever | 63% |
 
@@ -93,7 +93,7 @@ The last traders were last for lost packets. Each relay's device dropped 2,000 t
 
 ### A wrong guess: windows and allowances that count slots
 In slots of 500 ms a background job has 1.5 s to wait and 4.5 s to live, and a healthy run that overlaps the next seal counts as "behind", which lets half of the stock be spent. With cores 40% idle we took that for the cause.
-[The patch](short-slots-windows.patch) gives those their time, and doubles the windows. The stock fell just as fast (i, j), and nodes took 10 GB and not 8, as more jobs were under way. The hosts were worse by then, so it is not shown to do harm either. It is left out.
+A patch gives those their time, and doubles the windows. The stock fell just as fast (i, j), and nodes took 10 GB and not 8, as more jobs were under way. The hosts were worse by then, so it is not shown to do harm either. It was [part of the cure](a-stock-that-holds.md).
 
 ## The second machines
 These were of family 25 with AVX-512, though the programs were still built for AVX2. Relays had 8 cores. From n on, the nodes were the seven of 27 such machines that had lost least to their hosts in a trial of 15 s.
