@@ -44,7 +44,7 @@ groups:
       - alert: FloorFalling
         expr: quillmark_floor_to_come < quillmark_floor
       - alert: KeysOld
-        expr: quillmark_keys_age_slots > 2 * quillmark_rotation_slots + 4 * quillmark_tapes_wanted + 100
+        expr: quillmark_keys_age_slots > 2 * quillmark_rotation_slots + 4 * quillmark_tapes_at_most + 100
       - alert: ReferenceStale
         expr: quillmark_stale_references > 0
         for: 10s

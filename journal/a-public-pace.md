@@ -11,7 +11,7 @@
 | how far ahead stock is made | for the served slots among the next 120 | for the next 120 served slots: at a stride of 29 a new account, or new keys after an ejection, would wait half an hour |
 | makers' fills, which the next result tells | a second slot after each that trades, whose run reads no packet | single slots: see below |
 | the stride of an outage | worked out once, from the stock that it finds | from the stock that is left: a slot below the floor saves a tape, so the pace would follow attendance |
-| whether an outage is rationed | only if the genesis file says for how long | always: `stock_slots = 3600` has meant an hour of every slot |
+| whether an outage is rationed | only if the genesis file says for how long, as [the default](a-deep-reserve.md) now does | always: `stock_slots = 3600` has meant an hour of every slot |
 | time zones | the zone's POSIX rule in the genesis file, read by `jiff` | its name: two validators with different databases would fork. A change of the law, or a new holiday, takes a succession, and until then costs only tapes or waiting |
 | a desk's limits | multiplied by strides that are fixed when the order is taken | counting served slots as they come: a claim must end alike in every copy of the records, also one that lacks slots |
 | a streamed rule's life | still in slots of any kind. A `quotes` event comes in paused slots too, so a program that answers those keeps its rule | in served slots: a dead program's prices would stand for ten minutes, and not twenty seconds |

@@ -34,11 +34,14 @@ fn prepare() -> impl FnMut(&mut Choices) {
         // As from validators of another version: the state's decoder must cope.
         _ => {
             let mut bent = snapshot.clone();
+            let mut pages = Vec::from_iter(bent.state.pages.iter().map(|page| page.bytes().to_vec()));
             while choices.are_left() {
-                let at = (choices.below(1 << 16) << 16 | choices.below(1 << 16)) % bent.state.len();
-                bent.state[at] = choices.below(256) as u8;
+                let part = pages.get_mut(choices.below(16)).unwrap_or(&mut bent.state.main);
+                let at = (choices.below(1 << 16) << 16 | choices.below(1 << 16)) % part.len();
+                part[at] = choices.below(256) as u8;
             }
-            bent.certificate.header.checkpoint = Some(Snapshot::checkpoint(&bent.state));
+            bent.state.pages = pages.into_iter().map(|page| std::sync::Arc::new(page.into())).collect();
+            bent.certificate.header.checkpoint = Some(bent.state.digest());
             signer.certificate(&mut bent.certificate);
             _ = Ledger::restore(venue.clone(), &bent);
         }

@@ -82,7 +82,7 @@ fn prepare() -> impl FnMut(&mut Choices) {
     use Recipient::*;
     let runs = Vec::from_iter(runs::eventful().into_iter().chain(runs::accusing()));
     let blocks = Vec::from_iter(runs.iter().flat_map(runs::blocks));
-    let snapshot = Snapshot { certificate: blocks[0].certificate.clone(), state: vec![0] };
+    let snapshot = Snapshot { certificate: blocks[0].certificate.clone(), state: vec![0].into() };
     let told = runs.iter().flat_map(runs::messages).filter_map(|message| match message {
         Message::ToClient(told) => Some(Message::FromArchive(FromArchive::Recalled(vec![told.clone()]))),
         _ => None,

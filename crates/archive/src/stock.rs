@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use qm_ledger::{Ledger, Reserve, StockItem};
+use qm_ledger::{Ledger, Reserve, ReserveChanges, StockItem};
 use qm_primitives::Digest;
 
 /// Whether a result stands on a making's proof.
@@ -26,7 +26,7 @@ pub(crate) enum Change {
 #[derive(Default)]
 pub(crate) struct Stock {
     fates: BTreeMap<Digest, Fate>,
-    /// As of the last review. The reserve may be long, and seldom changes.
+    /// As of the last review. The reserve may be long, so only its changes are read.
     working: Vec<Digest>,
     reserve: Arc<Reserve>,
     in_reserve: BTreeSet<Digest>,
@@ -59,15 +59,18 @@ impl Stock {
 
     fn review(&mut self, ledger: &Ledger, fate_of_new: Fate) -> Vec<Change> {
         let working = Vec::from_iter(proofs(ledger.stock()));
-        if !Arc::ptr_eq(&self.reserve, ledger.reserve()) {
-            self.reserve = ledger.reserve().clone();
-            self.in_reserve = proofs(self.reserve.items()).collect();
-        } else if working == self.working {
+        if Arc::ptr_eq(&self.reserve, ledger.reserve()) && working == self.working {
             return Vec::new();
         }
-        let gone = self.fates.extract_if(.., |proof, _| !self.in_reserve.contains(proof) && !working.contains(proof));
-        let mut changes = Vec::from_iter(gone.map(|(proof, fate)| Change::Gone(proof, fate)));
-        for &proof in working.iter().chain(&self.in_reserve) {
+        let earlier = std::mem::replace(&mut self.reserve, ledger.reserve().clone());
+        let ReserveChanges { gone, come } = ledger.reserve().since(&earlier);
+        let [gone, come] = [gone, come].map(|items| Vec::from_iter(proofs(items.into_iter())));
+        gone.iter().for_each(|proof| _ = self.in_reserve.remove(proof));
+        self.in_reserve.extend(&come);
+        let gone = BTreeSet::from_iter(gone.iter().chain(&self.working));
+        let gone = gone.into_iter().filter(|proof| !self.in_reserve.contains(proof) && !working.contains(proof));
+        let mut changes = Vec::from_iter(gone.filter_map(|&it| Some(Change::Gone(it, self.fates.remove(&it)?))));
+        for &proof in working.iter().chain(&come) {
             self.fates.entry(proof).or_insert_with(|| {
                 changes.push(Change::Made(proof));
                 fate_of_new

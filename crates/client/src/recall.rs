@@ -298,8 +298,7 @@ impl Client {
     /// made, which is not always in order of slot. A spare sheet can be of any age.
     fn before_admission(&self, slot: Slot, verdict: &Verdict) -> Range<Slot> {
         let is_absent = matches!(*verdict, Verdict::Result { pad, roster, .. } if !pad.is_spare() && self.taking_part(roster).next().is_none());
-        let terms = &self.venue.genesis.terms;
-        let margin = 2 * u64::from(terms.stock_slots.max(terms.opening_stock_slots));
+        let margin = 2 * u64::from(self.venue.genesis.terms.assured_slots());
         Slot(0)..Slot(if is_absent { slot.0.saturating_sub(margin) } else { 0 })
     }
 }

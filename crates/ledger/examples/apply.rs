@@ -70,7 +70,7 @@ fn main() {
     println!(
         "{:<44} {:>8} bytes  once   {:>6.2} ms",
         "a checkpoint",
-        snapshot.state.len(),
+        snapshot.state.bytes(),
         start.elapsed().as_secs_f64() * 1e3
     );
 }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_primitives::{Digest, Signed, Time, encode};
 use qm_protocol::{
-    ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, Epoch, Header, Receipt, Schedule, Seal, SetBack, Snapshot,
-    Transaction, Venue,
+    ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, EncodedState, Epoch, Header, Receipt, Schedule, Seal, SetBack,
+    Snapshot, Transaction, Venue,
 };
 
 use crate::accountability::Accountability;
@@ -59,7 +59,7 @@ pub struct Applied {
     /// The transactions that changed nothing, by their place in the block.
     pub rejected: Vec<(usize, Rejection)>,
     /// The encoded state, if the header has a checkpoint. With the header's certificate it makes a [`Snapshot`].
-    pub snapshot: Option<Vec<u8>>,
+    pub snapshot: Option<EncodedState>,
 }
 
 /// Why a snapshot is of no use.
@@ -92,7 +92,9 @@ impl Ledger {
     /// The ledger at a certified checkpoint.
     pub fn restore(venue: Arc<Venue>, snapshot: &Snapshot) -> Result<Self, RestoreError> {
         let head = snapshot.verify(&venue)?.digest();
-        Ok(Self { venue, state: borsh::from_slice(&snapshot.state)?, head, effects: Vec::new(), bulletins: Vec::new() })
+        let mut state: State = borsh::from_slice(&snapshot.state.main)?;
+        state.safety.restore_reserve(&snapshot.state.pages)?;
+        Ok(Self { venue, state, head, effects: Vec::new(), bulletins: Vec::new() })
     }
 
     /// Whether a transaction would take effect at the start of the next block.
@@ -162,7 +164,7 @@ impl Ledger {
             parent: self.head,
             block: digest,
             bulletins: std::mem::take(&mut self.bulletins),
-            checkpoint: snapshot.as_deref().map(Snapshot::checkpoint),
+            checkpoint: snapshot.as_ref().map(EncodedState::digest),
         };
         self.head = header.digest();
         Applied { header, rejected, snapshot }
@@ -380,14 +382,14 @@ impl Ledger {
         due > u64::from(trader_waits || !self.bulletins.is_empty())
     }
 
-    fn take_checkpoint(&mut self) -> Vec<u8> {
+    fn take_checkpoint(&mut self) -> EncodedState {
         self.state.checkpoint = (self.state.height, self.next_seal());
         let (cx, safety, ..) = self.parts();
         safety.shed_failures(cx);
         let oldest = self.epochs_in_use().next().map(|record| record.epoch);
         let committees = self.state.registry.epochs().iter().filter(|record| Some(record.epoch) >= oldest);
         self.bulletins.extend(committees.filter_map(|record| record.committee.clone()).map(Bulletin::Committee));
-        encode(&self.state)
+        EncodedState { main: encode(&self.state), pages: self.reserve().encode() }
     }
 
     /// The venue that this is the ledger of.

@@ -44,8 +44,8 @@ pub use registry::{Ceremony, Consenters, EpochRecord, Instructed, LeftKeys, Pair
 pub use rejection::Rejection;
 pub use safety::{
     Attempt, Booking, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots,
-    Proposal, ProvedResult, Reserve, RunInputs, ScarceProof, Signers, SlotRecord, StockItem, StockLevel,
-    UnauditedState,
+    Proposal, ProvedResult, Reserve, ReserveChanges, RunInputs, ScarceProof, Signers, SlotRecord, StockItem,
+    StockLevel, UnauditedState,
 };
 pub use scheduling::{AMPLE_ROOM, LEAST_ROOM};
 

@@ -41,6 +41,7 @@ impl Ledger {
             Says::Hears(slot, heard) => scheduler.check_hears(self, (epoch, node), *slot, *heard),
             Says::Room(life, _) => scheduler.check_room(self, (epoch, node), *life),
             Says::Busy(job) => scheduler.check_busy(self, (epoch, node), *job),
+            Says::FillingUp(slot) => self.check_word_of_disk(node, *slot),
             Says::NoRoom(slot) => scheduler.check_no_room(self, (epoch, node), *slot),
         }
     }
@@ -75,7 +76,7 @@ impl Ledger {
                 accountability.record_answer(cx, safety, (epoch, node), *call, header.is_some(), out);
             }
             Says::Accuse(evidence) => accountability.record_accusation(epoch, node, evidence),
-            Says::Hears(..) | Says::Room(..) | Says::Busy(_) | Says::NoRoom(_) => {}
+            Says::Hears(..) | Says::Room(..) | Says::Busy(_) | Says::NoRoom(_) | Says::FillingUp(_) => {}
         }
         self.with_scheduler(|scheduler, ledger| scheduler.on_notice(ledger, &signed.body));
     }

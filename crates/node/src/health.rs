@@ -25,6 +25,8 @@ pub enum Shortfall {
     Files,
     /// It has asked every peer for such a tape or proof in vain.
     LostFiles,
+    /// Its disk has no room for all of the reserve.
+    Room,
 }
 
 impl Shortfall {
@@ -41,6 +43,7 @@ impl Shortfall {
             Self::Files => {
                 "this node is still checking or fetching the stock and its proofs, or balances that await an auditor: stop no other node yet"
             }
+            Self::Room => "this node keeps only part of the reserve, as its disk is three quarters full: enlarge it",
             Self::LostFiles => {
                 "no peer supplies part of the stock: bring back any node that is down. If all are up and this lasts, have the \
                  custodian run `new-epoch`"
@@ -56,6 +59,8 @@ pub(crate) struct Inventory {
     pub lacking: usize,
     /// Whether every peer has been asked for one of them in vain.
     pub has_loss: bool,
+    /// Whether some are left out for want of room.
+    pub lacks_room: bool,
 }
 
 /// Whether the disk is whole. That starts unknown, is shown by an inventory, and goes stale.
@@ -80,6 +85,7 @@ impl Holdings {
         match self.whole_at {
             Some(at) if cx.ledger.steady_time().since(at) <= grace => None,
             _ if self.latest.has_loss => Some(Shortfall::LostFiles),
+            _ if self.latest.lacks_room => Some(Shortfall::Room),
             _ => Some(Shortfall::Files),
         }
     }

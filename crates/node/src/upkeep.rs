@@ -1,50 +1,20 @@
 //! Keeping the store in step with the ledger: fetching what this node missed, and pruning what nobody needs.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use qm_ledger::{Ledger, Reserve, StockItem};
+use qm_ledger::{Ledger, StockItem};
 use qm_mpc::JobId;
-use qm_primitives::{Digest, Time};
 use qm_protocol::{Schedule, Task};
 
 use crate::context::Context;
 use crate::health::Inventory;
+use crate::shelves::{AT_ONCE, Shelves, files_of};
 use crate::store::{Kind, Label, Store};
 
-/// Of what it lacks of the reserve, a pass looks at this many labels. So a few that are lost do not hold up the rest.
-const RESERVE_AT_ONCE: usize = 16;
-
-/// What the store must know of the reserve. That may be long, so it is read only when it has changed.
-#[derive(Default)]
-pub(crate) struct Shelves {
-    reserve: Arc<Reserve>,
-    proofs: BTreeSet<Digest>,
-    /// The last is fetched first.
-    lacking: Vec<Label>,
-    /// Since when tapes have been lacking and no fetch of one has begun, by the ledger's time.
-    tapes_wait_since: Time,
-}
-
-impl Shelves {
-    fn review(&mut self, cx: &Context, store: &Store) {
-        if !Arc::ptr_eq(&self.reserve, cx.ledger.reserve()) {
-            self.reserve = cx.ledger.reserve().clone();
-            self.proofs = self.reserve.items().flat_map(|item| &item.makings).map(|making| making.proof).collect();
-            self.lacking = missing(cx, store, self.reserve.items());
-            self.lacking.reverse();
-        }
-        let next = self.lacking.len().saturating_sub(RESERVE_AT_ONCE);
-        self.lacking.extract_if(next.., |label| store.is_on_disk(&label.digest)).for_each(drop);
-    }
-}
-
-/// What the disk lacks of these items: the unused tapes, and then the proofs.
-fn missing<'a>(cx: &Context, store: &Store, items: impl Iterator<Item = &'a StockItem> + Clone) -> Vec<Label> {
+/// What the disk lacks of these items.
+fn missing<'a>(cx: &Context, store: &Store, items: impl Iterator<Item = &'a StockItem>) -> Vec<Label> {
     let items = items.filter(|item| cx.ledger.epoch(item.epoch).is_some_and(|record| cx.serves(record)));
-    let tapes = items.clone().filter(|item| !item.is_sheet() && item.assigned.is_none()).map(Label::of_tape);
-    let proofs = items.flat_map(|item| &item.makings).map(|making| Label::of_making(cx.ledger.next_seal(), making));
-    tapes.chain(proofs).filter(|label| !store.is_on_disk(&label.digest)).collect()
+    items.flat_map(|item| files_of(cx, item)).filter(|label| !store.is_on_disk(&label.digest)).collect()
 }
 
 /// Fetches the current state, and says whether it is here.
@@ -61,8 +31,8 @@ pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
 /// no such time, one tape a slot is fetched all the same.
 pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store, shelves: &mut Shelves) {
     let (ledger, mut missing) = (cx.ledger, missing(cx, store, cx.ledger.stock()));
-    missing.extend(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE));
-    missing.extend(store.lacking_unaudited().take(RESERVE_AT_ONCE));
+    missing.extend(shelves.wanted(cx));
+    missing.extend(store.lacking_unaudited().take(AT_ONCE));
     missing.retain(|label| !store.has(&label.digest));
     let (tapes, proofs): (Vec<_>, Vec<_>) = missing.into_iter().partition(|label| label.kind != Kind::Proof);
     let is_clear = |schedule: Schedule| schedule.open_slot(cx.now + cx.slots(1) / 4) <= ledger.next_verdict();
@@ -93,11 +63,10 @@ pub(crate) fn check_stock(cx: &mut Context, store: &mut Store, shelves: &mut She
     let ledger = cx.ledger;
     let in_stock = |label: &Label| {
         let mut makings = ledger.stock().flat_map(|item| &item.makings);
-        label.kind == Kind::Tape || shelves.proofs.contains(&label.digest) || makings.any(|it| it.proof == label.digest)
+        label.kind == Kind::Tape || makings.any(|it| it.proof == label.digest)
     };
     if store.check_up(cx, in_stock) {
-        shelves.reserve = Arc::default();
-        shelves.review(cx, store);
+        shelves.recount(cx, store);
     }
 }
 
@@ -109,12 +78,13 @@ pub(crate) fn inventory(cx: &Context, store: &Store, shelves: &Shelves) -> Inven
     };
     let working = missing(cx, store, cx.ledger.stock().filter(is_unspent));
     let lacks_state = Label::of_state(cx.ledger.hidden_state()).is_some_and(|state| !store.is_on_disk(&state.digest));
-    let mut sought = working.iter().chain(shelves.lacking.iter().rev().take(RESERVE_AT_ONCE));
+    let mut sought = working.iter().copied().chain(shelves.wanted(cx));
     // After a halt no auditor will come, and the state that counts is the ledger's own.
     let unaudited = store.lacking_unaudited().filter(|_| cx.ledger.halt().is_none()).count();
     Inventory {
-        lacking: working.len() + shelves.lacking.len() + unaudited + store.unchecked() + usize::from(lacks_state),
+        lacking: working.len() + shelves.lacking() + unaudited + store.unchecked() + usize::from(lacks_state),
         has_loss: sought.any(|label| store.is_lost(&label.digest)),
+        lacks_room: shelves.is_sparing(cx) && shelves.lacking() > 0,
     }
 }
 
@@ -138,11 +108,12 @@ pub(crate) fn prune(cx: &mut Context, store: &mut Store, shelves: &mut Shelves) 
             Kind::Tape => {
                 let is_being_made = ledger.job(tape).is_some_and(|work| matches!(work.job.task, Task::MakeTape(_)));
                 let is_unspent = ledger.stock_item(tape).is_some_and(|item| item.assigned.is_none());
-                is_being_made || is_unspent || runs.contains(&tape) || states.contains(&tape)
+                is_being_made
+                    || is_unspent && !shelves.has_declined(label)
+                    || runs.contains(&tape)
+                    || states.contains(&tape)
             }
-            Kind::Proof => {
-                shelves.proofs.contains(&label.digest) || in_stock.clone().any(|proof| proof == label.digest)
-            }
+            Kind::Proof => in_stock.clone().any(|proof| proof == label.digest),
         }
     });
 }

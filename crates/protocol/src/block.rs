@@ -349,19 +349,14 @@ pub struct Snapshot {
     /// Its header holds the hash of `state`.
     pub certificate: Certificate,
     /// The encoded state.
-    pub state: Vec<u8>,
+    pub state: crate::EncodedState,
 }
 
 impl Snapshot {
-    /// What a header's checkpoint is, for this encoded state.
-    pub fn checkpoint(state: &[u8]) -> Digest {
-        Digest::of("quillmark checkpoint", state)
-    }
-
     /// The header, if it is certified and names this state.
     pub fn verify(&self, venue: &Venue) -> Result<&Header, CertificateError> {
         let header = self.certificate.verify(venue)?;
-        (header.checkpoint == Some(Self::checkpoint(&self.state))).then_some(header).ok_or(CertificateError::Contents)
+        (header.checkpoint == Some(self.state.digest())).then_some(header).ok_or(CertificateError::Contents)
     }
 }
 

@@ -197,6 +197,16 @@ impl Terms {
         self.span(slots).max(Duration::from_secs(slots.into()))
     }
 
+    /// The part of the stock that a healthy venue has. The rest is the **deep** reserve, which is made as room allows.
+    pub fn assured_slots(&self) -> u32 {
+        self.opening_stock_slots.max(self.working_slots())
+    }
+
+    /// Whether there is a deep reserve.
+    pub fn is_deep(&self) -> bool {
+        self.stock_slots > self.assured_slots()
+    }
+
     /// The length of this many slots.
     pub fn span(&self, slots: u32) -> Duration {
         Duration::from_millis(u64::from(slots) * u64::from(self.slot_ms))

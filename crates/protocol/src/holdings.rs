@@ -76,6 +76,8 @@ pub struct Archived {
     pub holdings: Vec<Holdings>,
     /// How its own disk stands.
     pub room: Room,
+    /// Whether that has no room to spare for a deeper reserve.
+    pub is_filling_up: bool,
 }
 
 /// How much room a server has for history.

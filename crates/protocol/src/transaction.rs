@@ -282,6 +282,8 @@ pub enum Says {
     Busy(JobId),
     /// It takes no packets for this slot, as servers are short of room for history that no archive has.
     NoRoom(Slot),
+    /// Around this slot, its disk has no room to spare for a deeper reserve.
+    FillingUp(Slot),
 }
 
 impl Statement for References {

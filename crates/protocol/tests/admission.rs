@@ -84,7 +84,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     // Each validator has a false proof open, and a whole backlog waits for its proofs.
     let slot_bytes = encode(&table).len() + 2 * encode(&outcomes).len();
     let state = vec![0; 4 * FalseProof::MAX_BYTES + 16 * slot_bytes + accounts.len() * size_of::<AccountKeys>()];
-    let snapshot = Snapshot { certificate: busy.clone(), state };
+    let snapshot = Snapshot { certificate: busy.clone(), state: state.into() };
     let away = Notice { epoch: Epoch(0), node, says: Says::Away([0; 16], Time(0)) };
     let past_notice =
         Message::Ledger(LedgerMessage::PastNotice(SigningKey::from_seed(&[1; 32]).sign(&venue.id, away).into()));

@@ -56,7 +56,7 @@ fn the_ledger_is_read_from_the_last_sound_checkpoint_and_never_from_a_forged_blo
     let (start, end) = (stage.snapshots[0].certificate.header.height, stage.ledger.height());
     write(&stage, &record, |height| start < height && height < end);
     record.put_snapshot(Slot(0), &stage.snapshots[0]).unwrap();
-    forged.state.push(0);
+    forged.state.main.push(0);
     record.put_snapshot(Slot(0), &forged).unwrap();
     let mut last = stage.blocks.last().unwrap().clone();
     last.certificate.signatures.truncate(1);

@@ -272,7 +272,7 @@ impl Relay {
                 let (height, bytes, message) = match (passing.block(next), snapshot) {
                     (Some((block, bytes)), _) => (next, *bytes, LedgerMessage::Block(block.clone())),
                     (None, Some(it)) => {
-                        (it.certificate.header.height, it.state.len(), LedgerMessage::Snapshot(it.clone()))
+                        (it.certificate.header.height, it.state.bytes(), LedgerMessage::Snapshot(it.clone()))
                     }
                     (None, None) => break,
                 };

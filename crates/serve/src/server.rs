@@ -149,7 +149,8 @@ impl Server {
                 let readings = [
                     ("next_seal", "The next slot to be sealed", status.next_seal.0),
                     ("tapes", "Tapes, each with a sheet, that any three answering nodes can use", status.stock as u64),
-                    ("tapes_wanted", "The stock that the genesis file asks for", u64::from(terms.stock_slots)),
+                    ("tapes_wanted", "The stock that a healthy venue has", u64::from(terms.assured_slots())),
+                    ("tapes_at_most", "The stock once the reserve is full", u64::from(terms.stock_slots)),
                     (
                         "files_lacking",
                         "Tapes, proofs and states that are yet to be checked or fetched",

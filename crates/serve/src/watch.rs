@@ -178,7 +178,11 @@ impl Watch {
         };
         let asker = Shell::start(Asker { archives: self.archives.clone(), ask_at: Time(0) }, guest)?;
         let standing = Standing {
-            told: Archived { holdings: vec![Holdings::default(); self.archives.len()], room: Room::Ample },
+            told: Archived {
+                holdings: vec![Holdings::default(); self.archives.len()],
+                room: Room::Ample,
+                is_filling_up: false,
+            },
             archived: self.recall(ARCHIVED_FILE, 0).map_or_else(Time::now, Time),
             lacks: self.recall(LACKS_FILE, ANY_HEIGHT),
             ..Standing::default()
@@ -233,7 +237,10 @@ impl Watch {
         let lasts = self.budget.as_ref().and_then(|budget| budget_lasts(budget, archived, unarchived));
         let keep = lasts.map_or(self.keep, |lasts| lasts.min(self.keep));
         let is_overdue = unarchived > (keep / 4).min(OVERDUE);
-        let room = free_and_total(&self.data).map_or(Room::Ample, |(free, total)| room(free, total, is_overdue));
+        let disk = free_and_total(&self.data);
+        let room = disk.map_or(Room::Ample, |(free, total)| room(free, total, is_overdue));
+        watching
+            .change(false, |it| it.told.is_filling_up = disk.is_some_and(|(free, total)| is_filling_up(free, total)));
         watching.change(true, |it| (it.archived, it.is_behind, it.told.room) = (archived, unarchived > keep / 4, room));
         if let Some(gauges) = &watching.gauges {
             gauges.add(&[
@@ -285,6 +292,11 @@ fn room(free: u64, total: u64, is_overdue: bool) -> Room {
     } else {
         Room::Ample
     }
+}
+
+/// A deep reserve leaves a quarter of the disk, and never brings a small one near to `DiskLow`.
+fn is_filling_up(free: u64, total: u64) -> bool {
+    free < (total / 4).max(4 * MOST_RESERVE_BYTES)
 }
 
 /// How far each archive last said that it had got.
@@ -426,7 +438,7 @@ mod tests {
         let holdings = Holdings { blocks: Watermark { height: 9, time: Time(0) }, ..Holdings::default() };
         let heard = Instant::now();
         let may_delete = |silence, room| {
-            let told = Archived { holdings: vec![holdings.clone()], room };
+            let told = Archived { holdings: vec![holdings.clone()], room, is_filling_up: false };
             let standing = Standing { told, heard: [(0, heard)].into(), ..Standing::default() };
             standing.for_core(heard + silence).has_blocks(&(1..=9), room)
         };
@@ -434,6 +446,12 @@ mod tests {
             assert!(may_delete(ASK_EVERY, room));
             assert!(!may_delete(2 * WORD_LASTS, room), "the only copy is deleted");
         }
+    }
+
+    #[test]
+    fn a_deep_reserve_leaves_a_quarter_of_a_large_disk_and_most_of_a_small_one() {
+        let disks = [(260, 1000), (240, 1000), (17, 20), (15, 20)];
+        assert_eq!(disks.map(|(free, total)| is_filling_up(free << 30, total << 30)), [false, true, false, true]);
     }
 
     #[test]

@@ -34,6 +34,10 @@ pub struct Plan {
     pub slots: u64,
     /// The tapes and sheets that the nodes keep.
     pub stock_slots: u32,
+    /// How many more they make once the venue has opened.
+    pub later_slots: u32,
+    /// The nodes whose disks have no room to spare for those.
+    pub filling_up: NodeSet,
     /// The tolerance, if it is not the usual one. Silence is fined after five times that, and two beats.
     pub tolerance_slots: Option<u32>,
     /// When the venue serves only some slots. A run starts at 08:00 UTC on a Friday, and slot 0 closes a few seconds later.
@@ -202,6 +206,8 @@ impl Plan {
             seed,
             slots,
             stock_slots: 4,
+            later_slots: 0,
+            filling_up: NodeSet::EMPTY,
             tolerance_slots: None,
             pacing: Default::default(),
             weather: Weather::FAIR,

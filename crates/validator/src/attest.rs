@@ -17,7 +17,7 @@ pub(crate) struct Executed {
     pub header: Header,
     pub block: Arc<Block>,
     /// The ledger's encoded state, if the header has a checkpoint.
-    pub state: Option<Vec<u8>>,
+    pub state: Option<qm_protocol::EncodedState>,
     /// All checked.
     pub signatures: BTreeMap<ValidatorId, Signature>,
 }
@@ -64,7 +64,11 @@ impl Attestations {
 
     /// The oldest block, if a quorum has signed its header, and the state that goes with it. The certificate has `me`
     /// among its signers if it can, which shows a follower that this validator takes part.
-    pub fn pop_certified(&mut self, venue: &Venue, me: ValidatorId) -> Option<(FinalBlock, Option<Vec<u8>>)> {
+    pub fn pop_certified(
+        &mut self,
+        venue: &Venue,
+        me: ValidatorId,
+    ) -> Option<(FinalBlock, Option<qm_protocol::EncodedState>)> {
         let Executed { header, block, state, signatures } =
             self.executed.pop_front_if(|executed| executed.signatures.len() >= venue.quorum())?;
         let mut signatures = Vec::from_iter(signatures);

@@ -374,7 +374,7 @@ impl History {
         let height = snapshot.certificate.header.height;
         let helps = height >= follower.next + saving;
         if helps {
-            let bytes = snapshot.state.len();
+            let bytes = snapshot.state.bytes();
             self.send(now, peer, height, bytes, LedgerMessage::Snapshot(snapshot), out);
         }
         helps

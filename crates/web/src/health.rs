@@ -59,7 +59,7 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     let (left, made) = (ledger.usable_stock().slots(), ledger.stock_joined_by(NodeSet::EMPTY).slots());
     let detail =
         format!("there is preprocessing for {made} more slots, but for only {left} if just three nodes are left");
-    raise("StockLow", 2 * left < terms.stock_slots as usize, detail);
+    raise("StockLow", 2 * left < terms.assured_slots() as usize, detail);
     let backlog = ledger.backlog();
     raise("ProofsBehind", 2 * backlog > terms.backlog_slots as usize, format!("{backlog} results have no proof"));
     let (waiting, most) = (ledger.unaudited(), ledger.venue().audits().unaudited_slots as usize);

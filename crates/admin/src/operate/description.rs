@@ -153,6 +153,8 @@ impl MakeGenesis {
             shape.lanes(),
             terms.floor_traders
         );
+        let gigabytes = qm_protocol::stock_bytes(terms.stock_slots, venue.circuit().cost().tape_words) as f64 / 1e9;
+        tell!("  stock     {} slots, which take about {gigabytes:.1} GB of each node's disk", terms.stock_slots);
         tell!("  pace      {}", pace_table::in_words(&venue.genesis));
         tell!(
             "  bonds     {}. The tolerance is {} slots, and silence is fined after {}",
@@ -279,12 +281,16 @@ impl Description {
         let traders = estate.as_ref().map_or(self.traders.len(), |estate| estate.traders.len());
         let unaudited_slots = self.terms.remove("unaudited_slots").map(toml::Value::try_into::<u32>).transpose();
         let unaudited_slots = unaudited_slots.context("in [terms]: unaudited_slots")?;
-        let terms = terms(self.terms, traders as u32).context("in [terms]")?;
-        let pacing = self.pace.pacing()?;
+        let names_stock = self.terms.contains_key("stock_slots");
+        let mut terms = terms(self.terms, traders as u32).context("in [terms]")?;
+        let mut pacing = self.pace.pacing()?;
         let ladder = self.ladder.ladder(&self.symbols, limits.assets)?;
         let shape =
             self.capacity.shape(&limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Workload::of(&it.venue)))?;
         let matching = Matching::new(shape, limits.clone(), ladder.clone())?;
+        if !names_stock {
+            qm_protocol::deepen(&mut terms, &mut pacing, matching.circuit().cost().tape_words);
+        }
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         let panels = Panels(by_asset("panels", self.panels, &self.symbols)?);
         panels.check(&limits, shape.makers).context("panels, and capacity.panel")?;

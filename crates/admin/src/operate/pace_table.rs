@@ -21,9 +21,6 @@ pub struct PaceTable {
     zone: Option<String>,
     holidays: Option<Vec<String>>,
     closed_every: Option<String>,
-    // Keeps three nodes trading for a day and not for four hours, with a stock of 14,400. Off by default, as they then serve
-    // every slot for a shorter time, which for the usual stock is one minute and not two. Set it with a deep stock. See
-    // journal/a-public-pace.md.
     outage: Option<String>,
 }
 

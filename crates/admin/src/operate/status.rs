@@ -74,6 +74,8 @@ struct Status {
     stock_wanted: u32,
     /// For how long those three could go on alone.
     stock_lasts_seconds: u64,
+    /// The nodes whose disks have no room for a deeper reserve. Three stop it from growing.
+    disks_filling_up: Vec<usize>,
     /// The venue trades in one slot of so many, and next in this one.
     trades_every: u32,
     next_trading_slot: u64,
@@ -185,6 +187,7 @@ impl Status {
             sheets: stock.sheets,
             spare_sheets: stock.spares,
             stock_wanted: venue.genesis.terms.stock_slots,
+            disks_filling_up: numbers(Some(ledger.disks_filling_up())),
             stock_lasts_seconds: ledger.endurance().as_secs(),
             trades_every: ledger.pace().stride(ledger.next_seal()),
             next_trading_slot: ledger.pace().next_trading(ledger.next_seal()).0,
@@ -250,6 +253,9 @@ impl fmt::Display for Status {
         writeln!(f, "stock     {tapes} tapes and {sheets} sheets for any three, of {}", self.stock_wanted)?;
         let (spares, lasts) = (self.spare_sheets, jiff::SignedDuration::from_secs(self.stock_lasts_seconds as i64));
         writeln!(f, "reserve   {spares} spare sheets, for after an outage. Any three could go on for {lasts:#}")?;
+        if !self.disks_filling_up.is_empty() {
+            writeln!(f, "          the disks of {} have no room for more of it", crew(&self.disks_filling_up))?;
+        }
         let ration = self.rationed_from.map(|from| format!(". The stock is rationed from slot {from}"));
         match (self.trades_every, self.next_trading_slot, ration.unwrap_or_default()) {
             (1, _, ration) => writeln!(f, "pace      every slot trades{ration}")?,
@@ -391,6 +397,20 @@ mod tests {
         stage.up = qm_ledger::testing::nodes([0, 5, 6]);
         stage.slots(2 + shown);
         assert_eq!(Vec::from_iter(stage.refusals().into_iter().map(|(slot, _)| slot)), [13, 14]);
+    }
+
+    #[test]
+    fn a_reserve_that_is_still_filling_is_no_alarm_and_is_shown_to_last_a_day() {
+        let mut stage = Stage::new(|it| {
+            it.terms = qm_protocol::Terms::new(1000);
+            qm_protocol::deepen(&mut it.terms, &mut it.pacing, 1);
+        })
+        .open();
+        assert_eq!(Status::of(&stage.ledger, false).stock_lasts_seconds, 120);
+        stage.slots(60);
+        let status = Status::of(&stage.ledger, false);
+        assert_eq!((status.tapes, status.stock_wanted), (180, 14_400));
+        assert!(!raises(&stage, "StockLow") && status.stock_lasts_seconds > 86_400);
     }
 
     #[test]

@@ -44,6 +44,11 @@ pub struct Staging {
     /// Tapes and sheets to make before slot 0, and to keep [default: what the faults will need]
     #[arg(long)]
     pub stock: Option<u32>,
+    // Shows what filling the reserve costs the wait, as in a real venue's first hours. Off by default, as the seven nodes may
+    // share one disk. Turn it on where each has its own. See journal/a-deep-reserve.md.
+    /// Fill and ration the deep reserve that `genesis` gives by default. It takes up to 600 GB a node
+    #[arg(long)]
+    pub deep_reserve: bool,
     /// Make new keys whenever an epoch has served this many slots [default: a day's]
     #[arg(long, value_name = "SLOTS")]
     pub rotation: Option<u32>,
@@ -83,6 +88,7 @@ impl Staging {
             slot_ms,
             peak: None,
             stock: None,
+            deep_reserve: false,
             rotation: None,
             fault_phase: 10,
             threads: None,
@@ -228,13 +234,14 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
     }
     let limits = &workload.limits;
     let shape = Shape::for_limits(traders, makers, limits, peak)?;
-    Ok(Blueprint {
+    let circuit = Matching::new(shape, limits.clone(), workload.ladder.clone())?.circuit();
+    let mut blueprint = Blueprint {
         pacing: Default::default(),
         limits: limits.clone(),
         panels: workload.panels.clone(),
         ladder: workload.ladder.clone(),
         shape,
-        proof: Params::secure(&Matching::new(shape, limits.clone(), workload.ladder.clone())?.circuit()),
+        proof: Params::secure(&circuit),
         terms: Terms {
             opening_stock_slots: stock,
             stock_slots: stock,
@@ -250,7 +257,11 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
         relays,
         traders: workload.traders.clone(),
         makers: workload.makers.clone(),
-    })
+    };
+    if staging.deep_reserve {
+        qm_protocol::deepen(&mut blueprint.terms, &mut blueprint.pacing, circuit.cost().tape_words);
+    }
+    Ok(blueprint)
 }
 
 fn write_member(

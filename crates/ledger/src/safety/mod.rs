@@ -24,6 +24,7 @@ mod inputs;
 mod inquiries;
 mod jobs;
 mod keeping;
+mod lots;
 mod permits;
 mod proofs;
 mod reserve;
@@ -43,12 +44,12 @@ pub use failures::FailedJob;
 pub use inputs::{ProofInputs, RunInputs};
 pub use jobs::OpenJob;
 pub use keeping::ScarceProof;
+pub use lots::{Reserve, ReserveChanges};
 pub use proofs::{ProofRecord, ProofRoots};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
 use qm_primitives::NodeSet;
 use qm_protocol::{Epoch, Halt, Refusal, Register, Roster, Spare, Task, Venue};
-pub use reserve::Reserve;
 pub use slots::SlotRecord;
 pub use statements::{ProofError, ProvedResult, Signers};
 pub(crate) use stock::RESERVED_OPENINGS;
@@ -72,6 +73,8 @@ pub(crate) struct Safety {
     established: Roster,
     booking: Option<Arc<Booking>>,
     stock: BTreeMap<JobId, StockItem>,
+    /// A checkpoint has it apart.
+    #[borsh(skip)]
     reserve: Arc<Reserve>,
     /// The slots that have spare sheets, and no verdict from an earlier block.
     spares: BTreeMap<Slot, Spare>,

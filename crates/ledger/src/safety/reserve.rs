@@ -8,94 +8,33 @@
 //! The reserve does not turn over, so it may lack the newest accounts. Only a slot with a spare sheet may leave out an
 //! account that has taken part before, and its [`Spare`] warns of that.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::JobId;
-use qm_primitives::NodeSet;
-use qm_protocol::{Bulletin, Epoch, Pad, Roster, Spare};
+use qm_protocol::{Bulletin, EncodedPage, Epoch, Pad, Roster, Spare, Task};
 
-use super::Safety;
+use super::{Reserve, Safety};
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, valid_if};
 use crate::{Rejection, StockItem};
 
-/// It may have thousands of items, so the work of a block reads only its lots.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Reserve {
-    items: BTreeMap<JobId, Arc<StockItem>>,
-    /// The oldest item of each lot, and how many it has.
-    lots: Vec<(JobId, u32)>,
-}
-
-impl Reserve {
-    /// Every item, oldest first.
-    pub fn items(&self) -> impl DoubleEndedIterator<Item = &StockItem> + Clone {
-        self.items.values().map(|item| &**item)
-    }
-
-    /// One of them.
-    pub fn get(&self, id: JobId) -> Option<&StockItem> {
-        self.items.get(&id).map(|item| &**item)
-    }
-
-    /// One item of each **lot**, and how many that has. Any item of a lot will do in place of any other.
-    pub(crate) fn lots(&self) -> impl Iterator<Item = (&StockItem, usize)> + Clone {
-        self.lots.iter().map(|(id, count)| (&*self.items[id], *count as usize))
-    }
-
-    /// An epoch's lots of sheets, or of tapes.
-    pub(crate) fn lots_of(&self, epoch: Epoch, of_sheets: bool) -> impl Iterator<Item = (&StockItem, usize)> + Clone {
-        self.lots().filter(move |(item, _)| (item.epoch, item.is_sheet()) == (epoch, of_sheets))
-    }
-
-    /// How many sheets an epoch has, or tapes.
-    pub fn count(&self, epoch: Epoch, of_sheets: bool) -> usize {
-        self.lots_of(epoch, of_sheets).map(|(_, count)| count).sum()
-    }
-
-    /// Of those, one with the fewest accounts.
-    pub(crate) fn stalest(&self, epoch: Epoch, of_sheets: bool) -> Option<&StockItem> {
-        self.lots_of(epoch, of_sheets).map(|(item, _)| item).min_by_key(|item| item.roster)
-    }
-
-    /// The place of an item's lot, or where that would be.
-    fn place_of(&self, item: &StockItem) -> Result<usize, usize> {
-        self.lots.binary_search_by_key(&lot_of(item), |(oldest, _)| lot_of(&self.items[oldest]))
-    }
-
-    fn insert(self: &mut Arc<Self>, item: StockItem) {
-        let reserve = Arc::make_mut(self);
-        match reserve.place_of(&item) {
-            Ok(at) => reserve.lots[at] = (reserve.lots[at].0.min(item.id), reserve.lots[at].1 + 1),
-            Err(at) => reserve.lots.insert(at, (item.id, 1)),
-        }
-        reserve.items.insert(item.id, item.into());
-    }
-
-    fn remove(self: &mut Arc<Self>, id: JobId) -> Option<StockItem> {
-        let at = self.place_of(self.get(id)?).ok()?;
-        let Self { items, lots } = Arc::make_mut(self);
-        let (item, (oldest, count)) = (items.remove(&id)?, lots[at]);
-        if count == 1 {
-            lots.remove(at);
-        } else {
-            let (&next, _) = items.range(oldest..).find(|(_, it)| lot_of(it) == lot_of(&item))?;
-            lots[at] = (next, count - 1);
-        }
-        Some(Arc::unwrap_or_clone(item))
-    }
-}
-
-fn lot_of(item: &StockItem) -> (Epoch, bool, Roster, NodeSet, u8) {
-    (item.epoch, item.is_sheet(), item.roster, item.makers(), item.openings)
-}
+/// A maker's quotes are read only while so many spare sheets cover it, or half of them. A few may lapse in a takeover.
+const SPARES_TO_CLEAR: usize = 8;
 
 impl Safety {
     pub fn reserve(&self) -> &Arc<Reserve> {
         &self.reserve
+    }
+
+    pub fn restore_reserve(&mut self, pages: &[Arc<EncodedPage>]) -> std::io::Result<()> {
+        self.reserve = Reserve::decode(pages)?.into();
+        Ok(())
+    }
+
+    fn reserve_mut(&mut self) -> &mut Reserve {
+        Arc::make_mut(&mut self.reserve)
     }
 
     /// The pad that a slot's packets are under. It is fixed once the slot before is sealed.
@@ -108,11 +47,26 @@ impl Safety {
         self.spares.get(&slot).map_or(self.established, |spare| spare.roster)
     }
 
-    /// The makers that may quote in a slot. One on a spare sheet leaves out those whom the next could not tell of their fills.
+    /// The makers that may quote in a slot. Only the next result tells them of their fills, and that may be on a spare sheet.
+    /// Once spares are in use it may be on any of them.
     pub(super) fn makers_in_reserve(&self, epoch: Epoch, slot: Slot) -> u16 {
-        let later = self.spares.range(slot..).map(|(_, spare)| spare.roster);
-        let rosters = later.chain(self.reserve.stalest(epoch, true).map(|sheet| sheet.roster));
-        rosters.map(|roster| roster.makers).min().filter(|_| self.spares.contains_key(&slot)).unwrap_or(u16::MAX)
+        if self.spares.contains_key(&slot) {
+            let later = self.spares.range(slot..).map(|(_, spare)| spare.roster);
+            let rosters = later.chain(self.reserve.stalest(epoch, true).map(|sheet| sheet.roster));
+            return rosters.map(|roster| roster.makers).fold(u16::MAX, u16::min);
+        }
+        let to_come = BTreeSet::from_iter(self.reserve.lots().map(|(item, _)| item.epoch)).split_off(&epoch);
+        to_come.into_iter().map(|epoch| self.makers_with_spares(epoch)).fold(u16::MAX, u16::min)
+    }
+
+    /// The makers that enough of an epoch's spare sheets cover. If it has none, no maker can be in the way.
+    pub fn makers_with_spares(&self, epoch: Epoch) -> u16 {
+        let mut lacking = self.reserve.count(epoch, true).div_ceil(2).min(SPARES_TO_CLEAR);
+        let last_needed = self.reserve.lots_of(epoch, true).rfind(|&(_, count)| {
+            lacking = lacking.saturating_sub(count);
+            lacking == 0
+        });
+        last_needed.map_or(u16::MAX, |(sheet, _)| sheet.roster.makers)
     }
 
     /// How many sheets an epoch should have in the reserve, or tapes. The tapes make up the stock with the working ones.
@@ -127,19 +81,23 @@ impl Safety {
     pub(super) fn change_item(&mut self, id: JobId, change: impl FnOnce(&mut StockItem)) {
         if let Some(item) = self.stock.get_mut(&id) {
             change(item);
-        } else if let Some(mut item) = self.reserve.remove(id) {
+        } else if let Some(mut item) = self.reserve_mut().remove(id) {
             change(&mut item);
-            self.reserve.insert(item);
+            self.reserve_mut().insert(item);
         }
     }
 
-    /// Puts an item in the reserve. If that was full, the one with the fewest accounts goes.
+    /// Puts an item in the reserve. If that was full, the one with the fewest accounts goes. So does a tape that an earlier
+    /// epoch will have no slot for, if the disks would otherwise hold more than `stock_slots`.
     pub(super) fn set_aside(&mut self, cx: Context, item: StockItem) {
         let (epoch, is_sheet) = (item.epoch, item.is_sheet());
-        self.reserve.insert(item);
-        if self.reserve.count(epoch, is_sheet) > self.reserve_wanted(cx, epoch, is_sheet) {
-            let stalest = self.reserve.stalest(epoch, is_sheet).expect("one has just been put in").id;
-            self.reserve.remove(stalest);
+        self.reserve_mut().insert(item);
+        let is_over = |&epoch: &Epoch| self.reserve.count(epoch, is_sheet) > self.reserve_wanted(cx, epoch, is_sheet);
+        let is_crowded = !is_sheet && self.reserve.tapes() > cx.terms().stock_slots as usize;
+        let earlier = self.reserve.lots().map(|(item, _)| item.epoch).filter(|&it| is_crowded && it < epoch);
+        let surplus = [epoch].into_iter().chain(earlier).find(is_over);
+        if let Some(stalest) = surplus.and_then(|epoch| self.reserve.stalest(epoch, is_sheet)).map(|item| item.id) {
+            self.reserve_mut().remove(stalest);
         }
     }
 
@@ -148,6 +106,20 @@ impl Safety {
         valid_if(is_unused, "only an unused tape can be set aside")?;
         self.stock.remove(&id).into_iter().for_each(|tape| self.set_aside(cx, tape));
         Ok(())
+    }
+
+    /// A tape that lacks an account can serve only while some slot has a spare sheet. At a slow pace none has between two
+    /// turns, and the tapes that were drawn for the first must wait for the second.
+    fn put_outgrown_tapes_back(&mut self, cx: Context) {
+        let is_unused =
+            |it: &&StockItem| it.assigned.is_none() && it.state_root.is_none() && !Task::is_first_tape(it.id);
+        let outgrown = self.stock().filter(|tape| self.is_outgrown(tape)).filter(is_unused);
+        for id in Vec::from_iter(outgrown.map(|tape| tape.id)) {
+            let working = self.served_ahead(cx, cx.terms().working_slots() as usize);
+            if self.reserve.tapes() + working < cx.terms().stock_slots as usize {
+                self.stock.remove(&id).into_iter().for_each(|tape| self.reserve_mut().insert(tape));
+            }
+        }
     }
 
     pub(super) fn draw_tape(&mut self, id: JobId) -> Checked {
@@ -174,18 +146,17 @@ impl Safety {
     }
 
     fn draw(&mut self, id: JobId, sheet_of: Option<Slot>) {
-        let item = self.reserve.remove(id).expect("it has been looked up");
+        let item = self.reserve_mut().remove(id).expect("it has been looked up");
         self.stock.insert(id, StockItem { sheet_of, ..item });
     }
 
     pub(super) fn prune_reserve(&mut self, cx: Context) {
         let next = self.next_verdict;
         self.spares.retain(|&slot, _| slot >= next);
-        let may_serve = |item: &StockItem| cx.registry.slots_of(item.epoch).end > next.0;
-        if !self.reserve.lots().all(|(item, _)| may_serve(item)) {
-            let Reserve { items, lots } = Arc::make_mut(&mut self.reserve);
-            lots.retain(|(oldest, _)| may_serve(&items[oldest]));
-            items.retain(|_, item| may_serve(item));
+        self.put_outgrown_tapes_back(cx);
+        let may_serve = |epoch| cx.registry.slots_of(epoch).end > next.0;
+        if !self.reserve.lots().all(|(item, _)| may_serve(item.epoch)) {
+            self.reserve_mut().retain(may_serve);
         }
     }
 }

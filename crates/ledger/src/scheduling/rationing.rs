@@ -41,12 +41,14 @@ impl Budget {
     fn new(venue: &Venue, Supply { slots: stock, perishable }: Supply) -> Option<Self> {
         let genesis = &venue.genesis;
         let outage = Duration::from_secs(genesis.pacing.outage_seconds?.into());
-        let unrationed =
-            (stock / 4).max(genesis.terms.working_slots().min(stock / 2)).max(perishable).max(NOTICE_SLOTS);
+        // A deep reserve only ever adds to what the assured stock would serve.
+        let terms = &genesis.terms;
+        let least = if terms.is_deep() { terms.assured_slots() } else { terms.working_slots().min(stock / 2) };
+        let unrationed = (stock / 4).max(least).max(perishable).max(NOTICE_SLOTS);
         // Each slot that trades takes two tapes, and an eighth are left for attempts that fail.
         let rest = stock.checked_sub(unrationed)?;
         let every = genesis.stride(outage.checked_div((rest - rest / 8) / 2)?);
-        (every > 1 && genesis.terms.span(stock) < outage).then_some(Self { unrationed, every })
+        (every > 1 && terms.span(stock) < outage).then_some(Self { unrationed, every })
     }
 
     /// For how many slots some stock lasts.

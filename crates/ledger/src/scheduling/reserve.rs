@@ -1,11 +1,11 @@
 //! Filling the reserve, and drawing on it.
 //!
 //! Nobody waits for the reserve, so its jobs come last, and only through the window: at most one more making of each
-//! kind in a slot, and one join at a time.
+//! kind in a slot, and one join at a time. Its [deep part](super::depth) waits longer still.
 
 use qm_market::Slot;
 use qm_primitives::{FULL_CREW, NodeSet};
-use qm_protocol::{ANNOUNCED_AHEAD, Epoch, Service, Task};
+use qm_protocol::{ANNOUNCED_AHEAD, Epoch, Job, Service, Task};
 
 use super::View;
 use crate::safety::RESERVED_OPENINGS;
@@ -13,6 +13,8 @@ use crate::{EpochRecord, Proposal, StockItem};
 
 /// An item that lacks an account is replaced only once in this many slots, as accounts may be admitted all day.
 const RENEWAL_SLOTS: u64 = 4;
+/// Nodes that are far apart keep the window full with little work. A deep reserve then grows once in this many slots.
+const TRICKLE_SLOTS: u64 = 8;
 /// Three or four nodes have this many tapes at hand that they can prove on: those that nodes expand ahead, twice over.
 const TAPES_AT_HAND: usize = 4;
 
@@ -102,14 +104,32 @@ impl<'a> View<'a> {
         let (cx, safety, epoch) = (self.cx, self.safety, record.epoch);
         let spares = safety.jobs().map(|work| &work.job).filter(|job| matches!(job.task, Task::MakeSpare(_)));
         let last_seal = safety.slots().next_back().map(|it| it.sealed);
-        let has_room = self.is_window_open() || last_seal.is_none() && spares.clone().count() < self.opening_room();
-        if !has_room || self.is_strained() {
+        let (nodes, is_new) = (self.present(epoch) & record.ready(), |job: &&Job| job.opened == cx.time);
+        let is_just_sealed = last_seal == Some(cx.time);
+        // A new maker cannot quote until some spare sheets cover it, so it does wait.
+        if is_just_sealed
+            && spares.clone().all(|job| job.epoch != epoch)
+            && safety.makers_with_spares(epoch) < cx.registry.roster(cx.venue).makers
+        {
+            return self.preprocessing_crew(nodes, false).map(|crew| Proposal::MakeSpare(epoch, crew));
+        }
+        let may_deepen = cx.terms().is_deep() && self.may_deepen();
+        let trickles = may_deepen
+            && is_just_sealed
+            && safety.next_seal().0.is_multiple_of(TRICKLE_SLOTS)
+            && spares.clone().all(|job| is_new(&job));
+        let is_open = self.is_window_open() || trickles;
+        if !(is_open || last_seal.is_none() && spares.clone().count() < self.opening_room()) || self.is_strained() {
             return None;
         }
         // How many it lacks, if one is to be made now.
-        let need = |of_sheets: bool, coming: usize, opened_now: usize| {
+        let need = |of_sheets: bool, working: usize, coming: usize, opened_now: usize| {
             let (reserve, wanted) = (safety.reserve(), safety.reserve_wanted(cx, epoch, of_sheets));
-            let lacking = wanted.saturating_sub(reserve.count(epoch, of_sheets) + coming);
+            let in_sight = reserve.count(epoch, of_sheets) + coming;
+            if cx.terms().is_deep() && !may_deepen && working + in_sight >= cx.terms().assured_slots() as usize {
+                return None;
+            }
+            let lacking = wanted.saturating_sub(in_sight);
             let renews = last_seal.is_some()
                 && safety.next_seal().0.is_multiple_of(RENEWAL_SLOTS)
                 && (coming, cx.registry.slots_of(epoch).end) == (0, u64::MAX)
@@ -118,13 +138,12 @@ impl<'a> View<'a> {
         };
         let (mut sheets, mut tapes) = (None, None);
         if last_seal.is_none_or(|sealed| sealed == cx.time) {
-            let ([_, in_sight, level], is_new) =
-                (self.working_tapes(epoch), |job: &&qm_protocol::Job| job.opened == cx.time);
-            sheets = need(true, spares.clone().filter(|job| job.epoch == epoch).count(), spares.filter(is_new).count());
+            let [_, in_sight, level] = self.working_tapes(epoch);
+            let coming = spares.clone().filter(|job| job.epoch == epoch).count();
+            sheets = need(true, 0, coming, spares.filter(is_new).count());
             let beyond_own = self.all_makings(false).filter(is_new).skip(1).count();
-            tapes = need(false, in_sight.saturating_sub(level), beyond_own).filter(|_| self.is_window_open());
+            tapes = need(false, level, in_sight.saturating_sub(level), beyond_own).filter(|_| is_open);
         }
-        let nodes = self.present(epoch) & record.ready();
         let lots = safety.reserve().lots().map(|(item, _)| item);
         let mut unjoined = lots.filter(|item| item.epoch == epoch && !item.makers().covers(nodes)).peekable();
         if sheets.or(tapes).is_none() && (unjoined.peek().is_none() || self.joins().next().is_some()) {

@@ -122,7 +122,7 @@ fn only_what_a_quorum_certified_is_taken() {
         assert!(give(&mut follower, stage.now, &block, &mut out).is_empty());
     }
     let mut snapshot = stage.snapshots[0].clone();
-    snapshot.state[0] ^= 1;
+    snapshot.state.main[0] ^= 1;
     assert!(follower.receive(stage.now, validator(0), LedgerMessage::Snapshot(Arc::new(snapshot))).is_none());
     assert_eq!(follower.ledger().height(), 0);
 

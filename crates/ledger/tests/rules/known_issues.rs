@@ -208,24 +208,3 @@ fn three_nodes_use_the_whole_stock_after_an_outage_that_began_in_a_rotation() {
     stage.slots(1);
     assert!(stage.ledger.usable_stock().slots() >= 7, "the old epoch's stock is lost");
 }
-
-/// The next result must tell a maker of its fills, and here no spare sheet has been made since it was admitted.
-#[test]
-#[should_panic(expected = "the new maker has quoted: true")]
-fn three_nodes_trade_after_an_outage_though_the_reserve_lacks_a_maker_that_has_quoted() {
-    for has_quoted in [false, true] {
-        let (mut stage, maker) = (Stage::opened(), qm_market::MakerId(2));
-        stage.hold = |job| matches!(job.task, Task::MakeSpare(_));
-        stage.slots(1);
-        let keys = stage.keyring.maker(2).account_keys();
-        stage.block(vec![stage.instruct(qm_protocol::Command::Admit(qm_market::Account::Maker(maker), keys), &[])]);
-        stage.quoting = has_quoted.then_some(maker);
-        stage.slots(14);
-        stage.up = NodeSet::EMPTY;
-        stage.slots(20);
-        let last = stage.ledger.hidden_state().slot;
-        stage.up = nodes(0..3);
-        stage.slots(12);
-        assert!(stage.ledger.hidden_state().slot > last, "the new maker has quoted: {has_quoted}");
-    }
-}

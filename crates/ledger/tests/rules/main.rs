@@ -9,6 +9,7 @@ mod calls;
 mod ceiling;
 mod chain;
 mod decrees;
+mod depth;
 mod epochs;
 mod estate;
 mod evidence;

@@ -118,9 +118,9 @@ fn a_new_account_and_new_keys_wait_no_longer_for_a_closed_venue_than_for_its_nex
 }
 
 /// A day is 2,880 of these slots, and so the stock lasts for four hours, as 14,400 do with slots of a second.
-const DAY: u64 = 2880;
-const DEEP: u32 = 480;
-const LONG_SLOT: Duration = Duration::from_secs(30);
+pub const DAY: u64 = 2880;
+pub const DEEP: u32 = 480;
+pub const LONG_SLOT: Duration = Duration::from_secs(30);
 
 fn rationing(rotation_slots: u32) -> Stage {
     let adjust = |it: &mut Blueprint| {
@@ -132,7 +132,7 @@ fn rationing(rotation_slots: u32) -> Stage {
 }
 
 /// Goes on for so many slots, with no block while nothing is to be done.
-fn hurry(stage: &mut Stage, slots: u64) {
+pub fn hurry(stage: &mut Stage, slots: u64) {
     for _ in 0..slots {
         let slot = stage.ledger.next_seal();
         stage.now = stage.now.max(stage.ledger.schedule().unwrap().close(slot));
@@ -145,7 +145,7 @@ fn hurry(stage: &mut Stage, slots: u64) {
 
 /// Kills four nodes, and checks that the others serve so many slots in a row, and then keep one pace for a day.
 #[track_caller]
-fn outlasts_a_day(mut stage: Stage, unrationed: u64) -> Stage {
+pub fn outlasts_a_day(mut stage: Stage, unrationed: u64) -> Stage {
     let from = stage.ledger.next_seal().0;
     stage.up = nodes([1, 3, 4]);
     hurry(&mut stage, 2);

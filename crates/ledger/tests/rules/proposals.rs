@@ -445,7 +445,7 @@ fn failed_jobs_make_no_checkpoint_longer_than_a_message() {
     while stage.snapshots.is_empty() {
         stage.step();
     }
-    let bytes = stage.snapshots[0].state.len();
+    let bytes = stage.snapshots[0].state.bytes();
     assert!(bytes < qm_protocol::LONGEST_MESSAGE_BYTES, "nobody could be sent this checkpoint: {} MB", bytes >> 20);
 
     let awaiting = Vec::from_iter(stage.ledger.failed_jobs().filter(|it| it.inquiries_left > 0));

@@ -204,3 +204,42 @@ fn no_rotation_for_the_custodian_or_a_new_key_or_an_ejection_waits_behind_a_rout
         assert!(behind <= alone + 2, "it takes {alone} slots alone, and {behind} behind a routine rotation");
     }
 }
+
+/// The next result must tell a maker of its fills, and here no spare sheet has been made since it was admitted.
+#[test]
+fn three_nodes_trade_after_an_outage_though_the_reserve_lacks_a_maker_that_has_quoted() {
+    for has_quoted in [false, true] {
+        let (mut stage, maker) = (Stage::opened(), qm_market::MakerId(2));
+        stage.hold = |job| matches!(job.task, Task::MakeSpare(_));
+        stage.slots(1);
+        let keys = stage.keyring.maker(2).account_keys();
+        stage.block(vec![stage.instruct(qm_protocol::Command::Admit(qm_market::Account::Maker(maker), keys), &[])]);
+        stage.quoting = has_quoted.then_some(maker);
+        stage.slots(14);
+        stage.up = NodeSet::EMPTY;
+        stage.slots(20);
+        let last = stage.ledger.hidden_state().slot;
+        stage.up = nodes(0..3);
+        stage.slots(12);
+        assert!(stage.ledger.hidden_state().slot > last, "the new maker has quoted: {has_quoted}");
+    }
+}
+
+#[test]
+fn a_new_maker_quotes_as_soon_as_the_working_stock_covers_it_and_three_nodes_can_then_clear_it() {
+    let (maker, mut stage) = (qm_market::MakerId(2), deep(86_400));
+    stage.slots(1);
+    stage
+        .block(vec![stage.instruct(Command::Admit(Account::Maker(maker), stage.keyring.maker(2).account_keys()), &[])]);
+    stage.quoting = Some(maker);
+    stage.slots(9);
+    assert_eq!(stage.ledger.reserve().items().filter(|it| it.is_sheet() && it.roster.makers == 3).count(), 8);
+    stage.slots(WORKING as u64 - 7);
+    assert_eq!(stage.ledger.hidden_state().makers_to_clear, 3);
+    stage.up = NodeSet::EMPTY;
+    stage.slots(WORKING as u64 + 10);
+    let before = results(&stage).len();
+    stage.up = nodes(0..3);
+    stage.slots(12);
+    assert!(results(&stage).len() >= before + 10, "{:?}", stage.refusals().last());
+}

@@ -9,6 +9,7 @@ mod goods;
 mod proofs;
 mod search;
 mod serve;
+mod shelf;
 mod unaudited;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +55,7 @@ pub(crate) struct Store {
     unaudited: unaudited::Unaudited,
     serving: serve::Serving,
     checkup: checkup::Checkup,
+    shelf: shelf::Shelf,
 }
 
 impl Store {
@@ -79,7 +81,7 @@ impl Store {
     }
 
     fn filed(&self, digest: &Digest) -> Option<&Label> {
-        self.on_disk.get(digest).or_else(|| self.proofs.get(digest))
+        self.on_disk.get(digest).or_else(|| self.shelf.tapes.get(digest)).or_else(|| self.proofs.get(digest))
     }
 
     /// The goods, if they are in memory. If not, they are looked for as long as each pass asks again.
@@ -109,6 +111,7 @@ impl Store {
         if cx.is_disk_stuck() && !self.is_seeking(&label.digest) {
             return;
         }
+        self.take_down(&label.digest);
         let on_disk = self.on_disk.contains_key(&label.digest);
         let search = self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, on_disk));
         let found = search.advance(cx, &self.archives);
@@ -229,7 +232,8 @@ impl Store {
 
     /// For as long as this is asked, the files that were on disk when it first was are not pruned, but for proofs.
     pub fn hold_files(&mut self, holds: bool) {
-        self.held = holds.then(|| self.held.take().unwrap_or_else(|| self.on_disk.keys().copied().collect()));
+        let files = self.on_disk.keys().chain(self.shelf.tapes.keys());
+        self.held = holds.then(|| self.held.take().unwrap_or_else(|| files.copied().collect()));
     }
 
     /// Ends a pass. Memory keeps what was asked for, and the states and words that are `live`. The disk keeps all
@@ -255,6 +259,7 @@ impl Store {
         let sifts = cx.ledger.height().abs_diff(self.sifted) >= SIFTING_BLOCKS;
         if sifts {
             self.review_unaudited(cx);
+            self.put_tapes_away();
         }
         let is_kept = |label: &Label| live(label) || (label.kind == Kind::State && self.unaudited.is_kept(cx, label));
         let is_held =
@@ -267,7 +272,9 @@ impl Store {
         if sifts {
             self.sifted = cx.ledger.height();
             let archived_as = (!cx.own.config.no_archive).then_some(cx.seat);
-            dead.extend(self.proofs.prune(self.sifted, archived_as, proof_slots, &live));
+            self.proofs.put_away(proof_slots, &self.shelf.kept);
+            let live = |label: &Label| self.shelf.kept.contains(&label.digest) || live(label);
+            dead.extend(self.proofs.prune(self.sifted, archived_as, proof_slots, live));
         }
         if !spare.is_empty() || !dead.is_empty() {
             let disk = cx.own.disk.clone();

@@ -2,7 +2,7 @@
 //!
 //! A proof is deleted once it is of no use to the ledger, has been kept for its time, and is in the archives.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qm_ledger::Ledger;
 use qm_market::Slot;
@@ -20,6 +20,8 @@ pub(crate) struct KeptProofs {
     labels: BTreeMap<Digest, Label>,
     /// Those whose time is not up, or that are still of use.
     by_slot: BTreeMap<u64, Vec<Label>>,
+    /// Those of the reserve whose time is up.
+    shelved: BTreeMap<Digest, Label>,
     /// The rest, which wait for the archives. Each is with a height after which no block names it.
     overdue: VecDeque<(Label, u64)>,
     /// Those that no archive needs, and that are deleted as soon as the ledger has done with them.
@@ -39,6 +41,7 @@ impl KeptProofs {
 
     /// Takes note of a file. Of two with the same proof, the later is kept.
     pub fn insert(&mut self, label: Label) {
+        self.take_down(&label.digest);
         if let Some(&held) = self.labels.get(&label.digest).filter(|held| held.number >= label.number) {
             return self.superseded.extend((held != label).then_some(label));
         }
@@ -52,6 +55,19 @@ impl KeptProofs {
     /// The proof's file is damaged, so it is to be fetched again. The file stays for its time.
     pub fn forget(&mut self, digest: &Digest) {
         self.labels.remove(digest);
+    }
+
+    /// Sets aside those of the `reserve` that are not of the last `keep_slots` slots that have any.
+    pub fn put_away(&mut self, keep_slots: u64, reserve: &BTreeSet<Digest>) {
+        let old = self.expire(keep_slots, |label| !reserve.contains(&label.digest));
+        self.shelved.extend(old.into_iter().map(|label| (label.digest, label)));
+    }
+
+    /// Undoes that for one.
+    pub fn take_down(&mut self, digest: &Digest) {
+        if let Some(label) = self.shelved.remove(digest) {
+            self.by_slot.entry(label.number).or_default().push(label);
+        }
     }
 
     /// The oldest of these proofs, unless it is of the last `slots` slots that have any.
@@ -148,6 +164,20 @@ mod tests {
             kept.archived.holdings[0].proofs[0].height = archived;
             assert_eq!((kept.prune(50, seat, 0, |_| false), kept.get(&label.digest)), (dead, held));
         }
+    }
+
+    #[test]
+    fn an_old_proof_of_the_reserve_is_in_no_sweep_until_it_leaves() {
+        let (mut kept, label) = (KeptProofs::default(), |slot: u64| Label::of_proof(Slot(slot), &slot.to_le_bytes()));
+        (1..=4).for_each(|slot| kept.insert(label(slot)));
+        kept.put_away(2, &[label(1).digest, label(4).digest].into());
+        let is_live = |it: &Label| {
+            assert_ne!(it.number, 1);
+            false
+        };
+        assert_eq!((kept.prune(0, None, 2, is_live), kept.get(&label(1).digest)), (vec![label(2)], Some(&label(1))));
+        kept.take_down(&label(1).digest);
+        assert_eq!(kept.prune(0, None, 2, |_| false), [label(1)]);
     }
 
     #[test]

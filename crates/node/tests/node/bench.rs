@@ -25,9 +25,11 @@ pub struct Bench {
     pub halted: Option<String>,
     /// By its latest status.
     pub keys_handed_over: u64,
+    pub files_lacking: usize,
     /// What its clock says, given the true time.
     pub clock: fn(Time) -> Time,
     pub is_paused: bool,
+    config: Config,
     node: Node,
     /// The age of the oldest debt that it has had, in slots.
     longest_debt: u64,
@@ -55,11 +57,15 @@ impl Bench {
     }
 
     pub fn on(stage: Stage, disk: MemoryDisk) -> Self {
+        Self::configured(stage, disk, Config::default())
+    }
+
+    pub fn configured(stage: Stage, disk: MemoryDisk, config: Config) -> Self {
         // The stage has acted for this seat so far.
         for record in stage.ledger.epochs().iter().filter(|record| record.ceremony.posted().contains(seat())) {
             disk.write(&format!("{KEYS_PREFIX}{}", record.epoch.0), &Stage::epoch_seed(record.epoch, seat())).unwrap();
         }
-        let node = Self::new_node(&stage, &disk, 0);
+        let node = Self::new_node(&stage, &disk, &config, 0);
         let (sent, submitted, clock) = (Vec::new(), Vec::new(), |time| time);
         let mut bench = Self {
             stage,
@@ -68,8 +74,10 @@ impl Bench {
             releases: Vec::new(),
             halted: None,
             keys_handed_over: 0,
+            files_lacking: 0,
             clock,
             is_paused: false,
+            config,
             node,
             longest_debt: 0,
             lives: 0,
@@ -80,11 +88,11 @@ impl Bench {
         bench
     }
 
-    fn new_node(stage: &Stage, disk: &MemoryDisk, life: u8) -> Node {
+    fn new_node(stage: &Stage, disk: &MemoryDisk, config: &Config, life: u8) -> Node {
         let secrets = stage.operator(stage.ledger.latest_epoch().epoch, seat()).clone();
         let mut draws = 0..;
         let entropy = Box::new(move |seed: &mut [u8; 32]| *seed = entropy(life, draws.next().unwrap()));
-        Node::new(stage.venue.clone(), secrets, Arc::new(disk.clone()), Config::default(), entropy).unwrap()
+        Node::new(stage.venue.clone(), secrets, Arc::new(disk.clone()), config.clone(), entropy).unwrap()
     }
 
     fn connect(&mut self) {
@@ -95,7 +103,7 @@ impl Bench {
     /// Kills the node, and starts it again on the same disk.
     pub fn restart(&mut self) {
         self.lives += 1;
-        (self.node, self.blocks_read) = (Self::new_node(&self.stage, &self.disk, self.lives), 0);
+        (self.node, self.blocks_read) = (Self::new_node(&self.stage, &self.disk, &self.config, self.lives), 0);
         self.connect();
     }
 
@@ -155,7 +163,9 @@ impl Bench {
                             |action| if let Action::Report(note) = action { Some(Event::Note(note)) } else { None };
                         events.extend(actions.into_iter().filter_map(note));
                     }
-                    Action::Report(Note::Status(status)) => self.keys_handed_over = status.keys_handed_over,
+                    Action::Report(Note::Status(status)) => {
+                        (self.keys_handed_over, self.files_lacking) = (status.keys_handed_over, status.files_lacking)
+                    }
                     Action::Halt(reason) => self.halted = Some(reason),
                     _ => {}
                 }

@@ -23,7 +23,7 @@ fn proofs(bench: &Bench) -> usize {
 
 fn tell(bench: &mut Bench, holdings: &[&Holdings], room: Room) {
     let holdings = holdings.iter().copied().cloned().collect();
-    bench.give(Event::Note(Note::Archived(Archived { holdings, room })));
+    bench.give(Event::Note(Note::Archived(Archived { holdings, room, is_filling_up: false })));
 }
 
 fn validators(count: u8) -> Vec<Peer> {

@@ -26,7 +26,7 @@ fn full_size() -> (History, Arc<Snapshot>, FinalBlock) {
     let filler = Transaction::References(stage.keyring.price_source().identity.sign(&stage.venue.id, prices));
     let count = 3 * MEGABYTE / 2 / borsh::object_length(&filler).unwrap();
     block.block = Arc::new(Block { time: START, transactions: vec![filler; count] });
-    let snapshot = Arc::new(Snapshot { certificate: block.certificate.clone(), state: vec![0; 11 * MEGABYTE] });
+    let snapshot = Arc::new(Snapshot { certificate: block.certificate.clone(), state: vec![0; 11 * MEGABYTE].into() });
     let trail = Trail::new(Arc::new(MemoryDisk::default()));
     (History::new(1, Some(snapshot.clone()), trail, Duration::from_secs(1)), snapshot, block)
 }

@@ -38,15 +38,15 @@ fn holdings(height: u64, hole: Option<Range<u64>>) -> Holdings {
 fn old_blocks_are_deleted_only_once_every_archive_has_them_or_one_does_and_room_is_tight() {
     let mut bench = with_old_history();
     assert_eq!(kept_stretches(&bench), [0, 1, 2, 3], "blocks that no archive has are gone");
-    bench.tell(&Archived { holdings: vec![holdings(STRETCH - 1, None)], room: Room::Tight });
+    bench.tell(&Archived { holdings: vec![holdings(STRETCH - 1, None)], room: Room::Tight, is_filling_up: false });
     assert_eq!((kept_stretches(&bench), bench.warned), (vec![0, 1, 2, 3], NodeSet::EMPTY));
-    bench.tell(&Archived { holdings: Vec::new(), room: Room::Short });
+    bench.tell(&Archived { holdings: Vec::new(), room: Room::Short, is_filling_up: false });
     assert_eq!((kept_stretches(&bench), bench.warned), (vec![0, 1, 2, 3], NodeSet::ALL));
 
     let holdings = vec![holdings(4 * STRETCH, Some(100..101)), holdings(2 * STRETCH, Some(1..200))];
-    bench.tell(&Archived { holdings: holdings.clone(), room: Room::Ample });
+    bench.tell(&Archived { holdings: holdings.clone(), room: Room::Ample, is_filling_up: false });
     assert_eq!(kept_stretches(&bench), [0, 2, 3]);
-    bench.tell(&Archived { holdings, room: Room::Tight });
+    bench.tell(&Archived { holdings, room: Room::Tight, is_filling_up: false });
     assert_eq!(kept_stretches(&bench), [0, 3]);
 }
 
@@ -62,7 +62,7 @@ fn history_whose_names_do_not_give_its_age_is_read_and_kept() {
         disk.write(&format!("{}-0", name.rsplit_once('-').unwrap().0), &bytes).unwrap();
     }
     bench.start(0);
-    bench.tell(&Archived { holdings: vec![holdings(4 * STRETCH, None)], room: Room::Ample });
+    bench.tell(&Archived { holdings: vec![holdings(4 * STRETCH, None)], room: Room::Ample, is_filling_up: false });
     assert_eq!((kept_stretches(&bench), bench.core(0).ledger().height()), (vec![0, 1, 2, 3], bench.chain.len() as u64));
 }
 
