@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use qm_api::Proof;
 use qm_client::{Checked, Report, Settled};
-use qm_market::{Asset, MAX_ASSETS, Price, Slot};
+use qm_market::{Asset, MAX_ASSETS, Price, ReferencePrices, Slot};
+use qm_protocol::Service;
 use qm_store::{Change, Shelf, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,10 @@ impl SlotLog {
     pub fn note(&mut self, report: &Report) {
         match report {
             Report::Settled(settled) => self.note_result(settled),
+            // It will have no result to give them.
+            Report::References(announced) if announced.turn.service == Service::Paused => {
+                self.note_references(announced.slot, &announced.prices);
+            }
             Report::Proved(slot) => self.note_proof(*slot, Proof::Proved),
             Report::Mismatch(slot, _) => self.note_proof(*slot, Proof::Mismatch),
             Report::Recovered(recovered) => {
@@ -71,11 +76,15 @@ impl SlotLog {
         // A maker's fill has the prices of the slot in which it was made, and the proof of the one that told of it.
         let made_in = cleared.and_then(|cleared| Some((cleared.slot?, &cleared.references)));
         for (slot, references) in [(settled.slot, references)].into_iter().chain(made_in) {
-            let heard = self.0.entry(slot).or_default();
-            heard.references =
-                (0..).take(MAX_ASSETS).filter_map(|asset| Some((asset, references.get(Asset(asset))?))).collect();
-            heard.has_fill |= has_fill;
+            self.note_references(slot, references).has_fill |= has_fill;
         }
+    }
+
+    fn note_references(&mut self, slot: Slot, references: &ReferencePrices) -> &mut KeptSlot {
+        let heard = self.0.entry(slot).or_default();
+        heard.references =
+            (0..).take(MAX_ASSETS).filter_map(|asset| Some((asset, references.get(Asset(asset))?))).collect();
+        heard
     }
 
     fn note_proof(&mut self, slot: Slot, proof: Proof) {

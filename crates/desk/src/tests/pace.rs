@@ -130,3 +130,17 @@ fn a_backup_finds_the_fill_of_a_try_that_came_over_48_slots_after_the_first() {
     }
     assert_eq!((rig.ticket("a").state, rig.ticket("a").slot), (OrderState::Filled, 116));
 }
+
+#[test]
+fn a_fill_is_marked_out_against_the_references_of_paused_slots() {
+    let mut rig = slow_rig();
+    assert_eq!(rig.submit(request("a", 0)), Ok(true));
+    go_through(&mut rig, 10..29, RATION);
+    rig.ends(29, the_order(), FILLED);
+    go_through(&mut rig, 30..58, RATION);
+    rig.idles(58..59);
+    drop(rig.line);
+    let (trades, _) =
+        qm_account::read_trades(&rig.venue, Account::Trader(ME), rig.folder.path(), "1970-01-01").unwrap();
+    assert_eq!(Vec::from_iter(trades.iter().map(|it| it.markout_10_bps)), [Some(-10.0)]);
+}
