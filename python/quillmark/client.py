@@ -87,7 +87,7 @@ class AsyncTrader(AsyncDaemon):
         return await self._link.new_id()
 
     async def send(
-        self, side: Side, size: int, symbol: str, *, limit: Number, retry_slots: int = 0, id: str | None = None
+        self, side: Side, size: Number, symbol: str, *, limit: Number, retry_slots: int = 0, id: str | None = None
     ) -> Order:
         """Sends an order, and returns once it is on the daemon's disk. From then on it may fill."""
         terms = {"side": side, "size": size, "symbol": symbol, "limit": decimal(limit), "retry_slots": retry_slots}
@@ -124,7 +124,7 @@ class AsyncTrader(AsyncDaemon):
         self,
         order: str | Order,
         *,
-        size: int | None = None,
+        size: Number | None = None,
         limit: Number | None = None,
         retry_slots: int | None = None,
         id: str | None = None,

@@ -1,4 +1,7 @@
-"""What a daemon takes and gives. Its /openapi.json describes each field. Prices and cash are exact decimals."""
+"""What a daemon takes and gives. Its /openapi.json describes each field. Prices and cash are exact decimals.
+
+Sizes are in coins or shares: an `int` if they are whole, and otherwise a `Decimal`.
+"""
 
 from dataclasses import dataclass
 from datetime import datetime
@@ -15,6 +18,7 @@ Sides = Literal["both", "bid", "ask"]
 Cancel = Literal["cancelled", "too_late", "pending"]
 Proof = Literal["pending", "proved", "mismatch", "unchecked"]
 Number = Decimal | str | float
+Size = int | Decimal
 
 
 class Answer(BaseModel):
@@ -64,6 +68,7 @@ class Status(Answer):
     restrictions: list[str]
     symbols: list[str]
     decimals: int
+    lot_sizes: dict[str, Decimal] = {}
     trouble: str | None
     alarm: str | None
     halted: str | None
@@ -77,11 +82,11 @@ class Balances(Answer):
     """Each is None until the venue has stated it, and until the daemon has read the slots from before its start."""
 
     cash: Decimal | None
-    lots: dict[str, int | None]
+    lots: dict[str, Size | None]
 
 
 class BandQuote(Answer):
-    up_to: int
+    up_to: Size
     bid: Decimal | None
     bid_spread_bps: float | None
     ask: Decimal | None
@@ -117,7 +122,7 @@ class Trade:
     user: str | None
     symbol: str
     side: Side
-    lots: int
+    lots: Size
     price: Decimal
     value: Decimal
     arrival: Decimal | None
@@ -137,7 +142,7 @@ class Order(Answer):
     number: int
     id: str
     side: Side
-    size: int
+    size: Size
     symbol: str
     limit: Decimal
     retry_slots: int
@@ -185,7 +190,7 @@ class Execution(Answer):
     slot: int
     symbol: str
     side: Side
-    lots: int
+    lots: Size
     price: Decimal
     void: bool
 
@@ -206,18 +211,18 @@ class Leg(Request):
     """What a block or a list is to trade of one asset. It needs a `limit`, a `limit_bps` or both."""
 
     side: Side
-    size: int
+    size: Size
     symbol: str
     limit: Decimal | None = None
     limit_bps: int | None = None
-    slice: int | None = None
-    min_slice: int | None = None
+    slice: Size | None = None
+    min_slice: Size | None = None
 
 
 class LegProgress(Answer):
     terms: Leg
-    filled: int
-    found: int
+    filled: Size
+    found: Size
     value: Decimal
     average: Decimal | None
 
@@ -244,7 +249,7 @@ class Parent(Answer):
 
 class LegPreview(Answer):
     terms: Leg
-    band: int
+    band: Size
     slices: int
     reference: Decimal | None
     limit_now: Decimal
@@ -261,15 +266,15 @@ class Preview(Answer):
 
 
 class Inventory(Request):
-    target_lots: int
-    range_lots: int
+    target_lots: Size
+    range_lots: Size
     skew_bps: Number
 
 
 class Cap(Request):
     window_slots: int
-    lots: int | None = None
-    net_lots: int | None = None
+    lots: Size | None = None
+    net_lots: Size | None = None
     pause_slots: int | None = None
 
 
@@ -295,7 +300,7 @@ class Rule(Request):
 
 
 class BandOffer(Answer):
-    up_to: int
+    up_to: Size
     bid: Decimal | None
     bid_fills: int
     ask: Decimal | None
@@ -355,7 +360,7 @@ class Fill(Answer):
     symbol: str
     side: Side
     orders: int
-    lots: int
+    lots: Size
     price: Decimal
     void: bool
     time_ms: int | None
@@ -377,8 +382,8 @@ class Activity(Answer):
     slots: int
     bid_slots: int
     ask_slots: int
-    bought: int
-    sold: int
+    bought: Size
+    sold: Size
     spells: list[Spell]
 
 

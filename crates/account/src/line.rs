@@ -161,6 +161,7 @@ impl Line {
             missing_slots: 0,
             symbols: listing.symbols.clone(),
             decimals: listing.decimals,
+            lot_sizes: listing.lot_sizes(),
             new_floor: None,
             new_key: None,
             restrictions: Vec::new(),

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::earlier::{Earlier, owner};
 pub use self::lasting::LastingStops;
 pub use self::orders::{Pending, Traded};
-pub use self::stops::{CapHalt, Move, NEVER, ReferenceWindow, Stops};
+pub use self::stops::{Cap, CapHalt, Move, NEVER, ReferenceWindow, Stops};
 pub use self::untold::Untold;
 use crate::line::{Calendar, Edition, Said};
 

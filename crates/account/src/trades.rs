@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use chrono::{DateTime, NaiveDate, NaiveTime, Utc};
-use qm_api::{Code, Listing, Problem, Proof};
+use qm_api::{Code, Listing, Problem, Proof, Size};
 use qm_market::{Account, Price, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Venue;
@@ -41,8 +41,8 @@ pub struct Trade {
     #[schema(value_type = String, pattern = "^(buy|sell)$")]
     pub side: Side,
     /// Its size.
-    pub lots: u32,
-    /// For each lot.
+    pub lots: Size,
+    /// For each coin or share.
     pub price: String,
     /// For all of them.
     pub value: String,
@@ -86,7 +86,7 @@ struct Entry {
     symbol: String,
     side: Side,
     #[serde(alias = "size")]
-    lots: u32,
+    lots: Size,
     price: Option<String>,
     id: Option<String>,
     parent: Option<String>,
@@ -181,22 +181,21 @@ impl Export {
 
     /// A fill, by what is kept of its own slot, and of those of its mark-outs.
     fn trade(&self, mut entry: Entry, time: DateTime<Utc>, own: &KeptSlot, later: [KeptSlot; 3]) -> Option<Trade> {
+        let (slot, listing) = (Slot(entry.slot), &self.listing);
+        let (asset, size, price) = listing.read_back(&entry.symbol, entry.lots, entry.price.as_deref()?)?;
+        let units = listing.units(asset);
         if let Some(Adoption { parent, user, arrival }) = self.adopted.get(&entry.number) {
             (entry.parent, entry.user) = (Some(parent.clone()), Some(user.clone()));
-            entry.arrival = arrival.map(|price| self.listing.cash(price.0));
+            entry.arrival = arrival.map(|price| units.show(price));
         }
         let Entry { number, symbol, side, lots, id, parent, user, .. } = entry;
-        let (slot, listing) = (Slot(entry.slot), &self.listing);
-        let read = |text: &Option<String>| listing.price(text.as_deref()?).ok();
-        let price = read(&entry.price)?;
-        let asset = listing.asset(&symbol).ok();
-        let reference = read(&entry.reference).or_else(|| own.reference(asset?));
+        let read = |text: &Option<String>| units.price(text.as_deref()?).ok();
+        let reference = read(&entry.reference).or_else(|| own.reference(asset));
         let gain = |against: Option<Price>, sign: i64| {
             against
                 .map(|it| (1e6 * (sign * (side.cost(it) - side.cost(price))) as f64 / f64::from(it.0)).round() / 100.0)
         };
-        let [markout_1_bps, markout_10_bps, markout_60_bps] =
-            later.map(|kept| gain(asset.and_then(|asset| kept.reference(asset)), 1));
+        let [markout_1_bps, markout_10_bps, markout_60_bps] = later.map(|kept| gain(kept.reference(asset), 1));
         let told_in = entry.told_in.map_or(slot, Slot);
         let is_pending = self.mark.unproved.contains(&told_in) || self.mark.unchecked.contains(told_in);
         Some(Trade {
@@ -209,9 +208,9 @@ impl Export {
             symbol,
             side,
             lots,
-            price: listing.cash(price.0),
-            value: listing.cash(u64::from(price.0) * u64::from(lots)),
-            reference: reference.map(|it| listing.cash(it.0)),
+            price: units.show(price),
+            value: listing.cash(u64::from(price.0) * u64::from(size.0)),
+            reference: reference.map(|it| units.show(it)),
             arrival_cost_bps: gain(read(&entry.arrival), -1),
             arrival: entry.arrival,
             cost_bps: gain(reference, -1),

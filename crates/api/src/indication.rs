@@ -8,7 +8,7 @@ use qm_market::{Asset, Book, Price, ReferencePrices, Side, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Listing;
+use crate::{Listing, Size};
 
 /// A book's spread is the mean of up to this many fills, none older than [`RECENT_SLOTS`].
 const RECENT_FILLS: usize = 5;
@@ -39,7 +39,7 @@ pub struct AssetQuotes {
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct BandQuote {
     /// The largest size that it is for.
-    pub up_to: u32,
+    pub up_to: Size,
     /// The reference, less `bid_spread_bps`.
     pub bid: Option<String>,
     /// How far its sales were below their slots' references, on average.
@@ -76,7 +76,7 @@ impl Spreads {
             let spread = self.mean(Book { asset, side, band }, slot);
             let price = spread.zip(references.get(asset)).map(|(spread, Price(reference))| {
                 let moved = 1_000_000 + if side == Side::Buy { spread } else { -spread };
-                listing.cash(((i64::from(reference) * moved + 500_000) / 1_000_000).max(1) as u64)
+                listing.units(asset).show(Price(((i64::from(reference) * moved + 500_000) / 1_000_000).max(1) as u32))
             });
             (price, spread.map(|spread| spread as f64 / 100.0))
         };
@@ -84,11 +84,11 @@ impl Spreads {
             let band = |(band, largest): (u8, qm_market::Lots)| {
                 let [(bid, bid_spread_bps), (ask, ask_spread_bps)] =
                     [Side::Sell, Side::Buy].map(|of| side(asset, of, band));
-                BandQuote { up_to: largest.0, bid, bid_spread_bps, ask, ask_spread_bps }
+                BandQuote { up_to: listing.units(asset).size(largest.0), bid, bid_spread_bps, ask, ask_spread_bps }
             };
             AssetQuotes {
                 symbol: listing.symbol(asset).to_owned(),
-                reference: references.get(asset).map(|price| listing.cash(price.0)),
+                reference: references.get(asset).map(|price| listing.units(asset).show(price)),
                 bands: (0..).zip(listing.limits.bands(asset)).map(band).collect(),
             }
         };

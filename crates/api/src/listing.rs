@@ -1,9 +1,9 @@
 //! Symbols and decimal prices. No floating point comes near an amount.
 
-use qm_market::{Asset, Holding, Ladder, Limits, PRICE_BOUND, Price};
+use qm_market::{Asset, Holding, Ladder, Limits, LotSize, Lots, Price};
 use qm_protocol::Genesis;
 
-use crate::{Code, Numeral, Problem, check_typed_amount};
+use crate::{Code, Numeral, Problem, Size, Units, check_typed_amount, check_typed_size};
 
 /// How a venue's assets and amounts are written.
 #[derive(Clone, Debug)]
@@ -12,6 +12,8 @@ pub struct Listing {
     pub symbols: Vec<String>,
     /// How many digits of a cash amount come after the point.
     pub decimals: u8,
+    /// By asset. Any that is left off the end has a lot of one.
+    pub lots: Vec<LotSize>,
     /// The bounds on orders.
     pub limits: Limits,
     /// The spreads at which makers may quote.
@@ -24,6 +26,7 @@ impl Listing {
         Self {
             symbols: genesis.symbols.clone(),
             decimals: genesis.cash_decimals,
+            lots: genesis.lots.clone(),
             limits: genesis.limits.clone(),
             ladder: genesis.ladder.clone(),
         }
@@ -46,6 +49,28 @@ impl Listing {
         self.symbols.get(asset.index()).map_or("?", String::as_str)
     }
 
+    /// How an asset's sizes and prices are written.
+    pub fn units(&self, asset: Asset) -> Units {
+        Units { lot: self.lots.get(asset.index()).copied().unwrap_or_default(), cash_decimals: self.decimals }
+    }
+
+    /// By symbol, the lots that are not one.
+    pub fn lot_sizes(&self) -> std::collections::BTreeMap<String, LotSize> {
+        let lots = self.assets().map(|asset| (self.symbol(asset).to_owned(), self.units(asset).lot));
+        lots.filter(|(_, lot)| lot.power() != 0).collect()
+    }
+
+    /// In lots.
+    pub fn largest_order(&self, asset: Asset) -> u32 {
+        self.limits.bands(asset)[qm_market::BANDS - 1].0
+    }
+
+    /// Reads back a size and a price of the asset with this symbol.
+    pub fn read_back(&self, symbol: &str, size: Size, price: &str) -> Option<(Asset, Lots, Price)> {
+        let asset = self.asset(symbol).ok()?;
+        Some((asset, Lots(self.units(asset).lots(size)?), self.units(asset).price(price).ok()?))
+    }
+
     /// A holding's name: a symbol, or `cash`.
     pub fn holding(&self, holding: Holding) -> &str {
         match holding {
@@ -56,7 +81,10 @@ impl Listing {
 
     /// Writes an amount of a holding.
     pub fn amount(&self, holding: Holding, amount: u64) -> String {
-        if holding == Holding::Cash { self.cash(amount) } else { amount.to_string() }
+        match holding {
+            Holding::Cash => self.cash(amount),
+            Holding::Lots(asset) => self.units(asset).size(amount).to_string(),
+        }
     }
 
     /// The holding with this name.
@@ -64,33 +92,25 @@ impl Listing {
         if name == "cash" { Ok(Holding::Cash) } else { self.asset(name).map(Holding::Lots) }
     }
 
-    /// Reads an amount of a holding: whole lots, or cash as a decimal. It is never rounded.
+    /// Reads an amount of a holding, and gives it in lots or in cash units. It is never rounded.
     pub fn read_amount(&self, holding: Holding, text: &str) -> Result<u64, Problem> {
-        let decimals = if holding == Holding::Cash { self.decimals } else { 0 };
-        check_typed_amount(text, decimals)?;
-        let places = usize::from(decimals);
-        let units = Numeral::read(text).and_then(|numeral| numeral.units(places));
+        let (units, form) = match holding {
+            Holding::Cash => {
+                check_typed_amount(text, self.decimals)?;
+                let units = Numeral::read(text).and_then(|numeral| numeral.units(self.decimals.into()));
+                (units, format!("with at most {} decimals", self.decimals))
+            }
+            Holding::Lots(asset) => {
+                check_typed_size(text)?;
+                let units = self.units(asset);
+                (text.parse().ok().and_then(|size| units.lots(size)), format!("in steps of {}", units.lot))
+            }
+        };
         units.filter(|&units| units < holding.bound()).ok_or_else(|| {
             let (name, most) = (self.holding(holding), self.amount(holding, holding.bound() - 1));
-            Code::BadSize.because(format!(
-                "{text:?} is not an amount of {name}: write a plain number up to {most}, with at most {places} decimals"
-            ))
+            Code::BadSize
+                .because(format!("{text:?} is not an amount of {name}: write a plain number up to {most}, {form}"))
         })
-    }
-
-    /// Reads a price. It is never rounded.
-    pub fn price(&self, text: &str) -> Result<Price, Problem> {
-        let places = usize::from(self.decimals);
-        let bad = |advice: String| Code::BadPrice.because(format!("{text:?} {advice}"));
-        let Some(numeral) = Numeral::read(text) else {
-            return Err(bad(format!("is not a price: write a plain decimal, such as {}", self.cash(10_125u32))));
-        };
-        if numeral.decimals() > places {
-            return Err(bad(format!("has too many decimals: this venue's prices have at most {places}")));
-        }
-        let units = numeral.units(places).filter(|units| (1..PRICE_BOUND).contains(units));
-        let range = || format!("is out of range: prices go from {} to {}", self.cash(1u32), self.cash(PRICE_BOUND - 1));
-        units.map(Price).ok_or_else(|| bad(range()))
     }
 
     /// What the ladder comes to, in a line for each set of assets that share their steps.
@@ -110,16 +130,15 @@ impl Listing {
         }
         let [unit, dear, cheap] = [1u32, 10_000, 100].map(|units| self.cash(units));
         lines.push(format!(
-            "Quotes are also rounded to {unit}, against the trader. That adds up to 1 bps at a price of {dear}, 100 at {cheap}, and \
-             10000 at {unit}: give a cheap asset larger lots, or raise cash_decimals, which can never change"
+            "A lot's price is also rounded to {unit}, against the trader. That adds up to 1 bps at {dear}, 100 at {cheap}, and \
+             10000 at {unit}: give each asset its typical_price, and it gets a lot that suits"
         ));
         lines
     }
 
-    /// Writes a price, or any other amount of cash units.
+    /// Writes an amount of cash units.
     pub fn cash(&self, units: impl Into<u64>) -> String {
-        let (units, places, one) = (units.into(), usize::from(self.decimals), 10u64.pow(self.decimals.into()));
-        if places == 0 { units.to_string() } else { format!("{}.{:0places$}", units / one, units % one) }
+        crate::units::decimal(units.into(), self.decimals as i8)
     }
 }
 
@@ -130,6 +149,7 @@ impl Listing {
         Self {
             symbols: vec!["ACME".into(), "BOLT".into()],
             decimals: 2,
+            lots: Vec::new(),
             ladder: Ladder::usual(2),
             limits: Limits { assets: 2, ..Limits::default() },
         }
@@ -153,8 +173,8 @@ mod tests {
             ("101.", 10_100),
             ("000000000101.250", 10_125),
         ] {
-            assert_eq!(listing.price(text), Ok(Price(units)));
-            assert_eq!(listing.price(&listing.cash(units)), Ok(Price(units)));
+            assert_eq!(listing.units(Asset(0)).price(text), Ok(Price(units)));
+            assert_eq!(listing.units(Asset(0)).price(&listing.cash(units)), Ok(Price(units)));
         }
     }
 
@@ -183,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_price_that_would_need_rounding_or_guessing_is_refused() {
-        let message = |text| Listing::example().price(text).unwrap_err().message;
+        let message = |text| Listing::example().units(Asset(0)).price(text).unwrap_err().message;
         assert!(message("101.255").contains("at most 2"));
         for text in ["", "-1", "+1", "1e3", "1,5", ".", "1.2.3", "١"] {
             assert!(message(text).contains("such as 101.25"), "{text}");

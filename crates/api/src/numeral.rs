@@ -71,14 +71,22 @@ pub fn check_typed_amount(text: &str, decimals: u8) -> Result<(), Problem> {
     }))
 }
 
+/// The same for a size, which may have any decimals. One such as `1.125` could be written in no other way, and is taken.
+pub fn check_typed_size(text: &str) -> Result<(), Problem> {
+    match Numeral::read(text).filter(|numeral| numeral.is_padded()) {
+        Some(numeral) => check_typed_amount(text, if numeral.decimals() == 0 { 0 } else { 2 }),
+        None => Ok(()),
+    }
+}
+
 /// The same for a price, unless thousands would be no price at all, or further from the asset's `reference`.
-pub fn check_typed_price(text: &str, decimals: u8, reference: Option<&str>) -> Result<(), Problem> {
+pub fn check_typed_price(text: &str, decimals: i8, reference: Option<&str>) -> Result<(), Problem> {
     let Some(thousands) = Numeral::read(text).and_then(Numeral::as_thousands).map(f64::from) else { return Ok(()) };
     let is_a_price = thousands * 10f64.powi(decimals.into()) < f64::from(PRICE_BOUND);
     // The two readings are a factor of a thousand apart. This is halfway, by ratio.
     let halfway = thousands / 1000f64.sqrt();
     let is_nearer = reference.and_then(|price| price.parse().ok()).is_none_or(|price: f64| price > halfway);
-    if is_a_price && is_nearer { check_typed_amount(text, decimals) } else { Ok(()) }
+    if is_a_price && is_nearer { check_typed_amount(text, decimals.max(0) as u8) } else { Ok(()) }
 }
 
 /// A whole number in JSON or TOML, which may be written `250.0`, or be in quotes.

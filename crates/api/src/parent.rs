@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::MAX_RETRY_SLOTS;
-use crate::{Cancel, Code, Listing, OrderRequest, Problem};
+use crate::{Cancel, Code, Listing, OrderRequest, Problem, Size};
 
 /// What every parent order is shown with.
 pub const WARNING: &str =
@@ -36,9 +36,8 @@ pub struct LegRequest {
     /// `buy` or `sell`.
     #[schema(value_type = String, pattern = "^(buy|sell)$")]
     pub side: Side,
-    /// In whole lots.
-    #[serde(deserialize_with = "crate::numeral::whole")]
-    pub size: u32,
+    /// In the asset's coins or shares, and a multiple of its lot.
+    pub size: Size,
     /// The asset.
     pub symbol: String,
     /// The worst price, as a decimal in a string.
@@ -47,11 +46,9 @@ pub struct LegRequest {
     #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
     pub limit_bps: Option<u32>,
     /// The largest slice. By default, the venue's largest order. After one that finds no quote they shrink, and then grow back.
-    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
-    pub slice: Option<u32>,
+    pub slice: Option<Size>,
     /// The smallest slice. Only the last may be smaller.
-    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
-    pub min_slice: Option<u32>,
+    pub min_slice: Option<Size>,
 }
 
 impl ParentRequest {
@@ -63,8 +60,10 @@ impl ParentRequest {
     /// Whether another differs at most in how its limits are written.
     pub fn means_the_same(&self, other: &Self, listing: &Listing) -> bool {
         let plainly = |mut request: Self| {
-            for limit in request.legs.iter_mut().flat_map(|leg| &mut leg.limit) {
-                listing.price(limit).into_iter().for_each(|price| *limit = listing.cash(price.0));
+            for LegRequest { symbol, limit, .. } in &mut request.legs {
+                let units = listing.asset(symbol).ok().map(|asset| listing.units(asset));
+                let plain = units.and_then(|units| Some(units.show(units.price(limit.as_deref()?).ok()?)));
+                *limit = plain.or(limit.take());
             }
             Self { slots: Some(request.slots()), ..request }
         };
@@ -94,28 +93,24 @@ impl LegRequest {
         problem.code.because(format!("{} {} {}: {problem}", self.side, self.size, self.symbol))
     }
 
-    /// In lots.
-    pub fn largest_slice(&self, listing: &Listing) -> u32 {
-        let tops = listing.asset(&self.symbol).map(|asset| listing.limits.bands(asset));
-        tops.map(|[.., top]| top.0).into_iter().chain(self.slice).fold(self.size, u32::min)
-    }
-
-    /// The sizes of its slices, in lots.
-    pub fn slices(&self, listing: &Listing) -> std::ops::RangeInclusive<u32> {
-        self.min_slice.unwrap_or(1)..=self.largest_slice(listing)
+    /// The sizes of its slices in lots, if it is of this asset and has passed its checks.
+    pub fn slices(&self, listing: &Listing, asset: Asset) -> std::ops::RangeInclusive<u32> {
+        let lots = |size: Option<Size>| listing.units(asset).lots(size?);
+        let largest = [Some(self.size), self.slice].into_iter().filter_map(lots);
+        lots(self.min_slice).unwrap_or(1)..=largest.fold(listing.largest_order(asset), u32::min)
     }
 
     /// As one order at its worst price, by these references.
     pub fn order(&self, listing: &Listing, reference: impl Fn(Asset) -> Option<Price>) -> Result<Order, Problem> {
         let (asset, side) = (listing.asset(&self.symbol)?, self.side);
-        if self.size == 0 || self.slice == Some(0) || u64::from(self.size) >= Holding::Lots(asset).bound() {
-            return Err(Code::BadSize.because("its size and its slice must be from 1 lot to what an account can hold"));
-        }
-        if self.min_slice == Some(0) || self.slices(listing).is_empty() {
-            let most = self.largest_slice(listing);
-            return Err(Code::BadSize.because(format!("its smallest slice must be from 1 lot to its largest, {most}")));
-        }
-        let fixed = self.limit.as_deref().map(|limit| listing.price(limit)).transpose()?;
+        let units = listing.units(asset);
+        let lots = |name, size, most| {
+            units.lots_within(size, 1, most).map_err(|advice| Code::BadSize.because(format!("its {name} {advice}")))
+        };
+        let size = Lots(lots("size", self.size, Holding::Lots(asset).bound() as u32 - 1)?);
+        self.slice.map(|slice| lots("slice", slice, u32::MAX)).transpose()?;
+        self.min_slice.map(|slice| lots("smallest slice", slice, *self.slices(listing, asset).end())).transpose()?;
+        let fixed = self.limit.as_deref().map(|limit| units.price(limit)).transpose()?;
         let floating = self.limit_bps.map(u64::from).map(|bps| {
             if bps >= BPS {
                 return Err(Code::BadPrice.because(format!("limit_bps must be below {BPS}")));
@@ -129,7 +124,7 @@ impl LegRequest {
         Ok(Order {
             asset,
             side,
-            size: Lots(self.size),
+            size,
             limit: limit.ok_or_else(|| Code::BadPrice.because("it needs a limit, or a limit_bps"))?,
         })
     }
@@ -187,13 +182,13 @@ impl ParentState {
 pub struct Leg {
     /// As in the request.
     pub terms: LegRequest,
-    /// In lots.
-    pub filled: u32,
-    /// Of those, the lots that the records had lost. They were told by a short label, which one id in 4,096 shares.
-    pub found: u32,
-    /// What they came to.
+    /// How much of it has filled.
+    pub filled: Size,
+    /// Of that, what the records had lost.
+    pub found: Size,
+    /// What it came to.
     pub value: String,
-    /// For each lot, to the nearest unit.
+    /// For each coin or share, to the nearest step.
     pub average: Option<String>,
 }
 
@@ -216,7 +211,7 @@ pub struct LegPreview {
     /// As in the request.
     pub terms: LegRequest,
     /// The largest size of the band that its first slice is in.
-    pub band: u32,
+    pub band: Size,
     /// The fewest slices that it takes.
     pub slices: u32,
     /// Null if it is not fresh.

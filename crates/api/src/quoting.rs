@@ -4,7 +4,7 @@ use qm_market::Side;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{RuleSpec, Scope};
+use crate::{RuleSpec, Scope, Size};
 
 /// What one of a maker's quotes traded in one slot. It never says with whom.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -24,8 +24,8 @@ pub struct Fill {
     /// How many orders the quote took.
     pub orders: u8,
     /// Their total size.
-    pub lots: u32,
-    /// For each lot.
+    pub lots: Size,
+    /// For each coin or share.
     pub price: String,
     /// The venue has since been halted at the balances from before that result. So it counts for nothing. If its own slot
     /// stands, a successor's first result tells of it again.
@@ -115,7 +115,7 @@ pub struct Offer {
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BandOffer {
     /// The largest size that the prices are for.
-    pub up_to: u32,
+    pub up_to: Size,
     /// What the maker buys at.
     pub bid: Option<String>,
     /// How many orders the bid takes.

@@ -4,7 +4,7 @@ use qm_market::{BANDS, Side};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Code, Problem};
+use crate::{Code, Problem, Size};
 
 /// Rules for some assets.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -113,11 +113,9 @@ pub struct RuleSpec {
 #[serde(deny_unknown_fields)]
 pub struct Inventory {
     /// The holding at which there is no skew.
-    #[serde(deserialize_with = "crate::numeral::whole")]
-    pub target_lots: u32,
+    pub target_lots: Size,
     /// How far from the target the skew reaches its full size. Up to there it is in proportion.
-    #[serde(deserialize_with = "crate::numeral::whole")]
-    pub range_lots: u32,
+    pub range_lots: Size,
     /// Its full size.
     #[serde(deserialize_with = "number")]
     pub skew_bps: f64,
@@ -132,12 +130,10 @@ pub struct Cap {
     #[schema(minimum = 1, maximum = 3600)]
     #[serde(deserialize_with = "crate::numeral::whole")]
     pub window_slots: u32,
-    /// The most lots bought plus lots sold.
-    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
-    pub lots: Option<u32>,
+    /// The most that is bought and sold, together.
+    pub lots: Option<Size>,
     /// The most by which the position may move, either way.
-    #[serde(default, deserialize_with = "crate::numeral::optional_whole")]
-    pub net_lots: Option<u32>,
+    pub net_lots: Option<Size>,
     // Lets an asset go on with nobody watching. Off by default, as a cap is usually reached because something is wrong. Set
     // it if the cap is only there to pace trading. See journal/a-makers-controls.md.
     /// The halt ends by itself after so many slots, once the window has room again.
@@ -266,7 +262,11 @@ impl RuleSet {
 
     /// Reads a rule file.
     pub fn from_toml(text: &str) -> Result<Self, Problem> {
-        let counts = |key: &str| (key.ends_with("lots") || key.ends_with("slots")).then_some(0);
+        let counts = |key: &str, value: &str| match key {
+            _ if key.ends_with("slots") => crate::check_typed_amount(value, 0),
+            _ if key.ends_with("lots") => crate::check_typed_size(value),
+            _ => Ok(()),
+        };
         crate::check_points(text, counts).and_then(|()| crate::read_toml(text)).map_err(|why| match text.contains('=') {
             true => Code::Malformed.because(why),
             false => Code::Malformed.because(format!(

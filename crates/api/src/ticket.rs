@@ -6,7 +6,7 @@ use qm_market::{Lots, Order, Side, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Cancel, Code, Listing, Problem};
+use crate::{Cancel, Code, Listing, Problem, Size};
 
 const LONGEST_ID: usize = 64;
 /// A week, at the usual length.
@@ -25,10 +25,8 @@ pub struct OrderRequest {
     /// `buy` or `sell`.
     #[schema(value_type = String, pattern = "^(buy|sell)$", example = "buy")]
     pub side: Side,
-    /// In whole lots.
-    #[schema(example = 250)]
-    #[serde(deserialize_with = "crate::numeral::whole")]
-    pub size: u32,
+    /// In the asset's coins or shares, and a multiple of its lot.
+    pub size: Size,
     /// The asset.
     #[schema(example = "ACME")]
     pub symbol: String,
@@ -70,9 +68,11 @@ impl OrderRequest {
         if self.retry_slots > MAX_RETRY_SLOTS {
             return Err(Code::Malformed.because(format!("an order may try again for at most {MAX_RETRY_SLOTS} slots")));
         }
-        let (asset, limit) = (listing.asset(&self.symbol)?, listing.price(&self.limit)?);
-        let order = Order { asset, side: self.side, size: Lots(self.size), limit };
-        listing.limits.book_of(&order).map(|_| order).map_err(|error| Code::BadSize.because(error.to_string()))
+        let asset = listing.asset(&self.symbol)?;
+        let (limit, units) = (listing.units(asset).price(&self.limit)?, listing.units(asset));
+        let size = units.lots_within(self.size, 1, listing.largest_order(asset));
+        let size = Lots(size.map_err(|advice| Code::BadSize.because(format!("the size {advice}")))?);
+        Ok(Order { asset, side: self.side, size, limit })
     }
 }
 
@@ -87,10 +87,10 @@ pub struct Ticket {
     #[schema(value_type = String, pattern = "^(buy|sell)$")]
     pub side: Side,
     /// As in the request.
-    pub size: u32,
+    pub size: Size,
     /// As in the request.
     pub symbol: String,
-    /// As in the request, with all the venue's decimals.
+    /// As in the request, with all the asset's decimals.
     pub limit: String,
     /// As in the request.
     pub retry_slots: u32,
@@ -151,7 +151,7 @@ pub struct Ticket {
     pub parent: Option<String>,
     /// The asset's latest reference when it was taken, or when its parent was.
     pub arrival: Option<String>,
-    /// For each lot, if it filled.
+    /// For each coin or share, if it filled.
     pub price: Option<String>,
     /// The asset's reference price in the slot of the latest try that has ended.
     pub reference: Option<String>,
@@ -164,6 +164,12 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// What it traded in the venue's own units, if it has a price.
+    pub fn fill(&self, listing: &Listing) -> Option<Order> {
+        let (asset, size, limit) = listing.read_back(&self.symbol, self.size, self.price.as_deref()?)?;
+        Some(Order { asset, side: self.side, size, limit })
+    }
+
     /// Whether three or more nodes are known to have had any try of it, or of an order whose place it has taken.
     pub fn was_placed(&self) -> bool {
         let was_served = self.price.is_some() || self.reason.is_some_and(Reason::is_served);

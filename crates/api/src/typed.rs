@@ -46,14 +46,13 @@ fn advice(character: char) -> Option<&'static str> {
     }
 }
 
-/// Refuses a setting whose point may mark thousands, which a number no longer shows once it is parsed. `decimals` gives those
-/// that a key's values have, unless it takes any.
-pub fn check_points(text: &str, decimals: impl Fn(&str) -> Option<u8>) -> Result<(), String> {
+/// Refuses a setting whose point may mark thousands, which a number no longer shows once it is parsed. `check` is given each
+/// key and its value.
+pub fn check_points(text: &str, check: impl Fn(&str, &str) -> Result<(), crate::Problem>) -> Result<(), String> {
     let settings = text.lines().filter_map(|line| line.split('#').next()).flat_map(|line| line.split([',', '{', '}']));
     for (key, value) in settings.filter_map(|setting| setting.rsplit_once('=')) {
         let (key, value) = (key.trim(), value.trim().trim_matches(['+', '"', '\'']));
-        let checked = decimals(key).map_or(Ok(()), |decimals| crate::check_typed_amount(value, decimals));
-        checked.map_err(|problem| format!("{key}: {problem}"))?;
+        check(key, value).map_err(|problem| format!("{key}: {problem}"))?;
     }
     Ok(())
 }

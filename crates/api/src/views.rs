@@ -1,4 +1,4 @@
-//! What a daemon shows of itself and its account. Cash amounts are decimal strings, and sizes are whole lots.
+//! What a daemon shows of itself and its account. Cash amounts are decimal strings, and sizes are in coins or shares.
 //!
 //! Whatever would tell of an order or a balance has no `Debug`, so it cannot reach a log by accident.
 
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Cancellation, Fill, Parent, Problem, Quotes, Quoting, Ticket};
+use crate::{Cancellation, Fill, Parent, Problem, Quotes, Quoting, Size, Ticket};
 
 /// How a daemon stands. Nothing in it depends on an order.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -45,8 +45,12 @@ pub struct Status {
     pub restrictions: Vec<String>,
     /// The assets.
     pub symbols: Vec<String>,
-    /// The most digits that a price has after the point.
+    /// The most digits that cash has after the point, and so has the price of a lot.
     pub decimals: u8,
+    /// By symbol, the step between sizes, where that is not one. It is a power of ten.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub lot_sizes: BTreeMap<String, qm_market::LotSize>,
     /// What has lately gone wrong outside the daemon.
     pub trouble: Option<String>,
     /// Why this account has been wronged, as by a packet that it did not send or a fill outside its limit. It stays
@@ -85,8 +89,9 @@ pub struct SlowPace {
 pub struct Holdings {
     /// Null until it is known.
     pub cash: Option<String>,
-    /// Lots, by symbol. Each is null until it is known.
-    pub lots: BTreeMap<String, Option<u64>>,
+    /// Sizes, by symbol. Each is null until it is known.
+    #[schema(value_type = Object)]
+    pub lots: BTreeMap<String, Option<Size>>,
 }
 
 /// What passed on the daemon's links for one slot, as its own meter counted it.

@@ -294,7 +294,7 @@ impl Blotter {
         ticket.due_ms = line.slow_close_ms(slot);
         if claim.tries > 0 {
             ticket.reason = claim.ending.reason;
-            ticket.reference = claim.ending.reference.map(|price| line.listing.cash(price.0));
+            ticket.reference = claim.ending.reference.map(|price| line.listing.units(claim.order.asset).show(price));
         }
         if line.is_stored(claim.number) && slot < line.reach() && is_due {
             claim.skip_to(slot);

@@ -98,7 +98,7 @@ impl Blotter {
         let inherits = replaces.is_some() && session.is_none();
         if let Some(known) = line.store.named::<Ticket>(&request.id)? {
             let same = (known.side, known.size, &known.symbol) == (request.side, request.size, &request.symbol)
-                && known.limit == line.listing.cash(order.limit.0)
+                && known.limit == line.listing.units(order.asset).show(order.limit)
                 && known.replaces == replaces
                 && (inherits || known.expires_ms == expires.map(|time| time.0 / 1000))
                 && (expires.is_some() || known.retry_slots == request.retry_slots);
@@ -160,7 +160,8 @@ impl Blotter {
         let ticket = new_ticket(line, now, request.id, &claim, asked_slots);
         let expires_ms = expires.map(|time| time.0 / 1000);
         let last_slot = last.map_or(ticket.last_slot, |last| last.0.min(ticket.last_slot));
-        let arrival = arrival.unwrap_or(line.reference(order.asset)).map(|price| line.listing.cash(price.0));
+        let arrival =
+            arrival.unwrap_or(line.reference(order.asset)).map(|price| line.listing.units(order.asset).show(price));
         let ticket = Ticket { last_slot, user, session, replaces, expires_ms, parent, arrival, ..ticket };
         line.changes.extend(notes);
         if let Some(at) = replaced {

@@ -16,7 +16,7 @@ use std::path::Path;
 
 use qm_account::line::{DAY_US, Line};
 use qm_account::mark::Traded;
-use qm_api::{Code, Listing, Problem, Ticket};
+use qm_api::{Code, Listing, Problem, Size, Ticket};
 use qm_market::{Asset, Book, Holding, Order, Price, Side, Slot};
 use qm_primitives::Time;
 use qm_store::StoreError;
@@ -45,7 +45,7 @@ const SLACK_PART: i128 = 100;
 pub struct Limit {
     /// As in the file, such as `order_lots` or `asset.ACME.max_position`.
     pub name: String,
-    /// Lots, cash or basis points.
+    /// A size, cash or basis points.
     pub bound: String,
     /// For `day_value`, and a position in one asset: where it stands if every working order fills. Null if that is not known.
     pub used: Option<String>,
@@ -84,33 +84,50 @@ impl Kind {
         matches!(self, Self::OrderValue | Self::DayValue)
     }
 
-    fn show(self, amount: i128, listing: &Listing) -> String {
-        if self.is_cash() { listing.cash(amount as u64) } else { amount.to_string() }
+    fn is_size(self) -> bool {
+        matches!(self, Self::OrderLots | Self::MaxPosition | Self::MinPosition)
     }
 
-    fn read(self, value: &Value, listing: &Listing) -> Result<u64, String> {
+    /// A size is in its [parts](Size::parts), as one bound may be for assets with different lots.
+    fn show(self, amount: i128, listing: &Listing) -> String {
+        match self {
+            _ if self.is_cash() => listing.cash(amount as u64),
+            _ if self.is_size() => Size::show_parts(amount),
+            _ => amount.to_string(),
+        }
+    }
+
+    fn read(self, value: &Value, asset: Option<Asset>, listing: &Listing) -> Result<i128, String> {
         let text = match value {
             Value::String(text) => text.trim().to_owned(),
             Value::Integer(number) => number.to_string(),
             Value::Float(number) => number.to_string(),
             _ => String::new(),
         };
-        match self.is_cash() {
-            true => listing.read_amount(Holding::Cash, &text).map_err(|problem| problem.message),
-            false => {
-                qm_api::check_typed_amount(&text, 0).map_err(|problem| problem.message)?;
-                qm_api::read_whole(&text).ok_or("write a whole number that is not negative, such as 5000".into())
-            }
+        if self.is_cash() {
+            return listing.read_amount(Holding::Cash, &text).map(i128::from).map_err(|problem| problem.message);
         }
+        qm_api::check_typed_size(&text).map_err(|problem| problem.message)?;
+        let own = listing.assets().filter(|&it| self.is_size() && asset.is_none_or(|asset| asset == it));
+        let finest = own.map(|it| listing.units(it)).filter(|it| it.lot.power() < 0).min_by_key(|it| it.lot);
+        let size = text.parse::<Size>().ok();
+        let read = match finest {
+            Some(units) => size.filter(|&size| units.lots::<u128>(size).is_some()).map(Size::parts),
+            None => size.and_then(|size| size.whole().map(|whole| if self.is_size() { size.parts() } else { whole })),
+        };
+        read.ok_or_else(|| match finest {
+            Some(units) => format!("write a multiple of {} that is not negative", units.lot),
+            None => "write a whole number that is not negative, such as 5000".into(),
+        })
     }
 }
 
 #[derive(Default)]
 pub struct RiskLimits {
     /// By kind and asset. One with no asset holds for each that has none of its own.
-    bounds: BTreeMap<(Option<Asset>, Kind), u64>,
+    bounds: BTreeMap<(Option<Asset>, Kind), i128>,
     /// The owner's word for the value of the fills in some slots. It counts while the records lack any of them.
-    stated: Vec<(Range<Slot>, u64)>,
+    stated: Vec<(Range<Slot>, i128)>,
 }
 
 /// Such a word, as the file has it.
@@ -147,9 +164,9 @@ pub fn count_fill(line: &mut Line, slot: Slot, value: u64) {
 pub fn count_history(line: &mut Line) -> Result<(), StoreError> {
     if line.mark.traded.0.is_empty() && line.mark.entries > 0 {
         for ticket in line.store.snapshot()? {
-            let Ticket { slot, size, price, .. } = ticket?;
-            if let Some(Price(price)) = price.and_then(|price| line.listing.price(&price).ok()) {
-                count_fill(line, Slot(slot), u64::from(price) * u64::from(size));
+            let ticket: Ticket = ticket?;
+            if let Some(Order { size, limit: price, .. }) = ticket.fill(&line.listing) {
+                count_fill(line, Slot(ticket.slot), u64::from(price.0) * u64::from(size.0));
             }
         }
         // Records that have no fill would otherwise be read whole at every start.
@@ -175,7 +192,7 @@ impl RiskLimits {
         if let Some(all) = table.remove("unread") {
             let blame = |why: &str| format!("[[unread]] needs a first_slot, a last_slot and a value: {why}");
             for Unread { first_slot, last_slot, value } in all.try_into::<Vec<_>>().map_err(|it| blame(it.message()))? {
-                let value = Kind::DayValue.read(&value, listing).map_err(|why| blame(&why))?;
+                let value = Kind::DayValue.read(&value, None, listing).map_err(|why| blame(&why))?;
                 limits.stated.push((Slot(first_slot)..Slot(last_slot + 1), value));
             }
         }
@@ -186,8 +203,10 @@ impl RiskLimits {
                 return Err(format!("{}'s min_position is above its max_position", listing.symbol(asset)));
             }
         }
-        let decimals = |key: &str| Some(if key.ends_with("value") { listing.decimals } else { 0 });
-        qm_api::check_points(text, decimals)?;
+        qm_api::check_points(text, |key, value| match key.ends_with("value") {
+            true => qm_api::check_typed_amount(value, listing.decimals),
+            false => qm_api::check_typed_size(value),
+        })?;
         match (limits.bounds.is_empty(), is_unlimited) {
             (true, false) => Err(format!("it sets no limit: {SET_OR_WAIVE}")),
             (false, true) => Err("it sets limits, and says `unlimited = true` too: remove that line".into()),
@@ -203,7 +222,8 @@ impl RiskLimits {
             if kind == Kind::DayValue && asset.is_some() {
                 return Err("day_value is for all assets together: put it above the first [asset] line".into());
             }
-            let bound = kind.read(value, listing).map_err(|why| format!("{}: {why}", kind.name_for(asset, listing)))?;
+            let bound =
+                kind.read(value, asset, listing).map_err(|why| format!("{}: {why}", kind.name_for(asset, listing)))?;
             self.bounds.insert((asset, kind), bound);
         }
         Ok(())
@@ -211,7 +231,7 @@ impl RiskLimits {
 
     /// The one that holds for an asset, which it names if the bound is its own.
     fn bound(&self, asset: Asset, kind: Kind) -> Option<(Option<Asset>, i128)> {
-        [Some(asset), None].into_iter().find_map(|of| Some((of, i128::from(*self.bounds.get(&(of, kind))?))))
+        [Some(asset), None].into_iter().find_map(|of| Some((of, *self.bounds.get(&(of, kind))?)))
     }
 
     /// Fails if the order, whose first slot is `slot`, breaks a limit beside those that are `working`.
@@ -257,7 +277,7 @@ impl RiskLimits {
         for kind in kinds {
             let Some((asset, bound)) = self.bound(order.asset, kind) else { continue };
             let (amount, what) = match (kind, order.side) {
-                (Kind::OrderLots, _) => (Ok(order.size.0.into()), "its size is"),
+                (Kind::OrderLots, _) => (Ok(line.listing.units(order.asset).size(order.size.0).parts()), "its size is"),
                 (Kind::CollarBps, _) => {
                     (exposure.bps_out(order), "its price's distance from the reference, in basis points, is")
                 }
@@ -316,22 +336,24 @@ impl Exposure<'_> {
         Ok(i128::from(price) * i128::from(order.size.0))
     }
 
+    /// In a size's [parts](Size::parts).
     fn position(&self, asset: Asset, side: Side) -> Result<i128, String> {
         let held = self.line.tally.get(Holding::Lots(asset)).ok_or("the venue has yet to state that balance")?;
         let orders = self.orders.iter().filter(|order| (order.asset, order.side) == (asset, side));
         let lots: i128 = orders.map(|order| i128::from(order.size.0)).sum();
-        Ok(i128::from(held) + if side == Side::Buy { lots } else { -lots })
+        let lot = self.line.listing.units(asset).size(1u32).parts();
+        Ok(lot.saturating_mul(i128::from(held) + if side == Side::Buy { lots } else { -lots }))
     }
 
     /// What the slots from `first` on came to that may hold fills of another life, and that the records lack. This life's own
     /// orders count as working until their slots are read.
-    fn unread_value(&self, first: Slot, stated: &[(Range<Slot>, u64)]) -> Result<i128, String> {
+    fn unread_value(&self, first: Slot, stated: &[(Range<Slot>, i128)]) -> Result<i128, String> {
         let end = self.line.alone_from().ok_or("the daemon has only just started")?;
         let mut unread = self.line.unread(first..end.min(self.slot));
         // No order goes before the slots of an absence that are still to come.
         let skipped = self.line.unread_absences(first..self.line.mark.next.unwrap_or_default());
         skipped.ranges().iter().for_each(|slots| unread.insert(slots.clone()));
-        let value = stated.iter().filter(|(slots, _)| unread.meets(slots)).map(|&(_, value)| i128::from(value)).sum();
+        let value = stated.iter().filter(|(slots, _)| unread.meets(slots)).map(|&(_, value)| value).sum();
         stated.iter().for_each(|(slots, _)| _ = unread.remove(slots));
         let Some(&Range { start, end }) = unread.ranges().first() else { return Ok(value) };
         let last = end.0 - 1;
@@ -341,7 +363,7 @@ impl Exposure<'_> {
         ))
     }
 
-    fn day_value(&self, stated: &[(Range<Slot>, u64)]) -> Result<i128, String> {
+    fn day_value(&self, stated: &[(Range<Slot>, i128)]) -> Result<i128, String> {
         let (line, unreached) = (self.line, "the venue has not been reached");
         let day = line.close(self.slot).ok_or(unreached)?.0 / DAY_US;
         let first = line.first_closing_from(Time(day * DAY_US)).ok_or(unreached)?;
@@ -364,7 +386,13 @@ fn valued(order: Order, arrival: Option<Price>) -> Order {
 
 impl Open {
     fn valued(&self, line: &Line) -> Order {
-        valued(self.claim.order, self.ticket.arrival.as_deref().and_then(|price| line.listing.price(price).ok()))
+        valued(
+            self.claim.order,
+            self.ticket
+                .arrival
+                .as_deref()
+                .and_then(|price| line.listing.units(self.claim.order.asset).price(price).ok()),
+        )
     }
 
     /// The same, with a sale's limit raised to the ceiling of its try.
@@ -435,7 +463,7 @@ impl Blotter {
     pub(crate) fn limits(&self, line: &Line) -> Vec<Limit> {
         let exposure =
             Exposure { line, slot: line.mark.next.unwrap_or_default(), orders: self.committed(line, None, None) };
-        let view = |(&(asset, kind), &bound): (&(Option<Asset>, Kind), &u64)| {
+        let view = |(&(asset, kind), &bound): (&(Option<Asset>, Kind), &i128)| {
             let used = match (kind, asset) {
                 _ if !line.knows_its_balances() => None,
                 (Kind::DayValue, _) => exposure.day_value(&self.limits.stated).ok(),
@@ -444,7 +472,7 @@ impl Blotter {
                 _ => None,
             };
             let show = |amount| kind.show(amount, &line.listing);
-            Limit { name: kind.name_for(asset, &line.listing), bound: show(bound.into()), used: used.map(show) }
+            Limit { name: kind.name_for(asset, &line.listing), bound: show(bound), used: used.map(show) }
         };
         self.limits.bounds.iter().map(view).collect()
     }

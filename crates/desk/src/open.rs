@@ -7,7 +7,7 @@ use qm_account::line::Line;
 use qm_account::mark::claim::{Claim, Fact, LAPSE_SLOTS};
 use qm_api::{Cancel, Event, OrderState, Proof, Reason, Ticket};
 use qm_client::Command;
-use qm_market::{Lots, Order, Slot, TraderId};
+use qm_market::{Slot, TraderId};
 use qm_primitives::{SMALL_CREW, Time};
 use qm_protocol::Refusal;
 use qm_store::Entry;
@@ -224,10 +224,11 @@ impl Open {
         ticket.due_ms = None;
         (ticket.state, ticket.try_slot, ticket.tries) = (state, ending.slot.0, self.claim.tries.max(1));
         (ticket.slot, ticket.reason, ticket.receipts) = (slot.0, ending.reason, ending.receipts);
-        [ticket.price, ticket.reference] = [ending.price, ending.reference].map(|it| Some(line.listing.cash(it?.0)));
+        let (order, units) = (self.claim.order, line.listing.units(self.claim.order.asset));
+        [ticket.price, ticket.reference] = [ending.price, ending.reference].map(|it| Some(units.show(it?)));
         note_spread(line, ticket);
         if let Some(price) = ending.price {
-            super::limits::count_fill(line, ending.slot, u64::from(price.0) * u64::from(ticket.size));
+            super::limits::count_fill(line, ending.slot, u64::from(price.0) * u64::from(order.size.0));
         }
     }
 
@@ -269,14 +270,14 @@ impl Open {
 }
 
 pub fn new_ticket(line: &Line, now: Time, id: String, claim: &Claim, retry_slots: u32) -> Ticket {
-    let order = claim.order;
+    let (order, units) = (claim.order, line.listing.units(claim.order.asset));
     Ticket {
         number: claim.number,
         id,
         side: order.side,
-        size: order.size.0,
+        size: units.size(order.size.0),
         symbol: line.listing.symbol(order.asset).to_owned(),
-        limit: line.listing.cash(order.limit.0),
+        limit: units.show(order.limit),
         retry_slots,
         taken_ms: now.since(Time(0)).as_millis() as u64,
         state: OrderState::Queued,
@@ -334,11 +335,8 @@ pub fn void(line: &Line, ticket: &mut Ticket) -> bool {
 
 /// Adds a filled order to the indication.
 pub fn note_spread(line: &mut Line, ticket: &Ticket) -> Option<()> {
-    let listing = &line.listing;
-    let [price, reference] = [&ticket.price, &ticket.reference].map(|text| listing.price(text.as_deref()?).ok());
-    let (asset, price) = (listing.asset(&ticket.symbol).ok()?, price?);
-    let book =
-        listing.limits.book_of(&Order { asset, side: ticket.side, size: Lots(ticket.size), limit: price }).ok()?;
-    line.spreads.add(Slot(ticket.try_slot), book, price, reference?);
+    let fill = ticket.fill(&line.listing)?;
+    let reference = line.listing.units(fill.asset).price(ticket.reference.as_deref()?).ok()?;
+    line.spreads.add(Slot(ticket.try_slot), line.listing.limits.book_of(&fill).ok()?, fill.limit, reference);
     Some(())
 }

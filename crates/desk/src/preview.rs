@@ -21,22 +21,23 @@ pub fn of(line: &Line, legs: &[LegRequest], orders: &[Order]) -> Result<Preview,
         }
     }
     let at_worst = |(terms, order): (&LegRequest, &Order)| {
-        Some(Order { limit: listing.price(terms.limit.as_deref()?).ok()?, ..*order })
+        Some(Order { limit: listing.units(order.asset).price(terms.limit.as_deref()?).ok()?, ..*order })
     };
     let worst_values =
         |side| legs.iter().zip(orders).filter(move |(leg, _)| leg.side == side).map(|leg| Some(value(&at_worst(leg)?)));
     let most_paid = worst_values(Side::Buy).sum::<Option<u64>>();
     let most_cash = most_paid.map(|paid| paid.saturating_sub(worst_values(Side::Sell).flatten().sum()));
     let leg = |(terms, order): (&LegRequest, &Order)| {
-        let (slice, worst) = (terms.largest_slice(listing), at_worst((terms, order)));
+        let (slice, worst) = (*terms.slices(listing, order.asset).end(), at_worst((terms, order)));
+        let units = listing.units(order.asset);
         LegPreview {
             terms: terms.clone(),
-            band: listing.limits.bands(order.asset).iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice),
-            slices: terms.size.div_ceil(slice),
-            reference: line.reference(order.asset).map(|price| listing.cash(price.0)),
-            limit_now: listing.cash(order.limit.0),
+            band: units.size(listing.limits.bands(order.asset).iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice)),
+            slices: order.size.0.div_ceil(slice),
+            reference: line.reference(order.asset).map(|price| units.show(price)),
+            limit_now: units.show(order.limit),
             value_now: listing.cash(value(order)),
-            worst_price: worst.map(|worst| listing.cash(worst.limit.0)),
+            worst_price: worst.map(|worst| units.show(worst.limit)),
             value: worst.map(|worst| listing.cash(value(&worst))),
         }
     };

@@ -60,6 +60,8 @@ pub struct ParentOrigin {
 pub struct Block {
     /// As any caller sees it.
     pub parent: Parent,
+    /// Its asset's.
+    pub units: qm_api::Units,
     /// The FIX session that sent it.
     pub session: Option<String>,
     /// When the desk took it.
@@ -167,10 +169,12 @@ impl Plan {
             why = Some("the venue was halted, which undid fills of it".into());
             state = if state == ParentState::Filled { ParentState::Stopped } else { state };
         }
-        let legs = self.request.legs.iter().zip(sums).map(|(terms, Sum { lots, found, value })| {
-            let average = (value + u64::from(lots) / 2).checked_div(lots.into()).map(|units| line.listing.cash(units));
-            Leg { terms: terms.clone(), filled: lots, found, value: line.listing.cash(value), average }
-        });
+        let legs =
+            self.request.legs.iter().zip(&self.legs).zip(sums).map(|((terms, leg), Sum { lots, found, value })| {
+                let units = line.listing.units(leg.whole.asset);
+                let (filled, found, average) = (units.size(lots), units.size(found), units.average(value, lots));
+                Leg { terms: terms.clone(), filled, found, value: line.listing.cash(value), average }
+            });
         let cancel = self.is_cancelled.then_some(match self.state {
             ParentState::Stopped => Cancel::Cancelled,
             ParentState::Filled => Cancel::TooLate,
@@ -194,6 +198,7 @@ impl Plan {
         let Sum { lots, value, .. } = self.standing(line)?[0];
         Ok(Block {
             parent: self.view(line)?,
+            units: line.listing.units(self.legs[0].whole.asset),
             session: self.session.clone(),
             taken: Time(self.taken_us),
             expires: self.expires_us.map(Time),
@@ -228,8 +233,8 @@ impl Plan {
     }
 
     fn count_fill(&mut self, line: &mut Line, at: usize, ticket: &Ticket) {
-        let Some(price) = ticket.price.as_ref().and_then(|price| line.listing.price(price).ok()) else { return };
-        let (lots, sum) = (ticket.size, &mut self.legs[at].filled);
+        let Some(Order { size: Lots(lots), limit: price, .. }) = ticket.fill(&line.listing) else { return };
+        let sum = &mut self.legs[at].filled;
         let fill = Sum {
             lots,
             found: if ticket.parent.is_none() { lots } else { 0 },
@@ -241,11 +246,9 @@ impl Plan {
 
     /// Takes in the ending of a leg's slice.
     fn take_in(&mut self, line: &mut Line, at: usize, slice: &Ticket) {
-        (self.legs[at].out, self.waits_for) = (None, slice.why.clone());
-        let (listing, terms) = (&line.listing, &self.request.legs[at]);
-        let bands =
-            listing.asset(&terms.symbol).map_or(listing.limits.usual_bands, |asset| listing.limits.bands(asset));
-        let sizes = terms.slices(listing);
+        let (size, asset) = (self.legs[at].out.take().map_or(0, |(_, size)| size), self.legs[at].whole.asset);
+        self.waits_for.clone_from(&slice.why);
+        let (bands, sizes) = (line.listing.limits.bands(asset), self.request.legs[at].slices(&line.listing, asset));
         match (slice.state, slice.reason) {
             (OrderState::Filled, _) => {
                 self.count_fill(line, at, slice);
@@ -255,12 +258,12 @@ impl Plan {
                 self.stop(format!("the outcome of {} cannot be read, and it may have filled", slice.id))
             }
             (_, Some(reason @ (Reason::Unfunded | Reason::Invalid))) => self.stop(format!("{}: {reason}", slice.id)),
-            (_, Some(Reason::NoQuote)) => self.legs[at].reach.miss(slice.size, &bands, &sizes),
+            (_, Some(Reason::NoQuote)) => self.legs[at].reach.miss(size, &bands, &sizes),
             _ => {}
         }
     }
 
-    /// The leg that is to have a slice in this slot, and how many of its lots are due.
+    /// The leg that is to have a slice in this slot, and that slice's size.
     fn next_leg(&self, line: &Line, slot: Slot) -> Option<(usize, u32)> {
         if self.stop.is_some() || self.legs.iter().filter(|leg| leg.out.is_some()).count() >= SLICES_AT_ONCE {
             return None;
@@ -275,19 +278,22 @@ impl Plan {
             let size = leg.whole.size.0;
             let due = leg.spread.as_ref().filter(|_| !must_hurry).map_or(size, |spread| spread.due(size));
             let has_turn = leg.out.is_none() && (leg.whole.side == Side::Sell) == is_selling;
-            (has_turn && due > leg.filled.lots).then(|| (at, due - leg.filled.lots))
+            let smallest = || *self.request.legs[at].slices(&line.listing, leg.whole.asset).start();
+            (has_turn && due > leg.filled.lots)
+                .then(|| (at, leg.reach.size(due - leg.filled.lots, leg.left(), smallest())))
         };
         (0..self.legs.len()).find_map(|nth| due((self.turn + nth) % self.legs.len()))
     }
 
-    fn slice(&self, line: &Line, at: usize, due: u32) -> Result<(OrderRequest, Origin), Problem> {
+    fn slice(&self, line: &Line, at: usize, size: u32) -> Result<(OrderRequest, Origin), Problem> {
         let (leg, terms) = (&self.legs[at], &self.request.legs[at]);
-        let limit = line.listing.cash(terms.order(&line.listing, |asset| line.reference(asset))?.limit.0);
+        let units = line.listing.units(leg.whole.asset);
+        let limit = units.show(terms.order(&line.listing, |asset| line.reference(asset))?.limit);
         let settled = line.mark.next.unwrap_or_default().0.saturating_sub(1);
         let request = OrderRequest {
             id: label::slice_id(&self.request.id, settled, line.mark.entries + 1),
             side: terms.side,
-            size: leg.reach.size(due, leg.left(), *terms.slices(&line.listing).start()),
+            size: units.size(size),
             symbol: terms.symbol.clone(),
             limit,
             retry_slots: 0,
@@ -359,8 +365,8 @@ impl Blotter {
             whole,
             arrival: line.reference(whole.asset),
             filled: Sum::default(),
-            reach: Reach::new(terms.largest_slice(&line.listing)),
-            spread: spread(whole, terms.slices(&line.listing)),
+            reach: Reach::new(*terms.slices(&line.listing, whole.asset).end()),
+            spread: spread(whole, terms.slices(&line.listing, whole.asset)),
             out: None,
         }));
         for (shown, leg) in preview.legs.iter_mut().zip(&legs) {
@@ -584,11 +590,11 @@ impl Blotter {
         }
         plan.state = ParentState::Working;
         plan.waits_for.take_if(|why| why == UNREAD);
-        while let Some((at, due)) = plan.next_leg(line, slot) {
+        while let Some((at, size)) = plan.next_leg(line, slot) {
             let has_room = line.next_for_an_order(now).and_then(|_| self.check_room(line, false));
-            let slice = has_room.and_then(|()| plan.slice(line, at, due));
+            let slice = has_room.and_then(|()| plan.slice(line, at, size));
             match slice.and_then(|(request, origin)| self.take(line, now, request, origin)) {
-                Ok((ticket, _)) => (plan.legs[at].out, plan.turn) = (Some((ticket.number, ticket.size)), at + 1),
+                Ok((ticket, _)) => (plan.legs[at].out, plan.turn) = (Some((ticket.number, size)), at + 1),
                 Err(problem) if matches!(problem.code, Code::NotReady | Code::TooMany) => {
                     plan.waits_for = Some(format!("its next slice waits: {problem}"));
                     break;

@@ -23,6 +23,7 @@ mod standing;
 mod succession;
 mod trades;
 mod tries;
+mod units;
 mod waits;
 
 const ME: TraderId = TraderId(0);
@@ -36,7 +37,7 @@ fn request(id: &str, retry_slots: u32) -> OrderRequest {
     OrderRequest {
         id: id.into(),
         side: Side::Buy,
-        size: 250,
+        size: 250.into(),
         symbol: "ACME".into(),
         limit: "101.2".into(),
         retry_slots,
@@ -45,7 +46,7 @@ fn request(id: &str, retry_slots: u32) -> OrderRequest {
 
 /// One with other terms.
 fn other(id: &str, retry_slots: u32) -> OrderRequest {
-    OrderRequest { size: 251, ..request(id, retry_slots) }
+    OrderRequest { size: 251.into(), ..request(id, retry_slots) }
 }
 
 fn the_order() -> Option<Order> {
@@ -134,7 +135,7 @@ fn an_id_names_one_order_for_good_even_across_a_crash() {
     assert_eq!(rig.slots_ordered(), [10]);
     let mut rig = rig.crash(12);
     assert_eq!(rig.submit(request("a", 0)), Ok(false));
-    assert_eq!(rig.submit(OrderRequest { size: 251, ..request("a", 0) }), Err(Code::IdInUse));
+    assert_eq!(rig.submit(OrderRequest { size: 251.into(), ..request("a", 0) }), Err(Code::IdInUse));
     assert!(rig.commands.is_empty());
 }
 
@@ -191,7 +192,7 @@ fn receipts_for_cover_do_not_place_an_order_that_waits_for_that_slots_verdict() 
 
 #[test]
 fn two_orders_that_an_earlier_life_tried_again_in_another_order_each_get_their_own_fill() {
-    let (mut rig, other) = (rig(), OrderRequest { size: 251, ..request("b", 9) });
+    let (mut rig, other) = (rig(), OrderRequest { size: 251.into(), ..request("b", 9) });
     rig.submit(request("a", 9)).unwrap();
     rig.submit(other.clone()).unwrap();
     let (mut rig, other) = (rig.crash(15), other.order(&Listing::example()).ok());
@@ -501,10 +502,10 @@ fn an_indication_is_the_reference_and_the_spread_of_the_traders_own_recent_fills
         rig.submit(request(&slot.to_string(), 0)).unwrap();
         rig.ends(slot, the_order(), Outcome::filled(Price(price)));
     }
-    assert_eq!(asks(&rig), [(1000, "100.15".into(), 15.0)]);
+    assert_eq!(asks(&rig), [(1000.into(), "100.15".into(), 15.0)]);
     let mut rig = rig.crash(3610);
     rig.ends(3610, None, Outcome::unfilled(Status::Cover));
-    assert_eq!(asks(&rig), [(1000, "100.20".into(), 20.0)]);
+    assert_eq!(asks(&rig), [(1000.into(), "100.20".into(), 20.0)]);
     rig.ends(3611, None, Outcome::unfilled(Status::Cover));
     assert_eq!(asks(&rig), []);
 }
@@ -1287,7 +1288,8 @@ fn serve_unfilled(rig: &mut Rig<Blotter>, slots: std::ops::Range<u64>) -> Vec<u6
 
 fn submit_others(rig: &mut Rig<Blotter>, count: u32, retry_slots: u32) {
     for nth in 0..count {
-        rig.submit(OrderRequest { size: 1 + nth, ..request(&nth.to_string(), retry_slots) }).unwrap();
+        rig.submit(OrderRequest { size: qm_api::Size::from(1 + nth), ..request(&nth.to_string(), retry_slots) })
+            .unwrap();
     }
 }
 

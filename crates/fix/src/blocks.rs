@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_api::{Cancel, Code, OrderRequest, ParentRequest, ParentState, Problem, Ticket};
+use qm_api::{Cancel, Code, OrderRequest, ParentRequest, ParentState, Problem, Size, Ticket};
 use qm_desk::{Block, Blotter, unlisted};
 use qm_market::{Side, Slot};
 use qm_primitives::Time;
@@ -27,9 +27,9 @@ const BLOCK: &str = "block-";
 #[derive(Clone, Copy)]
 pub struct Slicing {
     /// MaxFloor.
-    pub largest: Option<u32>,
+    pub largest: Option<Size>,
     /// MinQty.
-    pub smallest: Option<u32>,
+    pub smallest: Option<Size>,
     /// By its TargetStrategy.
     pub is_spread: bool,
 }
@@ -84,6 +84,15 @@ impl Subject {
         Total { lots: self.block.filled.0, value: self.block.value }
     }
 
+    fn left(&self, total: Total) -> Size {
+        self.block.parent.legs[0].terms.size.saturating_sub(self.block.units.size(total.lots))
+    }
+
+    fn with_total(&self, report: Message, Total { lots, value }: Total) -> Message {
+        let (size, average) = (self.block.units.size(lots), self.block.units.average(value, lots));
+        report.set(tag::CUM_QTY, size).set(tag::AVG_PX, average.as_deref().unwrap_or("0"))
+    }
+
     fn status(&self) -> char {
         match (self.block.parent.state, self.block.parent.cancel) {
             (ParentState::Filled, _) => FILLED,
@@ -120,9 +129,9 @@ impl Subject {
             .with(tag::ORDER_QTY, terms.size)
             .with(tag::ORD_TYPE, 2)
             .with_any(tag::PRICE, terms.limit.as_ref())
-            .with(tag::LEAVES_QTY, if is_working { terms.size.saturating_sub(total.lots) } else { 0 })
+            .with(tag::LEAVES_QTY, if is_working { self.left(total) } else { Size::ZERO })
             .with(tag::TRANSACT_TIME, timestamp(time));
-        let report = notes.add_to(with_total(turn, report, total));
+        let report = notes.add_to(self.with_total(report, total));
         let is_old = turn.line.precedes_this_life(self.block.first_slot);
         Ok(if is_old && reports::is_event(&report) { reports::perhaps_again(report) } else { report })
     }
@@ -206,12 +215,12 @@ impl Subject {
             }
             let value = u64::from(fill.lots.0) * u64::from(fill.price.0);
             told.total = Total { lots: told.total.lots + fill.lots.0, value: told.total.value + value };
-            let status = if told.total.lots < self.block.parent.legs[0].terms.size { PARTLY_FILLED } else { FILLED };
+            let status = if self.left(told.total) > Size::ZERO { PARTLY_FILLED } else { FILLED };
             let id = reports::fill_id(&turn.line.alias(fill.slot), fill.slot.0);
             let report = self
                 .report(turn, id, [TRADE, status], told.total, turn.line.close(fill.slot).unwrap_or(self.block.taken))?
-                .with(tag::LAST_QTY, fill.lots)
-                .with(tag::LAST_PX, turn.line.listing.cash(fill.price.0))
+                .with(tag::LAST_QTY, self.block.units.size(fill.lots.0))
+                .with(tag::LAST_PX, self.block.units.show(fill.price))
                 .with(tag::TEXT, format!("slot {}: a slice filled", fill.slot));
             // The session may have named the slice itself.
             let is_known = turn.fill(fill.slot.0)?.is_some();
@@ -232,11 +241,6 @@ impl Subject {
         cancel.into_iter().for_each(|id| turn.send(self.too_late(&id)));
         Ok(false)
     }
-}
-
-fn with_total(turn: &Turn, report: Message, Total { lots, value }: Total) -> Message {
-    let average = (value + u64::from(lots) / 2).checked_div(lots.into()).map(|units| turn.line.listing.cash(units));
-    report.set(tag::CUM_QTY, lots).set(tag::AVG_PX, average.as_deref().unwrap_or("0"))
 }
 
 /// Sends every report that is due on a session's blocks.
@@ -270,7 +274,7 @@ pub fn will_tell(turn: &Turn, watched: &Watched, found: &Ticket) -> Result<bool,
 pub fn with_what_stands(turn: &Turn, cancel: Message) -> Result<Message, StoreError> {
     let id = cancel.get(tag::CL_ORD_ID).filter(|_| cancel.get(tag::ORDER_ID).is_some_and(|it| it.starts_with(BLOCK)));
     let Some(subject) = id.map(|id| Subject::named(turn, id)).transpose()?.flatten() else { return Ok(cancel) };
-    Ok(with_total(turn, cancel.set(tag::LEAVES_QTY, 0), subject.total()))
+    Ok(subject.with_total(cancel.set(tag::LEAVES_QTY, 0), subject.total()))
 }
 
 /// Fails for a request to replace, or for an order that has one try.

@@ -90,7 +90,8 @@ pub fn deny(
     if !suspects.have_other_terms {
         suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket, true))?;
     }
-    let doubt = reports::doubt(rejection, terms.map(|order| order.size.0), &problem);
+    let doubt =
+        reports::doubt(rejection, terms.map(|order| turn.line.listing.units(order.asset).size(order.size.0)), &problem);
     let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
     Ok(if problem.code == Code::NotReady || may_find_more { Denial::Pending(doubt) } else { Denial::Final(doubt) })
 }

@@ -1,6 +1,6 @@
 //! The answers that are about the market, and about no order.
 
-use qm_api::{Code, Listing, Problem, Quotes};
+use qm_api::{Code, Listing, Problem, Quotes, Size};
 use qm_market::Side;
 use qm_primitives::Time;
 
@@ -14,12 +14,13 @@ use super::wire::Message;
 pub fn quote(
     message: &Message,
     quotes: &Quotes,
-    (symbol, side, size): (&str, Option<Side>, Option<u32>),
+    (symbol, side, size): (&str, Option<Side>, Option<Size>),
 ) -> Result<Message, Problem> {
     let asset = quotes.assets.iter().find(|asset| asset.symbol == symbol);
     let bands = asset.map_or(&[][..], |asset| &asset.bands);
-    let band = bands.iter().find(|band| band.up_to >= size.unwrap_or(1)).ok_or_else(|| {
-        Code::BadSize.because(format!("OrderQty (38) may be at most {}", bands.last().map_or(0, |band| band.up_to)))
+    let band = bands.iter().find(|band| band.up_to >= size.unwrap_or_default()).ok_or_else(|| {
+        Code::BadSize
+            .because(format!("OrderQty (38) may be at most {}", bands.last().map_or(Size::ZERO, |band| band.up_to)))
     })?;
     let stale =
         || Code::NotFound.because("the venue has no fresh reference price for it, so nothing trades: ask again later");
@@ -92,6 +93,6 @@ pub fn security_list(message: &Message, listing: &Listing, profile: &Profile, no
             .with_any(tag::SECURITY_ID, id)
             .with_any(tag::SECURITY_ID_SOURCE, source)
             .with_any(tag::CURRENCY, profile.currency.as_ref())
-            .with(tag::ROUND_LOT, 1)
+            .with_any(tag::ROUND_LOT, listing.asset(symbol).ok().map(|asset| listing.units(asset).lot))
     })
 }

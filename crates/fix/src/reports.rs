@@ -4,7 +4,7 @@
 //! one state in every session, however late that hears of it.
 
 use qm_account::line::Line;
-use qm_api::{Cancel, Code, OrderState, Problem, Proof, Reason, Ticket};
+use qm_api::{Cancel, Code, OrderState, Problem, Proof, Reason, Size, Ticket};
 use qm_desk::unlisted::{FOUND, Rejection};
 use qm_market::{Side, Slot};
 use qm_primitives::Time;
@@ -303,8 +303,8 @@ fn report(Subject { ticket, notes, is_old, .. }: &Subject, id: String, what: cha
         .with(tag::ORD_TYPE, 2)
         .with(tag::PRICE, &ticket.limit)
         .with_any(tag::TIME_IN_FORCE, (ticket.retry_slots == 0).then_some(4))
-        .with(tag::LEAVES_QTY, if is_working { ticket.size } else { 0 })
-        .with(tag::CUM_QTY, if status == FILLED { ticket.size } else { 0 })
+        .with(tag::LEAVES_QTY, if is_working { ticket.size } else { Size::ZERO })
+        .with(tag::CUM_QTY, if status == FILLED { ticket.size } else { Size::ZERO })
         .with(tag::AVG_PX, ticket.price.as_deref().filter(|_| status == FILLED).unwrap_or("0"))
         .with(tag::TRANSACT_TIME, timestamp(now))
         .with(tag::TEXT, format!("slot {}: {}", ticket.slot, explain(ticket, what, status)));
@@ -393,14 +393,14 @@ pub fn standing_in_doubt(problem: &Problem) -> char {
 
 /// What is said in place of a rejection, of an order that records which were put back may have lost. It is pending while the
 /// desk has slots to read, and suspended if one of them held what may be this order.
-pub fn doubt(rejection: &Message, size: Option<u32>, problem: &Problem) -> Message {
+pub fn doubt(rejection: &Message, size: Option<Size>, problem: &Problem) -> Message {
     let report = Message::new(kind::EXECUTION_REPORT)
         .with(tag::ORDER_ID, "NONE")
         .with(tag::EXEC_ID, "0")
         .with(tag::EXEC_TYPE, ORDER_STATUS)
         .with(tag::ORD_STATUS, standing_in_doubt(problem));
     echo(report, rejection, &[tag::CL_ORD_ID, tag::SYMBOL, tag::SIDE, tag::ORD_STATUS_REQ_ID, tag::TRANSACT_TIME])
-        .with(tag::LEAVES_QTY, size.unwrap_or(0))
+        .with(tag::LEAVES_QTY, size.unwrap_or_default())
         .with(tag::CUM_QTY, 0)
         .with(tag::AVG_PX, 0)
         .with(tag::TEXT, &problem.message)

@@ -4,7 +4,7 @@
 //! does not do, gets the refusal of its own kind.
 
 use qm_account::line::DAY_US;
-use qm_api::{Code, Listing, OrderRequest, Problem, Selection, read_whole};
+use qm_api::{Code, Listing, OrderRequest, Problem, Selection, Size};
 use qm_market::Side;
 use qm_primitives::Time;
 
@@ -64,8 +64,8 @@ pub enum Request {
         symbol: String,
         /// What the client would do, if it says.
         side: Option<Side>,
-        /// In lots, if it says.
-        size: Option<u32>,
+        /// If it says.
+        size: Option<Size>,
     },
     /// It can be refused without asking the desk. This is the answer.
     Refused(Message),
@@ -127,7 +127,8 @@ fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
         let faults =
             [check_honoured(message).err(), profile.check(message).err(), expires.clone().err(), symbol.clone().err()];
         together(faults.into_iter().flatten())?;
-        let (expires, symbol, size) = (expires?, symbol?, lots(size.unwrap_or_default())?);
+        let (expires, symbol) = (expires?, symbol?);
+        let size = quantity(size.unwrap_or_default(), &symbol, listing)?;
         let slicing = slicing(message)?;
         match slicing {
             Some(_) => blocks::check(message, matches!(expires, Expiry::Once))?,
@@ -150,8 +151,9 @@ fn order(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
 /// Zero stands for no MaxFloor, and for no MinQty.
 fn slicing(message: &Message) -> Result<Option<Slicing>, Problem> {
     let size = |tag| {
-        let not_whole = || Code::BadSize.because(format!("{} must be a whole number", tag::name(tag)));
-        message.get(tag).map_or(Some(0), read_whole).map(|size| (size > 0).then_some(size)).ok_or_else(not_whole)
+        let bad = |advice| Code::BadSize.because(format!("{}: {advice}", tag::name(tag)));
+        let size = message.get(tag).map(str::parse).transpose().map_err(bad)?;
+        Ok::<_, Problem>(size.filter(|&size| size > Size::ZERO))
     };
     let (largest, is_spread) = (size(tag::MAX_FLOOR)?, message.get(tag::TARGET_STRATEGY).is_some());
     if largest.is_none() && !is_spread {
@@ -161,12 +163,12 @@ fn slicing(message: &Message) -> Result<Option<Slicing>, Problem> {
 }
 
 /// A MinQty below the size asks for a fill in part, unless the order also says that it takes none. Zero stands for no MinQty.
-fn check_least(message: &Message, size: u32) -> Result<(), Problem> {
+fn check_least(message: &Message, size: Size) -> Result<(), Problem> {
     let is_all_or_none = message.get(tag::TIME_IN_FORCE) == Some("4")
         || message.get(tag::EXEC_INST).is_some_and(|all| all.split(' ').any(|it| it == "G"));
-    match message.get(tag::MIN_QTY).map_or(Some(0), read_whole::<u32>).filter(|&least| least <= size) {
-        None => Err(Code::BadSize.because("MinQty (110) must be a whole number, and at most OrderQty (38)")),
-        Some(least) if (1..size).contains(&least) && !is_all_or_none => Err(Code::Malformed.because(
+    match message.get(tag::MIN_QTY).map_or(Some(Size::ZERO), |least| least.parse().ok()).filter(|&least| least <= size) {
+        None => Err(Code::BadSize.because("MinQty (110) must be from 0 to OrderQty (38)")),
+        Some(least) if least > Size::ZERO && least < size && !is_all_or_none => Err(Code::Malformed.because(
             "MinQty (110) asks for a fill in part, and orders here fill whole or not at all: leave it out, or make it OrderQty (38)",
         )),
         Some(_) => Ok(()),
@@ -219,7 +221,8 @@ fn quote(message: &Message, listing: &Listing, profile: &Profile) -> Result<Requ
     let read = || {
         let symbol = check_honoured(message).and(profile.check(message)).and(profile.symbol(message))?;
         listing.asset(&symbol)?;
-        Ok(Request::Quote { symbol, side: side.transpose()?, size: size.map(lots).transpose()? })
+        let size = size.map(|size| quantity(size, &symbol, listing)).transpose()?;
+        Ok(Request::Quote { symbol, side: side.transpose()?, size })
     };
     Ok(read().unwrap_or_else(|problem| Request::Refused(market::no_quote(message, &problem))))
 }
@@ -266,8 +269,12 @@ fn side(text: &str) -> Result<Result<Side, Problem>, Flaw> {
     }
 }
 
-/// A quantity is a decimal, so `250.00` will do.
-fn lots(text: &str) -> Result<u32, Problem> {
-    let lots = read_whole(text).filter(|&lots| lots > 0);
-    lots.ok_or_else(|| Code::BadSize.because("OrderQty (38) must be a whole number of lots, such as 250"))
+/// In the asset's coins or shares.
+fn quantity(text: &str, symbol: &str, listing: &Listing) -> Result<Size, Problem> {
+    let units = listing.units(listing.asset(symbol)?);
+    text.parse().ok().filter(|&size| units.lots::<u32>(size) > Some(0)).ok_or_else(|| {
+        let example = units.size(250u32);
+        Code::BadSize
+            .because(format!("OrderQty (38) must be a whole number of lots of {}, such as {example}", units.lot))
+    })
 }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use qm_api::{Listing, Sides};
+use qm_api::{Listing, Sides, Size};
 use qm_client::Settled;
 use qm_market::{Asset, Book, Side, Slot};
 use serde::{Deserialize, Serialize};
@@ -32,10 +32,10 @@ pub struct Activity {
     pub bid_slots: u64,
     /// Those in which an ask was live.
     pub ask_slots: u64,
-    /// Lots.
-    pub bought: u64,
-    /// Lots.
-    pub sold: u64,
+    /// Coins or shares.
+    pub bought: Size,
+    /// Likewise.
+    pub sold: Size,
     /// The last 20, newest first.
     #[schema(value_type = Vec<Spell>)]
     pub spells: VecDeque<Spell>,
@@ -92,7 +92,7 @@ impl ActivityLog {
             activity.ask_slots += u64::from(ask == Some(Ok(())));
             for (line, _) in traded() {
                 let total = if line.book.side == Side::Buy { &mut activity.sold } else { &mut activity.bought };
-                *total += u64::from(line.lots.0);
+                *total = *total + listing.units(asset).size(line.lots.0);
             }
             let sides = if bid == ask { vec![(Sides::Both, bid)] } else { vec![(Sides::Bid, bid), (Sides::Ask, ask)] };
             for (side, fate) in sides {

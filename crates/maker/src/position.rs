@@ -1,8 +1,9 @@
 //! All that is kept for one asset: which rule stands for it, and what is left of that rule's quotes after pulls and caps.
 
 use qm_account::line::Line;
+use qm_account::mark::Cap;
 use qm_account::mark::{CapHalt, NEVER, Stops};
-use qm_api::{Cap, OnLapse, Sides};
+use qm_api::{OnLapse, Sides};
 use qm_market::{Asset, Holding, Quote, ReferencePrices, Side, Slot};
 
 use super::activity::Intent;
@@ -42,7 +43,7 @@ impl Position {
     /// A program that streams rules cannot lift the file's cap.
     pub fn caps(&self) -> impl Iterator<Item = (Cap, &Rule)> {
         let rules = self.own.iter().chain(self.streamed.as_ref().map(|(rule, _)| rule));
-        rules.filter_map(|rule| Some((rule.spec.cap?, rule)))
+        rules.filter_map(|rule| Some((rule.cap?, rule)))
     }
 
     /// Fails while a cap's window has slots that the records lack, as their fills may have used it up.

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_api::Cap;
+use qm_account::mark::Cap;
 use qm_market::{Asset, BANDS, Book, Limits, Quote, Side, Slot};
 
 use super::rule::WINDOW_SLOTS;

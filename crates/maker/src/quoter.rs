@@ -88,7 +88,8 @@ impl Quoter {
                 let asset = line.listing.asset(&fill.symbol).map_err(|_| StoreError::Damaged)?;
                 let is_told_again = line.is_void(fill.result()) && !line.is_void(Slot(fill.slot));
                 if !is_told_again && line.mark.stops.forgiven_in.get(&asset.0).is_none_or(|&last| last < fill.number) {
-                    positions[asset.index()].exposure.fill(Slot(fill.slot), opposite(fill.side), fill.lots);
+                    let lots = line.listing.units(asset).lots(fill.lots).ok_or(StoreError::Damaged)?;
+                    positions[asset.index()].exposure.fill(Slot(fill.slot), opposite(fill.side), lots);
                 }
                 counted.push_front((fill.number, Slot(fill.slot)));
             }
@@ -162,7 +163,7 @@ impl Quoter {
             let rule = position.own.iter().fold(rule, Rule::bounded_by);
             line.mark.stops.streamed_until.insert(asset.0, if rule.on_lapse == OnLapse::Stop { NEVER } else { lapses });
             let (cap, unreported) =
-                (rule.spec.cap.filter(|_| lapses != NEVER), line.mark.stops.first_unreported(line.mark.next));
+                (rule.cap.filter(|_| lapses != NEVER), line.mark.stops.first_unreported(line.mark.next));
             line.mark.stops.stream_cap(asset, cap, slot..lapses, unreported);
             position.set_streamed(Some((rule, lapses)), slot);
             position.streamed_by.clone_from(&user.name);
@@ -306,7 +307,8 @@ impl Quoter {
         require(!position.is_stopped(&line.mark.stops), STOPPED)?;
         let Some(rule) = position.rule().filter(|rule| rule.has_fills()) else { return Ok(()) };
         if let Some(jump) = line.mark.stops.jumps.get(&asset.0) {
-            let ([from, to], symbol) = (jump.map(|price| listing.cash(price)), listing.symbol(asset));
+            let ([from, to], symbol) =
+                (jump.map(|price| listing.units(asset).show(qm_market::Price(price))), listing.symbol(asset));
             return Err(format!(
                 "its reference jumped from {from} to {to}. If it is right now, run `quillmark rule reset {symbol}`"
             ));
@@ -456,6 +458,7 @@ impl Quoter {
         let (slot, cleared) = (settled.slot, &own.cleared);
         let made_in = cleared.slot.unwrap_or(slot);
         for (traded, price) in &cleared.lines {
+            let units = line.listing.units(traded.book.asset);
             let fill = Fill {
                 number: line.number(),
                 slot: made_in.0,
@@ -463,11 +466,11 @@ impl Quoter {
                 symbol: line.listing.symbol(traded.book.asset).to_owned(),
                 side: opposite(traded.book.side),
                 orders: traded.fills,
-                lots: traded.lots.0,
-                price: line.listing.cash(price.0),
+                lots: units.size(traded.lots.0),
+                price: units.show(*price),
                 void: line.is_void(settled.slot),
                 time_ms: line.close(made_in).map(|close| close.0 / 1000),
-                reference: cleared.references.get(traded.book.asset).map(|price| line.listing.cash(price.0)),
+                reference: cleared.references.get(traded.book.asset).map(|price| units.show(price)),
             };
             self.counted.push_back((fill.number, made_in));
             line.entries.push(Entry::new(fill.number, None, &fill));

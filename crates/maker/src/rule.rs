@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use qm_api::{BandOffer, Cap, Code, Listing, Number, Offer, OnLapse, Problem, RuleSet, RuleSpec, Sides};
+use qm_account::mark::Cap;
+use qm_api::{BandOffer, Code, Listing, Number, Offer, OnLapse, Problem, RuleSet, RuleSpec, Sides, Units};
 use qm_market::{Asset, Book, Holding, PRICE_BOUND, Price, Quote, ReferencePrices, Side};
 
 use super::guard::is_far;
@@ -47,7 +48,16 @@ pub struct Rule {
     targets: Vec<Target>,
     floor: Option<Price>,
     ceiling: Option<Price>,
-    inventory_skew: i64,
+    inventory: Option<Inventory>,
+    pub(crate) cap: Option<Cap>,
+}
+
+/// A rule's, in lots and millionths.
+#[derive(Clone, Copy)]
+struct Inventory {
+    target: i64,
+    range: i64,
+    skew: i64,
 }
 
 /// What a rule asks for in one book.
@@ -66,11 +76,12 @@ struct Target {
 struct FinePrice(u64);
 
 impl FinePrice {
-    fn read(name: &str, number: &Number, listing: &Listing) -> Result<Self, String> {
+    fn read(name: &str, number: &Number, written: Units) -> Result<Self, String> {
         let value = number.value().map_err(|advice| format!("{name}: {advice}"))?;
-        let units = value * 10f64.powi(listing.decimals.into());
+        let scale = 10f64.powi(written.places().abs().into());
+        let units = if written.places() < 0 { value / scale } else { value * scale };
         if !(1.0 - NOISE / 2.0..=f64::from(PRICE_BOUND - 1)).contains(&units) {
-            let [least, most] = [1, PRICE_BOUND - 1].map(|units| listing.cash(units));
+            let [least, most] = [1, PRICE_BOUND - 1].map(|units| written.show(Price(units)));
             return Err(format!("{name}: {value:?} is out of range: prices go from {least} to {most}"));
         }
         Ok(Self((units * MILLION as f64).round() as u64))
@@ -115,7 +126,7 @@ pub impl RuleSet {
             let wrong = |advice| Code::BadRule.because(format!("{}: {advice}", rule.spec.symbol));
             rule.check_own_prices(listing, references).map_err(wrong)?;
             let mut cuts = rule.quote(listing, references, None, &mut quotes);
-            if let Some(cap) = rule.spec.cap {
+            if let Some(cap) = rule.cap {
                 cuts.extend(rule.drop_beyond(cap, listing, &mut quotes));
                 Room::whole(cap).trim(limits, rule.asset, |_| true, &mut quotes);
             }
@@ -135,8 +146,11 @@ pub impl RuleSet {
 impl Rule {
     /// The error says which number to change.
     fn new(spec: &RuleSpec, asset: Asset, on_lapse: OnLapse, listing: &Listing) -> Result<Self, String> {
+        let units = listing.units(asset);
+        let lots =
+            |name, size, least| units.lots_within(size, least, u32::MAX).map_err(|advice| format!("{name} {advice}"));
         let price =
-            |name, number: &Option<Number>| number.as_ref().map(|it| FinePrice::read(name, it, listing)).transpose();
+            |name, number: &Option<Number>| number.as_ref().map(|it| FinePrice::read(name, it, units)).transpose();
         within("max_reference_age_slots", spec.max_reference_age_slots, REFERENCE_AGES)?;
         let mut rule = Self {
             spec: spec.clone(),
@@ -147,14 +161,18 @@ impl Rule {
             targets: targets(spec, asset, listing)?,
             floor: price("floor", &spec.floor)?.map(FinePrice::up),
             ceiling: price("ceiling", &spec.ceiling)?.map(FinePrice::down),
-            inventory_skew: 0,
+            inventory: None,
+            cap: None,
         };
         if rule.has_own_prices() {
             rule.max_age = u32::MAX;
         }
         if let Some(inventory) = spec.inventory {
-            within("inventory.range_lots", inventory.range_lots, 1..=u32::MAX)?;
-            rule.inventory_skew = round_up(distance("inventory.skew_bps", inventory.skew_bps)?);
+            rule.inventory = Some(Inventory {
+                target: lots("inventory.target_lots", inventory.target_lots, 0)?.into(),
+                range: lots("inventory.range_lots", inventory.range_lots, 1)?.into(),
+                skew: round_up(distance("inventory.skew_bps", inventory.skew_bps)?),
+            });
         }
         if let Some(cap) = spec.cap {
             within("cap.window_slots", cap.window_slots, WINDOW_SLOTS)?;
@@ -163,22 +181,24 @@ impl Rule {
                 return Err("a cap needs cap.lots, cap.net_lots or both".into());
             }
             let least = rule.smallest_fill(listing);
-            for (name, lots) in [("cap.lots", cap.lots), ("cap.net_lots", cap.net_lots)] {
-                if lots.is_some_and(|lots| u64::from(lots) < least) {
-                    return Err(format!(
-                        "{name} must be at least {least}, which one fill of the smallest quoted band can take"
-                    ));
-                }
-            }
+            let bound = |name, size: Option<_>| match size.map(|size| lots(name, size, 0)).transpose()? {
+                Some(lots) if u64::from(lots) < least => Err(format!(
+                    "{name} must be at least {}, which one fill of the smallest quoted band can take",
+                    units.size(least)
+                )),
+                lots => Ok(lots),
+            };
+            let (lots, net_lots) = (bound("cap.lots", cap.lots)?, bound("cap.net_lots", cap.net_lots)?);
+            rule.cap = Some(Cap { window_slots: cap.window_slots, lots, net_lots, pause_slots: cap.pause_slots });
         }
         Ok(rule)
     }
 
     /// One with no fills.
     pub fn stop(asset: Asset, listing: &Listing) -> Self {
-        let (max_jump, max_age, on_lapse, targets, floor, ceiling, inventory_skew) = Default::default();
+        let (max_jump, max_age, on_lapse, targets, floor, ceiling, inventory, cap) = Default::default();
         let spec = RuleSpec::stop(listing.symbol(asset).into());
-        Self { spec, asset, max_jump, max_age, on_lapse, targets, floor, ceiling, inventory_skew }
+        Self { spec, asset, max_jump, max_age, on_lapse, targets, floor, ceiling, inventory, cap }
     }
 
     /// The same rule, with each of `file`'s bounds that is tighter than its own.
@@ -207,7 +227,7 @@ impl Rule {
         let mut prices = self.targets.iter().filter_map(|target| Some((target.book.side, target.own?.down())));
         let Some((side, own)) = prices.find(|&(_, own)| is_far(reference, own, most)) else { return Ok(()) };
         let name = if self.spec.fair.is_some() { "fair price" } else { Sides::facing(side).name() };
-        let [own, reference] = [own, reference].map(|price| listing.cash(price.0));
+        let [own, reference] = [own, reference].map(|price| listing.units(self.asset).show(price));
         Err(format!("its {name} of {own} is further than max_jump_bps from the reference of {reference}"))
     }
 
@@ -237,9 +257,8 @@ impl Rule {
     fn exact_worst(&self, target: &Target, references: &ReferencePrices, held: Option<u64>) -> Option<i128> {
         let reference = references.get(self.asset).map(|price| i128::from(price.0) * MILLION);
         let centre = target.own.map(|own| own.0.into()).or(reference)?;
-        let raise = self.spec.inventory.zip(held).map_or(0, |(inventory, held)| {
-            let range = i64::from(inventory.range_lots);
-            self.inventory_skew * (i64::from(inventory.target_lots) - held as i64).clamp(-range, range) / range
+        let raise = self.inventory.zip(held).map_or(0, |(Inventory { target, range, skew }, held)| {
+            skew * (target - held as i64).clamp(-range, range) / range
         });
         let exactly = |price: Price| i128::from(price.0) * UNIT;
         Some(match target.book.side {
@@ -282,11 +301,12 @@ impl Rule {
 
     /// Its asset's part of a maker's quotes.
     pub fn offer(&self, listing: &Listing, references: &ReferencePrices, held: Option<u64>, quotes: &[Quote]) -> Offer {
+        let units = listing.units(self.asset);
         let priced = |book: Book| {
             let quote = quotes.get(book.index()).filter(|quote| quote.fills > 0)?;
             Some((listing.ladder.prices(book, references)?.prices[usize::from(quote.rung)], quote.fills))
         };
-        let quoted = |book| priced(book).map(|(price, fills)| (listing.cash(price.0), fills));
+        let quoted = |book| priced(book).map(|(price, fills)| (units.show(price), fills));
         let bps = |book: Book, exact: i128| {
             let above = exact as f64 / (i128::from(references.get(self.asset)?.0) * UNIT) as f64 - 1.0;
             Some(
@@ -300,7 +320,7 @@ impl Rule {
             };
             let asked = bps(book, self.exact_worst(target, references, held)?)?;
             let cause = if priced(book)?.0 == self.worst(target, references, held)? {
-                format!("prices go in steps of {}", listing.cash(1u32))
+                format!("prices go in steps of {}", units.show(Price(1)))
             } else {
                 NEXT_RUNG.into()
             };
@@ -308,7 +328,7 @@ impl Rule {
         };
         let wanted = |book| {
             let target = self.targets.iter().find(|target| target.book == book)?;
-            Some(listing.cash(self.worst(target, references, held)?.0))
+            Some(units.show(self.worst(target, references, held)?))
         };
         let band = |(band, largest): (u8, qm_market::Lots)| {
             let books = [Side::Sell, Side::Buy].map(|side| Book { asset: self.asset, side, band });
@@ -316,11 +336,21 @@ impl Rule {
             let [bid_fills, ask_fills] = [bid_fills, ask_fills].map(Option::unwrap_or_default);
             let [wanted_bid, wanted_ask] = books.map(wanted);
             let [bid_bps, ask_bps] = books.map(charged);
-            BandOffer { up_to: largest.0, bid, bid_fills, ask, ask_fills, wanted_bid, wanted_ask, bid_bps, ask_bps }
+            BandOffer {
+                up_to: units.size(largest.0),
+                bid,
+                bid_fills,
+                ask,
+                ask_fills,
+                wanted_bid,
+                wanted_ask,
+                bid_bps,
+                ask_bps,
+            }
         };
         Offer {
             symbol: self.spec.symbol.clone(),
-            reference: references.get(self.asset).map(|price| listing.cash(price.0)),
+            reference: references.get(self.asset).map(|price| units.show(price)),
             bands: (0..).zip(listing.limits.bands(self.asset)).map(band).collect(),
             widened: self.targets.iter().filter_map(remark).collect(),
         }
@@ -343,7 +373,9 @@ fn widening(quote: &str, asked_bps: f64, charged_bps: f64, cause: &str) -> Optio
 
 /// Such as "the ask for up to 100 lots".
 fn name(book: Book, listing: &Listing) -> String {
-    format!("the {} for up to {} lots", Sides::facing(book.side).name(), listing.limits.sizes(book).1)
+    let units = listing.units(book.asset);
+    let what = if units.lot.power() == 0 { "lots" } else { listing.symbol(book.asset) };
+    format!("the {} for up to {} {what}", Sides::facing(book.side).name(), units.size(listing.limits.sizes(book).1.0))
 }
 
 /// What a rule asks for, in each book that it quotes in.
@@ -356,13 +388,14 @@ fn targets(spec: &RuleSpec, asset: Asset, listing: &Listing) -> Result<Vec<Targe
     }
     let spread = distance("spread_bps", spec.spread_bps.unwrap_or(0.0))?;
     let (widen, skew) = (distance("widen_bps", spec.widen_bps)?, millionths("skew_bps", spec.skew_bps)?);
-    let fair = spec.fair.as_ref().map(|fair| FinePrice::read("fair", fair, listing)).transpose()?;
+    let fair = spec.fair.as_ref().map(|fair| FinePrice::read("fair", fair, listing.units(asset))).transpose()?;
     let (ladder, mut targets) = (&listing.ladder, Vec::new());
     for (band, &fills) in (0..).zip(&spec.fills).filter(|&(_, &fills)| fills > 0) {
         within(&format!("fills[{band}]"), fills, 0..=ladder.most_fills.into())?;
         for (side, lean, prices) in [(Side::Buy, skew, &spec.ask), (Side::Sell, -skew, &spec.bid)] {
             let given = prices.as_ref().and_then(|prices| prices.of_band(band));
-            let given = given.map(|it| FinePrice::read(Sides::facing(side).name(), it, listing)).transpose()?;
+            let given =
+                given.map(|it| FinePrice::read(Sides::facing(side).name(), it, listing.units(asset))).transpose()?;
             if !spec.sides.face(side) || (has_prices && given.is_none()) {
                 continue;
             }

@@ -74,6 +74,18 @@ pub struct SinceFormat3 {
     pub transfers: Option<NamedTransfers>,
     /// If its balances are [inherited](LastBalances::Inherited), what the fills that are pending in them are laid out by.
     pub inherited_depth: Option<qm_matching::Depth>,
+    /// As a genesis file [has them](crate::Genesis::lots).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(serialize_with = "crate::genesis::serialize_lots")]
+    pub lots: Vec<qm_market::LotSize>,
+}
+
+impl Estate {
+    /// The lot of the asset in this place, if there was one. No successor may change it.
+    pub fn lot(&self, place: usize) -> Option<qm_market::LotSize> {
+        let symbol = self.venue.symbols.get(place).filter(|symbol| !symbol.is_empty());
+        symbol.map(|_| self.since_format_3.lots.get(place).copied().unwrap_or_default())
+    }
 }
 
 impl SinceFormat3 {

@@ -88,6 +88,7 @@ impl Blueprint {
             name: "Quillmark".to_owned(),
             symbols: (0..self.limits.assets.into()).map(symbol).collect(),
             cash_decimals: 2,
+            lots: Vec::new(),
             limits: self.limits,
             panels: self.panels,
             ladder: self.ladder,

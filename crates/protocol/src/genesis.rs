@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Balances, Ladder, Limits, Panels, Slot};
+use qm_market::{Balances, Ladder, Limits, LotSize, Panels, Slot};
 use qm_matching::Shape;
 use qm_mpc::{KeyError, Point, Possession};
 use qm_primitives::{NODES, Time, VerifyingKey};
@@ -82,6 +82,15 @@ pub struct Genesis {
     #[serde(default, skip_serializing_if = "Pacing::is_full")]
     #[borsh(serialize_with = "Pacing::serialize_last")]
     pub pacing: Pacing,
+    /// By asset, how many of its coins a lot is. Any that is left off the end has a lot of one, as all had before format 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(serialize_with = "serialize_lots")]
+    pub lots: Vec<LotSize>,
+}
+
+/// They end an encoding, and none take no bytes. So a file that names none keeps its hash.
+pub(crate) fn serialize_lots<W: std::io::Write>(lots: &[LotSize], writer: &mut W) -> std::io::Result<()> {
+    if lots.is_empty() { Ok(()) } else { BorshSerialize::serialize(&("lots", lots), writer) }
 }
 
 /// With none they take no bytes, so a file of an earlier format keeps its hash. No ladder starts with this mark.

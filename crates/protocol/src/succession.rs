@@ -101,6 +101,9 @@ impl Genesis {
         need((1..=self.format).contains(&estate.format), "predecessor: its format is not one that this one follows")?;
         need(self.symbols.starts_with(&estate.venue.symbols), "symbols: the predecessor's come first, in its order")?;
         need(self.cash_decimals == estate.venue.cash_decimals, "cash_decimals: keep the predecessor's")?;
+        let is_kept =
+            |place| estate.lot(place).is_none_or(|old| old == self.lots.get(place).copied().unwrap_or_default());
+        need((0..self.symbols.len()).all(is_kept), "lots: keep the predecessor's")?;
         let relays = self.relays.iter().map(|relay| relay.key);
         let auditors = self.audits.iter().flat_map(|audits| audits.auditors.iter().copied());
         let mut holders =

@@ -139,6 +139,7 @@ impl Genesis {
         let assets = usize::from(self.limits.assets);
         let symbols: BTreeSet<_> = self.symbols.iter().filter(|symbol| !symbol.is_empty()).collect();
         need(symbols.len() == assets && self.symbols.len() == assets, "symbols: each asset needs one of its own")?;
+        need(self.lots.len() <= assets, "lots: at most one for each asset")?;
         need(self.cash_decimals <= 8, "cash_decimals: at most 8")?;
         need((4..=255).contains(&self.validators.len()), "validators: there must be from 4 to 255")?;
         need((2..=0xffff).contains(&self.relays.len()), "relays: there must be from 2 to 65,535")?;

@@ -182,12 +182,12 @@ function showSpells(activity) {
 
 function showFigures(quoting, { cash }, activity) {
   const quoted = quoting.rules.filter(isLive);
-  const total = (key) => grouped(activity.reduce((sum, it) => sum + it[key], 0));
+  const total = (key) => grouped(+activity.reduce((sum, it) => sum + Number(it[key]), 0).toPrecision(15));
   fill($("figures"), [
     figure("Assets quoted", `${quoted.length} of ${quoting.rules.length}`, quoting.slot == null ? "no packet yet" : `for slot ${grouped(quoting.slot)}`),
     figure("Cash", known(cash), "by the venue's statements"),
-    figure("Lots bought", total("bought"), "since the daemon started"),
-    figure("Lots sold", total("sold"), "since the daemon started"),
+    figure("Units bought", total("bought"), "since the daemon started"),
+    figure("Units sold", total("sold"), "since the daemon started"),
   ]);
 }
 

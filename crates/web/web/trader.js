@@ -32,6 +32,8 @@ const unanswered = new Map();
 let owner = null;
 let settled = null;
 let slotMs = 1000;
+// By symbol: the step between sizes, where that is not one.
+let lotSizes = {};
 // The id of the order that this page sent last.
 let lastSent = null;
 // The last indications, and the moment at which they are too old to show.
@@ -93,6 +95,7 @@ function showUnanswered() {
 function showStatus(status) {
   settled = status.settled;
   slotMs = status.slot_ms;
+  lotSizes = status.lot_sizes ?? {};
   if (status.sent > quotes?.slot + CURRENT_SLOTS) quotes.lapses = 0;
   if (owner === null) {
     owner = JSON.stringify([status.venue, status.account]);
@@ -111,7 +114,7 @@ function showStatus(status) {
   isInTouch = status.ready;
   takesOrders = status.ready && !status.desk_halt;
   showSend();
-  if (!form.symbol.length) form.symbol.append(...status.symbols.map((symbol) => el("option", "", symbol)));
+  if (form.symbol.length < status.symbols?.length) form.symbol.append(...status.symbols.slice(form.symbol.length).map((symbol) => el("option", "", symbol)));
   if (me.role === "halt") return;
   call("traffic").then(showTraffic, () => {});
   const cells = (it) => [it.name, grouped(it.bound), grouped(it.used ?? "")];
@@ -162,7 +165,7 @@ function doubtLimit({ symbol, limit }) {
 }
 
 function doubtSize({ side, size, symbol, limit }) {
-  if (replacing?.side === side && size <= replacing.size) return null;
+  if (replacing?.side === side && +size <= +replacing.size) return null;
   const [holding, taken] = side === "buy" ? ["cash", size * limit] : [symbol, size];
   const held = lastBalances.get(holding);
   if (held === undefined) return `Your ${holding} is not known yet, so the size cannot be checked against it.`;
@@ -403,6 +406,15 @@ function whole(name, text) {
   return Number(text);
 }
 
+// As the daemon writes it, so that the same size is always the same terms.
+function sizeOf(symbol, name, text) {
+  if (!Object.hasOwn(lotSizes, symbol)) return whole(name, text);
+  const [, digits, fraction = ""] = /^(?=\.?\d)0*(\d*)(?:\.(\d*))?$/.exec(text.trim()) ?? [];
+  if (digits === undefined) throw `${name} must be a plain decimal, such as 0.25, and “${text}” is not. Nothing was sent.`;
+  if (/^[1-9]\d{0,2}\.\d\d0$/.test(text.trim())) throw `${name}: the point in ${text} may mark thousands. Leave out the point, or the zeros at the end. Nothing was sent.`;
+  return `${digits || 0}.${fraction}`.replace(/\.?0*$/, "");
+}
+
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const { side, symbol, limit, ...typed } = readTicket();
@@ -410,11 +422,11 @@ form.addEventListener("submit", async (event) => {
   lastSent = null;
   say("answer");
   try {
-    [size, retry_slots] = [whole("Lots", typed.size), whole("The slots to try again for", typed.retry_slots || "0")];
+    [size, retry_slots] = [sizeOf(symbol, "The size", typed.size), whole("The slots to try again for", typed.retry_slots || "0")];
     if (!limit) throw "The limit is blank: give the worst price that will do. Nothing was sent.";
-    const optional = (name, text) => (text?.trim() ? whole(name, text) : null);
+    const optional = (name, text) => (text?.trim() ? sizeOf(symbol, name, text) : null);
     [slice, min_slice] = [optional("The largest slice", typed.slice), optional("The smallest slice", typed.min_slice)];
-    minutes = optional("The minutes", typed.minutes);
+    minutes = typed.minutes?.trim() ? whole("The minutes", typed.minutes) : null;
     isBlock = (slice ?? min_slice ?? minutes) !== null;
     if (isBlock && replacing) throw "A block cannot replace an order. Nothing was sent.";
     if (isBlock && !retry_slots === !minutes) throw "A block needs the slots to try for, or else the minutes to spread it over. Nothing was sent.";

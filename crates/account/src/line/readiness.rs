@@ -152,7 +152,8 @@ impl Line {
 
     pub fn holdings(&self) -> Holdings {
         let held = |holding| self.tally.get(holding).filter(|_| self.knows_its_balances());
-        let lots = |asset| (self.listing.symbol(asset).to_owned(), held(Holding::Lots(asset)));
+        let size = |asset| held(Holding::Lots(asset)).map(|lots| self.listing.units(asset).size(lots));
+        let lots = |asset| (self.listing.symbol(asset).to_owned(), size(asset));
         let cash = held(Holding::Cash).map(|units| self.listing.cash(units));
         Holdings { cash, lots: self.listing.assets().map(lots).collect() }
     }

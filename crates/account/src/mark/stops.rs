@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::ops::Range;
 
-use qm_api::Cap;
 use qm_client::Gaps;
 use qm_market::{Asset, Price, Side, Slot};
 use serde::{Deserialize, Serialize};
@@ -92,6 +91,15 @@ impl Stops {
     pub fn has_same_streamed(&self, other: &Self) -> bool {
         (&self.streamed_until, self.has_had_cap) == (&other.streamed_until, other.has_had_cap)
     }
+}
+
+/// A [rule's cap](qm_api::Cap), in lots.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Cap {
+    pub window_slots: u32,
+    pub lots: Option<u32>,
+    pub net_lots: Option<u32>,
+    pub pause_slots: Option<u32>,
 }
 
 /// An asset has reached its cap.

@@ -21,6 +21,7 @@ use serde::Deserialize;
 
 use super::estate::read_estate;
 use super::pace_table::{self, PaceTable};
+use super::units::{self, AssetTable};
 use crate::succeed::{Change, Effect, Founding, changes, check_accepted, gather_releases};
 
 #[derive(clap::Args)]
@@ -56,7 +57,10 @@ struct Description {
     #[serde(default)]
     releases: Vec<PathBuf>,
     symbols: Vec<String>,
-    cash_decimals: u8,
+    cash_decimals: Option<u8>,
+    /// By symbol.
+    #[serde(default)]
+    asset: BTreeMap<String, AssetTable>,
     bands: Option<[Lots; BANDS]>,
     /// By symbol.
     #[serde(default)]
@@ -139,6 +143,7 @@ impl MakeGenesis {
             tell!("            with a link for each trader, {advised} relays would shorten the wait");
         }
         tell!("  assets    {}", symbols.join(" "));
+        tell!("  units     {}", units::in_words(&Listing::of(&venue.genesis)).join("\n            "));
         tell!("  ladder    {}", Listing::of(&venue.genesis).ladder_in_words().join("\n            "));
         tell!(
             "  accounts  {} of {} traders, {} of {} makers",
@@ -256,7 +261,6 @@ impl Description {
             panel: self.capacity.panel,
         };
         limits.validate()?;
-        ensure!(self.cash_decimals <= 8, "cash_decimals: at most 8");
         let is_plain =
             |symbol: &String| symbol != "cash" && symbol.bytes().all(|it| it.is_ascii_graphic() && it != b',');
         ensure!(self.symbols.iter().all(is_plain), "symbols: use ASCII with no space or comma, and not \"cash\"");
@@ -294,7 +298,9 @@ impl Description {
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         let panels = Panels(by_asset("panels", self.panels, &self.symbols)?);
         panels.check(&limits, shape.makers).context("panels, and capacity.panel")?;
-        let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
+        let cash_decimals = units::cash_decimals(self.cash_decimals, estate.as_ref())?;
+        let lots = units::lots(&self.asset, &self.symbols, (cash_decimals, &ladder), estate.as_ref())?;
+        let listing = Listing { symbols: self.symbols.clone(), decimals: cash_decimals, lots, limits, ladder };
         check_relays(self.relays.len(), shape.traders)?;
 
         let trustee = self.trustee.map(|it| card!(folder.join(it), Trustee)).transpose()?;
@@ -322,7 +328,8 @@ impl Description {
             proof,
             name: self.name,
             symbols: self.symbols,
-            cash_decimals: self.cash_decimals,
+            cash_decimals,
+            lots: listing.lots,
             limits: listing.limits,
             panels,
             ladder: listing.ladder,

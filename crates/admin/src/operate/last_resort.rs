@@ -229,8 +229,8 @@ fn balances(review: &Review<'_>, shares: &[BalanceShare], disks: &Disks) -> Resu
         let (verb, symbol) = (["sold", "bought"][line.book.side.index()], listing.symbol(line.book.asset));
         format!(
             "Tell maker {maker} that its balances have a last fill: it {verb} {} {symbol} at {}.",
-            line.lots,
-            listing.cash(price.0)
+            listing.units(line.book.asset).size(line.lots.0),
+            listing.units(line.book.asset).show(*price)
         )
     };
     let fills = read.untold.iter().enumerate().flat_map(|(maker, fills)| fills.iter().map(move |fill| (maker, fill)));

@@ -21,6 +21,7 @@ mod prices;
 mod relays;
 mod roll_call;
 mod status;
+mod units;
 mod unsigned;
 mod veto;
 mod voucher;

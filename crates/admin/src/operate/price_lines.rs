@@ -30,7 +30,7 @@ pub fn parse(listing: &Listing, known: &ReferencePrices, line: &str, now: Time) 
         format!(
             "write a symbol, a price, and when that was seen, such as \"{symbol} {} {}\" or \"{symbol} {0} {}\". The price has a \
              point for its decimals and no comma, and the time has a zone or is Unix time",
-            listing.cash(10_125u32),
+            listing.units(Asset(0)).show(Price(10_125)),
             time.format("%FT%T%.3fZ"),
             time.timestamp()
         )
@@ -59,9 +59,10 @@ pub fn parse(listing: &Listing, known: &ReferencePrices, line: &str, now: Time) 
             ahead.as_secs_f64()
         );
         let asset = listing.asset(symbol)?;
-        let last = known.get(asset).map(|last| listing.cash(last.0));
-        qm_api::check_typed_price(price, listing.decimals, last.as_deref())?;
-        Ok(Some(Tick { asset, price: listing.price(price)?, seen: seen.min(now) }))
+        let units = listing.units(asset);
+        let last = known.get(asset).map(|last| units.show(last));
+        qm_api::check_typed_price(price, units.places().max(listing.decimals as i8), last.as_deref())?;
+        Ok(Some(Tick { asset, price: units.reference(price)?, seen: seen.min(now) }))
     };
     read().with_context(|| format!("{:?} was not signed", String::from_iter(line.trim_end().chars().take(80))))
 }
@@ -98,7 +99,7 @@ mod tests {
 
     fn listing(symbol: &str) -> Listing {
         let limits = Limits { assets: 1, ..Limits::default() };
-        Listing { ladder: qm_market::Ladder::usual(2), symbols: vec![symbol.into()], decimals: 2, limits }
+        Listing { ladder: qm_market::Ladder::usual(2), symbols: vec![symbol.into()], decimals: 2, lots: vec![], limits }
     }
 
     /// What becomes of all that a feed writes before it ends: each price with its age in ms, and each error. `@` is the present.

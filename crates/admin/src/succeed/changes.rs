@@ -221,6 +221,8 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         pacing,
         // No venue is made with others than its predecessor's.
         cash_decimals: _,
+        // A new asset's is given with its symbol.
+        lots: _,
         proof: _,
         traders: _,
         makers: _,
@@ -264,7 +266,11 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
 
     let mut changes = Changes::default();
     changes.count("name", old_name, name, false);
-    let added = Vec::from_iter(symbols.iter().filter(|symbol| !old_symbols.contains(symbol)).map(String::as_str));
+    let with_lot = |(place, symbol): (usize, &String)| match successor.lots.get(place).filter(|lot| lot.power() != 0) {
+        Some(lot) => format!("{symbol} in lots of {lot}"),
+        None => symbol.clone(),
+    };
+    let added = Vec::from_iter(symbols.iter().enumerate().filter(|(_, it)| !old_symbols.contains(it)).map(with_lot));
     if !added.is_empty() {
         changes.add("symbols", Effect::Harmless, format!("it adds {}", added.join(", ")));
     }

@@ -65,7 +65,8 @@ impl Plan {
             self.counted = self.counted.max(found.number);
             // A short label may be another id's.
             let is_own = |&at: &usize| {
-                self.resumes || (self.slots.contains(&Slot(found.slot)) && found.size <= self.legs[at].left())
+                let left = line.listing.units(self.legs[at].whole.asset).size(self.legs[at].left());
+                self.resumes || (self.slots.contains(&Slot(found.slot)) && found.size <= left)
             };
             match (found.state, Self::leg_of(&self.request, &found).filter(is_own)) {
                 (OrderState::Filled, Some(at)) => {

@@ -16,7 +16,7 @@ use super::*;
 const VERDICT_LAG: u64 = 2;
 
 fn block(size: u32, slice: Option<u32>) -> ParentRequest {
-    let legs = vec![LegRequest { slice, ..leg(Side::Buy, size, "ACME") }];
+    let legs = vec![LegRequest { slice: slice.map(Into::into), ..leg(Side::Buy, size, "ACME") }];
     ParentRequest { id: "block".into(), legs, slots: None, over_seconds: None }
 }
 
@@ -67,13 +67,13 @@ fn against_enough_depth_a_block_is_done_by_its_end_and_keeps_to_its_sizes() {
         let size = dice.random_range(depth..=(SLOTS / 3 / VERDICT_LAG * 4 / 5) as u32 * depth).min(90_000);
         let smallest = dice.random_range(1..=depth / 2);
         let mut request = block(size, dice.random_bool(0.5).then_some(dice.random_range(depth..=3 * depth)));
-        request.legs[0].min_slice = Some(smallest);
+        request.legs[0].min_slice = Some(smallest.into());
         *if is_spread { &mut request.over_seconds } else { &mut request.slots } = Some(SLOTS as u32);
         let mut rig = desk();
         rig.work(request.clone()).unwrap();
         let slices = play(&mut rig, 10..SLOTS + 15, |size| size <= depth && dice.random_bool(0.8));
         assert_eq!(rig.progress(), (ParentState::Filled, vec![size]), "seed {seed}: {slices:?}");
-        let sizes = smallest..=request.legs[0].slice.unwrap_or(size);
+        let sizes = smallest..=request.legs[0].slice.and_then(qm_api::Size::whole).unwrap_or(size);
         assert!(slices.iter().all(|(slot, size, _)| *slot < 10 + SLOTS && sizes.contains(size)), "{seed}: {slices:?}");
     }
 }
@@ -106,7 +106,7 @@ fn a_spread_list_sells_in_the_first_half_of_its_time_and_buys_in_the_second() {
 #[test]
 fn terms_that_cannot_be_kept_are_refused() {
     let (mut rig, mut too_small) = (desk(), block(500, Some(100)));
-    too_small.legs[0].min_slice = Some(101);
+    too_small.legs[0].min_slice = Some(101.into());
     let over = |seconds, slots| ParentRequest { over_seconds: Some(seconds), slots, ..block(500, None) };
     for (request, cause) in [
         (too_small, "smallest slice"),

@@ -23,7 +23,7 @@ pub fn limited(limits: &str) -> Rig<Blotter> {
 }
 
 fn terms(id: &str, side: Side, size: u32, limit: &str) -> OrderRequest {
-    OrderRequest { side, size, limit: limit.into(), ..request(id, 0) }
+    OrderRequest { side, size: size.into(), limit: limit.into(), ..request(id, 0) }
 }
 
 #[easy_ext::ext(ControlsSteps)]

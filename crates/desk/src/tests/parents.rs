@@ -4,14 +4,22 @@ use super::controls::limited;
 use super::*;
 
 pub fn leg(side: Side, size: u32, symbol: &str) -> LegRequest {
-    LegRequest { side, size, symbol: symbol.into(), limit: None, limit_bps: Some(20), slice: None, min_slice: None }
+    LegRequest {
+        side,
+        size: size.into(),
+        symbol: symbol.into(),
+        limit: None,
+        limit_bps: Some(20),
+        slice: None,
+        min_slice: None,
+    }
 }
 
 /// It buys 250 ACME, in slices of 100.
 fn block() -> ParentRequest {
     ParentRequest {
         id: "block".into(),
-        legs: vec![LegRequest { slice: Some(100), ..leg(Side::Buy, 250, "ACME") }],
+        legs: vec![LegRequest { slice: Some(100.into()), ..leg(Side::Buy, 250, "ACME") }],
         slots: Some(20),
         over_seconds: None,
     }
@@ -46,7 +54,7 @@ pub(super) impl Rig<Blotter> {
 
     fn progress(&self) -> (ParentState, Vec<u32>) {
         let parent = Blotter::find_parent(&self.line, "block").unwrap();
-        (parent.state, parent.legs.iter().map(|leg| leg.filled).collect())
+        (parent.state, parent.legs.iter().map(|leg| leg.filled.whole().unwrap()).collect())
     }
 
     /// Plays a venue that fills orders of up to `most` lots, and gives what each slot held.
@@ -112,7 +120,7 @@ fn a_list_with_one_bad_leg_names_it_and_sends_nothing() {
         (leg(Side::Buy, 1, "NOPE"), "buy 1 NOPE: \"NOPE\" is not listed"),
         (leg(Side::Sell, 1, "ACME"), "ACME has two legs"),
         (leg(Side::Sell, 1001, "BOLT"), "needs 1001 BOLT, and the account has 1000"),
-        (LegRequest { slice: Some(10), ..leg(Side::Buy, 2001, "BOLT") }, "order_lots = 2000"),
+        (LegRequest { slice: Some(10.into()), ..leg(Side::Buy, 2001, "BOLT") }, "order_lots = 2000"),
         (leg(Side::Buy, 1400, "BOLT"), "day_value"),
         (LegRequest { limit_bps: None, ..leg(Side::Buy, 1, "BOLT") }, "needs a limit"),
     ] {
@@ -168,7 +176,7 @@ fn a_block_that_can_get_no_slot_before_its_end_makes_no_slice_and_holds_up_no_or
     rig.work(ParentRequest { slots: Some(3), ..block() }).unwrap();
     rig.serve(10..15, 0);
     assert_eq!((rig.progress(), rig.line.mark.entries), ((ParentState::Stopped, vec![0]), 5));
-    rig.submit(OrderRequest { size: 100, limit: "100.20".into(), ..request("alike", 0) }).unwrap();
+    rig.submit(OrderRequest { size: 100.into(), limit: "100.20".into(), ..request("alike", 0) }).unwrap();
     assert_eq!(terms(&rig.serve(15..16, 100)), ["buy 100 at 10020"]);
 }
 

@@ -124,7 +124,7 @@ fn a_maker_gets_the_fills_that_it_missed_at_a_predecessor_once_and_stops_if_they
         let new = old.succeed(estate(12, 15), false).take_in(&[refused(9..10), fill.clone(), refused(11..13)]);
         let fills = qm_maker::Quoter::fills(&new.line, u64::MAX, 9).unwrap();
         let told = Vec::from_iter(fills.iter().map(|it| (it.slot, it.side, it.lots, it.price.as_str())));
-        assert_eq!(told, [(10, Side::Sell, 250, "100.10")]);
+        assert_eq!(told, [(10, Side::Sell, 250.into(), "100.10")]);
         assert_eq!((new.line.first_in_doubt(), new.line.mark.stops.halted.is_some()), (None, has_had_cap));
     }
 }

@@ -24,7 +24,7 @@ impl Rig<Blotter> {
 }
 
 fn sale(id: &str, size: u32) -> OrderRequest {
-    OrderRequest { side: Side::Sell, size, limit: "99".into(), ..request(id, 600) }
+    OrderRequest { side: Side::Sell, size: size.into(), limit: "99".into(), ..request(id, 600) }
 }
 
 #[test]

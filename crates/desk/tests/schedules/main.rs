@@ -238,7 +238,7 @@ impl Trader {
         let mut request = OrderRequest {
             id: (0..).map(|nth| dated(format!("order-{number}-{nth}"))).find(is_apt).unwrap(),
             side: Side::Buy,
-            size: *[5, 15, 30, 70].choose(dice).unwrap(),
+            size: qm_api::Size::from(*[5, 15, 30, 70].choose(dice).unwrap()),
             symbol: listing.symbols[0].clone(),
             limit: listing.cash(if dice.random_bool(0.8) { 1100 } else { 500 } + number),
             retry_slots: *RETRY_SLOTS.choose(dice).unwrap(),

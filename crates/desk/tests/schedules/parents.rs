@@ -17,11 +17,11 @@ impl Trader {
             let (symbol, limit) = (listing.symbols[0].clone(), Some(listing.cash(1100 + number)));
             let legs = vec![LegRequest {
                 side: Side::Buy,
-                size: SIZE,
+                size: SIZE.into(),
                 symbol,
                 limit,
                 limit_bps: None,
-                slice: Some(5),
+                slice: Some(5.into()),
                 min_slice: None,
             }];
             office.inputs.push_back(Input::Parent(ParentRequest {
@@ -49,7 +49,7 @@ impl Trader {
         for parent in &words.parents {
             let own = || fills.iter().filter(|(id, ..)| **id == parent.id);
             let (id, told, filled) = (&parent.id, parent.legs[0].filled, own().map(|(.., lots)| lots).sum::<u32>());
-            require!(told <= filled && filled <= SIZE, "{id} filled {filled} of {SIZE}, and {told} was told");
+            require!(told <= filled.into() && filled <= SIZE, "{id} filled {filled} of {SIZE}, and {told} was told");
             // One of which nothing reached the market is taken anew by records that lack it.
             if words.parents.iter().filter(|it| it.id == *id && it.revision == 1).count() == 1 {
                 require!(parent.state.is_working() || told == filled, "{id} ended with {told}, and filled {filled}");
@@ -57,7 +57,7 @@ impl Trader {
             }
         }
         require!(self.daemon.office.as_ref().unwrap().line.mark.parents.is_empty(), "a block is left over");
-        Ok(words.parents.iter().filter(|parent| parent.legs[0].found > 0).count())
+        Ok(words.parents.iter().filter(|parent| parent.legs[0].found > 0.into()).count())
     }
 }
 

@@ -54,7 +54,7 @@ fn of_ticket(ticket: Ticket) -> Answer {
 
 pub fn of_holdings(held: &Holdings, listing: &Listing) -> [Answer; 2] {
     let cash = held.cash.as_ref().map_or(Answer::NotKnown("cash"), |cash| Answer::Cash(units(cash)));
-    [cash, held.lots[&listing.symbols[0]].map_or(Answer::NotKnown("lots"), Answer::Lots)]
+    [cash, held.lots[&listing.symbols[0]].map_or(Answer::NotKnown("lots"), |held| Answer::Lots(held.whole().unwrap()))]
 }
 
 fn working_ids(tickets: Vec<Ticket>) -> Vec<String> {

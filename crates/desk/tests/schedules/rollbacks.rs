@@ -160,7 +160,7 @@ impl Owner {
             office.inputs.push_back(Input::Submit(OrderRequest {
                 id,
                 side: Side::Buy,
-                size: MOST_LOTS[0],
+                size: qm_api::Size::from(MOST_LOTS[0]),
                 symbol,
                 limit,
                 retry_slots: 0,

@@ -17,7 +17,7 @@ const ME: TraderId = TraderId(0);
 pub fn request(rig: &Rig, id: &str) -> OrderRequest {
     let listing = Listing::of(&rig.venue.genesis);
     let (symbol, limit) = (listing.symbols[0].clone(), listing.cash(1100u64));
-    OrderRequest { id: id.into(), side: Side::Buy, size: 5, symbol, limit, retry_slots: 0 }
+    OrderRequest { id: id.into(), side: Side::Buy, size: 5.into(), symbol, limit, retry_slots: 0 }
 }
 
 /// Runs until so many ms after a slot's close. Any request is sent again after each thing that the daemon hears.

@@ -96,7 +96,8 @@ fn a_crash_while_the_records_are_behind_does_not_show_that_an_order_held_them_up
             rig.run_to(0, (step * STEP_MS) as i64);
             if has_order && step == 7 * STEPS_IN_A_SLOT {
                 let (symbol, limit) = (listing.symbols[0].clone(), listing.cash(1100u32));
-                let request = OrderRequest { id: "a".into(), side: Side::Buy, size: 5, symbol, limit, retry_slots: 0 };
+                let request =
+                    OrderRequest { id: "a".into(), side: Side::Buy, size: 5.into(), symbol, limit, retry_slots: 0 };
                 daemon.office.as_mut().unwrap().inputs.push_back(Input::Submit(request));
             }
             daemon.work(&mut rig);

@@ -60,7 +60,7 @@ fn fills(limit: (&str, u64), new_price: u32, harm: Harm) -> Vec<u64> {
     for id in ["a", "b", "c"] {
         let sale = OrderRequest {
             side: Side::Sell,
-            size: LOTS,
+            size: LOTS.into(),
             limit: listing.cash(900u32),
             retry_slots: 0,
             ..request(&rig, id)

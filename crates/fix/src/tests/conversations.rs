@@ -38,7 +38,14 @@ fn status(id: &str) -> String {
 }
 
 pub fn request(id: &str, size: u32) -> OrderRequest {
-    OrderRequest { id: id.into(), side: Side::Buy, size, symbol: "ACME".into(), limit: "101.25".into(), retry_slots: 0 }
+    OrderRequest {
+        id: id.into(),
+        side: Side::Buy,
+        size: size.into(),
+        symbol: "ACME".into(),
+        limit: "101.25".into(),
+        retry_slots: 0,
+    }
 }
 
 /// The slot held cover, or FUND's order with this id and size, which filled.

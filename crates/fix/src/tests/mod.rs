@@ -359,7 +359,7 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
         number: 7,
         id: "a".into(),
         side: Side::Buy,
-        size: 5,
+        size: 5.into(),
         symbol: "ACME".into(),
         limit: "2.00".into(),
         retry_slots: 0,

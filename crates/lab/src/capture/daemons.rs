@@ -134,8 +134,8 @@ impl Daemon {
             while let Some(slot) = slots.next() {
                 let (side, size) = (Side::BOTH[rand::random_range(0..2)], rand::random_range(1..=1000));
                 let (id, limit) = (slot.0.to_string(), limits[side.index()].clone());
-                let order = OrderRequest { id, side, size, symbol: symbol.clone(), limit, retry_slots: 0 };
-                let decoy = OrderRequest { id: format!("{slot}-first"), size: size + 1, ..order.clone() };
+                let order = OrderRequest { id, side, size: size.into(), symbol: symbol.clone(), limit, retry_slots: 0 };
+                let decoy = OrderRequest { id: format!("{slot}-first"), size: (size + 1).into(), ..order.clone() };
                 let manner = match rand::random_range(0..4) {
                     0 => Manner::Plain,
                     1 => Manner::AfterACancel,
@@ -215,7 +215,7 @@ fn hand_in(remote: &Remote, manner: Manner, order: &OrderRequest, decoy: &OrderR
         }
         Manner::InABlock(slices) => {
             let OrderRequest { id, side, size, symbol, limit, .. } = order;
-            let leg = json!({"side": side, "size": slices * size, "symbol": symbol, "limit": limit, "slice": size});
+            let leg = json!({"side": side, "size": (0..slices).map(|_| *size).sum::<qm_api::Size>(), "symbol": symbol, "limit": limit, "slice": size});
             remote.post("/v1/parents", &json!({"id": id, "legs": [leg]}))
         }
     }

@@ -234,7 +234,10 @@ fn a_maker_is_told_in_which_slots_it_was_not_live_and_why() {
     rig.report(15, &[(book(Side::Sell, 0), 70)], &[Holding::Lots(ACME)]);
 
     let [acme] = &rig.keeper.activity()[..] else { panic!("BOLT has no rule") };
-    assert_eq!([acme.slots, acme.bid_slots, acme.ask_slots, acme.bought, acme.sold], [6, 2, 3, 70, 0]);
+    assert_eq!(
+        [acme.slots, acme.bid_slots, acme.ask_slots, acme.bought.whole().unwrap(), acme.sold.whole().unwrap()],
+        [6, 2, 3, 70, 0]
+    );
     let expected = [
         (15, 15, Sides::Ask, "held too little"),
         (14, 14, Sides::Both, "not in the slot"),

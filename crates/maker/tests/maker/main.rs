@@ -5,6 +5,7 @@ mod bounds;
 mod controls;
 mod pace;
 mod schedules;
+mod units;
 mod untold;
 
 use std::collections::BTreeMap;
@@ -169,7 +170,7 @@ fn no_reference_moves_a_quote_past_its_floor_its_ceiling_or_its_fair_price() {
     for (line, least_ask, most_bid) in [(bounds, 9_500, 10_500), ("fair = '100'\nmax_jump_bps = 0", 10_001, 9_997)] {
         for reference in (100..1_000_000).step_by(97).chain(9_300..10_700) {
             for band in quoted(line, reference).bands {
-                let [bid, ask] = [band.bid, band.ask].map(|price| Some(listing.price(&price?).unwrap().0));
+                let [bid, ask] = [band.bid, band.ask].map(|price| Some(listing.units(ACME).price(&price?).unwrap().0));
                 assert!(bid.is_none_or(|bid| bid <= most_bid) && ask.is_none_or(|ask| ask >= least_ask), "{reference}");
             }
         }
@@ -455,7 +456,10 @@ fn a_fill_has_its_price_and_the_maker_is_told_what_was_not_live() {
     assert!(quoting.rules[0].in_force);
     assert!(quoting.not_live == [Shortfall { holding: "cash".into(), needs: "965888.00".into() }]);
     let fills: Vec<Fill> = rig.crash(20).line.store.latest(u64::MAX, 10).unwrap();
-    assert_eq!(Vec::from_iter(fills.iter().map(|it| (it.side, it.lots, &*it.price))), [(Side::Sell, 500, "100.04")]);
+    assert_eq!(
+        Vec::from_iter(fills.iter().map(|it| (it.side, it.lots, &*it.price))),
+        [(Side::Sell, 500.into(), "100.04")]
+    );
 }
 
 /// "To stop quoting one asset, stream `fills = [0, 0, 0, 0]`." The daemon answered that it lapses in slot 3610.
@@ -505,7 +509,7 @@ fn a_rule_whose_cap_is_taken_up_only_waits_while_its_last_packet_had_quotes() {
 fn a_rules_counts_may_be_padded_with_zeros_unless_they_may_be_thousands() {
     let cap = |lots| RuleSet::from_toml(&format!("{FILE}cap = {{ window_slots = 10.0, lots = {lots} }}"));
     for lots in ["5000.000", "'05000.'"] {
-        assert_eq!(cap(lots).unwrap().rule[0].cap.unwrap().lots, Some(5000));
+        assert_eq!(cap(lots).unwrap().rule[0].cap.unwrap().lots, Some(5000.into()));
     }
     assert!(cap("500.000").is_err_and(|problem| problem.message.contains("may mark thousands")));
 }

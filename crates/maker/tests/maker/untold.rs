@@ -34,7 +34,7 @@ impl Rig<Quoter> {
     fn day_until(&self, slot: u64) -> Option<Vec<(u64, u32)>> {
         let export = qm_account::trades::prepare(&self.line, "1970-01-01", false, self.line.close(Slot(slot)).unwrap());
         let trades = export.ok()?(&|| true).unwrap();
-        Some(trades.iter().filter(|it| !it.void).map(|it| (it.slot, it.lots)).collect())
+        Some(trades.iter().filter(|it| !it.void).map(|it| (it.slot, it.lots.whole().unwrap())).collect())
     }
 }
 

@@ -38,7 +38,7 @@ pub enum Controls {
     Replace {
         /// The order's id
         id: String,
-        /// In whole lots [default: as it was]
+        /// In coins or shares [default: as it was]
         #[arg(long, group = "change")]
         size: Option<Count>,
         /// The worst price that will do [default: as it was]
@@ -92,8 +92,8 @@ impl Controls {
             Self::Replace { id, size, limit, retry_slots, new_id: own_id, target } => {
                 OrderRequest::check_id(&id)?;
                 let remote = target.trader()?;
-                let meant = |count: Option<Count>, most| count.map(|it| it.meant(most, limit.as_deref())).transpose();
-                let (size, retry_slots) = (meant(size, LARGEST_ORDER)?, meant(retry_slots, u32::MAX)?);
+                let size = size.map(|size| size.meant(LARGEST_ORDER, limit.as_deref())).transpose()?;
+                let retry_slots = retry_slots.map(|slots| slots.slots(limit.as_deref())).transpose()?;
                 let old: Ticket = remote.get(&format!("/v1/orders/{id}"))?;
                 check_limits(&remote, limit.as_deref().map(|limit| (&*old.symbol, limit)))?;
                 let request = OrderRequest {

@@ -82,7 +82,7 @@ mod tests {
     fn a_list_reads_the_same_however_a_spreadsheet_saves_it() {
         let leg = LegRequest {
             side: Side::Buy,
-            size: 1500,
+            size: 1500.into(),
             symbol: "ACME".into(),
             limit: Some("101.25".into()),
             limit_bps: None,
@@ -102,7 +102,7 @@ mod tests {
                     .unwrap();
             assert_eq!(
                 (legs[0].size, &*legs[0].symbol, legs[0].limit_bps, legs[0].slice),
-                (250, symbol, Some(5), Some(50))
+                (250.into(), symbol, Some(5), Some(50.into()))
             );
         }
     }

@@ -19,7 +19,7 @@ const NOT_FILLED: i32 = 3;
 pub struct Order {
     #[arg(value_parser = ["buy", "sell"])]
     side: String,
-    /// In whole lots
+    /// In coins or shares, such as 250 or 0.25
     size: Count,
     /// The asset, such as ACME
     symbol: String,
@@ -47,7 +47,7 @@ impl Order {
     pub fn run(self) -> Result<()> {
         let remote = self.target.trader()?;
         let size = self.size.meant(LARGEST_ORDER, Some(&self.limit))?;
-        let retry_slots = self.retry_slots.meant(u32::MAX, Some(&self.limit))?;
+        let retry_slots = self.retry_slots.slots(Some(&self.limit))?;
         check_limits(&remote, [(&*self.symbol, &*self.limit)])?;
         let id = self.id.map_or_else(|| new_id(&remote), Ok)?;
         let side = if self.side == "buy" { Side::Buy } else { Side::Sell };

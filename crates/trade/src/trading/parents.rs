@@ -25,7 +25,7 @@ pub enum Parents {
     Block {
         #[arg(value_parser = ["buy", "sell"])]
         side: String,
-        /// In whole lots
+        /// In coins or shares
         size: Count,
         /// The asset, such as ACME
         symbol: String,
@@ -136,7 +136,7 @@ impl How {
     fn work(self, legs: Vec<LegRequest>) -> Result<()> {
         let (remote, target) = (self.target.trader()?, &self.target);
         let limit = legs.iter().find_map(|leg| leg.limit.as_deref());
-        let slots = self.slots.map(|slots| slots.meant(u32::MAX, limit)).transpose()?;
+        let slots = self.slots.map(|slots| slots.slots(limit)).transpose()?;
         check_limits(&remote, legs.iter().filter_map(|leg| Some((&*leg.symbol, leg.limit.as_deref()?))))?;
         let id = self.id.map_or_else(|| new_id(&remote), Ok)?;
         let request = ParentRequest { id, legs, slots, over_seconds: self.over };

@@ -139,7 +139,7 @@ impl Check {
         let need = |&(holding, needs): &(Holding, u64)| {
             let holds = held.as_ref().and_then(|held| match holding {
                 Holding::Cash => held.cash.as_ref()?.replace('.', "").parse().ok(),
-                Holding::Lots(asset) => *held.lots.get(listing.symbol(asset))?,
+                Holding::Lots(asset) => listing.units(asset).lots((*held.lots.get(listing.symbol(asset))?)?),
             });
             Need {
                 holding: listing.holding(holding).to_owned(),
@@ -160,7 +160,10 @@ impl Check {
             let (symbol, price) = text.rsplit_once('=').context("write a reference as SYMBOL=PRICE")?;
             anyhow::Ok((symbol.to_owned(), price.to_owned()))
         });
-        let read = |(symbol, price): (String, String)| Ok((listing.asset(&symbol)?, listing.price(&price)?));
+        let read = |(symbol, price): (String, String)| {
+            let asset = listing.asset(&symbol)?;
+            Ok((asset, listing.units(asset).reference(&price)?))
+        };
         current.chain(given).map(|pair| pair.and_then(read)).collect()
     }
 }

@@ -58,7 +58,7 @@ pub fn indication(quotes: &Quotes) -> String {
         });
         by_band(&asset.symbol, &asset.reference, bands)
     });
-    let table = table(["<symbol", "reference", "lots up to", "bid", "bps", "ask", "bps"], rows);
+    let table = table(["<symbol", "reference", "up to", "bid", "bps", "ask", "bps"], rows);
     format!("Slot {}'s references. Bids and asks are at the spreads of your own recent fills.\n{table}", quotes.slot)
 }
 
@@ -84,7 +84,7 @@ pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer> + Clone) -> String {
         by_band(&offer.symbol, &offer.reference, bands)
     });
     let widened = offers.flat_map(|offer| offer.widened.iter().map(|why| format!("WIDER: {}: {why}.\n", offer.symbol)));
-    table(["<symbol", "reference", "lots up to", "bid", "bps", "fills", "ask", "bps", "fills", "<wanted"], rows)
+    table(["<symbol", "reference", "up to", "bid", "bps", "fills", "ask", "bps", "fills", "<wanted"], rows)
         + &String::from_iter(widened)
 }
 
@@ -210,9 +210,8 @@ fn only(side: Sides) -> String {
 
 pub fn activity(assets: &[Activity]) -> String {
     let row = |it: &Activity| {
-        let [first, slots, bids, asks, bought, sold] =
-            [it.first_slot, it.slots, it.bid_slots, it.ask_slots, it.bought, it.sold].map(|count| count.to_string());
-        [it.symbol.clone(), first, slots, bids, asks, bought, sold]
+        let [first, slots, bids, asks] = [it.first_slot, it.slots, it.bid_slots, it.ask_slots].map(|it| it.to_string());
+        [it.symbol.clone(), first, slots, bids, asks, it.bought.to_string(), it.sold.to_string()]
     };
     let totals =
         table(["<symbol", "since slot", "slots", "bid live", "ask live", "bought", "sold"], assets.iter().map(row));

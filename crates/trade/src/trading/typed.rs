@@ -2,50 +2,53 @@
 
 use std::str::FromStr;
 
-use anyhow::{Result, bail};
-use qm_api::{LegRequest, Numeral, Quotes, Status, check_typed_price, read_whole};
+use anyhow::{Context, Result, bail};
+use qm_api::{LegRequest, Numeral, Quotes, Size, Status, check_typed_price};
 use qm_market::Side;
 
 use super::remote::Remote;
 
-/// No venue takes a larger order.
+const WHOLE: &str = "give a whole number in digits alone, such as 250";
+/// No venue takes an order for more lots.
 pub const LARGEST_ORDER: u32 = u16::MAX as u32;
 
-/// A whole number in any spelling. One such as `25.000` may be meant as thousands.
+/// A size, or a count of slots, in any spelling. One such as `25.000` may be meant as thousands.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Count {
-    value: u32,
-    as_thousands: Option<u32>,
+    value: Size,
+    text: String,
 }
 
 impl FromStr for Count {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let value = read_whole(text).ok_or("give a whole number in digits alone, such as 250")?;
-        Ok(Self { value, as_thousands: Numeral::read(text).and_then(Numeral::as_thousands) })
+        Ok(Self { value: text.parse()?, text: text.into() })
     }
 }
 
 impl Count {
     /// Fails if thousands may be meant: they would be no more than `most`, and the `limit` beside it is not padded likewise.
-    pub fn meant(&self, most: u32, limit: Option<&str>) -> Result<u32> {
-        let is_padded = limit.and_then(Numeral::read).is_some_and(Numeral::is_padded);
-        match self.as_thousands.filter(|&thousands| thousands <= most && !is_padded) {
+    pub fn meant(&self, most: u32, limit: Option<&str>) -> Result<Size> {
+        let (Self { value, text }, padded) = (self, |text| Numeral::read(text).filter(|it| it.is_padded()));
+        let as_thousands = padded(text).and_then(Numeral::as_thousands);
+        match as_thousands.filter(|&thousands| thousands <= most && limit.and_then(padded).is_none()) {
             Some(thousands) => {
-                bail!(
-                    "the point in \"{0}.000\" may mark thousands: write {0} or {thousands}, in digits alone",
-                    self.value
-                )
+                bail!("the point in {text:?} may mark thousands: write {value} or {thousands}, in digits alone")
             }
-            None => Ok(self.value),
+            None => Ok(*value),
         }
+    }
+
+    /// The same, for slots.
+    pub fn slots(&self, limit: Option<&str>) -> Result<u32> {
+        self.meant(u32::MAX, limit)?.whole().with_context(|| format!("{:?} is no count of slots: {WHOLE}", self.text))
     }
 }
 
 /// Nobody writes thousands of basis points.
 pub fn parse_bps(text: &str) -> Result<u32, &'static str> {
-    text.parse().map(|count: Count| count.value)
+    qm_api::read_whole(text).ok_or(WHOLE)
 }
 
 /// A time such as `90s`, `30m` or `2h`, in seconds.
@@ -83,11 +86,12 @@ pub fn check_limits<'a>(remote: &Remote, limits: impl IntoIterator<Item = (&'a s
     if doubtful.is_empty() {
         return Ok(());
     }
-    let decimals = remote.get::<Status>("/v1/status")?.decimals;
+    let Status { decimals: cash_decimals, lot_sizes, .. } = remote.get("/v1/status")?;
     let assets = remote.get::<Quotes>("/v1/quotes").map(|quotes| quotes.assets).unwrap_or_default();
     for (symbol, limit) in doubtful {
         let reference = assets.iter().find(|asset| asset.symbol == symbol).and_then(|asset| asset.reference.as_deref());
-        check_typed_price(limit, decimals, reference)?;
+        let units = qm_api::Units { lot: lot_sizes.get(symbol).copied().unwrap_or_default(), cash_decimals };
+        check_typed_price(limit, units.places(), reference)?;
     }
     Ok(())
 }
@@ -100,9 +104,13 @@ mod tests {
     fn a_size_with_three_zeros_is_taken_unless_thousands_may_be_meant() {
         let meant = |text: &str, most, limit| text.parse::<Count>().unwrap().meant(most, Some(limit)).ok();
         for text in ["250", "0250", "250.", "250.00", "250.000", "250.000000"] {
-            assert_eq!(meant(text, LARGEST_ORDER, "101.25"), Some(250), "{text}");
+            assert_eq!(meant(text, LARGEST_ORDER, "101.25"), Some(250.into()), "{text}");
         }
         assert_eq!([meant("25.000", LARGEST_ORDER, "101.25"), meant("250.000", u32::MAX, "101")], [None; 2]);
-        assert_eq!(meant("25.000", u32::MAX, "101.250"), Some(25));
+        assert_eq!(meant("25.000", u32::MAX, "101.250"), Some(25.into()));
+        assert_eq!(
+            [meant("1.500", LARGEST_ORDER, "9"), meant("1.125", LARGEST_ORDER, "9")],
+            [None, "1.125".parse().ok()]
+        );
     }
 }

@@ -11,7 +11,7 @@ use super::*;
 type Traded = (u64, String, bool, u32, String);
 
 fn traded(fill: &Fill) -> Traded {
-    (fill.slot, fill.symbol.clone(), fill.side == Side::Buy, fill.lots, fill.price.clone())
+    (fill.slot, fill.symbol.clone(), fill.side == Side::Buy, fill.lots.whole().unwrap(), fill.price.clone())
 }
 
 /// Whether `all` has each of `some`, and as often.
@@ -127,7 +127,9 @@ impl Inquiry {
             rig.line.close(Slot(self.due.saturating_sub(1))).unwrap(),
         );
         let day = export.ok().map(|export| export(&|| true).unwrap().into_iter());
-        let day = day.map(|all| all.map(|it| (it.slot, it.symbol, it.side == Side::Buy, it.lots, it.price)).collect());
+        let day = day.map(|all| {
+            all.map(|it| (it.slot, it.symbol, it.side == Side::Buy, it.lots.whole().unwrap(), it.price)).collect()
+        });
         self.check_fills(["the day's fills", "no day's fills"], day);
 
         let quoting: Quoting = self.get(rig, "rules").unwrap();
@@ -146,10 +148,7 @@ impl Inquiry {
         self.schedule.see(if held.cash.is_some() { "cash" } else { "no cash" }, true);
         let is_true = self.ledger.range(self.due..).any(|(_, (_, Balances { cash, lots }))| {
             held.cash.as_ref().is_none_or(|told| *told == listing.cash(*cash))
-                && SYMBOLS
-                    .iter()
-                    .zip(lots)
-                    .all(|(&symbol, lots)| held.lots[symbol].is_none_or(|told| told == u64::from(lots.0)))
+                && SYMBOLS.iter().zip(lots).all(|(&symbol, lots)| held.lots[symbol].is_none_or(|told| told == lots.0))
         });
         assert!(is_true, "{}: its balances are false", self.place());
     }
