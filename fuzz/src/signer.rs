@@ -122,6 +122,7 @@ impl Signer {
             Transaction::Finding(finding) => self.sign(Some(&self.keyring.validator(0).identity), finding),
             Transaction::KeptProof(kept) => self.sign(Some(&self.keyring.validator(0).identity), kept),
             Transaction::Decree(decree) => self.sign(Some(&self.keyring.trustee().identity), decree),
+            Transaction::Indication(it) => self.sign(Some(&self.keyring.maker(0).identity), it),
             Transaction::Veto(veto) => self.sign(Some(&self.keyring.trader(0).identity), veto),
             Transaction::SetBack
             | Transaction::Nonce(_)

@@ -69,7 +69,7 @@ class AsyncDaemon:
         return Balances.model_validate(await self._link.get("balances"))
 
     async def quotes(self) -> Quotes:
-        """The references, and the spreads of the account's own recent fills. Asking tells nobody anything."""
+        """The references, with the spreads that makers publish or recent fills paid. None is firm. Asking tells nobody."""
         return Quotes.model_validate(await self._link.get("quotes"))
 
     async def trades(self, date: datetime.date | str | None = None, *, partial: bool = False) -> list[Trade]:

@@ -91,6 +91,8 @@ class BandQuote(Answer):
     bid_spread_bps: float | None
     ask: Decimal | None
     ask_spread_bps: float | None
+    bid_source: Literal["makers", "fills"] | None = None
+    ask_source: Literal["makers", "fills"] | None = None
 
 
 class AssetQuotes(Answer):
@@ -103,6 +105,7 @@ class Quotes(Answer):
     """An indication, which binds nobody. `quotes["ACME"]` is one asset's."""
 
     slot: int
+    firm: bool = False
     assets: list[AssetQuotes]
 
     def __getitem__(self, symbol: str) -> AssetQuotes:
@@ -297,6 +300,7 @@ class Rule(Request):
     max_reference_age_slots: int | None = None
     inventory: Inventory | None = None
     cap: Cap | None = None
+    indicative_bps: Number | list[Number | None] | None = None
 
 
 class BandOffer(Answer):

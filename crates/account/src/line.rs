@@ -81,6 +81,8 @@ pub struct Line {
     /// These go before the disk is written, as a crash that forgets them does no harm.
     pub prompt_commands: Vec<Command>,
     pub spreads: Spreads,
+    /// For how many slots it shows what makers have published.
+    indication_life: u64,
     pub events: Vec<Event>,
     /// The client is catching up, and an order's outcome would wait behind that.
     pub(crate) is_behind: bool,
@@ -193,6 +195,7 @@ impl Line {
             changes: Vec::new(),
             prompt_commands: Vec::new(),
             spreads: Spreads::default(),
+            indication_life: venue.genesis.indication_life(),
             events: Vec::new(),
             is_behind: false,
             began_from: mark.next.unwrap_or_default(),

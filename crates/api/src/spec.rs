@@ -106,6 +106,11 @@ pub struct RuleSpec {
     // journal/a-makers-protection.md.
     /// The most that may trade over a window.
     pub cap: Option<Cap>,
+    // Shows traders a price before they commit. Off by default, as anybody can read it, and who gave it. Set it to draw
+    // orders, and never by a program that follows fills. See journal/a-price-before-committing.md.
+    /// A spread from the reference to **publish,** for each side and band that has fills: one number, or one for each band.
+    /// It binds nothing, and no pull, cap or balance changes it. A streamed rule without one leaves the file's.
+    pub indicative_bps: Option<SidePrices>,
 }
 
 /// Lowers both prices when the maker holds more than its target, and raises them when it holds less.
@@ -233,7 +238,7 @@ fn optional_number<'de, D: Deserializer<'de>>(input: D) -> Result<Option<f64>, D
     Option::<Number>::deserialize(input)?.map(|number| number.value().map_err(Error::custom)).transpose()
 }
 
-/// One side's own prices.
+/// One side's own prices, or spreads to publish.
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged, expecting = "write a price, or a list of four, one for each band")]
 pub enum SidePrices {
@@ -281,7 +286,7 @@ impl RuleSpec {
     /// One with no fills.
     pub fn stop(symbol: String) -> Self {
         let (spread_bps, bid, ask, widen_bps, skew_bps, fills, sides, priority) = Default::default();
-        let (fair, floor, ceiling, inventory, cap) = Default::default();
+        let (fair, floor, ceiling, inventory, cap, indicative_bps) = Default::default();
         Self {
             symbol,
             spread_bps,
@@ -299,6 +304,7 @@ impl RuleSpec {
             max_reference_age_slots: usual_age(),
             inventory,
             cap,
+            indicative_bps,
         }
     }
 

@@ -19,6 +19,7 @@ expect.set_options(timeout=1000 * LONG)
 def test_python_takes_and_gives_exact_decimals():
     trader = Trader(LOCAL / "alice", patience=LONG)
     assert trader.status().lot_sizes == {"DEAR": Decimal("0.0001"), "CHEAP": 1000000}
+    assert trader.quotes()["DEAR"].bands[0].bid_source == "makers" and not trader.quotes().firm
     for size in (Decimal("0.125"), 0.125, "0.125"):
         order = trader.wait(trader.send("sell", size, "DEAR", limit=719000, retry_slots=30))
         assert (order.size, order.price) == (Decimal("0.125"), 719837)
@@ -62,6 +63,9 @@ def test_fix_works_a_block_in_coins():
     engine = Engine()
     engine.send("x", "320=s|559=0|55=DEAR")
     assert engine.next("y")[561] == "0.0001"
+    engine.send("R", "131=q|146=1|55=DEAR|38=0.005")
+    quote = engine.next("S")
+    assert [quote[tag] for tag in (132, 133, 134, 537)] == ["719856", "720144", "0.005", "0"] and "not firm" in quote[58]
     engine.send("D", "11=fix-block|55=DEAR|54=1|38=0.375|40=2|44=721000|111=0.25|110=0.11")
     reports = [[report.get(tag) for tag in (39, 32, 31, 14, 151)] for report in (engine.next("8") for _ in range(3))]
     assert reports[0] == ["0", None, None, "0", "0.375"]
@@ -80,6 +84,7 @@ def test_the_pages_speak_in_coins():
         page.on("dialog", lambda dialog: dialog.accept())
         page.goto(address("alice"))
         expect(page.locator("#worth")).to_contain_text("The reference is 720000")
+        expect(page.locator("#quotes")).to_contain_text("719856 (2.0 bp) / 720144 (2.0 bp)")
         for fields, place, shown in [
             ({"size": ".1230", "retry_slots": "30"}, "#answer", "buy 0.123 DEAR is filled at 720163"),
             ({"size": "0.24", "retry_slots": "0", "min_slice": "0.12", "minutes": "1"}, "#parents", "filled: 0.24 of 0.24 DEAR"),

@@ -60,6 +60,9 @@ pub enum Command {
         /// One for each book, in the order of [`Book::index`](qm_market::Book::index).
         quotes: Vec<Quote>,
     },
+    /// Publishes these rungs as a maker's [indication](qm_protocol::Indication), every few slots from now on. **Anybody can read
+    /// them,** so they must not follow its fills. It is answered only if it is [declined](Report::Declined).
+    Indicate(MakerId, Vec<qm_protocol::Indicated>),
     /// Has an account's packets give this number for its [brakes](LastWord::brakes), from the next freeze on. It counts only if
     /// it answers the latest [final report](LastWords::is_final), so it never overwrites a word that the embedder has not seen.
     Word {
@@ -176,6 +179,8 @@ pub enum Report {
     /// Halted assets, frozen accounts, notices of new keys, and new relays. It comes every few slots, once there have
     /// been any.
     Standing(Arc<qm_protocol::Standing>),
+    /// The best that makers indicate for some assets. It binds nobody.
+    Indications(Box<qm_protocol::IndicationPage>),
     /// The transaction with this hash has gone to the relays.
     Submitted(Digest),
     /// A relay says that the transaction with this hash will never be applied, or that it has let go of it. That is

@@ -32,6 +32,7 @@ mod gaps;
 mod hearing;
 mod hindsight;
 mod inbox;
+mod indicating;
 mod journal;
 mod keys;
 mod last_word;

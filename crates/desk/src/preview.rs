@@ -32,7 +32,9 @@ pub fn of(line: &Line, legs: &[LegRequest], orders: &[Order]) -> Result<Preview,
         let units = listing.units(order.asset);
         LegPreview {
             terms: terms.clone(),
-            band: units.size(listing.limits.bands(order.asset).iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice)),
+            band: units.size(
+                listing.limits.bands(order.asset).iter().map(|top| top.0).find(|&top| top >= slice).unwrap_or(slice),
+            ),
             slices: order.size.0.div_ceil(slice),
             reference: line.reference(order.asset).map(|price| units.show(price)),
             limit_now: units.show(order.limit),

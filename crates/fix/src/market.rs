@@ -1,6 +1,6 @@
 //! The answers that are about the market, and about no order.
 
-use qm_api::{Code, Listing, Problem, Quotes, Size};
+use qm_api::{Code, Listing, Problem, Quotes, Size, Source};
 use qm_market::Side;
 use qm_primitives::Time;
 
@@ -9,8 +9,8 @@ use super::reports::echo;
 use super::tag::{self, kind};
 use super::wire::Message;
 
-/// An indication for a size, or for the smallest sizes if none is given. A side on which the trader has no recent
-/// fill is left out, as a router would take any price there for one that can be had.
+/// An indication for a size, or for the smallest sizes if none is given. A side of which nothing is
+/// known is left out, as a router would take any price there for one that can be had.
 pub fn quote(
     message: &Message,
     quotes: &Quotes,
@@ -25,21 +25,24 @@ pub fn quote(
     let stale =
         || Code::NotFound.because("the venue has no fresh reference price for it, so nothing trades: ask again later");
     let reference = asset.and_then(|asset| asset.reference.as_ref()).ok_or_else(stale)?;
-    let mut text = format!("indicative, from slot {}'s reference", quotes.slot);
-    let sides =
-        [("bid", &band.bid, band.bid_spread_bps, Side::Buy), ("offer", &band.ask, band.ask_spread_bps, Side::Sell)];
+    let mut text = format!("indicative, from slot {}'s reference, and not firm", quotes.slot);
+    let sides = [
+        ("bid", &band.bid, band.bid_spread_bps.zip(band.bid_source), Side::Buy),
+        ("offer", &band.ask, band.ask_spread_bps.zip(band.ask_source), Side::Sell),
+    ];
     let [bid, offer] = sides.map(|(name, price, spread, other_side)| {
         if side == Some(other_side) {
             return None;
         }
         text += &match spread {
-            Some(spread) => format!("; the {name} is {spread} bps out, as your recent fills were"),
-            None => format!("; there is no {name}, as you have no recent fill there"),
+            Some((spread, Source::Makers)) => format!("; the {name} is {spread} bps out, as a maker has published"),
+            Some((spread, Source::Fills)) => format!("; the {name} is {spread} bps out, as your recent fills were"),
+            None => format!("; there is no {name}, as no maker publishes one, and you have no recent fill there"),
         };
         price.as_ref()
     });
     if bid.or(offer).is_none() {
-        let why = "makers' quotes are sealed, and you have no recent fill of that side and size to judge by";
+        let why = "makers' quotes are sealed, none publishes a spread, and you have no recent fill of that side and size to judge by";
         return Err(Code::NotFound.because(format!("{why}. The reference is {reference}, and orders are taken")));
     }
     let (size, number) = (size.unwrap_or(band.up_to), message.get(tag::MSG_SEQ_NUM).unwrap_or_default());

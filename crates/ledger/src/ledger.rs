@@ -117,6 +117,7 @@ impl Ledger {
             Transaction::Countersignatures(given) => registry.check_countersignatures(given),
             Transaction::Decree(decree) => registry.check_decree(cx.venue, decree),
             Transaction::Veto(veto) => registry.check_veto(cx.venue, veto),
+            Transaction::Indication(signed) => registry.check_indication(cx.venue, safety.next_seal(), signed),
             Transaction::Audited(audited) => safety.check_audited(cx, audited),
             Transaction::KeptProof(kept) => safety.check_kept(cx, kept),
             Transaction::SetBack => valid_if(false, "only a leader sets the time back, in a block of its own"),
@@ -155,6 +156,8 @@ impl Ledger {
         }
 
         self.state.registry.references.repeat_in(&mut self.bulletins);
+        let next_seal = self.next_seal();
+        self.state.registry.indications.show_in(&self.venue.genesis, next_seal, &mut self.bulletins);
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());
         let header = Header {
             height: self.state.height,
@@ -202,6 +205,7 @@ impl Ledger {
                 self.state.registry.record_decree(&self.venue, &decree.body.appointment, next_seal);
             }
             Transaction::Veto(veto) => self.state.registry.record_veto(&veto.body),
+            Transaction::Indication(signed) => self.state.registry.indications.record(&signed.body),
             Transaction::Audited(audited) => safety.record_audited(audited.body.before),
             Transaction::KeptProof(kept) => safety.record_kept(cx, &kept.body, out),
             Transaction::SetBack | Transaction::Nonce(_) => {}

@@ -17,7 +17,7 @@ use qm_api::{Event, Fill, OnLapse, Problem, Quoting, RuleSet, RuleSpec, Scope, S
 use qm_client::{Command, MakerOutcome, Recalled, Report, Settled};
 use qm_market::{Asset, MAX_ASSETS, MakerId, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Announced, Refusal, Service};
+use qm_protocol::{Announced, Indicated, Refusal, Service};
 use qm_store::{Entry, StoreError};
 
 use super::activity::{Activity, ActivityLog};
@@ -70,6 +70,8 @@ pub struct Quoter {
     trimmed: Vec<Shortfall>,
     activity: ActivityLog,
     told: Gist,
+    /// What the client has been given to publish.
+    indicated: Vec<Indicated>,
     /// The subscribers have been told that the fills from this slot on are void, or an earlier life's have.
     void_from: Option<Slot>,
 }
@@ -112,6 +114,7 @@ impl Quoter {
             packet,
             quoted,
             last_quotes: None,
+            indicated: Vec::new(),
             not_live,
             funds,
             trimmed,
@@ -226,6 +229,7 @@ impl Quoter {
         line.mark.stops.has_had_cap |= self.has_cap();
         if let Some(slot) = line.next_to_quote(now) {
             self.fill_packet(line, slot);
+            self.indicate(line);
         }
         let view = self.view(line);
         let rules =
@@ -237,6 +241,20 @@ impl Quoter {
             line.events.push(Event::Rules(view.clone()));
         }
         view
+    }
+
+    /// It follows the rules alone. If a cap, a balance or a pull changed it, anybody could see that.
+    fn indicate(&mut self, line: &mut Line) {
+        let mut rungs = vec![Indicated::NONE; line.listing.limits.book_count()];
+        for position in &self.positions {
+            let given = position.rule().into_iter().chain(&position.own).find_map(|rule| rule.indicated.as_ref());
+            given.into_iter().flatten().for_each(|&(book, rung)| rungs[book.index()] = rung);
+        }
+        let has_begun = !self.indicated.is_empty() || rungs.iter().any(|it| it.rung().is_some());
+        if has_begun && rungs != self.indicated {
+            line.prompt_commands.push(Command::Indicate(self.maker, rungs.clone()));
+            self.indicated = rungs;
+        }
     }
 
     fn has_cap(&self) -> bool {

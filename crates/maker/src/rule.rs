@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use qm_account::mark::Cap;
 use qm_api::{BandOffer, Code, Listing, Number, Offer, OnLapse, Problem, RuleSet, RuleSpec, Sides, Units};
 use qm_market::{Asset, Book, Holding, PRICE_BOUND, Price, Quote, ReferencePrices, Side};
+use qm_protocol::Indicated;
 
 use super::guard::is_far;
 use super::protection::Room;
@@ -50,6 +51,8 @@ pub struct Rule {
     ceiling: Option<Price>,
     inventory: Option<Inventory>,
     pub(crate) cap: Option<Cap>,
+    /// What it publishes, if it says.
+    pub(crate) indicated: Option<Vec<(Book, Indicated)>>,
 }
 
 /// A rule's, in lots and millionths.
@@ -163,7 +166,9 @@ impl Rule {
             ceiling: price("ceiling", &spec.ceiling)?.map(FinePrice::down),
             inventory: None,
             cap: None,
+            indicated: None,
         };
+        rule.indicated = spec.indicative_bps.as_ref().map(|spreads| rule.indicate(spreads, listing)).transpose()?;
         if rule.has_own_prices() {
             rule.max_age = u32::MAX;
         }
@@ -194,11 +199,22 @@ impl Rule {
         Ok(rule)
     }
 
+    /// For each book that it quotes in, the tightest rung that is no tighter than the spread to publish.
+    fn indicate(&self, spreads: &qm_api::SidePrices, listing: &Listing) -> Result<Vec<(Book, Indicated)>, String> {
+        let rung = |book: Book, spread: &Number| {
+            let spread = spread.value().map_err(|advice| format!("indicative_bps: {advice}"))?;
+            let quote = listing.ladder.quote_at_spread(book, round_up(distance("indicative_bps", spread)?) as i32, 1);
+            let too_wide = || format!("indicative_bps: {spread} is wider than the ladder of {}", name(book, listing));
+            (quote.fills > 0).then_some((book, Indicated(quote.rung))).ok_or_else(too_wide)
+        };
+        self.targets.iter().filter_map(|it| Some(rung(it.book, spreads.of_band(it.book.band)?))).collect()
+    }
+
     /// One with no fills.
     pub fn stop(asset: Asset, listing: &Listing) -> Self {
-        let (max_jump, max_age, on_lapse, targets, floor, ceiling, inventory, cap) = Default::default();
+        let (max_jump, max_age, on_lapse, targets, floor, ceiling, inventory, cap, indicated) = Default::default();
         let spec = RuleSpec::stop(listing.symbol(asset).into());
-        Self { spec, asset, max_jump, max_age, on_lapse, targets, floor, ceiling, inventory, cap }
+        Self { spec, asset, max_jump, max_age, on_lapse, targets, floor, ceiling, inventory, cap, indicated }
     }
 
     /// The same rule, with each of `file`'s bounds that is tighter than its own.

@@ -143,6 +143,8 @@ pub enum Bulletin {
     Standing(Arc<crate::Standing>),
     /// A coming slot has a spare sheet, so its packets must go under that pad. Each seal before it repeats this.
     Spare(crate::Spare),
+    /// While any maker publishes spreads, a page of the best comes with each proof.
+    Indications(Box<crate::IndicationPage>),
 }
 
 impl Bulletin {

@@ -53,6 +53,8 @@ pub enum Transaction {
     Audited(Signed<crate::Audited>),
     /// Signed by a validator that has a triple's proof on disk.
     KeptProof(Signed<KeptProof>),
+    /// Signed by a maker.
+    Indication(Signed<crate::Indication>),
 }
 
 impl Transaction {

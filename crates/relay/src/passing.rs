@@ -17,6 +17,8 @@ use crate::{Out, Relay};
 const REFERENCES_PER_SLOT: u32 = 64;
 const INSTRUCTIONS_PER_SLOT: u32 = 256;
 const AUDITS_PER_SLOT: u32 = 16;
+/// A maker sends one in every few slots, and a relay that was paused finds several at once.
+const INDICATIONS_PER_SLOT: u32 = 4;
 /// Of proofs, of evidence, of places to follow from, and of how far the validators have signed.
 const REQUESTS_PER_SLOT: u32 = 16;
 const MAX_FOLLOWERS: usize = 32;
@@ -31,6 +33,7 @@ enum Signer {
     PriceSource,
     Custodian,
     Auditor,
+    Maker(qm_market::MakerId),
 }
 
 #[derive(Default)]
@@ -111,6 +114,7 @@ fn signer_of(transaction: &Transaction) -> Option<(Signer, u32)> {
     match transaction {
         Transaction::References(_) => Some((Signer::PriceSource, REFERENCES_PER_SLOT)),
         Transaction::Instruction { .. } => Some((Signer::Custodian, INSTRUCTIONS_PER_SLOT)),
+        Transaction::Indication(signed) => Some((Signer::Maker(signed.body.maker), INDICATIONS_PER_SLOT)),
         Transaction::Audited(_) | Transaction::Countersignatures(_) => Some((Signer::Auditor, AUDITS_PER_SLOT)),
         _ => None,
     }

@@ -213,7 +213,7 @@ fn rotate(stage: &mut Stage) {
     stage.slots(8);
 }
 
-/// Measures, of which one new key is vetoed and one is given some slots later, then the auditor's word, and decrees.
+/// Measures, of which one new key is vetoed and one is given some slots later, then an indication, the auditor's word, and decrees.
 fn intervene(stage: &mut Stage) {
     let (keyring, trader) = (stage.keyring.clone(), |id| Account::Trader(TraderId(id)));
     let veto = Veto { account: trader(1), sequence: stage.ledger.next_instruction() };
@@ -222,6 +222,9 @@ fn intervene(stage: &mut Stage) {
         stage.block(vec![stage.measure(measure)]);
     }
     stage.block(vec![Transaction::Veto(keyring.trader(1).identity.sign(&stage.venue.id, veto))]);
+    let rungs = vec![qm_protocol::Indicated(1); stage.venue.genesis.limits.book_count()];
+    let indication = qm_protocol::Indication { maker: qm_market::MakerId(0), slot: stage.ledger.next_seal(), rungs };
+    stage.block(vec![Transaction::Indication(keyring.maker(0).identity.sign(&stage.venue.id, indication)); 2]);
     stage.block(vec![stage.audited(Slot(1)), stage.audited(stage.ledger.next_verdict())]);
     let relay = Appointment::Relay(RelayId(0), keyring.relay(2).endpoint("new:1"));
     let (added, retired) =
@@ -255,6 +258,7 @@ mod tests {
         let by_later_epoch = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { epoch, .. }) if *epoch > FIRST);
         assert!(stage.bulletins().any(by_later_epoch) && !stage.refusals().is_empty() && !stage.snapshots.is_empty());
         assert!(stage.bulletins().any(|bulletin| matches!(bulletin, Bulletin::Spare(_))));
+        assert!(stage.bulletins().any(|bulletin| matches!(bulletin, Bulletin::Indications(_))));
         for service in [Service::Clearing, Service::Paused] {
             assert!(stage.bulletins().any(|it| matches!(it, Bulletin::References(it) if it.turn.service == service)));
         }

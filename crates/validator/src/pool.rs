@@ -37,9 +37,9 @@ pub(crate) struct Pool {
     urgent: BTreeSet<Digest>,
 }
 
-/// Nothing depends on references or a late receipt before the next seal, so they are not worth a block.
+/// Nothing depends on references, an indication or a late receipt before the next seal, so they are not worth a block.
 fn is_urgent(transaction: &Transaction) -> bool {
-    !matches!(transaction, Transaction::References(_) | Transaction::LateReceipt(_))
+    !matches!(transaction, Transaction::References(_) | Transaction::Indication(_) | Transaction::LateReceipt(_))
 }
 
 /// A finding on a false proof can be longer than all else that a block takes. It counts as over half, so one fits.

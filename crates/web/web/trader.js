@@ -263,8 +263,8 @@ function showQuotes() {
   const assets = performance.now() < quotes?.lapses ? quotes.assets : [];
   const top = (band) => `up to ${grouped(band.up_to)}`;
   assets[0]?.bands.forEach((band, at) => ($("quotes").tHead.rows[0].cells[2 + at].textContent = top(band)));
-  const side = (price, bps) => (price ? `${price} (${bps.toFixed(1)} bp)` : "–");
-  const prices = (it) => (it.bid || it.ask ? `${side(it.bid, it.bid_spread_bps)} / ${side(it.ask, it.ask_spread_bps)}` : "–");
+  const side = (price, bps, source) => (price ? `${price} (${bps.toFixed(1)} bp${source === "fills" ? "*" : ""})` : "–");
+  const prices = (it) => (it.bid || it.ask ? `${side(it.bid, it.bid_spread_bps, it.bid_source)} / ${side(it.ask, it.ask_spread_bps, it.ask_source)}` : "–");
   const cell = (band, at) => (band.up_to === assets[0].bands[at].up_to ? prices(band) : `${top(band)}: ${prices(band)}`);
   const cells = (it) => [el("b", "", it.symbol), it.reference ?? el("span", "faint", "stale"), ...it.bands.map(cell)];
   rows("quotes", assets.map(cells), `No references have come in the last ${CURRENT_SLOTS} slots.`);

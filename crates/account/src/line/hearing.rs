@@ -242,6 +242,7 @@ impl Line {
                 self.trouble(now, format!("no relay or archive has supplied slots {first} to {last}. {advice}"));
                 self.is_trouble_a_gap = true;
             }
+            Report::Indications(page) => self.spreads.publish(page, self.indication_life),
             Report::Standing(standing) => self.take_standing(now, standing),
             Report::Floor(floor) => {
                 let notice =

@@ -1,5 +1,8 @@
 //! A very dear coin and a very cheap one, traded in their own units.
 
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::site::{PROGRAM, Site, seen_now};
@@ -16,6 +19,7 @@ symbol = "DEAR"
 spread_bps = 2
 fills = [2, 2, 2, 0]
 floor = 700000
+indicative_bps = [2, 2, 2, 2]
 cap = { window_slots = 10, lots = 40.5 }
 [[rule]]
 symbol = "CHEAP"
@@ -25,21 +29,19 @@ ceiling = 0.0000125
 "#;
 
 /// A price source that goes on until it is dropped.
-fn feed(site: &mut Site) -> std::sync::mpsc::Sender<()> {
-    let (file, (stay, has_left)) = (site.path("feed"), std::sync::mpsc::channel());
+fn feed(site: &mut Site) -> Sender<()> {
+    let (file, (stay, has_left)) = (site.path("feed"), channel());
     let write =
         move || qm_net::write_atomically(&file, &[seen_now(&["DEAR 720000.12", "CHEAP 0.00001234"]).as_bytes()]);
     write().unwrap();
     std::thread::spawn(move || {
-        while has_left.recv_timeout(std::time::Duration::from_millis(300)).is_err_and(|it| it.eq(&TIMEOUT)) {
+        while has_left.recv_timeout(Duration::from_millis(300)) == Err(RecvTimeoutError::Timeout) {
             _ = write();
         }
     });
     site.start("prices", "prices prices --file feed");
     stay
 }
-
-const TIMEOUT: std::sync::mpsc::RecvTimeoutError = std::sync::mpsc::RecvTimeoutError::Timeout;
 
 fn ask(site: &Site, line: &str) -> Value {
     serde_json::from_str(&site.run(&format!("{line} --json"), "").1).unwrap_or_default()
@@ -73,6 +75,14 @@ fn a_dear_coin_and_a_cheap_one_trade_in_their_own_units_at_the_spreads_that_are_
     let _feed = feed(&mut site);
     start_alice(&mut site);
     site.until("references", || ask(&site, "quotes --daemon alice")["assets"][1]["reference"] == "0.0000123400");
+
+    let band = |asset: usize, band: usize| ask(&site, "quotes --daemon bob")["assets"][asset]["bands"][band].clone();
+    site.until("a trader that has no fill to see a price", || band(0, 2)["ask"] == "720163");
+    assert_eq!(
+        [&band(0, 2)["ask_source"], &band(0, 3)["ask"], &band(1, 0)["ask"]],
+        [&json!("makers"), &Value::Null, &Value::Null]
+    );
+    assert!(site.ok("quotes --daemon bob").contains("No price is firm"));
 
     // The steps of those bands are 0.75 and 0.25 basis points.
     let order = |terms: &str| site.ok(&format!("order {terms} --retry-slots 30 --no-proof --daemon alice"));

@@ -6,6 +6,7 @@ mod archives;
 mod bad_input;
 mod clocks;
 mod hostile_relay;
+mod indications;
 mod last_words;
 mod lead;
 mod making;

@@ -5,6 +5,7 @@ mod chains;
 mod conversations;
 mod copies;
 mod crowds;
+mod indications;
 mod management;
 mod restores;
 mod sessions;

@@ -8,6 +8,7 @@ mod consents;
 mod decrees;
 mod epochs;
 mod floor;
+mod indications;
 mod measures;
 mod names;
 mod references;
@@ -57,6 +58,7 @@ pub(crate) struct Registry {
     /// Whether clients have ever had to hear of a measure or a new relay.
     has_standing: bool,
     pub references: ReferenceBook,
+    pub indications: indications::Indications,
     pub spares: Spares,
     pub turns: Turns,
 }
@@ -80,6 +82,7 @@ impl Registry {
             accounts: Accounts::new(genesis),
             names: venue.predecessor().map(Names::inherited).unwrap_or_default(),
             references: ReferenceBook::default(),
+            indications: Default::default(),
             spares: Spares::new(venue),
             turns: Turns::default(),
         };

@@ -17,6 +17,7 @@ mod false_proofs;
 mod floor;
 mod follower;
 mod hostile;
+mod indications;
 mod keeping;
 mod known_issues;
 mod machines;

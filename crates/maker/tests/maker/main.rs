@@ -3,6 +3,7 @@
 
 mod bounds;
 mod controls;
+mod indications;
 mod pace;
 mod schedules;
 mod units;

@@ -48,18 +48,30 @@ fn by_band<const N: usize>(
 }
 
 pub fn indication(quotes: &Quotes) -> String {
-    let bps = |spread: Option<f64>| or_dash(&spread.map(|bps| format!("{bps:.2}")));
+    let bps = |spread: Option<f64>, source| {
+        or_dash(&spread.map(|bps| format!("{}{bps:.2}", if source == Some(qm_api::Source::Fills) { "*" } else { "" })))
+    };
     let rows = quotes.assets.iter().flat_map(|asset| {
         let bands = asset.bands.iter().map(|band| {
             let (bid, ask, none) = (or_dash(&band.bid), or_dash(&band.ask), String::new);
-            let row =
-                [none(), none(), band.up_to.to_string(), bid, bps(band.bid_spread_bps), ask, bps(band.ask_spread_bps)];
+            let row = [
+                none(),
+                none(),
+                band.up_to.to_string(),
+                bid,
+                bps(band.bid_spread_bps, band.bid_source),
+                ask,
+                bps(band.ask_spread_bps, band.ask_source),
+            ];
             (band.bid.is_some() || band.ask.is_some(), row)
         });
         by_band(&asset.symbol, &asset.reference, bands)
     });
     let table = table(["<symbol", "reference", "up to", "bid", "bps", "ask", "bps"], rows);
-    format!("Slot {}'s references. Bids and asks are at the spreads of your own recent fills.\n{table}", quotes.slot)
+    format!(
+        "Slot {}'s references. No price is firm: each is at a spread that a maker publishes, or (*) that your own recent fills paid.\n{table}",
+        quotes.slot
+    )
 }
 
 pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer> + Clone) -> String {
