@@ -17,8 +17,8 @@ use crate::{Client, Out, Report};
 
 /// It goes by a relay's margins once it has so many.
 const LEAST_MARGINS: u32 = 8;
-/// For a delay that is longer than any of late: this part of a slot, and of a second at least.
-const SLACK_PART: u32 = 25;
+/// The slack, for a delay that is longer than any of late, is this part of the moment for which relays wait on top of it.
+const SLACK_PART: u32 = 3;
 const KEPT_SLOTS: usize = 4;
 
 /// The leads of the last few slots.
@@ -55,7 +55,7 @@ impl Client {
         // A clock that is fast would need less, but may be put right at any moment.
         let needed =
             needs.max().unwrap_or(length).max(schedule.close(frozen).since(schedule.last_forward_time(frozen)));
-        let (wanted, step) = (needed + length.max(Duration::from_secs(1)) / SLACK_PART, clock.timetable.lead_step());
+        let (wanted, step) = (needed + schedule.moment() / SLACK_PART, clock.timetable.lead_step());
         let lead = (step * wanted.as_nanos().div_ceil(step.as_nanos()) as u32).min(length / 2);
         if std::mem::replace(&mut clock.timetable.lead, lead) != lead {
             out.push(report(Report::Lead(lead)));

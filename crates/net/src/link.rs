@@ -25,6 +25,7 @@ use crate::congestion::{self, Bursts};
 use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PADDING, PREFIX, RECORD_BYTES};
 use crate::gauge::TcpGauge;
 use crate::links::Links;
+use crate::meter::Share;
 use crate::outbox::{self, Outbox};
 use crate::pace::{Cargo, Flow};
 use crate::tls::Stream;
@@ -288,7 +289,7 @@ impl Link {
             };
             let decode = || frame::decode(kind, &bytes);
             let message = if length > SLOW_TO_DECODE_BYTES { tokio::task::block_in_place(decode) } else { decode() }?;
-            links.meter.received(message.counted_under(), PREFIX + length);
+            links.meter.received(Share::of(&message, PREFIX + length), PREFIX + length);
             links.deliver(self, message, ticket);
         }
     }

@@ -22,6 +22,7 @@ use crate::callers::{Call, Callers};
 use crate::connect::{self, PATIENCE};
 use crate::frame::{self, Frame, LinkError};
 use crate::link::{Lane, Link, Pulse, Ticket};
+use crate::meter::Share;
 use crate::outbox::Outbox;
 use crate::pace::{Cargo, Pace};
 use crate::pass::{Pass, PassKey};
@@ -159,7 +160,8 @@ impl Links {
             match frame::encode(&message) {
                 Ok(frame) => {
                     order.extend(peers.into_iter().map(|peer| (peer, frames.len())));
-                    frames.push((lane, frame, message.counted_under(), Cargo::of(&message)));
+                    let share = Share::of(&message, frame.len());
+                    frames.push((lane, frame, share, Cargo::of(&message)));
                 }
                 Err(error) => error!(%error, "a message cannot be encoded"),
             }

@@ -8,13 +8,14 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::registry::Registry;
 use qm_market::Slot;
+use qm_protocol::Message;
 
 use crate::Traces;
 
 /// A peer may name any slot, so the table needs a bound.
 const MAX_SLOTS: usize = 4096;
 
-/// The messages that belong to one slot, by [`Message::counted_under`](qm_protocol::Message::counted_under).
+/// The messages that belong to one slot, by [`Message::counted_under`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the names say it")]
 pub struct SlotTraffic {
@@ -30,6 +31,24 @@ impl AddAssign for SlotTraffic {
         self.bytes_in += other.bytes_in;
         self.messages_out += other.messages_out;
         self.bytes_out += other.bytes_out;
+    }
+}
+
+/// What one frame adds to a slot's traffic.
+#[derive(Clone, Copy)]
+pub(crate) struct Share {
+    slot: Slot,
+    messages: usize,
+    bytes: usize,
+}
+
+impl Share {
+    pub fn of(message: &Message, frame_bytes: usize) -> Option<Self> {
+        message.counted_under().map(|(slot, messages)| Self {
+            slot,
+            messages,
+            bytes: message.counted_bytes(frame_bytes),
+        })
     }
 }
 
@@ -91,17 +110,17 @@ impl Meter {
     }
 
     /// A frame has been queued on so many links.
-    pub(crate) fn sent(&self, under: Option<(Slot, usize)>, bytes: usize, links: usize) {
-        let bytes_out = (bytes * links) as u64;
-        self.sent_bytes.inc_by(bytes_out);
-        if let Some((slot, messages)) = under.filter(|_| links > 0) {
+    pub(crate) fn sent(&self, under: Option<Share>, bytes: usize, links: usize) {
+        self.sent_bytes.inc_by((bytes * links) as u64);
+        if let Some(Share { slot, messages, bytes }) = under.filter(|_| links > 0) {
+            let bytes_out = (bytes * links) as u64;
             self.add(slot, SlotTraffic { messages_out: (messages * links) as u64, bytes_out, ..Default::default() });
         }
     }
 
-    pub(crate) fn received(&self, under: Option<(Slot, usize)>, bytes: usize) {
+    pub(crate) fn received(&self, under: Option<Share>, bytes: usize) {
         self.received_bytes.inc_by(bytes as u64);
-        if let Some((slot, messages)) = under {
+        if let Some(Share { slot, messages, bytes }) = under {
             self.add(slot, SlotTraffic { messages_in: messages as u64, bytes_in: bytes as u64, ..Default::default() });
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! Nodes tell each relay how long its batches took, and the relay tells each client how much its packets had to spare. So a
 //! client's **lead** suits its distance, its clock and the relays' load. Cover is timed as an order is.
+//!
+//! A lead has little slack. A relay that still lacks packets at its last point goes into **overtime**, and the nodes wait for it. So a
+//! delay is paid for in the slot that has it, and not in all.
 
 use std::time::Duration;
 
@@ -10,20 +13,39 @@ use qm_primitives::Time;
 
 use crate::{PacketBatch, Schedule};
 
-/// In thousandths of a slot before the close.
-const FORWARDING_POINTS: [u32; 9] = [375, 250, 190, 150, 125, 105, 85, 65, 50];
+/// A span, in thousandths of a slot, and in the milliseconds that it has at least. Hops are no shorter for short slots.
+#[derive(Clone, Copy)]
+struct Cushion(u32, u32);
+
+/// In shorter slots than this the milliseconds shrink too.
+const SHORT_SLOT_MS: u32 = 300;
+/// Before the close.
+const FORWARDING_POINTS: [Cushion; 9] = [
+    Cushion(375, 150),
+    Cushion(250, 130),
+    Cushion(190, 115),
+    Cushion(150, 100),
+    Cushion(125, 90),
+    Cushion(105, 80),
+    Cushion(85, 70),
+    Cushion(65, 60),
+    Cushion(50, 50),
+];
+const MOMENT: Cushion = Cushion(30, 30);
+/// It outlasts TCP's wait before it sends a lost packet again.
+const LONGEST_OVERTIME: Duration = Duration::from_millis(250);
 /// With each lower delay, a [`Peak`] falls by this part of the difference. It halves in 22 slots.
 const FADING: u32 = 32;
 
 impl Schedule {
     /// When a trader or a maker sends, by its own clock, until it has learnt its lead.
     pub fn send_time(&self, slot: Slot) -> Time {
-        self.before_close(slot, 500)
+        self.close(slot) - self.slot_length() / 2
     }
 
-    /// When relays pass on what they have. A packet that misses the last has missed the slot.
+    /// When relays pass on what they have.
     pub fn forward_times(&self, slot: Slot) -> [Time; FORWARDING_POINTS.len()] {
-        FORWARDING_POINTS.map(|point| self.before_close(slot, point))
+        FORWARDING_POINTS.map(|point| self.close(slot) - self.cushion(point))
     }
 
     /// The last of those.
@@ -33,23 +55,59 @@ impl Schedule {
 
     /// When nodes send their tables ahead, at the latest. A later packet still counts, but the table must then be sent again.
     pub fn table_time(&self, slot: Slot) -> Time {
-        self.before_close(slot, 30)
+        self.close(slot) - self.moment()
+    }
+
+    /// How long a packet is waited for that is late by itself.
+    pub fn moment(&self) -> Duration {
+        self.cushion(MOMENT)
+    }
+
+    /// From then no relay passes on a packet for the slot.
+    pub fn last_overtime(&self, slot: Slot) -> Time {
+        self.overtime_end(slot) - self.moment().min(self.longest_overtime() / 2)
+    }
+
+    /// From then no node waits for one.
+    pub fn overtime_end(&self, slot: Slot) -> Time {
+        self.close(slot) + self.longest_overtime()
+    }
+
+    /// How far past a close overtime can go.
+    pub fn longest_overtime(&self) -> Duration {
+        LONGEST_OVERTIME.min(self.slot_length() / 2)
     }
 
     /// When the previous slot is usually over and few packets have come, so that work which can wait delays nobody.
     pub fn quiet_time(&self, slot: Slot) -> Time {
-        self.before_close(slot, 250)
+        self.close(slot) - self.slot_length() / 4
     }
 
-    fn before_close(&self, slot: Slot, thousandths: u32) -> Time {
-        self.close(slot) - self.slot_length() * thousandths / 1000
+    fn cushion(&self, Cushion(thousandths, least_ms): Cushion) -> Duration {
+        let least = Duration::from_millis(least_ms.into()) * self.slot_ms.min(SHORT_SLOT_MS) / SHORT_SLOT_MS;
+        least.max(self.slot_length() * thousandths / 1000)
     }
 }
 
+/// Whether so many accounts, of those that are expected, are worth holding a slot up for. A few traders cannot do that.
+pub fn is_crowd(missing: usize, expected: usize) -> bool {
+    missing > (expected / 500).max(8)
+}
+
 impl PacketBatch {
+    /// The `point` of a batch from a relay that asks for more time, or still takes it.
+    pub const OVERTIME: u8 = FORWARDING_POINTS.len() as u8;
+    /// That of the batch with which it ends its overtime.
+    pub const OVERTIME_ENDED: u8 = Self::OVERTIME + 1;
+
     /// Whether its relay has no more for that slot.
     pub fn is_last(&self) -> bool {
-        usize::from(self.point) == FORWARDING_POINTS.len() - 1
+        [Self::OVERTIME - 1, Self::OVERTIME_ENDED].contains(&self.point)
+    }
+
+    /// Whether its relay had more to wait for at its last point.
+    pub fn is_in_overtime(&self) -> bool {
+        self.point >= Self::OVERTIME
     }
 }
 

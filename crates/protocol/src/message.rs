@@ -160,6 +160,15 @@ pub enum LedgerMessage {
 }
 
 impl Message {
+    /// How many of a frame's bytes count under its slot. How many batches overtime takes depends on when packets came, so only
+    /// their packets count.
+    pub fn counted_bytes(&self, frame_bytes: usize) -> usize {
+        /// The frame's length and kind, the slot, the point and two lists' lengths.
+        const EMPTY_BATCH_BYTES: usize = 4 + 1 + 8 + 1 + 4 + 4;
+        let is_extra = matches!(self, Self::Packets(batch) if batch.point == PacketBatch::OVERTIME);
+        frame_bytes.saturating_sub(if is_extra { EMPTY_BATCH_BYTES } else { 0 })
+    }
+
     /// The slot that this belongs to and the number of messages that it counts as, unless it is ledger traffic or a
     /// fetch.
     pub fn counted_under(&self) -> Option<(Slot, usize)> {

@@ -128,7 +128,8 @@ impl QuotePacket {
 pub struct PacketBatch {
     /// The slot that they are for.
     pub slot: Slot,
-    /// Which of that slot's [forwarding points](crate::Schedule::forward_times) it is from.
+    /// Which of that slot's [forwarding points](crate::Schedule::forward_times) it is from, unless it is from
+    /// [overtime](Self::OVERTIME).
     pub point: u8,
     /// Traders' packets, each with its tag for that node.
     pub packets: Vec<(TraderId, TraderRows, Tag)>,

@@ -141,6 +141,11 @@ impl PacketTable {
         Self::read_quotes(self.entries[self.layout.rows_of(Account::Maker(maker))?].as_flattened())
     }
 
+    /// Whether it holds a packet of the account's.
+    pub fn has(&self, account: Account) -> bool {
+        self.layout.rows_of(account).is_some_and(|rows| self.entries[rows.start] != ABSENT)
+    }
+
     /// Keeps a trader's first packet, and says whether this was it. A word that is too large makes no packet.
     pub fn insert(&mut self, trader: TraderId, words: TraderRows) -> bool {
         self.insert_rows(Account::Trader(trader), &words)

@@ -1,14 +1,17 @@
 //! Packets on their way in: at most one for each account, passed on to every node at fixed points of the slot.
 //!
-//! Every point sends every node a batch, even an empty one. So a relay's traffic depends only on who is connected.
+//! Every point sends every node a batch, even an empty one. So a relay's traffic depends only on who is connected, and
+//! on who is late enough for [overtime](crate::overtime).
 
-use qm_market::Slot;
+use qm_market::{Account, Slot};
 use qm_primitives::{ClockStep, NodeId, Time};
 use qm_protocol::{
     Action, Grievance, Message, Packet, PacketBatch, Peer, QuotePacket, Schedule, Step, TableLayout, is_packet,
 };
 
 use crate::Out;
+use crate::guests::Guests;
+use crate::overtime::{Attendance, Overtime};
 use crate::transits::Transits;
 
 /// The packets of the slot that is being forwarded, and of the one after, for senders whose clocks are fast.
@@ -19,6 +22,9 @@ pub(crate) struct Intake {
     /// How many of the slot's forwarding points have passed.
     forwarded: usize,
     trays: [Tray; 2],
+    /// Who sent a packet for the slot before.
+    expected: Vec<bool>,
+    overtime: Overtime,
     pub transits: Transits,
 }
 
@@ -34,7 +40,8 @@ impl Intake {
         let seen = vec![false; layout.accounts()];
         let trays =
             std::array::from_fn(|_| Tray { seen: seen.clone(), waiting: Vec::new(), waiting_quotes: Vec::new() });
-        Self { schedule, layout, slot: schedule.open_slot(now), forwarded: 0, trays, transits: Default::default() }
+        let (slot, (overtime, transits)) = (schedule.open_slot(now), Default::default());
+        Self { schedule, layout, slot, forwarded: 0, trays, expected: seen, overtime, transits }
     }
 
     /// Takes a packet from the link that carries its trader.
@@ -71,7 +78,8 @@ impl Intake {
         (slot.0.abs_diff(self.slot.0) <= 1).then_some(())?;
         let (transit, points) = (self.transits.allowed(self.schedule.slot_length()), self.schedule.forward_times(slot));
         let aim = points.into_iter().rfind(|&point| point + transit <= self.schedule.table_time(slot));
-        ClockStep::between(now, aim.unwrap_or(points[0])).0.try_into().ok()
+        let margin = ClockStep::between(now, aim.unwrap_or(points[0])).0.try_into().ok()?;
+        if slot == self.slot { self.overtime.excuse(margin) } else { Some(margin) }
     }
 
     /// Goes back to the present slot, if the clock was ahead.
@@ -82,14 +90,15 @@ impl Intake {
     }
 
     pub fn wake_at(&self) -> Time {
-        self.schedule.forward_times(self.slot)[self.forwarded]
+        self.overtime.step_at.unwrap_or_else(|| self.schedule.forward_times(self.slot)[self.forwarded])
     }
 
     /// Passes on what is waiting, if a forwarding point has come.
-    pub fn tick(&mut self, now: Time, out: &mut Out) {
-        // After a pause, nodes would only throw away the packets of slots that have closed.
-        let open = self.schedule.open_slot(now);
+    pub fn tick(&mut self, now: Time, guests: &Guests, out: &mut Out) {
+        // After a pause, nodes would only throw away the packets of slots that have ended.
+        let open = self.schedule.open_slot(now - self.schedule.longest_overtime());
         if self.slot < open {
+            self.overtime.end();
             self.advance();
             if self.slot < open {
                 self.advance();
@@ -97,26 +106,46 @@ impl Intake {
             }
         }
         while self.wake_at() <= now {
-            self.forward(out);
-            self.forwarded += 1;
-            if self.forwarded == self.schedule.forward_times(self.slot).len() {
-                self.advance();
+            if self.forwarded + 1 < usize::from(PacketBatch::OVERTIME) {
+                self.forward(self.forwarded as u8, out);
+                self.forwarded += 1;
+            } else {
+                self.end_or_wait(now, guests, out);
             }
         }
     }
 
-    fn forward(&mut self, out: &mut Out) {
+    /// Takes the last point, or a step of overtime.
+    fn end_or_wait(&mut self, now: Time, guests: &Guests, out: &mut Out) {
+        let (is_overtime, attendance) = (self.overtime.step_at.is_some(), self.attendance(guests));
+        let has_more = !(self.trays[0].waiting.is_empty() && self.trays[0].waiting_quotes.is_empty());
+        if !self.overtime.step(now, &self.schedule, self.slot, attendance, has_more) {
+            self.forward(if is_overtime { PacketBatch::OVERTIME_ENDED } else { self.forwarded as u8 }, out);
+            self.advance();
+        } else if has_more || !is_overtime {
+            self.forward(PacketBatch::OVERTIME, out);
+        }
+    }
+
+    fn attendance(&self, guests: &Guests) -> Attendance {
+        let senders = guests.accounts().map(|account| match account {
+            Account::Trader(trader) => trader.0 as usize,
+            Account::Maker(maker) => self.layout.traders as usize + usize::from(maker.0),
+        });
+        let expected = senders.filter(|&sender| self.expected.get(sender) == Some(&true));
+        expected.fold(Attendance::default(), |Attendance { missing, expected }, sender| Attendance {
+            missing: missing + usize::from(!self.trays[0].seen[sender]),
+            expected: expected + 1,
+        })
+    }
+
+    fn forward(&mut self, point: u8, out: &mut Out) {
         let Tray { waiting, waiting_quotes, .. } = &mut self.trays[0];
         for node in NodeId::all() {
             let packets = waiting.iter().map(|packet| (packet.trader, packet.words, packet.tags[node.index()]));
             let quotes =
                 waiting_quotes.iter().map(|packet| (packet.maker, packet.words.clone(), packet.tags[node.index()]));
-            let batch = PacketBatch {
-                slot: self.slot,
-                point: self.forwarded as u8,
-                packets: packets.collect(),
-                quotes: quotes.collect(),
-            };
+            let batch = PacketBatch { slot: self.slot, point, packets: packets.collect(), quotes: quotes.collect() };
             out.push(Action::Send(vec![Peer::Node(node)], Message::Packets(batch)));
         }
         out.extend(Step::PacketsSent.of(self.slot, (!waiting.is_empty()).then_some(self.schedule)));
@@ -125,6 +154,7 @@ impl Intake {
     }
 
     fn advance(&mut self) {
+        std::mem::swap(&mut self.expected, &mut self.trays[0].seen);
         self.trays[0].seen.fill(false);
         self.trays[0].waiting.clear();
         self.trays[0].waiting_quotes.clear();

@@ -4,7 +4,7 @@
 //! the ledger has every packet, outcome and nonce.
 //!
 //! - `guests`, `mandates`, `unchecked` and `serving` deal with clients, `supply` says which slots they are sent, and
-//!   `intake` takes their packets to the nodes.
+//!   `intake` takes their packets to the nodes, with `overtime` for late ones.
 //! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out,
 //!   and `writes` and `rounds` say when.
 //! - `proofs` and `passing` pass on proofs, transactions and blocks.
@@ -16,6 +16,7 @@ mod gathering;
 mod guests;
 mod intake;
 mod mandates;
+mod overtime;
 mod passing;
 mod proofs;
 mod reading;

@@ -161,7 +161,7 @@ impl Relay {
     }
 
     fn tick(&mut self, now: Time, out: &mut Out) {
-        self.intake.iter_mut().for_each(|intake| intake.tick(now, out));
+        self.intake.iter_mut().for_each(|intake| intake.tick(now, &self.guests, out));
         if self.follower.wake_at().is_some_and(|at| at <= now) {
             for followed in self.follower.tick(now, out) {
                 self.read(now, followed, out);

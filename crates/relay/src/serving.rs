@@ -41,7 +41,7 @@ impl Relay {
         out: &mut Out,
     ) -> Result<(), Grievance> {
         // After a pause, messages may come before the tick that is due.
-        self.intake.iter_mut().for_each(|intake| intake.tick(now, out));
+        self.intake.iter_mut().for_each(|intake| intake.tick(now, &self.guests, out));
         if let (Some(intake), Some(guest), Some((slot, _))) =
             (&self.intake, self.guests.get_mut(link), packets.first().map(&sender))
         {

@@ -43,15 +43,15 @@ fn claiming(micros: i32) -> impl FnMut(Message) -> Vec<Message> {
 
 #[test]
 fn the_lead_grows_with_a_traders_distance_and_with_a_slow_clock() {
-    assert_eq!(settled_lead_ms(|_, _| {}), 95);
-    assert_eq!(settled_lead_ms(far), 245);
-    assert_eq!(settled_lead_ms(|rig, alice| rig.world.set_skew(alice, -200_000)), 295);
-    assert_eq!(settled_lead_ms(|rig, alice| rig.world.set_skew(alice, 200_000)), 90);
+    assert_eq!(settled_lead_ms(|_, _| {}), 65);
+    assert_eq!(settled_lead_ms(far), 215);
+    assert_eq!(settled_lead_ms(|rig, alice| rig.world.set_skew(alice, -200_000)), 265);
+    assert_eq!(settled_lead_ms(|rig, alice| rig.world.set_skew(alice, 200_000)), 60);
 }
 
 #[test]
 fn a_relay_that_lies_about_margins_makes_no_packet_late_and_no_lead_longer_than_half_a_slot() {
-    for (claim, lead_ms) in [(i32::MAX, 245), (i32::MIN, 500)] {
+    for (claim, lead_ms) in [(i32::MAX, 215), (i32::MIN, 500)] {
         let prepare = |rig: &mut Rig, alice| {
             far(rig, alice);
             rig.corrupt_relay(0, claiming(claim));

@@ -53,7 +53,7 @@ fn leads_shorten_to_suit_the_links_and_no_packet_is_missed() {
     let record = costs_no_slot(&far_apart(13));
     let sent = &record.steps[&(Slot(12), Step::PacketsSent)];
     let close = record.ledger.schedule().unwrap().close(Slot(12));
-    assert!(sent.iter().all(|&at| close.since(at).as_millis() == 85), "{sent:?}");
+    assert!(sent.iter().all(|&at| close.since(at).as_millis() == 50), "{sent:?}");
     let packets = |slot| record.slots[&Slot(slot)].packets.count();
     assert!(packets(1) > 0 && (1..13).all(|slot| packets(slot) == packets(1)));
 }

@@ -1,0 +1,93 @@
+//! When a slot's table stops taking packets.
+//!
+//! | it ends | if |
+//! | --- | --- |
+//! | at the relays' last point | every relay's last batch is in |
+//! | at the table's time | it has every account that the last one had, whatever a relay still has to say |
+//! | at the close | no relay that has spoken of the slot has more to send, or none has asked for more time |
+//! | a moment later | a relay has asked for that, to wait for a few packets |
+//! | at the end of [overtime](qm_protocol::Schedule::overtime_end) | a crowd of accounts is still missing at the close |
+//!
+//! So a stall that many share delays one slot, and loses no packet. A hostile relay alone can add only the moment.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qm_market::Slot;
+use qm_primitives::Time;
+use qm_protocol::{PacketBatch, PacketTable, Peer, Schedule, is_crowd};
+
+use crate::context::Context;
+
+/// What a relay's latest batch said.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    Begun,
+    Overtime,
+    Finished,
+}
+
+#[derive(Default)]
+pub(crate) struct Closing {
+    words: BTreeMap<(Slot, Peer), Word>,
+    /// The last table that the node has signed for, and its slot.
+    expected: Option<(Slot, Arc<PacketTable>)>,
+    /// How many of its accounts a slot's table lacks, and of how many, until another batch comes.
+    missing: Option<(Slot, usize, usize)>,
+    /// The slot that lacked a crowd at its close.
+    prolonged: Option<Slot>,
+}
+
+impl Closing {
+    /// The caller bounds the batch's slot.
+    pub fn on_batch(&mut self, from: Peer, batch: &PacketBatch) {
+        let word = match (batch.is_last(), batch.is_in_overtime()) {
+            (true, _) => Word::Finished,
+            (_, true) => Word::Overtime,
+            _ => Word::Begun,
+        };
+        self.words.insert((batch.slot, from), word);
+        // Others are from before an outage, or from while the clock was ahead.
+        self.words.retain(|(slot, _), _| slot.0.abs_diff(batch.slot.0) <= 3);
+        self.missing = None;
+    }
+
+    pub fn on_signed(&mut self, slot: Slot, table: &Arc<PacketTable>) {
+        self.expected = Some((slot, table.clone()));
+    }
+
+    /// When the table ends, unless more comes.
+    pub fn end(&mut self, cx: &Context, schedule: &Schedule, slot: Slot, table: Option<&PacketTable>) -> Time {
+        let words = Vec::from_iter(cx.relays().map(|relay| self.words.get(&(slot, relay)).copied()));
+        let (close, table_time) = (schedule.close(slot), schedule.table_time(slot));
+        if words.iter().all(|&word| word == Some(Word::Finished)) {
+            return schedule.last_forward_time(slot);
+        }
+        let missing = (table_time <= cx.now).then(|| self.missing(slot, table)).flatten();
+        if missing.is_some_and(|(missing, of)| missing == 0 && of > 0) {
+            return table_time;
+        }
+        if words.iter().flatten().all(|&word| word == Word::Finished) {
+            return close;
+        }
+        if close <= cx.now && missing.is_some_and(|(missing, of)| is_crowd(missing, of)) {
+            self.prolonged = Some(slot);
+        }
+        match self.prolonged {
+            Some(prolonged) if prolonged == slot => schedule.overtime_end(slot),
+            _ if words.contains(&Some(Word::Overtime)) => close + schedule.moment(),
+            _ => close,
+        }
+    }
+
+    fn missing(&mut self, slot: Slot, table: Option<&PacketTable>) -> Option<(usize, usize)> {
+        let (_, expected) = self.expected.as_ref().filter(|(signed, _)| signed.next() == slot)?;
+        if self.missing.is_none_or(|(counted, ..)| counted != slot) {
+            let has = |account| table.is_some_and(|table| table.has(account));
+            let count = |(missing, of), (account, _)| (missing + usize::from(!has(account)), of + 1);
+            let (missing, of) = expected.ends().fold((0, 0), count);
+            self.missing = Some((slot, missing, of));
+        }
+        self.missing.map(|(_, missing, of)| (missing, of))
+    }
+}

@@ -1,0 +1,71 @@
+//! Packets that are late for a relay's last point, and how long the slot waits for them.
+
+use std::ops::Range;
+
+use qm_market::Slot;
+use qm_protocol::Step;
+use qm_sim::world::Weather;
+use qm_sim::{Harm, Plan, Record, Role};
+
+use crate::{KILL, costs_no_slot, keeps_its_promises};
+
+/// Leads have been learnt by then.
+const STRUCK: u64 = 12;
+const CLIENTS: [Role; 4] = [Role::Traders(0), Role::Traders(1), Role::Traders(2), Role::Makers];
+
+/// Hops take 10 ms, and these are paused for so many milliseconds from the struck slot's close.
+fn pausing(roles: &[Role], ms: Range<i64>) -> Plan {
+    let at = |ms| (1000 * STRUCK).saturating_add_signed(ms);
+    let weather = Weather { delay_us: 10_000, jitter_us: 1, ..Weather::FAIR };
+    Plan { weather, ..Plan::calm(1, STRUCK + 3) }.with(at(ms.start)..at(ms.end), roles.iter().copied(), Harm::Pause)
+}
+
+fn packets(record: &Record, slot: u64) -> usize {
+    record.slots[&Slot(slot)].packets.count()
+}
+
+/// From a slot's close until the last node signed for it.
+fn signed_ms(record: &Record, slot: u64) -> i64 {
+    let close = record.ledger.schedule().unwrap().close(Slot(slot));
+    (record.steps[&(Slot(slot), Step::ReceiptSent)].iter().max().unwrap().0 as i64 - close.0 as i64) / 1000
+}
+
+#[test]
+fn a_stall_of_many_clients_or_of_both_relays_delays_one_slot_loses_no_packet_and_lengthens_no_lead() {
+    for roles in [&CLIENTS[..], &[Role::Relay(0), Role::Relay(1)]] {
+        let record = costs_no_slot(&pausing(roles, -150..150));
+        assert!((STRUCK..STRUCK + 3).all(|slot| packets(&record, slot) == packets(&record, STRUCK - 1)));
+        let signed = [STRUCK - 1, STRUCK, STRUCK + 2].map(|slot| signed_ms(&record, slot));
+        assert!(signed[0] < -30 && (160..=190).contains(&signed[1]) && signed[2] == signed[0], "{signed:?}");
+        let close = record.ledger.schedule().unwrap().close(Slot(STRUCK + 2));
+        assert!(
+            record.steps[&(Slot(STRUCK + 2), Step::PacketsSent)].iter().all(|&at| close.since(at).as_millis() == 50)
+        );
+    }
+}
+
+#[test]
+fn a_few_traders_are_waited_for_but_cannot_hold_a_slot_past_its_close() {
+    for (until_ms, lost) in [(-35, 0), (150, 3)] {
+        let record = costs_no_slot(&pausing(&CLIENTS[..1], -150..until_ms));
+        assert_eq!(packets(&record, STRUCK) + lost, packets(&record, STRUCK - 1));
+        assert!(signed_ms(&record, STRUCK) < 0);
+    }
+}
+
+#[test]
+fn a_crowd_that_does_not_come_is_waited_for_once_and_for_a_quarter_of_a_second() {
+    let record = keeps_its_promises(&pausing(&CLIENTS, -150..1500));
+    let signed = [STRUCK, STRUCK + 1].map(|slot| signed_ms(&record, slot));
+    assert!((220..=250).contains(&signed[0]) && signed[1] < -30, "{signed:?}");
+}
+
+#[test]
+fn a_relay_that_stalls_or_dies_holds_no_slot_until_its_close() {
+    let killed = pausing(&[], 0..0).with(1000 * STRUCK - 150..1000 * (STRUCK + 2), [Role::Relay(1)], KILL);
+    for plan in [pausing(&[Role::Relay(1)], -150..150), killed] {
+        let record = costs_no_slot(&plan);
+        assert!((STRUCK..STRUCK + 2).all(|slot| packets(&record, slot) == packets(&record, STRUCK - 1)));
+        assert!((STRUCK..STRUCK + 2).all(|slot| signed_ms(&record, slot) <= -30));
+    }
+}
