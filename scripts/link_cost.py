@@ -154,6 +154,7 @@ def main() -> None:
     parser.add_argument("program", type=Path)
     parser.add_argument("--dir", type=Path, required=True, help="a new folder")
     parser.add_argument("--traders", type=int, default=3600)
+    parser.add_argument("--assets", type=int, default=32)
     parser.add_argument("--relays", type=int, default=2)
     parser.add_argument("--relay-cores", type=int, default=2)
     parser.add_argument("--slot-ms", type=int, default=1000)
@@ -164,7 +165,7 @@ def main() -> None:
     parser.add_argument("--own-only", action="store_true", help="leave out the replay on shared links")
     args = parser.parse_args()
     args.dir.mkdir(parents=True)
-    size = f"--traders {args.traders} --makers 4 --assets 2 --rate 20 --slots {args.first + args.span + 7} --seed {args.seed}"
+    size = f"--traders {args.traders} --makers 4 --assets {args.assets} --rate 20 --slots {args.first + args.span + 7} --seed {args.seed}"
     run(SCRIPTS / "workload.py", "--out", args.dir / "workload", *size.split())
     if args.kill:
         slot, slots = args.kill.split(",")
