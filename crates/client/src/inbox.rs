@@ -12,8 +12,8 @@ use qm_primitives::{Digest, NODES, NodeId, NodeSet, Paging, SMALL_CREW, Signed};
 use qm_proof::SlotCommitments;
 use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, SetBack, Subject, TraderRows, Venue, Verdict};
 
-use crate::RelayFault;
 use crate::keys::{Epochs, Wallet};
+use crate::{RelayFault, lately};
 
 /// A slot has a root for each node's packets and the seal's, for a few attempts' outcomes, and for its fingerprints.
 const MAX_ROOTS: usize = NODES + 1 + 4 + 1;
@@ -244,7 +244,7 @@ impl Inbox {
         let mut wrong = Vec::new();
         for (relay, nonces) in std::mem::take(&mut self.offered) {
             if self.nonces.is_none() {
-                self.nonces = nonces.verify(&committee.keys, Purpose::Nonce(tape)).ok();
+                self.nonces = lately::nonces(&committee.keys, Purpose::Nonce(tape), nonces);
                 wrong.extend(self.nonces.is_none().then_some(relay));
             }
         }

@@ -36,6 +36,7 @@ mod indicating;
 mod journal;
 mod keys;
 mod last_word;
+mod lately;
 mod lead;
 mod lead_in;
 mod moving;
