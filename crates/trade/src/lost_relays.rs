@@ -12,6 +12,8 @@ use qm_protocol::Venue;
 use tracing::warn;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// While a new daemon asks the validators and calls its relays side by side.
+const FIRST_LOOKS_EVERY: Duration = Duration::from_millis(100);
 /// For a daemon that has had no link since its start.
 const FIRST_WAIT_LOOKS: u32 = 5;
 /// If the relays are only down, every daemon of the venue has lost them at once, and they must not all call the validators together.
@@ -45,20 +47,40 @@ impl Patience {
 
 /// Runs for as long as the daemon does. Nothing here depends on an order.
 pub async fn seek<K: Keeper>(office: Office<K>, venue: Arc<Venue>, via: Via) -> Result<()> {
+    // New records know only the genesis file's relays, which a trustee may have retired long ago.
+    let is_new = office.call(|_, line| Ok(line.mark.next.is_none())).await.unwrap_or(false);
+    if is_new && venue.genesis.trustee.is_some() {
+        let linked = async {
+            while is_unlinked(&office).await {
+                tokio::time::sleep(FIRST_LOOKS_EVERY).await;
+            }
+        };
+        tokio::select! {
+            _ = ask_validators(&office, &venue, &via) => {}
+            () = linked => {}
+        }
+    }
     let mut patience = Patience::new();
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let is_unlinked = office.status().await.is_ok_and(|status| status.relays == 0);
-        if patience.has_run_out(!is_unlinked) {
-            let mut search = Search::of_validators(Ledger::new(venue.clone()), &via);
-            search.finish().await;
-            // A reading that was cut short does no harm, as the client takes only later relays than it has.
-            match search.end() {
-                Ok(end) => _ = office.follow_relays(end.ledger.posts().relays.clone()).await,
-                Err(error) => warn!(%error, "no relay answers, and the ledger cannot be read for new ones"),
-            }
+        if patience.has_run_out(!is_unlinked(&office).await)
+            && let Err(error) = ask_validators(&office, &venue, &via).await
+        {
+            warn!(%error, "no relay answers, and the ledger cannot be read for new ones");
         }
     }
+}
+
+async fn is_unlinked<K: Keeper>(office: &Office<K>) -> bool {
+    office.status().await.is_ok_and(|status| status.relays == 0)
+}
+
+async fn ask_validators<K: Keeper>(office: &Office<K>, venue: &Arc<Venue>, via: &Via) -> Result<()> {
+    let mut search = Search::of_validators(Ledger::new(venue.clone()), via);
+    search.finish().await;
+    // A reading that was cut short does no harm, as the client takes only later relays than it has.
+    _ = office.follow_relays(search.end()?.ledger.posts().relays.clone()).await;
+    Ok(())
 }
 
 #[cfg(test)]

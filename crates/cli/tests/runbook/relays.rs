@@ -46,4 +46,10 @@ fn every_relay_of_the_genesis_file_gives_way_to_one_that_was_added() {
     site.start_unit("node", "node1");
     site.names().iter().for_each(|name| site.until_healthy(name));
     buy_ten(&site, "alice");
+
+    // It has heard of no decree, and calls the old relays first.
+    site.stop("bob");
+    std::fs::remove_dir_all(site.path("bob/data")).unwrap();
+    site.start_daemon("trader", "bob");
+    site.until("bob to find the new relays", || site.monitor("bob", "/metrics").contains("quillmark_relays 2"));
 }
