@@ -26,8 +26,9 @@ fn packets(record: &Record, slot: u64) -> usize {
 
 /// From a slot's close until the last node signed for it.
 fn signed_ms(record: &Record, slot: u64) -> i64 {
-    let close = record.ledger.schedule().unwrap().close(Slot(slot));
-    (record.steps[&(Slot(slot), Step::ReceiptSent)].iter().max().unwrap().0 as i64 - close.0 as i64) / 1000
+    let close = record.ledger.schedule().expect("the venue has opened").close(Slot(slot));
+    (record.steps[&(Slot(slot), Step::ReceiptSent)].iter().max().expect("a node has signed").0 as i64 - close.0 as i64)
+        / 1000
 }
 
 #[test]
