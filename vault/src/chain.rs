@@ -1,0 +1,235 @@
+//! One's own chain node, over HTTP. It is trusted to say which blocks are final.
+
+use std::time::Duration;
+
+use alloy::eips::{BlockId, BlockNumberOrTag};
+use alloy::network::{EthereumWallet, NetworkTransactionBuilder, TransactionBuilder};
+use alloy::primitives::{Address, B256, Bytes, U256};
+use alloy::providers::{DynProvider, Provider, ProviderBuilder};
+use alloy::rpc::types::{TransactionReceipt, TransactionRequest};
+use alloy::signers::local::PrivateKeySigner;
+use alloy::sol_types::{SolCall, SolConstructor, SolInterface};
+use alloy::transports::TransportError;
+use alloy::transports::http::reqwest::{Client, Url};
+
+use crate::contract::{Terms, Token, Vault, VaultErrors};
+use crate::{Block, Council, FinalArrivals, IntakeError, LedgerView, Reading, VaultId, VaultView};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(20);
+const MINED_WITHIN: Duration = Duration::from_secs(180);
+const POLL: Duration = Duration::from_millis(250);
+/// Entries in one read, which keeps it far below a node's limit on gas for a call.
+const PAGE: usize = 512;
+
+/// Why the chain did not do what was asked.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ChainError {
+    #[error("the chain node failed: {0}")]
+    Node(String),
+    #[error("the node is on chain {found}, and the vault is on chain {wanted}")]
+    OtherChain { found: u64, wanted: u64 },
+    #[error("there is no vault at {0} in that block: check the address, or wait until the vault is final")]
+    NoVault(Address),
+    #[error("the vault refuses: {0:?}")]
+    Refused(VaultErrors),
+    #[error("the call fails: {0}")]
+    Fails(String),
+    #[error("holding {0} is not listed")]
+    NotListed(u8),
+    #[error("transaction {0} was mined, and failed")]
+    Reverted(B256),
+    #[error("transaction {0} may have been sent, and may still be mined: look it up before repeating a deposit")]
+    InDoubt(B256),
+    #[error(transparent)]
+    Intake(#[from] IntakeError),
+}
+
+impl From<TransportError> for ChainError {
+    fn from(error: TransportError) -> Self {
+        let Some(answer) = error.as_error_resp() else { return Self::Node(error.to_string()) };
+        match answer.as_revert_data() {
+            Some(data) => {
+                VaultErrors::abi_decode(&data).map_or_else(|_| Self::Fails(answer.to_string()), Self::Refused)
+            }
+            None => Self::Node(answer.to_string()),
+        }
+    }
+}
+
+/// A chain node.
+#[derive(Clone)]
+pub struct Node(DynProvider);
+
+impl Node {
+    /// Asks nothing yet.
+    pub fn new(url: Url) -> Result<Self, ChainError> {
+        let client = Client::builder().no_proxy().timeout(ANSWER_WITHIN).build();
+        let client = client.map_err(|error| ChainError::Node(error.to_string()))?;
+        Ok(Self(ProviderBuilder::new().disable_recommended_fillers().connect_reqwest(client, url).erased()))
+    }
+
+    /// For any other request.
+    pub fn provider(&self) -> &DynProvider {
+        &self.0
+    }
+
+    /// Sends a transaction unless it would fail, and waits until it is in a block, which may yet be undone.
+    ///
+    /// The nonce is read anew each time, as a reorganisation would outdate a count kept here.
+    pub async fn send(
+        &self,
+        key: &PrivateKeySigner,
+        request: TransactionRequest,
+    ) -> Result<TransactionReceipt, ChainError> {
+        let request = request.with_from(key.address());
+        let gas = self.0.estimate_gas(request.clone()).await?;
+        let fees = self.0.estimate_eip1559_fees().await?;
+        let request = request
+            .with_chain_id(self.0.get_chain_id().await?)
+            .with_nonce(self.0.get_transaction_count(key.address()).pending().await?)
+            .with_gas_limit(gas + gas / 4)
+            .with_max_fee_per_gas(fees.max_fee_per_gas)
+            .with_max_priority_fee_per_gas(fees.max_priority_fee_per_gas);
+        let wallet = EthereumWallet::new(key.clone());
+        let signed = request.build(&wallet).await.map_err(|error| ChainError::Fails(error.to_string()))?;
+        let hash = *signed.tx_hash();
+        match self.0.send_tx_envelope(signed).await {
+            Err(error) if error.is_error_resp() => return Err(error.into()),
+            // With no answer, the node may have taken it all the same.
+            Ok(_) | Err(_) => {}
+        }
+        let mined = async {
+            loop {
+                match self.0.get_transaction_receipt(hash).await {
+                    Ok(Some(receipt)) => return receipt,
+                    Ok(None) | Err(_) => tokio::time::sleep(POLL).await,
+                }
+            }
+        };
+        let receipt = tokio::time::timeout(MINED_WITHIN, mined).await.map_err(|_| ChainError::InDoubt(hash))?;
+        if receipt.status() { Ok(receipt) } else { Err(ChainError::Reverted(hash)) }
+    }
+
+    /// Makes a vault.
+    pub async fn deploy(&self, key: &PrivateKeySigner, venue: B256, terms: Terms) -> Result<VaultId, ChainError> {
+        let arguments = Vault::constructorCall { firstVenue: venue, terms }.abi_encode();
+        let code = [&Vault::BYTECODE[..], &arguments].concat();
+        let chain = self.0.get_chain_id().await?;
+        let receipt = self.send(key, TransactionRequest::default().with_deploy_code(code)).await?;
+        Ok(VaultId { chain, address: receipt.contract_address.ok_or(ChainError::Reverted(receipt.transaction_hash))? })
+    }
+
+    /// Checks that the node is on this vault's chain, and that there is one.
+    pub async fn vault(&self, id: VaultId) -> Result<OnChain, ChainError> {
+        let found = self.0.get_chain_id().await?;
+        if found != id.chain {
+            return Err(ChainError::OtherChain { found, wanted: id.chain });
+        }
+        let vault = OnChain { node: self.clone(), id };
+        vault.read(Vault::venueCall, BlockId::latest()).await?;
+        Ok(vault)
+    }
+
+    async fn block(&self, number: BlockNumberOrTag) -> Result<Option<Block>, ChainError> {
+        Ok(self.0.get_block_by_number(number).await?.map(|it| Block { number: it.header.number, hash: it.header.hash }))
+    }
+}
+
+/// A vault, through a node.
+#[derive(Clone)]
+pub struct OnChain {
+    node: Node,
+    id: VaultId,
+}
+
+fn request(to: Address, data: impl Into<Bytes>) -> TransactionRequest {
+    TransactionRequest::default().with_to(to).with_input(data.into())
+}
+
+impl OnChain {
+    /// Which it is.
+    pub fn id(&self) -> VaultId {
+        self.id
+    }
+
+    /// Asks the contract, as it was in a block.
+    pub async fn read<C: SolCall>(&self, call: C, at: BlockId) -> Result<C::Return, ChainError> {
+        let answer = self.node.0.call(request(self.id.address, call.abi_encode())).block(at).await?;
+        C::abi_decode_returns(&answer).map_err(|_| ChainError::NoVault(self.id.address))
+    }
+
+    /// [Sends](Node::send) a call to it.
+    pub async fn bring(
+        &self,
+        key: &PrivateKeySigner,
+        call: impl Into<Bytes>,
+    ) -> Result<TransactionReceipt, ChainError> {
+        self.node.send(key, request(self.id.address, call)).await
+    }
+
+    /// Lets it take exactly this much of a holding from the key's address.
+    pub async fn allow(&self, key: &PrivateKeySigner, holding: u8, amount: u64) -> Result<(), ChainError> {
+        let listings = self.read(Vault::listingsCall, BlockId::latest()).await?;
+        let listing = listings.get(usize::from(holding)).ok_or(ChainError::NotListed(holding))?;
+        let (spender, value) = (self.id.address, U256::from(amount) * U256::from(listing.unit));
+        let allowance = request(listing.token, Token::allowanceCall { owner: key.address(), spender }.abi_encode());
+        // Some tokens change an allowance only to or from zero.
+        let is_zero = self.node.0.call(allowance).await?.iter().all(|&byte| byte == 0);
+        for value in (!is_zero).then_some(U256::ZERO).into_iter().chain([value]) {
+            self.node.send(key, request(listing.token, Token::approveCall { spender, value }.abi_encode())).await?;
+        }
+        Ok(())
+    }
+
+    /// Whose signatures it would take now.
+    pub async fn council(&self) -> Result<Council, ChainError> {
+        let at = BlockId::latest();
+        Ok(Council {
+            signers: self.read(Vault::signersCall, at).await?,
+            custodian: self.read(Vault::custodianCall, at).await?,
+        })
+    }
+
+    /// Brings `known` up to the last final block, and gives that.
+    pub async fn follow(&self, known: &mut FinalArrivals) -> Result<Block, ChainError> {
+        let finalized = self.node.block(BlockNumberOrTag::Finalized).await?;
+        let finalized = finalized.ok_or_else(|| ChainError::Node("it has no final block yet".into()))?;
+        let mut reading = Reading { finalized, hash_at_tip: None, arrived: 0, last: Vec::new() };
+        if let Some(tip) = known.tip() {
+            if finalized.number < tip.number {
+                return Err(IntakeError::NodeIsBehind(tip.number).into());
+            }
+            reading.hash_at_tip = self.node.block(tip.number.into()).await?.map(|it| it.hash);
+        }
+        let at = finalized.hash.into();
+        reading.arrived = self.read(Vault::arrivedCall, at).await?;
+        for first in (known.arrivals().len() as u64..reading.arrived).step_by(PAGE) {
+            reading.last.extend(self.read(Vault::arrivalsCall { first, most: PAGE as u64 }, at).await?);
+        }
+        known.advance(reading)?;
+        Ok(finalized)
+    }
+
+    /// What a signer with this ledger needs, all from the last final block.
+    pub async fn view(&self, known: &mut FinalArrivals, ledger: &LedgerView) -> Result<VaultView, ChainError> {
+        let at = self.follow(known).await?.hash.into();
+        let mut view = VaultView {
+            venue: self.read(Vault::venueCall, at).await?,
+            is_closed: self.read(Vault::isClosedCall, at).await?,
+            final_list: Some(self.read(Vault::finalListCall, at).await?).filter(|root| !root.is_zero()),
+            arrivals: known.arrivals().to_vec(),
+            ..VaultView::default()
+        };
+        for (holding, _) in (0..=u8::MAX).zip(self.read(Vault::listingsCall, at).await?) {
+            view.held.push(self.read(Vault::heldCall { holding }, at).await?.saturating_to());
+        }
+        for ids in ledger.ids().chunks(PAGE) {
+            view.sent.extend(ids.iter().copied().zip(self.read(Vault::sentCall { ids: ids.to_vec() }, at).await?));
+        }
+        for (arrival, _) in (0..).zip(known.arrivals()).filter(|(_, it)| it.isBond) {
+            view.bonds.insert(arrival, self.read(Vault::bondLeftCall { arrival }, at).await?);
+        }
+        Ok(view)
+    }
+}

@@ -1,0 +1,28 @@
+//! Real tokens for a venue: the side of the vault that is not on the chain.
+//!
+//! Only [`chain`] has a socket, and nothing here has a clock or a file.
+//!
+//! - In: [`FinalArrivals`] follows the chain's final blocks, and a [`Tally`] takes each arrival once, in order.
+//! - Out: [`decide`] says what a signer may sign, from its own [`LedgerView`] and [`VaultView`]. [`gather`] turns enough
+//!   signatures into calls, which anybody may bring.
+//!
+//! A signer stores nothing. The contract remembers what was paid and which venue it serves, so a signer that is killed,
+//! or comes back with an empty disk, only signs the same statements again.
+
+pub mod chain;
+pub mod contract;
+mod final_list;
+mod gathering;
+mod intake;
+mod signer;
+mod statement;
+mod tally;
+mod views;
+
+pub use final_list::{Claim, FinalList};
+pub use gathering::{Council, Gathered, gather};
+pub use intake::{Block, FinalArrivals, IntakeError, Reading};
+pub use signer::{Decision, Hold, decide, final_list};
+pub use statement::{Signed, Statement, VaultId};
+pub use tally::{Tally, Unheard};
+pub use views::{Bond, FinalBalance, LedgerView, Taken, VaultView, WindingUp, Withdrawal, refund_id};
