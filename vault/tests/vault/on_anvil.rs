@@ -1,0 +1,305 @@
+//! The program against a trial chain on loopback. The ledger is played by the test.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Output, Stdio};
+
+use alloy::network::TransactionBuilder;
+use alloy::primitives::{Address, B256, U256};
+use alloy::providers::Provider;
+use alloy::rpc::types::TransactionRequest;
+use alloy::sol_types::SolCall;
+use qm_vault::chain::{ChainError, Node};
+use qm_vault::contract::{Token, Vault};
+use qm_vault::{Bond, FinalArrivals, FinalBalance, IntakeError, LedgerView, Tally, VaultId, WindingUp, Withdrawal};
+use serde::Serialize;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::bench::{CUSTODIAN, FUND, SUCCESSOR, TrialToken, UNITS, USERS, VENUE, id, key, pay, terms};
+
+const CUSTOMER: u8 = 5;
+const CARRIER: u8 = 6;
+const ACCOUNT: B256 = B256::repeat_byte(0xac);
+
+/// Ends with the test.
+struct Anvil(Child);
+
+impl Drop for Anvil {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+struct Trial {
+    anvil: Anvil,
+    url: String,
+    node: Node,
+    folder: TempDir,
+    cash: Address,
+    vault: VaultId,
+}
+
+impl Trial {
+    /// A block is final once four more are on it. The customer has 10,000 of cash.
+    async fn start() -> Self {
+        let platform = match (std::env::consts::OS, std::env::consts::ARCH) {
+            ("macos", "aarch64") => "darwin-arm64",
+            ("macos", _) => "darwin-amd64",
+            (_, "aarch64") => "linux-arm64",
+            _ => "linux-amd64",
+        };
+        let mut command =
+            Command::new(format!("{}/node_modules/@foundry-rs/anvil-{platform}/bin/anvil", env!("CARGO_MANIFEST_DIR")));
+        command.args(["--host", "127.0.0.1", "--port", "0", "--slots-in-an-epoch", "2"]).stdout(Stdio::piped());
+        let mut anvil = Anvil(command.spawn().unwrap());
+        let mut lines = BufReader::new(anvil.0.stdout.take().unwrap()).lines().map_while(Result::ok);
+        let url = lines.find_map(|line| Some(format!("http://{}", line.strip_prefix("Listening on ")?))).unwrap();
+        std::thread::spawn(move || lines.for_each(drop));
+
+        let (node, folder) = (Node::new(url.parse().unwrap()).unwrap(), TempDir::new().unwrap());
+        let vault = VaultId { chain: 0, address: Address::ZERO };
+        let mut trial = Self { anvil, url, node, folder, cash: Address::ZERO, vault };
+        for member in 0..=CARRIER {
+            std::fs::write(trial.folder.path().join(format!("{member}.key")), key(member).to_bytes().to_string())
+                .unwrap();
+            trial.ask("anvil_setBalance", json!([key(member).address(), U256::from(u64::MAX)])).await;
+        }
+        let mut tokens = [Address::ZERO; 2];
+        for token in &mut tokens {
+            let create = TransactionRequest::default().with_deploy_code(TrialToken::BYTECODE.clone());
+            *token = trial.node.send(&key(CARRIER), create).await.unwrap().contract_address.unwrap();
+        }
+        trial.cash = tokens[0];
+        let mint = TrialToken::mintCall { to: key(CUSTOMER).address(), value: U256::from(10_000 * UNITS[0]) };
+        trial.node.send(&key(CARRIER), trial.to_cash(mint)).await.unwrap();
+        trial.write("terms.json", &[terms(tokens)]);
+        let printed = trial.run(CARRIER, &["deploy", &VENUE.to_string(), "terms.json"]);
+        trial.write("vault.json", &printed);
+        trial.vault = serde_json::from_value(printed[0].clone()).unwrap();
+        trial.finalize().await;
+        trial
+    }
+
+    async fn ask(&self, method: &'static str, parameters: Value) {
+        let _: Value = self.node.provider().raw_request(method.into(), parameters).await.unwrap();
+    }
+
+    async fn finalize(&self) {
+        self.ask("anvil_mine", json!([4])).await;
+    }
+
+    /// Puts empty blocks in the place of the last few.
+    async fn reorganise(&self, depth: u64) {
+        self.ask("anvil_reorg", json!([depth, []])).await;
+    }
+
+    fn to_cash(&self, call: impl SolCall) -> TransactionRequest {
+        TransactionRequest::default().with_to(self.cash).with_input(call.abi_encode())
+    }
+
+    async fn balance(&self, owner: Address) -> u64 {
+        let raw = self.node.provider().call(self.to_cash(Token::balanceOfCall { owner })).await.unwrap();
+        (U256::from_be_slice(&raw) / U256::from(UNITS[0])).to()
+    }
+
+    fn write(&self, name: &str, values: &[impl Serialize]) {
+        let lines: String = values.iter().map(|it| serde_json::to_string(it).unwrap() + "\n").collect();
+        std::fs::write(self.folder.path().join(name), lines).unwrap();
+    }
+
+    fn output(&self, member: u8, arguments: &[&str]) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_quillmark-vault"));
+        command.args(["--node", &self.url, "--key", &format!("{member}.key")]).args(arguments);
+        command.current_dir(&self.folder).output().unwrap()
+    }
+
+    fn run(&self, member: u8, arguments: &[&str]) -> Vec<Value> {
+        let output = self.output(member, arguments);
+        assert!(output.status.success(), "{arguments:?}: {output:?}");
+        serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
+    }
+
+    fn fails(&self, member: u8, arguments: &[&str], with: &str) {
+        let output = self.output(member, arguments);
+        assert!(
+            output.status.code() == Some(1) && String::from_utf8_lossy(&output.stderr).contains(with),
+            "{output:?}"
+        );
+    }
+
+    /// Two witnesses report, and the ledger takes what they agree on.
+    fn witness(&self, ledger: &mut LedgerView) {
+        let mut tally = Tally::new(4, ledger.arrivals.len() as u64);
+        for witness in [0, 1] {
+            for line in self.run(witness, &["arrivals", &tally.next().to_string()]) {
+                let arrival = serde_json::from_value(line["arrival"].clone()).unwrap();
+                tally.witness(witness, line["number"].as_u64().unwrap(), arrival).unwrap();
+            }
+        }
+        while let Some(taken) = tally.take(|it| it.isBond || it.beneficiary == ACCOUNT) {
+            if taken.arrival.isBond {
+                ledger.bonds.insert(tally.next() - 1, Bond { left: taken.arrival.amount, is_released: false });
+            } else if taken.is_accepted {
+                ledger.totals[0] += taken.arrival.amount;
+            }
+            ledger.arrivals.push(taken);
+        }
+    }
+
+    /// These members sign, each in a new process that remembers nothing. Gives what became of each statement.
+    fn round(&self, ledger: &LedgerView, members: &[u8]) -> Vec<String> {
+        self.write("ledger.json", &[ledger]);
+        let signed = Vec::from_iter(members.iter().flat_map(|&it| self.run(it, &["sign", "ledger.json"])));
+        self.write("signed.jsonl", &signed);
+        self.states(&["carry", "signed.jsonl"])
+    }
+
+    fn states(&self, arguments: &[&str]) -> Vec<String> {
+        self.run(CARRIER, arguments).iter().map(|it| it["state"].as_str().unwrap().to_owned()).collect()
+    }
+}
+
+#[tokio::test]
+async fn tokens_come_out_exact_through_reorganisations_a_succession_and_a_winding_up() {
+    let (trial, account, all) = (Trial::start().await, ACCOUNT.to_string(), [1, 2, 3, CUSTODIAN]);
+    let mut ledger =
+        LedgerView { venue: VENUE, totals: vec![0, 0], payees: [(ACCOUNT, USERS[0])].into(), ..LedgerView::default() };
+
+    // A deposit is undone before it is final, and another takes its number.
+    trial.run(CUSTOMER, &["deposit", &account, "0", "7777"]);
+    trial.witness(&mut ledger);
+    assert_eq!(ledger.arrivals, []);
+    trial.reorganise(1).await;
+    trial.run(CUSTOMER, &["deposit", &account, "0", "900"]);
+    trial.run(CUSTOMER, &["deposit", &id(9).to_string(), "0", "40"]);
+    trial.run(CUSTOMER, &["bond", &id(8).to_string(), "500"]);
+    trial.finalize().await;
+    (0..2).for_each(|_| trial.witness(&mut ledger));
+    assert_eq!((ledger.arrivals.len(), ledger.totals[0]), (3, 900));
+    assert_eq!(trial.round(&ledger, &all), ["brought"]);
+    assert_eq!(trial.balance(key(CUSTOMER).address()).await, 10_000 - 900 - 500);
+    trial.finalize().await;
+
+    // A withdrawal waits for the audit, and for enough members. Its payment is undone, and brought again.
+    ledger.withdrawals.push(Withdrawal { id: id(1), account: ACCOUNT, holding: 0, amount: 100, debited: Some(10) });
+    ledger.totals[0] -= 100;
+    assert!(trial.round(&ledger, &all).is_empty());
+    ledger.vouched_before = 11;
+    assert_eq!(trial.round(&ledger, &[0, 1, CUSTODIAN]), ["lacks signatures"]);
+    assert_eq!(trial.round(&ledger, &[0, 1, 2, 3]), ["lacks signatures"]);
+    assert_eq!(trial.round(&ledger, &all), ["brought"]);
+    trial.reorganise(1).await;
+    assert_eq!(trial.balance(USERS[0]).await, 0);
+    assert_eq!(trial.round(&ledger, &[0, 2, 3, CUSTODIAN]), ["brought"]);
+    assert_eq!(trial.round(&ledger, &all), ["done before"]);
+    assert_eq!(trial.balance(USERS[0]).await, 100);
+    trial.finalize().await;
+
+    // The successor inherits that withdrawal, and fines an operator.
+    (ledger.venue, ledger.predecessors, ledger.first_slot) = (SUCCESSOR, vec![VENUE], 11);
+    ledger.bonds.insert(2, Bond { left: 300, is_released: false });
+    assert_eq!(trial.round(&ledger, &all), ["brought"]);
+    trial.finalize().await;
+    assert_eq!(trial.round(&ledger, &[0, 1, 2]), ["brought"]);
+    assert_eq!(trial.states(&["carry", "signed.jsonl"]), ["done before"]);
+    trial.finalize().await;
+
+    let balances = vec![FinalBalance { account: ACCOUNT, holding: 0, amount: 800 }];
+    ledger.winding_up = Some(WindingUp { end_slot: 11, balances });
+    ledger.bonds.insert(2, Bond { left: 300, is_released: true });
+    for statements in [2, 1, 0] {
+        assert_eq!(trial.round(&ledger, &all), vec!["brought"; statements]);
+        trial.finalize().await;
+    }
+    trial.write("claims.jsonl", &trial.run(0, &["claims", "ledger.json"]));
+    assert_eq!(trial.states(&["claim", "claims.jsonl"]).iter().filter(|it| *it == "brought").count(), 1);
+    assert_eq!(trial.states(&["claim", "claims.jsonl"]), ["done before"; 3]);
+    for (who, balance) in [(trial.vault.address, 0), (USERS[0], 900), (FUND, 200), (key(CUSTOMER).address(), 8_900)] {
+        assert_eq!(trial.balance(who).await, balance);
+    }
+}
+
+#[tokio::test]
+async fn a_reorganisation_of_final_blocks_stops_the_follower() {
+    let trial = Trial::start().await;
+    trial.run(CUSTOMER, &["deposit", &ACCOUNT.to_string(), "0", "900"]);
+    trial.finalize().await;
+    let (vault, mut known) = (trial.node.vault(trial.vault).await.unwrap(), FinalArrivals::default());
+    vault.follow(&mut known).await.unwrap();
+    assert_eq!(known.arrivals().len(), 1);
+    trial.reorganise(5).await;
+    assert!(matches!(vault.follow(&mut known).await, Err(ChainError::Intake(IntakeError::FinalityBroken(_)))));
+}
+
+#[tokio::test]
+async fn members_pause_resume_and_change_the_terms() {
+    let trial = Trial::start().await;
+    let endorse = |statement: Value| {
+        trial.write("statement.json", &[statement]);
+        let signed = [0, 1, 2, CUSTODIAN].map(|it| trial.run(it, &["endorse", "statement.json"]).remove(0));
+        trial.write("signed.jsonl", &signed);
+        assert_eq!(trial.states(&["carry", "missing.jsonl", "signed.jsonl"]), ["brought"]);
+    };
+    trial.run(3, &["pause"]);
+    trial.fails(CUSTOMER, &["deposit", &ACCOUNT.to_string(), "0", "1"], "EnforcedPause");
+    endorse(json!({ "resume": { "pause": 1, "rearm": true } }));
+
+    let mut terms: Value =
+        serde_json::from_slice(&std::fs::read(trial.folder.path().join("terms.json")).unwrap()).unwrap();
+    terms["custodian"] = json!(key(CUSTOMER).address());
+    trial.write("terms.json", &[&terms]);
+    endorse(json!({ "announce": { "nonce": 0, "terms": terms, "with_custodian": false } }));
+    trial.run(CUSTODIAN, &["veto"]);
+    endorse(json!({ "announce": { "nonce": 1, "terms": terms, "with_custodian": true } }));
+    trial.fails(CARRIER, &["enact", "terms.json"], "NotDue");
+    trial.ask("evm_increaseTime", json!([7 * 86_400])).await;
+    trial.finalize().await;
+    trial.run(CARRIER, &["enact", "terms.json"]);
+    trial.run(CUSTOMER, &["pay-in", "0", "5"]);
+    assert_eq!(trial.balance(trial.vault.address).await, 5);
+}
+
+#[tokio::test]
+async fn bad_input_and_a_dead_node_give_errors() {
+    let (mut trial, account) = (Trial::start().await, ACCOUNT.to_string());
+    trial.fails(CUSTOMER, &["deposit", &account, "7", "1"], "holding 7 is not listed");
+    trial.fails(CUSTOMER, &["deposit", &account, "0", "10001"], "the call fails");
+    trial.fails(9, &["pause"], "9.key");
+    trial.write("statement.json", &[pay(1, 1)]);
+    trial.fails(0, &["endorse", "statement.json"], "only from an audit");
+    trial.fails(0, &["sign", "statement.json"], "statement.json");
+    for (vault, error) in [
+        (VaultId { chain: 1, ..trial.vault }, "the vault is on chain 1"),
+        (VaultId { address: FUND, ..trial.vault }, "there is no vault at"),
+    ] {
+        trial.write("vault.json", &[vault]);
+        trial.fails(CUSTOMER, &["deposit", &account, "0", "1"], error);
+    }
+    assert_eq!(trial.balance(key(CUSTOMER).address()).await, 10_000);
+    trial.write("vault.json", &[trial.vault]);
+    trial.anvil.0.kill().and_then(|()| trial.anvil.0.wait()).unwrap();
+    trial.fails(0, &["arrivals"], "the chain node failed");
+}
+
+#[tokio::test]
+async fn arrivals_past_one_page_are_read_whole_and_in_order() {
+    let trial = Trial::start().await;
+    let (vault, customer) = (trial.node.vault(trial.vault).await.unwrap(), key(CUSTOMER));
+    vault.allow(&customer, 0, 10_000).await.unwrap();
+    let (accounts, mut known) =
+        (Vec::from_iter((0..520).map(|it| B256::from(U256::from(it)))), FinalArrivals::default());
+    trial.ask("anvil_impersonateAccount", json!([customer.address()])).await;
+    for some in [&accounts[..3], &accounts[3..]] {
+        for &account in some {
+            let input = alloy::hex::encode_prefixed(Vault::depositCall { account, holding: 0, amount: 1 }.abi_encode());
+            let deposit =
+                json!({ "from": customer.address(), "to": trial.vault.address, "input": input, "gas": "0x40000" });
+            trial.ask("eth_sendTransaction", json!([deposit])).await;
+        }
+        // Anvil mines after it answers, so this waits behind them all.
+        vault.allow(&customer, 0, 9_000).await.unwrap();
+        trial.finalize().await;
+        vault.follow(&mut known).await.unwrap();
+    }
+    assert_eq!(Vec::from_iter(known.arrivals().iter().map(|it| it.beneficiary)), accounts);
+}

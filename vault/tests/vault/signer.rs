@@ -1,0 +1,190 @@
+//! What a signer signs, against the real contract and a ledger written out by hand.
+
+use qm_vault::Statement::{Close, Pay, Refund, Release, Settle, Slash, Succeed};
+use qm_vault::contract::{Payment, Vault};
+use qm_vault::{Bond, Decision, FinalBalance, Hold, LedgerView, Taken, WindingUp, Withdrawal, decide, final_list};
+
+use crate::bench::*;
+
+/// The first user's deposit of 900 is credited, and 100 of it is debited in slot 10, to be paid to the second user.
+/// The third user's bond of 500 is accepted.
+fn venue() -> (Bench, LedgerView) {
+    let mut bench = Bench::holding(900);
+    bench.bond(USERS[2], 500).unwrap();
+    let arrivals = bench.view(&LedgerView::default()).arrivals;
+    let account = USERS[0].into_word();
+    let ledger = LedgerView {
+        venue: VENUE,
+        vouched_before: 11,
+        totals: vec![800, 0],
+        arrivals: arrivals.into_iter().map(|arrival| Taken { arrival, is_accepted: true }).collect(),
+        payees: [(account, USERS[1])].into(),
+        withdrawals: vec![Withdrawal { id: id(1), account, holding: 0, amount: 100, debited: Some(10) }],
+        bonds: [(1, Bond { left: 500, is_released: false })].into(),
+        ..LedgerView::default()
+    };
+    (bench, ledger)
+}
+
+fn wind_up(ledger: &mut LedgerView) {
+    let balance = FinalBalance { account: USERS[0].into_word(), holding: 0, amount: ledger.totals[0] };
+    ledger.winding_up = Some(WindingUp { end_slot: 11, balances: vec![balance] });
+}
+
+fn held(hold: Hold) -> Decision {
+    Decision { statements: Vec::new(), holds: vec![hold] }
+}
+
+impl Bench {
+    fn decide(&mut self, ledger: &LedgerView) -> Decision {
+        decide(ledger, &self.view(ledger))
+    }
+
+    /// Brings all that a signer would sign, none of which may be held or refused.
+    fn obey(&mut self, ledger: &LedgerView) -> Vec<qm_vault::Statement> {
+        let Decision { statements, holds } = self.decide(ledger);
+        assert_eq!(holds, []);
+        statements.iter().for_each(|it| self.bring(it).unwrap());
+        statements
+    }
+}
+
+#[test]
+fn a_withdrawal_is_signed_once_its_slot_is_audited_and_until_it_is_paid() {
+    let (mut bench, mut ledger) = venue();
+    assert_eq!(bench.decide(&LedgerView { vouched_before: 10, ..ledger.clone() }), held(Hold::Unaudited(10)));
+    let nowhere = LedgerView { payees: [].into(), ..ledger.clone() };
+    assert_eq!(bench.decide(&nowhere), held(Hold::NoPayee(USERS[0].into_word())));
+    ledger.withdrawals.push(Withdrawal { id: id(2), debited: None, ..ledger.withdrawals[0] });
+    assert_eq!(bench.obey(&ledger), [pay(1, 100)]);
+    assert_eq!(bench.obey(&ledger), []);
+    ledger.withdrawals.clear();
+    assert_eq!(bench.obey(&ledger), []);
+}
+
+#[test]
+fn one_minted_cent_holds_every_payment() {
+    let (mut bench, mut ledger) = venue();
+    // Neither a deposit that is on its way nor the bond may cover for it.
+    bench.deposit(USERS[0], 0, 50).unwrap();
+    ledger.totals[0] += 1;
+    assert_eq!(bench.decide(&ledger), held(Hold::Shortfall { holding: 0, held: 950, owed: 951 }));
+    bench.send(key(CUSTODIAN).address(), Vault::payInCall { holding: 0, amount: 1 }).unwrap();
+    assert_eq!(bench.decide(&ledger).statements, [pay(1, 100)]);
+    ledger.totals.push(1);
+    assert_eq!(bench.decide(&ledger), held(Hold::Shortfall { holding: 2, held: 0, owed: 1 }));
+}
+
+#[test]
+fn a_ledger_that_differs_from_the_chain_gets_nothing_signed() {
+    let (mut bench, good) = venue();
+    let mut decided = |change: &dyn Fn(&mut LedgerView)| {
+        let mut ledger = good.clone();
+        change(&mut ledger);
+        bench.decide(&ledger)
+    };
+    assert_eq!(decided(&|it| it.arrivals[0].arrival.beneficiary = id(7)), held(Hold::FalseArrival(0)));
+    assert_eq!(decided(&|it| it.arrivals.push(it.arrivals[0].clone())), held(Hold::NotFinal(2)));
+    assert_eq!(decided(&|it| it.withdrawals.push(it.withdrawals[0])), held(Hold::RepeatedId(id(1))));
+    assert_eq!(decided(&|it| it.venue = SUCCESSOR), held(Hold::OtherVenue(VENUE)));
+}
+
+#[test]
+fn only_what_the_ledger_refused_goes_back() {
+    let (mut bench, mut ledger) = venue();
+    bench.obey(&ledger);
+    bench.deposit(USERS[2], 1, 30).unwrap();
+    bench.bond(USERS[2], 9).unwrap();
+    assert_eq!(bench.obey(&ledger), []);
+    let new = bench.view(&ledger).arrivals.split_off(2);
+    ledger.arrivals.extend(new.into_iter().map(|arrival| Taken { arrival, is_accepted: false }));
+    let venue = VENUE;
+    assert_eq!(bench.obey(&ledger), [Release { venue, arrival: 3, left: 9 }, Refund { venue, arrival: 2 }]);
+    assert_eq!(bench.obey(&ledger), []);
+    assert_eq!([0, 1].map(|holding| bench.balance(holding, USERS[2])), [RICH - 500, RICH]);
+}
+
+#[test]
+fn a_false_proof_pays_nothing_and_still_costs_the_bond() {
+    let (mut bench, mut ledger) = venue();
+    (ledger.vouched_before, ledger.bonds) = (10, [(1, Bond { left: 0, is_released: false })].into());
+    let slash = Slash { venue: VENUE, arrival: 1, left: 0 };
+    assert_eq!(bench.decide(&ledger), Decision { statements: vec![slash], holds: vec![Hold::Unaudited(10)] });
+}
+
+#[test]
+fn a_successor_is_followed_once_its_past_is_audited_and_its_bonds_are_there() {
+    let (mut bench, old) = venue();
+    let new = LedgerView { venue: SUCCESSOR, predecessors: vec![VENUE], first_slot: 11, ..old.clone() };
+    assert_eq!(bench.decide(&LedgerView { first_slot: 12, ..new.clone() }), held(Hold::Unaudited(11)));
+    let minted = LedgerView { totals: vec![801], ..new.clone() };
+    assert_eq!(bench.decide(&minted), held(Hold::Shortfall { holding: 0, held: 900, owed: 901 }));
+    let raised = LedgerView { bonds: [(1, Bond { left: 501, is_released: false })].into(), ..new.clone() };
+    assert_eq!(bench.decide(&raised), held(Hold::UnbackedBond(1)));
+
+    assert_eq!(bench.obey(&new), [Succeed { venue: VENUE, successor: SUCCESSOR }]);
+    assert_eq!(bench.decide(&old), held(Hold::OtherVenue(SUCCESSOR)));
+    assert_eq!(bench.decide(&LedgerView { venue: id(9), ..new.clone() }), held(Hold::OtherVenue(SUCCESSOR)));
+    assert_eq!(bench.obey(&new), [Pay { venue: SUCCESSOR, payment: payment(1, 100) }]);
+}
+
+#[test]
+fn a_debit_that_is_paid_voided_and_made_again_by_a_successor_is_paid_once() {
+    let (mut bench, old) = venue();
+    bench.obey(&old);
+    let mut new = LedgerView { venue: SUCCESSOR, predecessors: vec![VENUE], first_slot: 10, ..old };
+    (new.withdrawals[0].debited, new.totals[0]) = (None, 900);
+    assert_eq!(bench.decide(&new), held(Hold::Shortfall { holding: 0, held: 800, owed: 900 }));
+    (new.withdrawals[0].debited, new.totals[0]) = (Some(10), 800);
+    assert_eq!(bench.obey(&new), [Succeed { venue: VENUE, successor: SUCCESSOR }]);
+    assert_eq!(bench.obey(&new), []);
+    assert_eq!(bench.balance(0, USERS[1]), RICH + 100);
+}
+
+#[test]
+fn a_vault_is_not_closed_on_accounts_that_do_not_hold() {
+    let (mut bench, mut ledger) = venue();
+    wind_up(&mut ledger);
+    assert_eq!(bench.decide(&LedgerView { vouched_before: 10, ..ledger.clone() }), held(Hold::Unaudited(10)));
+    assert_eq!(bench.decide(&LedgerView { totals: vec![799], ..ledger.clone() }), held(Hold::FalseBalances(0)));
+    assert_eq!(final_list(&ledger, &bench.view(&ledger)), Err(Hold::NotOver));
+    let mut minted = LedgerView { totals: vec![801], ..ledger.clone() };
+    wind_up(&mut minted);
+    assert_eq!(bench.decide(&minted), held(Hold::Shortfall { holding: 0, held: 900, owed: 901 }));
+    ledger.withdrawals.clear();
+    assert_eq!(bench.decide(&LedgerView { vouched_before: 10, ..ledger.clone() }), held(Hold::Unaudited(10)));
+
+    bench.bring(&Close { venue: VENUE }).unwrap();
+    bench.bring(&Settle { venue: VENUE, list: id(9) }).unwrap();
+    assert_eq!(final_list(&ledger, &bench.view(&ledger)), Err(Hold::OtherList));
+}
+
+#[test]
+fn winding_up_empties_the_vault_exactly() {
+    let (mut bench, mut ledger) = venue();
+    // One debit was paid and then voided, one is paid in part, and one not at all. One deposit came too late.
+    bench.deposit(USERS[0], 0, 2 * CAP).unwrap();
+    ledger.arrivals.push(Taken { arrival: bench.view(&ledger).arrivals[2].clone(), is_accepted: true });
+    ledger.withdrawals.push(Withdrawal { id: id(2), amount: 2 * CAP, ..ledger.withdrawals[0] });
+    bench.obey(&ledger);
+    ledger.withdrawals.push(Withdrawal { id: id(3), amount: 7, ..ledger.withdrawals[0] });
+    (ledger.withdrawals[0].debited, ledger.totals[0]) = (None, 900 - 7);
+    bench.deposit(USERS[2], 1, 30).unwrap();
+    wind_up(&mut ledger);
+
+    assert_eq!(bench.obey(&ledger), [Close { venue: VENUE }]);
+    let list = final_list(&ledger, &bench.view(&ledger)).unwrap();
+    let mut amounts = Vec::from_iter(list.claims().map(|it| it.payment).map(|Payment { amount, .. }| amount));
+    amounts.sort_unstable();
+    assert_eq!(amounts, [7, 30, 793, 2 * CAP]);
+    assert_eq!(bench.obey(&ledger), [Settle { venue: VENUE, list: list.root() }]);
+    ledger.bonds = [(1, Bond { left: 450, is_released: true })].into();
+    assert_eq!(bench.obey(&ledger), [Release { venue: VENUE, arrival: 1, left: 450 }]);
+    for _ in 0..2 {
+        bench.now += DAY;
+        list.claims().for_each(|claim| drop(bench.claim(claim)));
+        assert_eq!(final_list(&ledger, &bench.view(&ledger)).as_ref(), Ok(&list));
+    }
+    assert_eq!([0, 1].map(|holding| bench.balance(holding, bench.vault.address)), [0, 0]);
+    assert_eq!(USERS.map(|it| bench.balance(0, it)), [RICH - 900 - 2 * CAP, RICH + 900 + 2 * CAP, RICH - 50]);
+}
