@@ -127,6 +127,7 @@ impl Signer {
             Transaction::SetBack
             | Transaction::Nonce(_)
             | Transaction::Audited(_)
+            | Transaction::Sighting(_)
             | Transaction::Countersignatures(_) => {}
         }
     }

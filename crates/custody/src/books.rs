@@ -21,7 +21,7 @@ use qm_ledger::{Instructed, Ledger, SettledTransfer};
 use qm_market::{Account, Direction, Slot};
 use qm_primitives::Digest;
 use qm_protocol::estate::{Estate, Payment};
-use qm_protocol::{AccountKeys, NamingKey, NewKey, PaymentTerms, VoucherId, VoucherRecord};
+use qm_protocol::{AccountKeys, Arrival, NamingKey, NewKey, PaymentTerms, VoucherId, VoucherRecord};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -456,16 +456,20 @@ impl Books {
 
     fn only_here(&self, ledger: &Ledger) -> impl Iterator<Item = &SettledTransfer> {
         let kept = BTreeSet::from_iter(on_ledger(ledger).map(|(instructed, _)| instructed.sequence));
-        self.verdicts
-            .range(..ledger.next_instruction())
-            .filter(move |(number, _)| !kept.contains(number))
-            .map(|it| it.1)
+        let arrivals = Arrival::sequence(0)..Arrival::sequence(ledger.vault().map_or(0, |book| book.taken));
+        let taken = self.verdicts.range(..ledger.next_instruction()).chain(self.verdicts.range(arrivals));
+        taken.filter(move |(number, _)| !kept.contains(number)).map(|it| it.1)
     }
 }
 
 /// Whether an instruction was given before transfers had names, and withdrawals had vouchers.
 pub fn is_unnamed(ledger: &Ledger, number: u64) -> bool {
     ledger.before_vouchers().is_some_and(|before| number < before.instructions)
+}
+
+/// Whether a withdrawal is the vault's to pay.
+pub fn is_for_vault(ledger: &Ledger, number: u64) -> bool {
+    ledger.vault().is_some_and(|book| book.first_instruction <= number)
 }
 
 /// The new keys that accounts have been given, or have notice of.

@@ -12,7 +12,7 @@ mod naming;
 mod review;
 mod winding_up;
 
-pub use books::{Acceptance, Books, BooksError, Numbers, is_unnamed, new_keys};
+pub use books::{Acceptance, Books, BooksError, Numbers, is_for_vault, is_unnamed, new_keys};
 pub use fate::{Fate, is_void};
 pub use naming::Clash;
 pub use review::{Course, Hold, Item, Review, Told};

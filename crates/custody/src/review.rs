@@ -6,7 +6,7 @@ use qm_market::{Direction, Slot};
 use qm_primitives::SigningKey;
 use qm_protocol::{PaymentTerms, Voucher, VoucherId};
 
-use crate::{Books, Fate, Numbers, is_unnamed};
+use crate::{Books, Fate, Numbers, is_for_vault, is_unnamed};
 
 /// The ledger, the books and the auditor's report, read together.
 #[derive(Debug)]
@@ -50,6 +50,8 @@ pub enum Hold {
     Uncountersigned(usize),
     /// The ledger has forgotten its voucher's record, and the books lack that.
     NoRecord,
+    /// The vault pays it, so a voucher would pay it twice.
+    ForVault,
     /// It is from before vouchers, and these books said to pay it.
     PaidEarlier,
     /// It is from before vouchers, and only the bank can show that it is unpaid.
@@ -106,6 +108,9 @@ impl<'a> Review<'a> {
     pub fn may_issue(&self, item: &Item) -> Result<(), Hold> {
         let (Fate::Done(slot), number) = (item.fate, item.instructed.sequence) else { return Err(Hold::NotDebited) };
         let record = self.books.voucher(self.ledger, number);
+        if is_for_vault(self.ledger, number) {
+            return Err(Hold::ForVault);
+        }
         if item.told == Told::Here {
             return Err(Hold::PaidEarlier);
         }

@@ -51,6 +51,9 @@ pub struct Up {
     /// Harm a process, as a row of a workload's faults.csv does: 30,lie,node3,2 makes node 3 lie in slots 30 and 31. A trial that goes on takes no new one
     #[arg(long = "fault", value_name = "SLOT,HARM,PROCESS,SLOTS", value_parser = parse_fault)]
     faults: Vec<Fault>,
+    /// For `quillmark-vault trial`: the genesis file's `vault`, as JSON
+    #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<qm_protocol::Vault>(text))]
+    vault: Option<qm_protocol::Vault>,
 }
 
 /// A running venue with a made-up market. Dropping it stops it.
@@ -187,7 +190,7 @@ impl Up {
         }
         let (staging, keyring) =
             (Staging::with_slots_of(self.slot_ms.unwrap_or_else(local_slot_ms)), Keyring::new(&rand::random()));
-        let staging = Staging { archive: Some(ARCHIVE_CARD.into()), ..staging };
+        let staging = Staging { archive: Some(ARCHIVE_CARD.into()), vault: self.vault.clone(), ..staging };
         let local = LocalVenue::play(&self.workload(), &keyring, self.size, staging, self.dir.as_deref())?;
         self.make_homes(&local.folder, &keyring).map(|()| local)
     }

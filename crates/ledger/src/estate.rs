@@ -53,6 +53,7 @@ impl Ledger {
                 lots: self.venue().genesis.lots.clone(),
                 transfers: Some(self.state.registry.names.for_estate()),
                 inherited_depth,
+                vault: self.vault().cloned(),
             },
         })
     }

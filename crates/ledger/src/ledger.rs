@@ -120,6 +120,7 @@ impl Ledger {
             Transaction::Indication(signed) => registry.check_indication(cx.venue, safety.next_seal(), signed),
             Transaction::Audited(audited) => safety.check_audited(cx, audited),
             Transaction::KeptProof(kept) => safety.check_kept(cx, kept),
+            Transaction::Sighting(sighting) => registry.check_sighting(cx.venue, sighting),
             Transaction::SetBack => valid_if(false, "only a leader sets the time back, in a block of its own"),
             Transaction::Nonce(_) => valid_if(false, "a nonce is only for validators"),
         }
@@ -208,6 +209,7 @@ impl Ledger {
             Transaction::Indication(signed) => self.state.registry.indications.record(&signed.body),
             Transaction::Audited(audited) => safety.record_audited(audited.body.before),
             Transaction::KeptProof(kept) => safety.record_kept(cx, &kept.body, out),
+            Transaction::Sighting(sighting) => self.state.registry.record_sighting(&sighting.body),
             Transaction::SetBack | Transaction::Nonce(_) => {}
         }
         self.dispatch();
@@ -242,6 +244,8 @@ impl Ledger {
 
     /// Draws the consequences of a block's transactions, and of its time.
     pub(crate) fn react(&mut self) {
+        let State { time, registry, safety, accountability, .. } = &mut self.state;
+        registry.take_arrivals(&self.venue, (*time, safety.halt().is_some()), |key| accountability.bond(key));
         if self.halt().is_none() {
             self.advance_epochs();
         }
@@ -292,7 +296,8 @@ impl Ledger {
         let latest = self.latest_epoch();
         if latest.committee.is_none()
             && latest.ceremony.is_complete
-            && (self.schedule().is_some() || self.state.safety.has_opening_stock(self.cx(), latest.epoch))
+            && (self.schedule().is_some()
+                || self.state.safety.has_opening_stock(self.cx(), latest.epoch) && self.unbonded().is_empty())
         {
             let horizon = Slot(next_seal.0 + u64::from(self.venue.genesis.terms.working_slots()));
             let (are_few, served) = (self.are_few_linked(), self.cx().served(next_seal.0..horizon.0).count());
@@ -346,8 +351,9 @@ impl Ledger {
         let (cx, safety, accountability, _) = self.parts();
         safety.prune(cx);
         accountability.prune(cx, safety);
-        let State { registry, safety, .. } = &mut self.state;
+        let State { time, registry, safety, accountability, .. } = &mut self.state;
         registry.turns.prune(safety.next_verdict());
+        registry.return_bonds(&self.venue, *time, |key| accountability.bond(key));
         registry.prune_transfers(|| safety.undoable_from());
         let in_use = self.epochs_in_use().map(|record| record.epoch).collect();
         self.state.registry.prune_epochs(&in_use, &self.state.accountability.epochs_named());

@@ -139,6 +139,16 @@ impl Ledger {
         self.state.registry.next_instruction()
     }
 
+    /// Its side of the vault, if the venue has one.
+    pub fn vault(&self) -> Option<&qm_protocol::VaultBook> {
+        self.state.registry.vault()
+    }
+
+    /// The seats whose bonds are not yet in that vault. The venue does not open while there are any.
+    pub fn unbonded(&self) -> NodeSet {
+        self.state.registry.unbonded(self.latest_epoch())
+    }
+
     /// The venue's total of a holding, queued deposits included.
     pub fn total(&self, holding: Holding) -> u64 {
         self.state.registry.total(holding)

@@ -74,6 +74,9 @@ pub struct SinceFormat3 {
     pub transfers: Option<NamedTransfers>,
     /// If its balances are [inherited](LastBalances::Inherited), what the fills that are pending in them are laid out by.
     pub inherited_depth: Option<qm_matching::Depth>,
+    /// What it has taken from its vault, and what that owes.
+    #[serde(with = "json::hex")]
+    pub vault: Option<crate::VaultBook>,
     /// As a genesis file [has them](crate::Genesis::lots).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[borsh(serialize_with = "crate::genesis::serialize_lots")]

@@ -32,6 +32,8 @@ pub struct Blueprint {
     pub pacing: Pacing,
     /// How many auditors it has.
     pub auditors: usize,
+    /// What holds its tokens, if not the custodian.
+    pub vault: Option<crate::Vault>,
     /// Where each node listens.
     pub nodes: [String; NODES],
     /// Where each validator listens.
@@ -61,6 +63,7 @@ impl Blueprint {
             terms: Terms::new(1000),
             pacing: Pacing::default(),
             auditors: 1,
+            vault: None,
             nodes: std::array::from_fn(|i| format!("node{i}:1")),
             validators: names("validator", 4),
             relays: names("relay", 2),
@@ -108,6 +111,7 @@ impl Blueprint {
             build: Build::default(),
             audits: Some(audits),
             pacing: self.pacing,
+            vault: self.vault,
         }
     }
 }

@@ -82,6 +82,10 @@ pub struct Genesis {
     #[serde(default, skip_serializing_if = "Pacing::is_full")]
     #[borsh(serialize_with = "Pacing::serialize_last")]
     pub pacing: Pacing,
+    /// The contract that holds its tokens and bonds. With none, the custodian holds them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "crate::Vault::serialize_last")]
+    pub vault: Option<crate::Vault>,
     /// By asset, how many of its coins a lot is. Any that is left off the end has a lot of one, as all had before format 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[borsh(serialize_with = "serialize_lots")]

@@ -55,6 +55,8 @@ pub enum Transaction {
     KeptProof(Signed<KeptProof>),
     /// Signed by a maker.
     Indication(Signed<crate::Indication>),
+    /// Signed by one of the vault's witnesses. A halted venue still takes it.
+    Sighting(Signed<crate::Sighting>),
 }
 
 impl Transaction {
@@ -172,11 +174,12 @@ impl Instruction {
         Self { sequence, command, memo: Memo::default() }
     }
 
-    /// A party's consent. An owner signs its withdrawal alone, which any number may carry. Operators sign the instruction,
-    /// number and all, with a blank memo.
+    /// A party's consent. An owner signs its withdrawal or its address alone, which any number may carry. Operators sign the
+    /// instruction, number and all, with a blank memo.
     pub fn consent(&self, venue: &Digest, party: &SigningKey) -> Signature {
         match &self.command {
             Command::Withdraw(withdrawal) => party.signature(venue, withdrawal),
+            Command::FixPayout(payout) => party.signature(venue, payout),
             command => party.signature(venue, &Self::new(self.sequence, command.clone())),
         }
     }
@@ -185,6 +188,7 @@ impl Instruction {
     pub fn has_consent(&self, venue: &Digest, party: &VerifyingKey, consent: &Signature) -> bool {
         match &self.command {
             Command::Withdraw(withdrawal) => party.verify(venue, withdrawal, consent).is_ok(),
+            Command::FixPayout(payout) => party.verify(venue, payout, consent).is_ok(),
             command => party.verify(venue, &Self::new(self.sequence, command.clone()), consent).is_ok(),
         }
     }
@@ -215,6 +219,8 @@ pub enum Command {
     SetFloor(u32),
     /// Acts on one asset or account.
     Measure(crate::Measure),
+    /// Says where the vault is to pay an account, once. Its owner consents.
+    FixPayout(crate::Payout),
 }
 
 impl Command {

@@ -130,6 +130,7 @@ impl Genesis {
         self.panels.check(&self.limits, self.shape.makers)?;
         self.terms.check()?;
         need(self.pacing.outage_seconds != Some(0), "pace.outage: at least a second")?;
+        self.check_vault()?;
         let audits = self.audits.as_ref().ok_or(GenesisError::Field("audits: it must say who audits the venue"))?;
         need(audits.auditors.len() <= Audits::MOST_AUDITORS, "audits.auditors: at most two")?;
         need(

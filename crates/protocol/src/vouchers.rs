@@ -22,7 +22,7 @@ const EVERY_VENUE: Digest = Digest([0; 32]);
 
 /// Names a payment for good. It is shown as 32 hex digits, which fit a bank's field for an end-to-end id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct VoucherId(Digest);
+pub struct VoucherId(pub Digest);
 
 impl fmt::Display for VoucherId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

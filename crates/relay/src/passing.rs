@@ -34,6 +34,7 @@ enum Signer {
     Custodian,
     Auditor,
     Maker(qm_market::MakerId),
+    Witness,
 }
 
 #[derive(Default)]
@@ -116,6 +117,7 @@ fn signer_of(transaction: &Transaction) -> Option<(Signer, u32)> {
         Transaction::Instruction { .. } => Some((Signer::Custodian, INSTRUCTIONS_PER_SLOT)),
         Transaction::Indication(signed) => Some((Signer::Maker(signed.body.maker), INDICATIONS_PER_SLOT)),
         Transaction::Audited(_) | Transaction::Countersignatures(_) => Some((Signer::Auditor, AUDITS_PER_SLOT)),
+        Transaction::Sighting(_) => Some((Signer::Witness, AUDITS_PER_SLOT)),
         _ => None,
     }
 }

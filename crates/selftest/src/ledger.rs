@@ -6,6 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use qm_ledger::{Attempt, Ledger};
 use qm_market::{MakerId, Slot, TraderId};
 use qm_primitives::{Digest, NodeId, SigningKey, Statement, encode};
+use qm_protocol::{Address, Arrival, Payout, Sighting, Vault};
 use qm_protocol::{
     Block, Bulletin, Epoch, FullReceipt, Genesis, KeysWanted, LedgerMessage, Mandate, Message, PacketTable, Seal,
     SlotResult, TableLayout, Transaction, Venue,
@@ -72,8 +73,17 @@ impl LedgerRun {
         answers.add("messages", &(Message::Kept(Digest::default(), [].into()), qm_protocol::Keeping::DOMAIN));
         answers.add("messages", &(Mandate::DOMAIN, KeysWanted::DOMAIN, qm_protocol::ordering::LABELS));
         answers.add("messages", &(Message::Fetch(qm_protocol::proof_digest(&[])), Message::Wanted(Digest::default())));
+        answers.add("ledger", &of_a_vault());
         sample
     }
+}
+
+/// The recorded venue has none.
+fn of_a_vault() -> impl borsh::BorshSerialize {
+    let vault = Vault { chain: 1, address: Address([2; 20]), witnesses: Vec::new() };
+    let beneficiary = vault.name_of(qm_market::Account::Trader(TraderId(3)));
+    let arrival = Arrival { payer: Address([4; 20]), holding: 0, is_bond: false, amount: 5, beneficiary };
+    (arrival.after(Digest::default()), Sighting::DOMAIN, Payout::DOMAIN)
 }
 
 /// If this is evidence, whether it holds.

@@ -16,6 +16,7 @@ use tracing::{error, info, warn};
 use super::countersigning::Countersigner;
 use super::folder::{AuditFolder, Tenancy};
 use super::running::{BoxedSource, NAP, live_source, take_step};
+use super::vault::Liaison;
 use super::vouching::{NO_KEY, Spokesman};
 
 /// An outage refuses all its slots at once. Up to this many get a line each in the log.
@@ -83,7 +84,7 @@ fn run(
     gauges: &Gauges,
 ) -> Result<()> {
     auditor.use_every_thread();
-    let mut countersigner = Countersigner::default();
+    let (mut countersigner, mut liaison) = (Countersigner::default(), Liaison::default());
     let (mut whole_at, mut retry) = (Instant::now(), FIRST_RETRY);
     loop {
         let step = take_step(&mut auditor, &mut source);
@@ -103,6 +104,11 @@ fn run(
             && let Some(signed) = countersigner.due(auditor.ledger(), auditor.report(), tenancy)?
         {
             source.submit(signed);
+        }
+        if let (Some(tenancy), Ok(Step::Worked | Step::Waiting)) = (&mut tenancy, &step)
+            && let Some(sighting) = liaison.due(auditor.ledger(), auditor.report(), tenancy)?
+        {
+            source.submit(sighting);
         }
         let lacks_key = spokesman.as_ref().is_some_and(|spokesman| spokesman.lacks_key);
         show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), lacks_key, gauges);

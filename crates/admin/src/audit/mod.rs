@@ -8,6 +8,7 @@ mod predecessor;
 mod running;
 mod summary;
 mod tip;
+pub mod vault;
 mod viewing_key;
 mod vouching;
 

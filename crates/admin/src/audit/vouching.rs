@@ -69,8 +69,12 @@ impl Spokesman {
             return Vec::new();
         }
         self.spoke = Some(Instant::now());
-        let key = self.folder.key().filter(|key| auditors.contains(&key.public()));
-        if !std::mem::replace(&mut self.lacks_key, key.is_none()) && key.is_none() {
+        let key = self.folder.key();
+        let is_witness =
+            ledger.vault().zip(key.as_ref()).is_some_and(|(it, key)| it.vault.witnesses.contains(&key.public()));
+        let key = key.filter(|key| auditors.contains(&key.public()));
+        let lacks_key = key.is_none() && !is_witness;
+        if !std::mem::replace(&mut self.lacks_key, lacks_key) && lacks_key {
             tracing::error!("{NO_KEY}");
         }
         let Some(key) = key else { return Vec::new() };

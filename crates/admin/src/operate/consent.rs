@@ -16,9 +16,10 @@ use qm_home::reader::Reader;
 use qm_ledger::{Consenters, Instructed, Ledger};
 use qm_market::{Account, Direction, MakerId, TraderId, Transfer};
 use qm_primitives::{Digest, NodeId, Signature, Time, VerifyingKey};
-use qm_protocol::{Command, Instruction, Operator, Payee, PaymentTerms, Venue, Withdrawal};
+use qm_protocol::{Address, Arrival, Command, Instruction, Operator, Payee, PaymentTerms, Payout, Venue, Withdrawal};
 use serde::{Deserialize, Serialize};
 
+use super::address::{read_address, with_checksum};
 use crate::audit::timestamp;
 
 #[derive(clap::Args)]
@@ -45,6 +46,12 @@ enum Subject {
         /// For how long the custodian may use it, such as 90s, 30m, 12h or 7d
         #[arg(long, value_name = "TIME", default_value = "1d", value_parser = read_span)]
         valid_for: Duration,
+    },
+    /// To the address at which the venue's vault pays this account, for good
+    Payout {
+        /// As your wallet shows it
+        #[arg(value_parser = read_address)]
+        address: Address,
     },
     /// To taking a seat, and posting a bond, in a new epoch
     Join(Seats),
@@ -120,9 +127,14 @@ impl GiveConsent {
                     "{account} has used number {number}, or left it far behind. Its next is {}",
                     used.next()
                 );
-                let (payee, expires) = (Payee { text: to, salt: rand::random() }, reader.ledger.time() + valid_for);
+                let (payee, expires) = (payee(&reader.ledger, account, to)?, reader.ledger.time() + valid_for);
                 let terms = owners.insert(OwnersTerms { payee, venue: venue.id, expires_us: expires.0 });
                 Command::Withdraw(terms.with(transfer, number).withdrawal)
+            }
+            Subject::Payout { address } => {
+                ensure!(venue.genesis.vault.is_some(), "the venue has no vault");
+                let account = reader.account_of(&key).context("this folder's key has no account at the venue")?;
+                Command::FixPayout(Payout { account, address })
             }
             Subject::Join(seats) => {
                 let newcomers = seats.read()?;
@@ -158,6 +170,14 @@ impl GiveConsent {
         remark!("You consent to {in_words}. Hand this to the custodian.");
         Ok(output::print(&Consent { number, owners, signature }.to_json())?)
     }
+}
+
+fn payee(ledger: &Ledger, account: Account, text: String) -> Result<Payee> {
+    let Some(book) = ledger.vault() else { return Ok(Payee { text, salt: rand::random() }) };
+    let address = *book.payouts.get(&account).context("the account has no address yet: see `consent FOLDER payout`")?;
+    let is_there = text == Payee::ON_FILE || text.parse() == Ok(address);
+    ensure!(is_there, "the vault pays this account only at {}: leave out --to", with_checksum(address));
+    Ok(address.payee())
 }
 
 /// A reference or a payee, without the spaces around it.
@@ -269,7 +289,9 @@ fn names(operators: &[(NodeId, VerifyingKey)]) -> String {
 
 /// A transfer's instruction in words.
 pub fn describe_transfer(venue: &Venue, instructed: &Instructed) -> String {
-    format!("instruction {}: {}", instructed.sequence, describe_move(venue, instructed.transfer))
+    let (kind, number) =
+        Arrival::number(instructed.sequence).map_or(("instruction", instructed.sequence), |it| ("arrival", it));
+    format!("{kind} {number}: {}", describe_move(venue, instructed.transfer))
 }
 
 fn describe_move(venue: &Venue, Transfer { account, holding, amount, direction }: Transfer) -> String {
@@ -288,6 +310,7 @@ pub fn describe(venue: &Venue, Instruction { sequence, command, .. }: &Instructi
         Command::Deposit(deposit) => describe_move(venue, deposit.transfer()),
         Command::Withdraw(withdrawal) => describe_move(venue, withdrawal.transfer()),
         Command::Measure(measure) => measure.in_words(&venue.genesis),
+        Command::FixPayout(it) => format!("pay {} at {}, for good", it.account, with_checksum(it.address)),
         Command::SetFloor(traders) => format!("set the floor to {traders} traders"),
         Command::NewEpoch(newcomers) => newcomers.iter().fold("start a new epoch".into(), |text, (seat, operator)| {
             format!("{text}, with {} as {seat}", operator.endpoint.address.escape_debug())

@@ -8,6 +8,7 @@
 mod issuing;
 mod measures;
 mod transfers;
+mod vault;
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -25,9 +26,12 @@ use qm_home::status_line::StatusLine;
 use qm_ledger::Ledger;
 use qm_market::{Account, Direction, MakerId, TraderId};
 use qm_primitives::{NodeId, Time};
-use qm_protocol::{Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Secrets, Transaction, Venue};
+use qm_protocol::{
+    Address, Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Payout, Secrets, Transaction, Venue,
+};
 use qm_record::Record;
 
+use super::address::read_address;
 use super::books::{self, Turn};
 use super::consent::{Amount, Consent, Seats, describe, gather, read_account, read_line};
 use super::post::Post;
@@ -69,6 +73,17 @@ enum Task {
     Admit {
         /// Its public.json
         keys: PathBuf,
+    },
+    /// Fix the address at which the venue's vault pays an account, for good, and print the name that deposits give
+    Payout {
+        /// Such as trader3 or maker0, or its public.json
+        account: String,
+        /// As its owner's wallet shows it
+        #[arg(value_parser = read_address)]
+        address: Address,
+        /// What the owner's `quillmark consent FOLDER payout` printed
+        #[arg(long)]
+        consent: PathBuf,
     },
     /// Credit an account
     Deposit {
@@ -192,6 +207,10 @@ impl Custodian {
         };
         match self.task {
             Task::Admit { keys } => session.admit(&keys).await,
+            Task::Payout { account, address, consent } => {
+                let payout = Payout { account: session.account(&account)?, address };
+                session.fix_payout(payout, Consent::read(&consent)?).await
+            }
             Task::Deposit { account, amount, reference, never_credited } => {
                 let transfer = amount.transfer(&session.venue, session.account(&account)?, Direction::Deposit)?;
                 session.deposit(transfer, &reference, never_credited).await
@@ -396,6 +415,10 @@ pub(super) fn handover(ledger: &Ledger) -> Result<(), String> {
     let holding = ledger.hidden_state().tape.map_or(ledger.epoch_of(ledger.next_verdict()).epoch, |(epoch, _)| epoch);
     match (&record.keys, record.first_slot().or(ledger.planned_slot(record.epoch))) {
         (None, _) => Err(format!("epoch {number} is making its keys: {} nodes have begun", ceremony.posted().len())),
+        (_, None) if !ledger.unbonded().is_empty() => {
+            let seats = Vec::from_iter(ledger.unbonded().iter().map(|seat| seat.to_string())).join(", ");
+            Err(format!("no two witnesses have seen these bonds in the vault: {seats}"))
+        }
         (_, None) if ceremony.is_complete => {
             let (made, wanted) = (
                 ledger.tapes(record.epoch).count() + ledger.reserve().count(record.epoch, false),

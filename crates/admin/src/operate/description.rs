@@ -81,6 +81,7 @@ struct Description {
     // `challenge_slots` then leaves no balances. Set it only where no money is at stake. See journal/compulsory-audits.md.
     #[serde(default)]
     no_auditor: bool,
+    vault: Option<VaultTable>,
     capacity: Capacity,
     /// Those of [`Terms`] that are not the usual ones.
     #[serde(default)]
@@ -91,6 +92,15 @@ struct Description {
     traders: Vec<Opening>,
     #[serde(default)]
     makers: Vec<Opening>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct VaultTable {
+    chain: u64,
+    address: qm_protocol::Address,
+    /// The `public.json` of each signer's auditor.
+    witnesses: Vec<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -181,6 +191,9 @@ impl MakeGenesis {
         match auditors.len() {
             0 => tell!("  auditors  NONE, so a false proof that is found late leaves no balances"),
             count => tell!("  auditors  {count}. Slots are refused while {unaudited_slots} results await an audit"),
+        }
+        if let Some(vault) = &venue.genesis.vault {
+            tell!("  vault     {} on chain {}", super::address::with_checksum(vault.address), vault.chain);
         }
         if venue.genesis.trustee.is_none() {
             tell!(
@@ -314,6 +327,10 @@ impl Description {
         }
         let mut audits = Audits::new(auditors, &matching, &terms);
         audits.unaudited_slots = unaudited_slots.unwrap_or(audits.unaudited_slots);
+        let vault = self.vault.map(|VaultTable { chain, address, witnesses }| {
+            let witnesses = each(&witnesses, |it| Ok(card!(folder.join(it), Auditor)?.identity))?;
+            anyhow::Ok(qm_protocol::Vault { chain, address, witnesses })
+        });
         let genesis = Genesis {
             format: qm_protocol::estate::FORMAT,
             nodes,
@@ -339,6 +356,7 @@ impl Description {
             build: Default::default(),
             audits: Some(audits),
             pacing,
+            vault: vault.transpose()?,
         };
         Ok(match estate {
             Some(estate) => genesis.succeeding(estate),

@@ -66,6 +66,19 @@ enum Step {
         /// With --no-other-copy: go on with fewer than five shares, though the last results may then be missing unnoticed
         #[arg(long)]
         no_other_share: bool,
+        /// With a vault: write the opened shares to this file, from which its signers read the balances for themselves
+        #[arg(long, value_name = "FILE")]
+        for_signers: Option<PathBuf>,
+    },
+    /// For a vault's signer, and then its custodian: say that the venue is over for good, so that the vault pays everybody out
+    WindUp {
+        /// The signer's folder, or the custodian's
+        folder: PathBuf,
+        /// What `balances --for-signers` wrote
+        shares: PathBuf,
+        /// Who is paid for the accounts that have no address. Every member must give the same
+        #[arg(long, value_name = "ADDRESS", value_parser = super::address::read_address)]
+        unclaimed_to: Option<qm_protocol::Address>,
     },
 }
 
@@ -94,11 +107,14 @@ impl Statement for Answer {
 
 impl LastResort {
     pub async fn run(self) -> Result<()> {
-        let (Step::Request { folder } | Step::Share { folder, .. } | Step::Balances { folder, .. }) = &self.step;
+        let (Step::Request { folder }
+        | Step::Share { folder, .. }
+        | Step::Balances { folder, .. }
+        | Step::WindUp { folder, .. }) = &self.step;
         let folder = Folder(folder.clone());
         let (venue, secrets) = (folder.venue()?, folder.secrets()?);
         let check_key = |ledger: Option<&Ledger>| match self.step {
-            Step::Share { .. } => Ok(()),
+            Step::Share { .. } | Step::WindUp { .. } => Ok(()),
             _ => Post::Custodian.check(&folder, secrets.identity.public(), &venue, ledger),
         };
         check_key(None)?;
@@ -115,7 +131,21 @@ impl LastResort {
                 request(&ledger, &secrets)
             }
             Step::Share { request, out, .. } => share(&ledger, basis, &folder, &secrets, request, out),
-            Step::Balances { shares, no_other_share, .. } => {
+            Step::WindUp { shares, unclaimed_to, .. } => {
+                let is_custodian = secrets.identity.public() == ledger.posts().custodian;
+                let audit =
+                    if is_custodian { AuditFolder::of_custodian(&folder) } else { AuditFolder(folder.0.clone()) };
+                let (report, books) = (audit.report(&venue)?, books::open(&folder.0, &venue)?);
+                check_against_custodian(&ledger, &books, &report)?;
+                let opened = std::fs::read(shares).ok().and_then(|bytes| borsh::from_slice::<Vec<_>>(&bytes).ok());
+                let opened =
+                    opened.with_context(|| format!("{} is not what `--for-signers` wrote", shares.display()))?;
+                opened.iter().try_for_each(|it: &BalanceShare| basis.check_share(&ledger, it, &it.seat.to_string()))?;
+                let read = put_together(&ledger, &opened, &self.copies.disks(&venue)?)?;
+                check_totals(&ledger, &read)?;
+                super::wind_up::write_view(&ledger, &report, &read, *unclaimed_to, &audit)
+            }
+            Step::Balances { shares, no_other_share, for_signers, .. } => {
                 let report = AuditFolder::of_custodian(&folder).report(&venue)?;
                 let mut books = books::open(&folder.0, &venue)?;
                 check_against_custodian(&ledger, &books, &report)?;
@@ -128,7 +158,14 @@ impl LastResort {
                 if !no_other_share {
                     basis.check_witnesses(shares.iter().map(|share| share.seat).collect())?;
                 }
-                balances(&review, &shares, &disks)
+                balances(&review, &shares, &disks)?;
+                if let Some(path) = for_signers {
+                    qm_net::write_privately(path, &[&Zeroizing::new(encode(&shares))])?;
+                }
+                if ledger.vault().is_some() {
+                    remark!("PAY NOTHING YOURSELF: the vault pays all of this, once its members have run `wind-up`.");
+                }
+                Ok(())
             }
         }
     }

@@ -3,6 +3,7 @@
 //! Each party has a folder of its own, and no command reads two parties' secrets. What passes between them is public:
 //! a [`Card`](qm_home::card::Card), the genesis file, and a [`Consent`](consent::Consent).
 
+mod address;
 pub mod books;
 mod consent;
 mod custodian;
@@ -25,6 +26,7 @@ mod units;
 mod unsigned;
 mod veto;
 mod voucher;
+mod wind_up;
 pub mod wording;
 
 pub use consent::GiveConsent;

@@ -101,6 +101,12 @@ pub fn accepted(books: &Books, ledger: &Ledger, mut freed: Numbers) -> Vec<Strin
     lines
 }
 
+/// For a debit in a venue that has a vault.
+pub fn by_vault(id: Option<VoucherId>) -> String {
+    let id = id.map(|id| format!(", with the id 0x{}", id.0)).unwrap_or_default();
+    format!("The vault pays it once its signers have verified it{id}. Pay nothing yourself")
+}
+
 /// Why nothing may be paid.
 pub fn refusal(hold: &Hold) -> Error {
     match hold {
@@ -116,6 +122,7 @@ pub fn refusal(hold: &Hold) -> Error {
             "NOT VERIFIED: pay nothing yet. {count} of your auditors must still countersign it. Check that each is running \
              and healthy"
         ),
+        Hold::ForVault => anyhow!("NO VOUCHER. {}", by_vault(None)),
         Hold::NoRecord => anyhow!("NO VOUCHER: the books lack its signatures. Give --archive, to read them from there"),
         Hold::PaidEarlier => {
             anyhow!("NO VOUCHER: you were told to pay this before there were vouchers. Do not pay it again")
@@ -157,6 +164,7 @@ pub fn transfers(review: &Review<'_>) -> Vec<String> {
                 let issued = if books.has_issued(item.instructed.sequence) { "was" } else { "has not been" };
                 let voucher = item.voucher.map(|id| format!("Voucher {id} {issued} printed here")).unwrap_or_default();
                 match (item.told, review.may_issue(&item)) {
+                    (_, Err(Hold::ForVault)) => format!("covered in slot {slot}. {}", by_vault(item.voucher)),
                     (Told::Here, _) => format!("{verified}. You were told to pay it"),
                     (Told::Elsewhere, _) => format!("covered in slot {slot}. {PAID_ELSEWHERE}"),
                     _ if books.has_issued(item.instructed.sequence) => format!("{verified}. {voucher}"),

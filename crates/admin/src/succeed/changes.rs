@@ -6,7 +6,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use qm_protocol::estate::{Charter, End, Estate, SinceFormat1};
-use qm_protocol::{Audits, Endpoint, Genesis, Measures, Terms, Trustee};
+use qm_protocol::{Audits, Endpoint, Genesis, Measures, Terms, Trustee, Vault};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -21,6 +21,7 @@ pub struct Founding {
     audits: Option<Audits>,
     #[serde(default)]
     pacing: qm_protocol::Pacing,
+    vault: Option<Vault>,
 }
 
 impl Founding {
@@ -219,6 +220,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         predecessor,
         audits,
         pacing,
+        vault,
         // No venue is made with others than its predecessor's.
         cash_decimals: _,
         // A new asset's is given with its symbol.
@@ -310,6 +312,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
     changes.compare("pace", &founding.pacing.calendar, &pacing.calendar);
     let [old_outage, outage] = [&founding.pacing, pacing].map(|it| it.outage_seconds.unwrap_or(0));
     changes.count("outage", format!("{old_outage} s"), format!("{outage} s"), outage < old_outage);
+    changes.compare("vault", &founding.vault, vault);
     changes.of_end(end, terms);
     changes.of_measures(since_format_1, *old_slot_ms, terms);
     Ok(changes.0)

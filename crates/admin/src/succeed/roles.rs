@@ -31,6 +31,7 @@ pub enum Role {
     Archive,
     Daemon(Account),
     Custodian,
+    /// Or a vault's witness.
     SecondAuditor,
     /// The price source or the trustee.
     Signer,
@@ -40,13 +41,14 @@ impl Role {
     pub fn of(Party { folder, secrets, venue, estate, .. }: &Party) -> Result<Self> {
         let (genesis, key) = (&venue.genesis, secrets.identity.public());
         let account = genesis.accounts().find(|(_, (keys, _))| keys.identity == key);
+        let is_witness = genesis.vault.as_ref().is_some_and(|vault| vault.witnesses.contains(&key));
         let roles = [
             estate.venue.validators.iter().any(|it| it.key == key).then_some(Self::Validator),
             genesis.nodes.iter().any(|it| it.endpoint.key == key).then_some(Self::Node),
             genesis.relays.iter().any(|it| it.key == key).then_some(Self::Relay),
             account.map(|(account, _)| Self::Daemon(account)),
             (genesis.custodian == key).then_some(Self::Custodian),
-            venue.audits().auditors.contains(&key).then_some(Self::SecondAuditor),
+            (venue.audits().auditors.contains(&key) || is_witness).then_some(Self::SecondAuditor),
             (genesis.price_source == key || genesis.trustee.is_some_and(|it| it.0 == key)).then_some(Self::Signer),
             matches!(Card::read(&folder.0.join("public.json")), Ok(Card::Archive(_))).then_some(Self::Archive),
         ];

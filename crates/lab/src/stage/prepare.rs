@@ -79,6 +79,9 @@ pub struct Staging {
     /// The card of the archive that servers are to watch, if the venue has one.
     #[arg(skip)]
     pub archive: Option<PathBuf>,
+    /// What holds the venue's tokens, if not its custodian.
+    #[arg(skip)]
+    pub vault: Option<qm_protocol::Vault>,
 }
 
 impl Staging {
@@ -97,6 +100,7 @@ impl Staging {
             decrees: Decrees::default(),
             count_traffic: false,
             archive: None,
+            vault: None,
         }
     }
 }
@@ -252,6 +256,7 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
             ..terms
         },
         auditors: 1,
+        vault: staging.vault.clone(),
         nodes: layout.addresses(Role::Node).try_into().ok().context("a venue has seven nodes")?,
         validators: layout.addresses(Role::Validator),
         relays,

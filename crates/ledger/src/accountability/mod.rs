@@ -52,7 +52,14 @@ impl Accountability {
     pub fn new(venue: &Venue) -> Self {
         let genesis = &venue.genesis;
         let posted = genesis.nodes.iter().map(|node| (node.endpoint.key, Bond::new(genesis.terms.bond)));
+        // With a vault, an operator whose tokens have gone back, or were never there, posts a whole new bond for its seat.
+        let kept = venue.predecessor().and_then(|estate| estate.since_format_3.vault.as_ref()).map(|book| &book.bonds);
+        let posts_anew = |key: &VerifyingKey| {
+            let is_seated = genesis.nodes.iter().any(|node| node.endpoint.key == *key);
+            genesis.vault.is_some() && is_seated && !kept.is_some_and(|bonds| bonds.contains_key(key))
+        };
         let inherited = venue.predecessor().into_iter().flat_map(|estate| &estate.bonds);
+        let inherited = inherited.filter(|stake| !posts_anew(&stake.operator));
         Self {
             bonds: posted
                 .chain(inherited.map(|stake| (stake.operator, Bond::inherited(stake, &genesis.nodes))))

@@ -19,7 +19,7 @@ use super::Registry;
 use crate::context::Effect;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 
-const MAX_QUEUED_TRANSFERS: usize = 4096;
+pub(super) const MAX_QUEUED_TRANSFERS: usize = 4096;
 /// So many are kept even when they are booked, for books that are put back from a recent backup.
 const KEPT_SETTLED_TRANSFERS: usize = 1024;
 
@@ -181,7 +181,14 @@ impl Registry {
                 None => settled.took_effect = false,
             }
         }
+        self.note_verdict(&settled);
         Arc::make_mut(&mut self.accounts.settled).push_back(settled);
+    }
+
+    /// For one that came through the vault.
+    pub(super) fn queue_deposit(&mut self, deposit: Instructed) {
+        *self.accounts.totals.entry(deposit.transfer.holding).or_default() += deposit.transfer.amount;
+        self.accounts.queued.push(deposit);
     }
 
     /// Puts the transfers of void results back in the queue, which then holds all that the final balances lack.
@@ -239,6 +246,7 @@ impl Registry {
         let by_custodian = signed.verify(&venue.id, &self.posts.custodian).is_ok();
         valid_if(by_custodian, "the instruction is not signed by the custodian")?;
         early_if(instruction.sequence > self.next_instruction(), "an instruction with a lower number is missing")?;
+        self.check_with_vault(venue, &instruction.command)?;
         match &instruction.command {
             Command::Admit(account, keys) => self.check_admission(venue, *account, keys),
             Command::Deposit(it) => self.names.check_deposit(it).and(self.check_transfer(venue, &it.transfer())),
@@ -248,6 +256,7 @@ impl Registry {
             Command::SetFloor(traders) => self.check_floor(venue, *traders),
             Command::NewEpoch(newcomers) => self.check_new_epoch(venue, newcomers),
             Command::Measure(measure) => self.check_measure(venue, measure),
+            Command::FixPayout(_) => Ok(()),
         }?;
         self.check_consents(venue, instruction, consents)
     }
@@ -270,7 +279,7 @@ impl Registry {
         valid_if(!shared, "those keys are registered already")
     }
 
-    fn check_transfer(&self, venue: &Venue, transfer: &Transfer) -> Checked {
+    pub(super) fn check_transfer(&self, venue: &Venue, transfer: &Transfer) -> Checked {
         let Transfer { account, holding, amount, direction } = *transfer;
         valid_if(self.account(venue, account).is_some(), &format!("there is no {account}"))?;
         valid_if(self.accounts.totals.contains_key(&holding), &format!("{holding} is not listed"))?;
@@ -297,6 +306,7 @@ impl Registry {
             Command::NewEpoch(newcomers) => self.record_rotation(newcomers, out),
             Command::SetFloor(traders) => self.record_floor(venue, now, *traders, out),
             Command::Measure(measure) => self.record_measure(venue, now, *sequence, measure),
+            Command::FixPayout(payout) => self.record_payout(payout),
         }
     }
 }

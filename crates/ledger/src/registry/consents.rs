@@ -5,7 +5,7 @@
 //! those are corrupt, so an honest one has agreed to it. Three must stay anyway, to carry the balances over.
 
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Signature, VerifyingKey};
-use qm_protocol::{Command, Instruction, Operator, Venue};
+use qm_protocol::{Command, Instruction, Operator, Payout, Venue, Withdrawal};
 
 use super::Registry;
 use crate::rejection::{Checked, valid_if};
@@ -13,7 +13,7 @@ use crate::rejection::{Checked, valid_if};
 /// Those whose consent a command needs. Their signatures go with it in this order.
 #[derive(Clone, Debug, Default)]
 pub struct Consenters {
-    /// Each of these: a withdrawal's owner, or the newcomers.
+    /// Each of these: an account's owner, or the newcomers.
     pub parties: Vec<VerifyingKey>,
     /// And [just so many](Self::operators_needed) of these, in order of seat.
     pub operators: Vec<(NodeId, VerifyingKey)>,
@@ -24,8 +24,8 @@ pub struct Consenters {
 impl Registry {
     pub fn consenters(&self, venue: &Venue, command: &Command) -> Consenters {
         match command {
-            Command::Withdraw(withdrawal) => {
-                let owner = self.account(venue, withdrawal.account).map(|keys| keys.identity);
+            Command::Withdraw(Withdrawal { account, .. }) | Command::FixPayout(Payout { account, .. }) => {
+                let owner = self.account(venue, *account).map(|keys| keys.identity);
                 Consenters { parties: Vec::from_iter(owner), ..Consenters::default() }
             }
             Command::NewEpoch(newcomers) if !newcomers.is_empty() => Consenters {

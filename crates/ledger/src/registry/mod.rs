@@ -15,6 +15,7 @@ mod references;
 mod relays;
 mod spares;
 mod turns;
+mod vault;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -61,6 +62,7 @@ pub(crate) struct Registry {
     pub indications: indications::Indications,
     pub spares: Spares,
     pub turns: Turns,
+    vault: Option<Arc<vault::Vault>>,
 }
 
 impl Registry {
@@ -85,6 +87,7 @@ impl Registry {
             indications: Default::default(),
             spares: Spares::new(venue),
             turns: Turns::default(),
+            vault: vault::Vault::new(venue),
         };
         genesis.late_verdicts().into_iter().flatten().for_each(|settled| registry.settle(settled));
         // A successor may have fewer auditors.
@@ -101,6 +104,7 @@ impl Registry {
             Effect::Transferred(transfer) => self.settle(*transfer),
             Effect::Voided(from, transfers) => {
                 self.take_back(*from, transfers);
+                self.void_debts(*from);
                 // Nobody is bound to watch a halted venue.
                 Arc::make_mut(&mut self.measures).notices.clear();
             }

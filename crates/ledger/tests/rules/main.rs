@@ -38,6 +38,7 @@ mod stock;
 mod succession;
 mod trials;
 mod unaudited;
+mod vault;
 
 use qm_ledger::testing::Stage;
 use qm_ledger::{OpenJob, Rejection};

@@ -1,7 +1,7 @@
 //! `deposit` and `withdraw`, as far as the verdict.
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_custody::{Books, Clash, Fate, Told, is_unnamed};
+use qm_custody::{Books, Clash, Fate, Told, is_for_vault, is_unnamed};
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Slot, Transfer};
 use qm_protocol::{Command, Deposit, Instruction, NamingKey, PaymentTerms};
@@ -88,6 +88,10 @@ impl Session {
 
     async fn see_through(&mut self, withdrawal: Instructed, terms: &PaymentTerms) -> Result<()> {
         match self.await_verdict(withdrawal).await? {
+            Some(slot) if is_for_vault(&self.reader.ledger, withdrawal.sequence) => {
+                tell!("Covered, and debited in slot {slot}. {}.", wording::by_vault(Some(terms.id())));
+                Ok(())
+            }
             Some(slot) => self.print_voucher(withdrawal.sequence, slot, terms).await,
             None => Ok(()),
         }
