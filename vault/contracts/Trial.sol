@@ -11,8 +11,22 @@ contract TrialToken is ERC20("Trial token", "TRIAL") {
     uint256 private _fee;
     address private _callee;
     bytes private _call;
+    string private _ticker = "TRIAL";
+    uint8 private _decimals = 18;
 
     error Blocked();
+
+    function describe(string calldata newSymbol, uint8 newDecimals) external {
+        (_ticker, _decimals) = (newSymbol, newDecimals);
+    }
+
+    function symbol() public view override returns (string memory) {
+        return _ticker;
+    }
+
+    function decimals() public view override returns (uint8) {
+        return _decimals;
+    }
 
     function mint(address to, uint256 value) external {
         _mint(to, value);

@@ -13,7 +13,7 @@ use alloy::transports::TransportError;
 use alloy::transports::http::reqwest::{Client, Url};
 
 use crate::contract::{Terms, Token, Vault, VaultErrors};
-use crate::{Block, Council, FinalArrivals, IntakeError, LedgerView, Reading, VaultId, VaultView};
+use crate::{Block, Council, FinalArrivals, IntakeError, LedgerView, Reading, UNOPENED, VaultId, VaultView};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(20);
 const MINED_WITHIN: Duration = Duration::from_secs(180);
@@ -31,11 +31,11 @@ pub enum ChainError {
     OtherChain { found: u64, wanted: u64 },
     #[error("there is no vault at {0} in that block: check the address, or wait until the vault is final")]
     NoVault(Address),
-    #[error("the vault refuses: {0:?}")]
+    #[error("the vault refuses: {}", crate::refusal::in_words(.0))]
     Refused(VaultErrors),
     #[error("the call fails: {0}")]
     Fails(String),
-    #[error("holding {0} is not listed")]
+    #[error("the vault has no token for holding {0}")]
     NotListed(u8),
     #[error("transaction {0} was mined, and failed")]
     Reverted(B256),
@@ -82,23 +82,40 @@ impl Node {
         key: &PrivateKeySigner,
         request: TransactionRequest,
     ) -> Result<TransactionReceipt, ChainError> {
+        let nonce = self.0.get_transaction_count(key.address()).pending().await?;
+        self.mined(self.submit(key, request, nonce, 100).await?, MINED_WITHIN).await
+    }
+
+    /// Hands a transaction to the node unless it would fail, with this percentage of the going fee.
+    pub async fn submit(
+        &self,
+        key: &PrivateKeySigner,
+        request: TransactionRequest,
+        nonce: u64,
+        percent: u128,
+    ) -> Result<B256, ChainError> {
         let request = request.with_from(key.address());
-        let gas = self.0.estimate_gas(request.clone()).await?;
+        // Not on the pending block, where a stuck transaction would pass for one that is done.
+        let gas = self.0.estimate_gas(request.clone()).latest().await?;
         let fees = self.0.estimate_eip1559_fees().await?;
         let request = request
             .with_chain_id(self.0.get_chain_id().await?)
-            .with_nonce(self.0.get_transaction_count(key.address()).pending().await?)
+            .with_nonce(nonce)
             .with_gas_limit(gas + gas / 4)
-            .with_max_fee_per_gas(fees.max_fee_per_gas)
-            .with_max_priority_fee_per_gas(fees.max_priority_fee_per_gas);
+            .with_max_fee_per_gas((fees.max_fee_per_gas * percent).div_ceil(100))
+            .with_max_priority_fee_per_gas((fees.max_priority_fee_per_gas * percent).div_ceil(100));
         let wallet = EthereumWallet::new(key.clone());
         let signed = request.build(&wallet).await.map_err(|error| ChainError::Fails(error.to_string()))?;
         let hash = *signed.tx_hash();
         match self.0.send_tx_envelope(signed).await {
-            Err(error) if error.is_error_resp() => return Err(error.into()),
+            Err(error) if error.is_error_resp() => Err(error.into()),
             // With no answer, the node may have taken it all the same.
-            Ok(_) | Err(_) => {}
+            Ok(_) | Err(_) => Ok(hash),
         }
+    }
+
+    /// Waits until a transaction is in a block.
+    pub async fn mined(&self, hash: B256, within: Duration) -> Result<TransactionReceipt, ChainError> {
         let mined = async {
             loop {
                 match self.0.get_transaction_receipt(hash).await {
@@ -107,13 +124,19 @@ impl Node {
                 }
             }
         };
-        let receipt = tokio::time::timeout(MINED_WITHIN, mined).await.map_err(|_| ChainError::InDoubt(hash))?;
+        let receipt = tokio::time::timeout(within, mined).await.map_err(|_| ChainError::InDoubt(hash))?;
         if receipt.status() { Ok(receipt) } else { Err(ChainError::Reverted(hash)) }
     }
 
+    /// Asks any contract, in the latest block.
+    pub async fn ask<C: SolCall>(&self, contract: Address, call: C) -> Result<C::Return, ChainError> {
+        let answer = self.0.call(request(contract, call.abi_encode())).latest().await?;
+        C::abi_decode_returns(&answer).map_err(|_| ChainError::Fails(format!("{contract} has no {}", C::SIGNATURE)))
+    }
+
     /// Makes a vault.
-    pub async fn deploy(&self, key: &PrivateKeySigner, venue: B256, terms: Terms) -> Result<VaultId, ChainError> {
-        let arguments = Vault::constructorCall { firstVenue: venue, terms }.abi_encode();
+    pub async fn deploy(&self, key: &PrivateKeySigner, terms: Terms) -> Result<VaultId, ChainError> {
+        let arguments = Vault::constructorCall { firstVenue: UNOPENED, terms }.abi_encode();
         let code = [&Vault::BYTECODE[..], &arguments].concat();
         let chain = self.0.get_chain_id().await?;
         let receipt = self.send(key, TransactionRequest::default().with_deploy_code(code)).await?;
@@ -143,11 +166,17 @@ pub struct OnChain {
     id: VaultId,
 }
 
-fn request(to: Address, data: impl Into<Bytes>) -> TransactionRequest {
+/// A call to a contract.
+pub fn request(to: Address, data: impl Into<Bytes>) -> TransactionRequest {
     TransactionRequest::default().with_to(to).with_input(data.into())
 }
 
 impl OnChain {
+    /// What it is reached through.
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
     /// Which it is.
     pub fn id(&self) -> VaultId {
         self.id
@@ -227,7 +256,8 @@ impl OnChain {
         for ids in ledger.ids().chunks(PAGE) {
             view.sent.extend(ids.iter().copied().zip(self.read(Vault::sentCall { ids: ids.to_vec() }, at).await?));
         }
-        for (arrival, _) in (0..).zip(known.arrivals()).filter(|(_, it)| it.isBond) {
+        let is_open = |number: u64| number >= ledger.taken || ledger.bonds.contains_key(&number);
+        for (arrival, _) in (0..).zip(known.arrivals()).filter(|&(number, it)| it.isBond && is_open(number)) {
             view.bonds.insert(arrival, self.read(Vault::bondLeftCall { arrival }, at).await?);
         }
         Ok(view)

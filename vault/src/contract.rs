@@ -7,10 +7,14 @@ alloy::sol!(
     "built/Vault.json"
 );
 
+alloy::sol!(TrialToken, "built/TrialToken.json");
+
 alloy::sol! {
     interface Token {
         function approve(address spender, uint256 value) returns (bool);
         function allowance(address owner, address spender) returns (uint256);
+        function symbol() returns (string);
+        function decimals() returns (uint8);
         function balanceOf(address owner) returns (uint256);
     }
 }

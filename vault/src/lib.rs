@@ -2,7 +2,7 @@
 //!
 //! Only [`chain`] has a socket, and nothing here has a clock or a file.
 //!
-//! - In: [`FinalArrivals`] follows the chain's final blocks, and a [`Tally`] takes each arrival once, in order.
+//! - In: [`FinalArrivals`] follows the chain's final blocks, and a [`ChainView`] is what the auditor then tells the ledger.
 //! - Out: [`decide`] says what a signer may sign, from its own [`LedgerView`] and [`VaultView`]. [`gather`] turns enough
 //!   signatures into calls, which anybody may bring.
 //!
@@ -14,9 +14,9 @@ pub mod contract;
 mod final_list;
 mod gathering;
 mod intake;
+mod refusal;
 mod signer;
 mod statement;
-mod tally;
 mod views;
 
 pub use final_list::{Claim, FinalList};
@@ -24,5 +24,6 @@ pub use gathering::{Council, Gathered, gather};
 pub use intake::{Block, FinalArrivals, IntakeError, Reading};
 pub use signer::{Decision, Hold, decide, final_list};
 pub use statement::{Signed, Statement, VaultId};
-pub use tally::{Tally, Unheard};
-pub use views::{Bond, FinalBalance, LedgerView, Taken, VaultView, WindingUp, Withdrawal, refund_id};
+pub use views::{
+    Bond, ChainView, FinalBalance, LedgerView, UNOPENED, VaultView, WindingUp, Withdrawal, digest, refund_id,
+};

@@ -14,7 +14,7 @@ use alloy::primitives::{Address, B256, keccak256};
 use alloy::sol_types::SolValue;
 
 use crate::contract::Payment;
-use crate::{FinalList, LedgerView, Statement, VaultView, WindingUp, Withdrawal, refund_id};
+use crate::{FinalList, LedgerView, Statement, VaultView, WindingUp, Withdrawal, digest, refund_id};
 
 /// Why something is not signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,8 +24,8 @@ pub enum Hold {
     OtherVenue(B256),
     #[error("the ledger has taken arrival {0}, which is not in a final block here: the chain node may be behind")]
     NotFinal(u64),
-    #[error("the ledger's arrival {0} is not the vault's")]
-    FalseArrival(u64),
+    #[error("the ledger's arrivals are not the vault's: two witnesses have lied, or a final block has changed")]
+    FalseArrivals,
     #[error("the ledger has withdrawal {0} twice")]
     RepeatedId(B256),
     #[error("the vault holds {held} of holding {holding}, and by the ledger it owes {owed}")]
@@ -81,7 +81,7 @@ struct Books<'a> {
 impl Books<'_> {
     fn decide(&self, decision: &mut Decision) -> Result<(), Hold> {
         let (ledger, vault, venue) = (self.ledger, self.vault, self.vault.venue);
-        let is_successor = !vault.is_closed && ledger.predecessors.contains(&venue);
+        let is_successor = !vault.is_closed && ledger.succeeds(venue);
         if ledger.venue != venue && !is_successor {
             return Err(Hold::OtherVenue(venue));
         }
@@ -121,18 +121,18 @@ impl Books<'_> {
                 Err(hold) => decision.holds.push(hold),
             }
         }
-        let taken = self.ledger.arrivals.len() as u64;
+        let taken = self.ledger.taken;
         let refused = self.uncredited().filter(|(number, it)| *number < taken && self.rest(it.id, it.amount) > 0);
         decision.statements.extend(refused.map(|(arrival, _)| Statement::Refund { venue, arrival }));
         Ok(())
     }
 
-    /// Witnesses are not trusted: each arrival is compared with this signer's own.
+    /// Witnesses are not trusted: the arrivals are compared with this signer's own.
     fn check_records(&self) -> Result<(), Hold> {
-        for (number, taken) in (0..).zip(&self.ledger.arrivals) {
-            if *self.vault.arrivals.get(number as usize).ok_or(Hold::NotFinal(number))? != taken.arrival {
-                return Err(Hold::FalseArrival(number));
-            }
+        let own = &self.vault.arrivals;
+        if digest(own.get(..self.ledger.taken as usize).ok_or(Hold::NotFinal(own.len() as u64))?) != self.ledger.digest
+        {
+            return Err(Hold::FalseArrivals);
         }
         let mut ids = BTreeSet::new();
         self.ledger.withdrawals.iter().find(|it| !ids.insert(it.id)).map_or(Ok(()), |it| Err(Hold::RepeatedId(it.id)))
@@ -164,10 +164,10 @@ impl Books<'_> {
         self.ledger.withdrawals.iter().filter(|it| it.debited.is_some() && self.rest(it.id, it.amount) > 0)
     }
 
-    /// The deposits that are not in the ledger's totals, each with its refund.
+    /// The deposits that the ledger has not taken, or has refused, each with its refund.
     fn uncredited(&self) -> impl Iterator<Item = (u64, Payment)> {
-        let is_credited = |number: u64| self.ledger.arrivals.get(number as usize).is_some_and(|it| it.is_accepted);
-        (0..).zip(&self.vault.arrivals).filter(move |&(number, it)| !it.isBond && !is_credited(number)).map(
+        let is_open = |number: u64| number >= self.ledger.taken || self.ledger.refused.contains(&number);
+        (0..).zip(&self.vault.arrivals).filter(move |&(number, it)| !it.isBond && is_open(number)).map(
             |(number, it)| {
                 (number, Payment { id: refund_id(number), holding: it.holding, amount: it.amount, to: it.payer })
             },
@@ -188,9 +188,9 @@ impl Books<'_> {
     fn bond_statements(&self) -> impl Iterator<Item = Statement> {
         let venue = self.vault.venue;
         self.vault.bonds.iter().filter(|&(_, &there)| there > 0).filter_map(move |(&arrival, &there)| {
-            let taken = self.ledger.arrivals.get(arrival as usize)?;
-            if !taken.is_accepted {
-                return Some(Statement::Release { venue, arrival, left: taken.arrival.amount });
+            // A bond that came too late for a ledger that is over goes back whole.
+            if arrival >= self.ledger.taken && self.ledger.winding_up.is_some() && self.vault.is_closed {
+                return Some(Statement::Release { venue, arrival, left: there });
             }
             let bond = self.ledger.bonds.get(&arrival)?;
             if bond.is_released {

@@ -2,15 +2,20 @@
 //!
 //! A holding is 0 for cash, and one more than its asset otherwise. An account is the 32 bytes that deposits name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy::primitives::{Address, B256, keccak256};
 use alloy::sol_types::SolValue;
 use serde::{Deserialize, Serialize};
 
+use crate::VaultId;
 use crate::contract::Arrival;
 
+/// What a new vault serves. A genesis file names its vault, so the vault cannot be made with that file's hash.
+pub const UNOPENED: B256 = B256::repeat_byte(0xff);
+
 /// A ledger, as one signer has replayed and audited it. It must never come from another party.
+/// `crates/admin/src/audit/vault.rs` writes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LedgerView {
@@ -24,27 +29,20 @@ pub struct LedgerView {
     pub vouched_before: u64,
     /// By holding: every deposit, queued or not, less the withdrawals that have been debited.
     pub totals: Vec<u64>,
-    /// The arrivals that the ledger has taken, by number.
-    pub arrivals: Vec<Taken>,
-    /// Each account's address, from its admission.
+    /// How many arrivals the ledger has taken.
+    pub taken: u64,
+    /// Their [`digest`].
+    pub digest: B256,
+    /// The deposits among them that go back, and that the ledger does not know to have done so.
+    pub refused: BTreeSet<u64>,
+    /// The address of each account that is named below.
     pub payees: BTreeMap<B256, Address>,
-    /// Those that the ledger has not forgotten. It forgets one only when that is audited, and paid in a final block, and
-    /// none once it is winding up.
+    /// Those that the ledger has not forgotten. It forgets one only when that is paid in a final block.
     pub withdrawals: Vec<Withdrawal>,
-    /// Every bond that was accepted, by its arrival's number.
+    /// Every bond that it does not know to have gone back, by its arrival's number. A refused one counts as released.
     pub bonds: BTreeMap<u64, Bond>,
     /// Set once the venue is over, and is to have no successor.
     pub winding_up: Option<WindingUp>,
-}
-
-/// An arrival, as the ledger has it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Taken {
-    /// What the witnesses said.
-    pub arrival: Arrival,
-    /// If not, it goes back.
-    pub is_accepted: bool,
 }
 
 /// A withdrawal that its owner has consented to.
@@ -59,7 +57,7 @@ pub struct Withdrawal {
     pub holding: u8,
     /// How much.
     pub amount: u64,
-    /// The slot that debited it. `None` if it is queued, was not covered, or has been voided.
+    /// The slot that debited it. `None` if a halt has voided that.
     pub debited: Option<u64>,
 }
 
@@ -110,8 +108,57 @@ pub struct VaultView {
     pub arrivals: Vec<Arrival>,
     /// How much has gone out under each of the [ledger's ids](LedgerView::ids).
     pub sent: BTreeMap<B256, u64>,
-    /// What is left of each bond, by its arrival's number.
+    /// What is left of the ledger's bonds and of later ones, by its arrival's number.
     pub bonds: BTreeMap<u64, u64>,
+}
+
+/// What a signer hands its auditor, which tells the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ChainView {
+    #[serde(flatten)]
+    vault: VaultId,
+    arrivals: BTreeMap<u64, serde_json::Value>,
+    paid: Vec<String>,
+    returned: Vec<u64>,
+}
+
+impl ChainView {
+    /// Twice what the ledger hears of at once, so that the auditor need not wait for the next view.
+    const ARRIVALS: usize = 512;
+
+    /// It is empty if the vault serves another venue, which would never pay for what this one credits.
+    pub fn new(id: VaultId, ledger: &LedgerView, vault: &VaultView) -> Self {
+        let mut view = Self { vault: id, arrivals: BTreeMap::new(), paid: Vec::new(), returned: Vec::new() };
+        if vault.venue != ledger.venue && !ledger.succeeds(vault.venue) {
+            return view;
+        }
+        for (number, it) in (0..).zip(&vault.arrivals).skip(ledger.taken as usize).take(Self::ARRIVALS) {
+            let arrival = serde_json::json!({
+                "payer": it.payer, "holding": it.holding, "is_bond": it.isBond, "amount": it.amount,
+                "beneficiary": format!("{:x}", it.beneficiary),
+            });
+            view.arrivals.insert(number, arrival);
+        }
+        let paid = ledger.withdrawals.iter().filter(|it| vault.sent_under(it.id) == it.amount);
+        view.paid.extend(paid.map(|it| format!("{:x}", it.id)));
+        let is_refunded = |&number: &u64| {
+            vault.arrivals.get(number as usize).is_some_and(|it| vault.sent_under(refund_id(number)) == it.amount)
+        };
+        view.returned.extend(ledger.refused.iter().copied().filter(is_refunded));
+        let is_back = |&(number, bond): &(&u64, &Bond)| bond.is_released && vault.bonds.get(number) == Some(&0);
+        view.returned.extend(ledger.bonds.iter().filter(is_back).map(|(&number, _)| number));
+        view
+    }
+}
+
+/// The hash that the ledger keeps of the arrivals that it has taken: `Arrival::after`, in `crates/protocol/src/vault.rs`.
+pub fn digest(arrivals: &[Arrival]) -> B256 {
+    const LABEL: &[u8] = b"quillmark arrivals";
+    arrivals.iter().fold(B256::ZERO, |earlier, it| {
+        let (length, kind) = ((LABEL.len() as u32).to_le_bytes(), [it.holding, it.isBond.into()]);
+        let parts = [&length, LABEL, &earlier.0, &it.payer[..], &kind, &it.amount.to_le_bytes(), &it.beneficiary.0];
+        B256::new(blake3::hash(&parts.concat()).into())
+    })
 }
 
 /// The id under which the contract refunds this arrival.
@@ -122,8 +169,12 @@ pub fn refund_id(arrival: u64) -> B256 {
 impl LedgerView {
     /// Every id that may have been paid before the vault was settled.
     pub fn ids(&self) -> Vec<B256> {
-        let refunds = (0..).zip(&self.arrivals).filter(|(_, it)| !it.is_accepted).map(|(number, _)| refund_id(number));
-        self.withdrawals.iter().map(|it| it.id).chain(refunds).collect()
+        self.withdrawals.iter().map(|it| it.id).chain(self.refused.iter().copied().map(refund_id)).collect()
+    }
+
+    /// Whether a vault that serves this venue is to be handed on to it.
+    pub fn succeeds(&self, venue: B256) -> bool {
+        venue == UNOPENED || self.predecessors.contains(&venue)
     }
 }
 

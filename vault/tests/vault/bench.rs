@@ -11,7 +11,8 @@ use revm::database::{CacheDB, EmptyDB};
 use revm::handler::{MainnetContext, MainnetEvm};
 use revm::{Context, ExecuteCommitEvm, MainBuilder, MainContext};
 
-alloy::sol!(TrialToken, "built/TrialToken.json");
+pub use qm_vault::contract::TrialToken;
+
 alloy::sol!(TrialWallet, "built/TrialWallet.json");
 
 pub const DAY: u64 = 86_400;

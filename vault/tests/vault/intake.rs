@@ -1,9 +1,9 @@
-//! From a chain that reorganises to a ledger that takes each arrival once.
+//! From a chain that reorganises to the arrivals that are final.
 
 use alloy::primitives::B256;
 use proptest::prelude::*;
 use qm_vault::contract::Arrival;
-use qm_vault::{Block, FinalArrivals, IntakeError, Reading, Tally, Unheard};
+use qm_vault::{Block, FinalArrivals, IntakeError, Reading};
 
 fn arrival(amount: u64) -> Arrival {
     Arrival { amount, ..Arrival::default() }
@@ -53,46 +53,24 @@ fn once_a_final_block_has_changed_nothing_more_is_taken() {
     }
 }
 
-#[test]
-fn one_witness_can_neither_mint_nor_fill_the_ledger() {
-    let mut tally = Tally::new(4, 5);
-    (0..3).for_each(|_| tally.witness(0, 5, arrival(9)).unwrap());
-    assert_eq!(tally.take(|_| true), None);
-    assert_eq!(tally.witness(4, 5, arrival(9)), Err(Unheard::NoSuchWitness(4)));
-    assert_eq!(tally.witness(0, 4, arrival(9)), Err(Unheard::Taken(4)));
-    assert_eq!(tally.witness(0, 5 + Tally::WINDOW, arrival(9)), Err(Unheard::TooFarAhead(5 + Tally::WINDOW)));
-}
-
 proptest! {
     #[test]
-    fn the_ledger_takes_just_the_final_arrivals(steps in prop::collection::vec((0..8_u8, 0..3_usize, 0..4_usize), 0..200)) {
-        let (mut blocks, mut finalized) = (vec![0], 0);
-        let (mut witnesses, mut tally, mut taken) = (vec![FinalArrivals::default(); 3], Tally::new(4, 0), Vec::new());
-        let last_words = [(5, 0, 0), (5, 1, 0)];
-        for (fresh, (step, who, depth)) in (1..).zip(steps.into_iter().chain(last_words)) {
+    fn a_signer_has_just_the_final_arrivals(steps in prop::collection::vec((0..7_u8, 0..4_usize), 0..200)) {
+        let (mut blocks, mut finalized, mut known) = (vec![0], 0, FinalArrivals::default());
+        for (fresh, (step, depth)) in (1..).zip(steps.into_iter().chain([(5, 0)])) {
             match step {
                 0 | 1 => blocks.push(fresh),
                 2 => blocks.truncate(blocks.len().saturating_sub(depth).max(finalized + 1)),
                 3 => finalized = (finalized + depth).min(blocks.len() - 1),
-                4 => witnesses[who] = FinalArrivals::default(),
-                // The corrupt witness gives what is not final, or was never there.
-                7 => {
-                    let number = tally.next() + depth as u64;
-                    tally.witness(3, number, arrival(blocks.get(number as usize).copied().unwrap_or(fresh))).unwrap();
-                }
-                // A witness reads its node, which may lag, and repeats all that it knows.
+                4 => known = FinalArrivals::default(),
+                // Its node may lag.
                 _ => {
-                    let read = reading(&blocks, finalized.saturating_sub(depth), &witnesses[who]);
-                    assert!(matches!(witnesses[who].advance(read), Ok(()) | Err(IntakeError::NodeIsBehind(_))));
-                    for (number, it) in (0..).zip(witnesses[who].arrivals()) {
-                        assert_eq!(tally.witness(who as u8, number, it.clone()).is_ok(), number >= tally.next());
-                    }
+                    let read = reading(&blocks, finalized.saturating_sub(depth), &known);
+                    assert!(matches!(known.advance(read), Ok(()) | Err(IntakeError::NodeIsBehind(_))));
                 }
             }
-            taken.extend(std::iter::from_fn(|| tally.take(|it| it.amount % 3 != 0)));
-            assert!(taken.len() <= finalized + 1);
+            assert!(blocks[..=finalized].starts_with(&Vec::from_iter(known.arrivals().iter().map(|it| it.amount))));
         }
-        let expected = blocks[..=finalized].iter().map(|&amount| (amount, amount % 3 != 0));
-        assert!(taken.iter().map(|it| (it.arrival.amount, it.is_accepted)).eq(expected));
+        assert_eq!(known.arrivals().len(), finalized + 1);
     }
 }

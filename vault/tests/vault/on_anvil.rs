@@ -1,6 +1,7 @@
 //! The program against a trial chain on loopback. The ledger is played by the test.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Output, Stdio};
 
 use alloy::network::TransactionBuilder;
@@ -10,7 +11,7 @@ use alloy::rpc::types::TransactionRequest;
 use alloy::sol_types::SolCall;
 use qm_vault::chain::{ChainError, Node};
 use qm_vault::contract::{Token, Vault};
-use qm_vault::{Bond, FinalArrivals, FinalBalance, IntakeError, LedgerView, Tally, VaultId, WindingUp, Withdrawal};
+use qm_vault::{Bond, FinalArrivals, FinalBalance, IntakeError, LedgerView, VaultId, WindingUp, Withdrawal, digest};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -22,16 +23,16 @@ const CARRIER: u8 = 6;
 const ACCOUNT: B256 = B256::repeat_byte(0xac);
 
 /// Ends with the test.
-struct Anvil(Child);
+struct Running(Child);
 
-impl Drop for Anvil {
+impl Drop for Running {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 
 struct Trial {
-    anvil: Anvil,
+    anvil: Running,
     url: String,
     node: Node,
     folder: TempDir,
@@ -51,7 +52,7 @@ impl Trial {
         let mut command =
             Command::new(format!("{}/node_modules/@foundry-rs/anvil-{platform}/bin/anvil", env!("CARGO_MANIFEST_DIR")));
         command.args(["--host", "127.0.0.1", "--port", "0", "--slots-in-an-epoch", "2"]).stdout(Stdio::piped());
-        let mut anvil = Anvil(command.spawn().unwrap());
+        let mut anvil = Running(command.spawn().unwrap());
         let mut lines = BufReader::new(anvil.0.stdout.take().unwrap()).lines().map_while(Result::ok);
         let url = lines.find_map(|line| Some(format!("http://{}", line.strip_prefix("Listening on ")?))).unwrap();
         std::thread::spawn(move || lines.for_each(drop));
@@ -60,8 +61,7 @@ impl Trial {
         let vault = VaultId { chain: 0, address: Address::ZERO };
         let mut trial = Self { anvil, url, node, folder, cash: Address::ZERO, vault };
         for member in 0..=CARRIER {
-            std::fs::write(trial.folder.path().join(format!("{member}.key")), key(member).to_bytes().to_string())
-                .unwrap();
+            trial.settle(member, &[]);
             trial.ask("anvil_setBalance", json!([key(member).address(), U256::from(u64::MAX)])).await;
         }
         let mut tokens = [Address::ZERO; 2];
@@ -70,14 +70,43 @@ impl Trial {
             *token = trial.node.send(&key(CARRIER), create).await.unwrap().contract_address.unwrap();
         }
         trial.cash = tokens[0];
+        let cents = TrialToken::describeCall { newSymbol: "USD".into(), newDecimals: 6 };
+        trial.node.send(&key(CARRIER), trial.to_cash(cents)).await.unwrap();
         let mint = TrialToken::mintCall { to: key(CUSTOMER).address(), value: U256::from(10_000 * UNITS[0]) };
         trial.node.send(&key(CARRIER), trial.to_cash(mint)).await.unwrap();
         trial.write("terms.json", &[terms(tokens)]);
-        let printed = trial.run(CARRIER, &["deploy", &VENUE.to_string(), "terms.json"]);
-        trial.write("vault.json", &printed);
+        let printed = trial.run(CARRIER, &["deploy", "terms.json"]);
         trial.vault = serde_json::from_value(printed[0].clone()).unwrap();
+        trial.name(trial.vault);
+        trial.fails(CUSTOMER, &["deposit", "1", "USD", "--to", &ACCOUNT.to_string()], "serves no venue yet");
+        trial.finalize().await;
+        assert_eq!(
+            trial.round(&LedgerView { venue: VENUE, ..LedgerView::default() }, &[0, 1, 2, CUSTODIAN]),
+            ["brought"]
+        );
         trial.finalize().await;
         trial
+    }
+
+    /// Makes a member's folder, with these lines added to its settings.
+    fn settle(&self, member: u8, lines: &[String]) {
+        let folder = self.folder.path().join(member.to_string());
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join("vault.key"), key(member).to_bytes().to_string()).unwrap();
+        std::fs::set_permissions(folder.join("vault.key"), std::fs::Permissions::from_mode(0o600)).unwrap();
+        let config =
+            format!("node = '{}'\ngenesis = '../genesis.json'\nturn_seconds = 1\n{}", self.url, lines.join("\n"));
+        std::fs::write(folder.join("vault.toml"), config).unwrap();
+    }
+
+    fn name(&self, vault: VaultId) {
+        self.write("genesis.json", &[json!({ "symbols": ["ACME"], "terms": { "bond": 500 }, "vault": vault })]);
+    }
+
+    /// So many cents.
+    fn deposit(&self, account: B256, cents: u64) {
+        let amount = format!("{}.{:02}", cents / 100, cents % 100);
+        self.run(CUSTOMER, &["deposit", &amount, "USD", "--to", &account.to_string()]);
     }
 
     async fn ask(&self, method: &'static str, parameters: Value) {
@@ -108,9 +137,13 @@ impl Trial {
     }
 
     fn output(&self, member: u8, arguments: &[&str]) -> Output {
+        self.command(member, arguments).output().unwrap()
+    }
+
+    fn command(&self, member: u8, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_quillmark-vault"));
-        command.args(["--node", &self.url, "--key", &format!("{member}.key")]).args(arguments);
-        command.current_dir(&self.folder).output().unwrap()
+        command.args([arguments[0], &member.to_string()]).args(&arguments[1..]).current_dir(&self.folder);
+        command
     }
 
     fn run(&self, member: u8, arguments: &[&str]) -> Vec<Value> {
@@ -127,29 +160,30 @@ impl Trial {
         );
     }
 
-    /// Two witnesses report, and the ledger takes what they agree on.
-    fn witness(&self, ledger: &mut LedgerView) {
-        let mut tally = Tally::new(4, ledger.arrivals.len() as u64);
-        for witness in [0, 1] {
-            for line in self.run(witness, &["arrivals", &tally.next().to_string()]) {
-                let arrival = serde_json::from_value(line["arrival"].clone()).unwrap();
-                tally.witness(witness, line["number"].as_u64().unwrap(), arrival).unwrap();
+    /// The ledger takes what is final.
+    async fn witness(&self, ledger: &mut LedgerView) {
+        let mut known = FinalArrivals::default();
+        self.node.vault(self.vault).await.unwrap().follow(&mut known).await.unwrap();
+        for (number, arrival) in (0..).zip(known.arrivals()).skip(ledger.taken as usize) {
+            if arrival.isBond {
+                ledger.bonds.insert(number, Bond { left: arrival.amount, is_released: false });
+            } else if arrival.beneficiary == ACCOUNT {
+                ledger.totals[0] += arrival.amount;
+            } else {
+                ledger.refused.insert(number);
             }
         }
-        while let Some(taken) = tally.take(|it| it.isBond || it.beneficiary == ACCOUNT) {
-            if taken.arrival.isBond {
-                ledger.bonds.insert(tally.next() - 1, Bond { left: taken.arrival.amount, is_released: false });
-            } else if taken.is_accepted {
-                ledger.totals[0] += taken.arrival.amount;
-            }
-            ledger.arrivals.push(taken);
-        }
+        (ledger.taken, ledger.digest) = (known.arrivals().len() as u64, digest(known.arrivals()));
+    }
+
+    fn show(&self, ledger: &LedgerView) {
+        (0..=CUSTODIAN).for_each(|member| self.write(&format!("{member}/ledger-view.json"), &[ledger]));
     }
 
     /// These members sign, each in a new process that remembers nothing. Gives what became of each statement.
     fn round(&self, ledger: &LedgerView, members: &[u8]) -> Vec<String> {
-        self.write("ledger.json", &[ledger]);
-        let signed = Vec::from_iter(members.iter().flat_map(|&it| self.run(it, &["sign", "ledger.json"])));
+        self.show(ledger);
+        let signed = Vec::from_iter(members.iter().flat_map(|&it| self.run(it, &["sign"])));
         self.write("signed.jsonl", &signed);
         self.states(&["carry", "signed.jsonl"])
     }
@@ -161,21 +195,22 @@ impl Trial {
 
 #[tokio::test]
 async fn tokens_come_out_exact_through_reorganisations_a_succession_and_a_winding_up() {
-    let (trial, account, all) = (Trial::start().await, ACCOUNT.to_string(), [1, 2, 3, CUSTODIAN]);
+    let (trial, all) = (Trial::start().await, [1, 2, 3, CUSTODIAN]);
     let mut ledger =
         LedgerView { venue: VENUE, totals: vec![0, 0], payees: [(ACCOUNT, USERS[0])].into(), ..LedgerView::default() };
 
     // A deposit is undone before it is final, and another takes its number.
-    trial.run(CUSTOMER, &["deposit", &account, "0", "7777"]);
-    trial.witness(&mut ledger);
-    assert_eq!(ledger.arrivals, []);
+    trial.deposit(ACCOUNT, 7777);
+    trial.witness(&mut ledger).await;
+    assert_eq!(ledger.taken, 0);
     trial.reorganise(1).await;
-    trial.run(CUSTOMER, &["deposit", &account, "0", "900"]);
-    trial.run(CUSTOMER, &["deposit", &id(9).to_string(), "0", "40"]);
-    trial.run(CUSTOMER, &["bond", &id(8).to_string(), "500"]);
+    trial.deposit(ACCOUNT, 900);
+    trial.deposit(id(9), 40);
+    trial.write("node.json", &[json!({ "node": { "endpoint": { "key": format!("{:x}", id(8)) } } })]);
+    trial.run(CUSTOMER, &["bond", "node.json"]);
     trial.finalize().await;
-    (0..2).for_each(|_| trial.witness(&mut ledger));
-    assert_eq!((ledger.arrivals.len(), ledger.totals[0]), (3, 900));
+    trial.witness(&mut ledger).await;
+    assert_eq!((ledger.taken, ledger.totals[0]), (3, 900));
     assert_eq!(trial.round(&ledger, &all), ["brought"]);
     assert_eq!(trial.balance(key(CUSTOMER).address()).await, 10_000 - 900 - 500);
     trial.finalize().await;
@@ -211,7 +246,7 @@ async fn tokens_come_out_exact_through_reorganisations_a_succession_and_a_windin
         assert_eq!(trial.round(&ledger, &all), vec!["brought"; statements]);
         trial.finalize().await;
     }
-    trial.write("claims.jsonl", &trial.run(0, &["claims", "ledger.json"]));
+    trial.write("claims.jsonl", &trial.run(0, &["claims"]));
     assert_eq!(trial.states(&["claim", "claims.jsonl"]).iter().filter(|it| *it == "brought").count(), 1);
     assert_eq!(trial.states(&["claim", "claims.jsonl"]), ["done before"; 3]);
     for (who, balance) in [(trial.vault.address, 0), (USERS[0], 900), (FUND, 200), (key(CUSTOMER).address(), 8_900)] {
@@ -222,7 +257,7 @@ async fn tokens_come_out_exact_through_reorganisations_a_succession_and_a_windin
 #[tokio::test]
 async fn a_reorganisation_of_final_blocks_stops_the_follower() {
     let trial = Trial::start().await;
-    trial.run(CUSTOMER, &["deposit", &ACCOUNT.to_string(), "0", "900"]);
+    trial.deposit(ACCOUNT, 900);
     trial.finalize().await;
     let (vault, mut known) = (trial.node.vault(trial.vault).await.unwrap(), FinalArrivals::default());
     vault.follow(&mut known).await.unwrap();
@@ -241,7 +276,7 @@ async fn members_pause_resume_and_change_the_terms() {
         assert_eq!(trial.states(&["carry", "missing.jsonl", "signed.jsonl"]), ["brought"]);
     };
     trial.run(3, &["pause"]);
-    trial.fails(CUSTOMER, &["deposit", &ACCOUNT.to_string(), "0", "1"], "EnforcedPause");
+    trial.fails(CUSTOMER, &["deposit", "1", "cash", "--to", &ACCOUNT.to_string()], "it is paused");
     endorse(json!({ "resume": { "pause": 1, "rearm": true } }));
 
     let mut terms: Value =
@@ -251,34 +286,94 @@ async fn members_pause_resume_and_change_the_terms() {
     endorse(json!({ "announce": { "nonce": 0, "terms": terms, "with_custodian": false } }));
     trial.run(CUSTODIAN, &["veto"]);
     endorse(json!({ "announce": { "nonce": 1, "terms": terms, "with_custodian": true } }));
-    trial.fails(CARRIER, &["enact", "terms.json"], "NotDue");
+    trial.fails(CARRIER, &["enact", "terms.json"], "the notice runs until");
     trial.ask("evm_increaseTime", json!([7 * 86_400])).await;
     trial.finalize().await;
     trial.run(CARRIER, &["enact", "terms.json"]);
-    trial.run(CUSTOMER, &["pay-in", "0", "5"]);
+    trial.run(CUSTOMER, &["pay-in", "0.05", "USD"]);
     assert_eq!(trial.balance(trial.vault.address).await, 5);
 }
 
 #[tokio::test]
 async fn bad_input_and_a_dead_node_give_errors() {
     let (mut trial, account) = (Trial::start().await, ACCOUNT.to_string());
-    trial.fails(CUSTOMER, &["deposit", &account, "7", "1"], "holding 7 is not listed");
-    trial.fails(CUSTOMER, &["deposit", &account, "0", "10001"], "the call fails");
-    trial.fails(9, &["pause"], "9.key");
+    let deposit = |amount, token| ["deposit", amount, token, "--to", &account];
+    trial.fails(CUSTOMER, &deposit("1", "BOLT"), "no token \"BOLT\", but only USD, TRIAL");
+    trial.fails(CUSTOMER, &deposit("100.01", "USD"), "has 100 USD, and not 100.01 USD");
+    for amount in ["0", "0.001", "0.0100001", "1,000", "1e3", ".5", "999999999999999999999"] {
+        trial.fails(CUSTOMER, &deposit(amount, "USD"), "give a multiple of 0.01 USD");
+    }
+    trial.fails(CUSTOMER, &["bond", "terms.json"], "keygen node");
+    trial.fails(CUSTOMER, &["pause"], "neither a signer's nor the custodian's");
+    trial.fails(9, &["pause"], "9/vault.key");
+    trial.fails(0, &["keygen", "--node", &trial.url], "never overwritten");
+    trial.fails(9, &["keygen", "--node", "localhost"], "such as http://");
+    trial.fails(0, &["run"], "where to `listen`");
     trial.write("statement.json", &[pay(1, 1)]);
     trial.fails(0, &["endorse", "statement.json"], "only from an audit");
-    trial.fails(0, &["sign", "statement.json"], "statement.json");
+    trial.write("0/ledger-view.json", &[pay(1, 1)]);
+    trial.fails(0, &["sign"], "ledger-view.json");
     for (vault, error) in [
         (VaultId { chain: 1, ..trial.vault }, "the vault is on chain 1"),
         (VaultId { address: FUND, ..trial.vault }, "there is no vault at"),
     ] {
-        trial.write("vault.json", &[vault]);
-        trial.fails(CUSTOMER, &["deposit", &account, "0", "1"], error);
+        trial.name(vault);
+        trial.fails(CUSTOMER, &deposit("1", "USD"), error);
     }
     assert_eq!(trial.balance(key(CUSTOMER).address()).await, 10_000);
-    trial.write("vault.json", &[trial.vault]);
+    trial.name(trial.vault);
     trial.anvil.0.kill().and_then(|()| trial.anvil.0.wait()).unwrap();
-    trial.fails(0, &["arrivals"], "the chain node failed");
+    trial.fails(0, &["status"], "the chain node failed");
+}
+
+#[tokio::test]
+async fn daemons_pay_once_past_a_blocked_payee_a_peer_that_talks_nonsense_and_a_stuck_transaction() {
+    let trial = Trial::start().await;
+    let payees = [(ACCOUNT, USERS[0]), (id(7), USERS[1])].into();
+    let mut ledger =
+        LedgerView { venue: VENUE, vouched_before: 11, totals: vec![0, 0], payees, ..LedgerView::default() };
+    trial.deposit(ACCOUNT, 900);
+    let block = TrialToken::setBlockedCall { who: USERS[1], isBlocked: true };
+    trial.node.send(&key(CARRIER), trial.to_cash(block)).await.unwrap();
+    trial.finalize().await;
+    trial.witness(&mut ledger).await;
+    let withdrawal =
+        |number, account| Withdrawal { id: id(number), account, holding: 0, amount: 100, debited: Some(10) };
+    (ledger.withdrawals, ledger.totals[0]) =
+        (vec![withdrawal(1, id(7)), withdrawal(2, ACCOUNT), withdrawal(3, ACCOUNT)], 600);
+    trial.show(&ledger);
+
+    // The chain's node stands in the place of signer 3.
+    let free = || std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut addresses = [(); 5].map(|()| free()).map(|it| it.local_addr().unwrap().to_string());
+    addresses[3] = trial.url.replace("http://", "");
+    trial.ask("evm_setAutomine", json!([false])).await;
+    let _daemons = [0, 1, 2, CUSTODIAN].map(|member| {
+        let (mut peers, log) = (addresses.to_vec(), trial.folder.path().join(format!("{member}.log")));
+        trial.settle(member, &[format!("listen = '{}'", peers.remove(member.into())), format!("peers = {peers:?}")]);
+        Running(trial.command(member, &["run"]).stderr(std::fs::File::create(log).unwrap()).spawn().unwrap())
+    });
+    let log = || std::fs::read_to_string(trial.folder.path().join(format!("{CUSTODIAN}.log"))).unwrap();
+    let until = async |what: &str, holds: &dyn Fn() -> bool, mines: bool| {
+        for _ in 0..240 {
+            if holds() {
+                return;
+            }
+            trial.ask("anvil_mine", json!([u8::from(mines)])).await;
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        }
+        panic!("gave up waiting for {what}: {}", log());
+    };
+    until("a stuck transaction", &|| log().contains("the fee is raised"), false).await;
+    assert!(
+        log().contains(&format!("{} does not answer", addresses[3])) && log().contains("the call fails"),
+        "{}",
+        log()
+    );
+    let told =
+        || serde_json::from_slice::<Value>(&std::fs::read(trial.folder.path().join("0/chain-view.json")).unwrap());
+    until("both to be final", &|| told().unwrap()["paid"].as_array().unwrap().len() == 2, true).await;
+    assert_eq!((trial.balance(USERS[0]).await, trial.balance(trial.vault.address).await), (200, 700));
 }
 
 #[tokio::test]

@@ -2,7 +2,10 @@
 
 use qm_vault::Statement::{Close, Pay, Refund, Release, Settle, Slash, Succeed};
 use qm_vault::contract::{Payment, Vault};
-use qm_vault::{Bond, Decision, FinalBalance, Hold, LedgerView, Taken, WindingUp, Withdrawal, decide, final_list};
+use qm_vault::{
+    Bond, ChainView, Decision, FinalBalance, Hold, LedgerView, UNOPENED, WindingUp, Withdrawal, decide, digest,
+    final_list,
+};
 
 use crate::bench::*;
 
@@ -17,7 +20,8 @@ fn venue() -> (Bench, LedgerView) {
         venue: VENUE,
         vouched_before: 11,
         totals: vec![800, 0],
-        arrivals: arrivals.into_iter().map(|arrival| Taken { arrival, is_accepted: true }).collect(),
+        taken: 2,
+        digest: digest(&arrivals),
         payees: [(account, USERS[1])].into(),
         withdrawals: vec![Withdrawal { id: id(1), account, holding: 0, amount: 100, debited: Some(10) }],
         bonds: [(1, Bond { left: 500, is_released: false })].into(),
@@ -36,6 +40,12 @@ fn held(hold: Hold) -> Decision {
 }
 
 impl Bench {
+    /// The ledger takes every arrival so far.
+    fn witness(&mut self, ledger: &mut LedgerView) {
+        let arrivals = self.view(ledger).arrivals;
+        (ledger.taken, ledger.digest) = (arrivals.len() as u64, digest(&arrivals));
+    }
+
     fn decide(&mut self, ledger: &LedgerView) -> Decision {
         decide(ledger, &self.view(ledger))
     }
@@ -78,13 +88,15 @@ fn one_minted_cent_holds_every_payment() {
 #[test]
 fn a_ledger_that_differs_from_the_chain_gets_nothing_signed() {
     let (mut bench, good) = venue();
+    let mut diverted = bench.view(&good).arrivals;
+    diverted[0].beneficiary = id(7);
     let mut decided = |change: &dyn Fn(&mut LedgerView)| {
         let mut ledger = good.clone();
         change(&mut ledger);
         bench.decide(&ledger)
     };
-    assert_eq!(decided(&|it| it.arrivals[0].arrival.beneficiary = id(7)), held(Hold::FalseArrival(0)));
-    assert_eq!(decided(&|it| it.arrivals.push(it.arrivals[0].clone())), held(Hold::NotFinal(2)));
+    assert_eq!(decided(&|it| it.digest = digest(&diverted)), held(Hold::FalseArrivals));
+    assert_eq!(decided(&|it| it.taken += 1), held(Hold::NotFinal(2)));
     assert_eq!(decided(&|it| it.withdrawals.push(it.withdrawals[0])), held(Hold::RepeatedId(id(1))));
     assert_eq!(decided(&|it| it.venue = SUCCESSOR), held(Hold::OtherVenue(VENUE)));
 }
@@ -96,12 +108,33 @@ fn only_what_the_ledger_refused_goes_back() {
     bench.deposit(USERS[2], 1, 30).unwrap();
     bench.bond(USERS[2], 9).unwrap();
     assert_eq!(bench.obey(&ledger), []);
-    let new = bench.view(&ledger).arrivals.split_off(2);
-    ledger.arrivals.extend(new.into_iter().map(|arrival| Taken { arrival, is_accepted: false }));
+    bench.witness(&mut ledger);
+    ledger.refused.insert(2);
+    ledger.bonds.insert(3, Bond { left: 9, is_released: true });
+    let told = |bench: &mut Bench| serde_json::json!(ChainView::new(bench.vault, &ledger, &bench.view(&ledger)));
+    assert_eq!(told(&mut bench)["returned"], serde_json::json!([]));
     let venue = VENUE;
     assert_eq!(bench.obey(&ledger), [Release { venue, arrival: 3, left: 9 }, Refund { venue, arrival: 2 }]);
     assert_eq!(bench.obey(&ledger), []);
+    assert_eq!(told(&mut bench)["returned"], serde_json::json!([2, 3]));
     assert_eq!([0, 1].map(|holding| bench.balance(holding, USERS[2])), [RICH - 500, RICH]);
+}
+
+#[test]
+fn the_ledger_is_told_only_of_whole_payments_and_only_by_its_own_vault() {
+    let (mut bench, mut ledger) = venue();
+    bench.deposit(USERS[0], 0, 2 * CAP).unwrap();
+    bench.witness(&mut ledger);
+    ledger.withdrawals.push(Withdrawal { id: id(2), amount: 2 * CAP, ..ledger.withdrawals[0] });
+    bench.obey(&ledger);
+    bench.deposit(USERS[0], 0, 5).unwrap();
+    let mut view = bench.view(&ledger);
+    for (serves, is_told) in [(VENUE, true), (UNOPENED, true), (SUCCESSOR, false)] {
+        view.venue = serves;
+        let told = serde_json::json!(ChainView::new(bench.vault, &ledger, &view));
+        assert_eq!(told["paid"], serde_json::json!(Vec::from_iter(is_told.then(|| format!("{:x}", id(1))))));
+        assert_eq!(told["arrivals"]["3"]["amount"] == 5, is_told);
+    }
 }
 
 #[test]
@@ -164,7 +197,7 @@ fn winding_up_empties_the_vault_exactly() {
     let (mut bench, mut ledger) = venue();
     // One debit was paid and then voided, one is paid in part, and one not at all. One deposit came too late.
     bench.deposit(USERS[0], 0, 2 * CAP).unwrap();
-    ledger.arrivals.push(Taken { arrival: bench.view(&ledger).arrivals[2].clone(), is_accepted: true });
+    bench.witness(&mut ledger);
     ledger.withdrawals.push(Withdrawal { id: id(2), amount: 2 * CAP, ..ledger.withdrawals[0] });
     bench.obey(&ledger);
     ledger.withdrawals.push(Withdrawal { id: id(3), amount: 7, ..ledger.withdrawals[0] });

@@ -1,0 +1,165 @@
+//! Bringing statements to the vault. Any member does, and a statement that is brought twice only wastes gas.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use alloy::providers::Provider;
+use alloy::signers::local::PrivateKeySigner;
+use alloy::transports::http::reqwest::Client;
+use anyhow::{Result, ensure};
+use qm_vault::chain::{ChainError, OnChain, request};
+use qm_vault::contract::VaultErrors;
+use qm_vault::{Signed, Statement, gather};
+use serde_json::json;
+use tokio::task::JoinSet;
+
+use crate::log;
+
+/// So many statements are looked at in one round, those that have waited longest first.
+const AT_ONCE: usize = 64;
+const PEER_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
+const LONGEST_ANSWER: usize = 32 << 20;
+/// A transaction that is stuck is replaced, each time for a quarter more, up to this percentage of the going fee.
+const HIGHEST_FEE: u128 = 800;
+
+pub struct Carrier {
+    key: PrivateKeySigner,
+    peers: Vec<String>,
+    client: Client,
+    turn: Duration,
+    waits: HashMap<Statement, Wait>,
+    fee: u128,
+    /// The peers that did not answer when they were last asked.
+    pub silent: Vec<String>,
+}
+
+struct Wait {
+    until: Instant,
+    /// It has had enough signatures, and the members before this one have had their turns, or are having them.
+    was_ready: bool,
+    told: String,
+}
+
+/// What a refusal means for one who only brings what others have signed, unless it is a fault.
+pub fn excuse(error: &ChainError) -> Option<&'static str> {
+    use VaultErrors::*;
+    match error {
+        ChainError::Refused(AlreadyPaid(_) | AlreadySettled(_) | BondIsAlreadyLower(_) | NoBondLeft(_)) => {
+            Some("done before")
+        }
+        ChainError::Refused(CapReached(_)) => Some("waits for the daily cap"),
+        ChainError::Refused(EnforcedPause(_)) => Some("waits for the pause to end"),
+        _ => None,
+    }
+}
+
+impl Carrier {
+    pub fn new(key: PrivateKeySigner, peers: Vec<String>, turn: Duration) -> Result<Self> {
+        let client = Client::builder().no_proxy().redirect(alloy::transports::http::reqwest::redirect::Policy::none());
+        let client = client.timeout(PEER_ANSWERS_WITHIN).build()?;
+        Ok(Self { key, peers, client, turn, waits: HashMap::new(), fee: 100, silent: Vec::new() })
+    }
+
+    /// Brings those of its own statements that are due, and that enough others have signed.
+    pub async fn round(&mut self, vault: &OnChain, own: &[Signed]) -> Result<()> {
+        let (now, statements) = (Instant::now(), HashSet::<_>::from_iter(own.iter().map(|it| &it.statement)));
+        self.waits.retain(|statement, _| statements.contains(statement));
+        for &statement in &statements {
+            self.waits.entry(statement.clone()).or_insert(Wait { until: now, was_ready: false, told: String::new() });
+        }
+        let mut due = Vec::from_iter(self.waits.iter().filter(|(_, wait)| wait.until <= now));
+        due.sort_by_key(|(_, wait)| wait.until);
+        let due = HashSet::<_>::from_iter(due.into_iter().take(AT_ONCE).map(|(statement, _)| statement.clone()));
+        if due.is_empty() {
+            self.silent.clear();
+            return Ok(());
+        }
+
+        let (council, signed) = (vault.council().await?, self.ask_peers(&due).await);
+        let own = own.iter().filter(|it| due.contains(&it.statement)).cloned();
+        let gathered = gather(vault.id(), &council, own.chain(signed));
+        let place = council.signers.iter().position(|it| *it == self.key.address()).map_or(0, |seat| seat + 1);
+        due.iter().for_each(|statement| self.put_off(statement, Duration::ZERO));
+
+        // Counting from the last one that is mined replaces any that are stuck.
+        let (node, mut sent) = (vault.node(), Vec::new());
+        let nonce =
+            node.provider().get_transaction_count(self.key.address()).latest().await.map_err(ChainError::from)?;
+        let mut failure = None;
+        for (statement, approval) in gathered.ready {
+            let was_ready = self.waits.get_mut(&statement).is_some_and(|it| std::mem::replace(&mut it.was_ready, true));
+            if !was_ready && place > 0 {
+                self.put_off(&statement, self.turn * place as u32);
+                continue;
+            }
+            self.put_off(&statement, self.turn);
+            let call = request(vault.id().address, statement.call(approval));
+            match node.submit(&self.key, call, nonce + sent.len() as u64, self.fee).await {
+                Ok(hash) => sent.push((statement, hash)),
+                Err(error @ ChainError::Node(_)) => {
+                    failure = Some(error);
+                    break;
+                }
+                Err(error) => self.tell(&statement, excuse(&error).map_or_else(|| error.to_string(), Into::into)),
+            }
+        }
+        let deadline = Instant::now() + 3 * self.turn;
+        for (statement, hash) in sent {
+            match node.mined(hash, deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1))).await
+            {
+                Ok(_) => self.tell(&statement, format!("brought in transaction {hash}")),
+                Err(error @ ChainError::Reverted(_)) => self.tell(&statement, error.to_string()),
+                Err(_) => {
+                    failure = Some(ChainError::Node(format!("it has not mined {hash}, so the fee is raised")));
+                    break;
+                }
+            }
+        }
+        // The node also refuses a replacement that pays too little more.
+        let pending = node.provider().get_transaction_count(self.key.address()).pending().await;
+        let is_stuck = failure.is_some() && pending.is_ok_and(|pending| pending > nonce);
+        self.fee = if is_stuck { HIGHEST_FEE.min(self.fee * 5 / 4) } else { 100 };
+        failure.map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    fn put_off(&mut self, statement: &Statement, by: Duration) {
+        self.waits.get_mut(statement).into_iter().for_each(|wait| wait.until = Instant::now() + by);
+    }
+
+    fn tell(&mut self, statement: &Statement, state: String) {
+        if let Some(wait) = self.waits.get_mut(statement).filter(|wait| wait.told != state) {
+            log(json!({ "what": statement, "state": state }));
+            wait.told = state;
+        }
+    }
+
+    /// Each peer's first signature on each of these, so that a faulty one costs no more work than a sound one.
+    async fn ask_peers(&mut self, due: &HashSet<Statement>) -> Vec<Signed> {
+        let mut asked = JoinSet::new();
+        for peer in self.peers.iter().cloned() {
+            let client = self.client.clone();
+            asked.spawn(async move { (ask(&client, &peer).await, peer) });
+        }
+        let mut signed = Vec::new();
+        self.silent.clear();
+        for (answer, peer) in asked.join_all().await {
+            let mut wanted = due.clone();
+            match answer {
+                Ok(all) => signed.extend(all.into_iter().filter(|it| wanted.remove(&it.statement))),
+                Err(_) => self.silent.push(peer),
+            }
+        }
+        self.silent.sort();
+        signed
+    }
+}
+
+async fn ask(client: &Client, peer: &str) -> Result<Vec<Signed>> {
+    let (mut answer, mut body) =
+        (client.get(format!("http://{peer}/signed")).send().await?.error_for_status()?, Vec::new());
+    while let Some(chunk) = answer.chunk().await? {
+        body.extend(chunk);
+        ensure!(body.len() <= LONGEST_ANSWER, "the answer is too long");
+    }
+    Ok(serde_json::Deserializer::from_slice(&body).into_iter().collect::<Result<_, _>>()?)
+}

@@ -1,0 +1,160 @@
+//! A party's folder. A signer's is its auditor's too.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `vault.key` | its secp256k1 key |
+//! | `vault.toml` | its chain node, and the other members |
+//! | `ledger-view.json` | what its auditor has read and verified |
+//! | `final-view.json` | the same with the final balances, once its operator has wound the venue up |
+//! | `chain-view.json` | what is final on the chain, for its auditor to tell the ledger |
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use alloy::primitives::Address;
+use alloy::signers::local::PrivateKeySigner;
+use alloy::transports::http::reqwest::Url;
+use anyhow::{Context, Result, ensure};
+use qm_vault::chain::{Node, OnChain};
+use qm_vault::{ChainView, LedgerView, VaultId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone)]
+pub struct Folder(pub PathBuf);
+
+/// `vault.toml`.
+#[derive(Serialize, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Your own chain node, such as http://127.0.0.1:8545
+    #[arg(long)]
+    pub node: String,
+    /// The venue's genesis file, from the folder
+    #[arg(long, default_value = "genesis.json")]
+    pub genesis: PathBuf,
+    /// For a member: where to serve its signatures and /health
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// For a member: where each of the other four listens
+    #[arg(long = "peer", value_name = "HOST:PORT")]
+    #[serde(default)]
+    pub peers: Vec<String>,
+    /// For how long a member leaves a payment to each member before it: a few of the chain's blocks
+    #[arg(long, default_value_t = 60)]
+    pub turn_seconds: u32,
+}
+
+/// As much of a genesis file as matters here.
+#[derive(Deserialize)]
+pub struct Genesis {
+    pub symbols: Vec<String>,
+    pub terms: Terms,
+    vault: Option<Named>,
+}
+
+#[derive(Deserialize)]
+pub struct Terms {
+    pub bond: u64,
+}
+
+#[derive(Deserialize)]
+struct Named {
+    chain: u64,
+    address: Address,
+}
+
+impl Config {
+    fn check(&self) -> Result<()> {
+        let has_port = |it: &&String| it.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        for address in self.listen.iter().chain(&self.peers) {
+            ensure!(has_port(&address) && !address.contains('/'), "{address:?} must be a host and a port");
+        }
+        ensure!(self.turn_seconds > 0, "turn_seconds: at least 1");
+        self.node().map(drop)
+    }
+
+    pub fn node(&self) -> Result<Node> {
+        let url = self.node.parse::<Url>().ok().filter(|url| url.scheme() == "http");
+        Ok(Node::new(url.context("node: give a chain node of your own, such as http://127.0.0.1:8545")?)?)
+    }
+}
+
+impl Folder {
+    /// Adds a key and settings to a folder, which may hold another role's files.
+    pub fn create(&self, key: &PrivateKeySigner, config: &Config) -> Result<()> {
+        config.check()?;
+        let path = self.0.join("vault.key");
+        ensure!(!path.exists(), "{} is there already, and keys are never overwritten", path.display());
+        let write = || {
+            fs::create_dir_all(&self.0)?;
+            fs::write(self.0.join("vault.toml"), toml::to_string(config)?)?;
+            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)?;
+            writeln!(file, "{:x}", key.to_bytes())?;
+            anyhow::Ok(file.sync_all().and(fs::File::open(&self.0)?.sync_all())?)
+        };
+        write().with_context(|| format!("cannot write in {}", self.0.display()))
+    }
+
+    pub fn key(&self) -> Result<PrivateKeySigner> {
+        let path = self.0.join("vault.key");
+        let key = text(&path)?.trim().parse().ok();
+        let is_private = fs::metadata(&path)?.permissions().mode() & 0o077 == 0;
+        ensure!(is_private, "others can read {}: run `chmod 600` on it", path.display());
+        key.with_context(|| format!("{} is not a secp256k1 key in hex", path.display()))
+    }
+
+    pub fn config(&self) -> Result<Config> {
+        let path = self.0.join("vault.toml");
+        let text = text(&path).context("`quillmark-vault keygen` writes that")?;
+        let config = toml::from_str::<Config>(&text).map_err(Into::into).and_then(|it| it.check().map(|()| it));
+        config.with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    pub fn genesis(&self) -> Result<Genesis> {
+        read(&self.0.join(self.config()?.genesis))
+    }
+
+    pub fn vault_id(&self) -> Result<VaultId> {
+        let Named { chain, address } = self.genesis()?.vault.context("the genesis file names no vault")?;
+        Ok(VaultId { chain, address })
+    }
+
+    pub async fn vault(&self) -> Result<OnChain> {
+        Ok(self.config()?.node()?.vault(self.vault_id()?).await?)
+    }
+
+    /// The ledger, and for how long the auditor has not written it. A final one does not age.
+    pub fn ledger(&self) -> Result<(LedgerView, Duration)> {
+        let [last, path] = ["final-view.json", "ledger-view.json"].map(|name| self.0.join(name));
+        if last.exists() {
+            return Ok((read(&last)?, Duration::ZERO));
+        }
+        let ledger =
+            read(&path).context("no auditor has read the ledger: run `quillmark audit --follow` in this folder")?;
+        Ok((ledger, fs::metadata(path)?.modified()?.elapsed().unwrap_or_default()))
+    }
+
+    pub fn write_chain_view(&self, view: &ChainView) -> Result<()> {
+        let (draft, path) = (self.0.join("chain-view.new"), self.0.join("chain-view.json"));
+        let written = fs::write(&draft, serde_json::to_vec(view)?).and_then(|()| fs::rename(draft, &path));
+        written.with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+pub fn text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&text(path)?).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// One value after another.
+pub fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let values = serde_json::Deserializer::from_str(&text(path)?).into_iter().collect::<Result<_, _>>();
+    values.with_context(|| format!("cannot use {}", path.display()))
+}
