@@ -117,6 +117,9 @@ impl Signer {
             Transaction::Instruction { instruction, .. } => {
                 self.sign(Some(&self.keyring.custodian().identity), instruction);
             }
+            Transaction::Batch(batch) => {
+                batch.iter_mut().for_each(|(it, _)| self.sign(Some(&self.keyring.custodian().identity), it));
+            }
             Transaction::Evidence(_, evidence) => self.evidence(evidence),
             // One validator may be corrupt, and no more.
             Transaction::Finding(finding) => self.sign(Some(&self.keyring.validator(0).identity), finding),

@@ -62,6 +62,8 @@ enum Command {
     Custodian(operate::Custodian),
     /// Sign for a withdrawal from your own account, or for a seat as a node
     Consent(operate::GiveConsent),
+    /// List your own account's deposits and withdrawals
+    Transfers(operate::ListTransfers),
     /// Check a withdrawal's voucher before you pay it
     Voucher(operate::CheckVoucher),
     /// Have three operators give the custodian every final balance, when the venue is over
@@ -136,6 +138,7 @@ impl Command {
             Self::Node { .. } | Self::Relay(_) | Self::Validator(_) | Self::Archive(_) => true,
             Self::Trader(_) | Self::Maker(_) | Self::Console(_) | Self::Prices(_) => true,
             Self::Audit(audit) => audit.follow,
+            Self::Custodian(custodian) => custodian.is_service(),
             #[cfg(feature = "lab")]
             Self::Lab(lab) => lab.is_service(),
             _ => false,
@@ -195,6 +198,7 @@ impl Command {
                 done = custodian.run() => done,
             },
             Self::Consent(consent) => consent.run().await,
+            Self::Transfers(transfers) => transfers.run().await,
             Self::Voucher(voucher) => voucher.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
             Self::Missed(missed) => missed.run(),

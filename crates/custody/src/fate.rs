@@ -30,6 +30,11 @@ pub fn is_void(ledger: &Ledger, slot: Slot) -> bool {
     ledger.halt().is_some_and(|halt| halt.void_from <= slot)
 }
 
+/// The numbers of the transfers whose verdicts are still to come.
+pub fn undecided(ledger: &Ledger) -> impl Iterator<Item = u64> {
+    on_ledger(ledger).filter(|(_, fate)| matches!(fate, Fate::Waiting | Fate::Unreleased(_))).map(|(it, _)| it.sequence)
+}
+
 pub(crate) fn standing(ledger: &Ledger, settled: &SettledTransfer) -> Fate {
     if is_void(ledger, settled.slot) { Fate::Void } else { Fate::of(settled) }
 }

@@ -13,7 +13,7 @@ mod review;
 mod winding_up;
 
 pub use books::{Acceptance, Books, BooksError, Numbers, is_for_vault, is_unnamed, new_keys};
-pub use fate::{Fate, is_void};
-pub use naming::Clash;
+pub use fate::{Fate, is_void, undecided};
+pub use naming::{Clash, Deposits};
 pub use review::{Course, Hold, Item, Review, Told};
 pub use winding_up::{Settlement, Sums, WindingUp};

@@ -3,6 +3,8 @@
 //! Every transfer is on the ledger or in the books, unless those are an old copy, which they can tell. What is found to be
 //! new must be signed under the ledger's next number as of that search. If any other instruction comes first, it is void.
 
+use std::collections::BTreeMap;
+
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Transfer};
 use qm_protocol::{NamingKey, PaymentTerms};
@@ -25,9 +27,46 @@ pub enum Clash {
     Lacking(u64),
 }
 
-impl Books {
+/// Every deposit that one ledger and the books have, for looking many up.
+#[derive(Debug)]
+pub struct Deposits {
+    key: NamingKey,
+    by_name: BTreeMap<u64, Instructed>,
+    /// Those whose references the books lack, and which an earlier custodian's key may have named. The ledger says neither
+    /// when a decree replaced a key, nor whose it was, and a succession can replace any.
+    unreadable: Vec<Instructed>,
+    has_names: Result<(), Clash>,
+}
+
+impl Deposits {
+    /// What the ledger is to know a new deposit by.
+    pub fn name(&self, reference: &str) -> u64 {
+        self.key.name(reference)
+    }
+
     /// The instruction that this deposit repeats, if any. The caller holds its money, so the books adopt that one.
     /// What this notes must be on disk before anything is sent.
+    pub fn find(&self, books: &mut Books, transfer: Transfer, reference: &str) -> Result<Option<Instructed>, Clash> {
+        let named = books.naming_keys().iter().filter_map(|key| self.by_name.get(&key.name(reference)));
+        match named.min_by_key(|it| it.sequence).copied() {
+            Some(taken) if taken.transfer != transfer => Err(Clash::Reference(taken)),
+            Some(taken) => {
+                books.note_signed(taken);
+                books.note_reference(taken.reference, reference);
+                Ok(Some(taken))
+            }
+            None => {
+                books.note_reference(self.name(reference), reference);
+                self.has_names?;
+                let twin = self.unreadable.iter().find(|it| it.transfer == transfer && books.reference(it).is_none());
+                twin.map_or(Ok(None), |&twin| Err(Clash::Twin(twin)))
+            }
+        }
+    }
+}
+
+impl Books {
+    /// [Finds](Deposits::find) one deposit.
     pub fn find_deposit(
         &mut self,
         ledger: &Ledger,
@@ -35,33 +74,25 @@ impl Books {
         transfer: Transfer,
         reference: &str,
     ) -> Result<Option<Instructed>, Clash> {
-        self.note_naming_key(key);
-        let names = Vec::from_iter(self.naming_keys().iter().map(|key| key.name(reference)));
-        let is_named = |it: &Instructed| it.transfer.direction == Direction::Deposit && names.contains(&it.reference);
-        match self.fates(ledger).into_values().map(|(taken, _)| taken).find(is_named) {
-            Some(taken) if taken.transfer != transfer => Err(Clash::Reference(taken)),
-            Some(taken) => {
-                self.note_signed(taken);
-                self.note_reference(taken.reference, reference);
-                Ok(Some(taken))
-            }
-            None => {
-                self.note_reference(key.name(reference), reference);
-                self.check_has_names(ledger)?;
-                self.unreadable_twin(ledger, transfer).map_or(Ok(None), |twin| Err(Clash::Twin(twin)))
-            }
-        }
+        self.deposits(ledger, key).find(self, transfer, reference)
     }
 
-    /// A deposit with these terms whose reference the books lack, and which an earlier custodian's key may have named. The ledger
-    /// says neither when a decree replaced a key, nor whose it was, and a succession can replace any.
-    fn unreadable_twin(&self, ledger: &Ledger, transfer: Transfer) -> Option<Instructed> {
+    /// As of this ledger, for a custodian that names new ones with this key.
+    pub fn deposits(&mut self, ledger: &Ledger, key: NamingKey) -> Deposits {
+        self.note_naming_key(key);
+        let all = self.fates(ledger).into_values().map(|(taken, _)| taken);
+        let all = Vec::from_iter(all.filter(|it| it.transfer.direction == Direction::Deposit));
         let inherited = ledger.venue().predecessor().map_or(0, |estate| estate.end.next_instruction);
         let is_earlier = |number| number < inherited || !ledger.posts().revoked.is_empty();
-        self.fates(ledger).into_values().map(|(taken, _)| taken).find(|taken| {
-            let may_be_under_a_lost_key = is_earlier(taken.sequence) && !is_unnamed(ledger, taken.sequence);
-            taken.transfer == transfer && may_be_under_a_lost_key && self.reference(taken).is_none()
-        })
+        let is_unreadable = |it: &Instructed| {
+            is_earlier(it.sequence) && !is_unnamed(ledger, it.sequence) && self.reference(it).is_none()
+        };
+        Deposits {
+            key,
+            by_name: all.iter().rev().map(|it| (it.reference, *it)).collect(),
+            unreadable: all.into_iter().filter(is_unreadable).collect(),
+            has_names: self.check_has_names(ledger),
+        }
     }
 
     /// The instruction that this withdrawal repeats, if any, at this venue or an earlier one.

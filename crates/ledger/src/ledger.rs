@@ -108,10 +108,8 @@ impl Ledger {
             Transaction::References(references) => {
                 registry.references.check(cx.venue, &registry.posts.price_source, safety.next_seal(), references)
             }
-            Transaction::Instruction { instruction, consents } => {
-                valid_if(safety.halt().is_none(), "the venue is halted")?;
-                registry.check_instruction(cx.venue, self.time(), instruction, consents)
-            }
+            Transaction::Instruction { instruction, consents } => self.check_instruction(instruction, consents),
+            Transaction::Batch(batch) => self.check_batch(batch),
             Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
             Transaction::Finding(finding) => accountability.check_finding(cx, safety, finding),
             Transaction::Countersignatures(given) => registry.check_countersignatures(given),
@@ -190,14 +188,8 @@ impl Ledger {
             Transaction::LateReceipt(receipt) => self.record_late_receipt(&receipt.body),
             Transaction::Notice(notice) => self.record_notice(notice),
             Transaction::References(references) => self.state.registry.references.queue(&references.body),
-            Transaction::Instruction { instruction, .. } => {
-                self.state.registry.record_instruction(
-                    &self.venue,
-                    self.state.time,
-                    &instruction.body,
-                    &mut self.effects,
-                );
-            }
+            Transaction::Instruction { instruction, .. } => self.record_instruction(&instruction.body),
+            Transaction::Batch(batch) => batch.iter().for_each(|(it, _)| self.record_instruction(&it.body)),
             Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
             Transaction::Countersignatures(given) => self.state.registry.record_countersignatures(given),

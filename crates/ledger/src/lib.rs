@@ -16,6 +16,7 @@
 //! `docs/protocol.md` states the rules in words. To read them in code, start at [`Ledger::apply`].
 
 mod accountability;
+mod batches;
 mod context;
 mod estate;
 mod follower;

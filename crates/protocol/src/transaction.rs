@@ -12,6 +12,9 @@ use crate::{
     SlotResult, ValidatorId, Withdrawal,
 };
 
+/// The most instructions in a [batch](Transaction::Batch). Every follower checks them in the block that has it.
+pub const MOST_IN_A_BATCH: usize = 64;
+
 /// One entry in a block. Applying an entry that is invalid, or applying one twice, changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Transaction {
@@ -57,6 +60,8 @@ pub enum Transaction {
     Indication(Signed<crate::Indication>),
     /// Signed by one of the vault's witnesses. A halted venue still takes it.
     Sighting(Signed<crate::Sighting>),
+    /// Admissions and transfers, each as in [`Self::Instruction`]. The ledger takes all of them, or none.
+    Batch(Vec<(Signed<Instruction>, Vec<Signature>)>),
 }
 
 impl Transaction {

@@ -43,6 +43,7 @@ pub struct AuditFolder(pub PathBuf);
 pub struct Tenancy {
     pub(super) folder: AuditFolder,
     saved: Instant,
+    compare_at: Instant,
     /// The deposits that the custodian's books lack, as of the ledger's next instruction and the books' length.
     unaccepted: Option<(Numbers, (u64, u64))>,
     _lock: File,
@@ -157,7 +158,10 @@ impl AuditFolder {
         let lock = fs::create_dir_all(self.0.join("evidence")).and_then(|()| File::create(self.0.join("lock")));
         let lock = lock.with_context(|| format!("cannot write in {}", self.0.display()))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Some(Tenancy { folder: self.clone(), saved: Instant::now(), unaccepted: None, _lock: lock })),
+            Ok(()) => {
+                let (saved, compare_at) = (Instant::now(), Instant::now());
+                Ok(Some(Tenancy { folder: self.clone(), saved, compare_at, unaccepted: None, _lock: lock }))
+            }
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
@@ -254,7 +258,12 @@ impl Tenancy {
         auditor.set_accepted(self.folder.accepted()?);
         self.folder.save_report(auditor.ledger().venue(), auditor.report())?;
         self.saved = Instant::now();
-        self.compare_with_books(auditor.ledger())
+        if self.compare_at <= self.saved {
+            self.compare_with_books(auditor.ledger())?;
+            // Long books take a second to read, and a batch changes them all the time.
+            self.compare_at = Instant::now() + 9 * self.saved.elapsed();
+        }
+        Ok(())
     }
 
     /// Whether the custodian's books lack a deposit that no person has accepted.
@@ -265,7 +274,7 @@ impl Tenancy {
     /// Minted money can be traded away at once, so the alarm does not wait for a withdrawal.
     pub fn compare_with_books(&mut self, ledger: &Ledger) -> Result<()> {
         let Some(custodian) = self.folder.custodian()? else { return Ok(()) };
-        let now = (ledger.next_instruction(), fs::metadata(custodian.0.join(books::BOOKS)).map_or(0, |it| it.len()));
+        let now = (ledger.next_instruction(), books::length(&custodian.0));
         if self.unaccepted.as_ref().is_some_and(|(numbers, at)| numbers.is_empty() && *at == now) {
             return Ok(());
         }

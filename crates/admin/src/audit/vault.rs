@@ -141,7 +141,9 @@ impl Liaison {
         };
         self.looked = Some(Instant::now());
         // A new key that the custodian's books lack may have handed an account to a thief.
-        tenancy.compare_with_books(ledger)?;
+        if !book.debts.is_empty() {
+            tenancy.compare_with_books(ledger)?;
+        }
         let mut view = LedgerView::new(ledger, book, report);
         if tenancy.has_unaccepted() {
             view.vouched_before = Slot(0);

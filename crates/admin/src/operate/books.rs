@@ -55,6 +55,11 @@ fn read(folder: &Path, venue: Digest) -> Result<Books> {
         .with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// It changes whenever they do.
+pub fn length(folder: &Path) -> u64 {
+    std::fs::metadata(folder.join(BOOKS)).map_or(0, |it| it.len())
+}
+
 /// Puts on disk all that has been noted.
 pub fn write(folder: &Path, books: &mut Books) -> Result<()> {
     let path = folder.join(BOOKS);

@@ -5,8 +5,11 @@
 //!
 //! It gives a withdrawal's voucher only if [`Review::may_issue`] allows that. Its own auditor keeps its place in `audit/`.
 
+mod answers;
+mod batch;
 mod issuing;
 mod measures;
+mod service;
 mod transfers;
 mod vault;
 
@@ -115,6 +118,17 @@ enum Task {
         /// Its instruction's number, as `transfers` shows it
         number: u64,
     },
+    /// Give many admissions, deposits and withdrawals, and print a line of JSON for each. It is always safe to repeat
+    Batch {
+        /// One request on each line, as JSON: see docs/operating.md
+        file: PathBuf,
+    },
+    /// Take the same requests over HTTP, and list transfers, for callers that have the `token` in this folder
+    Serve {
+        /// It is plain HTTP, so keep it on this machine, or behind a proxy with TLS
+        #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7710")]
+        listen: String,
+    },
     /// List every transfer, and what has become of it
     Transfers,
     // An override: it lets withdrawals be paid beside a deposit that these books did not give. It is never automatic,
@@ -149,6 +163,8 @@ struct Session {
     secrets: Secrets,
     reader: Reader,
     books: Books,
+    /// That of their file when they were read, for a command that lasts.
+    books_length: Option<u64>,
     /// Held until the ledger has this command's instruction.
     turn: Option<Turn>,
     waits: bool,
@@ -159,6 +175,11 @@ struct Session {
 }
 
 impl Custodian {
+    /// Whether it runs until it is stopped.
+    pub fn is_service(&self) -> bool {
+        matches!(self.task, Task::Serve { .. })
+    }
+
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
         let (venue, secrets) = (folder.usual_venue()?, folder.secrets()?);
@@ -199,6 +220,7 @@ impl Custodian {
             secrets,
             reader,
             books,
+            books_length: None,
             turn,
             waits,
             prints_voucher,
@@ -220,6 +242,8 @@ impl Custodian {
                 session.withdraw(transfer, Consent::read(&consent)?).await
             }
             Task::Voucher { number } => session.voucher(number).await,
+            Task::Batch { file } => session.batch(&file).await,
+            Task::Serve { listen } => session.serve(&listen).await,
             Task::Transfers => session.list_transfers(),
             Task::Accept { numbers, decision } => session.accept(&numbers, decision),
             Task::Floor { traders } => session.set_floor(traders).await,

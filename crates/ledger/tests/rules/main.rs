@@ -4,6 +4,7 @@
 
 mod accounts;
 mod attempts;
+mod batches;
 mod booking;
 mod calls;
 mod ceiling;

@@ -286,7 +286,7 @@ proptest! {
     #[test]
     fn the_ledger_takes_just_the_chains_arrivals(words in prop::collection::vec((0..4_u8, 0..12_usize, 1..4_usize), 0..60)) {
         let mut stage = opened();
-        let named = |amount: u64| if amount % 3 == 0 { Account::Trader(TraderId(7)) } else { TRADER };
+        let named = |amount: u64| if amount.is_multiple_of(3) { Account::Trader(TraderId(7)) } else { TRADER };
         let (chain, start) = (Vec::from_iter((1..16).map(|it| deposit(named(it), it))), book(&stage).digest);
         for (witness, first, count) in words.into_iter().chain([(0, 0, 15), (2, 0, 15)]) {
             let told = if witness == 3 { first / 2 } else { first };

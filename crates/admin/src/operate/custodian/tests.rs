@@ -119,6 +119,7 @@ impl Scene {
             secrets,
             reader,
             books,
+            books_length: None,
             turn: None,
             waits: false,
             prints_voucher: true,
