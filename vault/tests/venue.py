@@ -21,7 +21,7 @@ from pathlib import Path
 from chain import VAULT, Chain
 
 sys.path.insert(0, str(VAULT.parent / "scripts/succession"))
-from parties import NODES, RELAYS, VALIDATORS, Site, at_once, say, until  # noqa: E402
+from parties import NODES, RELAYS, VALIDATORS, Site, at_once, say, until
 
 PORT = 23000
 SIGNERS = [f"signer{seat}" for seat in range(4)]

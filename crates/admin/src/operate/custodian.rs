@@ -126,7 +126,7 @@ enum Task {
     /// Take the same requests over HTTP, and list transfers, for callers that have the `token` in this folder
     Serve {
         /// It is plain HTTP, so keep it on this machine, or behind a proxy with TLS
-        #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7710")]
+        #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7740")]
         listen: String,
     },
     /// List every transfer, and what has become of it
