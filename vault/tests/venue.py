@@ -152,6 +152,10 @@ class Venue:
         self.accounts[owner][token] -= Decimal(amount)
         return command
 
+    def repeat(self, withdrawal):
+        done = self.site.attempt(withdrawal)
+        assert done.returncode == 0 and "not sent again" in done.stderr, done
+
     def buy(self, trader, lots, id):
         command = f"order buy {lots} ACME --limit 101 --id {id} --retry-slots 60 --daemon {trader}"
         self.site.run(command)
@@ -231,7 +235,7 @@ class Venue:
                 self.kill_member(member)
             for member in MEMBERS:
                 self.start_member(member)
-            assert "not sent again" in self.site.run(command)
+            self.repeat(command)
             self.chain.process.send_signal(signal.SIGCONT)
         self.until_exact("a withdrawal outlasts a hung chain node, and the death of every member at once")
 
@@ -287,7 +291,7 @@ class Venue:
             self.start()
         self.post_bond("node7")
         self.until_served()
-        assert "not sent again" in site.run(command)
+        self.repeat(command)
         self.until_exact("a successor has paid what was owed, and credited what came meanwhile")
         site.attempt("rule reset --daemon maker")
         self.buy("bob", 2, "second")

@@ -51,4 +51,4 @@ pub use safety::{
 pub use scheduling::{AMPLE_ROOM, LEAST_ROOM};
 
 /// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
-pub const RULES_LABEL: &str = "quillmark ledger rules 11";
+pub const RULES_LABEL: &str = "quillmark ledger rules 12";
