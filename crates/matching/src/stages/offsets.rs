@@ -1,7 +1,7 @@
 //! Moving words between seats and lanes. Seat k of a block has the kth lane from the block's first.
 //!
 //! So either way is a convolution with the one-hots of the blocks' first lanes. Its matrix, of all seats by all lanes, is
-//! never written out: it is the words that are moved which are shifted, as far as they are fewer.
+//! seldom written out: it is the words that are moved which are shifted, as far as they are fewer.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -28,6 +28,11 @@ impl<'b> Offsets<'b> {
     /// From `[lane, word]` to `[seat, word]`. A seat without a lane gets zeros.
     pub fn to_seats(&self, by_lane: &Secret<'b>) -> Quadratic<'b> {
         let ([groups, blocks, lanes], words) = (self.sizes(), by_lane.shape()[1]);
+        if words > blocks {
+            let shifts = Vec::from_iter((0..self.seats).map(|by| self.first.pad(2, by, 0).slice(2, 0..lanes)));
+            let matrix = Secret::stack(2, &shifts).reshape(&[groups, blocks * self.seats, lanes]);
+            return matrix.matmul(by_lane).reshape(&[groups * blocks * self.seats, words]);
+        }
         let padded = by_lane.shared().reshape(&[groups, lanes, words]).pad(1, 0, self.seats);
         let onward = Secret::concat(2, &Vec::from_iter((0..self.seats).map(|by| padded.slice(1, by..by + lanes))));
         self.first.matmul(&onward).reshape(&[groups * blocks * self.seats, words])
