@@ -1,7 +1,7 @@
 //! Symbols and decimal prices. No floating point comes near an amount.
 
 use qm_market::{Asset, Holding, Ladder, Limits, LotSize, Lots, Price};
-use qm_protocol::Genesis;
+use qm_protocol::{Catalog, Genesis};
 
 use crate::{Code, Numeral, Problem, Size, Units, check_typed_amount, check_typed_size};
 
@@ -21,7 +21,7 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// A venue's own.
+    /// A venue's own, when it was founded.
     pub fn of(genesis: &Genesis) -> Self {
         Self {
             symbols: genesis.symbols.clone(),
@@ -32,9 +32,14 @@ impl Listing {
         }
     }
 
-    /// Every asset.
+    /// The same with the assets that it has listed since.
+    pub fn now(genesis: &Genesis, catalog: &Catalog) -> Self {
+        Self { symbols: catalog.symbols(genesis).map(str::to_owned).collect(), ..Self::of(genesis) }
+    }
+
+    /// Every asset that has a name.
     pub fn assets(&self) -> impl Iterator<Item = Asset> + use<> {
-        (0..self.limits.assets).map(Asset)
+        (0..self.symbols.len() as u8).map(Asset)
     }
 
     /// The asset with this symbol.

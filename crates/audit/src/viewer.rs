@@ -16,7 +16,9 @@ use qm_mpc::{PartyKeys, ViewingKey};
 use qm_primitives::{Time, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
 use qm_protocol::estate::LastBalances;
-use qm_protocol::{Bulletin, Epoch, FinalBlock, Halt, PacketWords, Schedule, Seal, SetBack, Transaction, read_rows};
+use qm_protocol::{
+    Bulletin, Catalog, Epoch, FinalBlock, Halt, PacketWords, Schedule, Seal, SetBack, Transaction, read_rows,
+};
 
 use crate::Slots;
 
@@ -122,6 +124,7 @@ pub struct Viewer {
     /// The slots that were asked for. They may begin with a predecessor's.
     asked: Range<Slot>,
     read: Slots,
+    catalog: Catalog,
     /// By the slot whose proof bears them out.
     entries: BTreeMap<Slot, Vec<Entry>>,
 }
@@ -145,6 +148,7 @@ impl Viewer {
             told_in,
             asked,
             read,
+            catalog: Catalog::default(),
             entries,
         }
     }
@@ -162,6 +166,11 @@ impl Viewer {
     /// Whose history it reads.
     pub fn account(&self) -> Account {
         self.account
+    }
+
+    /// It names every asset that has been listed in the blocks that it has read.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
     }
 
     /// All that it has read, in slot order.
@@ -190,6 +199,9 @@ impl Viewer {
         teller: Option<Slot>,
     ) -> Vec<(Slot, ViewError)> {
         self.asked.end = wanted.end;
+        if self.catalog.listed.len() != ledger.catalog().listed.len() {
+            self.catalog = ledger.catalog().clone();
+        }
         let end = if self.is_told_late() { teller.map_or(Slot(u64::MAX), Slot::next) } else { wanted.end };
         let wanted = wanted.start..end;
         for transaction in &block.block.transactions {
@@ -407,7 +419,9 @@ fn own_quotes(ledger: &Ledger, record: &SlotRecord, account: Account, pad: &[Wor
     let decoded = record.packets.quotes(maker).and_then(|words| {
         let plain = words.as_flattened().iter().zip(pad).map(|(&word, &pad)| Word::new(word) - pad);
         let mut plain = Vec::from_iter(plain);
-        matching.keep_to_panels(&mut plain, maker, &ledger.venue().genesis.panels);
+        let announced = || ledger.catalog().panels_in(&ledger.venue().genesis, record.slot).into();
+        let panels = record.attempt.as_ref().map_or_else(announced, |attempt| attempt.panels.clone());
+        matching.keep_to_panels(&mut plain, maker, &panels);
         matching.decode_quotes(&plain)
     });
     Some(decoded.unwrap_or_else(|| vec![Quote::default(); matching.limits().book_count()]))

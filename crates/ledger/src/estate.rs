@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use qm_market::Account;
+use qm_market::{Account, Slot};
 use qm_protocol::estate::{
     Charter, End, Estate, FORMAT, Keys, LastBalances, MaskedState, Penalty, SinceFormat1, SinceFormat3, Stake,
     Unfinished, Unreleased,
 };
-use qm_protocol::{Posts, Slashing, Venue};
+use qm_protocol::{Catalog, Posts, Slashing, Venue};
 
 use crate::{EpochRecord, Ledger, SlotRecord};
 
@@ -35,7 +35,7 @@ impl Ledger {
         let inherited_depth = inherited.and_then(|estate| estate.inheritance()?.depth);
         Ok(Estate {
             format: FORMAT,
-            venue: charter(&self.venue, self.posts()),
+            venue: charter(&self.venue, self.posts(), self.catalog()),
             end: self.end(),
             balances,
             epochs: self.epochs().iter().filter(|record| needed.contains(&record.epoch)).map(keys).collect(),
@@ -54,6 +54,8 @@ impl Ledger {
                 transfers: Some(self.state.registry.names.for_estate()),
                 inherited_depth,
                 vault: self.vault().cloned(),
+                delisted: self.catalog().delisted.clone(),
+                panels: self.catalog().panels_in(&self.venue.genesis, Slot(u64::MAX)),
             },
         })
     }
@@ -121,12 +123,12 @@ impl Ledger {
     }
 }
 
-fn charter(venue: &Venue, posts: &Posts) -> Charter {
+fn charter(venue: &Venue, posts: &Posts, catalog: &Catalog) -> Charter {
     let genesis = &venue.genesis;
     Charter {
         id: venue.id,
         name: genesis.name.clone(),
-        symbols: genesis.symbols.clone(),
+        symbols: catalog.symbols(genesis).map(str::to_owned).collect(),
         cash_decimals: genesis.cash_decimals,
         limits: genesis.limits.clone(),
         ladder: genesis.ladder.clone(),

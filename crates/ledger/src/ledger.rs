@@ -106,7 +106,8 @@ impl Ledger {
             Transaction::LateReceipt(receipt) => self.check_late_receipt(receipt),
             Transaction::Notice(notice) => self.check_notice(notice),
             Transaction::References(references) => {
-                registry.references.check(cx.venue, &registry.posts.price_source, safety.next_seal(), references)
+                let blank = registry.catalog.first_blank(&cx.venue.genesis);
+                registry.references.check(cx.venue, &registry.posts.price_source, blank, safety.next_seal(), references)
             }
             Transaction::Instruction { instruction, consents } => self.check_instruction(instruction, consents),
             Transaction::Batch(batch) => self.check_batch(batch),
@@ -177,6 +178,7 @@ impl Ledger {
         let (before, after) = (self.state.time, self.state.time + self.venue.genesis.terms.set_back_skip());
         self.state.set_back = SetBack(after.0 - time.0);
         self.state.registry.postpone_floor(before..after, &mut self.effects);
+        self.state.registry.postpone_catalog(before..after);
     }
 
     fn execute(&mut self, transaction: &Transaction) -> Checked {
@@ -259,7 +261,9 @@ impl Ledger {
             let waited_for = schedule.open_slot(*time - schedule.slot_length() / 2).max(safety.next_seal());
             let slots = safety.next_seal()..Slot(waited_for.0 + ANNOUNCED_AHEAD);
             let fix_turn = |slot| registry.turns.fix(&pace, slot);
-            registry.references.announce(&self.venue, slots, &registry.measures.halted, fix_turn, &mut self.effects);
+            let is_open =
+                |asset, slot| !registry.measures.halted.contains(&asset) && registry.catalog.is_open(asset, slot);
+            registry.references.announce(&self.venue, slots, is_open, fix_turn, &mut self.effects);
             self.dispatch();
         }
     }

@@ -217,6 +217,16 @@ impl Ledger {
         &self.state.registry.measures
     }
 
+    /// The assets that have been listed and delisted since the genesis file, and the panels that have changed.
+    pub fn catalog(&self) -> &qm_protocol::Catalog {
+        &self.state.registry.catalog
+    }
+
+    /// Whether an asset trades in a slot, if it has a fresh price. It is neither halted, about to be listed, nor delisted.
+    pub fn wants_price(&self, asset: qm_market::Asset, slot: Slot) -> bool {
+        !self.measures().halted.contains(&asset) && self.catalog().is_open(asset, slot)
+    }
+
     /// An asset's price that was signed for this slot, until a later one has taken its place.
     pub fn signed_reference(&self, from: Slot, asset: qm_market::Asset) -> Option<qm_market::Price> {
         self.state.registry.references.signed_for(from, asset)

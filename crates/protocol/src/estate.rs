@@ -77,6 +77,10 @@ pub struct SinceFormat3 {
     /// What it has taken from its vault, and what that owes.
     #[serde(with = "json::hex")]
     pub vault: Option<crate::VaultBook>,
+    /// Each with the first slot in which it cannot trade.
+    pub delisted: BTreeMap<qm_market::Asset, Slot>,
+    /// The panels, once every notice has run out.
+    pub panels: qm_market::Panels,
     /// As a genesis file [has them](crate::Genesis::lots).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[borsh(serialize_with = "crate::genesis::serialize_lots")]

@@ -27,7 +27,7 @@ pub struct Genesis {
     pub format: u32,
     /// The venue's name.
     pub name: String,
-    /// What each asset is called.
+    /// What each asset is called. The limits may have more places, which are [blank](crate::Catalog).
     pub symbols: Vec<String>,
     /// How many of a price's digits are shown after the point.
     pub cash_decimals: u8,

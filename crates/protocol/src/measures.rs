@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Account, Asset, Slot};
+use qm_market::{Account, Asset, MakerId, Slot};
 use qm_primitives::Statement;
 
-use crate::{AccountKeys, Epoch, Genesis, NewRelays};
+use crate::{AccountKeys, Catalog, Epoch, Genesis, Listed, NewRelays};
 
 /// One of the custodian's [commands](crate::Command).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,12 @@ pub enum Measure {
     Rekey(Account, AccountKeys),
     /// Takes such a notice back.
     CancelRekey(Account),
+    /// Names the first blank place.
+    ListAsset(Listed),
+    /// Gives notice that the asset will never trade again, and ends its deposits.
+    DelistAsset(Asset),
+    /// Gives notice of the asset's new panel. It replaces any earlier notice.
+    SetPanel(Asset, BTreeSet<MakerId>),
 }
 
 /// An account's refusal of the new key that it has notice of.
@@ -72,6 +78,8 @@ pub struct Standing {
     pub rekeyed: Vec<Account>,
     /// Where the relays are.
     pub relays: NewRelays,
+    /// The assets that have been listed and delisted, and the panels that have changed or will.
+    pub catalog: Catalog,
 }
 
 impl Statement for Veto {
@@ -80,8 +88,8 @@ impl Statement for Veto {
 
 impl Measure {
     /// Such as "freeze trader 3".
-    pub fn in_words(&self, genesis: &Genesis) -> String {
-        let symbol = |asset: &Asset| genesis.symbols.get(asset.index()).map_or("an unlisted asset", String::as_str);
+    pub fn in_words(&self, genesis: &Genesis, catalog: &Catalog) -> String {
+        let symbol = |asset: &Asset| catalog.symbols(genesis).nth(asset.index()).unwrap_or("an unlisted asset");
         match self {
             Self::HaltAsset(asset) => format!("halt {}", symbol(asset)),
             Self::ResumeAsset(asset) => format!("resume {}", symbol(asset)),
@@ -91,6 +99,13 @@ impl Measure {
                 format!("give {account} notice of the new key {}", hex::encode(keys.identity.0))
             }
             Self::CancelRekey(account) => format!("take back {account}'s notice of a new key"),
+            Self::ListAsset(Listed { symbol, lot, .. }) => format!("list {}, in lots of {lot}", symbol.escape_debug()),
+            Self::DelistAsset(asset) => format!("delist {}", symbol(asset)),
+            Self::SetPanel(asset, makers) if makers.is_empty() => format!("let no maker quote {}", symbol(asset)),
+            Self::SetPanel(asset, makers) => {
+                let makers = Vec::from_iter(makers.iter().map(|maker| format!("maker{maker}")));
+                format!("let only {} quote {}", makers.join(" "), symbol(asset))
+            }
         }
     }
 }

@@ -100,6 +100,7 @@ impl Genesis {
         let Some(estate) = self.predecessor.as_deref() else { return Ok(()) };
         need((1..=self.format).contains(&estate.format), "predecessor: its format is not one that this one follows")?;
         need(self.symbols.starts_with(&estate.venue.symbols), "symbols: the predecessor's come first, in its order")?;
+        need(self.limits.assets >= estate.venue.limits.assets, "capacity.assets: keep room for as many as there was")?;
         need(self.cash_decimals == estate.venue.cash_decimals, "cash_decimals: keep the predecessor's")?;
         let is_kept =
             |place| estate.lot(place).is_none_or(|old| old == self.lots.get(place).copied().unwrap_or_default());

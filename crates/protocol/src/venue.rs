@@ -137,9 +137,10 @@ impl Genesis {
             audits.unaudited_slots / 2 >= self.terms.backlog_slots,
             "terms.unaudited_slots: at least twice backlog_slots, as proofs may be that far behind",
         )?;
-        let assets = usize::from(self.limits.assets);
+        let assets = self.symbols.len();
         let symbols: BTreeSet<_> = self.symbols.iter().filter(|symbol| !symbol.is_empty()).collect();
-        need(symbols.len() == assets && self.symbols.len() == assets, "symbols: each asset needs one of its own")?;
+        need(symbols.len() == assets, "symbols: each asset needs one of its own")?;
+        need(assets <= self.limits.assets.into(), "symbols: more than limits.assets has room for")?;
         need(self.lots.len() <= assets, "lots: at most one for each asset")?;
         need(self.cash_decimals <= 8, "cash_decimals: at most 8")?;
         need((4..=255).contains(&self.validators.len()), "validators: there must be from 4 to 255")?;

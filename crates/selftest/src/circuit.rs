@@ -63,6 +63,7 @@ pub(crate) fn answer_at_full_size(venue: &Arc<Venue>, sample: &Sample, answers: 
         parent: opening.hidden_state().clone(),
         transfers: Vec::new(),
         set_aside: Vec::new(),
+        panels: venue.genesis.panels.clone().into(),
         ..Attempt::clone(&sample.attempt)
     };
     for circuit in [venue.circuit()].into_iter().chain(venue.first_circuit()) {

@@ -65,9 +65,9 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     let (waiting, most) = (ledger.unaudited(), ledger.venue().audits().unaudited_slots as usize);
     let detail = format!("{waiting} results await an auditor, and slots are refused at {most}");
     raise("AuditorBehind", waiting >= ledger.venue().unaudited_alarm(), detail);
-    let listing = Listing::of(&ledger.venue().genesis);
+    let listing = Listing::now(&ledger.venue().genesis, ledger.catalog());
     let is_stale = |asset| last.references.get(asset).is_none() || is_too_old(ledger, ledger.reference_slot(asset));
-    let stale = listing.assets().filter(|&asset| is_stale(asset) && !ledger.measures().halted.contains(&asset));
+    let stale = listing.assets().filter(|&asset| is_stale(asset) && ledger.wants_price(asset, last.slot));
     let stale = Vec::from_iter(stale.map(|asset| listing.symbol(asset))).join(", ");
     raise("ReferenceStale", !stale.is_empty(), format!("there is no fresh price for {stale}"));
     alarms

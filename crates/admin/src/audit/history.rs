@@ -61,7 +61,7 @@ pub fn read_viewers(venue: &Venue, files: &[PathBuf]) -> Result<(Vec<Viewer>, Ve
 }
 
 pub fn rows(venue: &Venue, viewer: &Viewer) -> impl Iterator<Item = Row> {
-    let listing = Listing::of(&venue.genesis);
+    let listing = Listing::now(&venue.genesis, viewer.catalog());
     viewer.entries().map(move |entry| Row::new(&listing, viewer.account(), entry))
 }
 

@@ -119,8 +119,10 @@ impl GiveConsent {
         let command = match self.to {
             Subject::Withdraw { amount, to, valid_for } => {
                 let account = reader.account_of(&key).context("this folder's key has no account at the venue")?;
-                let (transfer, used) =
-                    (amount.transfer(&venue, account, Direction::Withdrawal)?, reader.ledger.used_numbers(account));
+                let (transfer, used) = (
+                    amount.transfer(&reader.ledger, account, Direction::Withdrawal)?,
+                    reader.ledger.used_numbers(account),
+                );
                 number = self.number.unwrap_or(used.next());
                 ensure!(
                     !used.contains(number),
@@ -160,12 +162,12 @@ impl GiveConsent {
         let in_words = match (&instruction.command, &owners) {
             (Command::Withdraw(it), Some(OwnersTerms { payee, .. })) => format!(
                 "{}, as its number {number}, for payment to {:?} under voucher {}. This expires at {}",
-                describe_move(&venue, it.transfer()),
+                describe_move(&reader.ledger, it.transfer()),
                 payee.text,
                 qm_protocol::VoucherId::of(&venue.id, it),
                 timestamp(it.expires)
             ),
-            _ => describe(&venue, &instruction),
+            _ => describe(&reader.ledger, &instruction),
         };
         remark!("You consent to {in_words}. Hand this to the custodian.");
         Ok(output::print(&Consent { number, owners, signature }.to_json())?)
@@ -207,8 +209,8 @@ pub fn read_signature(text: &str) -> Option<Signature> {
 }
 
 impl Amount {
-    pub fn transfer(&self, venue: &Venue, account: Account, direction: Direction) -> Result<Transfer> {
-        let listing = Listing::of(&venue.genesis);
+    pub fn transfer(&self, ledger: &Ledger, account: Account, direction: Direction) -> Result<Transfer> {
+        let listing = Listing::now(&ledger.venue().genesis, ledger.catalog());
         let holding = listing.read_holding(&self.holding)?;
         Ok(Transfer { account, holding, amount: listing.read_amount(holding, &self.amount)?, direction })
     }
@@ -266,7 +268,7 @@ impl Consent {
 
 /// The signatures that the ledger wants with an instruction, in its order, from among those that were `given`.
 pub fn gather(ledger: &Ledger, instruction: &Instruction, given: &[Consent]) -> Result<Vec<Signature>> {
-    let (venue, in_words) = (ledger.venue(), describe(ledger.venue(), instruction));
+    let (venue, in_words) = (ledger.venue(), describe(ledger, instruction));
     let Consenters { parties, operators, operators_needed } = ledger.consenters(&instruction.command);
     let consent_of = |key| given.iter().find_map(|consent| consent.signature(venue, instruction, key));
     let of_parties = parties.iter().map(consent_of).collect::<Option<Vec<_>>>().with_context(|| {
@@ -288,14 +290,14 @@ fn names(operators: &[(NodeId, VerifyingKey)]) -> String {
 }
 
 /// A transfer's instruction in words.
-pub fn describe_transfer(venue: &Venue, instructed: &Instructed) -> String {
+pub fn describe_transfer(ledger: &Ledger, instructed: &Instructed) -> String {
     let (kind, number) =
         Arrival::number(instructed.sequence).map_or(("instruction", instructed.sequence), |it| ("arrival", it));
-    format!("{kind} {number}: {}", describe_move(venue, instructed.transfer))
+    format!("{kind} {number}: {}", describe_move(ledger, instructed.transfer))
 }
 
-fn describe_move(venue: &Venue, Transfer { account, holding, amount, direction }: Transfer) -> String {
-    let listing = Listing::of(&venue.genesis);
+fn describe_move(ledger: &Ledger, Transfer { account, holding, amount, direction }: Transfer) -> String {
+    let listing = Listing::now(&ledger.venue().genesis, ledger.catalog());
     let sum = format!("{} {}", listing.amount(holding, amount), listing.holding(holding));
     match direction {
         Direction::Deposit => format!("deposit {sum} to {account}"),
@@ -304,12 +306,12 @@ fn describe_move(venue: &Venue, Transfer { account, holding, amount, direction }
 }
 
 /// An instruction in words.
-pub fn describe(venue: &Venue, Instruction { sequence, command, .. }: &Instruction) -> String {
+pub fn describe(ledger: &Ledger, Instruction { sequence, command, .. }: &Instruction) -> String {
     let what = match command {
         Command::Admit(account, _) => format!("admit {account}"),
-        Command::Deposit(deposit) => describe_move(venue, deposit.transfer()),
-        Command::Withdraw(withdrawal) => describe_move(venue, withdrawal.transfer()),
-        Command::Measure(measure) => measure.in_words(&venue.genesis),
+        Command::Deposit(deposit) => describe_move(ledger, deposit.transfer()),
+        Command::Withdraw(withdrawal) => describe_move(ledger, withdrawal.transfer()),
+        Command::Measure(measure) => measure.in_words(&ledger.venue().genesis, ledger.catalog()),
         Command::FixPayout(it) => format!("pay {} at {}, for good", it.account, with_checksum(it.address)),
         Command::SetFloor(traders) => format!("set the floor to {traders} traders"),
         Command::NewEpoch(newcomers) => newcomers.iter().fold("start a new epoch".into(), |text, (seat, operator)| {

@@ -234,11 +234,13 @@ impl Custodian {
                 session.fix_payout(payout, Consent::read(&consent)?).await
             }
             Task::Deposit { account, amount, reference, never_credited } => {
-                let transfer = amount.transfer(&session.venue, session.account(&account)?, Direction::Deposit)?;
+                let transfer =
+                    amount.transfer(&session.reader.ledger, session.account(&account)?, Direction::Deposit)?;
                 session.deposit(transfer, &reference, never_credited).await
             }
             Task::Withdraw { account, amount, consent } => {
-                let transfer = amount.transfer(&session.venue, session.account(&account)?, Direction::Withdrawal)?;
+                let transfer =
+                    amount.transfer(&session.reader.ledger, session.account(&account)?, Direction::Withdrawal)?;
                 session.withdraw(transfer, Consent::read(&consent)?).await
             }
             Task::Voucher { number } => session.voucher(number).await,
@@ -382,7 +384,7 @@ impl Session {
         self.reader.check_moving().context("nothing was sent")?;
         let next = self.reader.ledger.next_instruction();
         let instruction = Instruction::new(number.unwrap_or(next), command);
-        let (sequence, in_words) = (instruction.sequence, describe(&self.venue, &instruction));
+        let (sequence, in_words) = (instruction.sequence, describe(&self.reader.ledger, &instruction));
         ensure!(
             sequence == next,
             "nothing was sent: the ledger's next instruction is number {next}, and not {sequence}"

@@ -116,6 +116,8 @@ struct Capacity {
     panel: Option<u16>,
     /// The cores of the smallest node.
     node_cores: Option<u8>,
+    /// Room for so many, if that is more than there are symbols.
+    assets: Option<usize>,
 }
 
 /// Only eight have been measured, so the rest go by proportion, and no further than this.
@@ -152,7 +154,18 @@ impl MakeGenesis {
         if relays.len() < advised {
             tell!("            with a link for each trader, {advised} relays would shorten the wait");
         }
-        tell!("  assets    {}", symbols.join(" "));
+        let (limits, panels) = (&venue.genesis.limits, &venue.genesis.panels);
+        match usize::from(limits.assets) - symbols.len() {
+            0 => tell!("  assets    {}", symbols.join(" ")),
+            blank => tell!("  assets    {}, and room to list {blank} more", symbols.join(" ")),
+        }
+        if let Some(most) = limits.panel {
+            let is_empty = |(asset, _): &(u8, _)| panels.0.get(&Asset(*asset)).is_none_or(BTreeSet::is_empty);
+            let empty = Vec::from_iter((0..).zip(symbols).filter(is_empty).map(|(_, symbol)| symbol.as_str()));
+            let warning =
+                if empty.is_empty() { String::new() } else { format!(". Nobody may quote {}", empty.join(" ")) };
+            tell!("  panels    of at most {most} makers{warning}");
+        }
         tell!("  units     {}", units::in_words(&Listing::of(&venue.genesis)).join("\n            "));
         tell!("  ladder    {}", Listing::of(&venue.genesis).ladder_in_words().join("\n            "));
         tell!(
@@ -268,22 +281,21 @@ impl LadderTable {
 impl Description {
     fn genesis(mut self, folder: &Path) -> Result<Genesis> {
         let limits = Limits {
-            assets: self.symbols.len().try_into().unwrap_or(u8::MAX),
+            assets: self.capacity.assets.unwrap_or(self.symbols.len()).try_into().unwrap_or(u8::MAX),
             usual_bands: self.bands.unwrap_or(Limits::default().usual_bands),
             own_bands: by_asset("own_bands", self.own_bands, &self.symbols)?,
             panel: self.capacity.panel,
         };
         limits.validate()?;
+        ensure!(self.symbols.len() <= limits.assets.into(), "capacity.assets: at least as many as there are symbols");
         let is_plain =
             |symbol: &String| symbol != "cash" && symbol.bytes().all(|it| it.is_ascii_graphic() && it != b',');
         ensure!(self.symbols.iter().all(is_plain), "symbols: use ASCII with no space or comma, and not \"cash\"");
         let estate = self.predecessor.as_ref().map(|path| read_estate(&folder.join(path))).transpose()?;
         // A predecessor's must stay, however they are spelt.
         for symbol in self.symbols.iter().skip(estate.as_ref().map_or(0, |estate| estate.venue.symbols.len())) {
-            ensure!(
-                !symbol.contains([';', '"']) && !symbol.starts_with(['#', '-']) && !matches!(&**symbol, "." | ".."),
-                "symbols: no price file, list or command could name {symbol:?}. Use no ; or \", and begin with a letter or digit"
-            );
+            qm_protocol::check_symbol(symbol)
+                .map_err(|why| anyhow::anyhow!("symbols: {symbol:?} will not do, as {why}"))?;
         }
         ensure!(
             estate.is_none() || (self.traders.is_empty() && self.makers.is_empty()),
@@ -309,7 +321,10 @@ impl Description {
             qm_protocol::deepen(&mut terms, &mut pacing, matching.circuit().cost().tape_words);
         }
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
-        let panels = Panels(by_asset("panels", self.panels, &self.symbols)?);
+        // A description may be older than the custodian's last changes, so it need name only those that are to differ.
+        let inherited = estate.as_ref().filter(|_| limits.panel.is_some()).map(|it| it.since_format_3.panels.clone());
+        let mut panels: Panels = inherited.unwrap_or_default();
+        panels.0.extend(by_asset("panels", self.panels, &self.symbols)?);
         panels.check(&limits, shape.makers).context("panels, and capacity.panel")?;
         let cash_decimals = units::cash_decimals(self.cash_decimals, estate.as_ref())?;
         let lots = units::lots(&self.asset, &self.symbols, (cash_decimals, &ladder), estate.as_ref())?;
@@ -541,7 +556,7 @@ mod tests {
     fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
         let shape = |traders, peak, slot_ms| {
-            Capacity { traders, makers: 120, peak, panel: None, node_cores: None }
+            Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None }
                 .shape(&limits, &ladder, slot_ms, None)
         };
         let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_150, 836);
@@ -559,7 +574,14 @@ mod tests {
     #[test]
     fn larger_nodes_are_allowed_shorter_slots_and_smaller_ones_are_not() {
         let shape = |cores, slot_ms| {
-            let capacity = Capacity { traders: 40_000, makers: 120, peak: 500, panel: None, node_cores: Some(cores) };
+            let capacity = Capacity {
+                traders: 40_000,
+                makers: 120,
+                peak: 500,
+                panel: None,
+                assets: None,
+                node_cores: Some(cores),
+            };
             capacity.shape(&Limits::default(), &Ladder::usual(32), slot_ms, None).map_err(|error| error.to_string())
         };
         assert!(shape(16, 500).is_ok() && shape(8, 1000).is_ok());
@@ -573,7 +595,7 @@ mod tests {
         let before =
             Workload { shape: Shape::for_peak(160_000, 120, 32, 822).unwrap(), assets: 32, panel: None, slot_ms: 1000 };
         let is_allowed = |(traders, peak, slot_ms), before| {
-            Capacity { traders, makers: 120, peak, panel: None, node_cores: None }
+            Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None }
                 .shape(&limits, &ladder, slot_ms, before)
                 .is_ok()
         };
@@ -600,7 +622,7 @@ mod tests {
     #[test]
     fn too_few_relays_are_turned_down_and_both_cures_are_named() {
         let refusal = |relays, traders| {
-            refusal_with(relays, Capacity { traders, makers: 2, peak: 8, panel: None, node_cores: None })
+            refusal_with(relays, Capacity { traders, makers: 2, peak: 8, panel: None, assets: None, node_cores: None })
         };
         let complaint = refusal(2, 40_000);
         assert!(complaint.contains("List at least 5") && complaint.ends_with("traders to 16384"), "{complaint}");
@@ -629,7 +651,8 @@ mod tests {
 
     #[test]
     fn a_venue_whose_false_proofs_nobody_could_bring_is_turned_down() {
-        let capacity = |traders, peak| Capacity { traders, makers: 120, peak, panel: None, node_cores: None };
+        let capacity =
+            |traders, peak| Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None };
         assert!(is_turned_down(capacity(280_000, 500), "a false proof"));
         assert!(
             is_turned_down(capacity(200_000, 500), "/nowhere") && is_turned_down(capacity(40_000, 4_096), "/nowhere")
@@ -658,7 +681,7 @@ mod tests {
     #[test]
     fn a_venue_whose_tapes_no_crew_could_make_is_turned_down() {
         assert!(is_turned_down(
-            Capacity { traders: 400_000, makers: 120, peak: 500, panel: None, node_cores: None },
+            Capacity { traders: 400_000, makers: 120, peak: 500, panel: None, assets: None, node_cores: None },
             "too many words at once"
         ));
     }
@@ -667,7 +690,7 @@ mod tests {
     fn a_venue_whose_tapes_no_node_could_fetch_is_turned_down() {
         let is_too_large = |traders, makers, peak| {
             is_turned_down(
-                Capacity { traders, makers, peak, panel: None, node_cores: None },
+                Capacity { traders, makers, peak, panel: None, assets: None, node_cores: None },
                 "cannot send more than 255",
             )
         };

@@ -7,6 +7,8 @@ use qm_market::Account;
 use qm_protocol::{Endpoint, Move, NewKey, RelayId};
 use serde::Serialize;
 
+use super::assets::Assets;
+
 /// Keys are in hex, as in each `public.json`.
 #[derive(Serialize)]
 pub struct InForce {
@@ -15,6 +17,8 @@ pub struct InForce {
     custodian: String,
     price_source: String,
     relays: Vec<Relay>,
+    #[serde(flatten)]
+    assets: Assets,
     halted_assets: Vec<String>,
     frozen: Vec<String>,
     new_keys: Vec<Rekeying>,
@@ -55,6 +59,7 @@ enum Stage {
 impl InForce {
     pub fn of(ledger: &Ledger) -> Self {
         let (genesis, posts, measures) = (&ledger.venue().genesis, ledger.posts(), ledger.measures());
+        let listing = qm_api::Listing::now(genesis, ledger.catalog());
         let name = |account: &Account| account.to_string().replace(' ', "");
         let rekeying = |account, new: &NewKey, stage| Rekeying {
             account: name(account),
@@ -79,7 +84,8 @@ impl InForce {
             custodian: hex::encode(posts.custodian.0),
             price_source: hex::encode(posts.price_source.0),
             relays: posts.relays.serving(genesis).map(relay).collect(),
-            halted_assets: measures.halted.iter().map(|asset| genesis.symbols[asset.index()].clone()).collect(),
+            halted_assets: measures.halted.iter().map(|&asset| listing.symbol(asset).into()).collect(),
+            assets: Assets::of(ledger),
             frozen: measures.frozen.keys().map(name).collect(),
             new_keys: given.chain(noticed).collect(),
         }
@@ -103,6 +109,7 @@ impl fmt::Display for InForce {
                 }?;
             }
         }
+        write!(f, "{}", self.assets)?;
         for (heading, names) in [("halted", &self.halted_assets), ("frozen", &self.frozen)] {
             if !names.is_empty() {
                 writeln!(f, "{heading:<10}{}", names.join(" "))?;

@@ -251,8 +251,8 @@ fn balances(review: &Review<'_>, shares: &[BalanceShare], disks: &Disks) -> Resu
     read.wrong.iter().for_each(|seat| remark!("WARNING: the share of {seat} is wrong, and is left out."));
 
     let wound_up = WindingUp::new(review, &read.balances, &read.late_verdicts);
-    let (venue, listing) = (ledger.venue(), Listing::of(&ledger.venue().genesis));
-    let holdings = || Holding::all(venue.genesis.limits.assets);
+    let listing = Listing::now(&ledger.venue().genesis, ledger.catalog());
+    let holdings = || Holding::all(listing.symbols.len() as u8);
     let mut csv = String::from("account,holding,amount\n");
     for (account, held) in &wound_up.balances {
         let account = account.to_string().replace(' ', "");
@@ -298,12 +298,12 @@ fn check_totals(ledger: &Ledger, read: &FinalBalances) -> Result<()> {
     let goes = |direction| move |it: &Transfer| it.direction == direction;
     let unapplied = ledger.queued_transfers().iter().map(|it| it.transfer).filter(goes(Direction::Deposit));
     let applied = read.late_verdicts.iter().filter(|it| it.took_effect).map(|it| it.instructed.transfer);
-    let holdings = Holding::all(ledger.venue().genesis.limits.assets);
+    let holdings = Holding::all(ledger.catalog().first_blank(&ledger.venue().genesis).0);
     let mut totals = BTreeMap::from_iter(holdings.map(|holding| (holding, ledger.total(holding))));
     for transfer in unapplied.chain(applied.filter(goes(Direction::Withdrawal))) {
         totals.entry(transfer.holding).and_modify(|total| *total = total.saturating_sub(transfer.amount));
     }
-    let listing = Listing::of(&ledger.venue().genesis);
+    let listing = Listing::now(&ledger.venue().genesis, ledger.catalog());
     for (holding, expected) in totals {
         let sum: u64 = read.balances.iter().map(|(_, held)| held.get(holding)).sum();
         let [name, sum_text, expected_text] =

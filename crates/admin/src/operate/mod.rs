@@ -4,6 +4,7 @@
 //! a [`Card`](qm_home::card::Card), the genesis file, and a [`Consent`](consent::Consent).
 
 mod address;
+mod assets;
 pub mod books;
 mod consent;
 mod custodian;

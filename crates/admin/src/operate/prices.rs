@@ -71,12 +71,13 @@ impl Prices {
             failures: 0,
         };
         let (mut lines, mut has_ended) = (read_lines(self.file)?, false);
-        let via = config.via;
+        let (via, has_blanks) = (config.via, venue.genesis.symbols.len() < venue.genesis.limits.assets.into());
         let mut search = Search::of_validators(source.reader.ledger.clone(), &via);
         let mut looks = tokio::time::interval(LOOK_EVERY);
         while !(has_ended && source.unsigned.is_empty() && source.pending.is_empty()) {
             tokio::select! {
-                read = lines.recv(), if !has_ended => match read {
+                // Only the ledger knows the symbols that have been listed.
+                read = lines.recv(), if !has_ended && (source.has_been_at_tip || !has_blanks) => match read {
                     Some(lines) => source.read(lines),
                     None => has_ended = true,
                 },
@@ -107,6 +108,7 @@ impl Prices {
 
 impl Source {
     fn read(&mut self, lines: Lines) {
+        self.listing = Listing::now(&self.reader.ledger.venue().genesis, self.reader.ledger.catalog());
         let terms = &self.reader.ledger.venue().genesis.terms;
         self.unsigned.known = self.listing.assets().map(|asset| self.reader.ledger.last_reference(asset)).collect();
         let errors = match lines {
@@ -157,9 +159,10 @@ impl Source {
     fn show(&self, gauges: &Gauges) {
         let ledger = &self.reader.ledger;
         let is_stale = |asset: &Asset| is_too_old(ledger, self.taken.get(asset).copied());
-        let stale =
-            self.listing.assets().filter(|asset| is_stale(asset) && !ledger.measures().halted.contains(asset)).count()
-                as u64;
+        let stale = Listing::now(&ledger.venue().genesis, ledger.catalog())
+            .assets()
+            .filter(|asset| is_stale(asset) && ledger.wants_price(*asset, ledger.next_seal()))
+            .count() as u64;
         let readings = [
             ("stale_references", "Assets for which this process has no fresh price on the ledger", stale),
             ("price_failures", "Lines that could not be read, and updates that were not taken", self.failures),

@@ -10,7 +10,7 @@ use qm_home::reader::Reader;
 use qm_ledger::Ledger;
 use qm_market::Direction;
 use qm_primitives::Signature;
-use qm_protocol::{Venue, Voucher};
+use qm_protocol::Voucher;
 use serde::{Deserialize, Serialize};
 
 use super::consent::{Amount, OwnersTerms, read_account, read_signature};
@@ -43,8 +43,8 @@ struct Json {
 }
 
 /// One line.
-pub fn to_json(venue: &Venue, Voucher { terms, custodian, countersignatures }: &Voucher) -> String {
-    let (listing, withdrawal) = (Listing::of(&venue.genesis), terms.withdrawal);
+pub fn to_json(ledger: &Ledger, Voucher { terms, custodian, countersignatures }: &Voucher) -> String {
+    let (listing, withdrawal) = (Listing::now(&ledger.venue().genesis, ledger.catalog()), terms.withdrawal);
     let json = Json {
         id: terms.id().to_string(),
         account: withdrawal.account.to_string().replace(' ', ""),
@@ -59,18 +59,18 @@ pub fn to_json(venue: &Venue, Voucher { terms, custodian, countersignatures }: &
 }
 
 /// Fails unless every field that a payer reads is just as [`to_json`] writes it.
-pub fn from_json(venue: &Venue, text: &str) -> Result<Voucher> {
+pub fn from_json(ledger: &Ledger, text: &str) -> Result<Voucher> {
     let given: serde_json::Value = serde_json::from_str(text)?;
     let Json { account, amount, holding, number, owners, custodian, auditors, .. } = serde_json::from_str(text)?;
     let account = read_account(&account).context("it names no account")?;
-    let transfer = Amount { amount, holding }.transfer(venue, account, Direction::Withdrawal)?;
+    let transfer = Amount { amount, holding }.transfer(ledger, account, Direction::Withdrawal)?;
     let signature = |text: &String| read_signature(text).context("a signature is damaged");
     let voucher = Voucher {
         terms: owners.with(transfer, number),
         custodian: signature(&custodian)?,
         countersignatures: auditors.iter().map(signature).collect::<Result<Vec<Signature>>>()?,
     };
-    let own: serde_json::Value = serde_json::from_str(&to_json(venue, &voucher))?;
+    let own: serde_json::Value = serde_json::from_str(&to_json(ledger, &voucher))?;
     ensure!(given == own, "it has been changed: its id is not that of its terms, or a field was added");
     Ok(voucher)
 }
@@ -78,18 +78,18 @@ pub fn from_json(venue: &Venue, text: &str) -> Result<Voucher> {
 impl CheckVoucher {
     pub async fn run(self) -> Result<()> {
         let (venue, bad) = (read_venue(&self.genesis)?, || format!("do not pay {}", self.voucher.display()));
-        let voucher = from_json(&venue, &read_text(&self.voucher)?).with_context(bad)?;
+        let text = read_text(&self.voucher)?;
         let ledger = if self.offline {
             Ledger::new(venue.clone())
         } else {
             Reader::connect_even_if_stalled(&venue, Via::new()).await?.ledger
         };
-        let posts = ledger.posts();
+        let (voucher, posts) = (from_json(&ledger, &text).with_context(bad)?, ledger.posts());
         let id = voucher.check(&posts.custodian, &posts.auditors).with_context(bad)?;
         remark!(
             "The custodian and {} auditors have signed it. Make at most one payment with the id {id}.",
             posts.auditors.len()
         );
-        Ok(output::print(&to_json(&venue, &voucher))?)
+        Ok(output::print(&to_json(&ledger, &voucher))?)
     }
 }

@@ -40,12 +40,12 @@ pub fn clash(ledger: &Ledger, clash: Clash, transfer: Transfer) -> Error {
     let (account, next) = (transfer.account, ledger.used_numbers(transfer.account).next());
     let why = match clash {
         Clash::Reference(taken) => {
-            format!("that reference has other terms. The ledger has {}", describe_transfer(ledger.venue(), &taken))
+            format!("that reference has other terms. The ledger has {}", describe_transfer(ledger, &taken))
         }
         Clash::Twin(taken) => format!(
             "the ledger has {}. The books lack its reference, and it may be from an earlier key, so this may be a repeat. If your \
              bank's records show another payment, add --never-credited",
-            describe_transfer(ledger.venue(), &taken)
+            describe_transfer(ledger, &taken)
         ),
         Clash::Number => format!(
             "{account} has used this consent's number for other terms, or left it far behind. If `transfers` shows that \
@@ -82,11 +82,10 @@ pub fn unaccepted(numbers: &Numbers) -> String {
 
 /// The lines of `custodian accept`, for the instructions that it has freed.
 pub fn accepted(books: &Books, ledger: &Ledger, mut freed: Numbers) -> Vec<String> {
-    let transfers =
-        books.fates(ledger).into_iter().map(|(number, (it, _))| (number, describe_transfer(ledger.venue(), &it)));
+    let transfers = books.fates(ledger).into_iter().map(|(number, (it, _))| (number, describe_transfer(ledger, &it)));
     let keys = new_keys(ledger).map(|(account, new)| {
         let rekey = Instruction::new(new.sequence, Command::Measure(Measure::Rekey(account, new.keys.clone())));
-        (new.sequence, describe(ledger.venue(), &rekey))
+        (new.sequence, describe(ledger, &rekey))
     });
     let mut lines = Vec::new();
     for (number, in_words) in transfers.chain(keys) {
@@ -182,7 +181,7 @@ pub fn transfers(review: &Review<'_>) -> Vec<String> {
             }
         };
         let origin = origin(review, &item).map(|origin| format!(". {origin}")).unwrap_or_default();
-        lines.push(format!("{}: {fate}{origin}", describe_transfer(ledger.venue(), &item.instructed)));
+        lines.push(format!("{}: {fate}{origin}", describe_transfer(ledger, &item.instructed)));
         lines.extend(books.reference(&item.instructed).map(|text| format!("  reference {text:?}")));
     }
     for accepted in report.accepted.iter().filter(|it| Some(it.first) <= last_verified) {
@@ -191,7 +190,7 @@ pub fn transfers(review: &Review<'_>) -> Vec<String> {
     }
     lines.extend(books.displaced(ledger).iter().map(|signed| displaced(books, ledger, signed)));
     for instructed in books.unsent(ledger) {
-        let (what, reference) = (describe_transfer(ledger.venue(), &instructed), reference(books, &instructed));
+        let (what, reference) = (describe_transfer(ledger, &instructed), reference(books, &instructed));
         lines.push(format!("{what}: signed, and not on the ledger yet. {SAFE_TO_REPEAT}{reference}"));
     }
     lines
@@ -219,7 +218,7 @@ fn origin(review: &Review<'_>, item: &Item) -> Option<String> {
 /// For a transfer whose number went to another. Before deposits had names, a repeat from other books looked like an
 /// equal deposit.
 pub fn displaced(books: &Books, ledger: &Ledger, signed: &Instructed) -> String {
-    let what = describe_transfer(ledger.venue(), signed);
+    let what = describe_transfer(ledger, signed);
     let is_equal = books.fate(ledger, signed.sequence).is_some_and(|(taken, _)| taken.transfer == signed.transfer);
     if is_equal && is_unnamed(ledger, signed.sequence) {
         return format!(
@@ -239,7 +238,7 @@ pub fn displaced(books: &Books, ledger: &Ledger, signed: &Instructed) -> String 
 /// The lines beside the last resort's table: every transfer, but for the books' own deposits that were credited.
 pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String> {
     let (Review { ledger, books, .. }, mut lines) = (review, Vec::new());
-    let listing = Listing::of(&ledger.venue().genesis);
+    let listing = Listing::now(&ledger.venue().genesis, ledger.catalog());
     for (item, settlement) in &wound_up.transfers {
         let (Transfer { account, holding, .. }, origin) = (item.instructed.transfer, origin(review, item));
         let mut words = vec![match *settlement {
@@ -292,7 +291,7 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
         let terms = books.terms(ledger, &item.instructed).filter(|_| is_due);
         words.extend(terms.map(|terms| format!("Its payee is {:?}", terms.payee.text)));
         words.extend(origin.into_iter().chain((item.told == Told::Elsewhere).then(|| PAID_ELSEWHERE.into())));
-        lines.push(format!("{}: {}.", describe_transfer(ledger.venue(), &item.instructed), words.join(". ")));
+        lines.push(format!("{}: {}.", describe_transfer(ledger, &item.instructed), words.join(". ")));
     }
     lines.extend(books.displaced(ledger).iter().map(|signed| displaced(books, ledger, signed)));
     for instructed in books.unsent(ledger) {
@@ -300,7 +299,7 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
             Direction::Deposit => "If you have the money, give it back",
             Direction::Withdrawal => "Pay nothing for it",
         };
-        let what = describe_transfer(ledger.venue(), &instructed);
+        let what = describe_transfer(ledger, &instructed);
         lines.push(format!("{what}: NOT ON THE LEDGER, and in none of these sums. {advice}."));
     }
     lines
@@ -313,7 +312,7 @@ fn pay_once(item: &Item) -> String {
 
 /// The sum for each holding. It fails if one does not add up.
 pub fn final_sums(ledger: &Ledger, wound_up: &WindingUp) -> Result<Vec<String>> {
-    let listing = Listing::of(&ledger.venue().genesis);
+    let listing = Listing::now(&ledger.venue().genesis, ledger.catalog());
     let in_words = |(&holding, sums): (&Holding, &Sums)| {
         let Sums { opening, deposits, balances, owed, vouchers, paid, overpaid } = *sums;
         let [opening, deposits, balances, owed, vouchers, paid, overpaid] =

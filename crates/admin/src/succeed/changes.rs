@@ -207,7 +207,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         name,
         symbols,
         limits,
-        panels: _,
+        panels,
         ladder,
         shape,
         terms,
@@ -239,9 +239,9 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         end,
         epochs,
         since_format_1,
+        since_format_3,
         // The ledger takes these over as they are.
         format: _,
-        since_format_3: _,
         balances: _,
         unfinished: _,
         money: _,
@@ -277,6 +277,7 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         changes.add("symbols", Effect::Harmless, format!("it adds {}", added.join(", ")));
     }
     changes.count("bands", format!("{:?}", old_limits.usual_bands), format!("{:?}", limits.usual_bands), false);
+    changes.compare("panels", &since_format_3.panels, panels);
     changes.compare("own_bands", &old_limits.own_bands, &limits.own_bands);
     changes.count(
         "capacity.panel",

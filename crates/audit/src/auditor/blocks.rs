@@ -127,7 +127,11 @@ impl Auditor {
             }
             Transaction::Instruction { instruction: Signed { body, .. }, .. } => {
                 let Command::Measure(measure) = &body.command else { return None };
-                Some(format!("instruction {}: {}", body.sequence, measure.in_words(&self.ledger.venue().genesis)))
+                Some(format!(
+                    "instruction {}: {}",
+                    body.sequence,
+                    measure.in_words(&self.ledger.venue().genesis, self.ledger.catalog())
+                ))
             }
             _ => None,
         });

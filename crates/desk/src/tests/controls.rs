@@ -348,7 +348,18 @@ fn a_frozen_account_is_not_ready_and_its_orders_say_why() {
     rig.submit(request("a", 0)).unwrap();
     let standing = |frozen| {
         let (halted, notices, rekeyed, relays) = Default::default();
-        Report::Standing(qm_protocol::Standing { slot: Slot(9), halted, frozen, notices, rekeyed, relays }.into())
+        Report::Standing(
+            qm_protocol::Standing {
+                slot: Slot(9),
+                halted,
+                frozen,
+                notices,
+                rekeyed,
+                relays,
+                catalog: Default::default(),
+            }
+            .into(),
+        )
     };
     rig.hear(standing(vec![Account::Trader(ME)]));
     rig.sent(10);
@@ -371,7 +382,16 @@ fn a_placed_order_that_a_new_key_bars_says_so_and_does_not_blame_its_receipts() 
         let (halted, frozen, relays) = Default::default();
         let (notices, rekeyed) = (Vec::from_iter(ends.map(|ends| (own, Slot(ends)))), Vec::from_iter(rekeyed));
         rig.hear(Report::Standing(
-            qm_protocol::Standing { slot: Slot(8), halted, frozen, notices, rekeyed, relays }.into(),
+            qm_protocol::Standing {
+                slot: Slot(8),
+                halted,
+                frozen,
+                notices,
+                rekeyed,
+                relays,
+                catalog: Default::default(),
+            }
+            .into(),
         ));
         rig.ends(10, the_order(), Outcome::unfilled(Status::Missed));
         let cause = if ends == Some(12) { "receipts" } else { "new key" };

@@ -15,7 +15,16 @@ fn a_daemon_says_what_concerns_its_account_and_remembers_new_relays_across_a_cra
     let mut status_after = |account| {
         let (halted, frozen, notices) = (vec![Asset(1)], vec![account], vec![(account, Slot(900))]);
         rig.hear(Report::Standing(
-            Standing { slot: Slot(8), halted, frozen, notices, rekeyed: Vec::new(), relays: relays.clone() }.into(),
+            Standing {
+                slot: Slot(8),
+                halted,
+                frozen,
+                notices,
+                rekeyed: Vec::new(),
+                relays: relays.clone(),
+                catalog: Default::default(),
+            }
+            .into(),
         ));
         rig.line.status()
     };

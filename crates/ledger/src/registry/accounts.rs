@@ -283,6 +283,11 @@ impl Registry {
         let Transfer { account, holding, amount, direction } = *transfer;
         valid_if(self.account(venue, account).is_some(), &format!("there is no {account}"))?;
         valid_if(self.accounts.totals.contains_key(&holding), &format!("{holding} is not listed"))?;
+        match (holding, direction) {
+            (Holding::Lots(asset), Direction::Deposit) => self.check_staying(venue, asset)?,
+            (Holding::Lots(asset), Direction::Withdrawal) => self.check_listed(venue, asset)?,
+            (Holding::Cash, _) => {}
+        }
         let most = holding.bound() - 1 - if direction == Direction::Deposit { self.total(holding) } else { 0 };
         valid_if((1..=most).contains(&amount), &format!("the amount of {holding} must be from 1 to {most}"))?;
         early_if(self.queued_transfers().len() >= MAX_QUEUED_TRANSFERS, "too many transfers are waiting")

@@ -22,7 +22,7 @@ const MAX_NOTICES: usize = 256;
 const MAX_REKEYED: usize = 4096;
 const STANDING_EVERY_SLOTS: u64 = 8;
 /// Nodes may have taken packets for the open slot and the next.
-const FREEZE_AFTER_SLOTS: u64 = 2;
+pub(super) const FREEZE_AFTER_SLOTS: u64 = 2;
 
 impl Registry {
     /// The keys that an account has in an epoch.
@@ -74,6 +74,7 @@ impl Registry {
                 notices: notices.iter().map(|(&account, &(ends, _))| (account, ends)).collect(),
                 rekeyed: self.between_keys(slot).collect(),
                 relays: self.posts.relays.clone(),
+                catalog: self.catalog.since(slot),
             }))
         })
     }
@@ -83,7 +84,7 @@ impl Registry {
         let exists = |account| valid_if(self.account(venue, account).is_some(), &format!("there is no {account}"));
         match measure {
             Measure::HaltAsset(asset) => {
-                valid_if(asset.0 < venue.genesis.limits.assets, "that asset is not listed")?;
+                self.check_listed(venue, *asset)?;
                 valid_if(!halted.contains(asset), "that asset is halted already")
             }
             Measure::ResumeAsset(asset) => valid_if(halted.contains(asset), "that asset is not halted"),
@@ -107,6 +108,9 @@ impl Registry {
                 self.check_account_keys(venue, keys)
             }
             Measure::CancelRekey(account) => valid_if(notices.contains_key(account), "that account has no notice"),
+            Measure::ListAsset(listed) => self.check_listing(venue, listed),
+            Measure::DelistAsset(asset) => self.check_staying(venue, *asset),
+            Measure::SetPanel(asset, makers) => self.check_panel(venue, *asset, makers),
         }
     }
 
@@ -124,6 +128,9 @@ impl Registry {
                 notices.insert(*account, (ends, NewKey { sequence, keys: keys.clone() }));
             }
             Measure::CancelRekey(account) => _ = notices.remove(account),
+            Measure::ListAsset(listed) => self.record_listing(open, listed),
+            Measure::DelistAsset(asset) => self.record_delisting(venue, open, *asset),
+            Measure::SetPanel(asset, makers) => self.record_panel(venue, open, *asset, makers),
         }
     }
 

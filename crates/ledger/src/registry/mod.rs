@@ -3,6 +3,7 @@
 //! It reads no other part of the ledger.
 
 mod accounts;
+mod catalog;
 mod ceremony;
 mod consents;
 mod decrees;
@@ -30,7 +31,7 @@ pub use epochs::EpochRecord;
 use names::Names;
 use qm_market::Slot;
 use qm_primitives::VerifyingKey;
-use qm_protocol::{Epoch, Floor, Measures, Posts, Schedule, Venue};
+use qm_protocol::{Catalog, Epoch, Floor, Measures, Posts, Schedule, Venue};
 use references::ReferenceBook;
 pub use spares::LeftKeys;
 use spares::Spares;
@@ -56,6 +57,7 @@ pub(crate) struct Registry {
     pub names: Names,
     pub posts: Arc<Posts>,
     pub measures: Arc<Measures>,
+    pub catalog: Arc<Catalog>,
     /// Whether clients have ever had to hear of a measure or a new relay.
     has_standing: bool,
     pub references: ReferenceBook,
@@ -70,9 +72,11 @@ impl Registry {
         let (genesis, inherited) = (&venue.genesis, EpochRecord::inherited(venue));
         let earlier = venue.predecessor().into_iter().flat_map(|estate| &estate.bonds).map(|bond| bond.operator);
         let measures = venue.predecessor().map(|estate| estate.since_format_1.measures.clone()).unwrap_or_default();
+        let catalog = catalog::first_catalog(venue);
         let mut registry = Self {
             posts: Arc::new(decrees::first_posts(venue)),
-            has_standing: measures != Measures::default(),
+            has_standing: measures != Measures::default() || catalog != Catalog::default(),
+            catalog: Arc::new(catalog),
             measures: Arc::new(measures),
             schedule: None,
             planned: None,

@@ -3,7 +3,7 @@
 //!
 //! The order in which they reach the ledger does not matter: for each asset, the one for the latest slot stands.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -40,7 +40,7 @@ impl ReferenceBook {
         &mut self,
         venue: &Venue,
         slots: Range<Slot>,
-        halted: &BTreeSet<Asset>,
+        is_open: impl Fn(Asset, Slot) -> bool,
         mut fix_turn: impl FnMut(Slot) -> Turn,
         out: &mut Vec<Effect>,
     ) {
@@ -49,8 +49,7 @@ impl ReferenceBook {
             let due = self.waiting.extract_if(..(slot.next(), Asset(0)), |_, _| true);
             self.standing.extend(due.map(|((from, asset), (price, age))| (asset, (from, price, age))));
             let fresh = |asset| {
-                let &(from, price, age) =
-                    self.standing.get(&Asset(asset)).filter(|_| !halted.contains(&Asset(asset)))?;
+                let &(from, price, age) = self.standing.get(&Asset(asset)).filter(|_| is_open(Asset(asset), slot))?;
                 let age = u32::try_from(slot.0 - from.0).ok()?.checked_add(age)?;
                 (age < venue.genesis.terms.reference_life_slots).then_some((price, age))
             };
@@ -111,10 +110,17 @@ impl ReferenceBook {
             && !self.waiting.contains_key(&(from, asset))
     }
 
-    pub fn check(&self, venue: &Venue, source: &VerifyingKey, next_seal: Slot, signed: &Signed<References>) -> Checked {
-        let (References { from, prices }, genesis) = (&signed.body, &venue.genesis);
+    pub fn check(
+        &self,
+        venue: &Venue,
+        source: &VerifyingKey,
+        blank: Asset,
+        next_seal: Slot,
+        signed: &Signed<References>,
+    ) -> Checked {
+        let References { from, prices } = &signed.body;
         valid_if(each_once(prices.iter().map(|it| it.0)), "give at least one price, and at most one for an asset")?;
-        valid_if(prices.iter().all(|(asset, ..)| asset.0 < genesis.limits.assets), "an asset is not listed")?;
+        valid_if(prices.iter().all(|(asset, ..)| *asset < blank), "an asset is not listed")?;
         let in_range = prices.iter().all(|(_, price, _)| (1..PRICE_BOUND).contains(&price.0));
         valid_if(in_range, &format!("a reference must be at least 1 and below {PRICE_BOUND}"))?;
         let wanted = prices.iter().any(|&(asset, ..)| self.wants(*from, asset));

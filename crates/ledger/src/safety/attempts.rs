@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Account, Direction, MakerId, ReferencePrices, Slot};
+use qm_market::{Account, Direction, MakerId, Panels, ReferencePrices, Slot};
 use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode, Purpose};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
@@ -103,6 +103,8 @@ pub struct Attempt {
     pub packets: Arc<PacketTable>,
     /// The references that were announced for the slot.
     pub references: ReferencePrices,
+    /// Who may quote each asset in it.
+    pub panels: Arc<Panels>,
     /// Draws the weights that check makers' packets. It hashes those packets and the sheet's commitment to their pads,
     /// so nobody knows the weights until every quote is fixed.
     pub check_seed: Digest,
@@ -285,6 +287,7 @@ impl Safety {
             follows,
             packets: PacketTable::new(TableLayout::default()).into(),
             references,
+            panels: Arc::new(cx.registry.catalog.panels_in(&cx.venue.genesis, slot)),
             check_seed: Digest::default(),
             lottery: self.lottery_of(slot),
             transfers,

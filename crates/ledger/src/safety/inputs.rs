@@ -67,7 +67,7 @@ impl Attempt {
         let public = venue.matching.public_inputs(&Sealed {
             slot: self.slot,
             references: &self.references,
-            panels: &venue.genesis.panels,
+            panels: &self.panels,
             present: &present,
             quoting: &quoting,
             check_seed: self.check_seed,

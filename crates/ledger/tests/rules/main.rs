@@ -7,6 +7,7 @@ mod attempts;
 mod batches;
 mod booking;
 mod calls;
+mod catalog;
 mod ceiling;
 mod chain;
 mod decrees;

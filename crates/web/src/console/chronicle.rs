@@ -42,7 +42,7 @@ struct Health {
 
 impl Health {
     fn of(ledger: &Ledger, stalled_for: Option<Duration>) -> Self {
-        let (listing, halted) = (Listing::of(&ledger.venue().genesis), &ledger.measures().halted);
+        let (listing, halted) = (Listing::now(&ledger.venue().genesis, ledger.catalog()), &ledger.measures().halted);
         let last = ledger.slots().rev().find(|record| record.verdict.is_some());
         let has_served = ledger.refusing().is_none()
             && last.is_some_and(|record| listing.assets().any(|asset| record.references.get(asset).is_some()));

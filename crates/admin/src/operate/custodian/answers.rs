@@ -120,8 +120,11 @@ impl Session {
     pub(super) fn answers(&mut self, outcomes: &[Outcome]) -> Result<Vec<Answer>> {
         self.refresh_books()?;
         self.books.note_verdicts(&self.reader.ledger);
-        let (report, listing, mut issued) =
-            (self.audit.report(&self.venue)?, Listing::of(&self.venue.genesis), Vec::new());
+        let (report, listing, mut issued) = (
+            self.audit.report(&self.venue)?,
+            Listing::now(&self.venue.genesis, self.reader.ledger.catalog()),
+            Vec::new(),
+        );
         let (review, ledger) = (self.review(&report), &self.reader.ledger);
         let answer = |outcome: &Outcome| match *outcome {
             Outcome::Unsent(ref why) => Answer::because(State::Unanswered, why),
@@ -153,7 +156,8 @@ impl Session {
     pub(super) fn page(&mut self, account: Option<Account>, from: u64) -> Result<Vec<Answer>> {
         self.refresh_books()?;
         crate::operate::books::check_whole(&self.books, &self.reader.ledger)?;
-        let (report, listing) = (self.audit.report(&self.venue)?, Listing::of(&self.venue.genesis));
+        let (report, listing) =
+            (self.audit.report(&self.venue)?, Listing::now(&self.venue.genesis, self.reader.ledger.catalog()));
         let review = self.review(&report);
         let is_wanted = |it: &Item| {
             it.instructed.sequence >= from && account.is_none_or(|own| own == it.instructed.transfer.account)

@@ -28,7 +28,7 @@ impl Session {
             );
         })?;
         ensure!(!output::is_unread(), "nobody is reading this command's output, so it prints no voucher");
-        output::print(&voucher::to_json(&self.venue, &voucher))?;
+        output::print(&voucher::to_json(&self.reader.ledger, &voucher))?;
 
         for accepted in report.accepted.iter().filter(|it| it.first <= slot) {
             remark!("This rests on a gap that was accepted: {accepted}");

@@ -7,8 +7,8 @@ use qm_api::Listing;
 use qm_home::card::Card;
 use qm_home::output::tell;
 use qm_ledger::Ledger;
-use qm_market::{Account, Asset, Holding};
-use qm_protocol::{Command, Measure};
+use qm_market::{Account, Asset, Holding, LotSize};
+use qm_protocol::{Command, Listed, Measure};
 
 use super::Session;
 
@@ -18,6 +18,22 @@ pub(super) enum Task {
     Halt { symbol: String },
     /// Let a halted asset be quoted again
     Resume { symbol: String },
+    /// Give the next blank place a symbol, for good. It can be deposited at once, and traded after 16 slots
+    List {
+        symbol: String,
+        /// How many coins or shares one lot is: a power of ten, such as 0.001
+        #[arg(long, default_value = "1")]
+        lot: LotSize,
+    },
+    /// Give notice that an asset will never trade again. Its deposits end at once, and its withdrawals go on
+    Delist { symbol: String },
+    /// Give notice of who may quote an asset: 16 slots, or as long as for a new floor if a maker leaves
+    Panel {
+        symbol: String,
+        /// All of them, such as maker0 maker3, or their public.json
+        #[arg(required = true)]
+        makers: Vec<String>,
+    },
     /// Leave an account out of every slot. Its deposits and withdrawals go on
     Freeze {
         /// Such as trader3 or maker0, or its public.json
@@ -41,6 +57,18 @@ impl Session {
         let measure = match task {
             Task::Halt { symbol } => Measure::HaltAsset(self.asset(&symbol)?),
             Task::Resume { symbol } => Measure::ResumeAsset(self.asset(&symbol)?),
+            Task::List { symbol, lot } => {
+                let asset = self.reader.ledger.catalog().first_blank(&self.venue.genesis);
+                Measure::ListAsset(Listed { asset, symbol, lot })
+            }
+            Task::Delist { symbol } => Measure::DelistAsset(self.asset(&symbol)?),
+            Task::Panel { symbol, makers } => {
+                let maker = |name: &String| match self.account(name)? {
+                    Account::Maker(maker) => Ok(maker),
+                    account => bail!("{account} is no maker"),
+                };
+                Measure::SetPanel(self.asset(&symbol)?, makers.iter().map(maker).collect::<Result<_>>()?)
+            }
             Task::Freeze { account } => Measure::Freeze(self.account(&account)?),
             Task::Thaw { account } => Measure::Thaw(self.account(&account)?),
             Task::Rekey { account, keys } => match (self.account(&account)?, Card::read(&keys)?) {
@@ -51,7 +79,7 @@ impl Session {
             Task::CancelRekey { account } => Measure::CancelRekey(self.account(&account)?),
         };
         self.instruct(None, Command::Measure(measure.clone()), &[]).await?;
-        let measures = self.reader.ledger.measures();
+        let (measures, catalog) = (self.reader.ledger.measures(), self.reader.ledger.catalog());
         match measure {
             Measure::HaltAsset(asset) if self.waits => {
                 let next = self.reader.ledger.next_seal();
@@ -60,6 +88,19 @@ impl Session {
                     found.map(|record| record.slot).ok_or("waiting out the slots whose prices are announced".into())
                 };
                 tell!("It is not quoted from slot {}.", self.reader.until(unquoted).await?);
+            }
+            Measure::ListAsset(Listed { asset, .. }) => {
+                let needs = if self.venue.genesis.limits.panel.is_some() { "a panel and a price" } else { "a price" };
+                if let Some((_, from)) = catalog.listed.iter().find(|(listed, _)| listed.asset == asset) {
+                    tell!("It can trade from slot {from}, once it has {needs}.");
+                }
+            }
+            Measure::DelistAsset(asset) => {
+                catalog.delisted.get(&asset).into_iter().for_each(|from| tell!("It is not quoted from slot {from}."));
+            }
+            Measure::SetPanel(asset, _) => {
+                let latest = catalog.panels.keys().rfind(|(other, _)| *other == asset);
+                latest.into_iter().for_each(|(_, from)| tell!("That holds from slot {from}."));
             }
             Measure::Freeze(account) => {
                 measures.frozen.get(&account).into_iter().for_each(|from| tell!("It is left out from slot {from}."));
@@ -75,7 +116,7 @@ impl Session {
     }
 
     fn asset(&self, symbol: &str) -> Result<Asset> {
-        match Listing::of(&self.venue.genesis).read_holding(symbol)? {
+        match Listing::now(&self.venue.genesis, self.reader.ledger.catalog()).read_holding(symbol)? {
             Holding::Lots(asset) => Ok(asset),
             Holding::Cash => bail!("name an asset's symbol"),
         }

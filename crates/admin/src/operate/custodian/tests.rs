@@ -200,7 +200,7 @@ async fn a_command_that_was_frozen_gives_the_voucher_that_a_standby_has_given_me
         poll_once(frozen.as_mut());
     }
     let standbys = scene.issue(&mut scene.command("standby", &verified())).await.unwrap();
-    let [early, late] = [standbys, frozen.await.unwrap()].map(|it| voucher::to_json(scene.ledger.venue(), &it));
+    let [early, late] = [standbys, frozen.await.unwrap()].map(|it| voucher::to_json(&scene.ledger, &it));
     assert_eq!(early, late);
 }
 
@@ -252,9 +252,9 @@ async fn a_deposit_whose_number_goes_to_another_is_sent_again_and_credited_once(
 #[tokio::test]
 async fn a_vouchers_json_passes_only_as_it_was_printed() {
     let scene = Scene::new(|_| None);
-    let (issued, venue) = (scene.issue(&mut scene.command("first", &verified())).await.unwrap(), scene.ledger.venue());
-    let (json, id) = (voucher::to_json(venue, &issued), scene.terms.id().to_string());
-    let passes = |text: &str| voucher::from_json(venue, text).is_ok_and(|read| scene.is_sound(&read));
+    let issued = scene.issue(&mut scene.command("first", &verified())).await.unwrap();
+    let (json, id) = (voucher::to_json(&scene.ledger, &issued), scene.terms.id().to_string());
+    let passes = |text: &str| voucher::from_json(&scene.ledger, text).is_ok_and(|read| scene.is_sound(&read));
     assert!(passes(&json) && passes(&json.replace(',', ",\r\n  ")), "{json}");
     let changes = [
         (id.as_str(), &"0".repeat(32)[..]),
@@ -275,5 +275,11 @@ fn an_accepted_new_key_is_described() {
     let rekey = Measure::Rekey(Account::Trader(TraderId(2)), stage.keyring.trader(20).account_keys());
     stage.block(vec![stage.measure(rekey.clone())]);
     let said = wording::accepted(&books, &stage.ledger, books.unaccepted(&stage.ledger));
-    assert_eq!(said, [format!("Accepted, and recorded: instruction 0: {}", rekey.in_words(&stage.venue.genesis))]);
+    assert_eq!(
+        said,
+        [format!(
+            "Accepted, and recorded: instruction 0: {}",
+            rekey.in_words(&stage.venue.genesis, stage.ledger.catalog())
+        )]
+    );
 }

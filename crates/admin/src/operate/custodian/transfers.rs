@@ -62,7 +62,7 @@ impl Session {
             "nothing was sent: that is no consent to a withdrawal at this venue. Its owner must give a new one"
         );
         let taken = self.withdrawal(number).context("nothing was sent")?;
-        let in_words = describe_transfer(&self.venue, &taken);
+        let in_words = describe_transfer(&self.reader.ledger, &taken);
         ensure!(taken.transfer == transfer, "nothing was sent: that number has other terms. The ledger has {in_words}");
         self.voucher(number).await
     }
