@@ -89,11 +89,21 @@ impl Ladder {
     /// From a quarter of a basis point for the smallest band, to a whole one for the largest.
     pub const USUAL_STEPS: [u32; BANDS] = [25, 50, 75, 100];
 
+    /// Those of the [even](Self::even) ladder, which a new venue gets unless it names another.
+    pub const EVEN_STEPS: [u32; BANDS] = [100; BANDS];
+
     /// 32 rungs, one step apart near the reference and further apart away from it, with the usual steps.
     pub fn usual(assets: u8) -> Self {
         let wide = [14, 17, 21, 27, 37, 52, 76, 116, 181, 290, 470];
         let rungs = [-135, -44, -16, -7].into_iter().chain(-4..=12).chain(wide).collect();
         Self { rungs, steps: vec![Self::USUAL_STEPS; assets.into()], most_fills: 8 }
+    }
+
+    /// 32 rungs that are at most two steps apart from -10 to 30. A step is a basis point in every band.
+    pub fn even(assets: u8) -> Self {
+        let near = (-10..=30).filter(|rung| rung % 2 == 0 || (-2..10).contains(rung));
+        let rungs = [-30, -18].into_iter().chain(near).chain([42, 70, 150]).collect();
+        Self { rungs, steps: vec![Self::EVEN_STEPS; assets.into()], most_fills: 8 }
     }
 
     /// Checks the bounds on which the circuit's arithmetic rests.

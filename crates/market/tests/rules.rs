@@ -214,3 +214,15 @@ fn an_order_is_in_a_band_of_its_own_asset() {
     assert_eq!([band(0, 41), band(1, 2), band(1, 40)], [Ok(0), Ok(1), Ok(3)]);
     assert_eq!(band(1, 41), Err(OrderError::Size { most: Lots(40) }));
 }
+
+#[test]
+fn the_even_ladder_adds_under_two_basis_points_to_any_spread_out_to_thirty_in_every_band() {
+    let (ladder, limits) = (Ladder::even(32), Limits::default());
+    assert_eq!((ladder.validate(&limits), ladder.rungs.len()), (Ok(()), 32));
+    for (book, spread) in
+        limits.books().take(BOOKS_PER_ASSET).flat_map(|book| (-1_000..=3_000).map(move |it| (book, it)))
+    {
+        let added = ladder.spread(book, ladder.quote_at_spread(book, spread, 1).rung) - spread;
+        assert!((0..if (-200..1_000).contains(&spread) { 100 } else { 200 }).contains(&added), "{spread}");
+    }
+}

@@ -254,7 +254,7 @@ macro_rules! card {
     };
 }
 
-/// The parts of the ladder that are not the usual ones.
+/// The parts of the ladder that are not the even one's, or a predecessor's.
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LadderTable {
@@ -266,12 +266,15 @@ struct LadderTable {
 }
 
 impl LadderTable {
-    fn ladder(self, symbols: &[String], assets: u8) -> Result<Ladder> {
+    fn ladder(self, symbols: &[String], assets: u8, predecessors: Option<&Ladder>) -> Result<Ladder> {
+        let even = Ladder::even(0);
+        let usual = predecessors.unwrap_or(&even);
         let own = by_asset("ladder.steps", self.steps, symbols)?;
-        let steps = (0..assets).map(|asset| own.get(&Asset(asset)).copied().unwrap_or(Ladder::USUAL_STEPS)).collect();
-        let usual = Ladder::usual(0);
+        let steps_of = |asset: u8| usual.steps.get(usize::from(asset)).copied().unwrap_or(Ladder::EVEN_STEPS);
+        let steps =
+            (0..assets).map(|asset| own.get(&Asset(asset)).copied().unwrap_or_else(|| steps_of(asset))).collect();
         Ok(Ladder {
-            rungs: self.rungs.unwrap_or(usual.rungs),
+            rungs: self.rungs.unwrap_or_else(|| usual.rungs.clone()),
             steps,
             most_fills: self.most_fills.unwrap_or(usual.most_fills),
         })
@@ -313,7 +316,7 @@ impl Description {
         let names_stock = self.terms.contains_key("stock_slots");
         let mut terms = terms(self.terms, traders as u32).context("in [terms]")?;
         let mut pacing = self.pace.pacing()?;
-        let ladder = self.ladder.ladder(&self.symbols, limits.assets)?;
+        let ladder = self.ladder.ladder(&self.symbols, limits.assets, estate.as_ref().map(|it| &it.venue.ladder))?;
         let shape =
             self.capacity.shape(&limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Workload::of(&it.venue)))?;
         let matching = Matching::new(shape, limits.clone(), ladder.clone())?;

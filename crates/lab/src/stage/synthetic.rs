@@ -21,7 +21,7 @@ pub struct MarketSize {
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=1_000))]
     pub makers: u16,
     /// Assets
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=32))]
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=128))]
     pub assets: u8,
     /// The simulated traders' real orders in a slot
     #[arg(long, default_value_t = 4)]
@@ -40,7 +40,7 @@ impl Workload {
             vec![balances; accounts as usize]
         };
         let mut rng = ChaCha8Rng::seed_from_u64(0);
-        let ladder = Ladder::usual(size.assets);
+        let ladder = Ladder::even(size.assets);
         let cues = (0..CYCLE_SLOTS).map(|slot| cue(size, &ladder, slot, &mut rng)).collect();
         Self {
             panels: Default::default(),
