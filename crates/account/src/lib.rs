@@ -17,6 +17,7 @@ pub mod caller;
 pub mod editions;
 pub mod label;
 pub mod line;
+pub mod listings;
 pub mod mark;
 pub mod office;
 pub mod slot_log;

@@ -4,6 +4,7 @@
 //! before it lets the events go, so nothing is ever told that a crash could make the daemon forget.
 
 mod absence;
+mod assets;
 mod calendar;
 mod days;
 mod hearing;
@@ -36,6 +37,7 @@ pub use owed::{OWED, Owed};
 pub use versions::draw;
 pub use word::{Said, unconfirmed};
 
+use crate::listings::{SharedListing, read_listing};
 use crate::mark::Earlier;
 use crate::mark::LastingStops;
 use crate::mark::{Mark, Store};
@@ -52,6 +54,8 @@ pub const LOST_IDS: &str = "these records may lack ids that were cancelled or re
 /// See the module.
 pub struct Line {
     pub listing: Listing,
+    pub(crate) shared_listing: SharedListing,
+    assets: assets::Assets,
     pub store: Store,
     slot_log: SlotLog,
     venue: String,
@@ -148,7 +152,7 @@ impl Line {
         venue.predecessor().into_iter().for_each(|estate| Earlier::of(estate).add_to(&mut mark.earlier));
         slot_log::take_over_file(&file.with_file_name("slots"), &store, &mark)?;
         let earlier_key = standing::read_earlier_key(&file.with_file_name(EARLIER_KEY_FILE), venue.id);
-        let listing = Listing::of(&venue.genesis);
+        let listing = read_listing(&file.with_file_name("."), venue).with(&mark.listed);
         let status = Status {
             venue: venue.genesis.name.clone(),
             account: account.to_string(),
@@ -176,6 +180,8 @@ impl Line {
             halted: mark.void_from.map(|void_from| Refusal::Halted(Halt { void_from }).to_string()),
         };
         Ok(Self {
+            shared_listing: SharedListing::new(&listing),
+            assets: assets::Assets::new(venue),
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
             venue: venue.id.to_string(),
             first_slot: venue.first_slot(),

@@ -50,6 +50,9 @@ pub struct Mark {
     pub outage_from: Option<Slot>,
     /// Before `next`, if all were known.
     pub balances: Option<Balances>,
+    /// The assets that have been listed since the genesis file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub listed: Vec<qm_protocol::Listed>,
     /// How many entries there are. They are numbered from 1.
     pub entries: u64,
     /// What a trader's open orders rest on.

@@ -117,7 +117,7 @@ pub trait Keeper: Send + 'static {
 pub struct Office<K> {
     calls: mpsc::Sender<Call<K>>,
     events: broadcast::Sender<Event>,
-    listing: Arc<Listing>,
+    listing: crate::listings::SharedListing,
     hold: Hold,
     brakes: Arc<Brakes>,
     aside: Aside,
@@ -191,7 +191,7 @@ impl<K: Keeper> Office<K> {
         let office = Self {
             calls,
             events: broadcast::channel(WAITING_EVENTS).0,
-            listing: line.listing.clone().into(),
+            listing: line.shared_listing.clone(),
             hold: line.hold.clone(),
             brakes,
             aside: Aside::default(),
@@ -329,8 +329,8 @@ impl<K: Keeper> Office<K> {
     }
 
     /// The venue's symbols, decimals and bounds.
-    pub fn listing(&self) -> &Listing {
-        &self.listing
+    pub fn listing(&self) -> Arc<Listing> {
+        self.listing.get()
     }
 
     /// Has the daemon refuse these named tokens while it holds.

@@ -98,7 +98,9 @@ fn earlier_key_bytes(venue: Digest, Slot(until): Slot) -> Vec<u8> {
 /// Why this account's orders or quotes may not trade.
 pub(crate) fn restrictions(standing: &Standing, bar: &Bar, listing: &Listing) -> Vec<String> {
     let halted = standing.halted.iter().map(|&asset| format!("{} is halted", listing.symbol(asset)));
-    bar.stated.map(str::to_owned).into_iter().chain(halted).collect()
+    let delisted = standing.catalog.delisted.iter();
+    let delisted = delisted.map(|(&asset, from)| format!("{} is delisted from slot {from}", listing.symbol(asset)));
+    bar.stated.map(str::to_owned).into_iter().chain(halted).chain(delisted).collect()
 }
 
 #[cfg(test)]

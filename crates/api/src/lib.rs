@@ -17,7 +17,7 @@ mod views;
 
 pub use cancel::*;
 pub use indication::*;
-pub use listing::Listing;
+pub use listing::{Listing, NOT_LISTED};
 pub use numeral::{Numeral, check_typed_amount, check_typed_price, check_typed_size, read_whole};
 pub use parent::*;
 pub use problem::{Code, Problem};

@@ -1,9 +1,12 @@
 //! Symbols and decimal prices. No floating point comes near an amount.
 
 use qm_market::{Asset, Holding, Ladder, Limits, LotSize, Lots, Price};
-use qm_protocol::{Catalog, Genesis};
+use qm_protocol::{Catalog, Genesis, Listed};
 
 use crate::{Code, Numeral, Problem, Size, Units, check_typed_amount, check_typed_size};
+
+/// What every error says of a symbol that is not known.
+pub const NOT_LISTED: &str = "is not listed";
 
 /// How a venue's assets and amounts are written.
 #[derive(Clone, Debug)]
@@ -34,7 +37,20 @@ impl Listing {
 
     /// The same with the assets that it has listed since.
     pub fn now(genesis: &Genesis, catalog: &Catalog) -> Self {
-        Self { symbols: catalog.symbols(genesis).map(str::to_owned).collect(), ..Self::of(genesis) }
+        Self::of(genesis).with(catalog.listed.iter().map(|(listed, _)| listed))
+    }
+
+    /// The same with those of these assets that follow its own.
+    #[must_use]
+    pub fn with<'a>(mut self, listed: impl IntoIterator<Item = &'a Listed>) -> Self {
+        for Listed { asset, symbol, lot } in listed {
+            if asset.index() == self.symbols.len() && asset.0 < self.limits.assets {
+                self.lots.resize(asset.index(), LotSize::default());
+                self.lots.push(*lot);
+                self.symbols.push(symbol.clone());
+            }
+        }
+        self
     }
 
     /// Every asset that has a name.
@@ -45,7 +61,7 @@ impl Listing {
     /// The asset with this symbol.
     pub fn asset(&self, symbol: &str) -> Result<Asset, Problem> {
         self.assets().find(|&asset| self.symbol(asset) == symbol).ok_or_else(|| {
-            Code::UnknownSymbol.because(format!("{symbol:?} is not listed: use one of {}", self.symbols.join(", ")))
+            Code::UnknownSymbol.because(format!("{symbol:?} {NOT_LISTED}: use one of {}", self.symbols.join(", ")))
         })
     }
 

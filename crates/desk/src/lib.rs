@@ -79,7 +79,7 @@ pub impl Desk {
 
     /// The same for each working order, oldest first.
     async fn cancel_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
-        let (brake, user) = (Brake::books(self.listing(), which.symbol.as_deref(), which.side)?, user.name.clone());
+        let (brake, user) = (Brake::books(&self.listing(), which.symbol.as_deref(), which.side)?, user.name.clone());
         self.brake(brake, move |blotter, line| blotter.cancel_all(line, &which, &user), cancellations).await?
     }
 

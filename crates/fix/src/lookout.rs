@@ -99,14 +99,14 @@ impl<'a> Lookout<'a> {
         }
         self.settings.users.check(self.user).and(self.user.check(&[Role::Trade])).ok()?;
         let (brakes, target): (Vec<_>, _) =
-            match Request::read(message, self.desk.listing(), &self.settings.profile).ok()? {
+            match Request::read(message, &self.desk.listing(), &self.settings.profile).ok()? {
                 Request::Cancel { order, .. } => {
                     let ids = Vec::from_iter(self.replaced.get(&order).cloned().into_iter().chain([order]));
                     let names = ids.iter().flat_map(|id| [Name::order(id), Name::parent(id)]);
                     (names.map(Brake::Named).collect(), Target::Orders(ids))
                 }
                 Request::CancelAll { which: Ok(which), resent_from } => {
-                    let brake = Brake::books(self.desk.listing(), which.symbol.as_deref(), which.side).ok()?;
+                    let brake = Brake::books(&self.desk.listing(), which.symbol.as_deref(), which.side).ok()?;
                     (vec![brake], if resent_from.is_some() { Target::Resent } else { Target::All(which) })
                 }
                 _ => return None,

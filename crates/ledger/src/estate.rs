@@ -50,7 +50,7 @@ impl Ledger {
             since_format_1: self.since_format_1(),
             since_format_3: SinceFormat3 {
                 last_words: Some(self.last_words().clone()),
-                lots: self.venue().genesis.lots.clone(),
+                lots: self.catalog().lots(&self.venue.genesis),
                 transfers: Some(self.state.registry.names.for_estate()),
                 inherited_depth,
                 vault: self.vault().cloned(),

@@ -42,7 +42,7 @@ pub type Maker = Office<Quoter>;
 pub impl Maker {
     /// Starts the maker's client. `rules` stand for as long as it runs.
     fn start(setup: Setup, maker: MakerId, rules: &RuleSet) -> Result<Maker, SetupError> {
-        let rules = rules.checked(&qm_api::Listing::of(&setup.venue.genesis))?;
+        let rules = rules.checked(&qm_account::listings::read_listing(&setup.folder, &setup.venue))?;
         Self::open(setup, Account::Maker(maker), |line| Ok(Quoter::load(maker, rules, line)?))
     }
 
@@ -51,7 +51,7 @@ pub impl Maker {
     /// The bounds of those hold all along, and a rule with no fills never lapses.
     async fn stream(&self, rules: RuleSet, user: &User) -> Result<Quoting, Problem> {
         let user = user.clone();
-        let (came, stops) = (Instant::now(), rules.only_stops().then(|| rules.checked(self.listing())).transpose()?);
+        let (came, stops) = (Instant::now(), rules.only_stops().then(|| rules.checked(&self.listing())).transpose()?);
         let stream = move |quoter: &mut Quoter, line: &mut Line| {
             quoter.stream_after(line, Time::now(), came.elapsed(), &rules, &user).map(drop)
         };
@@ -76,7 +76,7 @@ pub impl Maker {
             return self.pull().await;
         }
         let side = Side::BOTH.into_iter().find(|&side| scope.side == Some(Sides::facing(side)));
-        let brake = Brake::books(self.listing(), scope.symbol.as_deref(), side)?;
+        let brake = Brake::books(&self.listing(), scope.symbol.as_deref(), side)?;
         let pull =
             move |quoter: &mut Quoter, line: &mut Line| quoter.set_pulled(line, Time::now(), &scope, true).map(drop);
         self.confirmed(self.brake(brake, pull, view)).await

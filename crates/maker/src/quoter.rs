@@ -80,7 +80,7 @@ impl Quoter {
     /// Goes on from the records, with these standing rules.
     pub fn load(maker: MakerId, mut own: BTreeMap<Asset, Rule>, line: &mut Line) -> Result<Self, StoreError> {
         let position = |asset| Position::new(asset, own.remove(&asset));
-        let mut positions = Vec::from_iter(line.listing.assets().map(position));
+        let mut positions = Vec::from_iter((0..line.listing.limits.assets).map(Asset).map(position));
         let (mut before, mut counted) = (u64::MAX, VecDeque::new());
         'fills: while let fills @ [.., oldest] = &line.store.latest::<Fill>(before, FILLS_IN_A_READ)?[..] {
             for fill in fills {
@@ -324,6 +324,7 @@ impl Quoter {
         let require = |holds: bool, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
         require(!position.is_stopped(&line.mark.stops), STOPPED)?;
         let Some(rule) = position.rule().filter(|rule| rule.has_fills()) else { return Ok(()) };
+        require(line.is_on_panel(asset, slot), "this maker is not on the asset's panel: ask the custodian")?;
         if let Some(jump) = line.mark.stops.jumps.get(&asset.0) {
             let ([from, to], symbol) =
                 (jump.map(|price| listing.units(asset).show(qm_market::Price(price))), listing.symbol(asset));

@@ -7,15 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Asset, LotSize, MakerId, Panels, Slot};
+use serde::{Deserialize, Serialize};
 
 use crate::Genesis;
 
 /// The notice of a change that takes nothing from anybody. Every daemon hears of it twice meanwhile.
 pub const SHORT_NOTICE_SLOTS: u64 = 16;
+/// Why no more assets can be listed.
+pub const NO_BLANK_PLACE: &str = "no blank place is left: only a successor can make room for more assets";
 const LONGEST_SYMBOL: usize = 32;
 
 /// What a blank place is called from now on.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Listed {
     /// The place.
     pub asset: Asset,
@@ -49,6 +52,14 @@ impl Catalog {
     /// By asset, as far as the blank places.
     pub fn symbols<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = &'a str> {
         genesis.symbols.iter().chain(self.listed.iter().map(|(listed, _)| &listed.symbol)).map(String::as_str)
+    }
+
+    /// As a genesis file [has them](Genesis::lots).
+    pub fn lots(&self, genesis: &Genesis) -> Vec<LotSize> {
+        let first = (0..genesis.symbols.len()).map(|asset| genesis.lots.get(asset).copied().unwrap_or_default());
+        let mut lots = Vec::from_iter(first.chain(self.listed.iter().map(|(listed, _)| listed.lot)));
+        while lots.pop_if(|lot| *lot == LotSize::default()).is_some() {}
+        lots
     }
 
     /// The first blank place, which may be past the last.

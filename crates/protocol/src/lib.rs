@@ -60,7 +60,7 @@ pub use auditing::*;
 pub use block::*;
 pub use bodies::*;
 pub use calendar::*;
-pub use catalog::{Catalog, Listed, SHORT_NOTICE_SLOTS, check_symbol};
+pub use catalog::{Catalog, Listed, NO_BLANK_PLACE, SHORT_NOTICE_SLOTS, check_symbol};
 pub use checkpoint::{EncodedPage, EncodedState};
 pub use depth::{deepen, stock_bytes};
 pub use disk::*;

@@ -221,6 +221,7 @@ fn intervene(stage: &mut Stage) {
     for measure in [rekey(1), rekey(2), Measure::HaltAsset(Asset(1)), Measure::Freeze(trader(3))] {
         stage.block(vec![stage.measure(measure)]);
     }
+    stage.block(vec![stage.measure(Measure::DelistAsset(Asset(1)))]);
     stage.block(vec![Transaction::Veto(keyring.trader(1).identity.sign(&stage.venue.id, veto))]);
     let rungs = vec![qm_protocol::Indicated(1); stage.venue.genesis.limits.book_count()];
     let indication = qm_protocol::Indication { maker: qm_market::MakerId(0), slot: stage.ledger.next_seal(), rungs };

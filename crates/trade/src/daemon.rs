@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use qm_account::listings::{read_listing, write_listing};
 use qm_account::standing::{RELAYS_FILE, read_relays};
 use qm_account::{Keeper, Office, Setup, Token, Users};
 use qm_api::{Event, Listing};
@@ -14,6 +15,7 @@ use qm_desk::{Desk, DeskCalls};
 use qm_fix::{Acceptor, FixSettings, Profile};
 use qm_home::folder::{Folder, read_venue};
 use qm_home::gauges::Gauges;
+use qm_home::reader::Reader;
 use qm_home::spool::Spool;
 use qm_maker::{Maker, MakerCalls};
 use qm_market::Account;
@@ -162,6 +164,25 @@ impl Premises {
         Ok(listener)
     }
 
+    /// The owner's settings may name an asset that was listed while this folder was not in use. Only then are the validators asked.
+    async fn with_listings<T>(&self, start: impl AsyncFn() -> Result<T>) -> Result<T> {
+        let error = match start().await {
+            Err(error) if format!("{error:#}").contains(qm_api::NOT_LISTED) => error,
+            other => return other,
+        };
+        let folder = Folder(self.folder.clone());
+        let venue = folder.usual_venue()?;
+        if read_listing(&folder.data(), &venue).symbols.len() == usize::from(venue.genesis.limits.assets) {
+            return Err(error);
+        }
+        let reader = Reader::connect(&venue, folder.config()?.via).await;
+        let reader =
+            reader.with_context(|| format!("{error:#}, and no validator says whether it has been listed since"))?;
+        qm_net::make_private_folder(&folder.data())?;
+        write_listing(&folder.data(), venue.id, reader.ledger.catalog())?;
+        start().await
+    }
+
     async fn open(&self, usual_address: &str) -> Result<Opened> {
         qm_home::resources::allow_many_sockets();
         let folder = Folder(self.folder.clone());
@@ -253,10 +274,15 @@ impl Premises {
 
 impl RunTrader {
     pub async fn start(&self) -> Result<(Serving, Desk)> {
+        self.premises.with_listings(async || self.try_start().await).await
+    }
+
+    async fn try_start(&self) -> Result<(Serving, Desk)> {
         let Opened { account, setup, access, listener } = self.premises.open(TRADER_ADDRESS).await?;
         let Account::Trader(trader) = account else { bail!("that is the key of {account}: run `quillmark maker`") };
         let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
-        let profile = read_profile(&self.premises.folder.join("fix.toml"), &Listing::of(&venue.genesis))?.into();
+        let profile =
+            read_profile(&self.premises.folder.join("fix.toml"), &read_listing(&setup.folder, &venue))?.into();
         let fix = FixSettings {
             name: self.fix_name.clone(),
             token: access.token.clone(),
@@ -284,10 +310,15 @@ impl RunTrader {
 
 impl RunMaker {
     pub async fn start(&self) -> Result<(Serving, Maker)> {
+        self.premises.with_listings(async || self.try_start().await).await
+    }
+
+    async fn try_start(&self) -> Result<(Serving, Maker)> {
         let Opened { account, setup, access, listener } = self.premises.open(MAKER_ADDRESS).await?;
         let Account::Maker(id) = account else { bail!("that is the key of {account}: run `quillmark trader`") };
         let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
-        let rules = rule_file::of_daemon(&self.premises.folder, self.rules.as_deref(), &Listing::of(&venue.genesis))?;
+        let rules =
+            rule_file::of_daemon(&self.premises.folder, self.rules.as_deref(), &read_listing(&setup.folder, &venue))?;
         let maker = Maker::start(setup, id, &rules)?;
         Ok((self.premises.serve(maker.clone(), (&venue, &meter), (listener, access), http::maker)?, maker))
     }

@@ -25,8 +25,7 @@ pub(super) fn verdicts(report: &Report) -> Vec<&Settled> {
 }
 
 impl Line {
-    /// Takes in one of the client's reports.
-    pub fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
+    pub(super) fn take_named(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
         self.note_presence(report);

@@ -34,3 +34,42 @@ fn a_daemon_says_what_concerns_its_account_and_remembers_new_relays_across_a_cra
     assert_eq!((status.new_key, status.restrictions), (None, vec!["BOLT is halted".into()]));
     assert_eq!(rig.crash(10).line.client_config().new_relays, relays);
 }
+
+#[test]
+fn a_fill_in_an_asset_that_was_listed_while_the_daemon_was_away_waits_for_its_name_and_its_lot() {
+    let genesis = qm_ledger::testing::Stage::new(|it| {
+        it.traders.iter_mut().chain(&mut it.makers).for_each(|held| held.lots[1] = qm_market::Lots(0));
+    });
+    let venue = qm_protocol::Genesis { symbols: vec!["ACME".into()], ..genesis.venue.genesis.clone() };
+    let ledger = Rig::new(Account::Trader(TraderId(0)), |line| Blotter::load(TraderId(0), line).unwrap()).ledger;
+    let mut rig = Rig::open(
+        tempfile::tempdir().unwrap(),
+        qm_protocol::Venue::new(venue).unwrap().into(),
+        Account::Trader(TraderId(0)),
+        |line| Blotter::load(TraderId(0), line).unwrap(),
+        ledger,
+        10,
+    );
+    let order = Order { asset: Asset(1), side: Side::Buy, size: qm_market::Lots(25), limit: qm_market::Price(20_000) };
+    let outcome = qm_market::Outcome::filled(qm_market::Price(10_000));
+    let told = qm_client::TraderOutcome {
+        trader: TraderId(0),
+        order: Some(order),
+        label: None,
+        outcome,
+        receipts: 7,
+        statement: None,
+    };
+    rig.settle(7, |settled| settled.traders.push(told));
+    assert_eq!(rig.line.mark.entries, 0);
+
+    let listed = qm_protocol::Listed { asset: Asset(1), symbol: "COIN".into(), lot: "0.01".parse().unwrap() };
+    let catalog = qm_protocol::Catalog { listed: vec![(listed, Slot(5))], ..Default::default() };
+    let (halted, frozen, notices, rekeyed, relays) = Default::default();
+    rig.hear(Report::Standing(Standing { slot: Slot(8), halted, frozen, notices, rekeyed, relays, catalog }.into()));
+    let fills: Vec<qm_api::Ticket> = rig.line.store.latest(u64::MAX, 9).unwrap();
+    assert_eq!(Vec::from_iter(fills.iter().map(|it| format!("{} {}", it.size, it.symbol))), ["0.25 COIN"]);
+
+    std::fs::remove_file(rig.folder.path().join("listed")).unwrap();
+    assert_eq!(rig.crash(12).line.status().symbols, ["ACME", "COIN"], "the records have the name too");
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use qm_market::{Asset, MakerId, Panels, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Catalog, Listed, SHORT_NOTICE_SLOTS, Venue, check_symbol};
+use qm_protocol::{Catalog, Listed, NO_BLANK_PLACE, SHORT_NOTICE_SLOTS, Venue, check_symbol};
 
 use super::Registry;
 use super::measures::FREEZE_AFTER_SLOTS;
@@ -39,10 +39,7 @@ impl Registry {
             self.catalog.symbols(genesis).all(|taken| taken != symbol),
             "an asset has that symbol, or has had it",
         )?;
-        valid_if(
-            blank.0 < genesis.limits.assets,
-            "no blank place is left: only a successor can make room for more assets",
-        )?;
+        valid_if(blank.0 < genesis.limits.assets, NO_BLANK_PLACE)?;
         valid_if(*asset == blank, &format!("the next blank place is {blank}"))
     }
 

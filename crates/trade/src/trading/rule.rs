@@ -126,7 +126,7 @@ impl Check {
         let own =
             || Folder(self.target.daemon.clone()).venue().context("give --genesis, or a maker's folder with --daemon");
         let venue = self.genesis.as_deref().map_or_else(own, read_venue)?;
-        let listing = Listing::of(&venue.genesis);
+        let listing = qm_account::listings::read_listing(&Folder(self.target.daemon.clone()).data(), &venue);
         let rules = rule_file::read_checked(&self.file, &listing)?;
 
         // A daemon that is not running only leaves the references and balances unknown.

@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
-use qm_api::Listing;
+use anyhow::{Context, Result, bail};
+use qm_api::{Listing, Units};
 use qm_home::card::Card;
 use qm_home::output::tell;
 use qm_ledger::Ledger;
 use qm_market::{Account, Asset, Holding, LotSize};
-use qm_protocol::{Command, Listed, Measure};
+use qm_protocol::{Command, Listed, Measure, NO_BLANK_PLACE};
 
 use super::Session;
 
@@ -21,9 +21,12 @@ pub(super) enum Task {
     /// Give the next blank place a symbol, for good. It can be deposited at once, and traded after 16 slots
     List {
         symbol: String,
-        /// How many coins or shares one lot is: a power of ten, such as 0.001
-        #[arg(long, default_value = "1")]
-        lot: LotSize,
+        /// About what one coin or share costs, from which its lot is chosen
+        #[arg(long)]
+        typical_price: String,
+        /// How many of those one lot is, such as 0.001 [default: one that suits that price]
+        #[arg(long)]
+        lot: Option<LotSize>,
     },
     /// Give notice that an asset will never trade again. Its deposits end at once, and its withdrawals go on
     Delist { symbol: String },
@@ -57,9 +60,12 @@ impl Session {
         let measure = match task {
             Task::Halt { symbol } => Measure::HaltAsset(self.asset(&symbol)?),
             Task::Resume { symbol } => Measure::ResumeAsset(self.asset(&symbol)?),
-            Task::List { symbol, lot } => {
+            Task::List { symbol, typical_price, lot } => {
                 let asset = self.reader.ledger.catalog().first_blank(&self.venue.genesis);
-                Measure::ListAsset(Listed { asset, symbol, lot })
+                let genesis = &self.venue.genesis;
+                let &steps = genesis.ladder.steps.get(asset.index()).context(NO_BLANK_PLACE)?;
+                let units = Units::choose(&typical_price, lot, genesis.cash_decimals, steps);
+                Measure::ListAsset(Listed { asset, symbol, lot: units.map_err(anyhow::Error::msg)?.lot })
             }
             Task::Delist { symbol } => Measure::DelistAsset(self.asset(&symbol)?),
             Task::Panel { symbol, makers } => {
