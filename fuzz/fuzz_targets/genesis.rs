@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(
         Ok(text) if text.starts_with('{') => Genesis::from_json(text).into_iter().for_each(check),
         _ => {
             let mut genesis = REAL.clone();
-            let numbers = (genesis.limits, genesis.shape, genesis.terms, genesis.proof);
+            let numbers = (genesis.limits.clone(), genesis.shape, genesis.terms, genesis.proof);
             (genesis.limits, genesis.shape, genesis.terms, genesis.proof) = bend(&numbers, &mut qm_fuzz::Choices::new(bytes));
             check(genesis);
         }

@@ -12,7 +12,7 @@ use qm_market::{
     Account, Book, Lots, Order, Outcome, Price, Quote, ReferencePrices, ReportLine, Request, Slot, Status,
 };
 use qm_matching::{Cleared, Garbled, Matching};
-use qm_mpc::{PartyKeys, ViewingKey};
+use qm_mpc::{NarrowKey, PartyKeys, ViewingKey};
 use qm_primitives::{Time, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
 use qm_protocol::estate::LastBalances;
@@ -109,11 +109,13 @@ pub struct Viewer {
     /// The keys that have yet to be held against the ledger.
     untried: BTreeMap<Epoch, ViewingKey>,
     keys: BTreeMap<Epoch, PartyKeys>,
+    /// Nothing shows that these are true. So whatever they read wrongly is their fault, and not the venue's.
+    narrow: BTreeMap<Epoch, NarrowKey>,
     false_keys: BTreeSet<Epoch>,
     /// The sealed slots that are not over, each with a trader's packet, or what changed in a maker's quotes.
     open: BTreeMap<Slot, (Listed, Vec<Activity>)>,
     /// For each result that has been read, what its proof should say of which party.
-    unconfirmed: BTreeMap<Slot, (SlotCommitments, usize, Fingerprint)>,
+    unconfirmed: BTreeMap<Slot, (SlotCommitments, usize, Fingerprint, Epoch)>,
     /// The last slot in which a maker's quotes were read, and those quotes.
     quoted: Option<(Slot, Vec<Quote>)>,
     /// A maker's sealed slots whose trades have not been read.
@@ -139,6 +141,7 @@ impl Viewer {
             account,
             untried,
             keys,
+            narrow: BTreeMap::new(),
             false_keys,
             open,
             unconfirmed,
@@ -151,6 +154,21 @@ impl Viewer {
             catalog: Catalog::default(),
             entries,
         }
+    }
+
+    /// Also has these keys, for the epochs for which it has no whole one.
+    #[must_use]
+    pub fn with_narrow(mut self, keys: impl IntoIterator<Item = (Epoch, NarrowKey)>) -> Self {
+        self.narrow.extend(keys.into_iter().filter(|(epoch, _)| !self.untried.contains_key(epoch)));
+        self
+    }
+
+    fn blame(&mut self, epoch: Epoch, why: ViewError) -> Result<(), ViewError> {
+        if !self.narrow.contains_key(&epoch) {
+            return Err(why);
+        }
+        self.false_keys.insert(epoch);
+        Ok(())
     }
 
     /// Lists nothing from before this slot.
@@ -250,12 +268,12 @@ impl Viewer {
 
     /// Takes a slot's proof, which has verified, unless it is no longer kept.
     pub(crate) fn confirm(&mut self, slot: Slot, proof: Option<&[u8]>) -> Result<(), ViewError> {
-        let Some(((commitments, party, expected), proof)) = self.unconfirmed.remove(&slot).zip(proof) else {
+        let Some(((commitments, party, expected, epoch), proof)) = self.unconfirmed.remove(&slot).zip(proof) else {
             return Ok(());
         };
         let pages = fingerprints(proof, &commitments).map_err(|_| ViewError::Fingerprint)?;
         if pages.bytes().get(Fingerprint::stretch(party)) != Some(&expected.0) {
-            return Err(ViewError::Fingerprint);
+            return self.blame(epoch, ViewError::Fingerprint);
         }
         self.entries.get_mut(&slot).into_iter().flatten().for_each(|entry| entry.is_proved = true);
         Ok(())
@@ -272,7 +290,7 @@ impl Viewer {
             };
             match activities {
                 Ok((activities, fills)) => self.keep(ledger, record, activities, fills),
-                Err(why) => wrong.push((record.slot, why)),
+                Err(why) => wrong.extend(self.blame(record.epoch, why).err().map(|why| (record.slot, why))),
             }
         }
         wrong
@@ -311,7 +329,8 @@ impl Viewer {
                 Err(_) => _ = self.false_keys.insert(epoch),
             }
         }
-        self.keys.get(&epoch).cloned()
+        let narrow = || Some(self.narrow.get(&epoch)?.keys(ledger.venue().matching.party(self.account)));
+        self.keys.get(&epoch).cloned().or_else(narrow)
     }
 
     /// Gives what the account did in the slot, and the fills that a maker is told of there.
@@ -340,17 +359,22 @@ impl Viewer {
         let (Some(result), Some(nonces), true) = (&record.result, ledger.nonces(slot), covered) else {
             return Ok((answered(Outcome::unfilled(unserved)), Vec::new()));
         };
+        let own = own_quotes(ledger, record, account, &pad).unwrap_or_default();
+        let is_read = record.attempt.as_ref().is_some_and(|attempt| attempt.reads(account));
+        self.quoted_in.extend((is_read && own.iter().any(|quote| quote.fills > 0)).then_some(slot));
+        if record.attempt.as_ref().is_some_and(|attempt| !keys.open(attempt.tape)) {
+            return Ok((quoted, Vec::new()));
+        }
         let masked = result.outcomes.get(matching.outcome_range(party)).ok_or(Garbled)?;
         let masks = keys.outcome_masks(&nonces, masked.len());
         if let Some(proof) = &record.proof {
             let weights = FingerprintWeights::new(&proof.commitments, pad.len().max(masks.masks().len()));
-            self.unconfirmed.insert(slot, (proof.commitments, party, weights.expected(&pad, &masks)));
+            self.unconfirmed.insert(slot, (proof.commitments, party, weights.expected(&pad, &masks), record.epoch));
         }
         let words = masks.unmask(masked);
         match account {
             Account::Trader(trader) => {
                 let (mut outcome, _) = matching.read_outcome(&words)?;
-                let is_read = record.attempt.as_ref().is_some_and(|attempt| attempt.reads(account));
                 let rows = record.packets.trader_rows(trader).filter(|_| !is_refused && is_read).map(read_rows);
                 let plain = rows.map(|words| std::array::from_fn(|at| Word::new(words[at]) - pad[at]));
                 let served = plain.and_then(|plain| matching.decode_packet(plain));
@@ -362,9 +386,6 @@ impl Viewer {
             }
             Account::Maker(_) => {
                 let cleared = matching.read_report(&words)?.0.cleared;
-                let own = own_quotes(ledger, record, account, &pad).unwrap_or_default();
-                let is_read = record.attempt.as_ref().is_some_and(|attempt| attempt.reads(account));
-                self.quoted_in.extend((is_read && own.iter().any(|quote| quote.fills > 0)).then_some(slot));
                 Ok((quoted, self.take_fills(ledger, record, cleared)?))
             }
         }

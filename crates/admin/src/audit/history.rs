@@ -44,20 +44,28 @@ pub struct Row {
 /// A viewer for each account that these files hold keys of, and the keys that can only be for a predecessor. A file has a
 /// line for each venue.
 pub fn read_viewers(venue: &Venue, files: &[PathBuf]) -> Result<(Vec<Viewer>, Vec<ViewingKeys>)> {
-    let (mut by_account, mut earlier) = (BTreeMap::<Account, Vec<_>>::new(), Vec::new());
+    let (mut by_account, mut earlier) = (BTreeMap::<Account, (Vec<_>, Vec<_>)>::new(), Vec::new());
     for file in files {
         let lines: Option<Vec<_>> = read_text(file)?.split_whitespace().map(ViewingKeys::from_text).collect();
         let lines = lines.filter(|lines| !lines.is_empty());
         for keys in lines.with_context(|| format!("{} is not a viewing key", file.display()))? {
             if keys.venue == venue.id {
-                by_account.entry(keys.account).or_default().extend(keys.keys);
+                let (whole, narrow) = by_account.entry(keys.account).or_default();
+                whole.extend(keys.keys);
+                narrow.extend(keys.narrow.filter(|_| matches!(keys.account, Account::Maker(_))));
             } else {
                 ensure!(venue.predecessor().is_some(), "{} is a viewing key for another venue", file.display());
                 earlier.push(keys);
             }
         }
     }
-    Ok((by_account.into_iter().map(|(account, keys)| Viewer::new(account, keys)).collect(), earlier))
+    Ok((
+        by_account
+            .into_iter()
+            .map(|(account, (whole, narrow))| Viewer::new(account, whole).with_narrow(narrow))
+            .collect(),
+        earlier,
+    ))
 }
 
 pub fn rows(venue: &Venue, viewer: &Viewer) -> impl Iterator<Item = Row> {

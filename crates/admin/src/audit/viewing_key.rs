@@ -16,8 +16,10 @@ use qm_home::older::{hand_over_if_older, run, succeeded};
 use qm_home::output::{self, tell};
 use qm_home::reader::Reader;
 use qm_ledger::Ledger;
+use qm_market::Account;
+use qm_mpc::JobId;
 use qm_primitives::VerifyingKey;
-use qm_protocol::{Bulletin, Certificate, Committee, Epoch, Venue, ViewingKeys};
+use qm_protocol::{Bulletin, Certificate, Committee, Epoch, Snapshot, Venue, ViewingKeys};
 use qm_record::Record;
 use serde::Deserialize;
 use serde_json::json;
@@ -78,8 +80,16 @@ impl MakeViewingKey {
         if first_own <= *epochs.end() {
             let committees = committees(&ledger, archive.as_ref(), &(first_own.max(*epochs.start())..=*epochs.end()))?;
             let (first, last) = (&committees[0], &committees[committees.len() - 1]);
+            let mut keys = ViewingKeys::new(venue.id, account, &secrets, committees.iter().map(|it| &**it))?;
+            // A maker is told of all its fills before its key changes.
+            if matches!(account, Account::Maker(_))
+                && since < *epochs.start()
+                && let Some((committee, tape)) = bridge(&ledger, archive.as_ref(), &committees, *epochs.start())?
+            {
+                keys = keys.without(&venue, &secrets, committee, tape)?;
+            }
             parts.push(Part {
-                text: ViewingKeys::new(venue.id, account, &secrets, committees.iter().map(|it| &**it))?.to_text(),
+                text: keys.to_text(),
                 epochs: [first, last].map(|committee| committee.epoch.0.into()),
                 from: timestamp(first.schedule.close(first.first_slot)),
             });
@@ -99,9 +109,6 @@ impl MakeViewingKey {
             return Ok(output::print(&format!("{value}\n"))?);
         }
         tell!("Whoever has {file} can read all that {account} did in epochs {first} to {last}, from {from}.");
-        if matches!(account, qm_market::Account::Maker(_)) && *first > 0 {
-            tell!("It also opens the fills of the last result before them, as the next result reports those.");
-        }
         if reads_on {
             tell!(
                 "THIS KEY READS ON: epoch {last} has not ended. Until it does, the holder can read each new order, as \
@@ -214,6 +221,35 @@ fn committees(ledger: &Ledger, archive: Option<&Record>, epochs: &RangeInclusive
     Ok(committees)
 }
 
+/// The result of these committees that tells the makers of their fills from before the `first` epoch: who ran it, and its tape.
+fn bridge<'a>(
+    ledger: &Ledger,
+    archive: Option<&Record>,
+    committees: &'a [Arc<Committee>],
+    first: u64,
+) -> Result<Option<(&'a Committee, JobId)>> {
+    let (oldest, newest) = (&committees[0], &committees[committees.len() - 1]);
+    let is_known = |ledger: &Ledger| {
+        ledger.hidden_state().slot >= Some(oldest.first_slot)
+            || ledger.epoch_of(ledger.next_verdict()).epoch > newest.epoch
+    };
+    let archived = archive.filter(|_| ledger.epoch(oldest.epoch).is_none());
+    let earlier =
+        archived.map(|it| replayed(ledger.venue(), it, it.snapshot_before_slot(oldest.first_slot)?, is_known));
+    let earlier = earlier.transpose()?;
+    let ledger = earlier.as_ref().unwrap_or(ledger);
+    ensure!(
+        is_known(ledger),
+        "no result of those epochs is known yet. A maker's key must leave the first one out, as it tells of earlier fills: \
+         try again once there is one, or give an archive that has it"
+    );
+    let of = |committee: &'a Arc<Committee>| {
+        let (tape, before) = ledger.epoch(committee.epoch)?.bridge?;
+        (u64::from(before.0) < first).then_some((&**committee, tape))
+    };
+    Ok(committees.iter().find_map(of))
+}
+
 /// `None` if the epoch never served. An archive files nothing for such a one, but it may also have lost what it filed, so
 /// then its blocks must show which it is.
 fn archived_committee(venue: &Venue, archive: &Record, epoch: Epoch) -> Result<Option<Arc<Committee>>> {
@@ -248,11 +284,24 @@ fn archived_committee(venue: &Venue, archive: &Record, epoch: Epoch) -> Result<O
 }
 
 fn latest_ledger(venue: &Arc<Venue>, archive: &Record) -> Result<Ledger> {
-    let mut ledger = match archive.snapshot_up_to(u64::MAX)? {
+    replayed(venue, archive, archive.snapshot_up_to(u64::MAX)?, |_| false)
+}
+
+/// The ledger from a checkpoint on, until it is `far_enough` or the archive ends.
+fn replayed(
+    venue: &Arc<Venue>,
+    archive: &Record,
+    checkpoint: Option<Snapshot>,
+    far_enough: impl Fn(&Ledger) -> bool,
+) -> Result<Ledger> {
+    let mut ledger = match checkpoint {
         Some(checkpoint) => Ledger::restore(venue.clone(), &checkpoint)?,
         None => Ledger::new(venue.clone()),
     };
     for block in archive.blocks_from(ledger.height() + 1)? {
+        if far_enough(&ledger) {
+            break;
+        }
         let block = block?;
         let is_next = block.verify(venue).is_ok() && ledger.apply(&block.block).header == block.certificate.header;
         ensure!(is_next, "block {} in {archive} does not verify", block.certificate.header.height);
@@ -274,6 +323,23 @@ mod tests {
         assert!(check_none_left_out("store", 3..=5, &[3, 5], 36).is_ok(), "the ledger shows that it never served");
         let refusal = check_none_left_out("store", 3..=5, &[3, 5], 37).unwrap_err();
         assert!(refusal.to_string().contains("no committee of epoch 4"), "{refusal}");
+    }
+
+    #[test]
+    fn a_makers_key_waits_for_the_first_result_of_its_epochs_and_leaves_out_just_one_that_tells_of_an_earlier_epoch() {
+        let mut stage = Stage::opened();
+        stage.slots(2);
+        stage.block(vec![stage.instruct(qm_protocol::Command::NewEpoch(Vec::new()), &[])]);
+        stage.until(|ledger| ledger.epoch(Epoch(1)).is_some_and(|it| it.committee.is_some()));
+        let left_out = |ledger: &Ledger, first: u64| {
+            let committees = committees(ledger, None, &(first..=1))?;
+            anyhow::Ok(bridge(ledger, None, &committees, first)?.map(|(committee, tape)| (committee.epoch, tape)))
+        };
+        assert!(left_out(&stage.ledger, 1).unwrap_err().to_string().contains("no result of those epochs"));
+        stage.until(|ledger| ledger.hidden_state().tape.is_some_and(|(epoch, _)| epoch == Epoch(1)));
+        let first = stage.ledger.hidden_state().tape;
+        stage.slots(3);
+        assert_eq!([1, 0].map(|from| left_out(&stage.ledger, from).unwrap()), [first, None]);
     }
 
     #[test]

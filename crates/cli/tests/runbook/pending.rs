@@ -94,14 +94,21 @@ fn the_last_fill_reaches_the_maker(mut site: Site) {
     };
     assert_eq!(export("maker"), export("alice"));
 
-    // The successor's history has it under its own slot and time too.
+    // The successor's history has it under its own slot and time too, for a key that has its epoch.
     let serving = site.status()["epoch"].clone();
-    site.ok(&format!("viewing-key maker.view --daemon maker --epochs {serving}"));
-    site.run("audit --genesis genesis.json --archive archive --viewing-key maker.view --csv maker.csv", "");
-    let table = site.read("maker.csv");
-    let rows = table.lines().map(|line| Vec::from_iter(line.split(','))).filter(|row| row[4] == "fill");
-    let listed = Vec::from_iter(rows.map(|row| json!([row[1].parse::<u64>().unwrap(), row[0], row[10]])));
-    assert_eq!(listed, Vec::from_iter(export("alice").pop()), "{table}");
+    let listed = |key: &str, epochs: &str| {
+        site.ok(&format!("viewing-key {key}.view --daemon maker --epochs {epochs} --predecessor archive"));
+        site.run(
+            &format!("audit --genesis genesis.json --archive archive --viewing-key {key}.view --csv {key}.csv"),
+            "",
+        );
+        let table = site.read(&format!("{key}.csv"));
+        let rows = table.lines().map(|line| Vec::from_iter(line.split(',')));
+        let rows = rows.filter(|row| row[4] == "fill" && row[9] != "void");
+        Vec::from_iter(rows.map(|row| json!([row[1].parse::<u64>().unwrap(), row[0], row[10]])))
+    };
+    assert_eq!(listed("whole", &format!("0-{serving}")), export("alice"));
+    assert_eq!(listed("later", &serving.to_string()), [(); 0].map(|()| Value::Null));
 }
 
 #[test]

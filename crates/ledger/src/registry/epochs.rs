@@ -60,6 +60,8 @@ pub struct EpochRecord {
     pub keys: Option<PairKeys>,
     /// What was announced, once its first slot is fixed.
     pub committee: Option<Arc<Committee>>,
+    /// The tape of its first result, and the epoch of the result before that, whose fills it tells the makers.
+    pub bridge: Option<(qm_mpc::JobId, Epoch)>,
 }
 
 impl EpochRecord {
@@ -82,7 +84,7 @@ impl EpochRecord {
     }
 
     fn new(epoch: Epoch, nodes: [Operator; NODES], out: NodeSet) -> Self {
-        Self { epoch, nodes, out, ceremony: Ceremony::default(), keys: None, committee: None }
+        Self { epoch, nodes, out, ceremony: Ceremony::default(), keys: None, committee: None, bridge: None }
     }
 
     /// The seats that are not out.

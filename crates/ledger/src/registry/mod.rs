@@ -104,7 +104,14 @@ impl Registry {
     pub fn observe(&mut self, effect: &Effect, out: &mut Vec<Effect>) {
         match effect {
             Effect::Ejected(key) => self.unseat(*key, out),
-            Effect::Settled(attempt) => self.dequeue(&attempt.transfers),
+            Effect::Settled(attempt) => {
+                self.dequeue(&attempt.transfers);
+                if let Some((before, _)) = attempt.parent.tape.filter(|&(before, _)| before != attempt.epoch)
+                    && let Some(record) = self.epochs.iter_mut().find(|record| record.epoch == attempt.epoch)
+                {
+                    record.bridge = Some((attempt.tape, before));
+                }
+            }
             Effect::Transferred(transfer) => self.settle(*transfer),
             Effect::Voided(from, transfers) => {
                 self.take_back(*from, transfers);

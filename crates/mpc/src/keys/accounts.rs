@@ -12,6 +12,7 @@ use rayon::prelude::*;
 
 use super::party::{agreed, public_party_key};
 use super::sealed::Sealer;
+use super::tree::{SHORT_OUTCOME_WORDS, leaf};
 use super::{BLINDER_WORDS, KeyError, NodeKeys, PAIRS, PairSet, Point, Purpose};
 use crate::random::{PartyKey, PartyPurpose, Seat, party_words};
 use crate::shares::split;
@@ -135,7 +136,15 @@ impl Accounts {
         each.into_par_iter().enumerate().with_min_len(64).try_for_each(|(party, out)| {
             let is_covered = party + 1 == self.parties.len() || covered.iter().any(|range| range.contains(&party));
             let keys = if is_covered { self.parties.get(party).and_then(Option::as_deref) } else { Some(&*stand_ins) };
-            party_words(&seat, &self.keys.hook, party, keys.ok_or(KeyError::Party)?, purpose, out);
+            let keys = keys.ok_or(KeyError::Party)?;
+            let has_tree = party + 1 < self.parties.len() && out.len() > BLINDER_WORDS + SHORT_OUTCOME_WORDS;
+            let leaves = match *purpose {
+                PartyPurpose::Outcome(tape, _) if has_tree => {
+                    Some(Vec::from_iter(keys.iter().map(|it| leaf(it, tape))))
+                }
+                _ => None,
+            };
+            party_words(&seat, &self.keys.hook, party, leaves.as_deref().unwrap_or(keys), purpose, out);
             Ok(())
         })
     }

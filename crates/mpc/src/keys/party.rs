@@ -6,6 +6,7 @@ use curve25519_dalek::ristretto::RistrettoBasepointTable;
 use qm_primitives::{Digest, Word};
 
 use super::curve::{LogProof, batch_weights, weigh};
+use super::tree::{Pruned, SHORT_OUTCOME_WORDS, fork, leaf};
 use super::{ExchangeSecret, KeyError, PAIRS, Pair, PairKeys, PairSet, Point, Purpose, Revealed, Scope};
 use crate::random::{Hook, PartyKey, PartyPurpose, Seat, party_words};
 use crate::{JobId, Shares};
@@ -19,6 +20,24 @@ pub struct PartyKeys {
     party: usize,
     pub(crate) keys: Box<[PartyKey; PAIRS]>,
     pub(crate) hook: Hook,
+    trees: Trees,
+}
+
+/// Where a party's masks come from if its outcome is long.
+#[derive(Clone)]
+enum Trees {
+    /// The public party has none.
+    None,
+    Whole,
+    Pruned(NarrowKey),
+}
+
+/// The keys of a party whose outcome is long, for all its pads and for its outcome on every tape but one. Only the fingerprints
+/// in proofs can show that they are true.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NarrowKey {
+    without: JobId,
+    keys: Box<[Pruned; PAIRS]>,
 }
 
 /// A party's masks on one tape.
@@ -37,7 +56,7 @@ pub struct PairTables {
     tables: Vec<RistrettoBasepointTable>,
 }
 
-opaque_debug!(PartyKeys, OutcomeMasks, ViewingKey, PairTables);
+opaque_debug!(PartyKeys, OutcomeMasks, NarrowKey, ViewingKey, PairTables);
 
 /// Hashes Diffie-Hellman points into one party's keys. Doubling them first lets one inversion serve for all.
 pub(super) fn agreed(
@@ -62,31 +81,61 @@ impl PartyKeys {
 
     /// The keys of the public party, which is a circuit's last. Anyone can read its outcome, once the nonces are out.
     pub fn public(party: usize) -> Self {
-        Self { party, keys: Pair::each(public_party_key).into(), hook: Hook::default() }
+        Self { party, keys: Pair::each(public_party_key).into(), hook: Hook::default(), trees: Trees::None }
     }
 
     fn from_shared(scope: &Scope, party: usize, shared: &[RistrettoPoint]) -> Self {
         let mut keys = agreed(scope, party, PairSet::ALL, shared);
-        Self { party, keys: Pair::each(|_| keys.next().unwrap_or_default()).into(), hook: Hook::default() }
+        Self {
+            party,
+            keys: Pair::each(|_| keys.next().unwrap_or_default()).into(),
+            hook: Hook::default(),
+            trees: Trees::Whole,
+        }
     }
 
     /// The pad for a slot's packet, which is the order plus the pad. Two different packets under one pad give away
     /// their difference.
     pub fn pad(&self, slot: u64, words: usize) -> Shares {
-        self.words(&PartyPurpose::Pad(slot), words)
+        self.words(&*self.keys, &PartyPurpose::Pad(slot), words)
     }
 
-    /// The masks of the party's first `words` outcome words, taking its outcome gates in order. An outcome is its
+    /// The masks of the party's outcome, which has so many `words`, taking its outcome gates in order. An outcome is its
     /// published word minus its mask.
     pub fn outcome_masks(&self, nonces: &Revealed, words: usize) -> OutcomeMasks {
         let tape = if let Purpose::Nonce(tape) = nonces.purpose { tape } else { JobId::default() };
-        OutcomeMasks(self.words(&PartyPurpose::Outcome(tape, &nonces.values), BLINDER_WORDS + words))
+        let leaves = match &self.trees {
+            Trees::Whole if words > SHORT_OUTCOME_WORDS => Some(self.keys.each_ref().map(|key| leaf(key, tape))),
+            Trees::Pruned(NarrowKey { without, keys }) => Some(keys.each_ref().map(|key| key.leaf(*without, tape))),
+            _ => None,
+        };
+        let keys = leaves.as_ref().unwrap_or(&self.keys);
+        OutcomeMasks(self.words(keys, &PartyPurpose::Outcome(tape, &nonces.values), BLINDER_WORDS + words))
     }
 
-    fn words(&self, purpose: &PartyPurpose, len: usize) -> Shares {
+    /// Whether they give its outcome on this tape.
+    pub fn open(&self, tape: JobId) -> bool {
+        !matches!(&self.trees, Trees::Pruned(key) if fork(key.without, tape).is_none())
+    }
+
+    fn words(&self, keys: &[PartyKey], purpose: &PartyPurpose, len: usize) -> Shares {
         let mut words = Shares::zeros(len);
-        party_words(&Seat::secret(), &self.hook, self.party, &*self.keys, purpose, &mut words);
+        party_words(&Seat::secret(), &self.hook, self.party, keys, purpose, &mut words);
         words
+    }
+}
+
+impl NarrowKey {
+    /// Exports the keys of the party with this number for one epoch, without those for its outcome on one tape.
+    pub fn new(keys: &PairKeys, party: usize, secret: &ExchangeSecret, without: JobId) -> Result<Self, KeyError> {
+        let whole = PartyKeys::new(keys, party, secret)?;
+        Ok(Self { without, keys: whole.keys.each_ref().map(|key| Pruned::new(key, without)).into() })
+    }
+
+    /// As the keys of the party with this number.
+    pub fn keys(&self, party: usize) -> PartyKeys {
+        let keys = self.keys.each_ref().map(|key| key.leaf(self.without, self.without)).into();
+        PartyKeys { party, keys, hook: Hook::default(), trees: Trees::Pruned(self.clone()) }
     }
 }
 

@@ -258,19 +258,30 @@ fn a_makers_viewing_key_shows_the_quotes_that_it_gave_in_every_slot() {
     assert!(fills > 5);
 }
 
+/// As `quillmark viewing-key` makes them.
+fn makers_keys(epochs: RangeInclusive<u32>, maker: u16) -> ViewingKeys {
+    let (venue, account) = (RUN.0.ledger.venue(), Account::Maker(qm_market::MakerId(maker)));
+    let (records, secrets) = (RUN.0.ledger.epochs(), RUN.0.keyring.maker(maker.into()));
+    let committees = records.iter().filter(|it| epochs.contains(&it.epoch.0)).filter_map(|it| it.committee.as_deref());
+    let mut keys = ViewingKeys::new(venue.id, account, &secrets, committees).expect("they are points");
+    let first = &records[*epochs.start() as usize];
+    if let Some((committee, (tape, _))) = first.committee.as_ref().zip(first.bridge) {
+        keys = keys.without(venue, &secrets, committee, tape).expect("they are points");
+    }
+    ViewingKeys::from_text(&keys.to_text()).expect("it is read back")
+}
+
 /// A maker's fills in these slots, by its keys for these epochs, and the slots that those read.
 fn makers_fills(slots: RangeInclusive<u64>, epochs: RangeInclusive<u32>, maker: u16) -> (Vec<Entry>, Slots) {
-    let (venue, account) = (RUN.0.ledger.venue(), Account::Maker(qm_market::MakerId(maker)));
-    let committees = RUN.0.ledger.epochs().iter().filter_map(|record| record.committee.as_deref());
-    let committees = committees.filter(|committee| epochs.contains(&committee.epoch.0));
-    let keys = ViewingKeys::new(venue.id, account, &RUN.0.keyring.maker(maker.into()), committees);
+    let ViewingKeys { account, keys, narrow, .. } = makers_keys(epochs, maker);
     let scope = Scope { from: Slot(*slots.start()), to: Some(Slot(*slots.end())), ..Scope::default() };
     let mut auditor =
-        Auditor::new(venue.clone(), scope, vec![Viewer::new(account, keys.expect("they are points").keys)]);
+        Auditor::new(RUN.0.ledger.venue().clone(), scope, vec![Viewer::new(account, keys).with_narrow(narrow)]);
     let mut history = History::whole();
     while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
     let viewer = &auditor.viewers()[0];
     assert!(auditor.report().passes() && viewer.entries().all(|it| slots.contains(&it.slot.0)));
+    assert!(viewer.false_keys().is_empty());
     let fills = viewer.entries().filter(|it| matches!(it.activity, Activity::Fill { .. }));
     (fills.copied().collect(), viewer.slots_read() & &auditor.report().asked)
 }
@@ -297,12 +308,28 @@ fn a_makers_fills_are_in_the_history_of_the_slots_in_which_they_traded_wherever_
 
 /// P180. An epoch's first result reports the fills of the one before.
 #[test]
-#[should_panic(expected = "it opens an earlier fill")]
 fn a_makers_viewing_key_opens_no_fill_of_an_earlier_epoch() {
-    let last = first_slot_of_epoch_1() - 1;
-    for maker in 0..RUN.0.ledger.roster().makers {
+    let (ledger, last) = (&RUN.0.ledger, first_slot_of_epoch_1() - 1);
+    let (first, _) = ledger.epochs()[1].bridge.expect("it has had a result");
+    let (mut hidden, mut shown) = (0, 0);
+    for maker in 0..ledger.roster().makers {
         assert!(makers_fills(last..=last, 1..=1, maker).0.is_empty(), "it opens an earlier fill");
+        hidden += makers_fills(last..=last, 0..=1, maker).0.len();
+        let later = last + 1..=last + 9;
+        let own = makers_fills(later.clone(), 1..=1, maker);
+        assert_eq!(own, makers_fills(later, 0..=1, maker));
+        shown += own.0.len();
+
+        // The viewer does not try, but its holder could.
+        let (secrets, party) = (RUN.0.keyring.maker(maker.into()), Account::Maker(qm_market::MakerId(maker)));
+        let (party, public) = (ledger.venue().matching.party(party), ledger.epochs()[1].keys.as_ref().unwrap());
+        let whole = qm_mpc::PartyKeys::new(public, party, &secrets.exchange).unwrap();
+        let narrow = makers_keys(1..=1, maker).narrow.unwrap().1.keys(party);
+        let nonces = qm_mpc::testing::Dealer::new(0, 1).revealed(qm_mpc::Purpose::Nonce(first));
+        let [whole, narrow] = [whole, narrow].map(|keys| keys.outcome_masks(&nonces, 40).masks().to_vec());
+        assert!(whole.iter().zip(narrow).all(|(&whole, narrow)| whole != narrow));
     }
+    assert!(hidden > 0 && shown > 0, "{hidden} and {shown}");
 }
 
 /// All of another run's history.
