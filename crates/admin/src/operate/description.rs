@@ -110,7 +110,7 @@ struct Capacity {
     makers: u16,
     /// Real orders in a slot.
     peak: u32,
-    // Makes a slot's cost follow the panels: with 16 of 60 makers on each of 128 assets, it saves two fifths. Off by
+    // Makes a slot's cost follow the panels: with 16 of 60 makers on each of 128 assets, it saves a third. Off by
     // default, as it says who may be behind a price. Set it for many assets that each have few makers. See journal/panels.md.
     /// The most makers on an asset's panel.
     panel: Option<u16>,

@@ -51,22 +51,14 @@ fn a_fill_in_an_asset_that_was_listed_while_the_daemon_was_away_waits_for_its_na
         10,
     );
     let order = Order { asset: Asset(1), side: Side::Buy, size: qm_market::Lots(25), limit: qm_market::Price(20_000) };
-    let outcome = qm_market::Outcome::filled(qm_market::Price(10_000));
-    let told = qm_client::TraderOutcome {
-        trader: TraderId(0),
-        order: Some(order),
-        label: None,
-        outcome,
-        receipts: 7,
-        statement: None,
-    };
-    rig.settle(7, |settled| settled.traders.push(told));
-    assert_eq!(rig.line.mark.entries, 0);
+    rig.ends(10, Some(order), FILLED);
+    rig.hear(Report::Proved(Slot(10)));
+    assert!(rig.line.mark.entries == 0 && rig.line.mark.next <= Some(Slot(10)));
 
     let listed = qm_protocol::Listed { asset: Asset(1), symbol: "COIN".into(), lot: "0.01".parse().unwrap() };
     let catalog = qm_protocol::Catalog { listed: vec![(listed, Slot(5))], ..Default::default() };
     let (halted, frozen, notices, rekeyed, relays) = Default::default();
-    rig.hear(Report::Standing(Standing { slot: Slot(8), halted, frozen, notices, rekeyed, relays, catalog }.into()));
+    rig.hear(Report::Standing(Standing { slot: Slot(16), halted, frozen, notices, rekeyed, relays, catalog }.into()));
     let fills: Vec<qm_api::Ticket> = rig.line.store.latest(u64::MAX, 9).unwrap();
     assert_eq!(Vec::from_iter(fills.iter().map(|it| format!("{} {}", it.size, it.symbol))), ["0.25 COIN"]);
 

@@ -78,7 +78,7 @@ fn the_wide_run_has_no_more_rounds_than_any_other_and_has_not_grown() {
     let circuit = wide(350).circuit();
     let cost = circuit.cost();
     assert!(cost.rounds <= 18 && cost.rounds - circuit.carry_round() <= 15, "{cost:?}");
-    assert!(cost.work().as_millis() < 1_400, "{cost:?}");
+    assert!(cost.work().as_millis() < 1_300, "{cost:?}");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::scene::{Scene, keys_of, one_of, opening_accounts, opening_state, spendable};
-use crate::{CROWDED, with_assets};
+use crate::{CROWDED, with_assets, with_panels};
 
 /// A market after some slots, and the plain matcher beside it.
 #[derive(Clone)]
@@ -36,7 +36,11 @@ fn run(
 impl After {
     /// One slot in which many makers tie, and several are filled.
     fn ties(seed: u64) -> Self {
-        let (matching, mut rng) = (with_assets(CROWDED, 2), ChaCha8Rng::seed_from_u64(seed));
+        Self::ties_in(with_assets(CROWDED, 2), seed)
+    }
+
+    fn ties_in(matching: Matching, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut rich = Balances { cash: 1 << 42, ..Balances::default() };
         rich.lots[..2].fill(Lots(100_000));
         let accounts = Accounts { traders: vec![rich.clone(); 190], makers: vec![rich; 7] };
@@ -209,6 +213,21 @@ fn a_successor_with_another_ladder_clears_the_same_makers_at_the_old_prices() {
         let mut new = old.clone().succeeded();
         let told = new.play(&new.matching.first_circuit(&old.inheritance()), &new.any_scene(99, &mut rng), seed);
         assert!(told[..7] == old.pending(3) && told[7..].iter().all(|it| it.lines.is_empty()));
+        new.play(&new.matching.circuit(), &new.any_scene(100, &mut rng), seed);
+    }
+}
+
+/// The state names the makers themselves, so it matters neither who is on the next slot's panels, nor whether it has any.
+#[test]
+fn a_successor_with_128_assets_and_other_panels_clears_the_same_makers() {
+    for (seed, (before, panel)) in (0..).zip([(Some(5), None), (None, Some(2)), (Some(4), Some(9))]) {
+        let old = before.map_or(with_assets(CROWDED, 2), |panel| with_panels(CROWDED, 2, panel));
+        let (old, mut rng) = (After::ties_in(old, seed), ChaCha8Rng::seed_from_u64(seed));
+        let mut new = old.clone().succeeded();
+        let limits = Limits { assets: 128, panel, ..Limits::default() };
+        new.matching = Matching::new(*new.matching.shape(), limits, Ladder::even(128)).unwrap();
+        let told = new.play(&new.matching.first_circuit(&old.inheritance()), &new.any_scene(99, &mut rng), seed);
+        assert!(told[..7] == old.pending(128) && told[7..].iter().all(|it| it.lines.is_empty()));
         new.play(&new.matching.circuit(), &new.any_scene(100, &mut rng), seed);
     }
 }
