@@ -76,5 +76,5 @@ macro_rules! choices_target {
 pub fn listing() -> qm_api::Listing {
     let symbols = ["ACME", "BOLT", "CORE", "DYNE"].map(String::from).to_vec();
     let limits = qm_market::Limits { assets: 4, ..Default::default() };
-    qm_api::Listing { symbols, decimals: 2, limits, ladder: qm_market::Ladder::usual(4) }
+    qm_api::Listing { symbols, decimals: 2, lots: Vec::new(), limits, ladder: qm_market::Ladder::usual(4) }
 }
