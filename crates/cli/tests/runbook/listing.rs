@@ -8,8 +8,10 @@ use crate::site::Site;
 
 const RULES: &str = "[[rule]]\nsymbol = 'COIN'\nspread_bps = 2\nmax_reference_age_slots = 30\nfills = [2, 0, 0, 0]\n";
 
+/// What a command prints last.
 fn json(site: &Site, line: &str) -> Value {
-    serde_json::from_str(&site.run(&format!("{line} --json"), "").1).unwrap_or_default()
+    let (_, printed, _) = site.run(&format!("{line} --json"), "");
+    printed.lines().last().and_then(|last| serde_json::from_str(last).ok()).unwrap_or_default()
 }
 
 #[test]
