@@ -69,7 +69,7 @@ impl ListTransfers {
                 Fate::Void => ("not_applied", None),
             };
             let id = books.voucher(ledger, taken.sequence).map(|record| record.id.to_string());
-            write!(text, "{}: {}", describe_transfer(&venue, &taken), state.replace('_', " "))?;
+            write!(text, "{}: {}", describe_transfer(ledger, &taken), state.replace('_', " "))?;
             slot.into_iter().try_for_each(|slot| write!(text, " in slot {slot}"))?;
             id.iter().try_for_each(|id| write!(text, ", with the id {id}"))?;
             writeln!(text, "{}", if is_owed { ". The vault's payment is not final yet" } else { "" })?;

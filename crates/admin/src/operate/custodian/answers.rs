@@ -141,7 +141,7 @@ impl Session {
                 let mut answer = Answer::of(&review, &listing, &item);
                 let terms = self.books.terms(ledger, &taken).filter(|_| answer.state == State::Debited);
                 if let Some(Ok(voucher)) = terms.map(|it| review.voucher(taken.sequence, &it, &self.secrets.identity)) {
-                    answer.voucher = serde_json::from_str(&voucher::to_json(&self.venue, &voucher)).ok();
+                    answer.voucher = serde_json::from_str(&voucher::to_json(&self.reader.ledger, &voucher)).ok();
                     issued.push(taken.sequence);
                 }
                 answer

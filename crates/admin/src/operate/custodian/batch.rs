@@ -254,7 +254,7 @@ impl Session {
     ) -> Result<Plan<'a>> {
         let transfer = |account: &str, amount: &String, holding: &String, direction| {
             Amount { amount: amount.clone(), holding: holding.clone() }.transfer(
-                &self.venue,
+                &self.reader.ledger,
                 index.account(account)?,
                 direction,
             )
