@@ -3,11 +3,11 @@
 use qm_node::Shortfall;
 use qm_primitives::NodeSet;
 use qm_sim::adversary::Misbehaviour;
-use qm_sim::{Harm, Leftovers, Plan, Record, Role};
+use qm_sim::{Harm, Leftovers, Plan, Record, Role, explore};
 
 use crate::privacy::every_demand_looks_idle;
 use crate::situations::assert_a_triple_traded;
-use crate::{KILL, assert_arose, keeps_its_promises, seats};
+use crate::{KILL, assert_arose, keeps_its_promises, schedules, seats};
 
 const WIPE: Harm = Harm::Kill(Leftovers::Nothing);
 const HOARD: Harm = Harm::Misbehave(Misbehaviour::Hoard);
@@ -49,4 +49,11 @@ fn one_of_five_makers_is_wiped_while_two_withhold_and_still_trades_on_their_tape
 fn the_traffic_is_the_same_with_orders_and_without_while_slices_are_fetched() {
     let plan = Plan { sliced_tapes: true, latecomers: seats(&[6]), ..Plan::calm(5, 4) };
     every_demand_looks_idle(&plan.with(500..600, Role::nodes([0]), WIPE));
+}
+
+#[test]
+fn schedules_of_mixed_faults_keep_every_promise_when_nodes_hold_different_slices() {
+    let seeds = 0..u64::max(schedules() / 20, 4);
+    let broken = explore(seeds, |seed| Plan { sliced_tapes: true, ..Plan::drawn(seed) });
+    assert!(broken.is_empty(), "{broken:?}");
 }
