@@ -16,6 +16,9 @@
 
 A page's bytes and hash are worked out once. What is left that grows with the reserve is a pointer for each page, and a validator's writing of each checkpoint, in the background.
 
+## What it costs in privacy
+A seat that is corrupt while the keys change counts on both days. That was six minutes a day, and is now eight hours in 28, as each of a routine rotation's two epochs has its reserve made while the keys before it serve. Any reserve that outlasts a rotation needs old and new keys side by side for as long as it takes to make. The other way is to discard it, which leaves three nodes with minutes once a day, and makes 14,400 tapes for nothing. Making the last epoch's reserve first, with a short epoch in between, would halve the time. It is not built. `stock_slots = 120` keeps the six minutes.
+
 ## A new maker (P108)
 Only the next result tells a maker of its fills, and after an outage that result is on a spare sheet. If none covered the maker, three nodes refused every slot. Now a maker's quotes are read only once eight spares cover it, or half of them if there are few. Those are made at once, outside the window, and it takes eight slots of the 120 that the maker waits anyway. They could still all lapse in refused slots.
 
@@ -28,3 +31,7 @@ Only the next result tells a maker of its fills, and after an outage that result
 
 ## Seen
 On the staged ledger, with the usual terms for slots of 30 s, three nodes lasted a day from seven points before, in and after both halves of a routine rotation, with accounts admitted before each. The simulator shows the same trace with orders and without while the reserve fills.
+
+**Real processes** (`scripts/durability/outage.py`, two traders with two orders waiting each). The first run **failed before any node was killed,** and was stopped. The stock grew by about 50 a minute, to some 350. Makings then stalled, `StockLow` fired, and 26 orders were refused. Its five cores were shared with builds, at a load of 350, and each node got 0.28 of one. The filling had all but stopped by then, but we have not shown that it played no part.
+
+**Not measured:** what filling costs the wait at full size (`replay --deep-reserve`), a checkpoint's time, and any real venue with more than a few hundred tapes.

@@ -50,7 +50,7 @@ pub struct Custodian {
     folder: PathBuf,
     #[command(subcommand)]
     task: Task,
-    // Saves the wait for a verdict, which for a new account's first deposit is `stock_slots` slots. Off by default, as
+    // Saves the wait for a verdict, which for a new account's first deposit is about two minutes. Off by default, as
     // the command may then end without saying whether the transfer was made. Use it when that wait is too long, and
     // read the verdict from `transfers`. See docs/operating.md. journal/bugs/M13-smaller-faults-with-money.md has a bug
     // that it had.

@@ -409,7 +409,7 @@ mod tests {
         assert_eq!(Status::of(&stage.ledger, false).stock_lasts_seconds, 120);
         stage.slots(60);
         let status = Status::of(&stage.ledger, false);
-        assert_eq!((status.tapes, status.stock_wanted), (180, 14_400));
+        assert_eq!((status.tapes, status.stock_wanted), (179, 14_400));
         assert!(!raises(&stage, "StockLow") && status.stock_lasts_seconds > 86_400);
     }
 

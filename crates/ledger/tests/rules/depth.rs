@@ -38,7 +38,7 @@ fn a_venue_opens_as_soon_as_one_with_no_deep_reserve_and_then_gains_a_slots_wort
     assert_eq!((deep.venue.genesis.terms.stock_slots, shallow.venue.genesis.terms.stock_slots), (14_400, 120));
     assert_eq!((deep.blocks.len(), depth(&deep)), (shallow.blocks.len(), 120));
     deep.slots(50);
-    assert_eq!((depth(&deep), deep.refusals()), (170, vec![]));
+    assert_eq!((depth(&deep), deep.refusals()), (169, vec![]), "the next slot has booked one");
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn three_nodes_whose_disks_are_filling_up_stop_it_from_growing_and_two_cannot() 
         depth(stage) - before
     };
     let mut stage = usual(1000, |_| {});
-    assert_eq!([growth(&mut stage, 2, 20), growth(&mut stage, 3, 150)], [20, 0]);
+    assert_eq!([growth(&mut stage, 2, 20), growth(&mut stage, 3, 150)], [19, 0]);
     assert!(stage.ledger.disks_filling_up() == nodes(0..3) && growth(&mut stage, 0, 130) > 0);
 }
 

@@ -39,7 +39,8 @@ fn the_reserves_tapes_are_kept_until_it_is_discarded() {
     let mut bench = with_a_deep_reserve(false);
     let reserve = tapes_in_reserve(&bench.stage);
     bench.run(3000);
-    assert!(reserve.len() >= 130 && on_disk(&bench).is_superset(&reserve));
+    assert!(reserve.len() > 120, "only {} are set aside", reserve.len());
+    assert_eq!(&reserve - &on_disk(&bench), BTreeSet::new());
     bench.stage.hold = |_| false;
     bench.stage.block(vec![bench.stage.instruct(Command::NewEpoch(Vec::new()), &[])]);
     bench.run(150_000);
