@@ -51,6 +51,9 @@ pub fn add_scaled(coefficient: Word, x: &[Word], out: &mut [Word]) {
 /// The points' powers are worked out once, so a term costs a product that is not reduced.
 pub fn evaluate_each(polynomials: &[&[Word]], points: &[Word], mut visit: impl FnMut(usize, Range<usize>, &[Word])) {
     let terms = polynomials.iter().map(|polynomial| polynomial.len()).max().unwrap_or(0);
+    if polynomials.iter().map(|polynomial| polynomial.len().saturating_sub(2)).sum::<usize>() <= 5 * terms / 2 {
+        return evaluate_few(polynomials, points, visit);
+    }
     let mut weights = vec![Weight::default(); polynomials.len() * terms];
     for (weights, polynomial) in weights.chunks_mut(terms.max(1)).zip(polynomials) {
         weights.iter_mut().zip(*polynomial).for_each(|(out, &word)| *out = weight(word));
@@ -75,6 +78,25 @@ pub fn evaluate_each(polynomials: &[&[Word]], points: &[Word], mut visit: impl F
             for (index, values) in (first..).zip(&values[..group.len()]) {
                 visit(index, start..start + points.len(), &Packed::unpack_slice(values)[..points.len()]);
             }
+        }
+    }
+}
+
+/// The same by Horner's rule, for polynomials that are too few or too short to pay for the powers.
+fn evaluate_few(polynomials: &[&[Word]], points: &[Word], mut visit: impl FnMut(usize, Range<usize>, &[Word])) {
+    const STRETCH: usize = 512;
+    let mut room = [[Packed::ZERO; VECTORS]; STRETCH / VECTORS / WIDTH];
+    for (start, points) in (0..).step_by(STRETCH).zip(points.chunks(STRETCH)) {
+        for (index, polynomial) in polynomials.iter().enumerate() {
+            let (&top, lower) = polynomial.split_last().unwrap_or((&Word::ZERO, &[]));
+            for (values, points) in room.iter_mut().zip(points.chunks(VECTORS * WIDTH)) {
+                let (points, mut sums) = (load(points), [Packed::from(top); VECTORS]);
+                for &word in lower.iter().rev() {
+                    sums.iter_mut().zip(points).for_each(|(sum, points)| *sum = *sum * points + word);
+                }
+                *values = sums;
+            }
+            visit(index, start..start + points.len(), &Packed::unpack_slice(room.as_flattened())[..points.len()]);
         }
     }
 }

@@ -1,10 +1,10 @@
-//! Plays whole slots of the real market on one thread, and prints a node's processor time for each job.
+//! Plays whole slots of the real market, and prints a node's processor time for each job.
 //!
 //!     cargo run --release -p qm-proof --example slot_costs -- [TRADERS MAKERS ASSETS PEAK [SLOTS]]
 //!
 //! The nodes take turns, and nothing waits for a network. The first slot pays for fresh pages, and is left out of the
 //! medians. The hash covers every word that was published, so a change that should alter none must leave it as it is.
-//! The thread is named after each job, so `perf report --sort comm,sym` tells the jobs apart.
+//! There is one thread, unless `RAYON_NUM_THREADS` is set. Each is named after each job, so `perf report --sort comm,sym` tells the jobs apart.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -31,13 +31,14 @@ const RARE: &str = "expand";
 /// What a node holds for a run: its tape, its pads and the masks of the state.
 type Held = (Tape, Shares, Shares);
 
-/// Adds this thread's processor time for `work`, in milliseconds, to the list of the next job.
+/// Adds the processor time for `work`, in milliseconds, to the list of the next job.
 fn timed<T>(times: &mut Vec<f64>, work: impl FnOnce() -> T) -> T {
-    let used_ms = || {
-        let stat = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-        stat.split(' ').next().and_then(|ns| ns.parse().ok()).unwrap_or(0.0) / 1e6
+    let of_thread = |thread: std::fs::DirEntry| -> Option<f64> {
+        std::fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').next()?.parse().ok()
     };
-    let name = |name: &str| _ = std::fs::write("/proc/thread-self/comm", name);
+    let threads = || std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let used_ms = || threads().filter_map(of_thread).sum::<f64>() / 1e6;
+    let name = |name: &str| threads().for_each(|thread| _ = std::fs::write(thread.path().join("comm"), name));
     name(if times.len() < JOBS.len() { "first slot" } else { JOBS[times.len() % JOBS.len()].0 });
     let (before, output) = (used_ms(), work());
     times.push(used_ms() - before);
@@ -86,7 +87,8 @@ fn prove(
 }
 
 fn main() -> Outcome<()> {
-    rayon::ThreadPoolBuilder::new().num_threads(1).build()?.install(measure)
+    let threads = std::env::var("RAYON_NUM_THREADS").map_or(Ok(1), |threads| threads.parse())?;
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(measure)
 }
 
 fn measure() -> Outcome<()> {

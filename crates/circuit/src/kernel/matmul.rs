@@ -8,7 +8,7 @@ use qm_primitives::vectors::{LINE_WORDS, prefetch};
 
 use super::{TILE_ROWS, add_entrywise, add_scaled, add_sums, dot};
 use crate::lanes::{Packed, Ready, WIDTH, Weight, add_columns, add_vector, at_least, columns_at, padded_vector};
-use crate::lanes::{ready_sums, sums_of_products, vector_at, weight};
+use crate::lanes::{sums_of_products, vector_at, weight};
 
 /// Below this many terms, handing work to another thread costs more than it saves.
 const PARALLEL_TERMS: usize = 1 << 18;
@@ -20,6 +20,8 @@ const PANEL_TERMS: usize = 120;
 const PANEL_ROWS: usize = 64;
 /// The most words in a matrix that is given one lane.
 const SMALL_WORDS: usize = 64;
+
+type PanelRow = [Weight; PANEL_TERMS];
 
 /// The sizes in `out[b, i, j] += sum(left[b, i, k] * right[b, k, j])`.
 #[derive(Clone, Copy, Debug)]
@@ -111,13 +113,22 @@ fn read_columns(words: &[Word], start: usize, stride: usize, out: &mut [Ready]) 
 fn add_small(Dims { batch, rows, inner, cols }: Dims, left: &[Word], right: &[Word], out: &mut [Word]) {
     let [of_left, of_right, of_out] = [rows * inner, inner * cols, rows * cols];
     let [mut lefts, mut rights] = [of_left, of_right].map(|len| vec![Ready::ZERO; len.next_multiple_of(WIDTH)]);
-    let mut sums = Packed::zero_vec(of_out);
+    let (mut sums, mut column) = (Packed::zero_vec(of_out), vec![Ready::ZERO; inner]);
     for (first, out) in (0..batch).step_by(WIDTH).zip(out.chunks_mut(WIDTH * of_out)) {
         read_columns(left, first * of_left, of_left, &mut lefts);
         read_columns(right, first * of_right, of_right, &mut rights);
-        for (sums, lefts) in sums.chunks_exact_mut(cols).zip(lefts.chunks_exact(inner)) {
-            for (col, sum) in sums.iter_mut().enumerate() {
-                [*sum] = sums_of_products(inner, |_, k| lefts[k], |k| rights[k * cols + col]);
+        for col in 0..cols {
+            column.iter_mut().zip(rights.chunks_exact(cols)).for_each(|(out, row)| *out = row[col]);
+            let (whole, column) = (rows - rows % TILE_ROWS, &column[..inner]);
+            for row in (0..whole).step_by(TILE_ROWS) {
+                let mut tile = [&lefts[..inner]; TILE_ROWS];
+                tile.iter_mut().zip(row..).for_each(|(left, row)| *left = &lefts[row * inner..][..inner]);
+                let tile = sums_of_products::<TILE_ROWS>(inner, |i, k| tile[i][k], |k| column[k]);
+                (row..).zip(tile).for_each(|(row, sum)| sums[row * cols + col] = sum);
+            }
+            for row in whole..rows {
+                let left = &lefts[row * inner..][..inner];
+                [sums[row * cols + col]] = sums_of_products(inner, |_, k| left[k], |k| column[k]);
             }
         }
         add_columns(&sums, out, of_out, WIDTH.min(batch - first));
@@ -196,15 +207,15 @@ fn add_streamed(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Wo
 fn add_panels(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Word], out: &mut [Word]) {
     let evenly = |len: usize, most: usize| len.div_ceil(len.div_ceil(most)).next_multiple_of(TILE_ROWS);
     let (depth, height) = (evenly(inner, PANEL_TERMS).min(inner), evenly(rows, PANEL_ROWS));
-    let (mut panel, mut weights) = (vec![Ready::ZERO; depth], vec![Weight::default(); height * depth]);
+    let (mut panel, mut weights) = (vec![Ready::ZERO; depth], vec![[Weight::default(); PANEL_TERMS]; height]);
     let matrices = out.chunks_exact_mut(rows * cols).zip(left.chunks_exact(rows * inner));
     for ((out, left), right) in matrices.zip(right.chunks_exact(inner * cols)) {
         for (first, right) in (0..).step_by(depth).zip(right.chunks(depth * cols)) {
-            let (terms, panel) = (right.len() / cols, &mut panel[..right.len() / cols]);
+            let panel = &mut panel[..right.len() / cols];
             for (out, left) in out.chunks_mut(height * cols).zip(left.chunks(height * inner)) {
-                let weights = &mut weights[..left.len() / inner * terms];
-                for (weights, left) in weights.chunks_exact_mut(terms).zip(left.chunks_exact(inner)) {
-                    weights.iter_mut().zip(&left[first..]).for_each(|(out, &word)| *out = weight(word));
+                let weights = &mut weights[..left.len() / inner];
+                for (weights, left) in weights.iter_mut().zip(left.chunks_exact(inner)) {
+                    weights.iter_mut().zip(&left[first..][..panel.len()]).for_each(|(out, &word)| *out = weight(word));
                 }
                 for col in (0..cols).step_by(WIDTH) {
                     // Lanes past the end of a row add zero to the next.
@@ -222,28 +233,36 @@ fn add_panels(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Word
 
 /// Adds one vector to each row of `out`, of which `weights` has a list each.
 #[inline(never)]
-fn add_panel(weights: &[Weight], panel: &[Ready], within: Option<Packed>, out: &mut [Word], stride: usize) {
-    #[inline(always)]
-    fn add<const ROWS: usize>(
-        weights: &[Weight],
-        panel: &[Ready],
-        within: Option<Packed>,
-        out: &mut [Word],
-        stride: usize,
-    ) {
-        let mut rows = [weights; ROWS];
-        rows.iter_mut().enumerate().for_each(|(i, row)| *row = &weights[i * panel.len()..][..panel.len()]);
-        (0..ROWS).for_each(|row| prefetch(out, row * stride + LINE_WORDS));
-        for (row, sum) in ready_sums(rows, |k| panel[k]).into_iter().enumerate() {
-            add_vector(&within.map_or(sum, |within| sum * within), &mut out[row * stride..]);
-        }
+fn add_panel(weights: &[PanelRow], panel: &[Ready], within: Option<Packed>, out: &mut [Word], stride: usize) {
+    let (tiles, rest) = weights.as_chunks::<TILE_ROWS>();
+    for (tile, weights) in tiles.iter().enumerate() {
+        add_tile(weights, panel, within, &mut out[tile * TILE_ROWS * stride..], stride);
     }
-    for (weights, out) in weights.chunks(TILE_ROWS * panel.len()).zip(out.chunks_mut(TILE_ROWS * stride)) {
-        match weights.len() {
-            len if len == TILE_ROWS * panel.len() => add::<TILE_ROWS>(weights, panel, within, out, stride),
-            len if len == 3 * panel.len() => add::<3>(weights, panel, within, out, stride),
-            len if len == 2 * panel.len() => add::<2>(weights, panel, within, out, stride),
-            _ => add::<1>(weights, panel, within, out, stride),
-        }
+    let out = out.get_mut(tiles.len() * TILE_ROWS * stride..).unwrap_or_default();
+    if let Some(three) = rest.first_chunk::<3>() {
+        add_tile(three, panel, within, out, stride);
+    } else if let Some(two) = rest.first_chunk::<2>() {
+        add_tile(two, panel, within, out, stride);
+    } else if let Some(one) = rest.first_chunk::<1>() {
+        add_tile(one, panel, within, out, stride);
+    }
+}
+
+#[inline(always)]
+fn add_tile<const ROWS: usize>(
+    weights: &[PanelRow; ROWS],
+    panel: &[Ready],
+    within: Option<Packed>,
+    out: &mut [Word],
+    stride: usize,
+) {
+    let terms = panel.len().min(PANEL_TERMS);
+    let mut sums = sums_of_products::<ROWS>(terms, |row, k| Ready::splat(weights[row][k]), |k| panel[k]);
+    if let Some(within) = within {
+        sums.iter_mut().for_each(|sum| *sum *= within);
+    }
+    for (row, sum) in sums.iter().enumerate() {
+        prefetch(out, row * stride + LINE_WORDS);
+        add_vector(sum, &mut out[row * stride..]);
     }
 }

@@ -63,10 +63,12 @@ fn the_largest_words_do_not_overflow() {
 #[test]
 fn polynomials_of_any_lengths_have_their_values_at_every_point() {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
-    let polynomials = [0, 1, 2, 40, 3, 1_100, 17].map(|len| random_words(len, &mut rng));
-    for points in [0, 1, 17, 150].map(|len| random_words(len, &mut rng)) {
+    let lens: [&[usize]; 3] = [&[0, 1, 2, 40, 3, 1_100, 17], &[0, 9, 1], &[9, 8, 0, 7, 9, 600, 600, 600]];
+    for (lens, points) in lens.into_iter().flat_map(|lens| [0, 1, 17, 150, 600].map(|points| (lens, points))) {
+        let polynomials = Vec::from_iter(lens.iter().map(|&len| random_words(len, &mut rng)));
+        let points = random_words(points, &mut rng);
         let mut values = vec![Vec::new(); polynomials.len()];
-        evaluate_each(&polynomials.each_ref().map(Vec::as_slice), &points, |index, at, more| {
+        evaluate_each(&Vec::from_iter(polynomials.iter().map(Vec::as_slice)), &points, |index, at, more| {
             assert_eq!(at, values[index].len()..values[index].len() + more.len());
             values[index].extend_from_slice(more);
         });

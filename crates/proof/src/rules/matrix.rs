@@ -189,8 +189,19 @@ impl Outer<'_> {
     /// The sum of the words under their weights.
     pub fn dot(&self, words: &[Word]) -> Ext {
         let size = self.within_tile.len();
-        let tiles = words.par_chunks(size).zip(&self.tiles).with_min_len((8 * STRIPE).div_ceil(size));
-        tiles.map(|(words, &weight)| weight * View::from(words).dot(self.within_tile)).sum()
+        // Many tiles are summed under their own weights first, which takes fewer steps for each word.
+        let of_tiles = |(words, weights): (&[Word], &[Ext])| {
+            let tiles = weights.iter().copied().zip(words.chunks(size).map(View::from));
+            if weights.len() < 16 {
+                return tiles.map(|(weight, words)| weight * words.dot(self.within_tile)).sum();
+            }
+            let mut sums = Vector::zero(size);
+            add_combination(sums.view_mut(), tiles);
+            let sum = sums.view().dot(self.within_tile);
+            sums.wipe();
+            sum
+        };
+        words.par_chunks(128 * size).zip(self.tiles.par_chunks(128)).map(of_tiles).sum()
     }
 
     /// `out += self`.
