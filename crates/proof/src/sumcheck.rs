@@ -49,7 +49,8 @@ pub fn cross_terms(arity: usize, left: &[View], right: &[View]) -> Vec<Ext> {
     let stripes = width.div_ceil(STRIPE);
     // A side has this many planes at most, and each pair of planes has its sums.
     let planes = arity.div_ceil(CROSSED) * DEGREE;
-    let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(STRIPE.div_ceil(width.max(1)));
+    let work =
+        (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(4 * STRIPE.div_ceil(width.max(1)));
     let add_stripe = |(mut sums, mut used): (Vec<Sums>, Vec<bool>), task: usize| {
         let (group, start) = (task / stripes * arity, task % stripes * STRIPE);
         let len = STRIPE.min(width - start).next_multiple_of(STEP);

@@ -26,6 +26,9 @@ pub const DEGREE: usize = 4;
 /// Work is cut into stripes of this many entries, so that its operands stay in the cache.
 pub const STRIPE: usize = 2048;
 
+/// The fewest entries that are worth another thread. To wake one, and for it to fall asleep again, takes as long.
+pub const TASK_ENTRIES: usize = 16 * STRIPE;
+
 /// This many planes are read side by side, and summed before they are reduced.
 const GROUP: usize = 16;
 /// They are fetched this many vectors ahead.
@@ -108,7 +111,8 @@ impl<'a> View<'a> {
 
     /// The inner product, on many threads.
     pub fn par_dot(self, other: View) -> Ext {
-        let stripes = (0..self.len().min(other.len()).div_ceil(STRIPE)).into_par_iter().with_min_len(8);
+        let stripes =
+            (0..self.len().min(other.len()).div_ceil(STRIPE)).into_par_iter().with_min_len(TASK_ENTRIES / STRIPE);
         stripes.map(|i| i * STRIPE..(i + 1) * STRIPE).map(|at| self.slice(at.clone()).dot(other.slice(at))).sum()
     }
 }
@@ -139,7 +143,7 @@ impl Vector {
 
     /// `len` entries, of which `add` is given each chunk of `size`, with its number, as zeros.
     pub fn by_chunks(len: usize, size: usize, add: impl Fn(usize, ViewMut) + Sync) -> Self {
-        if rayon::current_num_threads() > 1 {
+        if rayon::current_num_threads() > 1 && len >= 2 * TASK_ENTRIES {
             let mut vector = Self::zero(len);
             par_chunks(vector.view_mut(), size).enumerate().for_each(|(i, out)| add(i, out));
             return vector;
@@ -197,7 +201,7 @@ impl Vector {
 
 /// The fewest planes of `len` entries that are worth handing to another thread.
 pub fn planes_a_task(len: usize) -> usize {
-    if len < 8 * STRIPE { DEGREE } else { 1 }
+    if len < 2 * TASK_ENTRIES { DEGREE } else { 1 }
 }
 
 /// `out += other`.
@@ -242,7 +246,7 @@ pub fn wipe<T: PrimeCharacteristicRing>(shares: &mut [T]) {
 /// Cuts `out` into chunks of `size` entries, for many threads to fill.
 pub fn par_chunks(out: ViewMut<'_>, size: usize) -> impl IndexedParallelIterator<Item = ViewMut<'_>> {
     let [a, b, c, d] = out.map(|plane| plane.par_chunks_mut(size));
-    (a, b, c, d).into_par_iter().map(Into::into).with_min_len((STRIPE / size).max(1))
+    (a, b, c, d).into_par_iter().map(Into::into).with_min_len(TASK_ENTRIES.div_ceil(size))
 }
 
 /// The inner product of two lists of words, as far as the shorter goes.
@@ -421,8 +425,9 @@ mod tests {
         let number = |i: usize, out: ViewMut| out.into_iter().flatten().for_each(|word| *word += Word::from_usize(i));
         for threads in [1, 2] {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-            let Vector(planes) = pool.install(|| Vector::by_chunks(250, 100, number));
-            assert!(planes.iter().all(|plane| plane.iter().copied().eq((0..250).map(|at| Word::from_usize(at / 100)))));
+            let len = 2 * TASK_ENTRIES + 50;
+            let Vector(planes) = pool.install(|| Vector::by_chunks(len, 100, number));
+            assert!(planes.iter().all(|plane| plane.iter().copied().eq((0..len).map(|at| Word::from_usize(at / 100)))));
         }
     }
 

@@ -27,7 +27,7 @@ use crate::folding::Tiling;
 use crate::layout::Layout;
 use crate::statement::{Parent, SlotStatement};
 use crate::tag::{BLINDER, TagWeights};
-use crate::vector::{DEGREE, Ext, Vector, View, add_combination, basis, coordinates, elements, subtract};
+use crate::vector::{DEGREE, Ext, TASK_ENTRIES, Vector, View, add_combination, basis, coordinates, elements, subtract};
 use crate::{Params, SlotCommitments};
 
 /// The numbers of the blocks of masks, and of words, in the backward pass. Pads are masks that have no block of words.
@@ -320,7 +320,12 @@ impl<'a> BackwardPass<'a> {
             for (weights, (term, map)) in on_values.into_iter().cycle().zip(&sum.terms) {
                 self.of_values(*term).add_through(*term, &**map, rules, weights);
             }
-            rayon::join(|| self.masks.push_back(id, sum, rules), || self.words.push_back(id, sum, rules));
+            if tensor.len >= TASK_ENTRIES && self.masks.has_weight(id) && self.words.has_weight(id) {
+                rayon::join(|| self.masks.push_back(id, sum, rules), || self.words.push_back(id, sum, rules));
+            } else {
+                self.masks.push_back(id, sum, rules);
+                self.words.push_back(id, sum, rules);
+            }
         } else if let Some(words) = published {
             self.constant += self.words.read(id).par_dot(words.into());
             // An open gate's mask is zero, and so are those of the opening balances.
