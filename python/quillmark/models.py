@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from datetime import datetime
 from decimal import Decimal
 from numbers import Real
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from pydantic import BaseModel, ConfigDict, field_validator
+from pydantic import BaseModel, ConfigDict, Field, field_validator
 
 from .numerals import decimal
 
@@ -18,7 +18,7 @@ Sides = Literal["both", "bid", "ask"]
 Cancel = Literal["cancelled", "too_late", "pending"]
 Proof = Literal["pending", "proved", "mismatch", "unchecked"]
 Number = Decimal | str | float
-Size = int | Decimal
+Size = Annotated[int | Decimal, Field(union_mode="left_to_right")]
 
 
 class Answer(BaseModel):

@@ -46,7 +46,7 @@ def fill(number, slot, void=False):
 class Daemon:
     def __init__(self):
         self.records, self.posted, self.answers, self.sockets, self.cash = [], [], [], [], 0
-        self.status = dict.fromkeys(Status.model_fields) | {"venue": "", "account": "", "ready": True, "settled": 7}
+        self.status = dict.fromkeys(Status.model_fields) | {"venue": "", "account": "", "ready": True, "settled": 7, "lot_sizes": {}}
         self.status |= {"relays": 1, "slot_ms": 1, "missing_slots": 0, "restrictions": [], "symbols": [], "decimals": 2}
         self.status |= {"earlier_halts": 0, "sent": 0, "brakes_kept": True}
         self.paths, self.refusal, self.refuses_from = [], None, 0
