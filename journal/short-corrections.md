@@ -21,7 +21,7 @@ A slice's opener then tells four peers and not six. Bits and units are multiplie
 | a stored tape, counted | 1 | 0.75 |
 | the bare making on one core, three times in turn, ms | 552, 217, 203 | 122, 117, 115 |
 
-Do not believe the last row's ratio. Each is a process's first work, so it is mostly fresh pages, and other runs of the new code took up to 301 ms. In the venue's profile the workers' hashing fell from 33 ms a slot to 29 or 30, and the rest was within the noise.
+Do not believe the last row's ratio. Each is a process's first work, so it is mostly fresh pages, and other runs of the new code took up to 301 ms. In [the venue's profile](what-is-not-arithmetic.md) the workers' hashing fell from 33 and 37 ms a slot to 29 or 30.
 
 ## What they cost
 - **A maker that has lost a tape may need three peers,** where one did. An empty disk needs three for its keys anyway. But if only two others are left before it has fetched a tape, and both were spared one of its slices, that triple cannot use the tape.
