@@ -25,7 +25,7 @@ All were built for AVX2 on 0571569f, and run in turn. The machine's other load m
 | [short corrections](short-corrections.md), and unfolding's first form | 1,021, 1,074, 1,248, 1,089 | 331, 331, 373, 317 | 3.08, 3.24, 3.35, 3.44 | 162, 172, 192, 191 | 62, 67, 73, 64 | 637 | 58.0 |
 | **and shortcuts** | 1,096, 1,011, 1,201, 1,095 | 347, 314, 362, 341 | 3.16, 3.22, 3.32, 3.21 | 180, 165, 190, 177 | 58, 53, 59, 57 | 383 | 58.0 |
 | and a thread of their own for each link or two | 1,086, 1,207 | 345, 361 | 3.15, 3.34 | 186, 218 | 60, 64 | 396 | 57.9 |
-| and TLS buffers of 256 KB, not 64 | 1,097 | 353 | 3.11 | 176 | 57 | 372 | 58.0 |
+| and TLS buffers of 256 KB, not 64 | 1,097, 1,155 | 353, 371 | 3.11, 3.11 | 176, 188 | 57, 60 | 372 | 58.0 |
 
 A third run of the first row was starved and refused a slot, so its figures are left out. Together the changes that stayed save **about 8% of the time, and 6% of the bytes.** We had hoped for far more.
 
@@ -36,8 +36,8 @@ Its first form padded every load, and gained next to nothing. With whole blocks 
 
 ## Wrong guesses
 - **That links' threads mostly wake each other.** With links pinned to threads, the urgent ones slept 1,052 times a slot and not 822. Shared threads take several links' events at one waking.
-- **That reads and writes of 64 KB are too small.** Larger ones changed neither the time nor the sleeps. This was on loopback.
-- **That a round's 12.6 ms for a hop of 10 is a delay to find.** Of a run's 2.4 million words, about 1.6 million are sent in the round that they are worked out in. Those are 18 MB, or 4 ms a round at 250 MB/s. So the bytes can explain it all.
+- **That reads and writes of 64 KB are too small.** Larger ones left the sleeps as they were, and took at most a twentieth off the links, which is within the noise. This was on loopback.
+- **That a round's 12.6 ms for a hop of 10 is a delay to find.** Of a run's 2.4 million words, 1.45 million are sent in the round that they are worked out in. Those are 17 MB, or nearly 4 ms a round at 250 MB/s. So the bytes can explain it all.
 
 ## Not built
 All these gains are counted or guessed.
