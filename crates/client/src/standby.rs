@@ -141,10 +141,13 @@ impl Client {
         }
     }
 
-    /// Whether the next slot is complete but for receipts that another relay may have. It waits for under a slot.
+    /// Whether the next slot is complete but for receipts that another relay may have. It waits until a slot or a second
+    /// after its close, whichever is later.
     pub(crate) fn awaits_receipts(&self, now: Time) -> bool {
         self.can_spare()
-            && self.clock.is_some_and(|clock| now < clock.schedule.close(self.next.next()))
+            && self
+                .clock
+                .is_some_and(|clock| now < clock.schedule.close(self.next) + self.venue.genesis.terms.allowance(1))
             && self.relays.values().any(|state| state.up && state.served_until <= self.next)
             && self.reading(self.next).is_some_and(|reading| {
                 let packets = &self.places[Subject::Packets as usize];
@@ -201,8 +204,8 @@ impl Client {
             let is_relapse = slot.0 < until.0 + PROBATION_SLOTS;
             *span = if is_relapse { (2 * *span).clamp(SHORTEST_SPAN, LONGEST_SPAN) } else { SHORTEST_SPAN };
         }
-        // The slot that the client has last sent for cannot have been served yet.
-        let is_behind = first.served_until.0 < slot.0.saturating_sub(1);
+        // It may be a moment later with the latest result. The clock is no guide, as a verdict may take several slots.
+        let is_behind = self.results.iter().nth_back(1).is_some_and(|&result| first.served_until <= result);
         if has_failed || (*is_called && is_behind) {
             *until = Slot(slot.0 + *span);
         }

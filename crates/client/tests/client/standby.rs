@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use qm_client::{Config, Report};
 use qm_market::{Slot, Status};
+use qm_primitives::NODES;
 use qm_protocol::{Message, Subject, ToClient};
 use qm_sim::world::MachineId;
 
@@ -65,6 +67,21 @@ fn a_first_relay_that_dies_hangs_or_withholds_delays_one_slot_by_a_beat_or_two()
         let late = Vec::from_iter(waits.iter().filter(|&&wait| wait > usual + 5));
         assert!(turns[0] && late.len() <= 1 && late.iter().all(|&&wait| wait <= usual + MOST_EXTRA_MS), "{waits:?}");
     }
+}
+
+/// That is so in every slot, where slots are short.
+#[test]
+fn the_other_relay_stands_by_again_though_verdicts_take_longer_than_a_slot() {
+    let mut rig = Rig::new();
+    rig.corrupt_relay(0, withholding(|it| matches!(it, ToClient::Nonces(Slot(4), _))));
+    let alice = rig.alice(Config::default(), None);
+    rig.run_to(2, -500);
+    for validator in NODES..NODES + rig.venue.genesis.validators.len() {
+        rig.world.set_lag(MachineId(validator), Duration::from_millis(1200));
+    }
+    rig.run_to(16, -100);
+    assert!(waits_ms(&mut rig, alice)[5..].iter().all(|&wait| wait > 1200));
+    assert_eq!(turns(&rig, alice), [true, false]);
 }
 
 #[test]
