@@ -1,8 +1,8 @@
 //! What no trader waits for, on a relay with many links: receipts, the packets' paths, the seal, margins and fingerprints.
 //!
 //! It is packets that such a relay's path is short of, and bursts that fill its queue. So these go in one **round** for each
-//! slot, which is one write to each link. A round begins with the slot's seal, and is spread over half a slot in waves, by
-//! account number. What a slot's verdict finds unsent goes with that.
+//! slot, which is one write to each link. A round begins with the slot's seal, and is spread in waves, by account number,
+//! until the next packets may come. What a slot's verdict finds unsent goes with that.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::{Out, Relay};
 /// With no more links than this, everything goes as it comes.
 const FEW_LINKS: usize = 128;
 const WAVES: u32 = 16;
-/// How long receipts wait for their seal, or a third of a slot if that is less.
+/// How long receipts wait for their seal, or half a slot if that is less.
 const SEAL_PATIENCE: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
@@ -25,6 +25,8 @@ struct Round {
     /// When its next wave goes.
     at: Option<Time>,
     waves_gone: u32,
+    /// How long they all take.
+    span: Duration,
     of_settlements: Vec<(Slot, Item)>,
     /// The slots whose fingerprints it has.
     proved: Vec<Slot>,
@@ -73,7 +75,7 @@ impl Rounds {
         };
         if can_wait {
             self.coming.of_settlements.push((slot, item.clone()));
-            self.coming.begin_by(now + SEAL_PATIENCE.min(slot_length / 3));
+            self.coming.begin_by(now + SEAL_PATIENCE.min(slot_length / 2));
         }
         can_wait
     }
@@ -110,12 +112,13 @@ impl Relay {
 
     /// Sends the waves that are due.
     pub(crate) fn go_round(&mut self, now: Time, out: &mut Out) {
-        let span = self.venue.genesis.terms.span(1) / 2;
         if self.rounds.coming.at.is_some_and(|at| at <= now) {
-            self.begin_round(now, span, out);
+            let (length, schedule) = (self.venue.genesis.terms.span(1), self.follower.ledger().schedule());
+            let lull = schedule.map(|it| it.send_time(it.open_slot(now + length / 4)).since(now)).unwrap_or_default();
+            self.begin_round(now, lull.clamp(length / 8, length / 2), out);
         }
         while let Some(at) = self.rounds.going.at.filter(|&at| at <= now) {
-            self.rounds.going.at = Some(at + span / WAVES);
+            self.rounds.going.at = Some(at + self.rounds.going.span / WAVES);
             self.send_waves(now, self.rounds.going.waves_gone + 1, out);
         }
     }
@@ -131,7 +134,7 @@ impl Relay {
 
     fn begin_round(&mut self, now: Time, span: Duration, out: &mut Out) {
         self.send_waves(now, WAVES, out);
-        self.rounds.going = Round { at: Some(now), ..std::mem::take(&mut self.rounds.coming) };
+        self.rounds.going = Round { at: Some(now), span, ..std::mem::take(&mut self.rounds.coming) };
         for &slot in &self.rounds.going.proved {
             self.archive.entry(slot).into_iter().for_each(|record| record.proof.finished = Some(now + span));
         }
