@@ -79,6 +79,8 @@ Two more writes could go, and were kept. Fingerprints with the receipts would be
 Packets are not spread: whatever a client sends earlier is added to its wait from call to fill.
 
 ## What is left
+[One window for all links](one-window.md) has since ended this.
+
 On virtual time, behind a long queue that loses nothing, traders and makers come level (`client/tests/client/narrow.rs`). **Behind a short queue on real links they still take a quarter more bytes, and in one run did not recover.**
 
     scripts/lossy_links.py PROGRAM --dir D --seed 1 --traders 800 --rate 20 --slot-ms 1000 --before 15 --during 20 --after 20 --bottleneck 1.5 --bursts 0.1

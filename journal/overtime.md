@@ -1,0 +1,29 @@
+# Overtime
+
+## The problem
+On separate machines the lead was 140 to 300 ms for two hops of 10, and 0.5% of packets were still missed. [A lead](the-lead.md) follows the longest recent delay, so one stall of a shared host is paid for by every order for dozens of slots.
+The next stall is longer, and loses its packets anyway. The misses came in bunches: 23 slots of 120 had all the missed orders.
+
+## The options
+| option | |
+| --- | --- |
+| more slack | 250 ms would do, and every order would wait that long |
+| the same wait before the close, with the early start to win it back | a slot that does not start early would pay all of it, and a lead would be most of a short slot |
+| nodes decide alone, from late batches | at 40,000 traders somebody is always late, so their tables would differ in every slot, and none would start early |
+| **a relay says that it has more to come, and nodes wait** | chosen. Every node's table is still the sum of the same batches |
+
+A relay expects the accounts that sent for the slot before and are still connected. It gives any of them 30 ms, which the client's slack lost, so a lone trader can be as late as before. Only a crowd gets up to 250 ms past the close, and a node counts that for itself.
+A node that has everybody from its last table waits for no relay, so a dead or stalled one costs 20 ms and not 50.
+
+A packet that is late with a crowd is told only of how late crowds usually are. Otherwise each stall would still lengthen the leads.
+The points before the close were thousandths of a slot. In slots of 300 ms the last would have been 15 ms before it, which is less than a batch takes.
+
+## What it gains
+On virtual time a trader beside its relays has a lead of 65 ms and not 95. With hops of 10 ms (`sim/tests/venue/overtime.rs`), when every client, or both relays, stop for 300 ms round a close, no packet is lost, that slot is 190 to 230 ms late, and no lead changes.
+The one comparison on a single machine showed nothing: both programs were starved, and missed nearly half of their packets.
+
+## What it costs
+- Nine accounts, or 0.2% of them if that is more, that send late together can put each slot off by up to 300 ms, and go unfined. A node that is always nearly too late could already do as much. They can then order that much later than the makers quoted, where a lead of 140 to 300 ms gave anybody 90 to 250.
+- Where somebody is missing in most slots, those take their 30 ms, and only the crowd's part is gained.
+- A hostile relay can hold the nodes until 30 ms past the close, and not until the close, if a packet is missing.
+- How many batches a slot takes now depends on when packets came. Their framing is left out of a slot's count in `traffic.csv`, or two replays would differ by chance.
