@@ -76,3 +76,13 @@ On four cores, with real daemons: eight traders and three makers, in one-second 
 At f2952bd or before, in one run of 330 slots with 40,000 traders, an archive kept up on a tenth of a core, took in 10 MB/s, and stored 1.3 MB of blocks and about 8 MB of proofs a slot. A node's hour of proofs was 27 GB.
 The 1.5 MB of blocks is traders' packets 480 KB, makers' 370 KB, outcomes 600 KB and 60 KB else. The manual's table is now reckoned with 9.5 MB of proofs a slot.
 A trial at the default size wrote 14 MB a slot at the nodes, and 2.4 MB of proofs and 37 KB of blocks in its archive. Its nodes keep 3 minutes, its validators 12 and its archive's proofs 10, so it levelled off at about 5 GB and reached 10 GB after 33 hours.
+
+## A hundred daemons at once
+A weekend's gap was reckoned to keep a hundred daemons waiting for 25 hours of one archive. That is how long their histories take, and it has not changed. A trader does not wait for that: after 20 slots it goes on from the relays' oldest slot, reads their 300 at 16 a slot, and takes any id that [its last word](the-last-word.md) clears. A maker whose cap's window reaches into the gap does wait.
+
+    scripts/away_together.py PROGRAM --dir D --slot-ms 700 --away 340
+
+In one run, the whole venue and its hundred daemons shared three cores of a machine whose load was 300 to 400. Half had a fill after 96 s and all after 115, none lacked a slot after 117, and none raised an alarm.
+The two whose logs we read had given the archive up after 15 s, and were then starved as all checked 300 slots. `--stall-archive` was not run, nor was a venue of full size.
+
+Two things would shorten the histories. An archive could store each 256 slots by ranges of accounts, which is a fiftieth of the reading. Or a client could skip the slots after its last packet that was not idle, which the ledger names in public. The second gives up the alarm on a thief's idle packets, and a maker's last fills are in a later result.
