@@ -257,7 +257,7 @@ class Venue:
 
         def is_quiet():
             status.update(site.json("status"))
-            return status["slots_decided"] > decided + 3 and not status["backlog"] and not status["transfers_waiting"]
+            return status["slots_decided"] > decided + 3 and not any(status[it] for it in ["backlog", "transfers_waiting", "coming"])
 
         until("the last proofs", is_quiet)
         for member in MEMBERS:
@@ -266,7 +266,9 @@ class Venue:
         site.stop(*VALIDATORS)
         site.stop(*site.running)
         self.vault.stop(*self.vault.running)
-        return site.write_estate(VALIDATORS)
+        copies = site.write_estate(VALIDATORS)
+        assert json.loads(site.read("estate.json"))["unfinished"] == []
+        return copies
 
     def succeed(self):
         """The old venue leaves a withdrawal that is debited and unpaid, and a deposit comes while no venue runs."""
@@ -284,7 +286,7 @@ class Venue:
             at_once(lambda it: site.write(f"{it}.says", site.run(f"succeed {it} --genesis next.json {copies}")), VALIDATORS)
             endorsed = "--endorsement " + " ".join(f"{it}.says" for it in VALIDATORS)
             movers = [*(set(self.nodes) - {"node7"}), *RELAYS, "custodian", "prices", *DAEMONS, *SIGNERS]
-            at_once(lambda it: site.run(f"succeed {it} --genesis next.json {endorsed}"), movers)
+            at_once(lambda it: site.run(f"succeed {it} --genesis next.json {endorsed} {copies * (it in DAEMONS)}"), movers)
             for place in ["node7/genesis.json", "genesis.json"]:
                 shutil.copy(site.root / "next.json", site.root / place)
             site.run("node node7 --self-test")
