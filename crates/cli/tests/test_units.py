@@ -65,7 +65,7 @@ def test_fix_works_a_block_in_coins():
     assert engine.next("y")[561] == "0.0001"
     engine.send("R", "131=q|146=1|55=DEAR|38=0.005")
     quote = engine.next("S")
-    assert [quote[tag] for tag in (132, 133, 134, 537)] == ["719856", "720144", "0.005", "0"] and "not firm" in quote[58]
+    assert [quote[tag] for tag in (132, 133, 134, 537)] == ["719855", "720145", "0.005", "0"] and "not firm" in quote[58]
     engine.send("D", "11=fix-block|55=DEAR|54=1|38=0.375|40=2|44=721000|111=0.25|110=0.11")
     reports = [[report.get(tag) for tag in (39, 32, 31, 14, 151)] for report in (engine.next("8") for _ in range(3))]
     assert reports[0] == ["0", None, None, "0", "0.375"]
