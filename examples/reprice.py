@@ -20,7 +20,7 @@ def lean(maker: Maker, symbol: str, target: int) -> str:
     held = maker.balances().lots.get(symbol, target)
     if held is None:
         return "waiting for the venue to state the balance"
-    skew = round(max(-MOST_BPS, min(MOST_BPS, (target - held) / 100 * BPS_PER_100_LOTS)), 2)
+    skew = round(max(-MOST_BPS, min(MOST_BPS, float(target - held) / 100 * BPS_PER_100_LOTS)), 2)
     # The daemon does not renew these, so the quotes lapse if this program dies.
     maker.quote(Rule(symbol=symbol, spread_bps=1, widen_bps=1, skew_bps=skew, fills=[8, 4, 1, 0]), life_slots=10)
     return f"holding {held} {symbol}: skew {skew:+} bps"
