@@ -73,7 +73,8 @@ pub fn warn_if_narrow() {
 
 fn advice(built: Vectors, processor: Vectors) -> Option<String> {
     let (uses, has, level) = (built.name(), processor.name(), processor.level());
-    (built < processor).then(|| {
+    // Not every processor that has IFMA gains by it.
+    (built < processor.min(Vectors::Avx512)).then(|| {
         format!(
             "this build uses {uses}, and the processor has {has}, so the node is slower than it could be: install \
              the program for {level}, or build it here with RUSTFLAGS=\"-C target-cpu=native\""
@@ -92,7 +93,8 @@ mod tests {
             advice(built, processor).is_some_and(|it| words.iter().all(|words| it.contains(words)))
         };
         assert!(says(Avx2, Avx512, ["uses 256-bit vectors", "x86-64-v4,"]));
-        assert!(says(Avx512, Ifma, ["uses 512-bit vectors,", "x86-64-v4-ifma,"]));
+        assert!(says(Avx2, Ifma, ["uses 256-bit vectors,", "x86-64-v4-ifma,"]));
+        assert_eq!(advice(Avx512, Ifma), None);
         assert!(says(Vectors::None, Avx2, ["uses no vectors", "x86-64-v3,"]));
         assert_eq!([Vectors::None, Neon, Avx2, Avx512, Ifma].map(|it| advice(it, it)), [const { None }; 5]);
     }

@@ -5,7 +5,7 @@ use qm_primitives::Word;
 use super::source::Source;
 
 #[derive(Clone, Copy)]
-pub(super) enum Vaes {}
+pub(super) struct Vaes;
 
 impl Vaes {
     pub fn detect() -> Option<Self> {
@@ -17,10 +17,10 @@ impl Vaes {
     }
 
     pub fn sum_short(self, _: usize, _: impl Fn(usize) -> (u128, u128, i32), _: &mut [Word]) -> bool {
-        match self {}
+        false
     }
 
     pub fn sum(self, _: usize, _: &mut [Word]) -> bool {
-        match self {}
+        false
     }
 }
