@@ -23,7 +23,9 @@ On virtual time a trader beside its relays has a lead of 65 ms and not 95. With 
 The one comparison on a single machine showed nothing: both programs were starved, and missed nearly half of their packets.
 
 ## What it costs
-- Nine accounts, or 0.2% of them if that is more, that send late together can put each slot off by up to 300 ms, and go unfined. A node that is always nearly too late could already do as much. They can then order that much later than the makers quoted, where a lead of 140 to 300 ms gave anybody 90 to 250.
+- Nine accounts, or 0.2% of them if that is more, that send late together can put a slot off by up to 300 ms, and go unfined. Anybody can then order that much later than the makers quoted, where a lead of 140 to 300 ms gave 90 to 250.
+  **At first they could do so in every slot,** which a review found. Each account now has credit for four slots, and earns one more in 32. Relays and nodes both count, so a hostile relay is no help. The price is that traders on a host that stalls more often lose packets again.
+  On separate machines a few such hosts had put many slots into overtime for everybody, as they were excused each time. From its second lateness a client is now told its true margin. That has not been run on them.
 - Where somebody is missing in most slots, those take their 30 ms, and only the crowd's part is gained.
 - A hostile relay can hold the nodes until 30 ms past the close, and not until the close, if a packet is missing.
 - How many batches a slot takes now depends on when packets came. Their framing is left out of a slot's count in `traffic.csv`, or two replays would differ by chance.

@@ -6,16 +6,17 @@
 //! | at the table's time | it has every account that the last one had, whatever a relay still has to say |
 //! | at the close | no relay that has spoken of the slot has more to send, or none has asked for more time |
 //! | a moment later | a relay has asked for that, to wait for a few packets |
-//! | at the end of [overtime](qm_protocol::Schedule::overtime_end) | a crowd of accounts is still missing at the close |
+//! | at the end of [overtime](qm_protocol::Schedule::overtime_end) | a crowd of accounts [with credit](Latecomers) is still missing at the close |
 //!
-//! So a stall that many share delays one slot, and loses no packet. A hostile relay alone can add only the moment.
+//! So a stall that many share delays one slot, and loses no packet. A hostile relay can add the moment to any slot, and more
+//! only at the cost of a crowd's credit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qm_market::Slot;
+use qm_market::{Account, Slot};
 use qm_primitives::Time;
-use qm_protocol::{PacketBatch, PacketTable, Peer, Schedule, is_crowd};
+use qm_protocol::{Latecomers, PacketBatch, PacketTable, Peer, Schedule, is_crowd};
 
 use crate::context::Context;
 
@@ -32,8 +33,9 @@ pub(crate) struct Closing {
     words: BTreeMap<(Slot, Peer), Word>,
     /// The last table that the node has signed for, and its slot.
     expected: Option<(Slot, Arc<PacketTable>)>,
-    /// How many of its accounts a slot's table lacks, and of how many, until another batch comes.
-    missing: Option<(Slot, usize, usize)>,
+    /// Which of its accounts a slot's table lacks, and how many it has, until another batch comes.
+    missing: Option<(Slot, Arc<[Account]>, usize)>,
+    latecomers: Latecomers,
     /// The slot that lacked a crowd at its close.
     prolonged: Option<Slot>,
 }
@@ -64,14 +66,18 @@ impl Closing {
             return schedule.last_forward_time(slot);
         }
         let missing = (table_time <= cx.now).then(|| self.missing(slot, table)).flatten();
-        if missing.is_some_and(|(missing, of)| missing == 0 && of > 0) {
+        if missing.as_ref().is_some_and(|(missing, of)| missing.is_empty() && *of > 0) {
             return table_time;
         }
         if words.iter().flatten().all(|&word| word == Word::Finished) {
             return close;
         }
-        if close <= cx.now && missing.is_some_and(|(missing, of)| is_crowd(missing, of)) {
-            self.prolonged = Some(slot);
+        if let Some((missing, of)) = missing.filter(|_| close <= cx.now && self.prolonged != Some(slot)) {
+            let awaited = Vec::from_iter(missing.iter().copied().filter(|&it| self.latecomers.has_credit(it, slot)));
+            if is_crowd(awaited.len(), of) {
+                self.latecomers.charge(&awaited, slot);
+                self.prolonged = Some(slot);
+            }
         }
         match self.prolonged {
             Some(prolonged) if prolonged == slot => schedule.overtime_end(slot),
@@ -80,14 +86,15 @@ impl Closing {
         }
     }
 
-    fn missing(&mut self, slot: Slot, table: Option<&PacketTable>) -> Option<(usize, usize)> {
+    fn missing(&mut self, slot: Slot, table: Option<&PacketTable>) -> Option<(Arc<[Account]>, usize)> {
         let (_, expected) = self.expected.as_ref().filter(|(signed, _)| signed.next() == slot)?;
-        if self.missing.is_none_or(|(counted, ..)| counted != slot) {
-            let has = |account| table.is_some_and(|table| table.has(account));
-            let count = |(missing, of), (account, _)| (missing + usize::from(!has(account)), of + 1);
-            let (missing, of) = expected.ends().fold((0, 0), count);
-            self.missing = Some((slot, missing, of));
-        }
-        self.missing.map(|(_, missing, of)| (missing, of))
+        self.missing.take_if(|(counted, ..)| *counted != slot);
+        let (_, missing, of) = self.missing.get_or_insert_with(|| {
+            let mut accounts = Vec::from_iter(expected.ends().map(|(account, _)| account));
+            let of = accounts.len();
+            accounts.retain(|&account| !table.is_some_and(|table| table.has(account)));
+            (slot, accounts.into(), of)
+        });
+        Some((missing.clone(), *of))
     }
 }

@@ -89,11 +89,6 @@ impl Schedule {
     }
 }
 
-/// Whether so many accounts, of those that are expected, are worth holding a slot up for. A few traders cannot do that.
-pub fn is_crowd(missing: usize, expected: usize) -> bool {
-    missing > (expected / 500).max(8)
-}
-
 impl PacketBatch {
     /// The `point` of a batch from a relay that asks for more time, or still takes it.
     pub const OVERTIME: u8 = FORWARDING_POINTS.len() as u8;

@@ -11,7 +11,7 @@ use qm_protocol::{
 
 use crate::Out;
 use crate::guests::Guests;
-use crate::overtime::{Attendance, Overtime};
+use crate::overtime::Overtime;
 use crate::transits::Transits;
 
 /// The packets of the slot that is being forwarded, and of the one after, for senders whose clocks are fast.
@@ -74,12 +74,12 @@ impl Intake {
 
     /// How many microseconds a packet that comes now is ahead of the last point from which it would be in the nodes' tables
     /// when they send those ahead.
-    pub fn margin(&self, now: Time, slot: Slot) -> Option<i32> {
+    pub fn margin(&self, now: Time, sender: Account, slot: Slot) -> Option<i32> {
         (slot.0.abs_diff(self.slot.0) <= 1).then_some(())?;
         let (transit, points) = (self.transits.allowed(self.schedule.slot_length()), self.schedule.forward_times(slot));
         let aim = points.into_iter().rfind(|&point| point + transit <= self.schedule.table_time(slot));
         let margin = ClockStep::between(now, aim.unwrap_or(points[0])).0.try_into().ok()?;
-        if slot == self.slot { self.overtime.excuse(margin) } else { Some(margin) }
+        if slot == self.slot { self.overtime.excuse(sender, slot, margin) } else { Some(margin) }
     }
 
     /// Goes back to the present slot, if the clock was ahead.
@@ -117,9 +117,9 @@ impl Intake {
 
     /// Takes the last point, or a step of overtime.
     fn end_or_wait(&mut self, now: Time, guests: &Guests, out: &mut Out) {
-        let (is_overtime, attendance) = (self.overtime.step_at.is_some(), self.attendance(guests));
+        let (is_overtime, (missing, expected)) = (self.overtime.step_at.is_some(), self.attendance(guests));
         let has_more = !(self.trays[0].waiting.is_empty() && self.trays[0].waiting_quotes.is_empty());
-        if !self.overtime.step(now, &self.schedule, self.slot, attendance, has_more) {
+        if !self.overtime.step(now, &self.schedule, self.slot, missing, expected) {
             self.forward(if is_overtime { PacketBatch::OVERTIME_ENDED } else { self.forwarded as u8 }, out);
             self.advance();
         } else if has_more || !is_overtime {
@@ -127,16 +127,16 @@ impl Intake {
         }
     }
 
-    fn attendance(&self, guests: &Guests) -> Attendance {
-        let senders = guests.accounts().map(|account| match account {
+    /// The accounts that are expected and have sent no packet, and how many are expected.
+    fn attendance(&self, guests: &Guests) -> (Vec<Account>, usize) {
+        let sender = |account| match account {
             Account::Trader(trader) => trader.0 as usize,
             Account::Maker(maker) => self.layout.traders as usize + usize::from(maker.0),
-        });
-        let expected = senders.filter(|&sender| self.expected.get(sender) == Some(&true));
-        expected.fold(Attendance::default(), |Attendance { missing, expected }, sender| Attendance {
-            missing: missing + usize::from(!self.trays[0].seen[sender]),
-            expected: expected + 1,
-        })
+        };
+        let mut accounts = Vec::from_iter(guests.accounts().filter(|&it| self.expected.get(sender(it)) == Some(&true)));
+        let expected = accounts.len();
+        accounts.retain(|&account| !self.trays[0].seen[sender(account)]);
+        (accounts, expected)
     }
 
     fn forward(&mut self, point: u8, out: &mut Out) {
@@ -179,7 +179,7 @@ mod tests {
             for (node, ms) in (0..2).flat_map(|_| NodeId::all().zip(transits_ms)) {
                 intake.transits.note(node, Duration::from_millis(ms));
             }
-            intake.margin(schedule.close(slot), slot).unwrap() / 1000
+            intake.margin(schedule.close(slot), Account::Trader(qm_market::TraderId(0)), slot).unwrap() / 1000
         };
         let transits = [[1; NODES], [60; NODES], [1, 1, 1, 1, 1, 900, 900], [1, 1, 1, 1, 200, 900, 900]];
         assert_eq!(transits.map(aim_ms), [-50, -105, -150, -250]);

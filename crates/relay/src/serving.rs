@@ -42,11 +42,11 @@ impl Relay {
     ) -> Result<(), Grievance> {
         // After a pause, messages may come before the tick that is due.
         self.intake.iter_mut().for_each(|intake| intake.tick(now, &self.guests, out));
-        if let (Some(intake), Some(guest), Some((slot, _))) =
+        if let (Some(intake), Some(guest), Some((slot, account))) =
             (&self.intake, self.guests.get_mut(link), packets.first().map(&sender))
         {
             guest.margins.retain(|&(earlier, _)| earlier != slot);
-            guest.margins.extend(intake.margin(now, slot).map(|micros| (slot, micros)));
+            guest.margins.extend(intake.margin(now, account, slot).map(|micros| (slot, micros)));
         }
         let take = |packet: P| match (sender(&packet), &mut self.intake) {
             ((_, account), _) if !self.guests.carries(link, account) => Err(Grievance::NotCarried(account)),

@@ -62,6 +62,15 @@ fn a_crowd_that_does_not_come_is_waited_for_once_and_for_a_quarter_of_a_second()
 }
 
 #[test]
+fn a_crowd_that_is_late_in_every_other_slot_whatever_it_is_told_holds_up_only_four() {
+    let struck = || (STRUCK..STRUCK + 12).step_by(2);
+    let late = |plan: Plan, slot| plan.with(1000 * slot - 600..1000 * slot + 150, CLIENTS, Harm::Pause);
+    let record = keeps_its_promises(&struck().fold(Plan { slots: STRUCK + 12, ..pausing(&[], 0..0) }, late));
+    let signed = Vec::from_iter(struck().map(|slot| signed_ms(&record, slot)));
+    assert!(signed[..4].iter().all(|&ms| ms > 150) && signed[4..].iter().all(|&ms| ms < 0), "{signed:?}");
+}
+
+#[test]
 fn a_relay_that_stalls_or_dies_holds_no_slot_until_its_close() {
     let killed = pausing(&[], 0..0).with(1000 * STRUCK - 150..1000 * (STRUCK + 2), [Role::Relay(1)], KILL);
     for plan in [pausing(&[Role::Relay(1)], -150..150), killed] {
