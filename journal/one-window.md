@@ -47,10 +47,16 @@ At first a round always took half a slot. In slots of 350 ms on separate machine
 Waves go by the account's number modulo 16. In order of account, every relay's wave would land on one machine of simulated traders.
 
 ## A standby that never stood by again
-In that run a trader took 1.45 times the bytes that it needed, and the slowest 1% had their outcomes 110 ms after the relay at first, and 170 later.
+In that run the slowest 1% had their outcomes 110 ms after the relay at first, and 170 later.
 A client that has called its standby lets it go once the first relay keeps up, and it judged that by the clock: the last slot had to be served by the next freeze. Where a verdict takes longer than that, no relay ever keeps up, so each hiccup moved more traders onto both relays for good.
-It now goes by the results that it has. That was found by reading. We had taken "relays sent twice what their links need" for retransmissions.
+It now goes by the results that it has. That was found by reading.
+
+**We took it for a doubling of all bytes, and it was a sixth.** For each trader and slot, relays sent 7.9 and 8.0 KB in two troubled runs before the fix, 6.8 in two calmer ones, and 6.8 after it. About 1.2 of those go to nodes and makers. The machines' counters, which we had read first, include the tunnel's.
 
 ## What a simulated trader costs
 Every earlier profile had two assets, and was flat. At 32 assets a trader took 555 µs a slot and not 321, in one run each, and 23% of the samples were in `price_list`, with more in freeing it. It was made at the freeze and again with the outcome, so it was in the lead and in the wait.
 A thread now remembers its last eight price lists, nonces and fingerprint weights, which were 30% together.
+With that it took 327 µs, in one run on the same crowded machine, and the profile is flat again: a quarter kernel, a fifth the C library's allocator and copies.
+
+**A link's cost to a relay did not fall.** It was 156 µs before and 151 after, with 1,000 links and all that the relay does besides. On separate machines relays took 82 to 106 µs for each link and slot, and their tunnels more. The aim was 40.
+Half of it is the kernel's, for a read and one and a half writes. What is left to try is a waker for each of a link's four futures, and no offer on a link whose client has not needed one.

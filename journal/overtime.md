@@ -20,6 +20,18 @@ The points before the close were thousandths of a slot. In slots of 300 ms the l
 
 ## What it gains
 On virtual time a trader beside its relays has a lead of 65 ms and not 95. With hops of 10 ms (`sim/tests/venue/overtime.rs`), when every client, or both relays, stop for 300 ms round a close, no packet is lost, that slot is 190 to 230 ms late, and no lead changes.
+On separate machines, with 10,000 traders. Each is one run, of programs that differ in other ways too, so none shows overtime by itself. None has the credits below.
+
+| | slots, ms | relays | lead | packets missed | slots signed over 40 ms past the close |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before | 500 | 4 | 207 | 0.5% | |
+| before | 350 | 4 | | 44% | |
+| overtime, and [remembered prices](one-window.md#what-a-simulated-trader-costs) | 350 | 4 | 175, its cap | 2.1% | most |
+| the same | 400 | 4 | 168 | 0.09% | 1 of 130 |
+| the same, with three hosts that withheld 38 to 53% | 350 | 8 | 159 | 83 of 1,500,000 | 20 of 150 |
+| 5599bf9a | 400 | 8 | 122 | none of 1,500,000 | 1 of 150 |
+
+With 40,000 traders, 25 slots of 70 were that late, and 0.1% of packets were missed.
 The one comparison on a single machine showed nothing: both programs were starved, and missed nearly half of their packets.
 
 ## What it costs
