@@ -31,3 +31,10 @@ tests:
     alert_rule_test:
       - { alertname: ProofsBehind, eval_time: 0m, exp_alerts: [] }
       - { alertname: ProofsBehind, eval_time: 1m, exp_alerts: [exp_labels: { instance: node }] }
+  - name: SeatTakenOver fires until the takeover is acknowledged
+    interval: 1m
+    input_series:
+      - { series: 'quillmark_seats_taken_over{instance="node"}', values: 0 1 0 }
+    alert_rule_test:
+      - { alertname: SeatTakenOver, eval_time: 1m, exp_alerts: [exp_labels: {}] }
+      - { alertname: SeatTakenOver, eval_time: 2m, exp_alerts: [] }

@@ -22,6 +22,8 @@ groups:
         expr: quillmark_audit_falsehoods > 0
       - alert: UnknownDeposit
         expr: quillmark_unknown_deposit > 0
+      - alert: SeatTakenOver
+        expr: max(quillmark_seats_taken_over) > 0
       - alert: NodeSilent
         expr: max(quillmark_nodes_answering) < 7
         for: 30s

@@ -131,6 +131,7 @@ impl Signer {
             | Transaction::Nonce(_)
             | Transaction::Audited(_)
             | Transaction::Sighting(_)
+            | Transaction::Acknowledgement(_)
             | Transaction::Countersignatures(_) => {}
         }
     }

@@ -136,9 +136,10 @@ impl Archive {
 
     /// Keeps a link to whoever now holds each seat.
     fn know_nodes(&mut self, out: &mut Out) {
-        for (node, operator) in NodeId::all().zip(&self.copier.ledger().latest_epoch().nodes) {
-            if self.seats[node.index()].replace(operator.endpoint.key) != Some(operator.endpoint.key) {
-                out.push(Action::Know { peer: Peer::Node(node), endpoint: operator.endpoint.clone(), dial: true });
+        for node in NodeId::all() {
+            let endpoint = self.copier.ledger().endpoint_of(node);
+            if self.seats[node.index()].replace(endpoint.key) != Some(endpoint.key) {
+                out.push(Action::Know { peer: Peer::Node(node), endpoint: endpoint.clone(), dial: true });
             }
         }
     }

@@ -97,6 +97,10 @@ enum Command {
         #[arg(long)]
         self_test: bool,
     },
+    /// Run a node's standby: it takes the seat when that has been unserved for half a minute
+    Standby(Home),
+    /// List your node's takeovers, or own to them, which ends their alarm
+    Acknowledge(operate::Acknowledge),
     /// Run a relay
     Relay(Home),
     /// Run a validator
@@ -135,7 +139,7 @@ impl Command {
     /// Whether it runs until it is stopped, and keeps a log.
     fn is_service(&self) -> bool {
         match self {
-            Self::Node { .. } | Self::Relay(_) | Self::Validator(_) | Self::Archive(_) => true,
+            Self::Node { .. } | Self::Standby(_) | Self::Relay(_) | Self::Validator(_) | Self::Archive(_) => true,
             Self::Trader(_) | Self::Maker(_) | Self::Console(_) | Self::Prices(_) => true,
             Self::Audit(audit) => audit.follow,
             Self::Custodian(custodian) => custodian.is_service(),
@@ -174,7 +178,7 @@ impl Command {
     }
 
     async fn run(self) -> Result<()> {
-        if let Self::Node { .. } = self {
+        if let Self::Node { .. } | Self::Standby(_) = self {
             build_info::warn_if_narrow();
         }
         match self {
@@ -213,7 +217,9 @@ impl Command {
                 let folder = Folder(home.folder);
                 folder.tested_venue(&folder.config()?.genesis, Extent::WithNode, |_| ()).map(drop)
             }
-            Self::Node { home, .. } => Server::open(Folder(home.folder), Extent::WithNode)?.run_node(|node| node).await,
+            Self::Node { home, .. } => Server::open_node(Folder(home.folder), false)?.run_node(|node| node).await,
+            Self::Standby(home) => Server::open_node(Folder(home.folder), true)?.run_node(|node| node).await,
+            Self::Acknowledge(acknowledge) => acknowledge.run().await,
             Self::Relay(home) => Server::open(Folder(home.folder), Extent::Protocol)?.run_relay(|relay| relay).await,
             Self::Validator(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_validator().await,
             Self::Archive(home) => archive::run_archive(Folder(home.folder)).await,

@@ -21,6 +21,8 @@ pub enum Party {
     Auditor,
     Prices,
     Trustee,
+    /// For a node that has standbys
+    Acknowledger,
     Trader,
     Maker,
 }
@@ -37,6 +39,7 @@ pub enum Card {
     Auditor(AccountKeys),
     Prices(AccountKeys),
     Trustee(AccountKeys),
+    Acknowledger(AccountKeys),
     Trader(AccountKeys),
     Maker(AccountKeys),
 }
@@ -79,6 +82,7 @@ impl Card {
             (Party::Auditor, None) => Self::Auditor(secrets.account_keys()),
             (Party::Prices, None) => Self::Prices(secrets.account_keys()),
             (Party::Trustee, None) => Self::Trustee(secrets.account_keys()),
+            (Party::Acknowledger, None) => Self::Acknowledger(secrets.account_keys()),
             (Party::Trader, None) => Self::Trader(secrets.account_keys()),
             (Party::Maker, None) => Self::Maker(secrets.account_keys()),
         })
@@ -104,4 +108,9 @@ pub fn read_as<T>(path: &Path, role: &str, pick: impl FnOnce(Card) -> Option<T>)
 /// Reads an archive's card.
 pub fn read_archive(path: &Path) -> Result<Endpoint> {
     read_as(path, "archive", |card| if let Card::Archive(endpoint) = card { Some(endpoint) } else { None })
+}
+
+/// Reads the card of a node's acknowledger.
+pub fn read_acknowledger(path: &Path) -> Result<VerifyingKey> {
+    read_as(path, "acknowledger", |card| if let Card::Acknowledger(keys) = card { Some(keys.identity) } else { None })
 }

@@ -71,6 +71,12 @@ pub struct Config {
     /// For a trader or a maker: a copy of its folder may take over from it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub standby: bool,
+    // With these two, a seat that is lost is served again within a minute. Off by default, as they need a second machine, with
+    // a copy of the node's key. Set them where the loss of a region must not leave the seat empty. See journal/standby-nodes.md.
+    /// For a node that has standbys, and for those: the `public.json` of the key that acknowledges takeovers, from the folder.
+    pub acknowledger: Option<PathBuf>,
+    /// For a node's standby: where the others are to call it once it has the seat.
+    pub standby_address: Option<String>,
     // With one, a daemon recovers what it missed, a server raises an alarm if the archive falls behind, and an archive
     // fills its holes. Eleven daemons that lost their disks had all 287 fills again within 10 s. Empty by default, as
     // anybody may run an archive, and the genesis file lists none. Every node, validator, trader and maker should name
@@ -117,6 +123,11 @@ impl Config {
     /// Fails for a setting that would be passed over, or taken for something else.
     fn check(&self) -> Result<()> {
         ensure!(self.threads != Some(0), "threads: at least 1");
+        if let Some(address) = &self.standby_address {
+            let is_callable = is_host_and_port(address) && address.len() <= qm_ledger::MAX_ADDRESS_BYTES;
+            ensure!(is_callable, "standby_address: {address:?} is not HOST:PORT");
+            ensure!(self.acknowledger.is_some(), "a standby needs `acknowledger`, as its node has it");
+        }
         for address in self.via.iter().flat_map(|(listed, instead)| [listed, instead]) {
             ensure!(is_host_and_port(address), "[via]: {address:?} is not HOST:PORT");
         }

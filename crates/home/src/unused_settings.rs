@@ -21,6 +21,7 @@ fn check_role(config: &Config, role: Recipient) -> Result<()> {
     let keeps_minutes = config.keep_minutes.is_some_and(|minutes| minutes != MINUTES_IN_OLD_FOLDERS);
     for (name, is_set, (roles, who)) in [
         ("memory_gb", config.memory_gb.is_some(), (&[Node][..], "a node")),
+        ("acknowledger", config.acknowledger.is_some(), (&[Node], "a node")),
         ("guests", config.guests.is_some(), (&[Node, Validator, Relay, Archive], "a server or an archive")),
         ("send_lead_ms", config.send_lead_ms.is_some(), (&[Client], "a trader or a maker")),
         ("standby", config.standby, (&[Client], "a trader or a maker")),

@@ -16,6 +16,7 @@ use crate::registry::Registry;
 use crate::rejection::{Checked, early_if, valid_if};
 use crate::safety::{Proposal, Safety};
 use crate::scheduling::Scheduler;
+use crate::standbys::Standbys;
 use crate::{Lineage, Rejection};
 
 /// A checkpoint is due after this many slots, or this many blocks. It waits for a quiet moment, but not twice as long.
@@ -49,6 +50,7 @@ pub(crate) struct State {
     pub safety: Safety,
     pub accountability: Accountability,
     pub scheduler: Scheduler,
+    pub standbys: Standbys,
 }
 
 /// What came of a block.
@@ -85,6 +87,7 @@ impl Ledger {
             safety: Safety::new(&venue),
             accountability: Accountability::new(&venue),
             scheduler: Scheduler::default(),
+            standbys: Standbys::new(),
         };
         Self { head: venue.id, venue, state, effects: Vec::new(), bulletins: Vec::new() }
     }
@@ -120,6 +123,7 @@ impl Ledger {
             Transaction::Audited(audited) => safety.check_audited(cx, audited),
             Transaction::KeptProof(kept) => safety.check_kept(cx, kept),
             Transaction::Sighting(sighting) => registry.check_sighting(cx.venue, sighting),
+            Transaction::Acknowledgement(signed) => self.check_acknowledgement(signed),
             Transaction::SetBack => valid_if(false, "only a leader sets the time back, in a block of its own"),
             Transaction::Nonce(_) => valid_if(false, "a nonce is only for validators"),
         }
@@ -204,6 +208,7 @@ impl Ledger {
             Transaction::Audited(audited) => safety.record_audited(audited.body.before),
             Transaction::KeptProof(kept) => safety.record_kept(cx, &kept.body, out),
             Transaction::Sighting(sighting) => self.state.registry.record_sighting(&sighting.body),
+            Transaction::Acknowledgement(signed) => self.record_acknowledgement(&signed.body),
             Transaction::SetBack | Transaction::Nonce(_) => {}
         }
         self.dispatch();
@@ -225,6 +230,7 @@ impl Ledger {
             accountability.beat_alone(cx);
         }
         self.with_scheduler(|scheduler, ledger| scheduler.on_seal(ledger, seal));
+        self.note_served();
     }
 
     fn record_late_receipt(&mut self, receipt: &Receipt) {
@@ -233,6 +239,7 @@ impl Ledger {
         accountability.record_late_receipt(cx, receipt);
         if receipt.epoch == self.epoch_of(receipt.slot).epoch {
             self.with_scheduler(|scheduler, ledger| scheduler.on_receipt(ledger, receipt));
+            self.note_served();
         }
     }
 
@@ -343,6 +350,7 @@ impl Ledger {
     /// Pruning comes at the start of a block, so whatever a header mentions can still be looked up after its block.
     pub(crate) fn begin(&mut self, time: Time) {
         self.state.height += 1;
+        self.age_seats(time.since(self.state.time));
         self.state.time = self.state.time.max(time);
         let (cx, safety, accountability, _) = self.parts();
         safety.prune(cx);

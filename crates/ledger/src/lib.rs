@@ -13,6 +13,8 @@
 //! | `accountability` | bonds, evidence, silence |
 //! | `scheduling` | who is healthy, and which job is next. It only makes [`Proposal`]s, which `safety` admits or rejects |
 //!
+//! Beside them, `standbys` says which of an operator's machines has its seat.
+//!
 //! `docs/protocol.md` states the rules in words. To read them in code, start at [`Ledger::apply`].
 
 mod accountability;
@@ -30,6 +32,7 @@ mod registry;
 mod rejection;
 mod safety;
 mod scheduling;
+mod standbys;
 #[cfg(feature = "stage")]
 pub mod testing;
 
@@ -41,7 +44,9 @@ pub use follower::{Followed, Follower, TimeTeller};
 pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
 pub use lineage::Lineage;
 pub use queries::ScarceState;
-pub use registry::{Ceremony, Consenters, EpochRecord, Instructed, LeftKeys, PairKey, SettledTransfer};
+pub use registry::{
+    Ceremony, Consenters, EpochRecord, Instructed, LeftKeys, MAX_ADDRESS_BYTES, PairKey, SettledTransfer,
+};
 pub use rejection::Rejection;
 pub use safety::{
     Attempt, Booking, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots,
@@ -49,6 +54,7 @@ pub use safety::{
     StockLevel, UnauditedState,
 };
 pub use scheduling::{AMPLE_ROOM, LEAST_ROOM};
+pub use standbys::Machines;
 
 /// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
-pub const RULES_LABEL: &str = "quillmark ledger rules 12";
+pub const RULES_LABEL: &str = "quillmark ledger rules 13";

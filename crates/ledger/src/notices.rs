@@ -15,8 +15,8 @@ impl Ledger {
     pub(crate) fn check_notice(&self, signed: &Signed<Notice>) -> Checked {
         let Notice { epoch, node, ref says } = signed.body;
         let (cx, State { registry, safety, accountability, scheduler, .. }) = (self.cx(), &self.state);
-        let record =
-            if matches!(says, Says::Away(..)) { registry.latest_epoch() } else { registry.known_epoch(epoch)? };
+        let is_of_operator = matches!(says, Says::Away(..) | Says::Enrol(_) | Says::TakeOver(_));
+        let record = if is_of_operator { registry.latest_epoch() } else { registry.known_epoch(epoch)? };
         let has_headers = matches!(says, Says::Demand(_) | Says::Answer(..) | Says::Accuse(_));
         let most_bytes = if has_headers { LONG_NOTICE_BYTES } else { NOTICE_BYTES };
         valid_if(borsh::object_length(says).is_ok_and(|bytes| bytes <= most_bytes), "the notice is too long")?;
@@ -34,7 +34,9 @@ impl Ledger {
             Says::Done(job, product) => safety.check_done(epoch, node, *job, product),
             Says::Failed(job, failure) => safety.check_failure(epoch, node, *job, failure),
             Says::Release(slot, reveal) => safety.check_release(cx, *slot, reveal),
-            Says::Away(nonce, date) => accountability.check_away(key, *nonce, *date),
+            Says::Away(nonce, date) => accountability.check_away(key, *nonce, *date).and(self.check_fence(key, nonce)),
+            Says::Enrol(acknowledger) => self.check_enrolment(key, acknowledger),
+            Says::TakeOver(takeover) => self.check_takeover(key, takeover),
             Says::Demand(demand) => accountability.check_demand(cx, epoch, node, demand),
             Says::Answer(call, header) => accountability.check_answer(cx, (epoch, node), *call, header.as_ref()),
             Says::Accuse(evidence) => accountability.check_accusation(cx, epoch, node, evidence),
@@ -71,6 +73,10 @@ impl Ledger {
                 accountability.record_away(cx, safety, signed, (*date, *nonce), out);
                 self.state.lineage.note_away(node, *nonce);
             }
+            Says::Enrol(acknowledger) => {
+                self.record_enrolment(self.latest_epoch().nodes[node.index()].endpoint.key, *acknowledger);
+            }
+            Says::TakeOver(takeover) => self.record_takeover(&takeover.body),
             Says::Demand(demand) => accountability.record_demand(cx, safety, epoch, demand, out),
             Says::Answer(call, header) => {
                 accountability.record_answer(cx, safety, (epoch, node), *call, header.is_some(), out);

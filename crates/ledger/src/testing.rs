@@ -242,6 +242,31 @@ impl Stage {
         Transaction::Notice(self.operator(epoch, node).identity.sign(&self.venue.id, Notice { epoch, node, says }))
     }
 
+    /// The key that acknowledges the takeovers of a node of the first epoch.
+    pub fn acknowledger(&self, node: NodeId) -> Secrets {
+        self.keyring.node(100 + node.index())
+    }
+
+    /// Enrols that.
+    pub fn enrolment(&self, node: NodeId) -> Transaction {
+        self.says(Epoch(0), node, Says::Enrol(self.acknowledger(node).identity.public()))
+    }
+
+    /// That node's takeover, by the machine whose link key this is.
+    pub fn takeover(&self, node: NodeId, number: u32, machine: &Secrets) -> Transaction {
+        let (operator, endpoint) = (self.operator(Epoch(0), node).identity.public(), machine.endpoint("standby:1"));
+        let signed = machine.identity.sign(&self.venue.id, qm_protocol::Takeover { operator, number, endpoint });
+        self.says(Epoch(0), node, Says::TakeOver(signed))
+    }
+
+    /// An acknowledgement of that node's takeovers, which this party signs.
+    pub fn acknowledgement(&self, node: NodeId, number: u32, by: &Secrets) -> Transaction {
+        let operator = self.operator(Epoch(0), node).identity.public();
+        Transaction::Acknowledgement(
+            by.identity.sign(&self.venue.id, qm_protocol::Acknowledgement { operator, number }),
+        )
+    }
+
     /// The away notice of one life of a node of the first epoch. Later lives have later dates.
     pub fn away(&self, node: NodeId, life: u64) -> Transaction {
         self.says(Epoch(0), node, Says::Away(u128::from(life).to_le_bytes(), Time(life)))

@@ -18,11 +18,22 @@ pub struct Config {
     pub checks_stock: bool,
     /// The bound on the node's memory. It should be at least [`least_memory`](crate::least_memory).
     pub memory_bytes: u64,
+    /// If its operator has standbys: the key that acknowledges their takeovers.
+    pub acknowledger: Option<qm_primitives::VerifyingKey>,
+    /// If this machine is one of them.
+    pub standby: Option<crate::Standby>,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { keep_proofs_slots: 3600, no_archive: false, checks_stock: true, memory_bytes: u64::MAX }
+        Self {
+            keep_proofs_slots: 3600,
+            no_archive: false,
+            checks_stock: true,
+            memory_bytes: u64::MAX,
+            acknowledger: None,
+            standby: None,
+        }
     }
 }
 

@@ -11,6 +11,10 @@ pub enum Shortfall {
     Seat,
     /// Another process with its key has claimed the seat.
     Displaced,
+    /// Somebody with its key has enrolled an acknowledger that this machine was not told of.
+    Acknowledger,
+    /// It stands by, and has yet to read the latest blocks, or its enrolment.
+    NotWatching,
     /// It could not do a run, or its disk lacks the keys of an epoch that is in use.
     KeysOrState,
     /// A read or a write is overdue.
@@ -35,6 +39,13 @@ impl Shortfall {
         match self {
             Self::Seat => "this node has no seat: it has been ejected or replaced, or is not yet appointed",
             Self::Displaced => "another process has started with this node's key, so this one signs nothing: stop one",
+            Self::Acknowledger => {
+                "the ledger has an acknowledger for this node that config.toml does not name: unless you enrolled it, the \
+                 node's key is stolen"
+            }
+            Self::NotWatching => {
+                "this machine could not take over yet: it is still reading the ledger, or that has stalled"
+            }
             Self::KeysOrState => "this node lacks its keys or the state",
             Self::Disk => "this node's disk hangs or is too slow, so the node takes no work: check the disk",
             Self::Memory => "this node puts work off to keep within `memory_gb`: give it more cores or memory",

@@ -5,8 +5,9 @@
 //! the block. So none of them starts a job that was opened since, or goes on from the seal that it must read before it
 //! signs the receipt after next. Those are this life's to sign.
 //!
-//! Lives may therefore overlap, as when a standby is started for a machine that was only paused. One that has lost the
-//! seat claims it again if it falls silent: the other may have died, or its notice may have been an old one.
+//! Lives may therefore overlap, as when a copy is started for a machine that was only paused. One that has lost the
+//! seat claims it again if it falls silent: the other may have died, or its notice may have been an old one. A claim
+//! names the number of the seat's [takeovers](crate::standby), and the next of those ends it.
 //!
 //! Nothing that can conflict may be signed ahead of the blocks, where such a notice would be unseen. A node whose blocks
 //! are held up signs an **excuse**: an away notice that claims no seat.
@@ -24,6 +25,7 @@ use qm_ledger::{AwayMark, Bond};
 use qm_market::Slot;
 use qm_primitives::{NodeId, Signed, SigningKey, Time};
 use qm_protocol::{Action, Epoch, LedgerMessage, Message, Notice, Peer, Says, Transaction, ValidatorId, Venue};
+use qm_protocol::{claim_nonce, claimed_after};
 
 use crate::context::Context;
 
@@ -56,6 +58,11 @@ impl Life {
     /// Whether the node has read as far as its notice.
     pub fn has_begun(&self) -> bool {
         self.is_on_ledger
+    }
+
+    /// The seat has been taken over, by this machine or another. It needs a new claim to sign again.
+    pub fn end(&mut self) {
+        (self.notice, self.renew_at, self.is_on_ledger, self.holds_seat) = (None, None, false, false);
     }
 
     /// Only its own signature will do: a validator could name the last date that there is, and leave none for later lives.
@@ -126,7 +133,8 @@ impl Life {
         }
         let known = std::mem::replace(&mut self.observed.1, bond.away_notices().collect());
         let nonces = self.observed.1.difference(&known).map(|&(_, nonce)| nonce);
-        let claims = Vec::from_iter(nonces.filter(is_claim));
+        let takeovers = cx.own.takeovers(cx.ledger);
+        let claims = Vec::from_iter(nonces.filter(|nonce| claimed_after(nonce) >= Some(takeovers)));
         if cx.ledger.height() > last_height + 1 {
             // A checkpoint has only some of the notices that were jumped over, and not their order.
             self.holds_seat = false;
@@ -151,11 +159,12 @@ impl Life {
     /// Where this life's right to sign begins, while it holds the seat.
     pub fn mark(&mut self, cx: &mut Context) -> Option<AwayMark> {
         self.observe(cx);
+        if cx.own.stands_by(cx.ledger) {
+            return None;
+        }
         let is_vacant = self.is_vacant(cx);
-        let (nonce, date) = self.notice.get_or_insert_with(|| {
-            let random = cx.random();
-            (std::array::from_fn(|i| random[i]), cx.now)
-        });
+        let (nonce, date) =
+            self.notice.get_or_insert_with(|| (claim_nonce(&cx.random(), cx.own.takeovers(cx.ledger)), cx.now));
         let bond = cx.ledger.bond(&cx.own.secrets.identity.public())?;
         let tolerance = cx.own.venue.genesis.terms.tolerance_slots;
         if cx.serves(cx.ledger.latest_epoch()) {
@@ -182,11 +191,6 @@ impl Life {
 /// their difference.
 fn excuse(now: Time, date: Time) -> Says {
     Says::Away(u128::from(date.0.abs_diff(now.0)).to_le_bytes(), date)
-}
-
-/// Whether a nonce is a life's random one, and not that of an [`excuse`].
-fn is_claim(nonce: &[u8; 16]) -> bool {
-    u128::from_le_bytes(*nonce) > u64::MAX.into()
 }
 
 /// Whether it is under half a tolerance ago.

@@ -29,6 +29,10 @@ pub struct Status {
     pub shortfalls: Vec<Shortfall>,
     /// Its seat, unless it has none or has lost it.
     pub seat: Option<NodeId>,
+    /// Whether another of its operator's machines has that seat.
+    pub stands_by: bool,
+    /// The seats, its own or others', whose last takeovers have not been acknowledged.
+    pub seats_taken_over: usize,
     /// Whether it has its keys and the state.
     pub ready: bool,
     /// The height of its ledger.

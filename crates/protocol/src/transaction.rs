@@ -62,6 +62,8 @@ pub enum Transaction {
     Sighting(Signed<crate::Sighting>),
     /// Admissions and transfers, each as in [`Self::Instruction`]. The ledger takes all of them, or none.
     Batch(Vec<(Signed<Instruction>, Vec<Signature>)>),
+    /// Signed by an operator's acknowledger.
+    Acknowledgement(Signed<crate::Acknowledgement>),
 }
 
 impl Transaction {
@@ -297,6 +299,10 @@ pub enum Says {
     NoRoom(Slot),
     /// Around this slot, its disk has no room to spare for a deeper reserve.
     FillingUp(Slot),
+    /// It has standbys, and this key [acknowledges](crate::Acknowledgement) their takeovers.
+    Enrol(VerifyingKey),
+    /// Another of its machines has the seat from now on.
+    TakeOver(Signed<crate::Takeover>),
 }
 
 impl Statement for References {

@@ -126,9 +126,10 @@ impl Relay {
 
     /// Keeps a link to whoever now holds each seat.
     pub(crate) fn know_nodes(&mut self, out: &mut Out) {
-        for (node, operator) in NodeId::all().zip(&self.follower.ledger().latest_epoch().nodes) {
-            if self.seats[node.index()].replace(operator.endpoint.key) != Some(operator.endpoint.key) {
-                out.push(Action::Know { peer: Peer::Node(node), endpoint: operator.endpoint.clone(), dial: true });
+        for node in NodeId::all() {
+            let endpoint = self.follower.ledger().endpoint_of(node);
+            if self.seats[node.index()].replace(endpoint.key) != Some(endpoint.key) {
+                out.push(Action::Know { peer: Peer::Node(node), endpoint: endpoint.clone(), dial: true });
             }
         }
     }

@@ -42,10 +42,12 @@ fn staged() -> Stage {
     stage.slots(5);
     lie(&mut stage);
     rotate(&mut stage);
+    stage.block(vec![stage.enrolment(node(4))]);
     // Every process was down until after hours, and three nodes are back before the rest.
     (stage.now, stage.up) = (stage.now + Duration::from_mins(4), nodes(0..3));
     stage.step();
     stage.slots(4);
+    take_over(&mut stage);
     stage.up = NodeSet::ALL;
     stage.slots(3);
     halt(&mut stage);
@@ -193,6 +195,13 @@ fn find(stage: &mut Stage, accusation: Accusation, findings: [bool; 3]) {
     }
 }
 
+/// A standby takes a seat, which cannot be taken back at once, and its operator owns to that.
+fn take_over(stage: &mut Stage) {
+    let (seat, machines) = (node(4), [20, 4].map(|index| stage.keyring.node(index)));
+    stage.block(vec![stage.takeover(seat, 1, &machines[0]), stage.takeover(seat, 2, &machines[1])]);
+    stage.block(Vec::from_iter([&machines[1], &stage.acknowledger(seat)].map(|by| stage.acknowledgement(seat, 1, by))));
+}
+
 /// A proof is false, and the venue ends.
 fn halt(stage: &mut Stage) {
     if let Some(false_proof) = stage.false_proofs(stage.ledger.next_seal()).into_iter().next() {
@@ -256,6 +265,8 @@ mod tests {
         let transfers = Vec::from_iter(stage.ledger.settled_transfers().map(|settled| settled.took_effect));
         assert_eq!(transfers, [true, true, false, true]);
         assert_eq!((stage.ledger.measures().rekeyed.len(), stage.ledger.posts().next_decree), (1, 4));
+        let machines = stage.ledger.machines(&stage.keyring.node(4).identity.public()).unwrap();
+        assert_eq!((machines.count(), machines.acknowledged), (1, 1));
         let by_later_epoch = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { epoch, .. }) if *epoch > FIRST);
         assert!(stage.bulletins().any(by_later_epoch) && !stage.refusals().is_empty() && !stage.snapshots.is_empty());
         assert!(stage.bulletins().any(|bulletin| matches!(bulletin, Bulletin::Spare(_))));

@@ -7,5 +7,6 @@
 pub mod archive;
 pub mod server;
 pub mod slack;
+mod standby;
 mod store;
 pub mod watch;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qm_home::folder::{Config, Folder};
 use qm_home::gauges::Gauges;
 use qm_home::resources::allow_many_sockets;
@@ -44,12 +44,18 @@ pub struct Server {
 
 /// Posts away notices for the node, unless it is running already. Whatever stops this will be reported after the test.
 fn announce(folder: &Folder, config: &Config, venue: &Arc<Venue>) -> Option<Shell<()>> {
+    // A standby that has never had the seat has nothing to excuse.
+    if config.standby_address.is_some() && !crate::standby::has_served(folder) {
+        return None;
+    }
     let identity = folder.secrets().ok()?.identity;
     let listed = venue.genesis.nodes.iter().map(|node| &node.endpoint).find(|it| it.key == identity.public());
-    TcpListener::bind(config.listen.as_ref().or(listed.map(|it| &it.address))?).ok()?;
+    TcpListener::bind(config.listen.as_ref().or(config.standby_address.as_ref()).or(listed.map(|it| &it.address))?)
+        .ok()?;
     lock(folder).ok()?;
     // Under its own key it has the node's places, which no stranger can take.
-    let settings = Settings::new(identity.clone(), venue, Recipient::Reader);
+    let link_key = crate::standby::read(folder, config).ok()?.map_or(identity.clone(), |standby| standby.link_key);
+    let settings = Settings::new(link_key, venue, Recipient::Reader);
     let settings = Settings { is_listed: true, via: config.via.clone(), ..settings };
     Shell::start(Herald::new(venue.clone(), identity), settings).ok()
 }
@@ -107,6 +113,18 @@ impl Server {
         Ok(Self { settings, folder, config, venue, secrets })
     }
 
+    /// Opens a node's folder, which must be a standby's just if the command says so. A second machine that ran as the first
+    /// would fight it for its links.
+    pub fn open_node(folder: Folder, as_standby: bool) -> Result<Self> {
+        match (as_standby, folder.config()?.standby_address.is_some()) {
+            (true, false) => {
+                bail!("a standby needs `standby_address` in its config.toml: where the others are to call it")
+            }
+            (false, true) => bail!("config.toml has `standby_address`: run `quillmark standby` on this folder"),
+            _ => Self::open(folder, Extent::WithNode),
+        }
+    }
+
     /// The same server with a program that has been tampered with, for a staged attack.
     #[cfg(feature = "lab")]
     pub fn tampered(self, tamper: impl FnOnce(&Venue) -> Venue) -> Self {
@@ -126,14 +144,24 @@ impl Server {
         self.take_place(Recipient::Node, venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         // Opening the disk removes its drafts, which would halt a node that is running on it.
         let _lock = take_over(&self.folder, self.settings.listen.as_deref().unwrap_or_default()).await?;
+        let standby = crate::standby::read(&self.folder, &self.config)?;
+        standby.iter().for_each(|standby| self.settings.identity = standby.link_key.clone());
+        let card = self.config.acknowledger.as_ref().map(|card| self.folder.0.join(card));
+        let acknowledger = card.as_deref().map(qm_home::card::read_acknowledger).transpose()?;
         // Only then, as a node that is still exiting holds the monitor's port too.
         let gauges = self.start_monitor()?;
         let memory_bytes = crate::slack::bound(&venue, self.config.memory_gb, self.config.nodes_on_machine)?;
         crate::slack::take_memory(&venue);
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let (keep_proofs_slots, watching) = self.keep(&gauges, None)?;
-        let config =
-            qm_node::Config { keep_proofs_slots, no_archive: self.config.no_archive, checks_stock: true, memory_bytes };
+        let config = qm_node::Config {
+            keep_proofs_slots,
+            no_archive: self.config.no_archive,
+            checks_stock: true,
+            memory_bytes,
+            acknowledger,
+            standby,
+        };
         // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
         let entropy = |seed: &mut [u8; 32]| SysRng.try_fill_bytes(seed).expect("the system gives random bytes");
         let node = Node::new(venue.clone(), self.secrets, disk, config, Box::new(entropy))?;
@@ -185,6 +213,12 @@ impl Server {
                         "keys_handed_over",
                         "How often this process has handed keys to a node that asked",
                         status.keys_handed_over,
+                    ),
+                    ("standing_by", "Whether another of the operator's machines has the seat", status.stands_by.into()),
+                    (
+                        "seats_taken_over",
+                        "Seats with a takeover that is not acknowledged",
+                        status.seats_taken_over as u64,
                     ),
                     ("bond", "What is left of this node's bond", status.bond),
                     ("absences", "Recent slots from which this node was absent", status.absences as u64),
@@ -306,7 +340,7 @@ impl Server {
         if in_genesis.is_none() {
             check_key_is_unused(&self.venue, &self.secrets)?;
         }
-        let address = self.config.listen.clone().or(in_genesis).with_context(|| {
+        let address = self.config.listen.clone().or(self.config.standby_address.clone()).or(in_genesis).with_context(|| {
             format!("the genesis file lists no {role} with this folder's key: check the key, or set `listen` if it is to join later")
         })?;
         qm_home::unused_settings::refuse(&self.folder, &self.config, recipient, &self.venue)?;

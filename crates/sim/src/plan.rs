@@ -115,6 +115,8 @@ pub struct Plan {
     pub node_memory: u64,
     /// The nodes whose disks an operator changes in turn, each as soon as all say that they are healthy.
     pub new_disks: NodeSet,
+    /// The seats whose standbys run from the start, each with a link key of its own.
+    pub standbys: NodeSet,
     /// In any order. Those of one role must not overlap.
     pub faults: Vec<Fault>,
 }
@@ -157,7 +159,7 @@ pub enum Harm {
     Skew(i64),
     /// Its disk is full. If it halts, it is started again at the end.
     FullDisk,
-    /// A standby runs, whether or not the first machine does.
+    /// A copy of a node runs under its link key, whether or not the first machine does.
     Overlap,
     /// It is corrupt.
     Misbehave(Misbehaviour),
@@ -234,6 +236,7 @@ impl Plan {
             proof_travel_ms: None,
             node_memory: u64::MAX,
             new_disks: NodeSet::EMPTY,
+            standbys: NodeSet::EMPTY,
             faults: Vec::new(),
         }
     }

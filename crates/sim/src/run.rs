@@ -147,7 +147,8 @@ impl Run {
                 self.world.set_clique(self.cast.machine(role), 0);
             }
             let is_late = matches!(role, Role::Node(seat) if self.record.plan.latecomers.contains(seat));
-            if !is_late && !matches!(role, Role::Standby(_)) {
+            let is_copy = matches!(role, Role::Standby(seat) if !self.record.plan.standbys.contains(seat));
+            if !is_late && !is_copy {
                 self.start(role);
             }
         }
@@ -423,6 +424,11 @@ impl Run {
                     (role @ (Role::Node(_) | Role::Newcomer(_)), note) => {
                         if let Ok(qm_node::Note::Status(status)) = note.downcast().map(|note| *note) {
                             self.record.loads.push((status.jobs, status.reckoned_bytes));
+                            self.on_health(role, status.shortfalls);
+                        }
+                    }
+                    (role @ Role::Standby(seat), note) if self.record.plan.standbys.contains(seat) => {
+                        if let Ok(qm_node::Note::Status(status)) = note.downcast().map(|note| *note) {
                             self.on_health(role, status.shortfalls);
                         }
                     }

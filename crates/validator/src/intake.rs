@@ -161,7 +161,7 @@ impl Validator {
     /// The seat of the peer, if this is its own vote.
     fn voter(&self, peer: Peer, vote: &SlotResult) -> Option<NodeId> {
         let &[(node, signature)] = vote.signatures.as_slice() else { return None };
-        let key = self.seat_key(vote.claim.epoch, node).filter(|key| self.peers.get(&peer) == Some(key))?;
+        let key = self.seat_key(vote.claim.epoch, node).filter(|_| self.holds_seat(peer, vote.claim.epoch, node))?;
         key.verify(&self.venue.id, &vote.claim, &signature).ok()?;
         self.has_room_for(vote).then_some(node)
     }
@@ -231,7 +231,7 @@ impl Validator {
     }
 
     fn holds_seat(&self, peer: Peer, epoch: Epoch, node: NodeId) -> bool {
-        self.seat_key(epoch, node).is_some_and(|key| self.peers.get(&peer) == Some(&key))
+        self.seat_key(epoch, node).is_some_and(|key| self.peers.get(&peer) == Some(&self.ledger.link_key(&key)))
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use qm_api::Listing;
 use qm_ledger::{Bond, Ledger};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet};
-use qm_protocol::Refusal;
+use qm_protocol::{Refusal, Takeover};
 use serde::Serialize;
 
 /// Something that an operator should see to.
@@ -35,6 +35,13 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     }
     for (seat, address) in changing_seats(ledger) {
         raise("SeatChanging", true, format!("{seat} and its keys are going to a new operator, at {address}"));
+    }
+    for (seat, takeover) in ledger.seats_taken_over() {
+        raise(
+            "SeatTakenOver",
+            true,
+            format!("{seat}'s operator has yet to acknowledge {}", describe_takeover(takeover)),
+        );
     }
     let Some(last) = ledger.slots().rev().find(|record| record.verdict.is_some()) else { return alarms };
     if let Some((slot, why)) = ledger.refusing() {
@@ -71,6 +78,11 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     let stale = Vec::from_iter(stale.map(|asset| listing.symbol(asset))).join(", ");
     raise("ReferenceStale", !stale.is_empty(), format!("there is no fresh price for {stale}"));
     alarms
+}
+
+/// Whoever has the node's key chose the address, so it is quoted.
+pub fn describe_takeover((Takeover { number, endpoint, .. }, slot): &(Takeover, qm_market::Slot)) -> String {
+    format!("takeover {number}, in slot {slot}, by the machine at {:?}", endpoint.address)
 }
 
 /// Whether makers' usual rules would not quote on a price that was seen in this slot, in the last slot to be announced.

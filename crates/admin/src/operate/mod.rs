@@ -3,6 +3,7 @@
 //! Each party has a folder of its own, and no command reads two parties' secrets. What passes between them is public:
 //! a [`Card`](qm_home::card::Card), the genesis file, and a [`Consent`](consent::Consent).
 
+mod acknowledge;
 mod address;
 mod assets;
 pub mod books;
@@ -31,6 +32,7 @@ mod voucher;
 mod wind_up;
 pub mod wording;
 
+pub use acknowledge::Acknowledge;
 pub use consent::GiveConsent;
 pub use custodian::Custodian;
 pub use decree::Decrees;

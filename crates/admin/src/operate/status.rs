@@ -219,9 +219,9 @@ impl FormerOperator {
 impl Seat {
     fn of(ledger: &Ledger, seat: NodeId) -> Self {
         let (latest, state) = (ledger.latest_epoch(), health::seat_state(ledger, seat));
-        let (operator, bond) = (&latest.nodes[seat.index()], ledger.bond_of(latest.epoch, seat));
+        let bond = ledger.bond_of(latest.epoch, seat);
         let (bond, absences) = bond.map_or((0, 0), |bond| (bond.left, bond.absences()));
-        Self { seat: seat.index(), address: operator.endpoint.address.clone(), state, bond, absences }
+        Self { seat: seat.index(), address: ledger.endpoint_of(seat).address.clone(), state, bond, absences }
     }
 }
 

@@ -33,6 +33,7 @@ use qm_market::Slot;
 use qm_primitives::VerifyingKey;
 use qm_protocol::{Catalog, Epoch, Floor, Measures, Posts, Schedule, Venue};
 use references::ReferenceBook;
+pub use relays::MAX_ADDRESS_BYTES;
 pub use spares::LeftKeys;
 use spares::Spares;
 use turns::Turns;

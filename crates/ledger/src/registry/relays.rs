@@ -9,8 +9,8 @@ use qm_protocol::{Endpoint, Move, NewRelays, RelayId, Venue, least_relays};
 use super::Registry;
 use crate::rejection::{Checked, valid_if};
 
-/// Every client is sent each new relay's address again and again.
-const MAX_ADDRESS_BYTES: usize = 259;
+/// The longest address that the ledger takes. Every client is sent each new relay's again and again.
+pub const MAX_ADDRESS_BYTES: usize = 259;
 const MAX_ADDED: usize = 128;
 
 pub(super) fn check_address(endpoint: &Endpoint) -> Checked {

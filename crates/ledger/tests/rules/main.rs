@@ -35,6 +35,7 @@ mod scheduling;
 mod set_back;
 mod silence;
 mod spares;
+mod standbys;
 mod statements;
 mod stock;
 mod succession;

@@ -63,6 +63,12 @@ impl Jobs {
         step.shift(self.posts.values_mut().flat_map(|post| post.closed.iter_mut().chain(&mut post.called)));
     }
 
+    /// Ends every job, as the seat has gone to another machine.
+    pub fn abandon(&mut self, cx: &mut Context) {
+        let posts = std::mem::take(self).posts;
+        cx.out.extend(posts.values().filter_map(|post| post.worker).map(qm_protocol::Action::Stop));
+    }
+
     pub fn post(&self, job: JobId) -> Option<&Post> {
         self.posts.get(&job)
     }

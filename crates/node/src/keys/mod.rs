@@ -108,6 +108,18 @@ impl Keys {
         }
     }
 
+    /// Keeps nothing but what is on disk, as at a start.
+    pub fn forget(&mut self) {
+        *self = Self { handed_over: self.handed_over, ..Self::default() };
+    }
+
+    /// For a machine that stands by, and so draws no new spare key.
+    pub fn erase_spares(&mut self, cx: &mut Context) {
+        if !self.is_in_doubt {
+            self.spare.erase_unneeded(cx);
+        }
+    }
+
     pub fn pass(&mut self, cx: &mut Context) {
         let own_key = cx.own.secrets.identity.public();
         for record in cx.ledger.epochs_in_use() {

@@ -39,6 +39,8 @@ pub(super) struct Spare {
     drawn: Option<(Epoch, Later<OnDisk>)>,
     /// The earlier files that have been erased since.
     erased: BTreeSet<String>,
+    /// While it stands by: the files that the last erasure left.
+    needed: Option<Vec<String>>,
 }
 
 struct OnDisk {
@@ -58,7 +60,7 @@ impl Spare {
                 earlier.retain(|name| *name != file_name(&key));
                 own.disk.write(&file_name(&key), &**seed).map(|()| OnDisk { key, earlier })
             };
-            *self = Self { drawn: Some((latest.epoch, cx.disk_chore(Urgency::Now, create))), erased: BTreeSet::new() };
+            *self = Self { drawn: Some((latest.epoch, cx.disk_chore(Urgency::Now, create))), ..Self::default() };
         }
         let (number, posted) = posted(cx);
         if let Some(&OnDisk { key, .. }) = self.on_disk().filter(|it| it.key != posted && cx.serves(latest)) {
@@ -76,6 +78,19 @@ impl Spare {
             self.erased.extend(due.clone());
             let disk = cx.own.disk.clone();
             cx.disk_chore(Urgency::Background, move || due.iter().try_for_each(|name| disk.erase(name)));
+        }
+    }
+
+    /// Erases all that the ledger neither has as the latest, nor has left keys under. It must be an up-to-date one.
+    pub fn erase_unneeded(&mut self, cx: &mut Context) {
+        let left = cx.ledger.epochs_in_use().filter_map(|record| cx.ledger.left_keys(record.epoch, cx.seat));
+        let needed = Vec::from_iter(left.map(|left| left.spare).chain([posted(cx).1]).map(|key| file_name(&key)));
+        if self.needed.replace(needed.clone()) != self.needed {
+            let disk = cx.own.disk.clone();
+            let files = disk.list(PREFIX);
+            cx.disk_chore(Urgency::Background, move || {
+                files?.iter().filter(|name| !needed.contains(name)).try_for_each(|name| disk.erase(name))
+            });
         }
     }
 

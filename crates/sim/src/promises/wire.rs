@@ -43,11 +43,15 @@ impl Wire {
         let is_unseated = from.is_node()
             && matches!(peer, Peer::Guest(_))
             && matches!(kind, Work | ShortToNode | Proof | Fetched | BareReceipt | Body);
+        // A machine whose seat has been taken over is one too, and calls for help until it has read of that.
+        let is_fenced = matches!(from, Role::Node(seat) | Role::Standby(seat) if record.plan.standbys.contains(seat))
+            && matches!(peer, Peer::Guest(_));
         // So is a relay before it is added, and after it has gone.
         let is_out_of_office =
             matches!((from, peer), (Role::Relay(_), Peer::Guest(_))) && !record.plan.relay_decrees.is_empty();
         // A corrupt process may be answered what an honest one in its place would never ask.
-        let is_no_loss = is_unseated || is_out_of_office || record.plan.is_corrupt(from) || record.plan.is_corrupt(to);
+        let is_no_loss =
+            is_unseated || is_fenced || is_out_of_office || record.plan.is_corrupt(from) || record.plan.is_corrupt(to);
         let promise = "a shell reads what honest processes send";
         promise!(self.broken, promise, is_no_loss, "{to:?} drops {kind:?} from {from:?}, whom it calls {peer}");
     }
