@@ -58,6 +58,23 @@ A node that is later than that, or hostile, still delays every seal by up to 200
 
 One seal of the 50 was proposed 407 ms late. One validator was then running 90 ms behind, on a host that stole its time, and the next in turn proposed. So its view probably timed out.
 
+## From the fifth vote to the verdict
+The verdict took 65 ms from the vote, for four hops of 10. These are the traces of runs e and f of [the fast venue](where-the-time-goes.md), of 140 slots each. A step ends when the third server has taken it.
+
+| ms | median, e and f | 90% | 99% | beyond the hop |
+| --- | ---: | ---: | ---: | --- |
+| the fifth vote reaches the leader | 11, 11 | 13, 13 | 17, 14 | |
+| **the leader waits for its turn** | 1, 5 | 16, 25 | 27, 33 | another block is under way |
+| its proposal reaches the voters | 14, 14 | 17, 16 | 25, 33 | the block, with its outcomes |
+| they pledge | 15, 15 | 16, 16 | 20, 17 | two synced votes |
+| the nodes act | 15, 15 | 17, 17 | 18, 18 | executing the block |
+| they release | 3, 3 | 5, 5 | 8, 8 | the mark goes to disk |
+| the relays have nonces and a certificate | 15, 16 | 17, 18 | 24, 20 | the certificate is the later by a few ms |
+
+The last column is from reading the code, and was not timed. No step but the leader's wait has over 6 ms to give. The seal's 60 ms are no longer waited for, as [the run starts before it](starting-before-the-seal.md).
+
+The clear way misses about half of the time, as it expects a result just when the last one came, and runs differ by more than a lap. **Not built:** a word from each node three rounds before its run ends, on which leaders would hold other blocks back. By this table it would save under 5 ms in the median slot and about 20 in one slot of ten, and it would redraw every pinned schedule.
+
 ## Left
 - A pledge is used only once the block before has its certificate. Pledging every block would lift that.
 - A node can now vote before some validator has executed the block that opened its run. That validator takes no note of a bare vote then, so it would not accuse a wrong one.
