@@ -2,7 +2,8 @@
 
 **The problem.** Three or four nodes make no stock, so a venue that loses a region stops when the reserve is spent. A seat needs only its identity key, so a second machine could already be started by hand. That took a person, a change of DNS, and stopping the first machine: with both alive they took each other's links, and the seat did little work.
 
-**The result.** RESULT
+**The result.** On virtual time, with the usual terms, four nodes were killed or cut off at 2.5 s, and the stock of eight was spent by slot 11. Two standbys had their seats by slot 34, and after the kill slot 35 was served. Nobody was fined.
+On real processes, with one node frozen and three killed, both seats were taken over after 31 slots of absence, and five nodes then traded. The first machines came back and stood by. That was one small venue. **No standby has run at full size,** where it must also agree 40,000 keys and fetch the state.
 
 ## The design
 Signing was safe already: each start posts an away notice, and works only on what is opened after it. What was lacking was a fence for the *links*, an address, a rule for when, and an alarm.
@@ -18,6 +19,10 @@ Signing was safe already: each start posts an away notice, and works only on wha
 | excuses by a standby that waits | none: a fine comes after 52 slots, and the takeover after 30 seconds | they would hide a dead node from `NodeSilent` |
 
 A takeover is signed by its link key as well. Without that, a corrupt node could name an honest server's key, and every shell would forget that server.
+
+## What went wrong on the way
+- A standby that waited still ran the heartbeats, and so told the ledger that its seat heard nobody whenever it saw a run open. Two of them broke a run of five, and five stopped the venue. A healthy early run is over before its seal, which hid that in calm tests.
+- As first written, a standby took a vacant seat as soon as three nodes were back from a general outage, though the seat's own machine was a moment behind. It now watches for ten seconds first.
 
 ## What it costs
 - The identity key is on two machines, and the seat's keys are on both until their epochs end. The one that stands by erases them when the ledger says so.

@@ -32,7 +32,7 @@ Two runs on one tape with different packets would reveal the difference of two o
 3. The ledger keeps the booking only after such a seal, and only if an attempt opened at that moment would have the same terms. Otherwise it drops it. A dropped booking never was a job, so there is no vote, nonce or inquiry on its tape.
 4. A node's values for the lottery can be read only if each honest peer has signed for the same table. A seal of under five, which could have another, draws a second lottery.
 
-`ledger/src/models/early.rs` checks 1 to 4 on the ledger's own code, under any scheduler. With six equal receipts, or a seal of four, it finds two transcripts on one tape.
+`ledger/src/models/early.rs` checks 1 to 4 on the ledger's own code, under any scheduler. With six equal receipts, or a seal of four, it finds two transcripts on one tape. So does the simulator, when nodes are made to start on six and two of them equivocate.
 
 ## The choices
 | question | taken | not taken, and why |
@@ -43,6 +43,7 @@ Two runs on one tape with different packets would reveal the difference of two o
 | what nodes show each other | the root, unsigned | signed receipts. Only honest peers' word counts, and the links give that, as they do for a round's headers |
 | a node that is denied a root | it believes three that say that all agree | letting it wait for the seal. On fast links the run can be over by then, and its header could be demanded before it had begun |
 | the lottery without a lock | | revealing after seven equal roots costs a hop. Hashing the root into the lottery costs none, but two nodes would see the draw for each honest table, and choose among them |
+| a venue with a pace | only a slot that trades is booked. After a pause it is, if the last that was to trade was served | booking a slot for clearing, for which no trader waits |
 | keeping a booking | with five receipts | only with seven, so that the crew is exactly those present. One node that missed every other seal would then burn half a tape a slot |
 
 ## What it costs
