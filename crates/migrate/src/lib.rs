@@ -14,12 +14,14 @@ use qm_account::mark::{Earlier, Mark, Store, owner};
 use qm_account::slot_log::{self, SLOTS};
 use qm_api::Proof;
 use qm_client::Gaps;
-use qm_market::{Account, Slot};
+use qm_market::{Account, MAX_ASSETS, Side, Slot};
 use qm_protocol::Succession;
 use qm_protocol::estate::Estate;
 use qm_store::{Change, StoreError};
 
 pub use self::missed::{Missed, MissedResult, take_in_missed};
+
+const ASSETS_BEFORE_FORMAT_4: u8 = 32;
 
 /// Why records cannot go to a successor.
 #[derive(Debug, thiserror::Error)]
@@ -118,7 +120,30 @@ fn carried(mut mark: Mark, estate: &Estate) -> Mark {
     mark.doubts.remove(&(estate.traded_until()..Slot(u64::MAX)));
     mark.doubts.insert(unread);
     mark.orders.outlive(end.void_from);
+    // A pull of one side in every asset named all that its format could have.
+    for side in Side::BOTH.into_iter().filter(|_| estate.format < 4) {
+        if (0..ASSETS_BEFORE_FORMAT_4).all(|asset| mark.stops.pulled.contains(&(asset, side))) {
+            mark.stops.pulled.extend((0..MAX_ASSETS as u8).map(|asset| (asset, side)));
+        }
+    }
     mark.earlier.push(Earlier::with(std::mem::take(&mut mark.calendar), estate));
     let (unchecked, unproved) = Default::default();
     Mark { next: Some(end.next_seal), unchecked, unproved, outage_from: None, void_from: None, ..mark }
+}
+
+#[cfg(all(test, feature = "testing"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_side_that_was_pulled_in_every_asset_of_an_earlier_format_is_pulled_in_all_128() {
+        let (estate, mut mark) = (Estate { format: 3, ..qm_account::testing::estate(5, 6) }, Mark::default());
+        mark.stops.pulled = (0..32).map(|asset| (asset, Side::Buy)).chain([(31, Side::Sell)]).collect();
+        let pulled = carried(mark, &estate).stops.pulled;
+        assert!(
+            pulled.into_iter().eq((0..128)
+                .flat_map(|it| Side::BOTH.map(|side| (it, side)))
+                .filter(|&(asset, side)| side == Side::Buy || asset == 31))
+        );
+    }
 }
