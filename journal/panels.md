@@ -2,7 +2,7 @@
 
 **The problem.** A venue listed 32 assets at most, all with the same bands, and a new one took a succession. The circuit's cost follows the quotes that could exist, so 128 assets with 60 makers on each would need slots of 950 ms.
 
-Every figure is `Cost::work` in milliseconds, counted by `costs`. **None is timed.** The model leaves out the terms of public matrices, and with 1,024 books the lanes' prices have 40 million.
+Every figure is `Cost::work` in milliseconds, counted by `costs`. **No change was timed by itself.** One run of the wide venue on separate machines, in slots of 600 ms, gave 1,445 ms from call to fill. The model leaves out the terms of public matrices, and with 1,024 books the lanes' prices have 40 million.
 
 | 10,000 traders, 60 makers, 18 rounds | work | shortest slot |
 | --- | ---: | ---: |
