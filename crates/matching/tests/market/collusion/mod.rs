@@ -216,11 +216,14 @@ impl Venue {
     fn forged_run(&self, wish: &Facts, gates: Gates) -> RunWords {
         let (Gates::First(stage) | Gates::Last(stage) | Gates::All(stage)) = gates;
         let mut wished = self.values(&self.wished(wish), stage);
-        self.run_with(&match gates {
+        let wished = match gates {
             Gates::First(_) => wished.pop_first().into_iter().collect(),
             Gates::Last(_) => wished.pop_last().into_iter().collect(),
             Gates::All(_) => wished,
-        })
+        };
+        let truth = self.values(&self.play, stage);
+        assert!(wished.iter().any(|(gate, values)| *values != truth[gate]), "the wish changes no such gate of {stage}");
+        self.run_with(&wished)
     }
 
     fn run_with(&self, wished: &BTreeMap<TensorId, Vec<Word>>) -> RunWords {
