@@ -1,4 +1,4 @@
-# A deep reserve, by default
+# A deep reserve
 
 **The problem.** With four nodes gone the other three traded for two minutes. [The pace](a-public-pace.md) could spread a stock over a day, but only one that the founder had asked for, and a stock of 14,400 would not have worked. The venue would have opened after hours. Every change of the reserve copied a map of 28,800 items, and had each node and archive read them all. Every checkpoint encoded and hashed them. Each pass of a node went through its 14,400 tapes.
 
@@ -35,3 +35,8 @@ On the staged ledger, with the usual terms for slots of 30 s, three nodes lasted
 **Real processes** (`scripts/durability/outage.py`, two traders with two orders waiting each). The first run **failed before any node was killed,** and was stopped. The stock grew by about 50 a minute, to some 350. Makings then stalled, `StockLow` fired, and 26 orders were refused. Its five cores were shared with builds, at a load of 350, and each node got 0.28 of one. The filling had all but stopped by then, but we have not shown that it played no part.
 
 **Not measured:** what filling costs the wait at full size (`replay --deep-reserve`), a checkpoint's time, and any real venue with more than a few hundred tapes.
+
+## It is not the default after all
+We first kept it as the default, as the stated bound on stolen seats is unchanged. The review then reckoned what the longer rotation does to "two seats today and two tomorrow": with thefts at random times that fails about three times in four, where it failed once in 60. Privacy decides, so it is now `deep_reserve = true`, and a description that names no stock means what it did.
+
+Any reserve that survives a rotation is made under the new keys while the old ones serve, so the overlap is at least the time that it takes to make. The other way to keep both is a quick rotation that throws the reserve away each day, and leaves it shallow for the next four to eight hours. That is not built.

@@ -1,6 +1,6 @@
 """outage.py PROGRAM FOLDER [SECONDS [STOCK]]: a venue under load loses four nodes for so many seconds, half an hour by default.
 
-It has the usual deep reserve, which is still filling: the nodes are killed once it has STOCK slots. Its ration is for an
+It has a deep reserve, which is still filling: the nodes are killed once it has STOCK slots. Its ration is for an
 outage a third longer than this one, where a real venue's is for a day. Two traders each keep two orders waiting throughout.
 The last line is PASS, or FAIL and what failed."""
 import json
@@ -96,7 +96,7 @@ def lots(trader: str) -> str:
     return next((line for line in venue.must("balances", "--daemon", trader).splitlines() if "ACME" in line), "")
 
 
-with Venue(sys.argv[1], sys.argv[2], capacity=CAPACITY, terms=f'[pace]\noutage = "{SECONDS * 4 // 3}s"') as venue:
+with Venue(sys.argv[1], sys.argv[2], capacity=CAPACITY, terms=f'[pace]\ndeep_reserve = true\noutage = "{SECONDS * 4 // 3}s"') as venue:
     (venue.folder / "maker0/rules.toml").write_text('[[rule]]\nsymbol = "ACME"\nspread_bps = 2\nfills = [2, 0, 0, 0]\n')
     venue.start(*NODES, *RELAYS, *VALIDATORS, *DAEMONS)
     threading.Thread(target=feed_prices, daemon=True).start()

@@ -1,4 +1,4 @@
-//! How deep a venue's stock is, unless its founder says.
+//! How deep a deep reserve is.
 
 use crate::{Pacing, Terms};
 
@@ -13,7 +13,7 @@ pub fn stock_bytes(slots: u32, tape_words: usize) -> u64 {
     u64::from(slots) * 4 * tape_words as u64
 }
 
-/// Gives a venue the usual reserve, and has an outage ration it. A routine rotation uses the reserve up, so that is kept to
+/// Gives a venue a deep reserve, and has an outage ration it. A routine rotation uses the reserve up, so that is kept to
 /// a sixth of an epoch.
 pub fn deepen(terms: &mut Terms, pacing: &mut Pacing, tape_words: usize) {
     let fits = (STOCK_BYTES / stock_bytes(1, tape_words).max(1)).min(MOST_SLOTS.into()) as u32;

@@ -22,6 +22,10 @@ pub struct PaceTable {
     holidays: Option<Vec<String>>,
     closed_every: Option<String>,
     outage: Option<String>,
+    // Lets three nodes trade for a day, and not for two minutes. Off by default, as a routine rotation then takes hours, in
+    // which a stolen seat counts on both days. Turn it on if a region's loss is the greater risk. See journal/a-deep-reserve.md.
+    #[serde(default)]
+    pub deep_reserve: bool,
 }
 
 impl PaceTable {

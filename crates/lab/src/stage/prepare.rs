@@ -46,7 +46,7 @@ pub struct Staging {
     pub stock: Option<u32>,
     // Shows what filling the reserve costs the wait, as in a real venue's first hours. Off by default, as the seven nodes may
     // share one disk. Turn it on where each has its own. See journal/a-deep-reserve.md.
-    /// Fill and ration the deep reserve that `genesis` gives by default. It takes up to 600 GB a node
+    /// Fill and ration a deep reserve, as a description's `deep_reserve` does. It takes up to 600 GB a node
     #[arg(long)]
     pub deep_reserve: bool,
     /// Make new keys whenever an epoch has served this many slots [default: a day's]
