@@ -160,8 +160,8 @@ impl Ledger {
         }
 
         self.state.registry.references.repeat_in(&mut self.bulletins);
-        let next_seal = self.next_seal();
-        self.state.registry.indications.show_in(&self.venue.genesis, next_seal, &mut self.bulletins);
+        let (next_seal, registry) = (self.next_seal(), &mut self.state.registry);
+        registry.indications.show_in(&self.venue.genesis, &registry.catalog, next_seal, &mut self.bulletins);
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());
         let header = Header {
             height: self.state.height,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Asset, BOOKS_PER_ASSET, MakerId, Slot};
 use qm_primitives::Signed;
-use qm_protocol::{Bulletin, Genesis, Indicated, Indication, IndicationPage, Venue};
+use qm_protocol::{Bulletin, Catalog, Genesis, Indicated, Indication, IndicationPage, Venue};
 
 use super::Registry;
 use crate::rejection::{Checked, obsolete_if, valid_if};
@@ -43,7 +43,7 @@ impl Indications {
     }
 
     /// Adds the next page to a header that announces a proof, as nobody waits for that. There is none while no maker indicates.
-    pub fn show_in(&mut self, genesis: &Genesis, slot: Slot, bulletins: &mut Vec<Bulletin>) {
+    pub fn show_in(&mut self, genesis: &Genesis, catalog: &Catalog, slot: Slot, bulletins: &mut Vec<Bulletin>) {
         if self.latest.is_empty() || !bulletins.iter().any(|it| matches!(it, Bulletin::Proved { .. })) {
             return;
         }
@@ -52,9 +52,14 @@ impl Indications {
         Arc::make_mut(&mut self.latest).retain(|_, it| slot.0 < it.slot.0 + 2 * life);
         let first = usize::from(self.next_page) * IndicationPage::ASSETS;
         let mut rungs = [[Indicated::NONE; BOOKS_PER_ASSET]; IndicationPage::ASSETS];
+        let panels = catalog.panels_in(genesis, slot);
         for indication in self.latest.values().filter(|it| slot.0 < it.slot.0 + life) {
-            let own = &indication.rungs[first * BOOKS_PER_ASSET..];
-            rungs.as_flattened_mut().iter_mut().zip(own).for_each(|(best, &own)| *best = own.min(*best));
+            let by_asset = indication.rungs[first * BOOKS_PER_ASSET..].chunks(BOOKS_PER_ASSET);
+            for ((best, own), asset) in rungs.iter_mut().zip(by_asset).zip(first..) {
+                if panels.admits(&genesis.limits, Asset(asset as u8), indication.maker) {
+                    best.iter_mut().zip(own).for_each(|(best, &own)| *best = own.min(*best));
+                }
+            }
         }
         let is_last = first + IndicationPage::ASSETS >= genesis.limits.assets.into();
         self.next_page = if is_last { 0 } else { self.next_page + 1 };

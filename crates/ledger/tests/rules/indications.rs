@@ -1,7 +1,7 @@
 //! The spreads that makers publish.
 
 use qm_ledger::testing::Stage;
-use qm_market::{Account, MakerId, Slot};
+use qm_market::{Account, Asset, MakerId, Panels, Slot};
 use qm_protocol::*;
 
 use crate::{accept, is_invalid, is_obsolete};
@@ -42,6 +42,17 @@ fn clients_are_shown_the_best_that_makers_indicate_until_that_lapses_and_nothing
     assert_eq!(pages(&mut stage, life - 2), [[Some(9), Some(10), None]]);
     assert_eq!(pages(&mut stage, life + 8).last(), Some(&[None; 3]));
     assert!(pages(&mut stage, 5).is_empty());
+}
+
+#[test]
+fn a_maker_that_is_off_a_panel_is_left_out_of_that_assets_indications() {
+    let panels = Panels([(Asset(0), [MakerId(0)].into())].into());
+    let mut stage = Stage::new(|it| (it.limits.panel, it.panels) = (Some(2), panels.clone())).open();
+    for (maker, rungs) in [(0, [9, 12]), (1, [11, 10])] {
+        let indication = signed(&stage, maker.into(), saying(&stage, maker, &rungs));
+        accept(&mut stage, indication);
+    }
+    assert_eq!(pages(&mut stage, 10), [[Some(9), Some(12), None]]);
 }
 
 #[test]
