@@ -127,3 +127,34 @@ fn with_the_usual_terms_three_nodes_outlast_a_day_from_each_phase_of_a_rotation_
     phases.dedup();
     assert_eq!(phases, [(0, 0, true), (0, 1, false), (0, 1, true), (1, 2, false), (1, 2, true), (2, 2, true)]);
 }
+
+/// The epochs that the balances pass to, and the slots until the keys in between are out of use.
+fn handovers(stage: &mut Stage, between: Epoch) -> (Vec<u32>, u64) {
+    let (first, mut holders) = (stage.ledger.next_seal().0, Vec::new());
+    while stage.ledger.epochs_in_use().any(|it| it.epoch <= between) {
+        hurry(stage, 1);
+        holders.extend(stage.ledger.hidden_state().tape.map(|(epoch, _)| epoch.0));
+    }
+    holders.dedup();
+    (holders, stage.ledger.next_seal().0 - first)
+}
+
+/// `docs/security.md` rests its bound on stolen seats on this.
+#[test]
+fn a_routine_rotation_is_still_double_and_the_custodian_can_cut_it_short_with_two_epochs_that_no_thief_has() {
+    let mut stage = usual(1000, |it| it.terms.rotation_slots = 1800);
+    assert_eq!(stage.venue.genesis.terms.stock_slots, 300);
+    for (latest, expected) in [(1, [0, 2, 3]), (2, [1, 3, 4])] {
+        while stage.ledger.epoch(Epoch(latest)).is_none_or(|it| !it.ceremony.is_complete) {
+            hurry(&mut stage, 1);
+        }
+        if latest == 1 {
+            let (holders, slots) = handovers(&mut stage.clone(), Epoch(1));
+            assert!(holders == [0, 1, 2] && (500..=630).contains(&slots), "{holders:?} in {slots} slots");
+        }
+        let mut asked = stage.clone();
+        assert_eq!(asked.block(vec![asked.instruct(Command::NewEpoch(Vec::new()), &[])]).rejected, []);
+        let (holders, slots) = handovers(&mut asked, Epoch(latest + 1));
+        assert!(holders == expected && slots <= 270, "{holders:?} in {slots} slots");
+    }
+}

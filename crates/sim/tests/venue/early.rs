@@ -5,7 +5,7 @@ use qm_mpc::Purpose;
 use qm_primitives::{NodeSet, Time};
 use qm_protocol::Step;
 use qm_sim::adversary::Misbehaviour::{Echo, Equivocate, Hound, Lie, Loiter, Shun, Tantalise};
-use qm_sim::{Costs, Harm, Plan, Record, Role};
+use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -123,6 +123,47 @@ fn a_split_or_a_power_cut_in_an_early_run_or_before_its_seal_loses_no_order() {
         let split = calm.clone().with(at_ms..5000, Role::nodes([0, 1, 2]), Harm::SplitFromNodes(1));
         assert_eq!(keeps_its_promises(&split).refused(), [], "at {at_ms} ms");
         keeps_its_promises(&calm.clone().with(at_ms..at_ms + 1500, everything(), KILL));
+    }
+}
+
+/// Half way through a slot's early run, if these are the only faults.
+fn amid_the_early_run(plan: &Plan, slot: u64) -> u64 {
+    let record = simulate(&Plan { slots: slot + 1, ..plan.clone() });
+    let starts = early_starts(&record, slot);
+    let (start, end) = (record.ms(starts[6]), record.ms(record.steps[&(Slot(slot), Step::RunEnded)][0]));
+    assert_arose(&record, start + 4 < end, "the run takes some time");
+    start.midpoint(end)
+}
+
+#[test]
+fn servers_whose_disks_fill_up_in_an_early_run_stop_and_say_so_and_cost_no_slot() {
+    let (plan, full) = (Plan::calm(23, 10), Vec::from_iter(Role::nodes([1, 4]).chain([Role::Validator(2)])));
+    let record = costs_no_slot(&plan.clone().with(amid_the_early_run(&plan, 2)..6000, full.clone(), Harm::FullDisk));
+    for role in full {
+        assert!(record.halts.iter().any(|(halted, why)| *halted == role && why.contains("full")), "{:?}", record.halts);
+    }
+}
+
+#[test]
+fn two_disjoint_triples_that_cut_an_early_run_short_never_yield_two_results() {
+    let plan = Plan { stock_slots: 12, ..Plan::calm(13, 10) };
+    let split = amid_the_early_run(&plan, 2)..8000;
+    let plan = plan.with(split.clone(), Role::nodes([0, 1, 2]), Harm::SplitFromNodes(1));
+    let record = keeps_its_promises(&plan.with(split, Role::nodes([3, 4, 5]), Harm::SplitFromNodes(2)));
+    assert_arose(&record, attempts_at(&record, 2) > 1, "the split cuts a run short");
+}
+
+/// The booking names it, whether or not it signs for the slot.
+#[test]
+fn a_node_that_is_struck_before_or_in_an_early_run_is_not_fined_for_the_header_that_is_demanded() {
+    let victim = qm_primitives::NodeId::new(3).unwrap();
+    let plan = Plan { stock_slots: 12, ..Plan::calm(1, 18) };
+    let amid = amid_the_early_run(&plan, 3);
+    for (at_ms, harm) in [(amid, Harm::Pause), (amid, Harm::Partition(1)), (amid, KILL), (2800, Harm::Pause)] {
+        let hounded = plan.clone().with(2800..4000, Role::nodes([2]), Harm::Misbehave(Hound(victim)));
+        let record = keeps_its_promises(&hounded.with(at_ms..at_ms + 8000, [Role::Node(victim)], harm));
+        assert_arose(&record, record.demands > 0, "its header is demanded");
+        assert_eq!((record.refused(), record.slashings), (vec![], vec![]), "at {at_ms} ms");
     }
 }
 
