@@ -2,7 +2,7 @@
 //!
 //! It takes hours and most of a disk, and nobody waits for it. So it gets only the cores and the room that trading leaves.
 //! Only a node knows of its disk, so nodes say when theirs is filling up. Three must, so that two corrupt ones cannot keep
-//! the reserve shallow. Fewer just keep no more of it, and any three nodes then include one that does.
+//! the reserve shallow. Fewer just keep no more of it, and fetch a tape when it is drawn. That can take three peers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;

@@ -1,7 +1,8 @@
 //! A venue whose deep reserve is still filling.
 
+use qm_primitives::NodeSet;
 use qm_protocol::Pacing;
-use qm_sim::{Demand, Harm, Leftovers, Plan, Role};
+use qm_sim::{Demand, Harm, Leftovers, Plan, Role, simulate};
 
 use crate::{KILL, assert_arose, keeps_its_promises, seats};
 
@@ -42,4 +43,23 @@ fn two_nodes_whose_disks_are_filling_up_keep_none_of_its_tapes_and_say_so() {
         assert_eq!(record.health[&node].last().expect("it reports").1, [qm_node::Shortfall::Room]);
         assert!(growth(node) < growth(other) * 3 / 4, "{} bytes, against {}", growth(node), growth(other));
     }
+}
+
+/// Node 0 keeps none of the reserve's tapes, and is left with these two for longer than the working stock lasts.
+fn assert_trades_on_the_reserve_beside(peers: [usize; 2]) {
+    let plan = Plan { sliced_tapes: true, filling_up: seats(&[0]), pacing: Pacing::default(), ..deep(4, 150) };
+    let gone = NodeSet::ALL - seats(&[0]) - seats(&peers);
+    let record = simulate(&plan.with(20_500..150_000, gone.iter().map(Role::Node), KILL));
+    assert!(record.refused().len() <= 2, "they stop short of the reserve: {}", record.strip());
+}
+
+#[test]
+fn a_node_that_keeps_none_of_the_reserve_trades_on_it_with_two_that_have_every_slice() {
+    assert_trades_on_the_reserve_beside([1, 3]);
+}
+
+#[test]
+#[should_panic(expected = "they stop short of the reserve")]
+fn a_node_that_keeps_none_of_the_reserve_trades_on_it_with_two_that_were_spared_the_same_slice() {
+    assert_trades_on_the_reserve_beside([1, 2]);
 }
