@@ -25,6 +25,8 @@ pub struct LedgerView {
     pub predecessors: Vec<B256>,
     /// The slots before this one are theirs.
     pub first_slot: u64,
+    /// The time of its last block, in microseconds since 1970.
+    pub time_us: u64,
     /// The signer's own auditor vouches for every result before this slot.
     pub vouched_before: u64,
     /// By holding: every deposit, queued or not, less the withdrawals that have been debited.

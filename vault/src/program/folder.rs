@@ -12,7 +12,7 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use alloy::primitives::Address;
 use alloy::signers::local::PrivateKeySigner;
@@ -52,6 +52,10 @@ pub struct Config {
 #[derive(Deserialize)]
 pub struct Genesis {
     pub symbols: Vec<String>,
+    pub cash_decimals: u8,
+    /// Any that is left off the end is one.
+    #[serde(default)]
+    pub lots: Vec<String>,
     pub terms: Terms,
     vault: Option<Named>,
 }
@@ -127,15 +131,16 @@ impl Folder {
         Ok(self.config()?.node()?.vault(self.vault_id()?).await?)
     }
 
-    /// The ledger, and for how long the auditor has not written it. A final one does not age.
+    /// The ledger, and the age of its last block. A final one does not age.
     pub fn ledger(&self) -> Result<(LedgerView, Duration)> {
         let [last, path] = ["final-view.json", "ledger-view.json"].map(|name| self.0.join(name));
         if last.exists() {
             return Ok((read(&last)?, Duration::ZERO));
         }
-        let ledger =
+        let ledger: LedgerView =
             read(&path).context("no auditor has read the ledger: run `quillmark audit --follow` in this folder")?;
-        Ok((ledger, fs::metadata(path)?.modified()?.elapsed().unwrap_or_default()))
+        let made = UNIX_EPOCH + Duration::from_micros(ledger.time_us);
+        Ok((ledger, made.elapsed().unwrap_or_default()))
     }
 
     pub fn write_chain_view(&self, view: &ChainView) -> Result<()> {

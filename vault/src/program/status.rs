@@ -16,7 +16,8 @@ use crate::folder::Folder;
 use crate::say;
 use crate::tokens::Listed;
 
-/// An auditor writes its view every five seconds at least.
+/// An older view may lack a debit that the other members have paid, which would pass for a shortfall.
+const VIEW_IS_CURRENT: Duration = Duration::from_secs(3);
 const AUDITOR_IS_AWAY: Duration = Duration::from_secs(30);
 
 /// What the contract itself shows. A `member` must be one, and have gas.
@@ -49,13 +50,21 @@ pub async fn alarms(vault: &OnChain, member: Option<Address>) -> Result<Vec<Stri
 /// What keeps a member from signing, but for the usual waits for its auditor and its chain node.
 pub async fn of_audit(vault: &OnChain, holds: &[Hold], age: Duration) -> Result<Vec<String>> {
     let mut troubles = Vec::new();
-    for hold in holds.iter().filter(|hold| !matches!(hold, Hold::Unaudited(_) | Hold::NotFinal(_))) {
+    for hold in holds.iter().filter(|hold| !is_a_wait(hold, age)) {
         troubles.push(in_words(vault, hold).await?);
     }
     if age > AUDITOR_IS_AWAY {
-        troubles.push("the auditor in this folder has stopped".into());
+        troubles.push("the auditor in this folder has stopped or is behind, or the ledger has stalled".into());
     }
     Ok(troubles)
+}
+
+fn is_a_wait(hold: &Hold, age: Duration) -> bool {
+    match hold {
+        Hold::Unaudited(_) | Hold::NotFinal(_) => true,
+        Hold::Shortfall { .. } | Hold::UnbackedBond(_) => age > VIEW_IS_CURRENT,
+        _ => false,
+    }
 }
 
 async fn in_words(vault: &OnChain, hold: &Hold) -> Result<String> {
@@ -86,7 +95,11 @@ pub async fn show(folder: &Folder, check: bool) -> Result<()> {
         let in_wallet = vault.node().ask(token.listing.token, Token::balanceOfCall { owner: own }).await?;
         let in_wallet = (in_wallet / alloy::primitives::U256::from(token.listing.unit)).saturating_to();
         let [unit, held, cap, in_wallet] = [1, held, token.listing.dailyCap.into(), in_wallet].map(|it| token.show(it));
-        writeln!(text, "{name:10} {}, in units of {unit}", token.listing.token)?;
+        let lot = match token.holding.checked_sub(1) {
+            Some(asset) => genesis.lots.get(usize::from(asset)).map_or("1".into(), Clone::clone),
+            None => alloy::primitives::utils::format_units(1, genesis.cash_decimals)?,
+        };
+        writeln!(text, "{name:10} {}. {unit} counts as {lot} at the venue", token.listing.token)?;
         writeln!(text, "           customers have {held}, the daily cap is {cap}, and this key has {in_wallet}")?;
     }
 
@@ -105,8 +118,10 @@ pub async fn show(folder: &Folder, check: bool) -> Result<()> {
                 )?;
                 writeln!(text, "verified   every slot before {}", ledger.vouched_before)?;
                 decision.statements.iter().try_for_each(|it| writeln!(text, "signs      {}", json!(it)))?;
-                let waits = decision.holds.iter().filter(|it| matches!(it, Hold::Unaudited(_) | Hold::NotFinal(_)));
-                waits.take(1).try_for_each(|hold| writeln!(text, "waits      {hold}"))?;
+                let waits = decision.holds.iter().filter(|it| is_a_wait(it, age));
+                waits
+                    .take(1)
+                    .try_for_each(|hold| writeln!(text, "waits      as of {} s ago, {hold}", age.as_secs()))?;
                 alarms.extend(of_audit(&vault, &decision.holds, age).await?);
             }
             Err(error) => alarms.push(format!("{error:#}")),

@@ -100,7 +100,10 @@ impl Trial {
     }
 
     fn name(&self, vault: VaultId) {
-        self.write("genesis.json", &[json!({ "symbols": ["ACME"], "terms": { "bond": 500 }, "vault": vault })]);
+        self.write(
+            "genesis.json",
+            &[json!({ "symbols": ["ACME"], "cash_decimals": 2, "terms": { "bond": 500 }, "vault": vault })],
+        );
     }
 
     /// So many cents.

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::folder::Tenancy;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// A sighting may have been lost, and a signer tells by the file's age whether its auditor is alive.
+/// A sighting may have been lost, or the view removed.
 const REPEAT_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
@@ -31,6 +31,7 @@ pub struct LedgerView {
     venue: String,
     predecessors: Vec<String>,
     first_slot: Slot,
+    time_us: u64,
     vouched_before: Slot,
     pub totals: Vec<u64>,
     taken: u64,
@@ -90,6 +91,7 @@ impl LedgerView {
             venue: venue.id.to_string(),
             predecessors: book.predecessors.iter().map(ToString::to_string).collect(),
             first_slot: venue.first_slot(),
+            time_us: ledger.time().0,
             vouched_before: found.fold(unverified, Slot::min),
             totals: Holding::all(venue.genesis.limits.assets).map(|holding| ledger.total(holding)).collect(),
             taken: book.taken,
