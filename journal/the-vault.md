@@ -1,6 +1,6 @@
 # Real tokens, in a vault on an EVM chain
 
-The contract and the signer's side are [a draft](drafts/vault/README.md). The ledger has none of this yet.
+[The manual](../docs/vault.md) says how to use it.
 
 ## The problem
 Balances and bonds are numbers that are tied to nothing, so a fine costs nobody money. A contract cannot read the ledger: certificates are Ed25519 on BLAKE3, which the EVM has no precompile for. Nor would that do, as a certificate says only that nodes signed. Only an auditor checks the proofs.
@@ -27,18 +27,31 @@ Each of the four validators' operators runs a signer, with its own auditor, chai
 
 **A wrong first idea** was to leave what had been paid off the final list. The list then changed with the first claim, and whoever had not saved it could not make it again. It now has every debit that the ledger remembers, and the contract refuses those that are paid.
 
-## What the ledger must gain
-`LedgerView`, in the draft's `views.rs`, is all that a signer reads.
+## The ledger's part
+A venue that names no vault reaches none of it.
 
-1. **A term that names the vault:** its chain and address, or none for a bank. A successor keeps it.
-2. **A payout address at admission,** 20 bytes, neither zero nor the vault's. Estates carry it. Older accounts give one once, signed by the owner and the custodian. A withdrawal's payee must be `Payee::ON_FILE`. Changing an address needs a delay, and is not designed.
-3. **A 32-byte name for each account,** which deposits give. It must outlast a change of keys, and a typing error must name nobody.
-4. **A validator's transaction that witnesses arrivals,** by the rule of the draft's `Tally`. Refuse one for an unknown account or holding, or past `Holding::bound`. Estates carry the next number. Take none once winding up. With a vault, refuse the custodian's `Deposit`.
-5. **Bonds by arrival.** A seat needs an accepted bond of `terms.bond` for its key. One that gets no seat is released in time. **A released bond must never be staked again,** as `Bond::inherited` does now: its tokens may be gone. Sitting operators need a way to post theirs.
-6. **Withdrawals kept until they are paid.** Keep the whole 32-byte id (a bank sees 16), the account, the amount and the slot, until it is audited and two witnesses have seen it paid in a final block. Keep voided ones. Forget none once winding up. With a vault, issue no bank voucher, or one withdrawal is paid in both places.
-7. **Totals.** `Ledger::total` already means the right thing. A venue that has balances pays them in with `payIn` first, and settles its bank vouchers.
-8. **A record that the venue is wound up,** and will have no successor. Today only the custodian knows.
-9. **An export of the view by the auditor.** `vouched_before` is the first slot for which `Report::vouches_for` fails. It needs every arrival's verdict, so the auditor keeps those, and the ledger need not. The signer checks only the sums of final balances, so the auditor must open them itself.
+| question | options | chosen, and why |
+| --- | --- | --- |
+| who credits a deposit | the custodian, with witnesses' consents; witnesses alone | witnesses. The other way needs the custodian's key online, and a way to gather consents |
+| witnesses' keys | the validators'; the signers' auditors', named in the genesis file | the auditors'. They have a folder and a link to the ledger already, and no validator's key goes near a chain node |
+| a deposit's number | the next instruction's; numbers of its own, from 2^48 | its own. Operators consent to a new epoch under an instruction's number, so any stranger's deposit would have voided their consents |
+| how a signer checks the arrivals | the auditor keeps each verdict; the ledger keeps a running hash, and the refusals | the hash. An auditor that skips to a checkpoint would have lost verdicts. The price is that the hash is written twice, as `vault/` shares no crate with the rest |
+| what the ledger keeps | the vouchers' records, for longer; a map of debts | debts. Records are pruned in order, so one blocked address would have stopped all pruning |
+| the vault's first venue | given at deployment; handed on from a constant | handed on. The genesis file names the vault, so its hash comes later. That step also checks the opening balances |
+| founders' bonds | signers wait for them; the ledger does not open without them | the ledger. Otherwise a successor's newcomer could hold shares with nothing at stake |
+| a released bond at a successor | stake what was left; a whole new one | a whole new one. With the old figure, the vault would have taken the earlier fine a second time |
+| the address | part of the admission; an instruction of its own | its own, so that founding and older accounts take the same path. Until then deposits are refunded |
+| winding up | a record on the ledger; each member says so | each member, as the ledger may be dead. Each opens the operators' shares itself |
+
+**Wrong at first.** An auditor that restarts goes back to its last checkpoint. Its view then lacked a debit that the others had paid, and the daemon told of a shortfall, which a custodian might have paid in for. It held payments rightly. The alarm now needs a current view.
+
+## How signatures travel
+Each daemon serves its own over HTTP, and fetches the others' for just the statements that it has signed too. They need no secrecy and prove themselves, so there is no TLS. The ledger could have carried them, but a halted or dead venue must still pay out.
+
+## Tests
+Before the ledger's part, 22 faults were put into the contract and 9 into the signer, one at a time, and the tests caught each. The model's histories seldom reach a claim, and never change the terms.
+RESULTS
+Never run: a real chain or token, and any load on the vault. Not built: HTTPS to a chain node, a custodian that is a contract (the vault takes one, and `gather` does not), signing a corrected final list, changing an account's address, and any way on after the ledger has taken a false arrival.
 
 ## What it costs
 Gas on revm, least to most over the tests: deposit 120,000 to 171,000, payment 125,000 to 178,000, refund 172,000 to 181,000, slashing 108,000, claim 89,000 to 132,000. The contract is 20,785 bytes of code to deploy.
@@ -46,5 +59,5 @@ Gas on revm, least to most over the tests: deposit 120,000 to 171,000, payment 1
 - **There is no exit without signers.** If two lose their keys, the tokens are stuck. The custodian can hold payments up, and by a pause slashings too.
 - Three signers and the custodian can take twice the cap each day. Three signers alone can seize or release every bond at once, and replace a custodian that does not watch the chain for 28 days.
 - One large withdrawal can use the cap for days, while others wait.
-- **The chain ties accounts to wallets, and claims publish final balances,** which until then were hidden. The manual must say so before anybody deposits.
+- **The chain ties accounts to wallets, and claims publish final balances,** which until then were hidden.
 - A surplus that the custodian paid in hides a minted amount of that size, and comes out only through a corrected final list. Tokens that are sent without a call are lost.

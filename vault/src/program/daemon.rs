@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy::signers::local::PrivateKeySigner;
 use anyhow::{Context, Result};
@@ -14,7 +14,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
 use qm_vault::chain::{Node, OnChain};
-use qm_vault::{ChainView, FinalArrivals, Signed, VaultId, decide};
+use qm_vault::{ChainView, FinalArrivals, Hold, Signed, VaultId, decide};
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -23,6 +23,8 @@ use crate::folder::Folder;
 use crate::{log, status};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// An auditor that is at one slot for so long has found a gap or a false proof there.
+const AUDIT_IS_STUCK: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default)]
 struct Shared(Arc<Mutex<Latest>>);
@@ -55,6 +57,8 @@ struct Signer {
     node: Node,
     id: VaultId,
     known: FinalArrivals,
+    /// The unverified slot that holds something up, and since when.
+    awaited: Option<(u64, Instant)>,
     shared: Shared,
 }
 
@@ -69,7 +73,8 @@ pub async fn run(folder: Folder, listener: TcpListener) -> Result<()> {
     log(json!({ "member": key.address(), "vault": id, "listens": listener.local_addr()? }));
     let turn = Duration::from_secs(config.turn_seconds.into());
     let (node, mut carrier) = (config.node()?, Carrier::new(key.clone(), config.peers, turn)?);
-    let mut signer = Signer { folder, key, node, id, known: FinalArrivals::default(), shared: shared.clone() };
+    let mut signer =
+        Signer { folder, key, node, id, known: FinalArrivals::default(), awaited: None, shared: shared.clone() };
     let signing = async {
         loop {
             let troubles = signer.look().await.unwrap_or_else(|error| {
@@ -131,7 +136,14 @@ impl Signer {
         };
         self.serve(decision.statements.into_iter().map(sign).collect());
         self.shared.latest().vault = Some(vault.clone());
-        let alarms = status::alarms(&vault, Some(self.key.address())).await?;
+        let mut alarms = status::alarms(&vault, Some(self.key.address())).await?;
+        let awaited = decision.holds.contains(&Hold::Unaudited(ledger.vouched_before)).then_some(ledger.vouched_before);
+        self.awaited = awaited.map(|slot| self.awaited.filter(|it| it.0 == slot).unwrap_or((slot, Instant::now())));
+        if let Some((slot, _)) = self.awaited.filter(|(_, since)| since.elapsed() > AUDIT_IS_STUCK) {
+            alarms.push(format!(
+                "payments wait, as the auditor does not vouch for slot {slot}: see `quillmark audit show`"
+            ));
+        }
         Ok([status::of_audit(&vault, &decision.holds, age).await?, alarms].concat())
     }
 
