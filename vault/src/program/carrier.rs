@@ -37,6 +37,8 @@ struct Wait {
     until: Instant,
     /// It has had enough signatures, and the members before this one have had their turns, or are having them.
     was_ready: bool,
+    /// By peer. They are kept, so that the members need not all be up at once.
+    signed: HashMap<String, Signed>,
     told: String,
 }
 
@@ -65,7 +67,12 @@ impl Carrier {
         let (now, statements) = (Instant::now(), HashSet::<_>::from_iter(own.iter().map(|it| &it.statement)));
         self.waits.retain(|statement, _| statements.contains(statement));
         for &statement in &statements {
-            self.waits.entry(statement.clone()).or_insert(Wait { until: now, was_ready: false, told: String::new() });
+            self.waits.entry(statement.clone()).or_insert(Wait {
+                until: now,
+                was_ready: false,
+                signed: HashMap::new(),
+                told: String::new(),
+            });
         }
         let mut due = Vec::from_iter(self.waits.iter().filter(|(_, wait)| wait.until <= now));
         due.sort_by_key(|(_, wait)| wait.until);
@@ -133,24 +140,24 @@ impl Carrier {
         }
     }
 
-    /// Each peer's first signature on each of these, so that a faulty one costs no more work than a sound one.
+    /// One signature of each peer's on each of these, so that a faulty one costs no more work than a sound one.
     async fn ask_peers(&mut self, due: &HashSet<Statement>) -> Vec<Signed> {
         let mut asked = JoinSet::new();
         for peer in self.peers.iter().cloned() {
             let client = self.client.clone();
             asked.spawn(async move { (ask(&client, &peer).await, peer) });
         }
-        let mut signed = Vec::new();
         self.silent.clear();
         for (answer, peer) in asked.join_all().await {
-            let mut wanted = due.clone();
-            match answer {
-                Ok(all) => signed.extend(all.into_iter().filter(|it| wanted.remove(&it.statement))),
-                Err(_) => self.silent.push(peer),
+            self.silent.extend(answer.is_err().then(|| peer.clone()));
+            for signed in answer.unwrap_or_default() {
+                if let Some(wait) = self.waits.get_mut(&signed.statement).filter(|_| signed.signature.len() == 65) {
+                    wait.signed.insert(peer.clone(), signed);
+                }
             }
         }
         self.silent.sort();
-        signed
+        due.iter().filter_map(|it| self.waits.get(it)).flat_map(|wait| wait.signed.values().cloned()).collect()
     }
 }
 
