@@ -21,7 +21,7 @@ One run each, on four cores that builds shared, in the `edit` profile. The old c
 
 | | |
 | --- | --- |
-| admitting 40,000, with four validators and no node running | 68 s, from about 900 a second down to 400 |
+| admitting 40,000, with four validators and no node running | 68 s, from about 1,000 a second down to 400 |
 | the same batch again, which sends nothing | 19 s, nearly all of it reading blocks since the last checkpoint |
 | 512 and then 1,536 deposits, at a running venue of 512 accounts with slots of 1 s | 27 s and 48 s. From the first slot of each to its last, every one had its 32 |
 

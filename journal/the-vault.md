@@ -53,6 +53,8 @@ Before the ledger's part, 22 faults were put into the contract and 9 into the si
 
 `vault/tests/venue.py` takes a real venue from its founding to the last claim. It passed in 445 s on five shared cores, with 71 kills. Three earlier runs failed by its own mistakes: it read the wrong stream, moved daemons without their missed slots, and stopped the venue in mid-rotation. In that last run every member rightly refused to follow the successor, but no daemon said why, which it now does. In the first run that passed, one payment took 70 s, as restarts were slow and a carrier kept no signature of a member that had since died. It now keeps them, and the test then passed in 254 s, with 31 kills.
 
+`vault/tests/trial.py` passed once, and on a later program failed once, on cores that builds had filled: the proof of the debit's slot came five seconds before the test gave up. It was not run again.
+
 Never run: a real chain or token, and any load on the vault. Not built: HTTPS to a chain node, a custodian that is a contract (the vault takes one, and `gather` does not), signing a corrected final list, changing an account's address, and any way on after the ledger has taken a false arrival.
 
 ## What it costs

@@ -45,8 +45,9 @@ def main():
             until("a signer to have no alarm", lambda: "ALARM" not in run(f"{vault} status {folder}/signer0"))
         finally:
             trial.terminate()
+            trial.wait()
             print(*told, sep="\n")
-        assert trial.wait() == 0
+        assert trial.returncode == 0
         until("every process to end", lambda: not left_running(folder), 30)
         say("the trial took a deposit, and paid a withdrawal")
 
