@@ -31,5 +31,7 @@ pub mod users;
 
 pub use office::{Keeper, Office, Setup, SetupError};
 pub use token::Token;
-pub use trades::{Trade, read_trades};
+#[cfg(feature = "testing")]
+pub use trades::read_trades;
+pub use trades::{Trade, give_trades};
 pub use users::{Grant, Issued, Role, User, Users};

@@ -1,23 +1,26 @@
 //! A day's fills, a trader's or a maker's, as a back office wants them. All of it comes from the daemon's own folder.
 
-use std::collections::BTreeMap;
+mod day;
+
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
-use chrono::{DateTime, NaiveDate, NaiveTime, Utc};
-use qm_api::{Code, Listing, Problem, Proof, Size};
-use qm_market::{Account, Price, Side, Slot};
+use chrono::{NaiveDate, NaiveTime};
+use qm_api::{Code, Problem, Proof, Size};
+use qm_market::{Account, Price, Side};
 use qm_primitives::Time;
 use qm_protocol::Venue;
 use qm_store::{Shelf, StoreError};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 use utoipa::ToSchema;
 
+use self::day::{Day, Entry, Export};
 use crate::line::{DAY_US, Line};
 use crate::mark::Mark;
 use crate::office::GoOn;
-use crate::slot_log::{KeptSlot, MARKOUT_SLOTS, SLOTS};
+use crate::slot_log::SLOTS;
 use crate::{Keeper, Office};
 
 /// One fill. A figure is null if the daemon has not heard the references that it needs.
@@ -77,46 +80,23 @@ pub struct Adoption {
     pub arrival: Option<Price>,
 }
 
-/// What a [`Ticket`](qm_api::Ticket) and a maker's [`Fill`](qm_api::Fill) have of a trade.
-#[derive(Deserialize)]
-struct Entry {
-    number: u64,
-    slot: u64,
-    told_in: Option<u64>,
-    symbol: String,
-    side: Side,
-    #[serde(alias = "size")]
-    lots: Size,
-    price: Option<String>,
-    id: Option<String>,
-    parent: Option<String>,
-    user: Option<String>,
-    arrival: Option<String>,
-    reference: Option<String>,
-    proof: Option<Proof>,
-}
+/// It is given each fill, and says whether it wants more.
+pub type Sink<'a> = &'a mut dyn FnMut(Trade) -> bool;
 
-/// What an export needs of the line, so that it holds up no order.
-struct Export {
-    date: NaiveDate,
-    listing: Listing,
-    mark: Mark,
-    slot_ms: u32,
-    voids: Vec<Range<Slot>>,
-    adopted: BTreeMap<u64, Adoption>,
-}
-
+/// An export is passed on in pieces of about this size, of which a few wait for their reader.
+const PIECE_BYTES: usize = 64 << 10;
+const WAITING_PIECES: usize = 16;
 /// The longest that an export waits for the verdicts of the slots that have just closed.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Gives the work, which may take a second or more. Unless it `is_partial`, it fails if the records may lack a fill of that
 /// day whose slot had closed by `now`.
-pub fn prepare(
+fn prepare_to_give(
     line: &Line,
     date: &str,
     is_partial: bool,
     now: Time,
-) -> Result<impl FnOnce(GoOn) -> Result<Vec<Trade>, StoreError> + Send + use<>, Problem> {
+) -> Result<impl FnOnce(GoOn, Sink) -> Result<(), StoreError> + Send + use<>, Problem> {
     let parsed = NaiveDate::parse_from_str(date, "%F").ok().filter(|_| date.len() == "2027-01-04".len());
     let export = Export {
         date: parsed.ok_or_else(|| Code::Malformed.because(format!("{date:?} is no date: write one as 2027-01-04")))?,
@@ -130,24 +110,28 @@ pub fn prepare(
         check_whole(line, export.date, now).map_err(|why| Code::NotReady.because(why))?;
     }
     let (entries, slots) = (line.store.snapshot::<Entry>()?, SLOTS.snapshot(&line.store)?);
+    Ok(move |go_on: GoOn, sink: Sink| {
+        let mut day = Day::new(export, slots);
+        entries.take_while(|_| go_on()).try_for_each(|entry| day.take(entry?))?;
+        day.give(|trade| go_on() && sink(trade))
+    })
+}
+
+/// The same, all at once.
+#[cfg(feature = "testing")]
+pub fn prepare(
+    line: &Line,
+    date: &str,
+    is_partial: bool,
+    now: Time,
+) -> Result<impl FnOnce(GoOn) -> Result<Vec<Trade>, StoreError> + Send + use<>, Problem> {
+    let (give, mut all) = (prepare_to_give(line, date, is_partial, now)?, Vec::new());
     Ok(move |go_on: GoOn| {
-        let kept = |slot| slots(slot).map(Option::unwrap_or_default);
-        let mut trades = Vec::new();
-        for entry in
-            entries.take_while(|_| go_on()).filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.price.is_none()))
-        {
-            let entry = entry?;
-            let mut own = kept(entry.slot)?;
-            if let Some(told_in) = entry.told_in {
-                own.proof = kept(told_in)?.proof;
-            }
-            if let Some(time) = export.time_in_day(Slot(entry.slot), &own) {
-                let [first, second, third] = MARKOUT_SLOTS.map(|later| kept(entry.slot + later));
-                trades.extend(export.trade(entry, time, &own, [first?, second?, third?]));
-            }
-        }
-        trades.sort_by_key(|trade| trade.slot);
-        Ok(trades)
+        give(go_on, &mut |trade| {
+            all.push(trade);
+            true
+        })?;
+        Ok(all)
     })
 }
 
@@ -172,68 +156,23 @@ fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
     Err(format!("the records lack any fill in slots {start} to {}. {advice}", end.0 - 1))
 }
 
-impl Export {
-    /// When a slot closed, if that was on this day.
-    fn time_in_day(&self, slot: Slot, kept: &KeptSlot) -> Option<DateTime<Utc>> {
-        let Time(close) = kept.close_us.map(Time).or_else(|| self.mark.close(slot, self.slot_ms))?;
-        DateTime::from_timestamp_micros(close as i64).filter(|time| time.date_naive() == self.date)
-    }
-
-    /// A fill, by what is kept of its own slot, and of those of its mark-outs.
-    fn trade(&self, mut entry: Entry, time: DateTime<Utc>, own: &KeptSlot, later: [KeptSlot; 3]) -> Option<Trade> {
-        let (slot, listing) = (Slot(entry.slot), &self.listing);
-        let (asset, size, price) = listing.read_back(&entry.symbol, entry.lots, entry.price.as_deref()?)?;
-        let units = listing.units(asset);
-        if let Some(Adoption { parent, user, arrival }) = self.adopted.get(&entry.number) {
-            (entry.parent, entry.user) = (Some(parent.clone()), Some(user.clone()));
-            entry.arrival = arrival.map(|price| units.show(price));
-        }
-        let Entry { number, symbol, side, lots, id, parent, user, .. } = entry;
-        let read = |text: &Option<String>| units.price(text.as_deref()?).ok();
-        let reference = read(&entry.reference).or_else(|| own.reference(asset));
-        let gain = |against: Option<Price>, sign: i64| {
-            against
-                .map(|it| (1e6 * (sign * (side.cost(it) - side.cost(price))) as f64 / f64::from(it.0)).round() / 100.0)
-        };
-        let [markout_1_bps, markout_10_bps, markout_60_bps] = later.map(|kept| gain(kept.reference(asset), 1));
-        let told_in = entry.told_in.map_or(slot, Slot);
-        let is_pending = self.mark.unproved.contains(&told_in) || self.mark.unchecked.contains(told_in);
-        Some(Trade {
-            time: time.format("%FT%T%.3fZ").to_string(),
-            slot: slot.0,
-            number,
-            id,
-            parent,
-            user,
-            symbol,
-            side,
-            lots,
-            price: units.show(price),
-            value: listing.cash(u64::from(price.0) * u64::from(size.0)),
-            reference: reference.map(|it| units.show(it)),
-            arrival_cost_bps: gain(read(&entry.arrival), -1),
-            arrival: entry.arrival,
-            cost_bps: gain(reference, -1),
-            markout_1_bps,
-            markout_10_bps,
-            markout_60_bps,
-            proof: entry.proof.or(own.proof).or(is_pending.then_some(Proof::Pending)),
-            void: self.voids.iter().any(|slots| slots.contains(&told_in)),
-        })
-    }
-}
-
 impl<K: Keeper> Office<K> {
     /// The fills of a day of UTC, such as `2027-01-04`, in the order of their slots. Unless it `is_partial`, it has all whose
     /// slots closed before the call, or fails.
-    pub async fn trades(&self, date: String, is_partial: bool) -> Result<Vec<Trade>, Problem> {
+    ///
+    /// They come as the pieces of a JSON array, which has each on a line of its own.
+    pub async fn trades(
+        &self,
+        date: String,
+        is_partial: bool,
+    ) -> Result<mpsc::Receiver<Result<Vec<u8>, Problem>>, Problem> {
         let (now, deadline) = (Time::now(), tokio::time::Instant::now() + LONGEST_WAIT);
         let export = loop {
             let (mut events, date) = (self.subscribe(), date.clone());
             let attempt = self.call(move |_, line| {
                 let first_unknown = line.mark.stops.untold.latest().or(line.mark.next);
                 let is_hearing = line.status().relays > 0 && first_unknown < line.end_of_those_before(Time(now.0 + 1));
-                Ok((prepare(line, &date, is_partial, now), is_hearing))
+                Ok((prepare_to_give(line, &date, is_partial, now), is_hearing))
             });
             match attempt.await? {
                 (Err(problem), true) if problem.code == Code::NotReady && tokio::time::Instant::now() < deadline => {
@@ -245,21 +184,57 @@ impl<K: Keeper> Office<K> {
                 (export, _) => break export?,
             }
         };
-        Ok(self.aside(export).await??)
+        let (office, (sender, pieces)) = (self.clone(), mpsc::channel(WAITING_PIECES));
+        let reader = sender.clone();
+        let write = move |go_on: GoOn| {
+            let (mut piece, mut comma) = (b"[".to_vec(), "");
+            export(go_on, &mut |trade| {
+                piece.extend(std::mem::replace(&mut comma, ",\n").bytes());
+                _ = serde_json::to_writer(&mut piece, &trade);
+                piece.len() < PIECE_BYTES || reader.blocking_send(Ok(std::mem::take(&mut piece))).is_ok()
+            })?;
+            piece.push(b']');
+            Ok::<_, Problem>(piece)
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                () = sender.closed() => {}
+                last = office.aside(write) => drop(sender.send(last.flatten()).await),
+            }
+        });
+        Ok(pieces)
     }
 }
 
-/// What the records in this folder have, whose daemon is stopped, and why that may not be all.
+/// Gives what the records in this folder have, whose daemon is stopped, and says why that may not be all.
+pub fn give_trades(
+    venue: &Venue,
+    account: Account,
+    folder: &Path,
+    date: &str,
+    sink: Sink,
+) -> Result<Option<Problem>, Problem> {
+    if !folder.join("records").exists() {
+        return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
+    }
+    let copy = qm_store::scratch_copy(folder)?;
+    let (line, now) = (Line::open(venue, account, &copy.path().join("records"))?, Time::now());
+    prepare_to_give(&line, date, true, now)?(&|| true, sink)?;
+    Ok(prepare_to_give(&line, date, false, now).err())
+}
+
+/// The same, all at once.
+#[cfg(feature = "testing")]
 pub fn read_trades(
     venue: &Venue,
     account: Account,
     folder: &Path,
     date: &str,
 ) -> Result<(Vec<Trade>, Option<Problem>), Problem> {
-    if !folder.join("records").exists() {
-        return Err(Code::Malformed.because(format!("{} has no records: name a daemon's folder", folder.display())));
-    }
-    let copy = qm_store::scratch_copy(folder)?;
-    let (line, now) = (Line::open(venue, account, &copy.path().join("records"))?, Time::now());
-    Ok((prepare(&line, date, true, now)?(&|| true)?, prepare(&line, date, false, now).err()))
+    let mut all = Vec::new();
+    let lack = give_trades(venue, account, folder, date, &mut |trade| {
+        all.push(trade);
+        true
+    })?;
+    Ok((all, lack))
 }

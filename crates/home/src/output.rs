@@ -19,13 +19,22 @@ pub fn print(text: &str) -> io::Result<()> {
     write(io::stdout(), text)
 }
 
+/// The same for one that is too long to be held in memory.
+pub fn print_from(mut text: impl io::Read) -> io::Result<()> {
+    let mut out = io::stdout().lock();
+    unless_unread(io::copy(&mut text, &mut out).and_then(|_| out.flush()))
+}
+
 /// The same on stderr, for a second result that must stay out of the first.
 pub fn print_beside(text: &str) -> io::Result<()> {
     write(io::stderr(), text)
 }
 
 fn write(mut out: impl Write, text: &str) -> io::Result<()> {
-    let printed = out.write_all(text.as_bytes()).and_then(|()| out.flush());
+    unless_unread(out.write_all(text.as_bytes()).and_then(|()| out.flush()))
+}
+
+fn unless_unread(printed: io::Result<()>) -> io::Result<()> {
     printed.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
 }
 

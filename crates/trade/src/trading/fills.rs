@@ -1,8 +1,10 @@
 //! `quillmark fills`.
 
-use anyhow::Result;
+use std::io::{self, BufWriter, Seek, Write};
+
+use anyhow::{Context, Result};
 use chrono::DateTime;
-use qm_account::{Trade, read_trades};
+use qm_account::{Trade, give_trades};
 use qm_api::Problem;
 use qm_home::folder::Folder;
 use qm_primitives::Time;
@@ -13,6 +15,8 @@ use super::show::table;
 
 const HEADER: &str = "time,slot,number,id,parent,user,symbol,side,lots,price,value,arrival,reference,arrival_cost_bps,cost_bps,\
     markout_1_bps,markout_10_bps,markout_60_bps,proof,void\n";
+/// A longer export waits in a file with no name.
+const HELD_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Fills {
@@ -36,32 +40,53 @@ impl Fills {
         let today =
             || DateTime::from_timestamp_micros(Time::now().0 as i64).unwrap_or_default().date_naive().to_string();
         let date = self.date.clone().unwrap_or_else(today);
-        let (trades, lack) = if self.target.is_stopped() {
-            let folder = Folder(self.target.daemon.clone());
-            let (venue, secrets) = (folder.usual_venue()?, folder.secrets()?);
-            let (account, _) = tokio::runtime::Handle::current().block_on(crate::own_account::find(
-                &folder,
-                &venue,
-                secrets.identity.public(),
-            ))?;
-            read_trades(&venue, account, &folder.data(), &date)?
+        // Nothing is printed until all has come, so a failure leaves no short table, and a slow reader holds up no daemon.
+        let mut held = tempfile::spooled_tempfile(HELD_BYTES);
+        let lack = if self.csv {
+            let mut table = Table::new(&mut held)?;
+            let lack = self.read(&date, |trade| table.add(trade))?;
+            table.0.flush().map(|()| lack)?
+        } else if self.target.json {
+            let (mut array, mut comma) = (BufWriter::new(&mut held), "");
+            array.write_all(b"[")?;
+            let lack = self.read(&date, |trade| {
+                array.write_all(std::mem::replace(&mut comma, ",").as_bytes())?;
+                Ok(serde_json::to_writer(&mut array, &trade)?)
+            })?;
+            array.write_all(b"]\n").and_then(|()| array.flush()).map(|()| lack)?
         } else {
-            self.ask(&date)?
+            let mut trades = Vec::new();
+            let lack = self.read(&date, |trade| {
+                trades.push(trade);
+                Ok(())
+            })?;
+            held.write_all(in_words(&trades).as_bytes()).map(|()| lack)?
         };
-        if self.csv {
-            qm_home::output::print(&in_csv(trades)?)?;
-        } else {
-            self.target.print(&trades, |it| in_words(it))?;
-        }
+        held.rewind()?;
+        qm_home::output::print_from(held)?;
         lists::exit_if_short("the whole day", lack);
         Ok(())
     }
 
-    /// A running daemon's fills, and why they may not be all.
-    fn ask(&self, date: &str) -> Result<(Vec<Trade>, Option<Problem>)> {
-        let remote = self.target.connect()?;
-        let get = |is_partial| remote.get(&format!("/v1/trades?date={date}&partial={is_partial}"));
-        if self.partial { lists::whole_or_part(get) } else { Ok((get(false)?, None)) }
+    /// Hands on each of a day's fills, and says why they may not be all.
+    fn read(&self, date: &str, mut take: impl FnMut(Trade) -> io::Result<()>) -> Result<Option<Problem>> {
+        let mut taken = Ok(());
+        let mut sink = |trade| {
+            taken = take(trade);
+            taken.is_ok()
+        };
+        let lack = if self.target.is_stopped() {
+            let folder = Folder(self.target.daemon.clone());
+            let (venue, secrets) = (folder.usual_venue()?, folder.secrets()?);
+            let finding = crate::own_account::find(&folder, &venue, secrets.identity.public());
+            let (account, _) = tokio::runtime::Handle::current().block_on(finding)?;
+            give_trades(&venue, account, &folder.data(), date, &mut sink)?
+        } else {
+            let remote = self.target.connect()?;
+            let mut get = |is_partial| remote.each(&format!("/v1/trades?date={date}&partial={is_partial}"), &mut sink);
+            if self.partial { lists::whole_or_part(get)?.1 } else { get(false).map(|()| None)? }
+        };
+        taken.map(|()| lack).context("cannot hold the export until it is whole: make room in TMPDIR")
     }
 }
 
@@ -70,18 +95,23 @@ fn parse_date(text: &str) -> Result<String, &'static str> {
     date.filter(|date| date == text).ok_or("write a date as 2027-01-04")
 }
 
-fn in_csv(trades: Vec<Trade>) -> Result<String> {
-    let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(HEADER));
-    for mut trade in trades {
+struct Table<W: Write>(csv::Writer<W>);
+
+impl<W: Write> Table<W> {
+    fn new(mut out: W) -> io::Result<Self> {
+        out.write_all(HEADER.as_bytes())?;
+        Ok(Self(csv::WriterBuilder::new().has_headers(false).buffer_capacity(1 << 16).from_writer(out)))
+    }
+
+    fn add(&mut self, mut trade: Trade) -> io::Result<()> {
         // A spreadsheet would take it for a formula.
         [trade.id.as_mut(), trade.parent.as_mut(), Some(&mut trade.symbol)]
             .into_iter()
             .flatten()
             .filter(|text| text.starts_with(['-', '=', '+', '@']))
             .for_each(|text| text.insert(0, '\''));
-        table.serialize(trade)?;
+        Ok(self.0.serialize(trade)?)
     }
-    Ok(String::from_utf8(table.into_inner()?)?)
 }
 
 fn in_words(trades: &[Trade]) -> String {
@@ -107,6 +137,12 @@ fn in_words(trades: &[Trade]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn in_csv(trades: Vec<Trade>) -> Result<String> {
+        let mut table = Table::new(Vec::new())?;
+        trades.into_iter().try_for_each(|trade| table.add(trade))?;
+        Ok(String::from_utf8(table.0.into_inner()?)?)
+    }
 
     fn trade(id: &str) -> Trade {
         let json = serde_json::json!({

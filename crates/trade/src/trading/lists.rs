@@ -10,7 +10,7 @@ use super::remote::Target;
 const MAY_BE_SHORT: i32 = 3;
 
 /// The whole list, or else what there is and why that may not be all. `get` is told whether a part will do.
-pub fn whole_or_part<T>(get: impl Fn(bool) -> Result<Vec<T>>) -> Result<(Vec<T>, Option<Problem>)> {
+pub fn whole_or_part<T>(mut get: impl FnMut(bool) -> Result<T>) -> Result<(T, Option<Problem>)> {
     match get(false) {
         Err(error) if error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::NotReady) => {
             Ok((get(true)?, error.downcast().ok()))

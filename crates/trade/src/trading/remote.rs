@@ -1,5 +1,6 @@
 //! Finds a daemon by its folder, and calls it.
 
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,6 @@ use crate::pass::Pass;
 /// Longer than the daemon's longest wait.
 const PATIENCE: Duration = Duration::from_secs(30);
 const REPEAT: Duration = Duration::from_secs(1);
-/// A day's fills take about 400 bytes each.
 const LARGEST_ANSWER: u64 = 1 << 30;
 const NAMED_TOKEN: &str = "QUILLMARK_TOKEN";
 const NOT_A_TRADER: &str = "that is a maker's daemon: name a trader's folder with --daemon";
@@ -199,22 +199,48 @@ impl Remote {
         Ok(serde_json::from_str(&self.text(path, Some(serde_json::to_string(body)?))?)?)
     }
 
-    /// If the daemon refuses, the error is a [`Problem`].
+    /// Hands on each item of a JSON array that has one on each line, as it comes, for as long as that says yes.
+    pub fn each<T: DeserializeOwned>(&self, path: &str, mut take: impl FnMut(T) -> bool) -> Result<()> {
+        let mut body = self.call(path, None)?;
+        let (mut lines, mut line) = (BufReader::with_capacity(1 << 16, body.as_reader()), String::new());
+        loop {
+            line.clear();
+            ensure!(lines.read_line(&mut line).with_context(|| self.silent())? > 0, self.silent());
+            let item = line.trim_start_matches('[').trim_end_matches([',', '\n', ']']);
+            if (!item.is_empty() && !take(serde_json::from_str(item)?)) || line.ends_with(']') {
+                ensure!(self.secret.is_live(), self.silent());
+                return Ok(());
+            }
+        }
+    }
+
     pub fn text(&self, path: &str, body: Option<String>) -> Result<String> {
+        self.read(self.call(path, body)?)
+    }
+
+    fn silent(&self) -> String {
+        format!("no answer from {}: check that the daemon is running", self.address)
+    }
+
+    fn read(&self, mut body: ureq::Body) -> Result<String> {
+        let text = body.with_config().limit(LARGEST_ANSWER).read_to_string().with_context(|| self.silent())?;
+        ensure!(self.secret.is_live(), self.silent());
+        Ok(text)
+    }
+
+    /// If the daemon refuses, the error is a [`Problem`].
+    fn call(&self, path: &str, body: Option<String>) -> Result<ureq::Body> {
         let (url, bearer) = (format!("http://{}{path}", self.address), format!("Bearer {}", self.secret.expose()));
-        let silent = || format!("no answer from {}: check that the daemon is running", self.address);
-        ensure!(self.secret.is_live(), silent());
+        ensure!(self.secret.is_live(), self.silent());
         let sent = match body {
             Some(body) => self.agent.post(url).header("authorization", bearer).send(body),
             None => self.agent.get(url).header("authorization", bearer).call(),
         };
-        let mut response = sent.with_context(silent)?;
-        let text = response.body_mut().with_config().limit(LARGEST_ANSWER).read_to_string().with_context(silent)?;
-        ensure!(self.secret.is_live(), silent());
+        let response = sent.with_context(|| self.silent())?;
         if response.status().is_success() {
-            return Ok(text);
+            return Ok(response.into_body());
         }
-        Err(serde_json::from_str::<Problem>(&text).with_context(silent)?.into())
+        Err(serde_json::from_str::<Problem>(&self.read(response.into_body())?).with_context(|| self.silent())?.into())
     }
 
     /// A browser does not send the part after `#`, so the pass reaches no log.

@@ -104,8 +104,13 @@ struct Day {
 async fn trades<K: Keeper>(
     State(office): State<Office<K>>,
     Options(day): Options<Day>,
-) -> Result<Json<Vec<Trade>>, Problem> {
-    office.trades(day.date, day.partial).await.map(Json)
+) -> Result<impl axum::response::IntoResponse, Problem> {
+    use futures_util::{StreamExt, stream};
+    let mut pieces = office.trades(day.date, day.partial).await?;
+    // A later failure can only break the answer off.
+    let first = pieces.recv().await.transpose()?;
+    let pieces = stream::iter(first.map(Ok)).chain(stream::poll_fn(move |context| pieces.poll_recv(context)));
+    Ok(([("content-type", "application/json")], axum::body::Body::from_stream(pieces)))
 }
 
 /// A WebSocket of events, one JSON object in each message.
