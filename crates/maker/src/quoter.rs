@@ -229,7 +229,7 @@ impl Quoter {
         line.mark.stops.has_had_cap |= self.has_cap();
         if let Some(slot) = line.next_to_quote(now) {
             self.fill_packet(line, slot);
-            self.indicate(line);
+            self.indicate(line, slot);
         }
         let view = self.view(line);
         let rules =
@@ -243,10 +243,10 @@ impl Quoter {
         view
     }
 
-    /// It follows the rules alone. If a cap, a balance or a pull changed it, anybody could see that.
-    fn indicate(&mut self, line: &mut Line) {
+    /// It follows only the rules and the public panels. If a cap, a balance or a pull changed it, anybody could see that.
+    fn indicate(&mut self, line: &mut Line, slot: Slot) {
         let mut rungs = vec![Indicated::NONE; line.listing.limits.book_count()];
-        for position in &self.positions {
+        for position in self.positions.iter().filter(|it| line.is_on_panel(it.asset, slot)) {
             let given = position.rule().into_iter().chain(&position.own).find_map(|rule| rule.indicated.as_ref());
             given.into_iter().flatten().for_each(|&(book, rung)| rungs[book.index()] = rung);
         }
