@@ -123,6 +123,8 @@ impl<R: Fn(u64) -> Result<Option<KeptSlot>, StoreError>> Day<R> {
     pub fn give(mut self, mut to: impl FnMut(Trade) -> bool) -> Result<(), StoreError> {
         let (mut rows, mut time) = (std::mem::take(&mut self.rows), (None, String::new()));
         rows.sort_unstable_by_key(|row| (row.slot, row.number));
+        // The cache drops its earliest slot first, so the last slots of the day would crowd out all others.
+        self.slots.clear();
         for row in rows {
             if time.0.replace(row.slot) != Some(row.slot) {
                 time.1 = self.time_in_day(row.slot)?.unwrap_or_default().format("%FT%T%.3fZ").to_string();
