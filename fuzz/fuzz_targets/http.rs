@@ -14,7 +14,8 @@ const SEEDS: [&str; 3] = [
 libfuzzer_sys::fuzz_target!(init: qm_fuzz::sow("http", SEEDS.map(Vec::from)), |bytes: &[u8]| {
     let listing = qm_fuzz::listing();
     if let Ok(order) = parse::<OrderRequest>(bytes).and_then(|request| request.order(&listing)) {
-        assert_eq!(listing.price(&listing.cash(order.limit.0)), Ok(order.limit));
+        let units = listing.units(order.asset);
+        assert_eq!(units.price(&units.show(order.limit)), Ok(order.limit));
     }
     for rules in [parse(bytes), RuleSet::from_toml(&String::from_utf8_lossy(bytes))].into_iter().flatten() {
         _ = rules.check(&listing, &[1, 10_000, (1 << 26) - 1].map(|price| Some(qm_market::Price(price))).into_iter().collect());
