@@ -13,6 +13,12 @@ typical_price = "720000"
 [asset.CHEAP]
 typical_price = "0.00001234"
 "#;
+/// Steps of a fraction of a basis point, which are the hardest to keep from being rounded away.
+const FINE_LADDER: &str = r"
+rungs = [-135, -44, -16, -7, -4, -3, -2, -1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 21, 27, 37, 52, 76, 116, 181, 290, 470]
+steps.DEAR = [25, 50, 75, 100]
+steps.CHEAP = [25, 50, 75, 100]
+";
 const RULES: &str = r#"
 [[rule]]
 symbol = "DEAR"
@@ -58,7 +64,7 @@ fn a_dear_coin_and_a_cheap_one_trade_in_their_own_units_at_the_spreads_that_are_
     let mut site = Site::described("challenge_slots = 10");
     let described = (site.read("venue.toml").replace("\"ACME\", \"BOLT\"", "\"DEAR\", \"CHEAP\""))
         .replace("cash_decimals = 2", "")
-        .replace("steps.BOLT", "# steps.BOLT")
+        .replace("steps.BOLT", &format!("{FINE_LADDER}# steps.BOLT"))
         .replace("cash = \"100000.00\"", "cash = \"2000000\"")
         .replace("ACME = \"40\"", "DEAR = \"0.5\"")
         .replace("ACME = \"50000\", BOLT = \"50000\"", "DEAR = \"12.5\", CHEAP = \"900000000000\"");
