@@ -40,3 +40,10 @@ On the staged ledger, with the usual terms for slots of 30 s, three nodes lasted
 We first kept it as the default, as the stated bound on stolen seats is unchanged. The review then reckoned what the longer rotation does to "two seats today and two tomorrow": with thefts at random times that fails about three times in four, where it failed once in 60. Privacy decides, so it is now `deep_reserve = true`, and a description that names no stock means what it did.
 
 Any reserve that survives a rotation is made under the new keys while the old ones serve, so the overlap is at least the time that it takes to make. The other way to keep both is a quick rotation that throws the reserve away each day, and leaves it shallow for the next four to eight hours. That is not built.
+
+## Half an hour without four nodes
+`scripts/durability/outage.py` was run three times, with two traders.
+
+1. On five cores that builds shared, it failed before any node was killed, with 26 orders refused. We did not show that the filling played no part.
+2. On eight such cores the stock fell below its opening level, and we stopped it.
+3. On six cores, ahead of the builds and with 5599bf9a built for speed, **it passed.** All 424 orders of the outage filled, in every slot for the first 105 s and then in one of 16. Every slot traded within 4 s of the nodes' return.

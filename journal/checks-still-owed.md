@@ -82,3 +82,12 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 - **A successor that keeps its traders** skips the check of a false proof's size, and false proofs have grown. The size at which that matters has not been reckoned again.
 - **Not reviewed:** the split of the daemon, the maker's restated schedules, and the comments on switches that are off.
 - **The full venue has never run behind `scripts/wan`.**
+
+## Owed for the early start, the vault and short slots
+- **The outside check** was of e72531a9 and earlier. It did not reach the vault, panels, a full deep reserve, or liars during an early start. Short slots under faults have had only our own run.
+- **The stock for any three** fell to about 0 several times on busy cores, as makings left nodes out. Lags, which last up to 128 slots, are a suspect.
+- **The contracts** have had one reading, and no audit.
+- **One slow disk among five** is as it was. `genesis` takes the nodes' cores for the shortest slot, but the ceiling on jobs does not follow them.
+- **Clients, desks and relays** still count several patiences in slots, so those shrink with the slot.
+- **Not shown:** an export of a million rows in 5 s, the successor of the scenario `pulls`, funding 40,000 accounts, a standby at full size, and what filling a deep reserve costs the wait.
+- **`refusals.txt`** again lists five seeds of 500, three of them new.

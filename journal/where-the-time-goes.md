@@ -162,3 +162,74 @@ No order was missed in the first ten slots, and a third were in the last twenty.
 4. Only then the hops: [the early start](starting-before-the-seal.md), the lead of 140 to 300 ms, and 55 ms from the verdict to the trader.
 
 The two sets of machines took 444 core-hours.
+
+## The third machines, with the early start, overtime and a stock that holds
+AMD EPYCs of family 26: nodes of 8 cores, validators of 3, and relays and traders' machines of 4 to 8. E to H had 4 relays and 4 machines of traders, the other small venues 8 and 12 to 16, and the full one 16 and 20. From L on, small venues left out the relays' and traders' machines that had lost most to their hosts.
+Every venue had 500 orders a second and own links. Programs before c4237640 and the release were built for AVX2, and the rest for AVX-512 with IFMA. The stock was 24 s, or the default of 120 where it is starred. [A to D](a-stock-that-holds.md) were on other machines.
+
+| | program | venue, slot | slots | refused | packets missed | median | slowest 1% | lead | from call to fill | the most stolen from a node |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| S | 59b94395, on T's seed | fast, 500 | 120 | 0 | 0 | 597 | 676 | 170 | **1,346** | not kept |
+| E* | 4aa4d42d, with the early start | fast, 500 | 120 | 0 | 0.5% | 484 | 640 | 207 | 1,346 | 4% |
+| F | 62a9d2c1 | fast, 350 | 150 | 0 | 44% | for ever | for ever | 175 | for ever | 13% |
+| G | with overtime, on F's seed | fast, 350 | 150 | 0 | 2.1% | 641 | for ever | 175 | for ever | 15% |
+| H | as G | fast, 400 | 130 | 0 | 1,111 | 458 | 658 | 168 | 1,226 | 19% |
+| I | as G, with more machines | fast, 350 | 150 | 0 | 83 | 505 | 757 | 159 | 1,266 | 16% |
+| L | c4237640 | fast, 350 | 170 | 0 | 1,471 | 559 | 809 | 175 | 1,334 | 13% |
+| M | 5599bf9a | fast, 400 | 150 | 0 | 0 | 431 | 557 | 122 | 1,079 | 9% |
+| P | 5599bf9a | fast, 330 | 180 | 0 | 21 | 474 | 666 | 141 | 1,137 | 10% |
+| N | 5599bf9a, `--faults two-down` | fast, 400 | 200 | 0 | 0 | 533 | 1,742 | 130 | 2,272 | 13% |
+| R* | e72531a9 | fast, 400 | 750 | 0 | 0 | 436 | 623 | 122 | **1,145** | 14% |
+| T | e72531a9 | fast, 400 | 150 | 0 | 0 | 393 | 516 | 124 | **1,040** | 12% |
+| J | as G | full, 1,000 | 70 | 0 | 2,822 | 974 | 1,884 | 235 | 3,119 | 14% |
+| O* | 5599bf9a | full, 1,000 | 100 | 0 | 126 | 700 | 1,027 | 235 | 2,262 | 10% |
+| Q* | e72531a9, with a relay down for 100 slots and one added | full, 1,000 | 600 | 0 | 1,622 of 24 million | 755 | 1,284 | 255 | **2,539** | 7% |
+| K | c4237640 | wide, 600, panels of 16 | 100 | 0 | 0 | 554 | 692 | 153 | 1,445 | 9% |
+| U | e72531a9 | the same | 100 | 0 | 6 | 576 | 678 | 144 | **1,422** | 9% |
+
+`audit` passed on each, and all but F and G pass all three checkers. We spoilt the first tries of K and S, by starting a run while the last was being judged. The machines of A to U took 388 core-hours.
+
+### The fast venue (R)
+The limit at this slot is about 750: a slot, 27 hops, and 80 ms for the run's bytes. The wait is 1.5 times that.
+
+| phase, ms | half | 90% | last | half, in the worst 1% of slots | user | kernel | disk | stolen | idle | MB/s out | most often last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| traders send | -122 | -108 | -102 | -108 |  |  |  |  |  |  | traders3, 57% |
+| relays pass packets on | -70 | -50 | -50 | -18 | 12% | 19% | 0% | 9% | 60% | 19 | relay5, 37% |
+| nodes sign receipts | -28 | -25 | -25 | 8 | 29% | 18% | 0% | 6% | 48% | 131 | node1, 32% |
+| the seal | 58 | 67 | 67 | 153 | 12% | 18% | 3% | 9% | 58% | 11 | validator3, 39% |
+| the lottery | -6 | 0 | 0 | 128 | 31% | 17% | 1% | 9% | 42% | 126 | node3, 43% |
+| the run | 315 | 325 | 325 | 473 | 31% | 18% | 0% | 6% | 45% | 143 | node1, 38% |
+| state to disk, and vote | 321 | 338 | 338 | 487 | 28% | 18% | 0% | 6% | 47% | 137 | node1, 40% |
+| the verdict | 389 | 397 | 397 | 572 | 11% | 18% | 2% | 9% | 60% | 12 | validator3, 40% |
+| nodes release nonces | 394 | 411 | 411 | 579 | 31% | 18% | 0% | 6% | 44% | 135 | node1, 31% |
+| relays have the nonces | 409 | 426 | 426 | 597 | 12% | 16% | 0% | 8% | 65% | 44 | relay5, 67% |
+| relays queue answers | 412 | 434 | 434 | 599 | 12% | 17% | 0% | 8% | 63% | 51 | relay5, 65% |
+
+A run computed for 56 to 112 ms and waited 200 to 257, of which the hops are 180. No node was last much more often than the others. One relay was, in two slots of three: its host withheld the most. The slowest 1% are slots that started late, in overtime or by their seals, and whose runs were also slow.
+
+### The full venue (Q)
+Its limit is about 1,520, with 250 ms for the run's bytes.
+
+| phase, ms | half | 90% | last | half, in the worst 1% of slots | user | kernel | disk | stolen | idle | MB/s out | most often last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| traders send | -255 | -170 | -150 | -180 |  |  |  |  |  |  | traders18, 36% |
+| relays pass packets on | -39 | -19 | -7 | 62 | 16% | 27% | 0% | 9% | 48% | 20 | relay5, 13% |
+| nodes sign receipts | -3 | 14 | 14 | 248 | 23% | 16% | 0% | 4% | 56% | 151 | node3, 22% |
+| the seal | 176 | 192 | 192 | 475 | 10% | 19% | 2% | 12% | 57% | 24 | validator3, 55% |
+| the lottery | 42 | 49 | 49 | 456 | 28% | 18% | 0% | 6% | 48% | 156 | node3, 31% |
+| the run | 572 | 589 | 589 | 1047 | 27% | 20% | 0% | 5% | 47% | 206 | node3, 26% |
+| state to disk, and vote | 580 | 598 | 598 | 1060 | 27% | 17% | 1% | 5% | 51% | 162 | node3, 25% |
+| the verdict | 664 | 676 | 676 | 1171 | 9% | 18% | 2% | 13% | 57% | 13 | validator3, 58% |
+| nodes release nonces | 669 | 680 | 680 | 1184 | 34% | 17% | 1% | 5% | 44% | 114 | node3, 28% |
+| relays have the nonces | 691 | 717 | 774 | 1201 | 21% | 28% | 0% | 10% | 42% | 47 | relay15, 41% |
+| relays queue answers | 698 | 725 | 780 | 1208 | 23% | 31% | 0% | 11% | 36% | 65 | relay15, 40% |
+
+A run computed for about 130 ms and waited 385, with half of the cores idle: its 78 MB share a wire of about 200 MB/s with the makings. Near slot 500 makings became overdue, went to crews of five, and the stock dipped to 101 before it rose again.
+
+### What they showed
+- **The stock holds,** in slots down to 330 ms.
+- **Slots under 400 ms gain nothing here.** A run takes 320 ms, so it has no time to make up a delay, and the traders' bursts overlap.
+- **After two nodes fail the queue takes 20 slots to drain** (N), for the same reason.
+- **The default stock matters at full size** (J against O), as only that lets a crew of seven be slow. Other things changed too.
+- **Bytes are what is left.** A node sends 142 MB/s at the fast venue and 177 at the full one. Then come the lead, of 122 to 255 ms, and 70 to 85 from the vote to the verdict.
