@@ -18,6 +18,8 @@ use crate::{Broken, Fault, Harm, Record, Role};
 const ANOTHER_TENTH_MS: u64 = 360_000;
 /// A node that quits the runs of more than half of this many tolerances, and does not rest, is fined.
 const WINDOW_TOLERANCES: u64 = 60;
+/// A server dials a lost link again this often.
+const REDIAL_MS: u64 = 100;
 /// A header is demanded within three slots of its run's end, and the answer takes less than one more.
 const ANSWERED_SLOTS: u64 = 4;
 /// A node that is still running has a debt this soon after it has left work undone.
@@ -32,9 +34,22 @@ fn offender(record: &Record, slashing: &Slashing) -> Role {
     holder(record, slashing.epoch, slashing.node)
 }
 
+/// When it was silent, in milliseconds. Two faults are one gap if it had no time to call again between them.
+fn gaps(record: &Record, role: Role) -> Vec<Range<u64>> {
+    let mut faults = Vec::from_iter(record.plan.faults_of(role).filter(|fault| fault.harm.silences()));
+    faults.sort_by_key(|fault| fault.ms.start);
+    let mut gaps: Vec<Range<u64>> = Vec::new();
+    for Fault { ms, .. } in faults {
+        match gaps.last_mut() {
+            Some(last) if ms.start < last.end + REDIAL_MS => last.end = last.end.max(ms.end),
+            _ => gaps.push(ms.clone()),
+        }
+    }
+    gaps
+}
+
 fn longest_gap_slots(record: &Record, role: Role) -> u64 {
-    let gaps = record.plan.faults_of(role).filter(|fault| fault.harm.silences());
-    gaps.map(|fault| (fault.ms.end - fault.ms.start) / SLOT_MS).max().unwrap_or(0)
+    gaps(record, role).iter().map(|gap| (gap.end - gap.start) / SLOT_MS).max().unwrap_or(0)
 }
 
 fn tolerance(record: &Record) -> u64 {
@@ -271,10 +286,10 @@ pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
     for seat in NodeId::all() {
         let own = record.slashings.iter().filter(|slashing| offender(record, slashing) == Role::Node(seat));
         let (mut fines, lies): (Vec<_>, Vec<_>) = own.partition(|slashing| slashing.offence == Offence::Silence);
-        let gaps = plan.faults_of(Role::Node(seat)).filter(|fault| fault.harm.silences());
+        let gaps = gaps(record, Role::Node(seat)).into_iter();
         if let Some((slot, _)) = plan.new_epoch.filter(|(_, replaced)| replaced.contains(seat)) {
             // One that is silent until it is replaced loses the rest.
-            let stayed_silent = gaps.clone().any(|gap| gap.ms.end + 2 * SLOT_MS >= slot * SLOT_MS);
+            let stayed_silent = gaps.clone().any(|gap| gap.end + 2 * SLOT_MS >= slot * SLOT_MS);
             fines.pop_if(|last| stayed_silent && last.amount >= bond / 2);
         } else {
             let has_seat = record.ledger.latest_epoch().members().contains(seat);
@@ -285,10 +300,10 @@ pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
                 "{seat} was ejected"
             );
         }
-        let is_counted = |gap: &&Fault| {
-            beats(record, gap.ms.start / SLOT_MS..gap.ms.end / SLOT_MS + 1).len() as u64 + 1 >= free_slots(record)
+        let is_counted = |gap: &Range<u64>| {
+            beats(record, gap.start / SLOT_MS..gap.end / SLOT_MS + 1).len() as u64 + 1 >= free_slots(record)
         };
-        let tenths: u64 = gaps.filter(is_counted).map(|gap| 1 + (gap.ms.end - gap.ms.start) / ANOTHER_TENTH_MS).sum();
+        let tenths: u64 = gaps.filter(is_counted).map(|gap| 1 + (gap.end - gap.start) / ANOTHER_TENTH_MS).sum();
         let lost: u64 = fines.iter().map(|slashing| slashing.amount).sum();
         promise!(broken, LIMITED, lost <= tenths.min(5) * bond / 10, "{seat} lost {lost} of {bond}");
     }
