@@ -303,7 +303,10 @@ pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
         let is_counted = |gap: &Range<u64>| {
             beats(record, gap.start / SLOT_MS..gap.end / SLOT_MS + 1).len() as u64 + 1 >= free_slots(record)
         };
-        let tenths: u64 = gaps.filter(is_counted).map(|gap| 1 + (gap.end - gap.start) / ANOTHER_TENTH_MS).sum();
+        let cost = |gap: Range<u64>| if is_counted(&gap) { 1 + (gap.end - gap.start) / ANOTHER_TENTH_MS } else { 0 };
+        // A call may or may not have got through between two faults that are close together.
+        let faults = plan.faults_of(Role::Node(seat)).filter(|fault| fault.harm.silences());
+        let tenths = u64::max(gaps.map(cost).sum(), faults.map(|fault| cost(fault.ms.clone())).sum());
         let lost: u64 = fines.iter().map(|slashing| slashing.amount).sum();
         promise!(broken, LIMITED, lost <= tenths.min(5) * bond / 10, "{seat} lost {lost} of {bond}");
     }
@@ -331,6 +334,10 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         }
         (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(&record.voted, fault),
         (Harm::Misbehave(Misbehaviour::VoteWrongly), _) => is_outvoted(record, fault),
+        // One that is honest again before it answers its first demand has made nothing up.
+        (Harm::Misbehave(Misbehaviour::Procrastinate(_)), Role::Node(seat)) => {
+            record.lies.iter().any(|&(liar, ..)| liar == seat)
+        }
         (Harm::Misbehave(Misbehaviour::Sneak), _) => false,
         (Harm::Misbehave(Misbehaviour::LieOnTape), _) => sent(&record.multiplied, fault),
         _ => true,
