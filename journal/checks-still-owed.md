@@ -74,7 +74,7 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 - **The review was of 3de7a99e,** and so was the outside check. The review's own two fixes, and the later changes to auditors and to the order of token checks, have had neither.
 
 ## Owed for the 18 rounds and the relays
-- **The capture test** last ran on 30d380a8, before the reach, the marks and the paced writes. It has no probe for marks, which is where [the review](review-of-the-18-rounds-and-the-relays.md) found a leak.
+- **The capture test** last passed on e72531a9, in 2,040 slots with both planted leaks caught. It has no probe for marks, which is where [the review](review-of-the-18-rounds-and-the-relays.md) found a leak.
 - **The outside check** was of 17ad9113. The scheduler's timing of a run that never began, and a successor's first withdrawals, changed after it. It reached no succession, standby or copied folder, and no cap was filled.
 - **No test is expected to fail** for a maker's refused withdrawal showing in its quotes, the stock that runs out in short slots, the slow start after all the first relays are retired, or traders that stay behind.
 - **`refusals.txt` lists five seeds of 500, and listed three.** Which change moved them is not known.
@@ -91,3 +91,6 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 - **Clients, desks and relays** still count several patiences in slots, so those shrink with the slot.
 - **Not shown:** an export of a million rows in 5 s, the successor of the scenario `pulls`, funding 40,000 accounts, a standby at full size, and what filling a deep reserve costs the wait.
 - **`refusals.txt`** again lists five seeds of 500, three of them new.
+- **Two of the simulator's checks were changed after the last whole run of CI,** which had failed two sweeps. Of the sweeps, only those two ran again.
+  - Flapping seed 62 fined a seat that was silent for 17 slots across faults that were back to back. The check had counted each fault alone. It now joins those that are under 100 ms apart.
+  - `--forging` seeds 43, 153, 208 and 353 wanted the bond of a procrastinator. Our first guess was a cheat that went free, as the late header had one hash and no session objected. But the true header has one hash too, and the adversary had made up none: its fault ended 40 to 900 ms after the first demand, and it answered truly. The check now wants the bond once a header is made up.
