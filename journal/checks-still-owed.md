@@ -93,4 +93,5 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 - **`refusals.txt`** again lists five seeds of 500, three of them new.
 - **Two of the simulator's checks were changed after the last whole run of CI,** which had failed two sweeps. Of the sweeps, only those two ran again.
   - Flapping seed 62 fined a seat that was silent for 17 slots across faults that were back to back. The check had counted each fault alone. It now joins those that are under 100 ms apart.
-  - `--forging` seeds 43, 153, 208 and 353 wanted the bond of a procrastinator. Our first guess was a cheat that went free, as the late header had one hash and no session objected. But the true header has one hash too, and the adversary had made up none: its fault ended 40 to 900 ms after the first demand, and it answered truly. The check now wants the bond once a header is made up.
+  - `--forging` seeds 43, 153, 208 and 353 wanted the bond of a procrastinator. Our first guess was a cheat that went free, as the late header had one hash and no session objected. But the true header has one hash too, and the adversary had made up none: it acts in whole slots, and its three had ended before the first demand, which it answered truly. The check now wants the bond once a header is made up, or after four slots.
+  - A second reader agreed that both old checks were wrong, and asked for that bound of four slots. It found the joining looser than it need be: a node that was heard in so short a break, and fined all the same, would pass. It could not say why the first run of seed 43's fault drew no demand.

@@ -334,9 +334,10 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         }
         (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(&record.voted, fault),
         (Harm::Misbehave(Misbehaviour::VoteWrongly), _) => is_outvoted(record, fault),
-        // One that is honest again before it answers its first demand has made nothing up.
+        // One that is honest again before its first demand has made nothing up.
         (Harm::Misbehave(Misbehaviour::Procrastinate(_)), Role::Node(seat)) => {
-            record.lies.iter().any(|&(liar, ..)| liar == seat)
+            let Range { start, end } = fault.slots();
+            end.0 - start.0 >= ANSWERED_SLOTS || record.lies.iter().any(|&(liar, ..)| liar == seat)
         }
         (Harm::Misbehave(Misbehaviour::Sneak), _) => false,
         (Harm::Misbehave(Misbehaviour::LieOnTape), _) => sent(&record.multiplied, fault),
