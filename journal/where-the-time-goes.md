@@ -233,3 +233,6 @@ A run computed for about 130 ms and waited 385, with half of the cores idle: its
 - **After two nodes fail the queue takes 20 slots to drain** (N), for the same reason.
 - **The default stock matters at full size** (J against O), as only that lets a crew of seven be slow. Other things changed too.
 - **Bytes are what is left.** A node sends 142 MB/s at the fast venue and 177 at the full one. Then come the lead, of 122 to 255 ms, and 70 to 85 from the vote to the verdict.
+
+## The fourth machines
+One machine cannot hold 40,000 own links beside the nodes, and has no wire to fill. The questions for separate machines: what makes the slowest 1% of slots slow, where the time goes after two nodes fail, and what each later change gains in turn with the release.
