@@ -51,7 +51,7 @@ pub struct Config {
     /// Where to take calls, if that is not the address in the genesis file.
     pub listen: Option<String>,
     // Gives metrics and a health check. Off by default, as it is plain HTTP, for the operator's own Prometheus only.
-    // Set it on any process that is to be watched, or upgraded in turn. See docs/operating.md.
+    // Set it on any process that is to be watched, or upgraded in turn. See docs/operating.md and journal/switches.md.
     /// Where to serve `/metrics` and `/health`.
     pub monitor: Option<String>,
     /// The size of each thread pool. By default, one thread for each core.

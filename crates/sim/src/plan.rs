@@ -63,7 +63,7 @@ pub struct Plan {
     /// How long an epoch serves, if not for a day.
     pub rotation_slots: Option<u32>,
     // Lets a short run reach pruning, and show that disks stay flat. Off by default, so that servers keep what real
-    // ones do. Set it in tests of what is kept. See docs/testing.md.
+    // ones do. Set it in tests of what is kept. See journal/finer-rules.md.
     /// How many slots' proofs and blocks are kept, if not as many as usual. Every disk is then weighed in every slot.
     pub history_slots: Option<u64>,
     // Lets a test compare traces with and without orders, which once showed that a node's choice of peer depended on
@@ -99,11 +99,11 @@ pub struct Plan {
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
     pub openings: u8,
     // Its gain is that the real program can check a run's evidence. Off by default for its cost. Neither was measured.
-    // Turn it on in a test that runs `quillmark verify`. docs/testing.md has that test.
+    // Turn it on in a test that runs `quillmark verify`. See journal/switches.md.
     /// Whether proofs are of full strength, so that the program will read the genesis file. That is much slower.
     pub secure_proofs: bool,
     // Shows that the checks notice a node that signs twice for one place. Off by default, as it is a bug. Turn it on
-    // only in that test, in tests/venue/planted.rs. See docs/testing.md.
+    // only in that test, in tests/venue/planted.rs. See journal/switches.md.
     /// A planted bug: a process that starts again draws the same random numbers as before, and a node has lost its mark
     /// of the ledger.
     pub stale_entropy: bool,

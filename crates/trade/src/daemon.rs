@@ -46,12 +46,12 @@ pub struct Premises {
     #[arg(long)]
     listen: Option<String>,
     // Lets programs on other machines call the daemon. Off by default, as orders and the token would cross the network
-    // in the clear. Turn it on only with TLS in front. See docs/trading.md.
+    // in the clear. Turn it on only with TLS in front. See docs/trading.md and journal/switches.md.
     /// Allow an address other than loopback. It is plain HTTP, so put TLS in front of it
     #[arg(long)]
     allow_remote: bool,
     // Lets callers use a DNS name. Other names are refused by default, as another site can rebind its name to this
-    // address. Give one when callers reach the daemon by it. See docs/trading.md.
+    // address. Give one when callers reach the daemon by it. See docs/trading.md and journal/switches.md.
     /// A name by which callers may reach it, besides localhost and IP addresses
     #[arg(long = "host-name", value_parser = parse_host_name)]
     host_names: Vec<String>,
@@ -60,6 +60,8 @@ pub struct Premises {
     /// The number of a user of this machine who may show any token, besides root and the daemon's own user
     #[arg(long = "trust-uid", value_name = "UID")]
     trusted_uids: Vec<u32>,
+    // Holds a daemon to relays that are near it. None by default, as it then does not move when relays are added or
+    // retired. Name some only if the others are too far, or cannot be reached. See journal/scaling-relays.md.
     /// The relays to use, by their places, whatever others are added or retired. For a trader, all but the first stand by [default: two, chosen by the account's number]
     #[arg(long, value_delimiter = ',')]
     relays: Vec<u16>,
@@ -67,8 +69,8 @@ pub struct Premises {
     /// [default: `send_lead_ms` in config.toml, or as late as its clock and its relays allow]
     #[arg(long)]
     send_lead_ms: Option<u64>,
-    // Off by default. Its gain, why it is off and when to set it are as for `monitor` in folder.rs. See
-    // docs/trading.md.
+    // Gives metrics and a health check. Off by default, as it is plain HTTP, for the operator's own Prometheus only.
+    // Set it on any process that is to be watched. See journal/switches.md.
     /// Where to serve /metrics and /health [default: `monitor` in config.toml]
     #[arg(long)]
     monitor: Option<String>,
@@ -110,8 +112,8 @@ pub struct RunConsole {
     /// An archive's public.json. The evidence of slashings from before the console started comes from there
     #[arg(long = "archive", value_name = "CARD")]
     pub archives: Vec<PathBuf>,
-    // Off by default. Its gain, why it is off and when to set it are as for `monitor` in folder.rs. See
-    // docs/operating.md.
+    // Gives metrics and a health check. Off by default, as it is plain HTTP, for the operator's own Prometheus only.
+    // Set it on any process that is to be watched. See journal/switches.md.
     /// Where to serve /metrics and /health
     #[arg(long)]
     pub monitor: Option<String>,

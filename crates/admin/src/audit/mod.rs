@@ -78,8 +78,8 @@ pub struct Audit {
     /// Check the running venue until Ctrl-C
     #[arg(long, requires = "genesis")]
     pub follow: bool,
-    // Makes a finding fail /health, where an alert can see it. Off by default, like `monitor` in ../folder.rs. Set it
-    // when the auditor runs as a service. See docs/audit.md.
+    // Makes a finding fail /health, where an alert can see it. Off by default, as it is plain HTTP, for the operator's
+    // own Prometheus only. Set it when the auditor runs as a service. See journal/switches.md.
     /// With --follow, where to serve /metrics and /health
     #[arg(long, requires = "follow", value_name = "HOST:PORT")]
     monitor: Option<String>,

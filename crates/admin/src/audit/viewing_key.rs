@@ -41,7 +41,7 @@ pub struct MakeViewingKey {
     #[arg(long, value_parser = parse_range)]
     epochs: Option<RangeInclusive<u64>>,
     // Reaches older epochs. Off by default, as the genesis file lists no archive. Give one for epochs before the last
-    // 32. See docs/audit.md.
+    // 32. See docs/audit.md and journal/rotation.md.
     /// Read the ledger from this archive, in place of the validators, who know only the last 32 epochs
     #[arg(long)]
     archive: Option<String>,

@@ -75,12 +75,19 @@ struct Description {
     relays: Vec<PathBuf>,
     custodian: PathBuf,
     prices: PathBuf,
+    // Lets a stolen custodian's or prices' key be replaced, and relays be added, while the venue trades. None by
+    // default, as it is one more key that must be kept safe and offline. Name one wherever money is at stake. See
+    // journal/decrees-and-measures.md.
     trustee: Option<PathBuf>,
+    // Puts a party other than the custodian behind each payout. None by default, as payouts then wait for that party
+    // too. Name one if accounts should not rely on the custodian's own auditor. See journal/compulsory-audits.md.
     second_auditor: Option<PathBuf>,
     // Lets a venue run with nobody checking its proofs. Off by default, as a false proof that is found after
     // `challenge_slots` then leaves no balances. Set it only where no money is at stake. See journal/compulsory-audits.md.
     #[serde(default)]
     no_auditor: bool,
+    // Keeps tokens and bonds in a contract, and not with the custodian. None by default, as it needs a chain and
+    // signers, and holds only tokens. Set it if the assets are tokens on one chain. See journal/the-vault.md.
     vault: Option<VaultTable>,
     capacity: Capacity,
     /// Those of [`Terms`] that are not the usual ones.

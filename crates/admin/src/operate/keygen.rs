@@ -22,8 +22,9 @@ pub struct Keygen {
     /// Where to take those calls, if that is another address
     #[arg(long, value_name = "HOST:PORT", requires = "address")]
     listen: Option<String>,
-    // Off by default. It writes `monitor` in config.toml: ../folder.rs has its gain, why it is off and when to set it.
-    // See docs/operating.md.
+    // Gives metrics and a health check, by writing `monitor` in config.toml. Off by default, as it is plain HTTP, for
+    // the operator's own Prometheus only. Set it for any server that is to be watched, or upgraded in turn. See
+    // journal/switches.md.
     /// Where to serve /metrics and /health
     #[arg(long, value_name = "HOST:PORT")]
     monitor: Option<String>,

@@ -15,6 +15,8 @@ use super::{Layout, Role};
 /// What the trustee is to decree.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Decrees {
+    // This and the next show what accounts lose while they move between relays. None by default, as a workload names no
+    // such change. Give them to try a change to how accounts move. See journal/scaling-relays.md.
     /// Leave the last relay out of the genesis file, and add it by decree in this slot. Repeat it for more
     #[arg(long, value_name = "SLOT")]
     add_relay: Vec<u64>,

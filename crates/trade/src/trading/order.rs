@@ -35,7 +35,8 @@ pub struct Order {
     #[arg(long)]
     id: Option<String>,
     // Returns sooner, by the wait for the proof. Off by default, as the outcome is not yet proved then, and a halt can
-    // still void it. Use it if the proof is looked for later, in `history`. See docs/trading.md.
+    // still void it. Use it if the proof is looked for later, in `history`. See docs/trading.md and
+    // journal/switches.md.
     /// Stop at the outcome, without waiting for the proof
     #[arg(long)]
     no_proof: bool,

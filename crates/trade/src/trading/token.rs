@@ -27,6 +27,8 @@ pub enum Token {
     /// End one, with its orders, blocks and lists, its rules, its streams and its FIX connections
     Revoke {
         name: String,
+        // Lets a token be changed with no gap in trading. Off by default, as what a stolen token has placed must end
+        // with it. Turn it on only if the token is not in doubt. See journal/switches.md.
         /// Let its orders, blocks, lists and rules go on, as when a token is only being changed
         #[arg(long)]
         keep_working: bool,

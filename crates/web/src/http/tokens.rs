@@ -55,6 +55,8 @@ async fn issue(Extension(guard): Extension<Arc<Guard>>, Body(grant): Body<Grant>
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct Revocation {
+    // Lets a token be changed with no gap in trading. Off by default, as what a stolen token has placed must end with
+    // it. Turn it on only if the token is not in doubt. See journal/switches.md.
     /// Let its orders, parents and rules go on, as when a token is only being changed.
     #[serde(default)]
     keep_working: bool,
