@@ -37,3 +37,11 @@ No process died, and the bound held. **All three runs fail,** as neither the sto
 - Where memory is short, a making that only stalled is not replayed until there is room. A lie that an accomplice hides behind a stall goes free if that takes over a minute, as in K9d.
 - Jobs that two nodes hold up take room from a sound crew's, whose wait may then count as a dispute. That was not tried at the least bound.
 - A triple's runs and proofs always start, and room is kept for only two runs. The links' queues have [their own limits](../docs/network.md), and are not reckoned.
+
+## The hush, the ceiling, and the memory taken at a start
+Each job has a worker of its own. Those that no trader waits for run at nice 10, on up to half the cores each.
+None starts between a close and its verdict, unless that takes over three fifths of a slot. This pause is the **hush**.
+A large venue has a **ceiling** on those, overdue or not: five tapes and three proofs for a node at a peak of 1,500. Machines that are too slow thus spend the stock, and then refuse slots.
+
+When a peer fails, the lost jobs are begun again beside the new ones, which doubles the memory in use. Fresh memory is slow on a virtual machine, so in a large venue a node takes that much when it starts, and keeps it:
+about 5 GB at 40,000 traders, and at most half of what is free. It also keeps about 10 MB for each slot of working stock, and each run's words until they are proved. It can work all of this out again, or fetch it.

@@ -47,3 +47,10 @@ Any reserve that survives a rotation is made under the new keys while the old on
 1. On five cores that builds shared, it failed before any node was killed, with 26 orders refused. We did not show that the filling played no part.
 2. On eight such cores the stock fell below its opening level, and we stopped it.
 3. On six cores, ahead of the builds and with 5599bf9a built for speed, **it passed.** All 424 orders of the outage filled, in every slot for the first 105 s and then in one of 16. Every slot traded within 4 s of the nodes' return.
+
+## When the reserve is made, and made anew
+Only 120 slots of stock turn over, and further tapes are set aside too. With `deep_reserve = true` in a description's `[pace]`, the stock is 14,400, or as many as fit in 600 GB, and at most a sixth of `rotation_slots`.
+The venue opens, and is healthy, with `opening_stock_slots`. The **deep** rest is made at up to a slot's worth a slot, and only while proofs keep up, no three nodes are short of cores, and no three have under a quarter of their disks, or 16 GiB, free. One or two such nodes keep no more of it, and are unhealthy: three that include one [may be unable to use it](../docs/known-issues.md).
+
+The reserve is made anew for new traders, one slot's worth in four, and an account that it still lacks misses the slots that use it. A result must cover the makers whose quotes the one before it read, so a new maker's are read only once eight spare sheets cover it. Those are made first.
+A routine rotation uses the reserve up, and so takes `stock_slots`. It is announced only 120 slots ahead, and until then any other takes its place. Any other discards the reserve, and it is refilled at up to a slot's worth a slot. An outage that reaches into an announced epoch leaves only that epoch's stock.

@@ -49,3 +49,12 @@ On real processes, with two traders and one run each of `scripts/durability/pace
 | `outage 180`, with a stock of 60 and four nodes killed | 39 of 39 filled in 190 s, the last few at a stride of 26. The stock was then used up. With two nodes back, 6 of 6 filled, in 2.2 s at most |
 
 **Not measured:** bytes and processor time at either pace, and anything at full size or with a deep stock on real nodes.
+
+## The stride, and the kinds of slot
+Outside its hours, and late in an outage, it trades only in the slots whose numbers are multiples of a **stride**. That is rounded up until it shares no factor with 7, or with the number of assets plus two, so that provers and statements still come round.
+
+| a slot is | and then |
+| --- | --- |
+| trading | it is served as usual |
+| clearing, after the last that trades | its run reads no packet. It tells makers of their fills, and applies transfers |
+| paused | it is sealed and refused in one block, and no stock is made for it |

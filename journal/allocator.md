@@ -49,3 +49,14 @@ In a third run, each node's lists held 101 to 109 MB after the opening stock, an
 
 ## Arenas
 The size classes have since given way to two arenas, in which a freed page serves a block of any size. [What a node spends outside its provers](outside-the-provers.md) has the reasons and figures.
+
+## Which secrets are wiped
+- Keys, shares, pads and the orders that the client holds or has queued are wiped when dropped. Copies on the stack, in registers, in the circuit's
+  kernels, and in what passes between the client and its caller are not. Nor are the daemon's own records, which it keeps on disk in the clear.
+  The allocator wipes small blocks when they are freed. It keeps large ones, and does not clear them. The program locks nothing
+  out of swap, though the node's systemd unit turns swap off.
+- `Debug` shows nothing of keys, shares, orders, outcomes, balances or makers' reports. A client's commands and
+  reports do show *that* a trader has an order. Do not log them.
+- Encoding an order and reading an outcome have no branch on what they say. We checked the machine code once, with Rust 1.95 on
+  x86-64. A few memory addresses in them do depend on it.
+- Taking an order in is work that cover lacks. So are the daemon's records of it. Nothing that is sent waits for either, and the capture test includes both.

@@ -139,3 +139,38 @@ So it would have seen 24 to 42 µs, where the earlier runs on a quiet machine wo
 **On 152be26e,** which is format 4, a run of 500 slots on four cores beside CI's venues exited with 1, and **shows nothing about timing:** it missed the planted leak of 100 µs (p = 7e-6). It caught the extra byte. No test fired on the honest venue, where it would have seen 79 to 161 µs.
 
 **The whole run, at 30d380a8,** which is format 4 with the circuit of 28 rounds, [passed](capture/30d380a8.md): 2,000 slots, no test fired, and both planted leaks were caught. It had four cores of its own on a machine whose load reached 650, and would have seen 50 to 77 µs.
+
+## The method
+- A whole venue on loopback, with full-strength proofs: seven nodes, four validators and two relays.
+- **Nine ordinary daemons,** in three groups whose disks take 0, 10 and 60 ms to sync. Each group has a trader on HTTP, a trader on FIX, and a maker that reprices only after a fill.
+- **Orders in a random half of 2,000 slots.** Each has a random side and size, and is handed in at a random moment. Some follow a cancel, replace an order, or are blocks. Nobody else's orders fill, so the venue is idle in the other half.
+- **Taps** sit on every link of each daemon, one relay and one node. A tap is a TCP proxy that notes the time and the size of each read of the TLS stream.
+- **The relays collude.** They hold back the part of a result that a daemon needs, and so choose when its work on the outcome begins. Then they probe it in three ways:
+
+  | probe | what the relays do | what they time |
+  | --- | --- | --- |
+  | a request | deliver that part, and 3 ms later the outcome's keys and a request | the answer |
+  | an ambush | deliver it in the last 50 ms before the daemon's send point | how late it sends |
+  | a hang-up | deliver it, and one hangs up | the new call, and the greeting |
+
+- **Two planted leaks**, in two other traders' clients, to show that the test works. In one, a slot with no order skips a step
+  of 100 µs. In the other, an order makes the trader send one more byte.
+
+### The tests
+They are in `crates/lab/src/capture/battery.rs`.
+
+| every combination of | which are |
+| --- | --- |
+| 285 series | for each direction of 15 taps, 8 measures of a slot: the times of the first, middle and last read, the first within a step of the lead, the longest gap, the number of reads, the bytes, the largest read. For each daemon, the probes' four times, and how late it sends in every slot |
+| 5 lags | the slot in which the order is handed in, its own, and the three in which its outcome and proof come |
+| 2 methods | Mann-Whitney, and Kolmogorov-Smirnov |
+
+That is 2,850 tests. One fires if its p-value is below 0.01 / 2,850, so a venue with no leak fails at most one run in a hundred.
+A planted leak must fire at the same threshold, in what its own trader sends.
+
+- **A smaller leak.** It sees a steady delay of about 10 µs on a quiet machine. Somebody who watches for a hundred times as long sees a tenth of that. Each probe has only a third of the slots.
+- **TCP itself.** A tap sees reads, and not segments, acknowledgements or timestamps. Its own waking is part of each time.
+- **A real disk.** These are slow only to sync. Reads, and writes that are not synced, take no time.
+- **Your own program.** The programs here do next to nothing. One that loads the daemon's processors or uplink only when it has an order can leak that.
+- **Other probes, and faults.** We tried the three that we could think of. The simulator's trace tests cover faults, on virtual time.
+- **Full size.** The venue has ten traders and three assets. [Two replays](../docs/capture.md#comparing-traffic) compare the traffic of larger ones.

@@ -66,3 +66,18 @@ The first of these [was built later](one-proof-a-slot.md). These gains are recko
 | a kit's column hashed into its block's leaf, and one tree for a tape's two blocks | 1.3 MB | a second form of commitment beside format 1's, and new evidence |
 | queries reckoned at the Johnson bound | a third fewer at rate 1/4 | the proven gap has an error of about `N^2 / q`, which is under 100 bits here. A root would also stand for a list of decodings, and not for one |
 | only three makers run the second sumcheck | about 120 ms | the other four would sign what they had not checked, which trades blame |
+
+## Why the proofs stay private
+Any two nodes lack one key, which makes every pad, padding word, salt and blinder uniform to them.
+- Padded messages, tags and the row of step 6 are uniform. The value of a right tape's claim follows from its messages.
+- Step 5 has no pads. The unused part of the pad row hides one of its terms, and the claim fixes the other.
+- A row has at least `9Q` coefficients of padding, which make any `9Q` columns uniform. The count is first made odd, since with an even count some sets of columns would leak.
+- So a tape or sheet may be **opened 9 times**. Its making, each join, each slot proof and each link from the next slot count, even if they fail. A node sends no column until the ledger has counted it.
+- A [guarded](../docs/protocol.md#stock) proof announces its Merkle paths before that. Hashes of salted columns show nothing.
+- A kit serves one job. The seeds of a sheet, a join or a slot proof are never revealed, even if the job failed.
+
+`tests/privacy.rs` finds a value of the missing key that gives other orders the very same view, over two slots. It shows that there is none if any one of twelve kinds of mask is taken away.
+
+A slot proof has a 16-byte **fingerprint** for each party. It is a random combination of that party's pads and outcome masks, plus a blinder that the party can derive once the nonces are out.
+A wrong pad or mask passes with a chance of at most `C^2 / q` for each hash. The weights hash only the first commitments to the tape and the sheet, so a second proof of one run repeats the same fingerprints.
+The public party has no client, so the auditor checks its fingerprint.

@@ -18,3 +18,23 @@ The last resort could not tell that its only copy lacked a result ([M4](bugs/M4-
 A venue of two traders was timed from a close to the relay's result, once, on saturated cores, over eight slots. The median was 700 ms before and 601 after with disks in memory, and 1,114 and 1,066 at 20 ms a sync. The noise hides the cost, and full size was not timed.
 
 **What is left.** If every node that saw the lost blocks is put back too, or lies, nothing differs from a venue that stopped earlier. That takes a wrong word, or all four validators' backups.
+
+## What a node may sign, and how it is heard
+A node keeps no record of what it has signed, because a disk can be put back to an earlier day. It follows four rules instead:
+- Each time it starts, it posts an **away notice** with a fresh nonce. That excuses what it missed.
+- It signs nothing else until it sees that notice on the ledger. Then it works only on jobs opened since, and signs receipts only from the slot after the next to be sealed.
+- It signs a slot's receipt only once it has read the block that seals the slot before, so no earlier life can have got further.
+- When it reads another life's notice, it signs no more receipts and starts no more jobs.
+
+| if | then |
+| --- | --- |
+| the ledger has not heard a node for a tolerance | its peers show it their latest certificate, and pass its late receipts on to the validators |
+| a node still lacks a block half a tolerance after seeing its certificate | it signs an **excuse**: an away notice that claims no seat. Its peers pass that on too. The slots count as absences, and cost nothing |
+
+A receipt for the latest slot also asks for a place in crews. So a node that still lacks its keys or the state signs half a slot late, which costs it nothing.
+
+Validators that have lost their data can certify a second history, so a node keeps a **mark** of the furthest block that it has seen. On a ledger that is
+behind the mark it signs only its away notice, and deletes nothing. It halts if the ledger differs from the mark, or if two validators say that theirs does.
+After it jumps past the mark to a checkpoint, it deletes nothing from before until two validators have sent it later blocks. A mark from over 128 starts ago needs two validators' word that they have its block.
+
+A node releases a result's nonces only once the mark on its disk has that result. So any five marks show every result that a trader has read.

@@ -17,3 +17,7 @@ All had seed 1 and four cores. The seed fixes the requests, and not the races. I
 | with a planted bug, and a wait of 90 s for 240 | | 224 s | failed, as it should |
 
 The planted bug named a fill's ExecID after its order, and not its slot. After the restores the drop copy had booked eight fills twice.
+
+## What the test does
+`crates/cli/tests/test_doors.py` sends seeded orders, cancels and replacements by HTTP, the stream, the command line, Python, FIX and the page, and twice gives the daemon a backup. A model client of each door, and a drop copy, keep books.
+Those, and each "filled" or "unfilled" that a door has said, must agree with an audit by the viewing key. It runs among the venues, as the pages' tests do. `QUILLMARK_SEED` draws other requests.

@@ -107,3 +107,8 @@ To try, in this order: let a relay spread its outcomes over more time while most
 ## Not known
 - Whether this is all that happened on separate machines. Their relays' 1.6 to 2.8 times the usual bytes fit it. Their tunnels were short of packets a second, and not of bytes.
 - Bursts cost 1 to 3% of packets, and sometimes a slot for its floor, as all traders send at one instant and to both relays at once. No switch helps that.
+
+## When a client changes its first relay
+A relay sends timed **marks**, and the client names the last that it has read. A slot goes again only if a mark after it was read, and only slots for which the client has room go at all.
+If both relays serve and one's bytes come over 150 ms late (or an eighth of a slot), that one stands by, and the other is first for 128 slots. A relay's offer that is late waits as long again. Only a relay's own lateness counts against it.
+One that is set aside twice before the client has caught up then rests, for four times its delay and 64 slots at most. Until the client is level, it is called only if no slot comes for two slots.

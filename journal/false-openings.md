@@ -13,3 +13,15 @@ A wrong length is shown by the header alone, and anything else by the chunks tha
 and the checker works out the accused's true column and hashes it. That also removed a product, a fault and an effect from the ledger: the inquirers bring ordinary evidence, and the salvage is tried until a member is ejected, as before.
 
 The accuser does not work out which column is at fault. It tries each charge with the public checker, and brings the first that holds. So an honest node never sends evidence that fails.
+
+## The evidence for each fault in a proof
+| fault | evidence |
+| --- | --- |
+| a wrong share in a slot proof | an inquiry runs the same program, and the wrong-share rule convicts |
+| a wrong message in a tape's making, up to the claim's value | the void tape's seeds, through `replay_tape` |
+| a later wrong share in a making, or one in a join | the wrong-share rule, if the crew is six or more, or in an inquiry into a sheet. Otherwise none |
+| a response that differs from the node's own columns | its signed pledge, its response and one column |
+| a wrong commitment | one of the last two, whichever way the node responds |
+| columns or paths that do not parse or fit, or no pledge | its signed header, and the chunks that hold one column |
+| a wrong commitment in a guarded proof, by a node that then falls silent | its signed paths, and five inquirers' signed shares of one column |
+| a wrong tape, if all its makers collude | its slot has a false proof or none, as a wrong run does |

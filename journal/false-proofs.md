@@ -36,3 +36,13 @@ No way was found, by argument or by test, and no prover's code changed: [the arg
 leave anything to sign. Fifteen did, all with true proofs, which is what happens when two liars move their shares and leave the opened word as it was.
 
 A wrong fingerprint for the public party is different. Three corrupt makers among five can shift a mask, and the honest provers cannot see it before the nonces are out. So that halts the venue and costs no bond.
+
+## Accusations, and what a halt goes back to
+All but silence also **eject** the operator. Witnesses count only while they have a seat, or have posted a key for the epoch of the balances or a later one.
+Evidence that is too slow to check in a block comes as an **accusation**. Each validator checks that in the background, and the ledger acts when more agree than can be corrupt. It takes no more from a false accuser.
+
+A replaced operator's bond stays locked for 60 tolerances after its epoch is out of use. After a halt every bond is released, once the validators have run on for `challenge_slots` and those 60 tolerances. One that has a seat in a successor is at stake again.
+
+Nodes, or two archives, keep those balances until an auditor has verified the result that started from them, and for at least `challenge_slots`, two minutes by default. An accusation after that still halts the venue, and takes the bonds. [The runbook](../docs/recovery.md#a-halted-venue) says what to do.
+
+A proof whose fingerprint of the withdrawals' verdicts is wrong halts the venue too. It costs no bond, as it does not show who lied.

@@ -3,7 +3,7 @@
 **The problem.** The manual spelt out every threshold of the scheduler, and every corner of the client. A newcomer could not read those pages, and each change of a rule had to be made twice.
 
 We thought of a second, longer manual beside the crates. It would have gone stale in the same way. The modules' own comments already give these rules, so they are the reference, and the manual keeps what a user or an operator meets.
-Below is the connected account that was cut, with its reasons, as it stood at 946df58b. It is not kept up to date.
+Below is the connected account that was cut, with its reasons, as it stood at 946df58b. The last two sections are of 0a8a63e5. It is not kept up to date.
 
 ## The ledger
 ### A slot
@@ -458,3 +458,35 @@ These were cut from the manual later, as they stood at 0f7c497d.
 - Above the peak, an order's chance is the first of 7/8, 6/8 and so on to 1/8, and then 1/16, 1/32 and so on, at which those who are kept fit.
 - In the capture test the leads adapt, and the relays understate each daemon's margins by another 10 ms, so that no two wake together. `--fixed-leads` fixes them. A preloaded library slows the syncs, in one queue for each daemon.
 - A quarter of its orders follow a cancel, a quarter replace an order, and over HTTP a quarter are blocks of one or two slices. Each is handed in during the slot before it is due, however late.
+
+## Small limits of service and blame
+- A restarted daemon's five slots count from when it gets processor time. On saturated cores it has taken 13 seconds.
+- Three or four nodes trade only until the stock is used up. A liar among them, or among just five, is named only when five others are up.
+- Two corrupt holders can have a key accepted by only one honest node, if the others are down or posted late. If that one goes down before it has handed the key on, the new epoch waits for it for some minutes, and the ledger then starts another.
+- **Floods.** Guests [cannot keep a listed peer out or waiting](../docs/network.md#bounds), short of filling its wire or its processors. They can keep each other out, by taking up
+  a server's places for guests, from the victim's own address or from very many. At a relay that keeps out traders who are not yet connected, and at a validator the custodian, auditors, archives that it does not name, and clients that [bring evidence](clients-as-witnesses.md).
+  A node whose wire is flooded is fined for silence.
+- **A corrupt member can make the venue slow.** A validator can fill each of its blocks with 4 MB of junk, and a seal of up to 120 bytes more for each trader. A node
+  can send false transactions as fast as they are checked, and some demands of 1 MB in each slot. Neither costs a bond, and we have not measured either at full size.
+- Over eight accounts, and over 0.2% of all, that send late together can put a slot off [by 300 ms](../docs/client.md#the-lead), and anybody can then order that much later than the makers quoted. The same accounts can do so in one slot of 32.
+- A relay that is behind jumps to a checkpoint once three of the four validators have offered one, or once one has and no block has come for three seconds. It then forgets the slots that it kept for its clients.
+
+## The protocol: transfers, checkpoints and small limits
+The custodian's instructions are numbered without gaps. A new account takes part once a slot's preprocessing was begun after its admission.
+Transfers wait in order, and each attempt takes the oldest that fit when it is booked or opened, at most one for a balance. A deposit counts towards the venue's cap on its asset at once, and a withdrawal only when its verdict is out.
+
+The ledger takes each deposit's name, and each of an account's withdrawal numbers, once. It keeps the auditors' signatures for each debit's **voucher**. It forgets a transfer's verdict, name and signatures only once [the books](../docs/money.md#the-books) have them, no halt can void it, and 1,024 later ones are given. From then on the books refuse a deposit's repeat.
+So a custodian that books nothing makes the ledger's state grow by about 40 bytes a transfer.
+
+References may be posted up to 64 slots ahead. Each has its age, and for each asset the latest stands until it is `reference_life_slots` old. Nothing changes a slot's references once they are announced.
+A verdict has its slot's references with their ages. The header that seals or ends a slot also has those of the slot after next, so a trader knows its ladder before it sends. Each takes four bytes an asset.
+
+Every 30 slots or 2,048 blocks, a header names the hash of the whole state. A follower that is far behind starts from that. The state keeps a slot until it is proved and released, and a node may prune whatever the state does not refer to.
+
+The state also has its **lineage**: hashes of earlier blocks, and where each seat last signed. By that, a node that jumps to a checkpoint tells the history that it knew from another, up to some 16 times the length of what the other left out.
+Beyond that it has the validators' word: each keeps a fingerprint of every block, and objects to a node that shows it another.
+
+- After a three-node crew has wasted two to four sets of column queries, such crews are refused until a full crew has run a slot.
+- A salvage needs one prover's record. If all three are corrupt, or the honest one's is lost, that result waits until one of them is ejected or replaced.
+- Two corrupt nodes can keep honest ones out of makings for some minutes. Meanwhile not every three could take over.
+- A liar on a tape keeps its seat until a node, and then the validators, have replayed the making.

@@ -41,3 +41,30 @@ In return nothing measures, names or avoids a slow peer, and a run's traffic is 
 **What remains of the old way.** A member can sign the right header and send a wrong fold, or none, and nobody can prove that. Two such cost a crew of seven the
 search among the fifteen sets of four, once. In a crew of five no four folds are then left, so the node asks for whole shares as soon as it has heard from everybody, and
 takes two sources for the rest of the job. Triples, makings and inquiries use sources.
+
+## How words travel, and when a node asks
+Words travel in 31 bits each, in one of three ways.
+
+| in | a node sends | words sent for each word opened |
+| --- | --- | ---: |
+| a vouched run | every peer a **fold**, `f(x) + x^2 g(x)`, of each two shares. Any four peers' folds fix both words, so two slow peers delay nobody | 3 |
+| other jobs | whole shares to the next two members, whose **source** it is | 2 |
+| the opening of products, which have degree 4 | four members their slices of its shares, and then the same number the words of its own slice. That takes a third hop | 8/7, or 10/7 where all need the words |
+
+A large gate that is not needed at once is put off, and its fold is sent ahead in pieces, behind the earlier rounds' messages.
+
+A healthy job asks for nothing, so its messages and bytes never change. A finished session still answers, and still checks late headers.
+
+| a node asks | when |
+| --- | --- |
+| everybody for whole shares, and takes two new sources | the folds or shares that it has cannot fit. Or it has had headers without shares for 250 ms in all, beyond what those take at 25 MB/s |
+| one member for a lost message | that member's next message comes first |
+| again for all that it lacks | a round has taken 750 ms |
+
+Those times are a run's, with one-second slots. In a background job they are 1 s and 1.5 s.
+
+A vouched run of five stalls at a wrong share, as it is one witness short. A member ends it after a quarter of a slot, and an inquiry with a sixth node convicts the liar.
+
+- A maker that has lost a tape may need three peers to get it back.
+- Replaying a making takes the time and memory of all its makers together. The ledger bounds how often validators must do it.
+- Among exactly five makers, a wrong degree-2 share has too few witnesses. In a tape it is convicted only if it follows from the seeds, and in a join never. A sheet is played again with another node.

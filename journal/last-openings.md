@@ -27,3 +27,12 @@ honest cores gave the inquiry their own records. They now keep them back.
 **A hole in the first version,** found by reading it again. A link's transcript covers the opened words, but the queries follow from the members'
 *shares*. Two liars in a triple could shift their shares and leave the words alone. The inquiry, which has the true shares, then drew other queries
 on the same transcript: it would have opened columns that were never counted, and exposed the honest member. The queries are now in the transcript.
+
+## Who may use the nine openings
+**Column queries.** A commitment's random padding hides nine sets of column queries. No node answers one without the ledger's **permit**, which counts it.
+A healthy tape uses up to three, and a job that fails after its permit wastes one. A three-node crew that wastes two is rested for 20 slots.
+
+Each commitment reserves one set for each proof still to come, one for each node that has not joined it, and two for corrupt nodes. A job that draws on those is **guarded**: its members first store all that they have signed.
+If it fails, any five nodes can **salvage** that very proof, with no further query. Only a lie can prevent that, and the liar is ejected. So every result is proved once five honest nodes are up together.
+
+**Void tapes.** A tape whose making failed never enters the stock, so its seeds may be revealed to find the liar. No other seed is ever revealed, as that would strip the padding from live commitments.

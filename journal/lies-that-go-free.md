@@ -11,3 +11,31 @@
 | signs a header for another transcript, or in a whole crew one of the wrong kind | An honest node that was told something else signs for another transcript too, so that cannot be punished. The kind could be, on three others' word, but not in a triple. Not tried: nothing but the job is lost, as if it had given up | `a_header_for_another_transcript_costs_the_bond` |
 | votes for a wrong result in a full crew's run, beside fewer than four honest votes | Three witnesses are no majority. An inquiry would sign the true result, but none is opened without an alarm, and the ledger sees no vote that falls short. Not tried: the run is lost, as if it had not voted | `a_run_of_five_whose_votes_fall_short_is_played_again` |
 | lies in a sheet or a join in a way that only the seeds would show | It cannot be done: their seeds would strip the padding from live commitments | `a_wrong_commitment_to_a_sheet_costs_the_bond_though_it_is_never_opened` |
+
+## What no protocol could punish
+With the exceptions below, a node pays for a wrong share, result, commitment or column that it signs, for saying nothing to the ledger, and for keeping its place in the seals when it has left half of all runs undone. Giving up on
+every job is the last of these (`a_node_that_gives_up_on_every_job_is_slashed_for_its_absences_and_costs_no_slot`). What is left gives no wrong
+answer. It cannot stop a full crew's run, and the ledger keeps whoever does it out of other crews, for twice as long each time.
+
+**No protocol could punish these**, as an honest node can be made to look just the same.
+
+| what a node does | why not |
+| --- | --- |
+| signs the right header, and keeps its words from a peer | "It never sent them" and "I did, and it lies" look alike to everybody else. A demand for the words would change nothing: whoever signed the right hash has them, and would post them |
+| sends other words under the right header | Signing each payload would not help. It would send them with a bad signature, which is the same as sending nothing |
+| never signs *ready*, or gives up on a whole job, and answers when called to account | A corrupt peer can keep an honest node waiting, which must then say just that. If it cost even an absence, two nodes among five could run up an honest one's |
+| leaves up to half of all runs undone, and [rests](../docs/protocol.md#silence) when it must | So does a node that is overloaded, or whose links fail for a moment in each run |
+| sends only away notices, one in every five tolerances | So does a node that keeps being restarted. `status` shows its absences, and the custodian can replace it |
+| gives every receipt just late enough to be in no crew, or says in each that it hears no peer, and so does no work | So does a node whose links are slow or cut. Everybody can see it, and the custodian can replace it |
+| says that it has lost its keys, when called on for nonces | A disk can be lost, and then it is true. It costs one absence. Any three other nodes release them |
+| tells its peers another root than it signed, or none, so that runs wait for their seals | So does a node that lacks one packet, or whose link is slow |
+| stalls an early run whose booking is then dropped, or lies in it before fewer than five honest members | Others were down or had no cause to start. It cannot be played again, as the seal may have other packets, and nothing stands on it |
+| keeps back its nonces while three others release theirs | Nobody waits for them, and a release that comes fourth is never recorded |
+| with two others, commits to wrong masks for the public party | Each commitment is sound by itself, and the fingerprint does not say whose is off. It takes three corrupt nodes, and it halts the venue |
+| is silent for under 52 beats, counted from the last outage of the ledger | So is a node that restarts, or must call the validators again, on a slow link |
+| is silent while fewer than three nodes are heard | The ledger cannot tell whether it is the one that is cut off |
+
+Silence costs at most half a bond while its node keeps the seat, on purpose. Were it to eject, a long outage would end the venue and lock every balance in it.
+
+No punishment shows a secret. Evidence of a [false opening](false-openings.md#the-evidence-for-each-fault-in-a-proof) holds one column whose query the ledger had counted, a call for nonces
+comes only after the verdict, and only a void tape's seeds are ever revealed.

@@ -47,3 +47,45 @@ so the times are good to about a third.
 
 Rate 1/2 is now possible, but misses 8 MB. The longest rows save 6% of the bytes, and double the response that every
 maker sends to every other.
+
+## The routine, step by step
+A **block** is a list of words, cut into rows. A row holds the `K` coefficients of a polynomial on the circle: random padding, and then words.
+It is evaluated at `N = 4K` columns, or at `2K` if a tape has 2^23 words or more. Each salted column is a leaf of a Merkle tree.
+A node commits to its own shares. Encoding is linear, so three nodes' columns give every other node's.
+
+| block | made with | holds |
+| --- | --- | --- |
+| masks | a tape | the masks of the run's tensors, each gate's product of masks, the fingerprints' blinders, and the pads of the tape's sumcheck |
+| state masks | a tape | the masks of the new state, and the tag's blinder |
+| pads | a sheet | every sender's pads, and the tag's blinder |
+| words, state words | a slot proof | the run's masked words. They are public, so there is one root and no padding |
+| kit | every job above | a random blinder row. A slot proof also has a random row that ends in its sumchecks' pads |
+
+A slot proof also opens the two state blocks of its parent, which is the run before it. The ledger and the auditor check that its `parent_state` is the parent's `state`.
+
+### What is proved
+Write `w` for a masked word, `m` for its mask, and `v = w - m` for its value.
+- **A tape's rules.** Each gate has `product = sum(m_left * m_right)`. A bit has `m * m + m = 0`, a monomial has `m_a * m_b + m = 0`, and a unit has `m * m' = 1`.
+- **A slot's rules.** Each gate has `sum(w_left * v_right - m_left * w_right) + product + v_linear = v`. Each fingerprint and each tag is as published, and the tape's claim holds.
+
+A **tag** is a random combination of a block's words, plus a blinder. Its weights hash the first makers' roots. It makes the block stand for the same words whichever three nodes open it.
+
+### The routine
+Challenges are in the degree-4 extension of Mersenne-31. A slot proof's first challenge hashes the venue, the parameters, the circuit's wiring, the job, the crew, all roots and tags,
+the tape's claim and all public words. Each later challenge hashes all messages before it.
+
+1. **Weigh.** Commit to a kit. Sum the rules with random weights, which gives `<X, Y> + linear = 0`. A gate's weights are `u[batch, row] * v[col]`,
+   so `X` and `Y` are no longer than the wires, however many product terms there are.
+2. **Fold** `X` and `Y` by a sumcheck, up to 16 tiles into one in each round, until one tile of 1,024 entries is left. Each word of each message has a committed pad added.
+3. **Publish** the folded `X`. What is left to show is linear. One pass back through the circuit makes it one claim on all the rows and the pads.
+4. **Fold** the rows against their weights in the same way. The last round takes in the blinder row.
+5. **Fold** in the row of pads. One row is left, with one linear claim on it.
+6. **Respond.** Each member opens its share of that row. The proof gives the claim's value on the first three shares. If these do not interpolate to the claimed sum, the crew stops.
+7. **Mix** the three shares with random weights. The result is the response.
+8. **Open.** The least nonce whose hash starts with `g` zero bits draws the queries. Once the ledger has counted the opening, each member shows those columns.
+   The verifier checks the paths, that the members' columns lie on one polynomial of degree two, and that they combine to the response's column.
+
+**A tape's makers take steps 1 to 3** on the tape's rules, since products of masks have degree four and need five nodes. A tile of pads hides their folded `X`.
+The linear claim that is left is the tape's **claim**. The makers open its value, and a tape enters the stock only if that is right. The slot's proof takes the claim in as one more rule.
+
+**Every making and join takes steps 6 to 8,** on a random combination of its rows plus the blinder row. Each member checks every other member's columns, and so knows that the commitments agree. Only a join publishes them.

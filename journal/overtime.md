@@ -41,3 +41,11 @@ The one comparison on a single machine showed nothing: both programs were starve
 - Where somebody is missing in most slots, those take their 30 ms, and only the crowd's part is gained.
 - A hostile relay can hold the nodes until 30 ms past the close, and not until the close, if a packet is missing.
 - How many batches a slot takes now depends on when packets came. Their framing is left out of a slot's count in `traffic.csv`, or two replays would differ by chance.
+
+## The lead and overtime, in figures
+A client sends half a slot before the close for its first eight slots, and then as late as it can: about 65 ms before, if it is beside its relays.
+Each relay says what its packets had to spare. The client allows the most that either has lately needed, and 10 ms. A delay counts at once, and its effect halves in 22 slots.
+So the lead covers the trader's distance, a slow clock and the relays' load, up to half a slot. A relay or node that lies can only lengthen it.
+
+A relay that lacks packets 50 ms before the close goes into **overtime**, and the nodes wait for it. It waits 30 ms for any account that sent for the slot before.
+If over 8 and over 0.2% are missing, as when a shared machine stalls, the slot waits up to 250 ms past its close (or half a slot), and leads grow only if that recurs. An account counts towards that in four slots together, and then in one of 32.

@@ -34,3 +34,16 @@ for a child that is paused at the time, so children also ask for the parent-deat
 - `prepare` for 40,000 traders and 600 slots, with every rule replaced in every slot (333 MB of CSV): 7.6 s and 500 MB.
 - The smallest venue costs about 0.2 cores for each node and each validator at one slot a second, 2.5 in all. `demo` finished in 16 s on two
   cores at that rate, with nothing to spare, so with fewer than four cores it takes two-second slots.
+
+## Which refusals the checker excuses
+`check.py` excuses a refused slot only if enough servers were faulty at once, in the 30 slots before it or until its deadline:
+
+| faulty | may be refused |
+| --- | --- |
+| at most two nodes, one validator and one relay | nothing |
+| three or four nodes | two slots each time that a three-node crew takes over |
+| anything worse | anything, so trading must resume within 30 slots |
+
+`scripts/check_faults.py W R` also checks that each wait is bounded, no placed order is missed, no slot is refused ten slots after a fault, every node goes back to work, and evidence verifies.
+
+`scripts/overload.py PROGRAM --dir D` takes half of the cores from a full-size replay for a minute. It reports deaths, each node's peak memory, refusals, and when the stock, the proofs and the nodes' health came back.

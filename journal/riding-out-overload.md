@@ -65,3 +65,15 @@ From slot 120 that run wasted nothing, and its unproved results still grew by on
 - A venue that catches up refuses up to 25 slots that it could have served late.
 - While three nodes are busy, a member that holds jobs up only late in their work is found after 18 slots, and not 3. A proof that it holds up stays open for 36. The stock of 112 has not been reckoned again for such machines.
 - A making that only stalled is not replayed while nodes are busy, which widens K9d. In the runs above a node with under 19 GB did not replay it at once either. A review found that this would let a liar off, so that part was taken out.
+
+## What the ledger does, and when
+Each node tells the ledger how many jobs its [memory](../docs/node.md#memory) holds, and says that it is **busy** when its own part in a job has taken three slots. The ledger acts on what three nodes say, so two corrupt ones change nothing.
+
+| when | what the ledger does |
+| --- | --- |
+| always | it opens no more jobs than the nodes have room for |
+| three nodes are busy | a background job with no complaint in its first 4.5 slots has 36, and not 9. Later complaints count only after 18, and a link must be down at two seals to end it. Makings that only stalled are not replayed |
+| four slots are undecided | proofs wait, until over ten results lack theirs |
+| nodes are busy, four slots are undecided, and tapes are left | it opens nothing that can wait |
+| jobs take over 9 slots, with no complaint | it opens two makings and three proofs at a time |
+| a slot has been lost, and busy nodes have no tape left or over ten results to prove | the venue **catches up**: it refuses slots until the stock and the proofs are back, for 25 at most |

@@ -57,3 +57,32 @@ was not repeated after the last changes to the scheduler and to the fetching of 
 
 ## Years of epochs
 The state kept every epoch's dealings, about 9 KB each. It now drops those with the epoch's keys, and the record 32 epochs later.
+
+## Why two epochs count together, and what a spare key gives up
+**Why two epochs count together.** An epoch's first run opens sums of old and new shares. A seat's new keys, with what any member was sent in that run, give that seat's old share of
+the balances. So seats A and B in one epoch, and B and C in the next, read every balance and the old epoch's last trades (`three_seats_in_two_consecutive_epochs_read_the_balances`).
+Three thefts are therefore harmless only if they fall in epochs that are not all within two consecutive ones.
+That is why [a rotation is double](bugs/C5-two-and-two.md): an epoch stands in between, so two seats on one day and two on the next learn nothing. A seat that is corrupt *during* the change
+counts on both sides. The change lasts until the keys in between are erased: about six minutes by default, or if the custodian asks for it. **With a [deep reserve](../docs/protocol.md#stock) a routine one lasts for up to eight hours,** as each new epoch's is made while the old keys serve. Of two seats on one day and two on the next, at random times, three cases in four then read the balances, and not one in 60. For the same reason it gives little more away that a seat's new operator is handed that seat's keys for the epochs still in use. It does mean that
+whoever seats three operators of its own reads those epochs' orders, as well as all later ones.
+
+Each node therefore keeps a **spare key** on the ledger. Its secret follows from the file `data/spare-*` and the operator's `key` together. A node draws a new one at each start, and for each epoch that it sees begin.
+If a member has not accepted all its dealings when an epoch's keys are made, the others post its keys on the ledger, under the spare key that it has at that moment. They do so before the balances can pass to that epoch.
+
+**What is given up.** A rotation does not shut out a thief who has *both* that file and the `key`, if the node misses the rotation. The two open that seat's keys for every epoch that the node missed in a row, for ever, and nobody sees it.
+- The two may be copied at different times. A copy of `data/` from before an absence, with a `key` that is stolen years later, opens the epochs of that absence.
+- The folder of a node that is still down opens its seat for all those epochs, also the ones that the other nodes have erased. Only the node's return, or its replacement, ends that. So **replace a node that will not come back.**
+- Whoever can keep a node from the ledger for a tolerance, just as an epoch begins, can make it miss that epoch.
+
+**What is kept.** A copy of `data/` alone is shut out by the next rotation, and the `key` alone opens nothing on the ledger. A copy of the file is useless for later epochs once the node has started again, or has taken part in a rotation.
+A node that is back erases the file as soon as it has filed the keys that are in use. Nothing is left for an operator that has been ejected or replaced, or for a node that has never run.
+
+## The steps of a new epoch
+1. **Appointment.** After `rotation_slots`, when an operator is ejected or replaced, or at the custodian's word, the ledger starts [two new epochs in a row](../docs/security.md#keys).
+   If one is not ready in twelve tolerances, and 10 ms for each trader, it starts another, with twice as long.
+2. **Dealing.** Each member posts a fresh public key. The five holders of each shared key take turns to deal it, until three accept it. Anyone can check a complaint against a dealer.
+3. **Asking.** A member that was left out, or has lost its disk, asks the other holders for its keys. For one that is down they leave them on the ledger, under its [spare key](../docs/security.md#a-node-that-is-down).
+4. **Ready.** The committee is announced once five nodes have their keys, and the rest have too or have had a tolerance. Its first slot is the first that has no sheet yet, and at least eight seconds away.
+5. **Handover.** Its first run brings the balances under the new keys. A seat's new operator gets that seat's old keys too, so that it can work on that run.
+
+The ledger remembers the epochs in use, and the 32 before the latest. Evidence from an earlier one is stale.

@@ -57,3 +57,29 @@ On virtual time nothing is missed: `client/tests/client/moving.rs` and `sim/test
 - `Config::default()` still names relays 0 and 1, so a Rust program moves only if it empties `relays`.
 - An auditor that reaches no validator finds the ledger's tip only through the first two relays of the genesis file.
 - A relay that is added and never runs cannot be retired for 96 slots. Meanwhile nodes sign at the close, as for any dead relay.
+
+## A relay's slot, and what a guest may cost it
+| when | client | relay |
+| --- | --- | --- |
+| 3/4 of a slot before it sends | drafts cover for every trader. An order overwrites its cover | |
+| 1/50 before it sends | **freezes** the slot, and builds every message. It reads nothing until they have gone | |
+| its [lead](../docs/client.md#the-lead) before the close | sends its packets, and says which slots it lacks | sends every node a batch at nine fixed moments, even an empty one |
+| three receipts agree | checks them and its Merkle path: *placed* | sends them, with each trader's path |
+| the verdict is final | checks the certificate and the nonces, and unmasks its outcome: *settled* | sends those, with each party's path |
+| after the proof | checks its fingerprint: *proved* | sends each party's fingerprint and path |
+
+A relay with over 128 links sends receipts and fingerprints in one write to each, after the seal, spread over up to half a slot by account number.
+At 40,000 traders, each gets about 4.5 KB in a healthy slot, and sends each relay 160 bytes.
+
+A link carries an account once it shows that account's signature on the link's key. The latest such link wins.
+
+| what | bound, in each slot |
+| --- | --- |
+| signatures that wait to be checked | at any time, one for each of the venue's accounts on a link, and two in all. Links take turns by the first account that each has proved |
+| packets, and paths to last words | one for each account that the link carries |
+| catching up | 2 slots and 2 proofs for each of a link's 5 requests. More come out of an allowance that all links share |
+| transactions | 64 for the price source, and 256 for the custodian. A relay holds 1,024, and reports those that it drops as `Rejected` |
+| evidence | 2 in all |
+| proofs | 16 requests for a link, and 32 in all |
+| blocks | 32 followers. More take turns, of a slot each. Those that are behind share 50 MB/s |
+| anything wrong | a `Grievance` that says what. The eighth ends the link |

@@ -65,3 +65,20 @@ The hosts were busy throughout. [The earlier figures](earlier-figures.md#with-se
 The remedy for the bytes is known, and **not built**. A product's share is `opened - r`, but `opened * L(j) - r` is as good for any quadratic with `L(0) = 1`. Take the one that is zero at
 two nodes, by turns for each slice: those two need neither speak nor hear. In a prototype a making sent 26.7 MB in place of 38.2. But nodes then hold different
 words, so a tape's name, its storage and its serving must change. A wrong degree-4 share is no longer seen at once in a crew of seven, so the tests of blame must be done again too.
+
+## Tickets, benches and ties in the circuit of 18 rounds
+With [panels](../docs/market.md#panels), each asset's quotes are read into its panel's **places**, and only those are checked, shuffled and counted. The panels and each asset's bands are public inputs.
+
+A book's live fills are numbered **tickets**: by rung, and then by the makers' secret order. The order of rank n is offered ticket n.
+Its trader needs only that ticket's rung, which follows from the number of tickets on each, in any order of makers.
+The next run finds its **bench** of 16 makers, and then its maker. The state has each book's quotes in their secret order, so every attempt finds the same one.
+
+A maker's packet with a word out of bounds passes its check with chance 2^-180, even if the maker and all seven nodes collude.
+
+If ties or `busy` followed the public lottery, a few dozen of them would name a rival. So they follow secrets from the tape.
+- A 14-bit **key** orders each lane and each maker. Every order is equally likely unless three keys agree in 13 bits, as any three do once in 67 million times.
+- Nine layers of **swaps** give each book its own order of makers, so that ties in two books cannot be linked.
+- A **coin** for each trader says whether it is served in a slot that is over its peak.
+
+**No other randomness changes an answer.** The proof shows that these are bits, but not that they are random. So colluding nodes can choose ties, and who is turned away from a slot over its peak.
+An auditor cannot replay either, so `check.py` accepts any order among ties.

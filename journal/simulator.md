@@ -192,3 +192,22 @@ No sweep draws fewer seeds, the list of schedules that refuse slots is as exact,
 - The usual shape has a seat for every place, so no simulated slot overflows its seats.
 
 The written-out plans were read, and not compared with their seeds' draws. Of the smaller circuit's tests, one bound is looser: the table has two rounds in which to travel, and had three.
+
+## What CI draws, and what the simulator does not show
+| flag | the schedules that it draws | in CI |
+| --- | --- | ---: |
+| none | as above | 500 |
+| `--tampered` | a node runs a tampered program | 500 |
+| `--forging` | a node signs a wrong result, or a lie that it hides | 500 |
+| `--costs` | work takes as long as on slow machines at full size, so slots overlap | 500 |
+| `--emergencies` | with decrees, halts, freezes and new keys | 15 |
+| `--cornered` | a node lies while too few are up to convict it | 6 |
+| `--sieges` | one trouble that lasts, such as two nodes that obstruct, or a long outage | a few |
+
+Each run is held against [the promises](../docs/promises.md). The plain matcher works every result out again. Each slashing must fit what the plan made that node do, and each refusal [what the plan struck](../docs/replay.md#faults).
+No honest message may give a secret away early, and trading must resume within 30 s. `planted.rs` plants bugs for these checks to catch, and [the journal](finer-rules.md#what-is-checked) has each check in full.
+
+Each adversary is a file in `crates/sim/src/adversary`, which wraps an honest process and changes what comes out.
+
+**What it does not show.** Its consensus is a model, so a corrupt validator never signs two blocks. Work takes a fixed time or none, so it measures no speed or memory. Its market is tiny, and its proofs are toys.
+Adversaries never pool their keys. `crates/consensus`, `mpc`, `proof` and `matching` test those things. Sieges try a few tactics on a stock of 24, and one of 3,120 outlasted that.

@@ -65,3 +65,38 @@ So a window that has once been opened stays open, and 2 or 4 MB did no better. `
 It costs 1 MB each way for each new link at full size, and is over after seven round trips. The bulk lanes are warmed by the first makings. Consensus's links are commonware's, and are not warmed.
 
 **No venue has shown the gain by itself.** We replayed 100 traders and 120 makers at 40 ms on four crowded cores. Slot 0's seal was proposed at 532 and 279 ms without padding, and at 308 with it. Later slots' ranged from 48 to 389, so that shows nothing.
+
+## The bounds on links, and their reasons
+Servers send four heartbeats a second, and a client sends one after 1.25 s without a frame. After
+three are missed the caller dials again (after eight seconds, if it is a client that hears another relay), but keeps the old link unless it stays silent. So a paused peer loses nothing, and a healed partition does not wait for TCP's back-off.
+A link ends after twelve seconds of silence, or 24 on its background lane alone. That outlasts any delay that [the ledger tolerates](../docs/protocol.md#silence).
+
+A server dials a lost link again every 100 ms, and a client at least once a second, at random moments. A handshake has 30 s, and fresh attempts run beside a slow one.
+The peer's name is looked up again every 0.7 s meanwhile, so a server that has moved is called as soon as its name leads there.
+
+| | each listed peer | each guest | all guests together |
+| --- | --- | --- | --- |
+| largest frame | 256 MB | 18.75 MB | |
+| waiting for the core | 256 messages or 256 MB on each lane | 8 messages | 128 MB of those over 16 KB |
+| waiting to be sent | 256 MB on each lane | 256 MB | 512 MB, with incoming frames, beyond 32 KB for each |
+| the core's time, when it is short | one share | an even part of the guests' share | one share |
+| links | one | | `guests` in `config.toml`, or as many as the limit on open files allows |
+| handshakes | 16 | | 1,024, and one for each free place |
+
+- **Memory.** A peer that floods is not read until the core has caught up. One that does not read loses its link. When guests hold too much, the one that has held over 32 KB for longest loses its link. An idle link has no buffers but TLS's 4 KB, and a busy one about 200 KB.
+- **Time.** The core serves its senders by fair queueing, so a flood delays another peer by about one message.
+- **Handshakes.** No flood holds up a call with a pass, and the others get at most half the processors. Of too many, the oldest from the address that has most is dropped.
+- **Guests** at one address are not limited, as thousands of traders may share one. When all places are taken, a caller gets the oldest place of the address that has most, if that has two more than its own.
+  So strangers can cut a busy address down to an even share. They can keep a guest out only from its own address, or from as many addresses as there are places.
+
+Consensus has links of its own. One validator may have 64 MB of blocks waiting each way in each of two channels, and 4 MB in each of the five others. Its requests for blocks are answered four at a time, at 25 MB/s.
+
+No bound helps against a flood that fills the wire, or that calls faster than one thread can hang up.
+
+| from | what | all guests together | each named archive, or validator | each relay | each node |
+| --- | --- | --- | --- | --- | --- |
+| a validator | old blocks and checkpoints, with one read of its disk at a time | 25 MB/s | 25 MB/s | 100 MB/s | 100 MB/s |
+| a validator | new blocks | 10 MB/s, the oldest link first | all | all | all |
+| a node | proofs and states | 50 MB/s | 50 MB/s | 50 MB/s | four at a time |
+
+At 40,000 traders, six guests get a validator's new blocks at once. The rest are fed as those that are behind, the least behind first, and about 23 in all can keep up.

@@ -29,3 +29,12 @@ A takeover is signed by its link key as well. Without that, a corrupt node could
 - A thief of the key can now keep its owner out, once it has got the seat to go unserved. It could already have had the bond slashed.
 - An operator chooses an address that the other servers dial, with nobody's consent. They send it a pass and a TLS handshake.
 - A standby reads the blocks from two validators, as a guest.
+
+## The rules of a takeover
+| | |
+| --- | --- |
+| unserved | no receipt of the seat's has been in time for crews. The ledger's own outages do not count |
+| the wait | 30 seconds, or three slots if that is longer, and at most three tolerances. It doubles with each takeover after which the seat was never served, up to 16 times |
+| who takes it | a machine that has been watching for a third of the wait. If it has never had the seat, three other nodes must have answered all that time |
+| the fence | each machine calls with a **link key** of its own, which for a standby follows from the file `link-key`. From the takeover's block on, nodes, relays, validators and archives know the seat by the new key and address. The ledger refuses the other machine's claims, and its excuses unless the seat owes two receipts |
+| signing | the new machine begins [a life](../docs/node.md#what-it-may-sign), as after any start, so the two never sign for one slot or job |

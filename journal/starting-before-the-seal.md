@@ -60,3 +60,14 @@ Two runs on one tape with different packets would reveal the difference of two o
 - A liar can now be ejected before the seal of the very slot that it lied in. The booking is then dropped, and the check of bonds, which knew only jobs, no longer demanded that conviction. A planted bug showed it.
 - Transfers moved by a slot, and so a maker's withdrawal fell in a successor's first result. That showed an older bug: the successor counted no makers to clear, and did not set it aside.
 - A node that started alone counted its wait for the seal as distance from its peers, which stretches the allowance of background jobs.
+
+## What a seal does to a booking
+After a seal with seven receipts the ledger **books** the next slot's attempt, if that slot trades: its tape, its transfers and all else but its packets. A node starts that run once all seven say that they have signed for its table, or three say that all have. It votes, and its allowance runs, only from the seal.
+
+| the seal has | the slot's packets | the booking | the lottery |
+| --- | --- | --- | --- |
+| five receipts or more | are that table, as three honest nodes list it | is kept, unless the run before it has failed or its terms have changed | is the slot's first |
+| fewer | may be others | is dropped, and its tape is spent | is the slot's second, which is revealed only after the seal |
+
+Each node sends its values for the first lottery with its root, under a lock that opens only if all its peers have that root. The lock's keys are fresh for each slot and each peer.
+A node that is down or late, or one packet that some node lacks, makes that run wait for its seal. No tape is lost by that.

@@ -145,3 +145,12 @@ The host kept the second run's processors waiting for 1,640 s in all. All 80,241
 - A daemon takes the successor's statements of its balances, and raises no alarm if they differ from its own. The first proof is what shows that they cannot.
 - A successor keeps its predecessor's row length, so a tiny venue that grows to full size has long proofs.
 - An old record's proofs never expire.
+
+## Stored formats, and the rehearsals
+`protocol/src/estate.rs` describes the estate. A successor also reads [other stored formats](finer-rules.md#succession), which the tests on `crates/selftest/specimen` pin. To change one, keep a reader of the old form. A new field of the estate or the genesis file does not compile until `admin/src/succeed/changes.rs` says what becomes of it.
+
+Three scripts rehearse on real processes. The first, which CI runs for each older format, carries over a venue that has been lived in. The second upgrades from format 1 with dead nodes, a liar, and a kill at each step. The third times the replacement of a lost validator at 40,000 traders, 120 makers and 32 assets: 128 to 177 s in three runs on one 32-core machine.
+
+    scripts/succession/lived_in.py target/dist/quillmark-3 target/release/quillmark
+    scripts/succession/upgrade.py target/release/quillmark target/dist/quillmark-1
+    scripts/succession/lost_validator.py target/release/quillmark

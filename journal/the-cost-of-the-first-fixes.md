@@ -38,7 +38,7 @@ The table above is from before the fixes since f2952bd. They were timed against 
   A daemon that starts while slots are refused at their deadlines is not ready until one is served.
   A FIX order that an engine queued while the daemon was down is rejected, and a failed write to the FIX journal stops HTTP's orders too. The page keeps an unanswered order's terms in the browser's storage, and sends none without it.
   A maker's pull, reset or rule is answered a little later, and it writes about 1 KB more a slot for each asset with a rule.
-- **The ledger.** **If two validators or more restart while another is down, there are no blocks until it is back, or their operators [vouch for their disks](../docs/operating.md#outages).** A true forward step of most validators' clocks costs 20 s of slots.
+- **The ledger.** **If two validators or more restart while another is down, there are no blocks until it is back, or their operators [vouch for their disks](../docs/recovery.md#outages).** A true forward step of most validators' clocks costs 20 s of slots.
   A first start needs all four validators, or that word. The last resort needs three validators' disks, or `--no-other-copy`. Each `new-epoch` takes two handovers.
   A command needs three validators in reach, where one did. An audit of a running venue passes only on three validators' signed word, so not while the ledger is stalled. A node that is left with one stays out of the seals for up to 40 slots, so if five are, those slots are refused. A validator keeps up to a sixteenth more on its disk.
 - **Archives and the last resort.** While a triple trades, each archive is sent a state a slot, and keeps about 770 MB of them at full size, by reckoning. The last resort refuses a ledger that lacks a result which the custodian's auditor has seen,

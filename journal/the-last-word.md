@@ -45,3 +45,19 @@ it at all, as the others' words are in the last table. Neither was tried. The wh
 - A frozen account, and one whose relays keep it idle, cannot have a brake confirmed.
 - An estate that was written from a ledger which lacks the last seals has older words. `audit` compares them only if both have as many seals.
 - A relay serves only an account's latest link, so a daemon that has left hears nothing.
+
+## The row, and when it is final
+Every packet ends with a row of 12 bytes, which the circuit never reads. It is encrypted afresh in each slot under the account's own key, and is random in an idle packet.
+
+| in the row | is | kept by the ledger |
+| --- | --- | --- |
+| `brakes` | a number of the embedder's | yes |
+| `told_before` | the slot after the last that had an order, a quote or a retired label. The client keeps it | yes |
+| 32 bits of a `Label` | with 12 in the flag, they name an order's id, or one that cover **retires** | no: they are read from the slot |
+
+An embedder that keeps records sets `Config::keeps_words`. Any other client only copies `brakes` forward.
+
+1. After a start or a displacement the packets are idle, and the relays show the client the ledger's register at each seal, under a certified root.
+2. `LastWords` is **final** once the register is as of the slot before the client's first own slot, or later. No relay can pass an older one off as that. In a healthy venue it takes no extra slot.
+3. The embedder compares it with its records, and answers with `Word`. Until then the packets repeat the ledger's word, and hold no orders or quotes. That leaves no mark.
+4. `WordSealed` says that the ledger has the word, even if the slot is then refused. Only then may a brake be called saved. A frozen account's packets are in no seal.

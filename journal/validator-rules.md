@@ -79,7 +79,7 @@ A full crew's result takes five votes, each from a node that has the new masked 
 
 So a triple's state is on the disks of three validators of four before anybody is told of its result. No block waits for this, and it runs beside the proof. It does mean that each of the three must reach a quorum of validators.
 
-A node that finds such a state at no other node asks the validators, as does a validator that has lost its own. Each is sent one a second at most. [The last resort](../docs/operating.md#the-last-resort) reads it in their folders.
+A node that finds such a state at no other node asks the validators, as does a validator that has lost its own. Each is sent one a second at most. [The last resort](../docs/recovery.md#the-last-resort) reads it in their folders.
 At 40,000 traders a state is 8.7 MB, to each validator in each slot of a triple. Nothing is sent while full crews trade. Validators also take the last state of a venue that has refused so many slots that its crew is forgotten.
 
 ## Following
@@ -101,3 +101,20 @@ so whoever has read as far as three answers has every block that was certified b
 - A validator remembers each seat's last 1,024 receipts and claims, until it restarts. A claim that four others contradict is evidence too.
 - A voter waits until a block's time is at most half a slot ahead, and allows more than 3 s behind while timeouts are long. The 125 ms are a quarter of a slot if that is less, and also hold for a receipt that came that long before the cutoff from a node of the last seal. No seal or result may be longer than a true one can be.
 - Timeouts shrink after two quick blocks (`consensus/src/pace.rs`). Each validator calls those listed before it. Snapshots are 256 blocks apart or more, and the trail takes a sixteenth of `keep_gb` more.
+
+## A triple's states, and what followers may ask
+A full crew's result takes five votes, each from a node that has the new masked state on disk. A three-node crew, or triple, has only three disks. So the validators store its states too, and its members hold the proof back until a quorum has done so.
+
+Validators pass on each other's signed word of it. At 40,000 traders each validator is sent 8.7 MB a slot. Other nodes can fetch those states, and [the last resort](../docs/recovery.md#the-last-resort) reads them.
+
+They store its proofs as well. Once all three members have reported a proof, each validator fetches it from one of them, and signs on the ledger that it is on its disk. A quorum of those records the proof, and gives the verdict. So does any other proof wait, while no five nodes reach each other.
+
+On a slow link that wait may outlast the slot's deadline by up to four more deadlines, and traders are told `unknown` until the answer follows. The proof is given up at the deadline only if a member has gone or restarted, or five nodes can go on without it.
+Validators keep it until the archives have it, and serve it to those.
+
+| request | answer |
+| --- | --- |
+| `Follow(height)` | every block from there on. Old ones go at [a bounded rate](../docs/network.md#bounds), and so does all that guests are sent |
+| the same, for blocks that are gone | the offer of a certified snapshot. Relays and archives wait for three offers, or 3 s, so that one validator cannot make a hole in their history |
+| `Rewind(n)` | blocks from the latest snapshot that has `n` results after it. That is how a relay starts |
+| `HowFar(nonce)` | the last height that the validator has signed. Whoever has read as far as three answers has every block that was certified before the question. After a start it answers once a block of its own is final, or one with its nonce |

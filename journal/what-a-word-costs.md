@@ -92,3 +92,19 @@ These are counts on paper, at the prices above.
 | outcomes before reports | 3 rounds for traders | a result in two parts, with a vote on each |
 
 All of a run's sums and products take 77 ms on one thread, and 35 on four, even one tensor after another. The rest of its computing is in opening words.
+
+## The circuit of 18 rounds, step by step
+These figures are for 40,000 traders, 120 makers, 32 assets and a peak of 500, from `cargo run --release -p qm-matching --example costs`. **Work** is the mean node's processor time, as `Cost::work` models it.
+
+| step | run, thousands of words | tape | work, ms | rounds so far |
+| --- | ---: | ---: | ---: | ---: |
+| find the real orders, and thin them if too many | 163 | 1,448 | 151 | 6 |
+| give each a seat and a lane | 976 | 903 | 161 | 9 |
+| settle the previous slot's traders, and check transfers | 1,385 | 1,452 | 263 | 9 |
+| check quotes and makers' balances, and count each rung | 608 | 992 | 169 | 13 |
+| check orders, funds and limits | 464 | 1,237 | 232 | 13 |
+| rank each book's orders | 582 | 1,326 | 216 | 14 |
+| find each order's price | 220 | 1,180 | 124 | 16 |
+| shuffle each book's quotes, and count each bench | 882 | 1,452 | 233 | 18 |
+| clear the previous slot's makers | 826 | 1,454 | 217 | 18 |
+| write trades and outcomes | 416 | 269 | 78 | 18 |

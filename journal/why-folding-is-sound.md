@@ -60,3 +60,53 @@ and vanishes under them with a chance of about 2^-117 for each hash.
 - [BCIKS20] Ben-Sasson, Carmon, Ishai, Kopparty and Saraf, [Proximity gaps for Reed-Solomon codes](https://eprint.iacr.org/2020/654). FOCS 2020. The numbers are those of the version of July 2021.
 - [DG25] Diamond and Gruen, [Proximity gaps in interleaved codes](https://eprint.iacr.org/2024/1351). IACR Communications in Cryptology 1(4), 2025.
 - [HLP24] Haböck, Levit and Papini, [Circle STARKs](https://eprint.iacr.org/2024/278).
+
+## The arithmetic of the 100 bits
+| | is | at full size |
+| --- | --- | --- |
+| `q` | the size of `E`, the field of the challenges | 2^123.99 |
+| `K`, `N` | the coefficients and the columns of a row | 32,768 and 65,536 |
+| `e` | the unique decoding radius | 16,383 |
+| `Q` | the number of queries | 201 |
+| `g` | the bits of work: the fewest, up to 17, that make 100 bits in all | 17 |
+| `f` | the tiles or rows that one round folds into one | at most 16 |
+| `C` | the candidates of one making | at most 710 |
+
+Rows lie in a Reed-Solomon code of dimension `K + 1` [HLP24]. So a matrix has at most one **decoding**, which is a matrix of codewords that it equals in `N - e` columns.
+By correlated agreement [BCIKS20], if a fold of `f` matrices decodes then all of them decode on the same columns, for all but `(f - 1) N` challenges.
+The first section proves this for any number of rows. The steps are those of [the routine](one-response.md#the-routine-step-by-step).
+
+### What a making can stand for
+Step 7 shows that each prover's own commitment has a decoding. If all makers collude, their decodings need not agree, so different triples may interpolate to different words.
+Call each such list a **candidate**. Any crew of five has three of the first makers, so a join puts a newcomer on the polynomial through three of them.
+All candidates are therefore fixed by the first roots, before any challenge. There are most with five first makers: 10 with no newcomer, 200 with one, and 500 with two.
+
+No two candidates have the same tag, except with the chance in the table below. So a sheet stands for one list of pads, and a state's masks are the same in the proof that leaves them and in the proof that starts from them.
+The other masks have no tag. Every candidate that meets the tape's claim follows the tape's rules, and the circuit is right for any masks that do.
+
+### Round by round
+A proof is **doomed** unless its rows, folded by the challenges so far, have a decoding that meets the current claim, on columns that every member can open.
+At the start the claim is the rules themselves, so the proof of a false statement starts doomed. It stays doomed at each challenge, whatever the provers send, but for these chances:
+
+| challenge | how a cheat escapes | its chance, at full size |
+| --- | --- | --- |
+| a tag's weights | two candidates have one tag | `C^2/q`, or 2^-105 |
+| each of a tape's | as in steps 1 to 3, for any candidate | `2fC/q`, or 2^-109 |
+| step 1 | broken rules sum to zero. Each has its own monomial in the weights, and only the tape's claim has the weight one | `3/q` |
+| each of steps 2 and 3 | a false claim becomes a true one | `2f/q` |
+| each of steps 4 and 5 | the same, or the fold decodes where the rows do not | `((f-1)N+2f)/q`, or 2^-104 |
+| step 7, and a join's combination | the same | `(N+1)/q` |
+| step 8 | the nonce shows the work, and every query falls where the response fits | `((N-e-1)/N)^Q/2^g`, or 2^-100.42 |
+
+A cheat can retry any one round. If BLAKE3 is a random oracle, one who computes `h` hashes succeeds with a chance of at most `h` times the worst round's, plus about `3 h^2 / 2^256` for collisions.
+`Params::soundness_bits` adds the two worst rounds and gets **100.3 bits**. It chooses `Q` for each venue, and every process refuses a genesis file that has under 100.
+
+**What is not proved.** Colluders can choose the tape's random wires. They can commit to a wrong pad or outcome mask, which only [its owner](../docs/proof.md#soundness) can tell.
+The proof binds the root of the new state's words, and not the hash by which nodes fetch them.
+
+### Its references
+- [AHIV17] Ames, Hazay, Ishai and Venkitasubramaniam, Ligero: lightweight sublinear arguments without a trusted setup. CCS 2017.
+- [BCIKS20] Ben-Sasson, Carmon, Ishai, Kopparty and Saraf, [Proximity gaps for Reed-Solomon codes](https://eprint.iacr.org/2020/654). FOCS 2020. The numbers are those of the version of July 2021.
+- [BCS16] Ben-Sasson, Chiesa and Spooner, Interactive oracle proofs. TCC 2016.
+- [CCH+19] Canetti, Chen, Holmgren, Lombardi, Rothblum, Rothblum and Wichs, Fiat-Shamir: from practice to theory. STOC 2019.
+- [HLP24] Haböck, Levit and Papini, [Circle STARKs](https://eprint.iacr.org/2024/278).

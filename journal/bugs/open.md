@@ -1,0 +1,149 @@
+# The open bugs: their tests, and why each is open
+
+[The known issues](../../docs/known-issues.md) tell users of these bugs. This list is for whoever takes one on. Each test runs in CI and, unless its row says otherwise, is expected to fail. The names in brackets are those of [the promises](../../docs/promises.md), or of [the bugs' files](README.md).
+
+## Where the requirements ask for more than this design gives
+| required | what happens | why | test |
+| --- | --- | --- | --- |
+| a result within a bound, or a refusal | `unknown`, while the ledger or both relays are out of reach (O9) | the slot may have been decided, so a refusal could be a wrong answer | `a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down` |
+| any three can finish | only while the stock lasts: two minutes by default. With `deep_reserve`, every slot for an hour and then one in 19 for a day | a product of shares takes five nodes. Three would need another kind of preprocessing: possible, and not tried | `any_three_nodes_finish_every_slot_however_long_they_are_alone` |
+| nothing confirmed is lost | the balances are, if five nodes lose their keys at once | whatever could rebuild the keys could read everything | none |
+| nobody learns that a trader asked | relays that drop chosen traders, with a maker, name one of 40,000 who keeps asking in 16 slots (C7) | whoever can cut a trader off can watch its fills stop | `relays_that_drop_chosen_traders_cannot_name_one_that_keeps_asking` |
+| a node that computes wrongly is caught | not if it does only what an honest node can be made to seem to do | [no protocol could punish these](../../docs/security.md#what-costs-no-bond-and-why) | `a_node_that_keeps_its_part_in_every_job_from_a_peer_pays` |
+
+## Open bugs
+**Left** is what remains of a bug after a fix. **Cannot** means that no fix is possible, as the row or its file in the journal argues.
+
+### Restores and standbys
+| what happens | state | test |
+| --- | --- | --- |
+| A trader that is carried to a successor from format 1 or 2, or with `--latest-records`, is not held for a standby that ran in the slots which it lacked (KN2) | cannot: those formats' packets name no folder, and the flag is its owner's word | `a_desk_that_is_carried_over_as_the_latest_takes_no_order_as_unread_slots_may_show_a_halt` |
+| After a snapshot of the file system is rolled back, or a declared standby takes over, an id that was told `unfilled`, or Canceled or Rejected over FIX, can trade if it is sent as new, and no later packet had been sealed. A cancel's `cancelled` waits for that | left: a copy is found out, and these look like a crash. Or else no order could end while the venue is down | `an_id_that_was_told_unfilled_before_the_next_seal_is_not_taken_after_a_snapshot`, `ids_that_were_canceled_or_rejected_before_the_next_seal_are_not_taken_after_a_snapshot` |
+| The same undoes a brake whose answer was `not_saved` | cannot: nothing outside that disk has it | `a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot` |
+| A maker that lacks no confirmed brake quotes again by itself after a snapshot is rolled back, and after any restore if it has `standby = true`. A backup that is copied over a folder whose `brakes` has not been written since counts as a snapshot (P155) | cannot: they look just like a crash or a failover | `a_maker_that_lacks_no_confirmed_brake_is_held_after_a_snapshot_or_a_restore_beside_a_declared_standby` |
+| A standby that holds, and whose packets always reach the relays first, keeps the running daemon from trading until one is stopped. That one says so in `trouble` | left: it never sees the other's packets | none |
+| A tool that opens `records` anew for each part can make a copy that is refused as damaged | left | none |
+| After a sequence reset or a restore a FIX report can come again, with PossResend (P39) | cannot: the daemon does not know what the engine has read | none |
+| An order that never reached the market can lose its `reason` in a restore (O7) | cannot | `a_backup_gives_an_order_that_was_not_served_the_reason_that_it_was_told` |
+| A backup from before a lost journal raises a false alarm for the packets in between. So does a daemon on an old or empty disk whose clock is slow, if both relays replay its past and it can reach no validator, or its clock is put right before it has asked one. So does one whose first slot is refused at the deadline, if the relays hide that the ledger and its earlier life were ahead (D5) | cannot: each looks just like a thief | `a_backup_from_before_a_lost_journal_raises_no_alarm`, `a_replayed_past_raises_no_alarm_in_a_life_that_can_reach_no_validator`, `a_replayed_past_raises_no_alarm_in_a_life_whose_clock_is_put_right_after_it_has_begun_to_send`, `an_earlier_lifes_order_raises_no_alarm_if_the_first_slot_was_refused_only_at_the_deadline` |
+
+### Orders and doors
+| what happens | state | test |
+| --- | --- | --- |
+| A FIX cancel acts at once, but its answer waits if the disk first stalls on that session's own messages | one fix failed: it repeated reports after a plain crash | `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions` |
+| A token that may trade can be first to use a SenderCompID that no token is named after. The engine that it was meant for is then refused (KN18) | left: that looks just like a desk that has changed its token | `an_engine_gets_its_sender_comp_id_though_its_token_has_another_name_and_came_second` |
+| Two nodes and the relays can keep a placed order out of its slot. It ends as `expired`, on certified evidence, and nobody pays (N7) | cannot | `a_placed_order_is_not_missed_unless_a_node_pays_for_it` |
+| An order in slots that only an archive has is `unknown` until after later results (D2) | cannot | `a_fill_that_only_an_archive_has_is_told_before_later_results` |
+| A daemon whose clock was two to four seconds fast, and is put right, takes orders or quotes only up to eight seconds later. It sits out the slots that it had sent for or reserved (C3) | left: not tried | `a_life_that_follows_one_with_a_fast_clock_and_has_its_disk_is_served_as_soon_as_any` |
+| A maker quotes again five slots after its start, and not four. A client from which both relays hide a new committee says `unknown` of a slot that was below the floor (K28) | left: not tried | `a_maker_quotes_again_in_the_fourth_slot_after_its_start`, `a_slot_below_the_floor_is_reported_so_though_both_relays_hide_the_new_committee` |
+| Python's `events()` gives no ending for a working order that a restored backup lacks. Any fill still comes, under a `found:` id | open: the daemon has no row for it, and no state says that. Not tried | `test_events_end_a_working_order_that_a_backup_lacks` |
+| A spreadsheet that opens the export may read an id such as `0012` as a number | cannot, without changing the id for programs | `the_csv_has_no_id_that_a_spreadsheet_takes_for_a_number` |
+| Each export reads the whole history. By reckoning `fills` passes its 30 s at 17 million rows. A day of a million fills [passed it in a slow build](../an-export-that-streams.md), and has not been timed since a fix | not tried | none |
+| A fill that f41fdff8 misdated after a set-back of the ledger's time keeps that time. One that `succeed --ledger` reads is misdated if its proof came after a set-back (machines 1) | left | none |
+| A relay and the price source pass over `archives`, and any role but a node or validator passes over `keep_minutes = 12`. The custodian's and auditors' commands do not check their settings against their role | left: the manual of f41fdff8 allowed the first, and its `up` wrote the second | `a_relay_refuses_every_setting_that_it_has_no_use_for` |
+
+### Money
+| what happens | state | test |
+| --- | --- | --- |
+| If two of [a vault's](../../docs/vault.md#limits) signers witness a false deposit, or the chain changes a final block, honest signers sign nothing more, not even to wind up | left: it takes two faulty signers, who could also just refuse | `a_ledger_that_differs_from_the_chain_gets_nothing_signed` |
+| With `--no-other-share`, or with three old backups given as validators' data, the last resort can lack results that no copy, archive, book or share's node has (M4, Q1) | cannot | none |
+| With `--no-other-copy` or `--lost-validators`, a result that was only pledged is still refused until `seen-*` is moved aside | cannot | none |
+| By reading, a custodian's auditor that has lost `audit/` can need longer to catch up at full size than the venue waits for it, so slots are refused meanwhile, unless a second auditor runs | left: it must verify every slot again, unless a person accepts them | none |
+| A state that a halt could go back to is lost if all seven nodes' disks are changed within `backlog_slots` of its result, or if two archives that every node names both lose or withhold it | left: to copy each state at once would cost 8.7 MB a slot for each archive | none |
+| Lost books cannot get back a predecessor's verdict that was given and forgotten within one of the archive's segments, which takes over 1,000 verdicts in one. They are then refused as lacking it | left: an earlier format's program reads only whole segments | `lost_books_get_a_predecessors_verdict_that_was_given_and_forgotten_within_one_segment` |
+
+### The ledger
+| what happens | state | test |
+| --- | --- | --- |
+| Validators with old disks start a second history if three operators vouch for backups, or all four are put back, and no node that they hear has a later block (V5) | cannot | `a_quorum_with_old_disks_waits_though_it_is_vouched_for_and_five_nodes_know_no_better`, `the_ledger_is_not_founded_again_if_every_validators_backup_is_from_before_the_first_block` |
+| A node takes a long second history for the true one if running copies of all the nodes, or their receipts played again, have signed for it, and no two validators that it reaches still know their own block at the height where it stopped: they have since lost their disks too, or lie, or some 160 million blocks have passed (V5) | cannot, as a node with an old disk must go on by itself on just that evidence | `a_node_takes_no_part_in_a_fork_that_all_have_signed_though_the_validators_have_since_lost_their_disks` |
+| A validator with an old journal can vote twice, beside a corrupt colleague and a partition (KN5) | cannot among four | none |
+| Two running validators with one key count as a corrupt one (KN3) | left: not tried | none |
+| After a power cut of the nodes too, three validators wait for the fourth or for their operators' word (KN15) | cannot: tried, and a restored site then lost results | `a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up`, which passes, shows the wait |
+| After three validators' bad links heal, the ledger can stand for over 30 s if the fourth is lost just then (core 12) | left: 39 s once on real links, after a fix | none: on virtual time it takes 21 s at most |
+| A validator that lets a block through every two seconds, or sends each at the last moment, still costs up to 500 ms in its turns. An honest one on a bad link looks the same (K13) | left | `a_validator_that_sends_a_block_only_now_and_then_is_soon_skipped` |
+
+### History
+| what happens | state | test |
+| --- | --- | --- |
+| While no archive runs, one or two nodes, or one validator of four, that run out of room before the rest stop no trading. Each halts once its disk is full, and a node is then fined for silence | open | `no_packet_is_taken_while_two_nodes_have_no_room` |
+| An archive cannot read a predecessor's record of an earlier format. It finds holes and damaged proofs there, and any change since it first saw the record. Other earlier damage, a proof that it or its peer never had, or a false copy from a peer, is found only by an audit | open | `an_archive_that_is_filled_from_one_which_never_had_a_proof_of_an_earlier_format_misses_it` |
+| A node neither mends nor counts a damaged tape or proof of a past slot, and finds damage that comes while it runs only when it uses the file | open | none |
+| A predecessor's proofs never expire (KN18) | open | `a_predecessors_proofs_expire` |
+
+### Succession
+| what happens | state | test |
+| --- | --- | --- |
+| `--lost-validators` allows a rival successor, which cannot be ruled out without stranding venues. `accept_unfinished` trusts the signers (KN6) | open | none |
+| No successor can change the bond. A venue of format 2 that has already raised it fines its older operators less for silence, or not at all | open | none |
+| Until a venue of format 1 or 2 is upgraded, its own program makes its viewing keys, and leaves out an old epoch whose committee the archive has lost | open | none |
+| At a successor, a frozen account's daemon says that it is not in touch, and an order that the succession ended can name a slot of the successor's. Each was seen once | open | none |
+
+### Leaks
+| what happens | state | test |
+| --- | --- | --- |
+| Relays that keep back an outcome, and release it before the daemon is behind, stop a resting order's tries meanwhile. Its cover still counts towards the floor (C7) | left: a mark would have to stop all orders whenever one result is late | `a_trader_whose_outcome_the_relays_delay_does_not_count_towards_the_floor` |
+| A fill names a trader to its maker if, by the public deposits, nobody else could afford it (C8) | not tried. It would take hidden deposits | `a_fill_does_not_name_the_only_trader_that_could_afford_it` |
+| A maker names a trader who keeps asking by the slots that it happens to miss, with no relay's help: one of 40,000 in about 2,000 slots, if each misses one in 1,000 (C9) | cannot, as with C7 | `a_trader_that_keeps_asking_is_not_named_by_the_slots_that_it_happens_to_miss` |
+| A relay sees that a daemon's records were over eight slots behind at a crash (C10), or took over 250 ms to open (stress 6) | left | none |
+| While two daemons run with one key, relays can tell whether one lacks a brake of the other's, as it then hangs up. A maker's reached cap is such a brake. An order is none | left: a held daemon that stayed would keep the other from trading | `relays_cannot_tell_whether_one_of_two_daemons_lacks_a_brake` |
+| An owner with as many accounts as the peak can tell whether anybody else asked, though not who (C2) | cannot | `as_many_accounts_as_the_peak_cannot_tell_whether_anybody_else_asked` |
+| By reckoning, a maker's balances show one bit about an order's lane in one fill of 8,000. [No use of that is known](../attack-review.md) | left: not tried | none |
+| A maker's withdrawal that its balance covered, but for fills that it had not yet been told of, stops its quotes for a slot as if it were to be paid, and is then refused | cannot, in 18 rounds: those fills are cleared after the quotes are judged | `a_withdrawal_that_only_pending_fills_leave_uncovered_changes_no_word_but_its_verdict` |
+| A stolen token can still halt, pull or cancel, from a socket that is closed at once. It also works through a proxy, or from another machine with `--allow-remote` (T12) | left | none |
+| Whoever has a copy of a node's `key` is still handed its seat's secrets. `KeysHandedOver` fires (KN10) | open | none |
+| A node that is down keeps a spare key, which with its `key` [opens the epochs that it missed](../../docs/security.md#a-node-that-is-down), though the others have erased them (R2) | cannot, while any three operators must be able to give the balances | none |
+
+### Bonds
+| what happens | state | test |
+| --- | --- | --- |
+| A node that reaches no validator and no peer is fined, with only `LedgerStalled` | cannot | `an_honest_node_that_reaches_nobody_keeps_its_bond` |
+| By reading, a node that restarts while it reaches no validator is fined if it reaches no peer that the genesis file names, or if it joined later and its clock is behind its last notices (K2d) | left | none |
+| A faulty release that differs only in work which the self-test does not reach can cost an honest node its bond (K25) | left: a test shows only what it runs | none |
+| A false proof is too long to bring to the ledger in a successor that keeps room for over about 250,000 traders, by a reckoning that predates today's larger circuit. The custodian's auditor still refuses it | left: it needs [longer blocks and frames](../what-a-word-costs.md#larger-venues) | `a_successor_that_keeps_room_for_280_000_traders_can_be_brought_a_false_proof` |
+| A node that sends only away notices, or only late receipts, pays nothing. An honest one with short gaps looks the same (O6a) | cannot | `a_node_that_sends_only_away_notices_pays_in_the_end`, `a_node_that_sends_only_late_receipts_pays_in_the_end` |
+| A node that quits every run, and then stays out of a seal as it must, pays nothing. An honest one whose links fail for a moment in each run looks the same (K24) | cannot | `a_node_that_quits_every_run_pays_in_the_end_though_it_rests` |
+| A node that is dead for under five tolerances and two beats pays nothing, and an outage of the ledger starts that count again. An honest one that must call again on a slow link looks the same (K2) | cannot, if the network was down. If only the validators were: not tried | `a_node_that_is_dead_for_longer_than_the_tolerance_pays_though_an_outage_came_first`, `a_dead_node_pays_though_the_ledger_has_an_outage_every_few_tolerances` |
+| A late wrong share in a tape or join by just five keeps the bond (K9e) | left: not tried | `a_tape_or_a_join_that_is_spoilt_among_just_five_is_played_again_with_the_other_two` |
+| A lie in a making that is cut short keeps the bond, if the stock then stays low, or the nodes busy, for a minute (K9d) | left | `a_liar_in_a_making_that_is_cut_short_is_named_though_the_stock_then_stays_low_for_a_minute` |
+| A lie keeps the bond if its evidence is brought only after a witness has left. The same bytes could frame an honest node (K9f) | cannot, while nodes sign with their identity keys | `evidence_stands_though_one_of_its_witnesses_has_left_since` |
+| A header for another transcript keeps the bond, and so does a wrong commitment to a sheet that is never opened (K9) | cannot | `a_header_for_another_transcript_costs_the_bond`, `a_wrong_commitment_to_a_sheet_costs_the_bond_though_it_is_never_opened` |
+| A liar among three is not looked into if it first makes more runs fail than the stock holds (about 65 at full size), or 16 proofs. With four honest nodes it can go on for ever, and the ledger's state is finite (L6b) | left | `every_run_of_a_triple_is_played_again_though_its_liar_has_the_stock_filled_meanwhile` |
+| A liar is not looked into once about a hundred jobs of full size await inquiries (128 MB), unless a node that has no alarm waiting reports it (L6e) | left. It is the price of a checkpoint that fits in a message | `a_second_alarm_gets_its_inquiry_however_long_the_failed_jobs_are` |
+
+### Refused slots
+| what happens | state | test |
+| --- | --- | --- |
+| One 32-core machine of family 25 has almost no time to spare for all of a venue of 40,000 traders and 500 orders, so on a busy host it refuses about 25 slots in a row, again and again. It [also refused some](../the-cost-of-format-4.md) on a quiet one, beside its auditor (KN14) | left: it [needs a cheaper slot](../riding-out-overload.md#what-needs-a-cheaper-slot) | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
+| One-second slots [can be refused](../../docs/performance.md) on busy hosts, and at 100,000 traders on 8-core nodes, where `genesis` names 1,350 ms (C1b). The test shows only one cause, a larger run | left | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
+| On hosts that withhold much of several nodes' cores, makings go from crew to crew, and the stock can [still fall](../a-stock-that-holds.md) until slots are refused | left: one or two slow hosts are got round | none |
+| With two nodes down, a third whose writes take one to three slots has most slots refused, and is healthy | left: not tried | none: five plans on virtual time refused two slots at most |
+| No node has all of a tape. So if four nodes fail while one of the other three is still fetching the stock, that triple may lose a tape which the node had yet to get | open: the price of [short corrections](../short-corrections.md) | `a_wiped_node_gets_every_tape_though_four_peers_fail_while_it_is_fetching` |
+| Nodes that were away join the stock gradually, once it is full. If four others fail meanwhile, three can use only what `status` shows (O4, K12) | two more fixes failed | `three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away` |
+| On saturated cores, makings can leave out nodes that were never away, until some three have no stock at all. `StockLow` fires, and if four nodes then fail every slot can be refused (P55, P67) | open: [the rule for slow hosts is suspected](../outside-check-of-the-early-start.md#the-failures) | none |
+| Three nodes that are alone answer late, and refuse some slots, while the validators' links cannot carry a state and a proof in each slot | cannot, if a result is to outlast the three's disks | `three_nodes_trade_on_once_links_that_were_too_slow_for_their_proofs_have_healed`, which passes, shows it |
+| Three nodes that are alone lose slots if the validators' disks are slow, as each slot waits for two writes there. When it waited for one, at 60 ms a sync, 2 of 15 orders filled (R1) | one fix failed. It is the price of a result that outlasts the three's disks | `three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_write_each_state` |
+| On machines far slower than those measured, a triple's saboteur can cost three slots. On any, two saboteurs among five can cost over two, and one that gives up can have another node suspected (H2) | left | `a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too`, `a_saboteur_among_four_cannot_pass_its_blame_by_giving_up`, `the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others` |
+| Three or four nodes stop until five are back if their proofs fail twice after the permit on a tape that only five made, or once in each triple of four nodes, or if a corrupt member stalls just the proofs that open the balances (K11) | left | `three_nodes_trade_again_after_failed_proofs_on_a_tape_that_only_five_made`, `four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed`, `three_nodes_trade_again_after_one_of_them_has_spoilt_only_first_proofs` |
+| A triple that is alone, and whose failed proofs have left the balances one opening to spare, keeps that for a slot. So while nobody trades the last result stays unproved, until the stock is gone or a fourth node is back (K11c) | left | `a_triple_proves_the_last_result_after_its_rest_though_one_opening_is_left_to_spare` |
+| Machines that need about a slot for each run refuse more slots than they must (K5) | left. Not seen at [measured speeds](../turning-rules-off.md#prices) | `five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must`, and seeds 89, 124, 194, 249 and 498 of `schedules_of_mixed_faults_keep_every_promise_when_slots_overlap`, which [expects their refusals](../../docs/testing.md#schedules-that-refuse-slots) |
+| A new maker's fills can stop three or four nodes, until five are back, if every spare sheet that covers it lapses in a refused slot. There are at least eight (P108) | left: only the next result tells that maker of its fills | none |
+| An order that was taken before a ration was announced still gives up after 48 slots with no try, and says why. A daemon that starts needs three slots that trade, which is a minute at the usual ration, and hours if the reserve was shallow | left | none |
+| A node whose disk is three quarters full keeps no more of the reserve's tapes, and two peers may both lack a slice that it needs. Those three then stop when the working stock is spent (P254). That node fails `/health` beforehand | open: its peers would have to keep whole tapes | `a_node_that_keeps_none_of_the_reserve_trades_on_it_with_two_that_were_spared_the_same_slice` |
+| A rotation that is not routine discards the reserve. Three nodes that are left just as one of its epochs is announced have too little to last a day, at any pace | left: keys that may be stolen matter more | `three_nodes_outlast_a_day_from_just_after_such_an_epoch_is_announced` |
+| If an outage reaches into a new epoch that was announced before it, three or four nodes have only that epoch's stock (P55) | left: not tried | `three_nodes_use_the_whole_stock_after_an_outage_that_began_in_a_rotation` |
+| A run that would end just before its deadline loses its slot, and a result that five nodes stop before releasing is `unknown`. [Their checks](K28-loose-checks.md), and a few others, are still looser than they were (K28) | left, and cannot | `a_run_that_would_end_just_before_its_deadline_keeps_its_slot`, `a_result_or_a_refusal_comes_within_the_bound_though_five_nodes_stop_at_the_verdict` |
+
+### Memory, links and logs
+| what happens | state | test |
+| --- | --- | --- |
+| A node's bound is reckoned, not measured. After four minutes of overload a node took 8.5 of its 9 GiB, and was still growing slowly (KN14) | left: not looked into | none. `scripts/overload.py` measures it |
+| While nodes that were long away join the stock, a node's memory can be 11% and a validator's disk 18% above their level, where the check allows a tenth. [They go back](P86-a-burst-of-joins.md) within minutes (P86). The test shows only the disk | not tried | `a_validators_disk_stays_within_a_tenth_while_nodes_that_were_away_join_the_stock` |
+| Strangers at a guest's own address, or at as many addresses as there are places, can keep a trader, the custodian or an auditor out. From any address they can use up the rates that a server's guests share. Named archives are safe from both (N4) | left | `strangers_who_say_nothing_cannot_take_every_guests_place` |
+| By reading, an archive has no rate for its guests, and a node or relay that keeps calling again can draw 100 MB/s from a validator. A faulty validator can have each of the others hold over 256 MB of its proposals | open | none |
+
+### Checks
+| what happens | state | test |
+| --- | --- | --- |
+| One replay's `audit` exited with 1, on a record that `check.py` passed. Its message was lost | left: by reading, the replay [had stopped before its last proofs](../a-stock-that-holds.md#the-audit-that-failed), which is mended. That was not seen, so a false proof is not ruled out | none |
+| `blackbox.py`'s scenario `pulls` has not passed. In its one run every pull held, but the cores were saturated, 80 slots were refused, and the checks of liveness, balances and best prices failed | open: it needs a run on idle cores | none |
