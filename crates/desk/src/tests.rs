@@ -853,7 +853,7 @@ fn a_backup_gives_an_order_that_was_not_served_the_same_reason_or_none() {
     }
 }
 
-/// O7, a known issue. The backup and the ledger are the same if the daemon had crashed before it sent the order.
+/// A known issue. The backup and the ledger are the same if the daemon had crashed before it sent the order.
 #[test]
 #[should_panic(expected = "its reason is lost")]
 fn a_backup_gives_an_order_that_was_not_served_the_reason_that_it_was_told() {

@@ -52,7 +52,7 @@ pub struct Custodian {
     task: Task,
     // Saves the wait for a verdict, which for a new account's first deposit is about two minutes. Off by default, as
     // the command may then end without saying whether the transfer was made. Use it when that wait is too long, and
-    // read the verdict from `transfers`. See docs/operating.md. journal/bugs/M13-smaller-faults-with-money.md has a bug
+    // read the verdict from `transfers`. See docs/money.md. journal/bugs/M13-smaller-faults-with-money.md has a bug
     // that it had.
     /// Return once the ledger has the instruction, without waiting for it to take effect
     #[arg(long, global = true)]
@@ -120,7 +120,7 @@ enum Task {
     },
     /// Give many admissions, deposits and withdrawals, and print a line of JSON for each. It is always safe to repeat
     Batch {
-        /// One request on each line, as JSON: see docs/operating.md
+        /// One request on each line, as JSON: see docs/money.md
         file: PathBuf,
     },
     /// Take the same requests over HTTP, and list transfers, for callers that have the `token` in this folder

@@ -390,7 +390,7 @@ fn an_expired_proof_is_not_missing_though_its_segment_has_proofs_that_are_still_
     assert_eq!(status.proofs_missing, 0, "an expired proof counts as missing");
 }
 
-/// Q10. At first nobody sends it a block after the jump, so no segment's name shows the hole.
+/// At first nobody sends it a block after the jump, so no segment's name shows the hole.
 #[test]
 fn an_archive_that_was_killed_just_after_a_jump_reports_the_hole() {
     let mut scene = Scene::new();
@@ -476,7 +476,7 @@ fn a_hole_is_filled_from_an_archive_that_is_slow_to_answer() {
     assert_eq!(record.blocks_from(1).unwrap().count() as u64, last);
 }
 
-/// X4. The filler wants no proofs that have expired, so an audit fails for as long as the manifest promises them.
+/// The filler wants no proofs that have expired, so an audit fails for as long as the manifest promises them.
 #[test]
 fn the_proofs_of_a_hole_expire_once_it_is_filled_and_not_only_after_a_restart() {
     let mut scene = Scene::new();

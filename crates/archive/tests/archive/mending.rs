@@ -440,7 +440,7 @@ fn a_predecessors_record_that_was_made_whole_from_a_backup_misses_a_proof_from_a
     assert!(loss.what.contains(&Record::proof_name(&proof)), "{loss:?}");
 }
 
-/// KN18. An audit of the predecessor would miss them, as no time passes in its record.
+/// An audit of the predecessor would miss them, as no time passes in its record.
 #[test]
 #[should_panic(expected = "they are kept for good")]
 fn a_predecessors_proofs_expire() {

@@ -187,7 +187,7 @@ fn forged_quotes_raise_the_alarm_though_the_makers_journal_is_new() {
     assert_eq!(alarms, forged);
 }
 
-/// D5, a known issue. The life in between had the account's keys and not this journal, which is all that a thief has.
+/// A known issue. The life in between had the account's keys and not this journal, which is all that a thief has.
 #[test]
 #[should_panic(expected = "it takes its own packets for a thief's")]
 fn a_backup_from_before_a_lost_journal_raises_no_alarm() {

@@ -210,7 +210,7 @@ fn hide_a_new_committee(hostile: usize) -> (Rig, MachineId) {
     (rig, alice)
 }
 
-/// K28, a known issue. The validators have certified that the slot served no order.
+/// A known issue. The validators have certified that the slot served no order.
 #[test]
 #[should_panic(expected = "it says that it does not know")]
 fn a_slot_below_the_floor_is_reported_so_though_both_relays_hide_the_new_committee() {

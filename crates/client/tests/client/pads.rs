@@ -88,7 +88,7 @@ fn a_life_that_follows_one_with_a_fast_clock_and_has_lost_its_disk_shows_nothing
     }
 }
 
-/// C3, a known issue. It sits out the slots that its journal has reserved, and only then begins to be cleared.
+/// A known issue. It sits out the slots that its journal has reserved, and only then begins to be cleared.
 #[test]
 #[should_panic(expected = "it is served late")]
 fn a_life_that_follows_one_with_a_fast_clock_and_has_its_disk_is_served_as_soon_as_any() {
@@ -178,7 +178,7 @@ fn a_life_that_is_starved_as_it_starts_is_served_late_but_in_the_fifth_slot_afte
     }
 }
 
-/// K28, a known issue. That was the promise before a start had to wait for its clearance.
+/// A known issue. That was the promise before a start had to wait for its clearance.
 #[test]
 #[should_panic(expected = "it takes a slot longer")]
 fn a_maker_quotes_again_in_the_fourth_slot_after_its_start() {
@@ -390,7 +390,7 @@ fn a_lifes_cover_never_says_that_it_was_cleared_for_a_slot_that_an_earlier_one_h
     assert!(!later.is_empty() && later.iter().all(|it| it.cleared_from > last_order), "{later:?}, {last_order}");
 }
 
-/// C7. The relays pass on every packet, and keep the ledger's progress from the trader for three slots.
+/// The relays pass on every packet, and keep the ledger's progress from the trader for three slots.
 #[test]
 fn a_trader_whose_orders_the_relays_have_stopped_does_not_count_towards_the_floor() {
     // One other trader sends, and the floor is two.
@@ -586,13 +586,13 @@ fn without_an_outcome_until(slot: u64) -> (Vec<bool>, bool) {
     (rig.picked(machine, |it| if let Report::Behind(is) = it { Some(*is) } else { None }), qm_protocol::is_idle(words))
 }
 
-/// C7. A daemon whose client is behind takes no order.
+/// A daemon whose client is behind takes no order.
 #[test]
 fn a_trader_that_the_relays_keep_behind_does_not_count_towards_the_floor() {
     assert_eq!(without_an_outcome_until(20), (vec![true], true));
 }
 
-/// C7, what is left. A resting order has no further try until that outcome comes.
+/// A known issue. A resting order has no further try until that outcome comes.
 #[test]
 #[should_panic(expected = "it counts towards the floor")]
 fn a_trader_whose_outcome_the_relays_delay_does_not_count_towards_the_floor() {

@@ -121,7 +121,7 @@ fn a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm() {
     }
 }
 
-/// D5, a known issue. It hears just what the owner does whose machine was suspended while a thief had its keys.
+/// A known issue. It hears just what the owner does whose machine was suspended while a thief had its keys.
 #[test]
 #[should_panic(expected = "it takes an earlier life's packets for a thief's")]
 fn a_replayed_past_raises_no_alarm_in_a_life_whose_clock_is_put_right_after_it_has_begun_to_send() {
@@ -132,7 +132,7 @@ fn a_replayed_past_raises_no_alarm_in_a_life_whose_clock_is_put_right_after_it_h
     assert_recovers(rig, machine, &tape, ALICE);
 }
 
-/// D5, a known issue. It hears just what the owner does whose thief sends first, and keeps the validators out of reach.
+/// A known issue. It hears just what the owner does whose thief sends first, and keeps the validators out of reach.
 #[test]
 #[should_panic(expected = "it takes an earlier life's packets for a thief's")]
 fn a_replayed_past_raises_no_alarm_in_a_life_that_can_reach_no_validator() {

@@ -493,7 +493,7 @@ fn a_flipped_bit_anywhere_in_the_file_of_brakes_has_the_daemon_hold() {
     assert!(!holds(&whole));
 }
 
-/// KN2, a known issue. Its owner's word that the records lack no order is taken for the brakes too.
+/// A known issue. Its owner's word that the records lack no order is taken for the brakes too.
 #[test]
 #[should_panic(expected = "it trades")]
 fn a_desk_that_is_carried_over_as_the_latest_takes_no_order_as_unread_slots_may_show_a_halt() {

@@ -114,7 +114,7 @@ fn an_earlier_lifes_order_raises_no_alarm_if_a_seal_has_shown_how_far_the_ledger
     assert_eq!(alarm(start_behind_the_ledger(true)), None);
 }
 
-/// D5, a known issue. Only receipts have cleared the life, and a thief's order in a slot that they clear must raise it.
+/// A known issue. Only receipts have cleared the life, and a thief's order in a slot that they clear must raise it.
 #[test]
 #[should_panic(expected = "it takes an earlier life's order for a thief's")]
 fn an_earlier_lifes_order_raises_no_alarm_if_the_first_slot_was_refused_only_at_the_deadline() {

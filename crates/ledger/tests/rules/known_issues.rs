@@ -7,7 +7,7 @@ use qm_protocol::{Failure, Says, Task};
 use crate::trials::{assert_trades_again, one_opening_to_spare, well_stocked};
 use crate::*;
 
-/// K9, of evidence that comes after a rotation.
+/// The evidence comes after a rotation.
 #[test]
 #[should_panic(expected = "a witness has left the committee")]
 fn evidence_stands_though_one_of_its_witnesses_has_left_since() {
@@ -19,7 +19,7 @@ fn evidence_stands_though_one_of_its_witnesses_has_left_since() {
     assert_eq!(stage.ledger.check(&lie), Ok(()));
 }
 
-/// K9, what is left of a wrong share among just five. A tape's seeds give none of its shares after the first sumcheck.
+/// A wrong share among just five. A tape's seeds give none of its shares after the first sumcheck.
 #[test]
 #[should_panic(expected = "a lie in it would go free")]
 fn a_tape_or_a_join_that_is_spoilt_among_just_five_is_played_again_with_the_other_two() {
@@ -33,7 +33,7 @@ fn a_tape_or_a_join_that_is_spoilt_among_just_five_is_played_again_with_the_othe
     assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
 }
 
-/// L6b, what is left. Node 2 helps four honest nodes to fill the stock again, and lets no inquiry finish.
+/// Node 2 helps four honest nodes to fill the stock again, and lets no inquiry finish.
 #[test]
 #[should_panic(expected = "a lie in it would go free")]
 fn every_run_of_a_triple_is_played_again_though_its_liar_has_the_stock_filled_meanwhile() {
@@ -60,7 +60,7 @@ fn assert_is_fined(stage: &Stage) {
     assert!(stage.ledger.slashings().iter().any(|it| it.node == node(6)), "it does no work, and keeps its bond");
 }
 
-/// O6a's cost. An honest node that is started again and again sends the same.
+/// An honest node that is started again and again sends the same.
 #[test]
 #[should_panic(expected = "it does no work, and keeps its bond")]
 fn a_node_that_sends_only_away_notices_pays_in_the_end() {
@@ -85,7 +85,7 @@ fn a_node_that_sends_only_late_receipts_pays_in_the_end() {
     assert_is_fined(&stage);
 }
 
-/// K24's cost. An honest node that is overloaded does the same.
+/// An honest node that is overloaded does the same.
 #[test]
 #[should_panic(expected = "it does no work, and keeps its bond")]
 fn a_node_that_quits_every_run_pays_in_the_end_though_it_rests() {
@@ -105,21 +105,21 @@ fn a_node_that_quits_every_run_pays_in_the_end_though_it_rests() {
     assert_is_fined(&stage);
 }
 
-/// K2's cost. An honest node on a slow link may never get through, if the validators keep failing.
+/// An honest node on a slow link may never get through, if the validators keep failing.
 #[test]
 #[should_panic(expected = "it does no work, and keeps its bond")]
 fn a_dead_node_pays_though_the_ledger_has_an_outage_every_few_tolerances() {
     assert_is_fined(&silence::unheard_between_outages());
 }
 
-/// K2's cost. These are the very blocks for which an honest node on a slow link must not be fined.
+/// These are the very blocks for which an honest node on a slow link must not be fined.
 #[test]
 #[should_panic(expected = "it does no work, and keeps its bond")]
 fn a_node_that_is_dead_for_longer_than_the_tolerance_pays_though_an_outage_came_first() {
     assert_is_fined(&silence::unheard_after_an_outage());
 }
 
-/// H2c, what is left. A member that gives up ends its triple's job at once, before the others have waited long enough to speak.
+/// A member that gives up ends its triple's job at once, before the others have waited long enough to speak.
 #[test]
 #[should_panic(expected = "the next triple holds the saboteur")]
 fn a_saboteur_among_four_cannot_pass_its_blame_by_giving_up() {
@@ -130,7 +130,7 @@ fn a_saboteur_among_four_cannot_pass_its_blame_by_giving_up() {
     assert!(!next.contains(node(saboteur)), "the next triple holds the saboteur");
 }
 
-/// H2, what is left. One triple in ten is sound, and each that is not takes a second to show it.
+/// One triple in ten is sound, and each that is not takes a second to show it.
 #[test]
 #[should_panic(expected = "triples fail in a row")]
 fn the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others() {
@@ -140,7 +140,7 @@ fn the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_ot
     }
 }
 
-/// K11, what is left. A tape that only five have made has two openings to spare, and both are gone before a triple rests.
+/// A tape that only five have made has two openings to spare, and both are gone before a triple rests.
 #[test]
 #[should_panic(expected = "three nodes do not finish")]
 fn three_nodes_trade_again_after_failed_proofs_on_a_tape_that_only_five_made() {
@@ -155,7 +155,7 @@ fn three_nodes_trade_again_after_failed_proofs_on_a_tape_that_only_five_made() {
     assert!(stage.ledger.hidden_state().slot.is_some_and(|slot| slot.0 > 12), "three nodes do not finish");
 }
 
-/// K11, what is left. Node 0 passes each trial, and spoils just the proofs that open the balances.
+/// Node 0 passes each trial, and spoils just the proofs that open the balances.
 #[test]
 #[should_panic(expected = "three nodes do not finish")]
 fn three_nodes_trade_again_after_one_of_them_has_spoilt_only_first_proofs() {
@@ -171,7 +171,7 @@ fn three_nodes_trade_again_after_one_of_them_has_spoilt_only_first_proofs() {
     assert_trades_again(stage, |stage| stage.slots(45));
 }
 
-/// K11, what is left. Each of their four triples wastes an opening, and none has to rest before all are gone.
+/// Each of their four triples wastes an opening, and none has to rest before all are gone.
 #[test]
 #[should_panic(expected = "three nodes do not finish")]
 fn four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed() {
@@ -181,21 +181,21 @@ fn four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed() {
     assert_trades_again(stage, |stage| stage.slots(45));
 }
 
-/// K11's cost. The opening is kept for a slot, for as long as there is stock for one.
+/// The opening is kept for a slot, for as long as there is stock for one.
 #[test]
 #[should_panic(expected = "the last result is not proved")]
 fn a_triple_proves_the_last_result_after_its_rest_though_one_opening_is_left_to_spare() {
     assert_eq!(one_opening_to_spare().ledger.backlog(), 0, "the last result is not proved");
 }
 
-/// L6e, what its bound costs.
+/// This is what the bound on waiting inquiries costs.
 #[test]
 #[should_panic(expected = "this lie goes free")]
 fn a_second_alarm_gets_its_inquiry_however_long_the_failed_jobs_are() {
     assert!(proposals::alarms_beyond_the_bytes()[1], "this lie goes free");
 }
 
-/// P55, what is left. The new epoch takes over during the outage, and the old one's stock goes with its keys.
+/// The new epoch takes over during the outage, and the old one's stock goes with its keys.
 #[test]
 #[should_panic(expected = "the old epoch's stock is lost")]
 fn three_nodes_use_the_whole_stock_after_an_outage_that_began_in_a_rotation() {

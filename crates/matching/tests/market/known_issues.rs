@@ -44,7 +44,7 @@ pub fn books_won(
     scene.cleared(matching, circuit, &opening_state(matching, &accounts), &mut dice)[0].lines.len()
 }
 
-/// C7. Relays drop a chosen half of the traders in each slot, which is above the floor, and a maker says whether it traded.
+/// Relays drop a chosen half of the traders in each slot, which is above the floor, and a maker says whether it traded.
 #[test]
 #[should_panic(expected = "they name it")]
 fn relays_that_drop_chosen_traders_cannot_name_one_that_keeps_asking() {

@@ -192,7 +192,7 @@ fn by_absences(suspects: usize, one_in: u32, seed: u64) -> Option<usize> {
     })
 }
 
-/// C9. Nobody drops a packet on purpose, and the ledger says whose each slot has.
+/// Nobody drops a packet on purpose, and the ledger says whose each slot has.
 #[test]
 #[should_panic(expected = "it is named")]
 fn a_trader_that_keeps_asking_is_not_named_by_the_slots_that_it_happens_to_miss() {
@@ -202,7 +202,7 @@ fn a_trader_that_keeps_asking_is_not_named_by_the_slots_that_it_happens_to_miss(
     assert!(slots.iter().all(Option::is_none), "it is named, after these many slots: {slots:?}");
 }
 
-/// C8. Opening balances and deposits are public, and a maker is told the lots of its fills.
+/// Opening balances and deposits are public, and a maker is told the lots of its fills.
 #[test]
 #[should_panic(expected = "it is named")]
 fn a_fill_does_not_name_the_only_trader_that_could_afford_it() {

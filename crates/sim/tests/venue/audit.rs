@@ -306,7 +306,7 @@ fn a_makers_fills_are_in_the_history_of_the_slots_in_which_they_traded_wherever_
     assert_eq!(makers_fills(0..=next, 0..=0, 1).1, [0..=next - 2].into(), "only the next key reads the last fills");
 }
 
-/// P180. An epoch's first result reports the fills of the one before.
+/// An epoch's first result reports the fills of the one before.
 #[test]
 fn a_makers_viewing_key_opens_no_fill_of_an_earlier_epoch() {
     let (ledger, last) = (&RUN.0.ledger, first_slot_of_epoch_1() - 1);

@@ -29,7 +29,7 @@ fn assert_three_finish(record: &Record) {
     assert!(record.refused().len() <= 2, "three nodes do not finish: {}", record.strip());
 }
 
-/// O4, K12. Nodes 0 and 1 are away while the whole stock is made anew. Soon after they are back, four others die.
+/// Nodes 0 and 1 are away while the whole stock is made anew. Soon after they are back, four others die.
 #[test]
 #[should_panic(expected = "three nodes do not finish")]
 fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
@@ -40,7 +40,7 @@ fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
     assert_three_finish(&record);
 }
 
-/// H2, what is left. A triple needs over half a deadline here, and its saboteur shows itself only at the end of that.
+/// A triple needs over half a deadline here, and its saboteur shows itself only at the end of that.
 /// Only some moments of a slot, and some seats, are so bad, so it tries many.
 #[test]
 #[should_panic(expected = "though three nodes could finish")]
@@ -55,7 +55,7 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
     }
 }
 
-/// K5. Five nodes need over a slot for each run, on a network that loses messages. About half the draws show it.
+/// Five nodes need over a slot for each run, on a network that loses messages. About half the draws show it.
 #[test]
 #[should_panic(expected = "though five nodes were sound: there was no result by the deadline")]
 fn five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must() {
@@ -64,7 +64,7 @@ fn five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must() {
     }
 }
 
-/// K28. The run would end just before its deadline, 5 s after the close. It is cut short at 4.6, for the sake of the next
+/// The run would end just before its deadline, 5 s after the close. It is cut short at 4.6, for the sake of the next
 /// slot.
 #[test]
 #[should_panic(expected = "slot 4, though five nodes were sound: there was no result by the deadline")]
@@ -75,7 +75,7 @@ fn a_run_that_would_end_just_before_its_deadline_keeps_its_slot() {
     }
 }
 
-/// K28. Five nodes stop just as slot 1's result becomes final, and two must not be able to release it.
+/// Five nodes stop just as slot 1's result becomes final, and two must not be able to release it.
 #[test]
 #[should_panic(expected = "slot 1 has neither a result nor a refusal")]
 fn a_result_or_a_refusal_comes_within_the_bound_though_five_nodes_stop_at_the_verdict() {
@@ -91,7 +91,7 @@ fn assert_is_answered_in_time(record: &Record, slot: Slot) {
     assert!(waited <= Duration::from_secs(7), "slot {slot} has neither a result nor a refusal for {waited:?}");
 }
 
-/// O9. The slot may have been decided, so a refusal could be a wrong answer.
+/// The slot may have been decided, so a refusal could be a wrong answer.
 #[test]
 #[should_panic(expected = "slot 2 has neither a result nor a refusal")]
 fn a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down() {
@@ -117,7 +117,7 @@ fn a_node_that_keeps_its_part_in_every_job_from_a_peer_pays() {
     assert!(!offences(&keeps_its_promises(&plan)).is_empty(), "it keeps its bond");
 }
 
-/// R1. Every third slot's state could be written by its deadline. But a proof is given up after two slots of waiting, and
+/// Every third slot's state could be written by its deadline. But a proof is given up after two slots of waiting, and
 /// the states of attempts that have failed are still written.
 #[test]
 #[should_panic(expected = "three nodes finish nothing")]

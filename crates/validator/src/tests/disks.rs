@@ -19,7 +19,7 @@ fn a_validators_disk_stays_within_a_tenth_while_nodes_that_were_away_join_a_smal
     assert_disk_stays_level_in_joins(30);
 }
 
-/// P86.
+/// A known issue.
 #[test]
 #[should_panic(expected = "the disk grew by over a tenth")]
 fn a_validators_disk_stays_within_a_tenth_while_nodes_that_were_away_join_the_stock() {

@@ -243,7 +243,7 @@ fn neither_a_restart_nor_a_declared_failover_holds_a_maker() {
     }
 }
 
-/// P155, a known issue. Nothing tells the first from a crash, or the second from a failover.
+/// A known issue. Nothing tells the first from a crash, or the second from a failover.
 #[test]
 #[should_panic(expected = "they quote: [true, true]")]
 fn a_maker_that_lacks_no_confirmed_brake_is_held_after_a_snapshot_or_a_restore_beside_a_declared_standby() {
