@@ -33,3 +33,19 @@ An archive owes a predecessor's blocks only as far as it has had them. Archives 
 Every block is executed twice, and then once in each tour. Tours read up to 32 MB/s, and the first after a start reads as fast as it can. Nothing was measured at full size.
 
 The manifest has a new field, its checksum. A manifest without one is read as before. `damaged/`, `ends/`, `sums/` and `predecessor-ID/` are new folders.
+
+## What is mended from where
+`crates/record/src/lib.rs` lists the objects. Blocks are verified, and stored in segments of two seconds or 8 MB, with a checkpoint every 300 slots. An outage or a wrong clock ages no proof. An archive may be killed at any moment.
+
+The proof of a tape or a sheet is fetched when it is made, and deleted if that lapses unused. Masked balances that [have long awaited an auditor](../docs/audit.md#what-nodes-keep-for-it) are kept until one has passed them, at 8.7 MB a slot at full size. `quillmark_states_lacking` counts those that it lacks.
+
+| absent or damaged | is |
+| --- | --- |
+| a checkpoint, a committee, evidence, the manifest, the genesis file | made again |
+| blocks | fetched from the validators or its `archives`. It tries at least every five minutes |
+| a proof | fetched from the nodes or its `archives`, or a triple's from the validators, as often |
+| any of a [predecessor's](../docs/succession.md) record | made again, or copied from its `archives`. A record that the store never had goes to `predecessor-ID/` |
+
+A damaged segment or proof is moved to `damaged/`, which you may empty once the archive is healthy. If an object cannot be read at all, `/health` names it: delete it, and it is mended.
+A predecessor's record counts as lacking its last results until `succeed` has checked it, at this archive or at one that it copies from. So repeat `succeed` after restoring a store from before a succession.
+A predecessor of an earlier format is held to checksums that are taken when it is first seen. Only an audit finds damage from before then. If the archive never ran at some predecessor that never started, put that one's `genesis.json` in the folder that `/health` names.

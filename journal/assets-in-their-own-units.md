@@ -17,3 +17,6 @@ An asset with no typical price keeps a lot of one, unchecked, so that existing d
 
 ## References
 A feed knows nothing of lots. For a coin at 720,000 prices go in steps of 1, and a line with cents would have been refused every time. A reference only anchors the ladder, so it is rounded. A limit never is.
+
+## Which lot `genesis` takes
+`genesis` takes a lot of one if that suits, and otherwise the smallest in which the ladder's finest step is 2.5 cash units. For larger orders add your own, such as `lot = "0.001"`. It refuses one in which a step is under a cash unit, or the price cannot double.

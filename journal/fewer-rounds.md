@@ -78,3 +78,21 @@ We looked again for a trader's 140 words, and found none to save.
 - A coin's thirteen levels and the sign span 25 dimensions, and the tape holds 30 words for them. Sharing bits between places would let an owner of many accounts learn the others' coins.
 
 **A wrong guess:** that tape-only matrix products would be the cheap form for these monomials. Their weights are laid out with the batch slowest, which suits neither lookups nor vectors. Sharing one factor needs no new weights, and keeps `Y` in the base field.
+
+## What a round may multiply and open
+- A factor must be **early**: the tape must have known its mask. Anything else must first pass through a gate, which takes a round.
+- The exception is a **carried** product of two parts of the previous state, whose masks the previous tape multiplied.
+- A **relayed** gate is only added to other gates, and can be opened in the same round as they are.
+- Large gates that are not urgent are sent ahead. The state is read as late as possible, so that runs can overlap.
+
+### What is opened
+| gadget | opens | gives |
+| --- | --- | --- |
+| powers | `x + r`, where the tape holds the powers of `r` | any function of an `x` that has few values |
+| split | `x + r`, where `r` is 31 random bits | rough quotients, digits and, a round later, comparisons |
+| squares | a flag times `sign * root^2` | whether a packet is an order or cover |
+
+Nothing else opens a value. If another secret is opened too, the tape can multiply its mask by these powers or bits, and a function times that secret then takes no further round.
+
+All three take their randomness straight from the tape. So no error that a liar adds can make an opening reveal anything, except with chance about 2^-30 a word.
+They are right for every choice of that randomness, so even seven colluding nodes cannot steer an answer. Nothing that a party is told depends on a lane's rough quotient, which would show it its own lane.

@@ -41,3 +41,13 @@ of these, so that is between one making in 900 and one in 1,700.
 Admitting one party costs a node 0.33 ms, so 40,000 take 13 core-seconds at each start and each epoch. Sharing the doublings
 among a party's 15 products would index memory by the node's secret digits, so it was not built. A party's own 21 keys take
 0.49 ms, or 0.35 ms with tables. Checking 21 revealed values, with their three proofs, takes 0.5 ms.
+
+## What each key gives, and when that is revealed
+| each key multiplies | which gives | and that is revealed |
+| --- | --- | --- |
+| a party's exchange key | its packets' pads and, with the nonces, its outcomes' masks | by the party, as its viewing key |
+| `Hash(seed, job)` | all the job's random words | only for a tape whose making failed |
+| `Hash(nonce, tape)` | the tape's nonces | once the result is final |
+| `Hash(lottery, slot)` | the slot's lotteries | once [the packets are fixed](../docs/protocol.md#an-early-start) |
+
+Revealed values come with a proof. The crate reveals whatever it is asked to, and the ledger decides when that is safe.
