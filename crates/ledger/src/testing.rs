@@ -87,6 +87,8 @@ pub fn node(seat: usize) -> NodeId {
 impl Stage {
     /// A venue with room for 8 traders and 3 makers, of which 6 and 2 are admitted, before its first block.
     pub fn new(adjust: impl FnOnce(&mut Blueprint)) -> Self {
+        #[cfg(feature = "testing")]
+        qm_primitives::remember_checks_in_a_test();
         let limits = Limits { assets: 2, ..Limits::default() };
         let mut blueprint = Blueprint::new(limits, Shape::for_peak(8, 3, 2, 2).unwrap(), Params::toy());
         let funds = Balances { cash: 1000, ..Balances::default() };

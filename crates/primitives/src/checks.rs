@@ -1,5 +1,5 @@
 //! Checking a signature or a proof only once, where one thread plays many parties that are all sent the same: in the
-//! simulator, and in a process of many clients. Anywhere else nothing is remembered.
+//! simulator, in tests' rigs, and in a process of many clients. Anywhere else nothing is remembered.
 
 use std::cell::RefCell;
 use std::collections::HashSet;
@@ -16,6 +16,8 @@ thread_local! {
 
 /// Some minutes' worth of what a client is sent.
 const MAX_SHARED: usize = 4096;
+/// What a test of days of trading keeps: some 100 MB.
+const MAX_PASSED: usize = 7 << 16;
 
 /// Runs `work`, in which a check that has passed on this thread is not made again.
 pub fn remembering_checks<T>(work: impl FnOnce() -> T) -> T {
@@ -23,6 +25,15 @@ pub fn remembering_checks<T>(work: impl FnOnce() -> T) -> T {
     let result = work();
     PASSED.set(outer);
     result
+}
+
+/// For a test's rig: from now on, a check that has passed on this thread is not made again. It does nothing unless the
+/// test runner started the process, so a benchmark that borrows a rig pays for every check. See journal/ci.md.
+#[inline] // so that only its callers hold it, which .ci/check-dist relies on
+pub fn remember_checks_in_a_test() {
+    if std::env::var_os("NEXTEST").is_some() {
+        PASSED.with_borrow_mut(|passed| _ = passed.get_or_insert_default());
+    }
 }
 
 /// Runs `work`, in which a check that has lately passed in any such call on this thread is not made again.
@@ -44,7 +55,13 @@ pub fn check_once<E>(subject: &impl BorshSerialize, check: impl FnOnce() -> Resu
 
 /// Remembers something that is right because this thread made it.
 pub(crate) fn note_passed(subject: &impl BorshSerialize) {
-    PASSED.with_borrow_mut(|passed| passed.as_mut().map(|passed| passed.insert(encode(subject))));
+    PASSED.with_borrow_mut(|passed| {
+        let Some(passed) = passed else { return };
+        if passed.len() >= MAX_PASSED {
+            passed.clear();
+        }
+        passed.insert(encode(subject));
+    });
 }
 
 #[cfg(test)]
@@ -58,6 +75,20 @@ mod tests {
         assert!(sharing_checks(|| is_remembered(0) && !is_remembered(1)) && !is_remembered(0));
         sharing_checks(|| (1..=MAX_SHARED).for_each(|subject| note_passed(&subject)));
         assert!(!sharing_checks(|| is_remembered(0)));
+    }
+
+    #[test]
+    fn a_test_remembers_a_bounded_number_of_checks_and_only_on_its_own_thread() {
+        let is_remembered = |subject: usize| check_once(&subject, || Err(())).is_ok();
+        let rig = move || {
+            remember_checks_in_a_test();
+            note_passed(&0usize);
+            assert_eq!(is_remembered(0), std::env::var_os("NEXTEST").is_some());
+            assert!(!is_remembered(1) && !std::thread::spawn(move || is_remembered(0)).join().unwrap());
+            (1..=MAX_PASSED).for_each(|subject| note_passed(&subject));
+            assert!(!is_remembered(0));
+        };
+        std::thread::spawn(rig).join().unwrap();
     }
 
     #[test]

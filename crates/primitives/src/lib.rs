@@ -14,7 +14,7 @@ pub mod vectors;
 pub mod wide_hash;
 mod words;
 
-pub use checks::{check_once, remembering_checks, sharing_checks};
+pub use checks::{check_once, remember_checks_in_a_test, remembering_checks, sharing_checks};
 pub use digest::{Digest, encode};
 pub use nodes::{FULL_CREW, MAX_CORRUPT, NODES, NodeId, NodeSet, SMALL_CREW};
 pub use pages::{Pages, Paging};

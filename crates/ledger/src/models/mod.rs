@@ -4,3 +4,7 @@
 mod attempts;
 mod early;
 mod silence;
+
+/// A model copies its state at every step. See journal/ci.md.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -96,6 +96,7 @@ impl Rig {
 
     /// The same, at this pace. It opens on a Monday.
     pub fn paced(pacing: qm_protocol::Pacing, assets: u8, shape: Shape, traders: u32, weather: Weather) -> Self {
+        qm_primitives::remember_checks_in_a_test();
         let limits = Limits::with_bands(assets, [10, 20, 50, 100].map(Lots));
         let (mut blueprint, keyring) = (Blueprint::new(limits, shape, qm_proof::Params::toy()), Keyring::new(&[7; 32]));
         (blueprint.auditors, blueprint.pacing) = (0, pacing);
