@@ -24,6 +24,7 @@ from pathlib import Path
 from typing import Any
 
 RELAYS_SLOTS = 300
+SHORTEST_STRETCHED_MS = 250
 MOST_SECONDS = 120
 PATIENCE_SECONDS = 600
 COUNTS = {"node": 7, "validator": 4, "relay": 2, "archive": 1}
@@ -148,13 +149,14 @@ def main() -> int:
     parser.add_argument("--dir", type=Path, required=True, help="a new folder")
     parser.add_argument("--daemons", type=int, default=100)
     parser.add_argument("--slot-ms", type=int, default=1000)
-    parser.add_argument("--away", type=int, default=RELAYS_SLOTS + 100, help="slots")
+    parser.add_argument("--away", type=int, help="slots: 100 more than relays keep, unless it is given")
     parser.add_argument("--stall-archive", action="store_true")
     args = parser.parse_args()
+    kept_slots = max(RELAYS_SLOTS, RELAYS_SLOTS * 1000 // max(args.slot_ms, SHORTEST_STRETCHED_MS))
     venue = Venue(args)
     venue.found()
     try:
-        return 0 if venue.measure(args.away, args.stall_archive) else 1
+        return 0 if venue.measure(args.away or kept_slots + 100, args.stall_archive) else 1
     finally:
         venue.stop(*venue.running)
 

@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qm_market::Slot;
-use qm_protocol::Action;
+use qm_protocol::{Action, Terms};
 
 use crate::{Config, Gaps, Note, Out, Report};
 
 /// Records that are up to this many slots behind the journal are hidden altogether.
-const HIDDEN_SLOTS: u64 = 8;
+const HIDDEN_SLOTS: u32 = 8;
 /// An embedder whose records take more room once in each such period, order or no order, can find its disk full in any.
 pub const PERIOD_SLOTS: u64 = 32;
 
@@ -30,11 +30,11 @@ pub(crate) struct LeadIn {
 
 impl LeadIn {
     /// Only an embedder that keeps a whole history has one. `reached` is the journal's cursor.
-    pub fn new(config: &Config, reached: Option<Slot>) -> Self {
+    pub fn new(config: &Config, terms: &Terms, reached: Option<Slot>) -> Self {
         let (Some(resume), Some(reached), true) = (config.resume, reached, config.whole_history) else {
             return Self::default();
         };
-        let usual = reached.0.saturating_sub(HIDDEN_SLOTS);
+        let usual = reached.0.saturating_sub(terms.stretched(HIDDEN_SLOTS).into());
         let is_near = (usual..reached.0 + PERIOD_SLOTS).contains(&resume.0);
         let first = if is_near { usual } else { resume.0 - resume.0 % PERIOD_SLOTS };
         Self { slots: Slot(first)..resume, lacked: config.gaps.clone(), reached: is_near.then_some(reached) }

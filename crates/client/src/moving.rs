@@ -84,7 +84,7 @@ impl Client {
             let slot = self.clock.map_or(Slot(u64::MAX), |_| self.outbox.slot());
             choice.ranked = (listed.edition, listed.ranked(genesis, choice.number, slot));
         }
-        let patience = PATIENCE_SLOTS + choice.number % SPREAD_SLOTS;
+        let patience = genesis.terms.stretched(PATIENCE_SLOTS) + choice.number % genesis.terms.stretched(SPREAD_SLOTS);
         self.relays.values_mut().for_each(|state| state.conduct.end_slot(state.up, patience));
 
         let (mut wanted, mut alive) = (Vec::new(), 0);

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use qm_primitives::{ClockStep, Time};
-use qm_protocol::Mark;
+use qm_protocol::{Mark, Terms};
 
 use crate::reckoning::next_multiple;
 
@@ -72,19 +72,20 @@ impl Marks {
     }
 
     /// Follows each mark of a relay that stands by.
-    pub fn review_rest(&mut self, now: Time, is_level: bool, slot: Duration) {
+    pub fn review_rest(&mut self, now: Time, is_level: bool, terms: &Terms) {
+        let slot = terms.span(1);
         if self.delay <= tolerance(slot) && is_level {
             (self.strikes, self.rest_until) = (0, Time(0));
         } else if self.delay > tolerance(slot) && self.strikes > 1 {
-            let rest = self.delay.saturating_mul(REST_FACTOR).min(slot * LONGEST_REST_SLOTS);
+            let rest = self.delay.saturating_mul(REST_FACTOR).min(terms.allowance(LONGEST_REST_SLOTS));
             self.rest_until = (coarse(now) + rest).max(self.rest_until);
         }
     }
 
     /// For how long no slot must have come before this relay is called on, unless it is prompt.
-    pub fn patience(&self, now: Time, slot: Duration) -> Option<Duration> {
-        let rest = (now < self.rest_until).then_some(slot * RESTING_PATIENCE_SLOTS);
-        Some(self.delay).filter(|&delay| delay > tolerance(slot)).max(rest)
+    pub fn patience(&self, now: Time, terms: &Terms) -> Option<Duration> {
+        let rest = (now < self.rest_until).then_some(terms.allowance(RESTING_PATIENCE_SLOTS));
+        Some(self.delay).filter(|&delay| delay > tolerance(terms.span(1))).max(rest)
     }
 
     /// Takes the link to be so late, until a mark says.
@@ -112,7 +113,7 @@ mod tests {
             let (mut marks, at) = (Marks::default(), coarse(start) + Duration::from_millis(3));
             marks.take(at, Mark(first), slot);
             let is_late = marks.take(at + Duration::from_micros(gap_us), Mark(second), slot);
-            (is_late, marks.worst, marks.patience(at, slot))
+            (is_late, marks.worst, marks.patience(at, &Terms::new(1000)))
         };
         let seconds = (first - 153_000..first - 147_000).step_by(7);
         assert!(seconds.clone().all(|second| judge(20, second) == judge(2000, second)));

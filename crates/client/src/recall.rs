@@ -198,7 +198,7 @@ impl Client {
             }
         }
         let is_free =
-            |asked: &Option<(_, Time)>| asked.as_ref().is_none_or(|(_, at)| *at + terms.span(ANSWER_SLOTS) < now);
+            |asked: &Option<(_, Time)>| asked.as_ref().is_none_or(|(_, at)| *at + terms.allowance(ANSWER_SLOTS) < now);
         let mut free = Vec::from_iter(recalling.links.iter().filter(|(_, asked)| is_free(asked)).map(|(&id, _)| id));
         free.retain(|&archive| is_behind || recalling.wanted_of(archive).count() > 0);
         // Which slots are next is known only once all has been read.
@@ -215,11 +215,11 @@ impl Client {
             return;
         }
         if recalling.fruitless > 2 * self.config.archives.len() * (recalling.gaps.ranges().len() + 1) {
-            (recalling.fruitless, recalling.ask_at) = (0, now + terms.span(REST_SLOTS));
+            (recalling.fruitless, recalling.ask_at) = (0, now + terms.allowance(REST_SLOTS));
             return;
         }
         (recalling.turn, recalling.fruitless) = (recalling.turn + 1, recalling.fruitless + 1);
-        recalling.ask_at = now + terms.span(TURN_SLOTS);
+        recalling.ask_at = now + terms.allowance(TURN_SLOTS);
         let slots = gap.unwrap_or_else(|| recalling.next_to_ask_for(self.next..self.outbox.slot()));
         recalling.links.insert(archive, Some((slots.clone(), now)));
         let request = Recall { slots, accounts: self.wallet.accounts.clone() };

@@ -33,7 +33,7 @@ use crate::{Client, Out, Report};
 const SHORTEST_SPAN: u64 = 4;
 const LONGEST_SPAN: u64 = 1024;
 /// A first relay that has served alone for this many slots is forgiven, and one that was late gets its place back.
-const PROBATION_SLOTS: u64 = 128;
+const PROBATION_SLOTS: u32 = 128;
 
 #[derive(Default)]
 pub(crate) struct Standby {
@@ -115,10 +115,10 @@ impl Client {
     pub(crate) fn take_mark(&mut self, now: Time, relay: RelayId, mark: Mark) {
         let (stands_by, is_level) = (self.stands_by(relay), self.owed().is_none());
         let Some(RelayState { marks, .. }) = self.relays.get_mut(&relay) else { return };
-        let length = self.venue.genesis.terms.span(1);
-        let is_late = marks.take(now, mark, length);
+        let terms = &self.venue.genesis.terms;
+        let is_late = marks.take(now, mark, terms.span(1));
         if stands_by {
-            marks.review_rest(now, is_level, length);
+            marks.review_rest(now, is_level, terms);
         } else if is_late {
             self.on_next_beat(now);
         }
@@ -172,8 +172,8 @@ impl Client {
 
     /// Decides, at a beat or a freeze, whether the other relays are to serve.
     pub(crate) fn review_relays(&mut self, now: Time, out: &mut Out) {
-        let length = self.venue.genesis.terms.span(1);
-        let patience = self.others_than(self.first()).map(|(_, it)| it.marks.patience(now, length)).min().flatten();
+        let terms = &self.venue.genesis.terms;
+        let patience = self.others_than(self.first()).map(|(_, it)| it.marks.patience(now, terms)).min().flatten();
         let stand_by = self.others_than(self.first()).all(|(_, state)| state.stands_by);
         self.standby.is_sparing = patience.is_some() && (self.standby.is_sparing || stand_by);
         if self.can_spare() {
@@ -184,7 +184,8 @@ impl Client {
 
     fn review_call(&mut self, now: Time, patience: Option<Duration>, out: &mut Out) {
         let (usual, slot) = (self.config.relays[0], self.outbox.slot());
-        let has_done = !self.relays[&self.first()].up || slot.0 >= self.standby.until.0 + PROBATION_SLOTS;
+        let probation = u64::from(self.venue.genesis.terms.stretched(PROBATION_SLOTS));
+        let has_done = !self.relays[&self.first()].up || slot.0 >= self.standby.until.0 + probation;
         if self.first() != usual && has_done && self.relays[&usual].up && patience.is_none() {
             self.call_all(slot, out);
         }
@@ -201,7 +202,7 @@ impl Client {
         let Standby { is_called, until, span, offered, .. } = &mut self.standby;
         offered.take_if(|_| has_failed);
         if has_failed && !*is_called {
-            let is_relapse = slot.0 < until.0 + PROBATION_SLOTS;
+            let is_relapse = slot.0 < until.0 + probation;
             *span = if is_relapse { (2 * *span).clamp(SHORTEST_SPAN, LONGEST_SPAN) } else { SHORTEST_SPAN };
         }
         // It may be a moment later with the latest result. The clock is no guide, as a verdict may take several slots.

@@ -17,20 +17,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qm_primitives::{Digest, NodeId, Signed};
 use qm_protocol::{Action, Epoch, Evidence, LedgerMessage, Message, Offence, Peer, Receipt, Slashing, Transaction};
-use qm_protocol::{ValidatorId, Venue};
+use qm_protocol::{Terms, ValidatorId, Venue};
 
 use crate::Out;
 
-/// About this many clients have their turn in any slot. A validator has room for 256 guests.
-const CALLERS_PER_SLOT: u64 = 80;
-/// A call is kept up, or tried, for this long.
-const CALL_SLOTS: u64 = 2;
-const SHORTEST_PERIOD: u64 = 2 * CALL_SLOTS;
+/// About this many clients' turns are under way at once. A validator has room for 256 guests.
+const CALLERS: u64 = 160;
+/// A call is kept up, or tried, for this long. It is stretched only as far as leaves every client a turn.
+const CALL_SLOTS: u32 = 2;
 /// Half as long as validators remember receipts.
 const LONGEST_PERIOD: u64 = 512;
 
 pub(crate) struct Witness {
     period: u64,
+    call_slots: u64,
     /// Counts send points round the period, from a random start. The turn is at zero.
     phase: u64,
     /// What waits for the next send point.
@@ -59,13 +59,15 @@ enum Question {
 
 impl Witness {
     /// A client with many accounts stands for as many small ones, so its turn comes round sooner.
-    pub fn new(traders: usize, own_accounts: usize, entropy: &[u8; 32]) -> Self {
+    pub fn new(terms: &Terms, traders: usize, own_accounts: usize, entropy: &[u8; 32]) -> Self {
         let clients = (traders / own_accounts.max(1)) as u64;
-        let period = (clients / CALLERS_PER_SLOT).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
+        let room = CALLERS * LONGEST_PERIOD / clients.max(1);
+        let call_slots = room.clamp(CALL_SLOTS.into(), terms.stretched(CALL_SLOTS).into());
+        let period = (clients * call_slots / CALLERS).clamp(2 * call_slots, LONGEST_PERIOD);
         let [a, b, c, d, ..] = Digest::of("quillmark client turn", entropy).0;
         let (for_relays, for_validators, calling, hang_up_at, question, closed) = Default::default();
         let phase = u64::from(u32::from_le_bytes([a, b, c, d])) % period;
-        Self { period, phase, for_relays, for_validators, calling, hang_up_at, question, closed }
+        Self { period, call_slots, phase, for_relays, for_validators, calling, hang_up_at, question, closed }
     }
 
     fn is_closed(&self, receipt: &Receipt) -> bool {
@@ -123,7 +125,7 @@ impl Witness {
                 brought.push(Message::Ledger(LedgerMessage::Latest));
                 self.question = Question::Open(validators.clone().map(|(id, _)| id).collect());
             }
-            self.hang_up_at = (self.phase + CALL_SLOTS) % self.period;
+            self.hang_up_at = (self.phase + self.call_slots) % self.period;
             for (id, endpoint) in validators {
                 self.calling.insert(id, brought.clone());
                 out.push(Action::Know { peer: Peer::Validator(id), endpoint: endpoint.clone(), dial: true });
@@ -159,10 +161,16 @@ mod tests {
     fn of_40_000_clients_about_80_have_their_turn_in_any_slot() {
         let mut callers = BTreeMap::<u64, u64>::new();
         for client in 0..40_000u32 {
-            let witness = Witness::new(40_000, 1, &Digest::of("entropy", &client).0);
+            let witness = Witness::new(&Terms::new(1000), 40_000, 1, &Digest::of("entropy", &client).0);
             assert_eq!(witness.period, 500);
             *callers.entry(witness.phase).or_default() += 1;
         }
-        assert!(callers.values().all(|&count| count * CALL_SLOTS < 256), "{callers:?}");
+        assert!(callers.values().all(|&count| count * u64::from(CALL_SLOTS) < 256), "{callers:?}");
+    }
+
+    #[test]
+    fn in_short_slots_a_call_keeps_its_time_and_no_more_are_made_at_once() {
+        let turns = [100, 10_000, 40_000].map(|traders| Witness::new(&Terms::new(400), traders, 1, &[0; 32]));
+        assert_eq!(turns.map(|it| (it.call_slots, it.period)), [(5, 10), (5, 312), (2, 500)]);
     }
 }

@@ -37,7 +37,8 @@ type Out = Vec<qm_protocol::Action<Note>>;
 /// How a relay is set up.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How many slots it keeps for clients that were away. Slots in which nobody sent a packet do not count.
+    /// How many slots it keeps for clients that were away, [stretched](qm_protocol::Terms::stretched). Slots in which nobody sent
+    /// a packet do not count.
     pub retention_slots: u32,
 }
 

@@ -80,13 +80,14 @@ pub(crate) fn spend(left: &mut u32) -> Result<(), Grievance> {
 impl Relay {
     /// A relay that knows only the genesis file.
     pub fn new(venue: Arc<Venue>, config: Config) -> Self {
+        let config = Config { retention_slots: venue.genesis.terms.stretched(config.retention_slots) };
         // It reads again all that it would have kept, so that its restart is no gap to a client that was away.
         let follower = Follower::of_validators(venue.clone(), 0).starting_back(config.retention_slots);
         Self {
             follower: follower.keeping_history(venue.genesis.validators.len() - venue.quorum()),
             shelf: Shelf::default(),
             signatures: Signatures::default(),
-            guests: Guests::default(),
+            guests: Guests::new(&venue.genesis.terms),
             linked: NodeSet::EMPTY,
             intake: None,
             archive: Archive::new(venue.first_slot()),

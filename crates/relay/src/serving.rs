@@ -5,7 +5,7 @@ use qm_primitives::Time;
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Grievance, MAX_NAMED, Packet, Position, ToClient, ToRelay};
 use qm_protocol::{MAKERS_PER_MESSAGE, QuotePacket};
 
-use crate::guests::{BUNCHED_SLOTS, tell};
+use crate::guests::tell;
 use crate::intake::Intake;
 use crate::{Out, Relay};
 
@@ -66,11 +66,12 @@ impl Relay {
         if position.stands_by && self.guests.get(link).is_some_and(|guest| !guest.stands_by()) {
             self.dismiss(link, position.next.unwrap_or_default());
         }
+        let bunched_slots = self.guests.bunched_slots;
         let Some(guest) = self.guests.get_mut(link) else { return Ok(()) };
         guest.spent.positions += 1;
         if guest.spent.positions > ANSWERED_POSITIONS {
             guest.position = Some(position);
-            return if guest.spent.positions > BUNCHED_SLOTS { Err(Grievance::TooMuch) } else { Ok(()) };
+            return if guest.spent.positions > bunched_slots { Err(Grievance::TooMuch) } else { Ok(()) };
         }
         if guest.checking == 0 && guest.accounts.len() < position.accounts as usize {
             out.push(tell(link, ToClient::CarryAgain));

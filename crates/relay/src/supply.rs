@@ -21,8 +21,9 @@ use crate::guests::{Guest, tell};
 use crate::{Out, Relay};
 
 const ASSURED_SLOTS: usize = 2;
-/// A link is clogged if the last mark that it has read is older. Two slots of that are the marks' and positions' own pace.
-const CLOGGED_SLOTS: u32 = 3;
+/// A link is clogged if the last mark that it has read is older than the marks' and positions' own pace makes it, by this.
+const CLOGGED_SLOTS: u32 = 1;
+const PACE_SLOTS: u32 = 2;
 
 /// What a link has been sent.
 #[derive(Clone, Copy)]
@@ -80,7 +81,8 @@ fn slots(range: Range<Slot>) -> impl Iterator<Item = Slot> {
 impl Relay {
     /// The mark that a link has read, unless it is clogged.
     pub(crate) fn lately(&self, now: Time) -> Mark {
-        self.mark(now - self.venue.genesis.terms.span(CLOGGED_SLOTS))
+        let terms = &self.venue.genesis.terms;
+        self.mark(now - terms.span(PACE_SLOTS) - terms.allowance(CLOGGED_SLOTS))
     }
 
     /// When the last of what ends a slot was published.

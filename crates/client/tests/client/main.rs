@@ -19,6 +19,7 @@ mod recovery;
 mod replays;
 mod rig;
 mod sending;
+mod short_slots;
 mod standby;
 mod trading;
 mod writes;

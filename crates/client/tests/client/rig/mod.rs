@@ -96,10 +96,21 @@ impl Rig {
 
     /// The same, at this pace. It opens on a Monday.
     pub fn paced(pacing: qm_protocol::Pacing, assets: u8, shape: Shape, traders: u32, weather: Weather) -> Self {
+        Self::founded(|blueprint| blueprint.pacing = pacing, assets, shape, traders, weather)
+    }
+
+    /// The usual one, in slots of this length.
+    pub fn with_slots_of(ms: u32) -> Self {
+        let shape = Shape::for_peak(TRADERS + 1, 1, 1, TRADERS).unwrap();
+        Self::founded(|blueprint| blueprint.terms = qm_protocol::Terms::new(ms), 1, shape, TRADERS, Weather::FAIR)
+    }
+
+    fn founded(amend: impl FnOnce(&mut Blueprint), assets: u8, shape: Shape, traders: u32, weather: Weather) -> Self {
         qm_primitives::remember_checks_in_a_test();
         let limits = Limits::with_bands(assets, [10, 20, 50, 100].map(Lots));
         let (mut blueprint, keyring) = (Blueprint::new(limits, shape, qm_proof::Params::toy()), Keyring::new(&[7; 32]));
-        (blueprint.auditors, blueprint.pacing) = (0, pacing);
+        amend(&mut blueprint);
+        blueprint.auditors = 0;
         (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (3, 3);
         let rungs = vec![-20, -10, 0, 5, 10, 20, 30, 40];
         blueprint.ladder = Ladder { rungs, steps: vec![[1_000; 4]; assets.into()], most_fills: 4 };
