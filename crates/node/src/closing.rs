@@ -2,6 +2,7 @@
 //!
 //! | it ends | if |
 //! | --- | --- |
+//! | at the [earliest](qm_protocol::Schedule::earliest_receipt) | it has every account that the last one had, and all on the [roll](Roll) of each relay that spoke of that slot |
 //! | at the relays' last point | every relay's last batch is in |
 //! | at the table's time | it has every account that the last one had, whatever a relay still has to say |
 //! | at the close | no relay that has spoken of the slot has more to send, or none has asked for more time |
@@ -11,12 +12,12 @@
 //! So a stall that many share delays one slot, and loses no packet. A hostile relay can add the moment to any slot, and more
 //! only at the cost of a crowd's credit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Latecomers, PacketBatch, PacketTable, Peer, Schedule, is_crowd};
+use qm_protocol::{Latecomers, PacketBatch, PacketTable, Peer, Roll, Schedule, is_crowd};
 
 use crate::context::Context;
 
@@ -28,8 +29,17 @@ enum Word {
     Finished,
 }
 
+/// A slot's rolls.
+struct Rolls {
+    from: BTreeSet<Peer>,
+    joined: Roll,
+    /// The table lacks nobody on them before this place.
+    checked: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Closing {
+    rolls: BTreeMap<Slot, Rolls>,
     words: BTreeMap<(Slot, Peer), Word>,
     /// The last table that the node has signed for, and its slot.
     expected: Option<(Slot, Arc<PacketTable>)>,
@@ -54,12 +64,39 @@ impl Closing {
         self.missing = None;
     }
 
+    /// Takes each relay's first. The caller bounds the slot.
+    pub fn on_roll(&mut self, cx: &Context, from: Peer, slot: Slot, roll: &Roll) {
+        let none = || Rolls { from: BTreeSet::new(), joined: Roll::new(cx.own.venue.table_layout(), []), checked: 0 };
+        let rolls = self.rolls.entry(slot).or_insert_with(none);
+        if rolls.from.insert(from) {
+            rolls.joined.join(roll);
+            rolls.checked = 0;
+        }
+        self.rolls.retain(|of, _| of.0.abs_diff(slot.0) <= 3);
+    }
+
+    /// Whether nobody is left who could send a packet for this table. A hostile relay cannot strike an account off another's roll.
+    pub fn has_everybody(&mut self, cx: &Context, slot: Slot, table: &PacketTable) -> bool {
+        let Some(Rolls { from, joined, checked }) = self.rolls.get_mut(&slot) else { return false };
+        if self.words.keys().any(|(of, relay)| of.next() == slot && !from.contains(relay)) {
+            return false;
+        }
+        let (layout, barred) = (table.layout(), cx.ledger.barred(slot));
+        let lacks = |account| !table.has(account) && !barred.contains(&account);
+        let lacked = (*checked..layout.accounts()).find(|&place| joined.has(place) && lacks(layout.account_at(place)));
+        *checked = lacked.unwrap_or(layout.accounts());
+        lacked.is_none() && self.missing(slot, Some(table)).is_some_and(|(missing, of)| missing.is_empty() && of > 0)
+    }
+
     pub fn on_signed(&mut self, slot: Slot, table: &Arc<PacketTable>) {
         self.expected = Some((slot, table.clone()));
     }
 
     /// When the table ends, unless more comes.
     pub fn end(&mut self, cx: &Context, schedule: &Schedule, slot: Slot, table: Option<&PacketTable>) -> Time {
+        if table.is_some_and(|table| self.has_everybody(cx, slot, table)) {
+            return schedule.earliest_receipt(slot);
+        }
         let words = Vec::from_iter(cx.relays().map(|relay| self.words.get(&(slot, relay)).copied()));
         let (close, table_time) = (schedule.close(slot), schedule.table_time(slot));
         if words.iter().all(|&word| word == Some(Word::Finished)) {

@@ -56,6 +56,7 @@ pub enum Kind {
     Openings,
     /// Receipts, nonces, and the other short things that a client is told.
     ShortToClient,
+    /// A batch or a roll.
     Batch,
     Receipt,
     BareReceipt,
@@ -108,7 +109,7 @@ impl Kind {
             [1, 0, ..] => Self::Certificate,
             [1, 2, ..] => Self::Openings,
             [1, 1 | 3..=9, ..] => Self::ShortToClient,
-            [2, ..] => Self::Batch,
+            [2 | 26, ..] => Self::Batch,
             [3, ..] => Self::Receipt,
             [4 | 8 | 16..=18 | 25, ..] => Self::ShortToNode,
             [5, ..] => Self::Work,
@@ -189,7 +190,7 @@ impl Message {
                 | ToClient::Mark(_)
                 | ToClient::Grievance(_),
             ) => Kind::ShortToClient,
-            Self::Packets(_) => Kind::Batch,
+            Self::Packets(_) | Self::Roll(..) => Kind::Batch,
             Self::Receipt(_) => Kind::Receipt,
             Self::Lottery(..) | Self::Seeds(..) | Self::KeysWanted(_) | Self::Handover(..) | Self::Heartbeat => {
                 Kind::ShortToNode

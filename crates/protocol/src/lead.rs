@@ -4,7 +4,8 @@
 //! client's **lead** suits its distance, its clock and the relays' load. Cover is timed as an order is.
 //!
 //! A lead has little slack. A relay that still lacks packets at its last point goes into **overtime**, and the nodes wait for it. So a
-//! delay is paid for in the slot that has it, and not in all.
+//! delay is paid for in the slot that has it, and not in all. Nor is the slack paid for where nobody needs it: nodes sign as soon as
+//! they have a packet of everybody on the relays' [rolls](crate::Roll).
 
 use std::time::Duration;
 
@@ -53,6 +54,11 @@ impl Schedule {
         self.forward_times(slot)[FORWARDING_POINTS.len() - 1]
     }
 
+    /// No node signs for a slot before then, even if it has everybody's packet.
+    pub fn earliest_receipt(&self, slot: Slot) -> Time {
+        self.close(slot) - 2 * self.cushion(FORWARDING_POINTS[FORWARDING_POINTS.len() - 1])
+    }
+
     /// When nodes send their tables ahead, at the latest. A later packet still counts, but the table must then be sent again.
     pub fn table_time(&self, slot: Slot) -> Time {
         self.close(slot) - self.moment()
@@ -90,6 +96,8 @@ impl Schedule {
 }
 
 impl PacketBatch {
+    /// The `point` at which a relay sends its roll, just ahead of the [earliest receipts](Schedule::earliest_receipt).
+    pub const ROLL_CALL: u8 = 2;
     /// The `point` of a batch from a relay that asks for more time, or still takes it.
     pub const OVERTIME: u8 = FORWARDING_POINTS.len() as u8;
     /// That of the batch with which it ends its overtime.

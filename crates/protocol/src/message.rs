@@ -68,6 +68,8 @@ pub enum Message {
     NoRoom,
     /// Between nodes, from their receipts until the seal.
     Agreeing(Slot, crate::Agreeing),
+    /// From a relay to the nodes, once in each slot.
+    Roll(Slot, crate::Roll),
 }
 
 /// A node's request for the keys that it was dealt.
@@ -178,7 +180,7 @@ impl Message {
             Self::Packets(batch) => Some((batch.slot, batch.packets.len() + batch.quotes.len())),
             Self::Receipt(full) => Some((full.receipt.body.slot, 1)),
             Self::BareReceipt(receipt) => Some((receipt.body.slot, 1)),
-            Self::Body(slot, _) | Self::Agreeing(slot, _) => Some((*slot, 1)),
+            Self::Body(slot, _) | Self::Agreeing(slot, _) | Self::Roll(slot, _) => Some((*slot, 1)),
             Self::Lottery(slot, _) | Self::Work(slot, _) | Self::Release(slot, _) | Self::Proof(slot, _) => {
                 Some((*slot, 1))
             }

@@ -56,6 +56,22 @@ impl TableLayout {
         self.traders as usize + usize::from(self.makers)
     }
 
+    /// An account's place among those, with the traders first, if there is room for it.
+    pub fn place_of(self, account: Account) -> Option<usize> {
+        match account {
+            Account::Trader(TraderId(id)) => (id < self.traders).then_some(id as usize),
+            Account::Maker(MakerId(id)) => (id < self.makers).then_some(self.traders as usize + usize::from(id)),
+        }
+    }
+
+    /// Whose a place is.
+    pub fn account_at(self, place: usize) -> Account {
+        match place.checked_sub(self.traders as usize) {
+            None => Account::Trader(TraderId(place as u32)),
+            Some(id) => Account::Maker(MakerId(id as u16)),
+        }
+    }
+
     fn traders_rows(self) -> usize {
         TRADER_ROWS * self.traders as usize
     }

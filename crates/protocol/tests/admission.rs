@@ -115,6 +115,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
             })),
         ),
         (Node, RELAY, Message::Packets(batch)),
+        (Node, RELAY, Message::Roll(slot, qm_protocol::Roll::new(layout, []))),
         (Relay, Peer::Node(node), Message::Transit(0)),
         (Client, RELAY, Message::ToClient(ToClient::Offer(slot))),
         (Client, RELAY, Message::ToClient(ToClient::Mark(qm_protocol::Mark(1)))),

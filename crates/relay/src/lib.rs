@@ -4,7 +4,7 @@
 //! the ledger has every packet, outcome and nonce.
 //!
 //! - `guests`, `mandates`, `unchecked` and `serving` deal with clients, `supply` says which slots they are sent, and
-//!   `intake` takes their packets to the nodes, with `overtime` for late ones.
+//!   `intake` takes their packets to the nodes, with `roll_call` for who is expected and `overtime` for late ones.
 //! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out,
 //!   and `writes` and `rounds` say when.
 //! - `proofs` and `passing` pass on proofs, transactions and blocks.
@@ -21,6 +21,7 @@ mod passing;
 mod proofs;
 mod reading;
 mod relay;
+mod roll_call;
 mod rounds;
 mod serving;
 mod signatures;

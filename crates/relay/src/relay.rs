@@ -29,6 +29,7 @@ pub struct Relay {
     pub(crate) signatures: Signatures,
     pub(crate) guests: Guests,
     linked: NodeSet,
+    pub(crate) calls_rolls: bool,
     /// There is one once the venue has opened.
     pub(crate) intake: Option<Intake>,
     pub(crate) archive: Archive,
@@ -89,6 +90,7 @@ impl Relay {
             signatures: Signatures::default(),
             guests: Guests::new(&venue.genesis.terms),
             linked: NodeSet::EMPTY,
+            calls_rolls: crate::roll_call::is_worthwhile(venue.table_layout()),
             intake: None,
             archive: Archive::new(venue.first_slot()),
             proofs: Proofs::default(),
@@ -109,6 +111,12 @@ impl Relay {
             venue,
             config,
         }
+    }
+
+    /// The same relay, which sends rolls however small the venue is. It is for the simulator.
+    #[must_use]
+    pub fn always_calling_rolls(self) -> Self {
+        Self { calls_rolls: true, ..self }
     }
 
     /// The mark of a moment. Setting the clock does not change it.

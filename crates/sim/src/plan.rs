@@ -96,6 +96,10 @@ pub struct Plan {
     // test the path that a missing packet or a late node forces. See journal/starting-before-the-seal.md.
     /// Whether every run waits for its seal.
     pub by_seals: bool,
+    // Lets nodes sign up to 50 ms sooner, as in a venue of over 128 accounts. Off by default, as this venue is smaller. Turn it on
+    // to test that path. See journal/the-roll.md.
+    /// Whether relays send rolls.
+    pub rolls: bool,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
     pub openings: u8,
     // Its gain is that the real program can check a run's evidence. Off by default for its cost. Neither was measured.
@@ -230,6 +234,7 @@ impl Plan {
             client_secrets: false,
             fixed_leads: false,
             by_seals: false,
+            rolls: false,
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,

@@ -136,7 +136,7 @@ impl Sealing {
     pub fn due(&self, schedule: &Schedule) -> Time {
         if (self.nodes() | self.lost()).covers(self.required | self.returning) {
             // Three receipts include an honest node's word that the relays' last point has passed, and so that the close is at
-            // most `ahead`. If this clock is far from that, it is not waited for.
+            // most `ahead`, or else that it has everybody's packet. If this clock is far from that, it is not waited for.
             let close = schedule.close(self.slot);
             let ahead = close.since(schedule.last_forward_time(self.slot));
             let all_in = self.receipts().map(|&(_, arrived)| arrived).max().filter(|&at| close <= at + 2 * ahead);

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use qm_market::{MakerId, Slot, TraderId};
+use qm_market::{Account, MakerId, Slot, TraderId};
 use qm_primitives::MODULUS;
-use qm_protocol::{Epoch, Event, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, RelayId, Tag};
+use qm_protocol::{Epoch, Event, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, RelayId, Roll, Tag};
 
 use crate::bench::{Bench, seat};
 
@@ -47,6 +47,44 @@ fn a_receipt_lists_each_traders_first_good_packet_and_nothing_else() {
     forward(&mut bench, 2, packets);
     bench.run(1000);
     assert_eq!(listed(&bench, 2), [(0, [1, 2, 3]), (3, [7, 8, 9])]);
+}
+
+/// Trader 1 was not in the last table, and only relay 1 names it. Trader 0 was, and nobody need name it.
+#[test]
+fn a_node_signs_early_only_once_it_has_every_relays_roll_and_everybody_on_those_and_in_its_last_table() {
+    #[derive(Clone, Copy)]
+    enum Comes {
+        Roll(u16, &'static [u32]),
+        Packet(u32),
+    }
+    let (first, second) = (Comes::Roll(0, &[]), Comes::Roll(1, &[1]));
+    let ([old, new], unsaid) = ([0, 1].map(Comes::Packet), Comes::Roll(1, &[]));
+    for order in [[old, first, second, unsaid, new], [new, old, first, first, second], [first, second, new, new, old]] {
+        let mut bench = Bench::idle();
+        bench.run_to(bench.close(1) - Duration::from_millis(300));
+        for relay in 0..2 {
+            let packets = vec![tagged(&bench, 1, 0, [1, 2, 3])];
+            let batch = PacketBatch { slot: Slot(1), point: 0, packets, quotes: Vec::new() };
+            bench.give(Event::Message(Peer::Relay(RelayId(relay)), Message::Packets(batch)));
+        }
+        bench.run_to(bench.close(2) - Duration::from_millis(100));
+        for comes in order {
+            assert!(bench.receipt(Slot(2)).is_none());
+            match comes {
+                Comes::Roll(relay, traders) => {
+                    let accounts = traders.iter().map(|&trader| Account::Trader(TraderId(trader)));
+                    let roll = Message::Roll(Slot(2), Roll::new(bench.stage.venue.table_layout(), accounts));
+                    bench.give(Event::Message(Peer::Relay(RelayId(relay)), roll));
+                }
+                Comes::Packet(trader) => {
+                    let packet = tagged(&bench, 2, trader, [1, 2, 3]);
+                    forward(&mut bench, 2, vec![packet]);
+                }
+            }
+            bench.wake();
+        }
+        assert_eq!(listed(&bench, 2), [(0, [1, 2, 3]), (1, [1, 2, 3])]);
+    }
 }
 
 /// A run would read any other as a random order.

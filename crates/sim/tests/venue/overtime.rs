@@ -45,6 +45,26 @@ fn a_stall_of_many_clients_or_of_both_relays_delays_one_slot_loses_no_packet_and
     }
 }
 
+/// The first slots' leads are half a slot. With the learnt ones, packets catch only the relays' last point.
+#[test]
+fn nodes_sign_once_they_have_everybody_but_at_most_100_ms_before_the_close_even_with_a_relay_down() {
+    let healthy = Plan { rolls: true, ..pausing(&[], 0..0) };
+    for plan in [healthy.clone(), healthy.with(2200..1000 * (STRUCK + 3), [Role::Relay(1)], KILL)] {
+        let record = costs_no_slot(&plan);
+        assert!((2..=STRUCK).all(|slot| packets(&record, slot) == packets(&record, 1)));
+        let signed = [6, STRUCK].map(|slot| signed_ms(&record, slot));
+        assert!((-100..=-99).contains(&signed[0]) && (-40..=-39).contains(&signed[1]), "{signed:?}");
+    }
+}
+
+#[test]
+fn rolls_lose_no_packet_that_is_late_and_would_have_been_waited_for() {
+    for (roles, ms) in [(&CLIENTS[..1], -150..-35), (&CLIENTS[..], -150..150), (&[Role::Relay(1)][..], -300..150)] {
+        let record = costs_no_slot(&Plan { rolls: true, ..pausing(roles, ms) });
+        assert!((STRUCK..STRUCK + 3).all(|slot| packets(&record, slot) == packets(&record, STRUCK - 1)), "{roles:?}");
+    }
+}
+
 #[test]
 fn a_few_traders_are_waited_for_but_cannot_hold_a_slot_past_its_close() {
     for (until_ms, lost) in [(-35, 0), (150, 3)] {

@@ -37,6 +37,15 @@ fn every_link_carries_the_same_trace_with_orders_and_without() {
 }
 
 #[test]
+fn every_link_carries_the_same_trace_with_orders_and_without_when_relays_send_rolls() {
+    every_demand_looks_idle(&Plan { rolls: true, ..Plan::calm(1, 5) }.with(
+        1400..1850,
+        [Role::Traders(0)],
+        Harm::Pause,
+    ));
+}
+
+#[test]
 fn every_link_carries_the_same_trace_with_orders_and_without_when_processes_fail() {
     let plan = Plan::calm(2, 7)
         .with(1050..3000, Role::nodes([0]), Harm::Kill(Leftovers::Nothing))

@@ -30,6 +30,12 @@ fn schedules_of_mixed_faults_keep_every_promise_when_a_node_signs_false_results_
     assert_none_broken(&explore(0..schedules(), |seed| Plan::drawn(seed).forging()), "--forging ");
 }
 
+#[test]
+fn schedules_of_mixed_faults_keep_every_promise_when_relays_send_rolls() {
+    let broken = explore(0..schedules().min(24), |seed| Plan { rolls: true, ..Plan::drawn(seed) });
+    assert!(broken.is_empty(), "{broken:?}");
+}
+
 /// The faults come six slots later than they are drawn, when the clients have been cleared.
 fn with_client_secrets(mut plan: Plan) -> Plan {
     plan.faults.iter_mut().for_each(|fault| fault.ms = fault.ms.start + 6000..fault.ms.end + 6000);
