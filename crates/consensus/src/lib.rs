@@ -8,8 +8,10 @@
 //! earlier life ([`rejoin`]). It waits until its core has caught up. Only then does it start the engine that votes.
 //! If too many have lost their disks for that, their operators can have them [`leap`].
 //!
-//! The timeouts below are the shortest. [`pace`] lengthens them all while they are too short for the disks or links.
+//! The timeouts below are the shortest. [`pace`] lengthens them all while they are too short for the disks or links. One
+//! validator that is much slower than the rest stands [`aside`].
 
+mod aside;
 mod blocks;
 mod clock;
 mod desk;
@@ -51,6 +53,7 @@ use qm_protocol::Secrets;
 use qm_protocol::ordering::{LINK_LABEL, VOTE_LABEL};
 use rand_core::CryptoRng;
 
+use aside::Aside;
 use clock::Steady;
 pub use desk::{Desk, Standing};
 use entry::Entry;
@@ -83,6 +86,7 @@ const ONE_EPOCH: FixedEpocher = FixedEpocher::new(NonZeroU64::MAX);
 
 type Scheme = simplex::scheme::ed25519::Scheme;
 type Hash = blake3::Digest;
+type Leaders = RoundRobin<blake3::Blake3>;
 
 /// What consensus needs of commonware's runtimes: the real one, or the deterministic one in tests.
 trait Runtime: Clock + CryptoRng + Metrics + Network + Resolver + Spawner + Storage {}
@@ -211,6 +215,8 @@ async fn start<E: Runtime, B: Payload>(
     let floor = entrance.floor.clone().map_or(Floor::Genesis(genesis.digest()), Floor::Finalized);
     let paced = Steady::new(context.child("paced"));
     let pace = Pace::new(context.child("pace"), paced.regulator(), desk.clone(), &scheme);
+    let aside = Aside::new(paced.child("aside"), &scheme, votes.0.clone());
+    let [votes, certificates] = [votes, certificates].map(|channel| aside.muffle(channel));
     let fetching = paced.child("backfill");
     let (mut marshal, mut tasks) =
         blocks::start(context, fetching, &scheme, &partitions, genesis, blocks, &desk).await?;
@@ -221,11 +227,11 @@ async fn start<E: Runtime, B: Payload>(
     let inline = Inline::new(context.child("inline"), desk.clone(), marshal.clone(), ONE_EPOCH);
     let engine = simplex::Config {
         scheme,
-        elector: RoundRobin::<blake3::Blake3>::default(),
+        elector: Leaders::default(),
         blocker: oracle,
         automaton: Patience::new(paced.child("patience"), inline.clone(), marshal),
         relay: inline.clone(),
-        reporter: Reporters::from((inline, Reporters::from((witness, pace.clone())))),
+        reporter: Reporters::from((inline, Reporters::from((witness, Reporters::from((pace.clone(), aside)))))),
         track_historical_votes: false,
         strategy: Sequential,
         partition: partitions.journal(),

@@ -15,6 +15,7 @@ use qm_protocol::ordering::{Reply, Request, Witnesses};
 use super::blocks::KEPT_BLOCKS;
 use super::*;
 
+mod aside;
 mod hostility;
 mod recovery;
 
@@ -40,6 +41,8 @@ struct Record {
     signs_up_to: Option<u64>,
     /// The last block that validator 3's core stores, if it gets no further.
     stores_up_to: Option<u64>,
+    /// How much longer each core takes to propose or vet.
+    slowness: [Duration; 4],
 }
 
 impl Record {
@@ -225,14 +228,23 @@ async fn count_blocks(
                 record.asked[index] += 1;
                 record.proposals += 1;
                 let (block, desk) = (Arc::new(record.proposals * 4 + index as u64), desk.clone());
+                let slowness = record.slowness[index];
                 context.child("pace").spawn(move |context| async move {
-                    context.sleep(Duration::from_millis(50)).await;
+                    context.sleep(Duration::from_millis(50) + slowness).await;
                     desk.reply(Reply::Proposed { ticket, block });
                 });
             }
             Request::Vet { ticket, block } => {
                 record.asked[index] += 1;
-                desk.reply(Reply::Vetted { ticket, sound: record.distrusted != Some(*block as usize % 4) });
+                let reply = Reply::Vetted { ticket, sound: record.distrusted != Some(*block as usize % 4) };
+                let (slowness, desk) = (record.slowness[index], desk.clone());
+                if slowness.is_zero() {
+                    desk.reply(reply);
+                } else {
+                    context
+                        .child("slow")
+                        .spawn(move |context| context.sleep(slowness).map(move |()| desk.reply(reply)));
+                }
             }
             Request::Allow(_) => {}
             Request::Finalising { view, height, block } => {

@@ -1,0 +1,92 @@
+//! Hops take 10 ms, and validator 0's core is slow to answer.
+
+use super::*;
+
+const SLOW: Duration = Duration::from_millis(90);
+
+/// The longest time between two blocks in the next `span`, and how many of them validator 0 made.
+async fn watch(venue: &Venue, span: Duration) -> (Duration, usize) {
+    let from = venue.record.lock().certified;
+    assert!(venue.blocks_in(span).await > 0);
+    let blocks = Vec::from_iter(venue.record.lock().chain.range(from..).map(|(_, &(block, _, at))| (block, at)));
+    let longest = blocks.windows(2).map(|pair| pair[1].1.duration_since(pair[0].1).unwrap()).max().unwrap();
+    (longest, blocks[1..].iter().filter(|(block, _)| block % 4 == 0).count())
+}
+
+fn beside_a_slow_one<F: Future<Output = ()>>(test: impl Fn(Venue) -> F) {
+    runner(1).start(|context| async move {
+        let mut venue = Venue::start(context, Arc::default(), &[]);
+        venue.delay_ms = Some(Arc::new(10.into()));
+        (0..4).for_each(|index| venue.boot(index, "first"));
+        venue.blocks_in(3 * SECOND).await;
+        let (healthy, made) = watch(&venue, 10 * SECOND).await;
+        assert!(made > 30, "{made}");
+
+        venue.record.lock().slowness[0] = SLOW;
+        let (slow, made) = watch(&venue, SECOND).await;
+        assert!(made > 0 && slow >= healthy + SLOW * 9 / 10, "{slow:?} against {healthy:?}");
+        venue.blocks_in(20 * SECOND).await;
+        let (aside, made) = watch(&venue, 10 * SECOND).await;
+        assert!(made == 0 && aside <= healthy + Duration::from_millis(15), "{made}, {aside:?} against {healthy:?}");
+        println!("the longest between two blocks: {healthy:?}, {slow:?} beside a slow one, {aside:?} without it");
+        test(venue).await;
+    });
+}
+
+#[test]
+fn a_slow_validator_leaves_its_turns_to_the_others_until_it_keeps_up() {
+    beside_a_slow_one(|venue| async move {
+        assert!(venue.standing(0).is_voting);
+        venue.record.lock().slowness[0] = Duration::ZERO;
+        venue.blocks_in(20 * SECOND).await;
+        assert!(watch(&venue, 2 * SECOND).await.1 >= 5);
+    });
+}
+
+/// Gives the longest time between two blocks after another validator's end, at several moments of the leaders' round.
+fn longest_after(dies: bool) -> Duration {
+    let waits = Mutex::new(Vec::new());
+    for (lost, after_ms) in (1..4).flat_map(|lost| [0, 80, 160].map(|ms| (lost, ms))) {
+        let waits = &waits;
+        beside_a_slow_one(|mut venue| async move {
+            venue.blocks_in(Duration::from_millis(after_ms)).await;
+            if dies {
+                venue.kill(lost).await;
+            } else {
+                venue.cut[lost].store(true, Ordering::Relaxed);
+            }
+            let (longest, _) = watch(&venue, 3 * SECOND).await;
+            waits.lock().push(longest);
+            venue.blocks_in(5 * SECOND).await;
+            let (longest, made) = watch(&venue, 20 * SECOND).await;
+            assert!(longest < NO_TIMEOUT && made > 20, "{longest:?}, {made}");
+        });
+    }
+    println!("{:?}", waits.lock());
+    waits.into_inner().into_iter().max().unwrap()
+}
+
+#[test]
+fn one_that_stands_aside_is_back_at_once_when_another_dies_and_stays() {
+    assert!(longest_after(true) < SECOND);
+}
+
+/// Its links stay up, so that shows only when a view does not end.
+#[test]
+fn one_that_stands_aside_is_back_within_a_slots_deadline_when_another_falls_silent() {
+    assert!(longest_after(false) < 2 * SECOND);
+}
+
+/// Of two views together.
+const NO_TIMEOUT: Duration = Duration::from_millis(450);
+
+#[test]
+fn none_stands_aside_if_all_or_two_are_slow() {
+    for slow in [2, 4] {
+        with_venue(|venue| async move {
+            venue.record.lock().slowness[..slow].fill(SLOW);
+            let (longest, made) = watch(&venue, 60 * SECOND).await;
+            assert!(longest < NO_TIMEOUT && made > 60, "{longest:?}, {made}");
+        });
+    }
+}
