@@ -24,6 +24,7 @@ mod blame;
 mod chase;
 mod exchange;
 mod folds;
+mod head;
 mod link;
 mod message;
 mod packing;
