@@ -95,7 +95,7 @@ impl<Note: Send + 'static> Driver<Note> {
         core.shortcut().into_iter().for_each(|shortcut| self.shortcuts.add(id, sender.clone(), shortcut));
         let worker = Worker { inbox: sender, _stops_when_dropped: stopped.clone().drop_guard() };
         self.with_workers(|workers| workers.insert(id, worker));
-        let is_parallel = core.is_parallel();
+        let threads = core.threads();
         let name = format!("{}-{}", core.name(), id.0);
         let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, clock: Clock::read() };
         let run = move || {
@@ -103,8 +103,8 @@ impl<Note: Send + 'static> Driver<Note> {
             seat.run(inbox);
         };
         let started = match urgency {
-            Urgency::Now if !is_parallel => thread::Builder::new().name(name).spawn(run).map(drop),
-            _ => spawn_in_pool(name, urgency, run),
+            Urgency::Now if threads == 1 => thread::Builder::new().name(name).spawn(run).map(drop),
+            _ => spawn_in_pool(name, urgency, threads, run),
         };
         if let Err(error) = started {
             self.halt(format!("cannot start a thread: {error}"));

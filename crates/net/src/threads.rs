@@ -103,14 +103,20 @@ fn builder(name: &str, most_threads: usize) -> Builder {
     builder
 }
 
-/// Runs `work` in a pool of its own that ends with it. In the background that is small, and has low priority.
+/// Runs `work` in a pool of its own that ends with it. An urgent one has no more threads than are `useful`. In the
+/// background it is small, and has low priority.
 ///
 /// In one shared pool a job's every message waits for a thread to be free of other jobs' arithmetic, and a thread that
 /// waits for part of one job takes up a long step of another. Between separate pools the kernel is fair. And a parallel
 /// step that starts inside a pool needs no other thread to wake, unless it is long enough to be shared.
-pub(crate) fn spawn_in_pool(name: String, urgency: Urgency, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+pub(crate) fn spawn_in_pool(
+    name: String,
+    urgency: Urgency,
+    useful: usize,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
     let threads = match (urgency, rayon::current_num_threads()) {
-        (Urgency::Now, cores) => cores.min(URGENT_THREADS),
+        (Urgency::Now, cores) => cores.min(useful).min(URGENT_THREADS),
         (Urgency::Background, cores) => cores.div_ceil(BACKGROUND_JOBS).min(WORKER_THREADS),
     };
     let pool = ThreadPoolBuilder::new()

@@ -63,9 +63,9 @@ pub trait Core: Send + 'static {
     /// When it next wants an [`Event::Tick`]. It is asked again after every event.
     fn wake_at(&self) -> Option<Time>;
 
-    /// Whether it takes many short parallel steps, and so is worth a pool of threads to itself.
-    fn is_parallel(&self) -> bool {
-        false
+    /// How many threads it can use. More than one if it takes many short parallel steps, and so is worth a pool to itself.
+    fn threads(&self) -> usize {
+        1
     }
 
     /// What kind of worker it is. Its threads have this name, so a profile tells the kinds apart.

@@ -12,7 +12,11 @@ use qm_protocol::{Action, Core, Event, Evidence, Peer, Shortcut, Step, Task, Tim
 use super::Made;
 use super::stopwatch::Stopwatch;
 use super::waits::Waits;
+use crate::memory::Scale;
 use crate::note::{Inner, Note, Private};
+
+/// A run has a hundred short steps. With fewer words than this for each thread, waking one costs more than it gives.
+const RUN_WORDS_A_THREAD: u64 = 1 << 20;
 
 /// From the main core to a member.
 pub(crate) enum Order {
@@ -68,6 +72,7 @@ pub(crate) struct Member {
     is_early: bool,
     /// While a slot's run goes on.
     stopwatch: Option<Stopwatch>,
+    threads: usize,
 }
 
 impl Member {
@@ -77,11 +82,26 @@ impl Member {
         accusations: Receiver<qm_proof::Evidence>,
         midway: Receiver<RunWords>,
         waits: Waits,
+        scale: &Scale,
     ) -> Self {
         let (job, follows) = (&work.job, work.follows());
         let stopwatch = matches!(job.task, Task::Run(_)).then(Stopwatch::default);
+        let for_run = scale.run_words.div_ceil(RUN_WORDS_A_THREAD).max(2) as usize;
+        let threads = if stopwatch.is_some() { for_run } else { usize::MAX };
         let (job, slot) = (job.id, job.slot);
-        Self { job, slot, session, accusations, midway, asked_permit: None, waits, follows, is_early: false, stopwatch }
+        Self {
+            job,
+            slot,
+            session,
+            accusations,
+            midway,
+            asked_permit: None,
+            waits,
+            follows,
+            is_early: false,
+            stopwatch,
+            threads,
+        }
     }
 
     pub fn early(self, is_early: bool) -> Self {
@@ -171,8 +191,8 @@ impl Core for Member {
         self.session.wake_at().into_iter().chain(self.waits.wake_at()).min()
     }
 
-    fn is_parallel(&self) -> bool {
-        true
+    fn threads(&self) -> usize {
+        self.threads
     }
 
     fn shortcut(&self) -> Option<Shortcut<Note>> {

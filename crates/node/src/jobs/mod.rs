@@ -316,7 +316,7 @@ fn member(
     let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations, midway };
     let waits = Waits::new(allowance, urgency);
-    Some(Member::new(work, Session::new(setup, |link| bench.play(link, plan)), accused, passed, waits))
+    Some(Member::new(work, Session::new(setup, |link| bench.play(link, plan)), accused, passed, waits, &cx.own.scale))
 }
 
 /// Liars can pad a record in every round, and peers take no message that is much longer than a true one.
