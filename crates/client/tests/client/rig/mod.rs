@@ -291,6 +291,11 @@ impl Rig {
     }
 
     fn run_until(&mut self, end: Time) {
+        let venue = self.venue.clone();
+        qm_mpc::Memo::during(venue.circuit(), || self.play_until(end));
+    }
+
+    fn play_until(&mut self, end: Time) {
         while let happenings = self.world.run_until(end)
             && !happenings.is_empty()
         {
