@@ -1,5 +1,6 @@
 //! One's own chain node, over HTTP. It is trusted to say which blocks are final.
 
+use std::error::Error;
 use std::time::Duration;
 
 use alloy::eips::{BlockId, BlockNumberOrTag};
@@ -47,7 +48,11 @@ pub enum ChainError {
 
 impl From<TransportError> for ChainError {
     fn from(error: TransportError) -> Self {
-        let Some(answer) = error.as_error_resp() else { return Self::Node(error.to_string()) };
+        let Some(answer) = error.as_error_resp() else {
+            // Only the innermost says what happened, such as a refused connection.
+            let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
+            return Self::Node(causes.last().unwrap_or(&error).to_string());
+        };
         match answer.as_revert_data() {
             Some(data) => {
                 VaultErrors::abi_decode(&data).map_or_else(|_| Self::Fails(answer.to_string()), Self::Refused)

@@ -5,32 +5,29 @@ use std::time::{Duration, Instant};
 
 use alloy::providers::Provider;
 use alloy::signers::local::PrivateKeySigner;
-use alloy::transports::http::reqwest::Client;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use qm_vault::chain::{ChainError, OnChain, request};
 use qm_vault::contract::VaultErrors;
 use qm_vault::{Signed, Statement, gather};
 use serde_json::json;
-use tokio::task::JoinSet;
 
 use crate::log;
+use crate::peers::Peers;
 
 /// So many statements are looked at in one round, those that have waited longest first.
 const AT_ONCE: usize = 64;
-const PEER_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
-const LONGEST_ANSWER: usize = 32 << 20;
+/// The peers are asked so often though nothing is due, so that a dead one is noticed before a payment needs it.
+const ROLL_CALL_EVERY: Duration = Duration::from_secs(10);
 /// A transaction that is stuck is replaced, each time for a quarter more, up to this percentage of the going fee.
 const HIGHEST_FEE: u128 = 800;
 
 pub struct Carrier {
     key: PrivateKeySigner,
-    peers: Vec<String>,
-    client: Client,
+    pub peers: Peers,
+    asked_at: Option<Instant>,
     turn: Duration,
     waits: HashMap<Statement, Wait>,
     fee: u128,
-    /// The peers that did not answer when they were last asked.
-    pub silent: Vec<String>,
 }
 
 struct Wait {
@@ -57,9 +54,7 @@ pub fn excuse(error: &ChainError) -> Option<&'static str> {
 
 impl Carrier {
     pub fn new(key: PrivateKeySigner, peers: Vec<String>, turn: Duration) -> Result<Self> {
-        let client = Client::builder().no_proxy().redirect(alloy::transports::http::reqwest::redirect::Policy::none());
-        let client = client.timeout(PEER_ANSWERS_WITHIN).build()?;
-        Ok(Self { key, peers, client, turn, waits: HashMap::new(), fee: 100, silent: Vec::new() })
+        Ok(Self { key, peers: Peers::new(peers)?, asked_at: None, turn, waits: HashMap::new(), fee: 100 })
     }
 
     /// Brings those of its own statements that are due, and that enough others have signed.
@@ -78,7 +73,9 @@ impl Carrier {
         due.sort_by_key(|(_, wait)| wait.until);
         let due = HashSet::<_>::from_iter(due.into_iter().take(AT_ONCE).map(|(statement, _)| statement.clone()));
         if due.is_empty() {
-            self.silent.clear();
+            if self.asked_at.is_none_or(|at| at.elapsed() > ROLL_CALL_EVERY) {
+                self.ask_peers(&due).await;
+            }
             return Ok(());
         }
 
@@ -142,31 +139,14 @@ impl Carrier {
 
     /// One signature of each peer's on each of these, so that a faulty one costs no more work than a sound one.
     async fn ask_peers(&mut self, due: &HashSet<Statement>) -> Vec<Signed> {
-        let mut asked = JoinSet::new();
-        for peer in self.peers.iter().cloned() {
-            let client = self.client.clone();
-            asked.spawn(async move { (ask(&client, &peer).await, peer) });
-        }
-        self.silent.clear();
-        for (answer, peer) in asked.join_all().await {
-            self.silent.extend(answer.is_err().then(|| peer.clone()));
-            for signed in answer.unwrap_or_default() {
+        self.asked_at = Some(Instant::now());
+        for (peer, answer) in self.peers.ask().await {
+            for signed in answer {
                 if let Some(wait) = self.waits.get_mut(&signed.statement).filter(|_| signed.signature.len() == 65) {
                     wait.signed.insert(peer.clone(), signed);
                 }
             }
         }
-        self.silent.sort();
         due.iter().filter_map(|it| self.waits.get(it)).flat_map(|wait| wait.signed.values().cloned()).collect()
     }
-}
-
-async fn ask(client: &Client, peer: &str) -> Result<Vec<Signed>> {
-    let (mut answer, mut body) =
-        (client.get(format!("http://{peer}/signed")).send().await?.error_for_status()?, Vec::new());
-    while let Some(chunk) = answer.chunk().await? {
-        body.extend(chunk);
-        ensure!(body.len() <= LONGEST_ANSWER, "the answer is too long");
-    }
-    Ok(serde_json::Deserializer::from_slice(&body).into_iter().collect::<Result<_, _>>()?)
 }

@@ -93,8 +93,7 @@ pub async fn run(folder: Folder, listener: TcpListener) -> Result<()> {
             let Some(vault) = vault else { continue };
             let failure =
                 carrier.round(&vault, &own).await.err().map(|error| format!("cannot bring payments: {error:#}"));
-            let silent = carrier.silent.iter().map(|peer| format!("the member at {peer} does not answer"));
-            shared.note(1, failure.into_iter().chain(silent).collect());
+            shared.note(1, failure.into_iter().chain(carrier.peers.alarms()).collect());
         }
     };
     let signed = get(async |State(shared): State<Shared>| shared.latest().served.clone());

@@ -15,9 +15,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use alloy::primitives::Address;
+use alloy::primitives::utils::format_units;
 use alloy::signers::local::PrivateKeySigner;
 use alloy::transports::http::reqwest::Url;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qm_vault::chain::{Node, OnChain};
 use qm_vault::{ChainView, LedgerView, VaultId};
 use serde::de::DeserializeOwned;
@@ -69,6 +70,16 @@ pub struct Terms {
 struct Named {
     chain: u64,
     address: Address,
+}
+
+impl Genesis {
+    /// A holding's name, and one of the ledger's units of it. Nothing for an asset that was listed later.
+    pub fn unit(&self, holding: u8) -> Option<(&str, String)> {
+        let Some(asset) = holding.checked_sub(1).map(usize::from) else {
+            return Some(("cash", format_units(1, self.cash_decimals).ok()?));
+        };
+        Some((self.symbols.get(asset)?, self.lots.get(asset).map_or("1".into(), Clone::clone)))
+    }
 }
 
 impl Config {
@@ -150,8 +161,22 @@ impl Folder {
     }
 }
 
+/// Without any byte order mark.
 pub fn text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').into())
+}
+
+/// Terms or a statement, which people write. Each address that has capitals must have those of its checksum (EIP-55).
+pub fn read_typed<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let has_a_slip = |word: &&str| {
+        let has_capitals = word.contains(|it: char| it.is_ascii_uppercase());
+        word.parse::<Address>().is_ok_and(|address| has_capitals && address.to_checksum(None) != *word)
+    };
+    if let Some(word) = text(path)?.split('"').find(has_a_slip) {
+        bail!("cannot use {}: the capitals in {word} are not its checksum, so copy it again", path.display());
+    }
+    read(path)
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {

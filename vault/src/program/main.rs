@@ -3,6 +3,7 @@
 mod carrier;
 mod daemon;
 mod folder;
+mod peers;
 mod status;
 mod tokens;
 mod trial;
@@ -26,7 +27,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::folder::{Config, Folder, read, read_lines};
+use crate::folder::{Config, Folder, read, read_lines, read_typed};
 use crate::tokens::Listed;
 
 /// A file to log to, in place of stderr.
@@ -65,7 +66,7 @@ enum Command {
         #[command(flatten)]
         amount: Amount,
         /// The account's name, which `quillmark transfers` prints
-        #[arg(long, value_name = "NAME")]
+        #[arg(long, value_name = "NAME", value_parser = read_name)]
         to: B256,
     },
     /// Post an operator's bond. What is left of it comes back to this key. Each run pays again
@@ -145,7 +146,7 @@ impl Command {
             }
             Self::Deploy { folder, terms } => {
                 let folder = Folder(folder);
-                print(&folder.config()?.node()?.deploy(&folder.key()?, read(&terms)?).await?)
+                print(&folder.config()?.node()?.deploy(&folder.key()?, read_typed(&terms)?).await?)
             }
             Self::Run { folder } => {
                 let folder = Folder(folder);
@@ -177,7 +178,7 @@ impl Command {
                 decision.holds.iter().for_each(|hold| eprintln!("held: {hold}"));
                 decision.statements.into_iter().try_for_each(|it| print(&it.sign(party.vault.id(), &party.key)))
             }
-            Self::Endorse { folder, statement } => match (Folder(folder), read::<Statement>(&statement)?) {
+            Self::Endorse { folder, statement } => match (Folder(folder), read_typed::<Statement>(&statement)?) {
                 (_, it) if it.is_about_money() => {
                     bail!("only `run` and `sign` sign about money, and only from an audit")
                 }
@@ -209,6 +210,10 @@ impl Amount {
     }
 }
 
+fn read_name(text: &str) -> Result<B256, &'static str> {
+    text.parse().map_err(|_| "give the 0x and 64 digits that `quillmark transfers` prints for the account")
+}
+
 fn read_operator(card: &Path) -> Result<B256> {
     let key =
         read::<Value>(card).ok().and_then(|it| serde_json::from_value(it["node"]["endpoint"]["key"].clone()).ok());
@@ -225,7 +230,7 @@ struct Party {
 impl Party {
     async fn open(folder: PathBuf) -> Result<Self> {
         let folder = Folder(folder);
-        Ok(Self { key: folder.key()?, vault: folder.vault().await?, folder })
+        Ok(Self { key: folder.key()?, vault: folder.vault().await.context("nothing was sent")?, folder })
     }
 
     async fn views(&self) -> Result<(LedgerView, VaultView)> {
@@ -242,6 +247,7 @@ impl Party {
     }
 
     async fn pay(&self, token: &Listed, amount: u64, call: impl SolCall) -> Result<()> {
+        token.check_unit(&self.folder.genesis()?).context("nothing was sent")?;
         let owner = self.key.address();
         let has = self.vault.node().ask(token.listing.token, Token::balanceOfCall { owner }).await?;
         let has: u128 = (has / U256::from(token.listing.unit)).saturating_to();

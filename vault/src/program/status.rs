@@ -13,6 +13,7 @@ use qm_vault::{FinalArrivals, Hold, UNOPENED, decide};
 use serde_json::json;
 
 use crate::folder::Folder;
+use crate::peers::Peers;
 use crate::say;
 use crate::tokens::Listed;
 
@@ -89,23 +90,26 @@ pub async fn show(folder: &Folder, check: bool) -> Result<()> {
     writeln!(text, "signers    {}", council.signers.map(|it| it.to_string()).join(" "))?;
     writeln!(text, "custodian  {}\nfund       {}", council.custodian, vault.read(Vault::fundCall, at).await?)?;
     writeln!(text, "nonce      {}\nthis key   {own}", vault.read(Vault::nonceCall, at).await?)?;
-    let names = ["cash"].into_iter().chain(genesis.symbols.iter().map(String::as_str)).chain(std::iter::repeat("none"));
-    for (token, name) in Listed::all(&vault).await?.iter().zip(names) {
+    let tokens = Listed::all(&vault).await?;
+    for token in &tokens {
         let held = vault.read(Vault::heldCall { holding: token.holding }, at).await?.saturating_to();
         let in_wallet = vault.node().ask(token.listing.token, Token::balanceOfCall { owner: own }).await?;
         let in_wallet = (in_wallet / alloy::primitives::U256::from(token.listing.unit)).saturating_to();
         let [unit, held, cap, in_wallet] = [1, held, token.listing.dailyCap.into(), in_wallet].map(|it| token.show(it));
-        let lot = match token.holding.checked_sub(1) {
-            Some(asset) => genesis.lots.get(usize::from(asset)).map_or("1".into(), Clone::clone),
-            None => alloy::primitives::utils::format_units(1, genesis.cash_decimals)?,
-        };
+        let (name, lot) = genesis.unit(token.holding).unwrap_or(("(later)", "one lot".into()));
         writeln!(text, "{name:10} {}. {unit} counts as {lot} at the venue", token.listing.token)?;
         writeln!(text, "           customers have {held}, the daily cap is {cap}, and this key has {in_wallet}")?;
     }
 
-    let is_member = folder.config()?.listen.is_some();
+    let config = folder.config()?;
+    let is_member = config.listen.is_some();
     let mut alarms = alarms(&vault, is_member.then_some(own)).await?;
+    alarms.extend(tokens.iter().filter_map(|token| Some(token.check_unit(&genesis).err()?.to_string())));
     if is_member {
+        // Its own daemon is one of them.
+        let mut members = Peers::new(config.listen.into_iter().chain(config.peers).collect())?;
+        members.ask().await;
+        alarms.extend(members.alarms());
         match folder.ledger() {
             Ok((ledger, age)) => {
                 let view = vault.view(&mut FinalArrivals::default(), &ledger).await?;

@@ -7,6 +7,8 @@ use anyhow::{Context, Result, ensure};
 use qm_vault::chain::OnChain;
 use qm_vault::contract::{Listing, Token, Vault};
 
+use crate::folder::Genesis;
+
 /// The token behind one holding.
 pub struct Listed {
     pub holding: u8,
@@ -50,16 +52,37 @@ impl Listed {
         format!("{text} {}", self.symbol)
     }
 
-    /// The ledger's units in so many tokens. It never rounds.
+    /// Fails if the venue would count a token as more or less than one.
+    pub fn check_unit(&self, genesis: &Genesis) -> Result<()> {
+        let Some((name, unit)) = genesis.unit(self.holding) else { return Ok(()) };
+        ensure!(
+            self.units_in(&unit) == Some(1),
+            "the venue would count {} as {unit} {name}: the vault's `unit` does not fit the genesis file, and neither can change",
+            self.show(1)
+        );
+        Ok(())
+    }
+
+    /// The ledger's units in so many tokens, as a person has typed them. It never rounds or guesses.
     pub fn read(&self, text: &str) -> Result<u64> {
+        let advice =
+            || format!("{text:?} is not an amount that the venue can hold: give a multiple of {}", self.show(1));
+        let units = self.units_in(text).filter(|&units| units > 0).with_context(advice)?;
+        let is_grouped = |(whole, rest): (&str, &str)| whole.len() <= 3 && !whole.starts_with('0') && rest.len() == 3;
+        ensure!(
+            !(text.ends_with('0') && text.split_once('.').is_some_and(is_grouped)),
+            "the point in {text:?} may mark thousands: leave it out if it does, and otherwise write {}",
+            text.trim_end_matches('0').trim_end_matches('.')
+        );
+        Ok(units)
+    }
+
+    fn units_in(&self, text: &str) -> Option<u64> {
         let (whole, fraction) = text.split_once('.').unwrap_or((text, "0"));
         let is_digits = |part: &str| (1..40).contains(&part.len()) && part.bytes().all(|it| it.is_ascii_digit());
         let fits = fraction.trim_end_matches('0').len() <= self.decimals.into();
         let value = (is_digits(whole) && is_digits(fraction) && fits).then(|| parse_units(text, self.decimals).ok());
         let split = value.flatten().map(|it| it.get_absolute().div_rem(U256::from(self.listing.unit)));
-        let units = split.filter(|(_, rest)| rest.is_zero()).and_then(|(units, _)| u64::try_from(units).ok());
-        let advice =
-            || format!("{text:?} is not an amount that the venue can hold: give a multiple of {}", self.show(1));
-        units.filter(|&units| units > 0).with_context(advice)
+        split.filter(|(_, rest)| rest.is_zero()).and_then(|(units, _)| u64::try_from(units).ok())
     }
 }

@@ -306,6 +306,7 @@ async fn bad_input_and_a_dead_node_give_errors() {
     for amount in ["0", "0.001", "0.0100001", "1,000", "1e3", ".5", "999999999999999999999"] {
         trial.fails(CUSTOMER, &deposit(amount, "USD"), "give a multiple of 0.01 USD");
     }
+    trial.fails(CUSTOMER, &deposit("1.500", "USD"), "may mark thousands");
     trial.fails(CUSTOMER, &["bond", "terms.json"], "keygen node");
     trial.fails(CUSTOMER, &["pause"], "neither a signer's nor the custodian's");
     trial.fails(9, &["pause"], "9/vault.key");
@@ -327,6 +328,36 @@ async fn bad_input_and_a_dead_node_give_errors() {
     trial.name(trial.vault);
     trial.anvil.0.kill().and_then(|()| trial.anvil.0.wait()).unwrap();
     trial.fails(0, &["status"], "the chain node failed");
+    trial.fails(CUSTOMER, &deposit("1", "USD"), "nothing was sent: the chain node failed: Connection refused");
+}
+
+#[tokio::test]
+async fn terms_with_a_slip_in_an_address_are_neither_deployed_nor_endorsed() {
+    let (trial, fund) = (Trial::start().await, "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed");
+    let path = trial.folder.path().join("terms.json");
+    let mut terms: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    terms["fund"] = fund.into();
+    std::fs::write(&path, format!("\u{feff}{terms:#}").replace('\n', "\r\n")).unwrap();
+    trial.run(CARRIER, &["deploy", "terms.json"]);
+
+    terms["fund"] = fund.replace("605", "650").into();
+    trial.write("terms.json", &[&terms]);
+    trial.write("statement.json", &[json!({ "announce": { "nonce": 0, "terms": terms, "with_custodian": true } })]);
+    trial.fails(CARRIER, &["deploy", "terms.json"], "not its checksum");
+    trial.fails(0, &["endorse", "statement.json"], "not its checksum");
+}
+
+#[tokio::test]
+async fn nothing_is_paid_in_that_the_venue_would_count_as_another_amount() {
+    let trial = Trial::start().await;
+    let genesis = json!({ "symbols": [], "cash_decimals": 4, "terms": { "bond": 500 }, "vault": trial.vault });
+    trial.write("genesis.json", &[genesis]);
+    let why = "would count 0.01 USD as 0.0001 cash";
+    trial.fails(CUSTOMER, &["deposit", "1", "USD", "--to", &ACCOUNT.to_string()], why);
+    assert_eq!(trial.balance(key(CUSTOMER).address()).await, 10_000);
+    let status = trial.output(CUSTOMER, &["status", "--check"]);
+    let shown = String::from_utf8(status.stdout).unwrap();
+    assert!(!status.status.success() && shown.contains(why) && shown.contains("counts as one lot"), "{shown}");
 }
 
 #[tokio::test]
@@ -377,6 +408,24 @@ async fn daemons_pay_once_past_a_blocked_payee_a_peer_that_talks_nonsense_and_a_
         || serde_json::from_slice::<Value>(&std::fs::read(trial.folder.path().join("0/chain-view.json")).unwrap());
     until("both to be final", &|| told().unwrap()["paid"].as_array().unwrap().len() == 2, true).await;
     assert_eq!((trial.balance(USERS[0]).await, trial.balance(trial.vault.address).await), (200, 700));
+}
+
+#[tokio::test]
+async fn a_member_that_does_not_answer_is_an_alarm_though_no_payment_is_due() {
+    let trial = Trial::start().await;
+    trial.show(&LedgerView { venue: VENUE, totals: vec![0, 0], ..LedgerView::default() });
+    let (own, peer) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap(), &trial.url[7..]);
+    trial.settle(0, &[format!("listen = '{own}'"), format!("peers = ['{peer}']")]);
+    let status = || String::from_utf8(trial.output(0, &["status"]).stdout).unwrap();
+    let [own, peer] = [&own.to_string(), peer].map(|it| format!("the member at {it} does not answer"));
+    assert!(status().contains(&own) && status().contains(&peer), "{}", status());
+
+    let mut daemon = Running(trial.command(0, &["run"]).stderr(Stdio::piped()).spawn().unwrap());
+    let (lines, (sender, logged)) =
+        (BufReader::new(daemon.0.stderr.take().unwrap()).lines(), std::sync::mpsc::channel());
+    std::thread::spawn(move || lines.map_while(Result::ok).try_for_each(|line| sender.send(line)));
+    while !logged.recv_timeout(std::time::Duration::from_secs(120)).unwrap().contains(&peer) {}
+    assert!(!status().contains(&own) && status().contains(&peer), "{}", status());
 }
 
 #[tokio::test]
