@@ -82,5 +82,6 @@ class AsyncEvents:
             async for message in messages:
                 if message["type"] == "error" and message["error"] == "unauthorized":
                     raise Refused(message["error"], message["message"])
-                for event in list(memory.hear(message["type"], message)):
+                late = await memory.follow_up(message) if message["type"] == "status" else []
+                for event in [*memory.hear(message["type"], message), *late]:
                     yield event

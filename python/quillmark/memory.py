@@ -3,15 +3,18 @@
 A restored backup gives out ids, numbers and revisions again, and finds lost orders under other ids. So a fill is known by
 its slot alone, which no restore changes. It is news if it is untold, and is either later than the slot that was settled
 when the subscription began, or of an order that was working then. Numbers serve only for paging.
+
+A backup may also lack an order or a parent that was working. That ends once the daemon can answer for its id, and after any
+fill that the daemon has found by then.
 """
 
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
 from .errors import Refused
-from .link import Link
+from .link import Link, path_of
 from .models import Balances, Event, Execution, Fill, Order, Parent, Quotes, Quoting, Status
 
 PAGE = 1000
@@ -59,6 +62,10 @@ class Memory(ABC):
             raise Refused("not_ready", "the daemon lacks the latest verdicts, so it cannot tell old fills from new")
         self._began = due
 
+    async def follow_up(self, status: Row) -> list[Event]:
+        """What no message will bring. Call it with each status that the stream gives."""
+        return []
+
     @abstractmethod
     async def _read(self, may_be_void: bool, status: Row) -> list[Event]:
         """With `may_be_void`, a halt of the venue may have undone a fill of any age."""
@@ -90,6 +97,10 @@ def progress(order: Row) -> tuple[int, int]:
     return stage, 0 if stage else order["revision"]
 
 
+def is_pending(answer: Row | Refused) -> bool:
+    return isinstance(answer, Refused) and answer.code == "not_ready"
+
+
 class TradersMemory(Memory):
     def __init__(self, link: Link) -> None:
         super().__init__(link)
@@ -101,25 +112,44 @@ class TradersMemory(Memory):
         self._parents: dict[str, Parent] = {}
         # Of parents, and only on this connection.
         self._revisions: dict[str, int] = {}
+        # The orders that were working when they were last told, by id.
+        self._working: dict[str, Order] = {}
+        # The paths of those, and of parents, that the daemon could not answer for yet.
+        self._unanswered: list[str] = []
+
+    async def _ask(self, paths: Iterable[str]) -> dict[str, Row | Refused]:
+        """For each order or parent, its row, or else why the records lack it."""
+        answers: dict[str, Row | Refused] = {}
+        for path in paths:
+            try:
+                answers[path] = await self.link.once("GET", path)
+            except Refused as refusal:
+                if refusal.code not in ("not_found", "id_in_use", "not_ready"):
+                    raise
+                answers[path] = refusal
+        return answers
+
+    async def follow_up(self, status: Row) -> list[Event]:
+        answers = await self._ask(self._unanswered)
+        return [] if all(map(is_pending, answers.values())) else await self.catch_up(status)
 
     async def _read(self, may_be_void: bool, status: Row) -> list[Event]:
         def is_enough(page: list[Row]) -> bool:
             known = [row["number"] for row in page if self._numbered.get(row["number"]) == identity(row)]
             return not may_be_void and bool(known) and all(known[-1] <= number for number in self._undone)
 
+        watched: dict[str, Order | Parent] = {path_of("orders", id): it for id, it in self._working.items()}
+        watched |= {path_of("parents", id): it for id, it in self._parents.items() if it.working}
+        # These come first, so the lists have every fill that they rest on.
+        answers = await self._ask(watched)
         working = await self.link.get("working", partial="true")
         orders = {row["id"]: row for row in working[::-1] + await self._read_back("orders", is_enough)}
         parents = {row["id"]: row for row in await self.link.get("parents", partial="true")}
         changed = {id for id, parent in self._parents.items() if parent.working}
         if not self._is_new:
             changed |= {row["parent"] for row in orders.values() if row["parent"] and self._is_news(row)}
-        for id in sorted(changed - parents.keys()):
-            try:
-                parents[id] = await self.link.once("GET", f"parents/{id}")
-            except Refused as refusal:
-                # A backup may lack it.
-                if refusal.code not in ("not_found", "id_in_use", "not_ready"):
-                    raise
+        others = await self._ask(path_of("parents", id) for id in sorted(changed - parents.keys()))
+        parents |= {row["id"]: row for row in others.values() if not isinstance(row, Refused)}
 
         events: list[Event] = []
         self._undone.clear()
@@ -132,7 +162,28 @@ class TradersMemory(Memory):
                 self._progress[identity(row)] = progress(row)
             else:
                 events += news
-        return events + [event for row in parents.values() for event in self.hear("parent", row)]
+        events += [event for row in parents.values() for event in self.hear("parent", row)]
+        lacking = {
+            path: answer
+            for path, answer in answers.items()
+            if isinstance(answer, Refused)
+            and watched[path].id not in (orders if isinstance(watched[path], Order) else parents)
+        }
+        self._unanswered = [path for path, refusal in lacking.items() if is_pending(refusal)]
+        return events + [self._end(watched[path], it) for path, it in lacking.items() if not is_pending(it)]
+
+    def _end(self, told: Order | Parent, refusal: Refused) -> Order | Parent:
+        """For one that the records lack. `not_found` means that it has not traded."""
+        never_traded = refusal.code == "not_found"
+        why = "the daemon's records were put back or lost, and it had not traded" if never_traded else refusal.message
+        ending = {"why": why, "revision": told.revision + 1}
+        if isinstance(told, Parent):
+            self._parents[told.id] = told.model_copy(update=ending | {"state": "stopped" if never_traded else "forgotten"})
+            return self._parents[told.id]
+        order = told.model_copy(update=ending | {"state": "unfilled" if never_traded else "forgotten", "done": True})
+        self._progress[order.id, order.taken_ms] = progress(order.model_dump())
+        del self._working[order.id]
+        return order
 
     def hear(self, kind: str, row: Row) -> Iterator[Event]:
         if kind == "order":
@@ -154,7 +205,10 @@ class TradersMemory(Memory):
         (self._undone.discard if row["done"] else self._undone.add)(row["number"])
         if self._is_news(row):
             self._progress[identity(row)] = progress(row)
-            yield Order.model_validate(row)
+            order = self._working[row["id"]] = Order.model_validate(row)
+            if not order.working:
+                del self._working[order.id]
+            yield order
         if row["price"] is not None:
             yield from self._hear_fill(row)
 

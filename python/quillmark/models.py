@@ -140,7 +140,11 @@ class Trade:
 
 
 class Order(Answer):
-    """An order as it stood at one moment."""
+    """An order as it stood at one moment.
+
+    Only `events()` gives the state `forgotten`. A restored daemon's records lack the order, and it is never sent again. It
+    may have filled under an id that begins `found:`, whose events have come already, and `why` names that.
+    """
 
     number: int
     id: str
@@ -150,7 +154,7 @@ class Order(Answer):
     limit: Decimal
     retry_slots: int
     taken_ms: int
-    state: Literal["queued", "placed", "unknown", "filled", "unfilled", "lost", "void"]
+    state: Literal["queued", "placed", "unknown", "filled", "unfilled", "lost", "void", "forgotten"]
     slot: int
     try_slot: int
     due_ms: int | None = None
@@ -231,10 +235,10 @@ class LegProgress(Answer):
 
 
 class Parent(Answer):
-    """A block or a list as it stood at one moment."""
+    """A block or a list as it stood at one moment. `forgotten` is as for an `Order`, and its legs may lack such fills."""
 
     id: str
-    state: Literal["working", "unknown", "filled", "stopped"]
+    state: Literal["working", "unknown", "filled", "stopped", "forgotten"]
     why: str | None
     legs: list[LegProgress]
     user: str

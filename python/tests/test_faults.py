@@ -50,6 +50,7 @@ class Daemon:
         self.status |= {"relays": 1, "slot_ms": 1, "missing_slots": 0, "restrictions": [], "symbols": [], "decimals": 2}
         self.status |= {"earlier_halts": 0, "sent": 0, "brakes_kept": True}
         self.paths, self.refusal, self.refuses_from = [], None, 0
+        self.of_unknown_ids = "not_found"
 
     async def handle(self, request):
         path = request.match_info["path"]
@@ -83,6 +84,8 @@ class Daemon:
             "rules": {"slot": 1, "halted": None}
             | {it: [] for it in ("halted_only", "pulled", "rules", "not_live", "trimmed")},
         }
+        if path not in answers and "/" in path:
+            return web.json_response({"error": self.of_unknown_ids, "message": "see found:9"}, status=404)
         return web.json_response(answers.get(path, page))
 
     async def tell(self, events, *messages, records=None):
@@ -355,13 +358,42 @@ async def test_an_id_that_had_ended_unfilled_fills_after_a_restore(daemon, folde
         assert booked(told) == [(20, False)] and [it.state for it in told[:2]] == ["queued", "filled"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known bug: the daemon has no row to give for it")
 @scripted
 async def test_events_end_a_working_order_that_a_backup_lacks(daemon, folder):
     async with AsyncTrader(folder).events() as events:
         await daemon.tell(events, order(8, "queued"))
         told = await daemon.tell(events, records=[])
         assert [it.id for it in told if isinstance(it, Order) and not it.working] == ["o8"]
+        assert [it.state for it in told] == ["unfilled"] and await daemon.tell(events, records=[]) == []
+
+
+@scripted
+async def test_an_order_that_a_backup_lacks_ends_only_after_the_fill_that_is_found_for_it(daemon, folder):
+    async with AsyncTrader(folder).events() as events:
+        await daemon.tell(events, order(8, "queued"))
+        daemon.of_unknown_ids, status = "not_ready", {"type": "status"} | daemon.status
+        assert await daemon.tell(events, records=[]) == [] and await daemon.tell(events, status) == []
+        daemon.of_unknown_ids, daemon.records = "id_in_use", [order(9, id="found:9")]
+        found, execution, ending = await daemon.tell(events, status, *daemon.records, status)
+        assert (found.id, booked([execution])) == ("found:9", [(9, False)])
+        assert (ending.id, ending.state, ending.working, ending.why) == ("o8", "forgotten", False, "see found:9")
+
+
+@scripted
+async def test_an_id_that_is_taken_again_after_a_restore_is_not_told_to_have_ended(daemon, folder):
+    async with AsyncTrader(folder).events() as events:
+        await daemon.tell(events, order(8, "queued"))
+        told = await daemon.tell(events, records=[order(8, "queued", taken_ms=2)])
+        assert [(it.state, it.taken_ms) for it in told] == [("queued", 2)]
+
+
+@scripted
+async def test_events_end_a_working_parent_that_a_backup_lacks(daemon, folder):
+    parent = {"type": "parent", "id": "b", "state": "working", "why": None, "legs": [], "user": "", "last_slot": 9}
+    async with AsyncTrader(folder).events() as events:
+        await daemon.tell(events, parent | {"cancel": None, "revision": 1, "warning": ""})
+        assert [(it.id, it.state) for it in await daemon.tell(events, records=[])] == [("b", "stopped")]
+        assert await daemon.tell(events, records=[]) == []
 
 
 @scripted

@@ -6,7 +6,7 @@ import random
 import pytest
 from test_faults import booked, fill, order
 
-from quillmark import memory
+from quillmark import Refused, memory
 
 
 class Model:
@@ -22,6 +22,12 @@ class Model:
             return {"slot": 1, "halted": None} | lists
         rows = [dict(row) for row in self.rows[::-1] if row["number"] < before]
         return {"parents": [], "working": [row for row in rows if row.get("state") == "queued"]}.get(path, rows[:count])
+
+    async def once(self, method, path):
+        known = [dict(row) for row in self.rows if f"orders/{row['id']}" == path]
+        if not known:
+            raise Refused("not_ready" if self.missing() else "id_in_use", "")
+        return known[0]
 
     def missing(self):
         return sorted(set(self.truth) - {row["slot"] for row in self.rows if row["price"]})
