@@ -95,6 +95,7 @@ class Daemon(Generic[D]):
     balances = blocking(AsyncDaemon.balances)
     quotes = blocking(AsyncDaemon.quotes)
     trades = blocking(AsyncDaemon.trades)
+    each_trade = blocking(AsyncDaemon.each_trade)
 
 
 class Trader(Daemon[AsyncTrader]):

@@ -3,7 +3,8 @@
 import datetime
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import chain
 from typing import Any, Literal, TypeVar
 
 from pydantic import TypeAdapter
@@ -74,9 +75,13 @@ class AsyncDaemon:
 
     async def trades(self, date: datetime.date | str | None = None, *, partial: bool = False) -> list[Trade]:
         """Every fill so far of a day of UTC, by default today. With `partial`, only those that the daemon has."""
+        return list(await self.each_trade(date, partial=partial))
+
+    async def each_trade(self, date: datetime.date | str | None = None, *, partial: bool = False) -> Iterator[Trade]:
+        """The same one at a time, for a day that is too long to hold in memory. Over 16 MB wait in a temporary file."""
         day = str(date or datetime.datetime.now(datetime.UTC).date())
-        rows = await self._link.get("trades", date=day, partial=str(partial).lower())
-        return TypeAdapter(list[Trade]).validate_python(rows)
+        pieces = await self._link.table("trades", date=day, partial=str(partial).lower())
+        return chain.from_iterable(map(TypeAdapter(list[Trade]).validate_json, pieces))
 
 
 class AsyncTrader(AsyncDaemon):

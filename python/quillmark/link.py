@@ -6,10 +6,11 @@ import os
 import re
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
+from contextlib import ExitStack, asynccontextmanager
 from pathlib import Path
-from typing import Any, TypeVar
+from tempfile import SpooledTemporaryFile
+from typing import IO, Any, TypeVar
 from urllib.parse import quote
 
 import aiohttp
@@ -24,6 +25,9 @@ T = TypeVar("T")
 TIMEOUT = aiohttp.ClientTimeout(connect=5, sock_read=30)
 HEARTBEAT_SECONDS = 10
 PAUSE_SECONDS = 0.2
+# A longer table waits in a file with no name.
+HELD_BYTES = 16 << 20
+PIECE_BYTES = 64 << 10
 
 
 def may_pass(error: QuillmarkError) -> bool:
@@ -32,6 +36,24 @@ def may_pass(error: QuillmarkError) -> bool:
 
 def path_of(collection: str, id: str) -> str:
     return f"{collection}/{quote(id, safe=':')}"
+
+
+async def hold(reply: aiohttp.ClientResponse) -> IO[bytes]:
+    with ExitStack() as on_failure:
+        held, last = on_failure.enter_context(SpooledTemporaryFile(HELD_BYTES)), b""
+        async for last in reply.content.iter_any():
+            held.write(last)
+        if not last.endswith(b"]"):
+            raise ValueError("the table was cut short")
+        held.seek(0)
+        on_failure.pop_all()
+        return held
+
+
+def pieces(held: IO[bytes]) -> Iterator[bytes]:
+    with held:
+        while lines := held.read(PIECE_BYTES) + held.readline():
+            yield b"[%s]" % lines.strip(b"[],\n")
 
 
 class Link:
@@ -67,6 +89,23 @@ class Link:
         return address if "://" in address else f"http://{address}", {"Authorization": f"Bearer {secret}"}
 
     async def once(self, method: str, path: str, body: Any = None, **query: str | int | None) -> Any:
+        return await self._call(method, path, body, query, aiohttp.ClientResponse.json)
+
+    async def table(self, path: str, **query: str) -> Iterator[bytes]:
+        """A long JSON array that has an item on each line, as many short ones.
+
+        All of it has come before any is given. So a failure leaves no short table, and a slow reader holds up no daemon.
+        """
+        return pieces(await self.insist(lambda: self._call("GET", path, None, query, hold)))
+
+    async def _call(
+        self,
+        method: str,
+        path: str,
+        body: Any,
+        query: Mapping[str, str | int | None],
+        read: Callable[[aiohttp.ClientResponse], Awaitable[Any]],
+    ) -> Any:
         url, headers = found = self._find()
         params = {name: plain(value) for name, value in query.items() if value is not None}
         data = None if body is None else aiohttp.JsonPayload(plain(body))
@@ -78,7 +117,7 @@ class Link:
                 aiohttp.ClientSession(headers=headers, timeout=TIMEOUT) as session,
                 session.request(method, target, data=data, params=params, allow_redirects=False) as reply,
             ):
-                answer = await reply.json()
+                answer = await (read(reply) if reply.status < 300 else reply.json())
             if self._find() != found:
                 raise Unreachable("the daemon has been restarted")
             if reply.status < 300:

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import json
 import numbers
 import sys
 from contextlib import asynccontextmanager
@@ -25,6 +26,7 @@ from quillmark import (
     Refused,
     Rule,
     Status,
+    Trade,
     Unreachable,
 )
 
@@ -63,6 +65,8 @@ class Daemon:
             await socket.prepare(request)
             await socket.receive()
             return socket
+        if path == "trades" and self.answers:
+            return web.Response(body=self.answers.pop(0))
         if request.method == "POST":
             self.posted.append(await request.json() if request.can_read_body else None)
             answer = self.answers.pop(0)
@@ -406,6 +410,19 @@ async def test_a_subscription_waits_for_a_restored_daemon_to_read_its_old_fills(
     events = await entering
     assert booked(await daemon.tell(events, order(20), order(30))) == [(30, False)]
     await events.__aexit__()
+
+
+@scripted
+async def test_a_long_day_comes_whole_and_exact_though_its_first_table_is_cut_short(daemon, folder):
+    terms = {"time": "2027-01-04T09:30:00.250Z", "slot": 1, "symbol": "A]", "side": "buy", "void": False}
+    terms = dict.fromkeys(Trade.__annotations__) | terms | {"price": "0.10", "value": "720575940379279.35"}
+    lots = [1 + number if number % 2 else f"0.{number}1" for number in range(2000)]
+    lines = [json.dumps(terms | {"number": number, "lots": size}) for number, size in enumerate(lots)]
+    daemon.answers = ["[" + ",\n".join(lines[:900]), "[" + ",\n".join(lines) + "]", "[]"]
+    trades = list(await AsyncTrader(folder).each_trade())
+    assert [repr(it.lots) for it in trades] == [repr(it if isinstance(it, int) else Decimal(it)) for it in lots]
+    assert {(str(it.price), str(it.value), it.symbol) for it in trades} == {("0.10", "720575940379279.35", "A]")}
+    assert await AsyncTrader(folder).trades() == []
 
 
 @scripted
