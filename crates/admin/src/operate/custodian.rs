@@ -36,7 +36,7 @@ use qm_record::Record;
 
 use super::address::read_address;
 use super::books::{self, Turn};
-use super::consent::{Amount, Consent, Seats, describe, gather, read_account, read_line};
+use super::consent::{Amount, Consent, Seats, describe, gather, read_account, read_reference};
 use super::post::Post;
 use super::wording::{self, SAFE_TO_REPEAT};
 use crate::audit::{AuditFolder, Decision, issue_auditor_key, parse_range, timestamp};
@@ -95,7 +95,7 @@ enum Task {
         #[command(flatten)]
         amount: Amount,
         /// The bank's reference for this money. Each is credited once, so the command is always safe to repeat
-        #[arg(long, value_parser = read_line, allow_hyphen_values = true)]
+        #[arg(long, value_parser = read_reference, allow_hyphen_values = true)]
         reference: String,
         // An override: it lets books that lack old transfers give a deposit. Off by default, as a repeat of one of those
         // would be credited twice. Use it only if no archive has them. See journal/vouchers.md.

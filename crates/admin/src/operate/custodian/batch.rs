@@ -21,7 +21,7 @@ use serde::Deserialize;
 use super::answers::State;
 use super::{Session, read_up_to, take_turn};
 use crate::operate::address::read_address;
-use crate::operate::consent::{Amount, Consent, gather, read_account, read_line};
+use crate::operate::consent::{Amount, Consent, gather, read_account, read_reference};
 use crate::operate::{books, wording};
 
 /// No more transfers than this are left in the ledger's queue, so that another command's does not wait long.
@@ -283,7 +283,7 @@ impl Session {
             }
             Request::Deposit { account, amount, holding, reference } => {
                 let transfer = transfer(account, amount, holding, Direction::Deposit)?;
-                let reference = read_line(reference).map_err(|why| anyhow!("reference: {why}"))?;
+                let reference = read_reference(reference).map_err(|why| anyhow!("reference: {why}"))?;
                 let (found, name) =
                     (index.deposits.find(&mut self.books, transfer, &reference), index.deposits.name(&reference));
                 match found.map_err(|clash| wording::clash(ledger, clash, transfer))? {
