@@ -103,6 +103,7 @@ fn prepare_to_give(
         listing: line.listing.clone(),
         mark: Mark { unproved: &line.mark.unproved - &line.just_proved, ..line.mark.clone() },
         slot_ms: line.span(1).as_millis() as u32,
+        first_slot: line.first_slot,
         voids: line.voids().collect(),
         adopted: ADOPTED.range(&line.store, "", 0..=u64::MAX, usize::MAX)?.into_iter().collect(),
     };

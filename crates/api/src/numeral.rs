@@ -3,8 +3,6 @@
 //! FIX engines pad with zeros, and much of Europe writes 1,500 as `1.500`. A program's point always marks decimals. In what a
 //! person may have typed, three digits after it are refused wherever thousands could be meant.
 
-use std::str::FromStr;
-
 use qm_market::PRICE_BOUND;
 use serde::de::{Deserialize, Deserializer, Error};
 
@@ -31,9 +29,11 @@ impl<'a> Numeral<'a> {
     }
 
     /// In units of so many decimal places. Nothing if that would round it, or it is too large.
-    pub fn units<T: FromStr>(self, places: usize) -> Option<T> {
+    pub fn units<T: TryFrom<u128>>(self, places: usize) -> Option<T> {
         let fraction = self.fraction.trim_end_matches('0');
-        (fraction.len() <= places).then(|| format!("0{}{fraction:0<places$}", self.whole).parse().ok())?
+        let zeros = std::iter::repeat_n(b'0', places.checked_sub(fraction.len())?);
+        let mut digits = self.whole.bytes().chain(fraction.bytes()).chain(zeros);
+        digits.try_fold(0u128, |sum, digit| sum.checked_mul(10)?.checked_add((digit - b'0').into()))?.try_into().ok()
     }
 
     /// What it would be if its point marked thousands, where that can be so.
@@ -50,7 +50,7 @@ impl<'a> Numeral<'a> {
 }
 
 /// A whole number in any spelling, such as `250.000`.
-pub fn read_whole<T: FromStr>(text: &str) -> Option<T> {
+pub fn read_whole<T: TryFrom<u128>>(text: &str) -> Option<T> {
     Numeral::read(text)?.units(0)
 }
 
@@ -92,7 +92,7 @@ pub fn check_typed_price(text: &str, decimals: i8, reference: Option<&str>) -> R
 /// A whole number in JSON or TOML, which may be written `250.0`, or be in quotes.
 struct Whole<T>(T);
 
-impl<'de, T: FromStr> Deserialize<'de> for Whole<T> {
+impl<'de, T: TryFrom<u128>> Deserialize<'de> for Whole<T> {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
         let text = match serde_json::Value::deserialize(input)? {
             serde_json::Value::String(text) => text,

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
-use chrono::{DateTime, NaiveDate, Utc};
+use chrono::{DateTime, NaiveDate, SecondsFormat, Utc};
 use qm_api::{Listing, Proof, Size};
 use qm_market::{Asset, Lots, Price, Side, Slot};
 use qm_primitives::Time;
@@ -60,6 +61,8 @@ pub(super) struct Export {
     pub listing: Listing,
     pub mark: Mark,
     pub slot_ms: u32,
+    /// This venue's.
+    pub first_slot: Slot,
     pub voids: Vec<Range<Slot>>,
     pub adopted: BTreeMap<u64, Adoption>,
 }
@@ -70,7 +73,14 @@ pub(super) struct Day<R> {
     rows: Vec<Row>,
     names: String,
     read_slot: R,
-    slots: BTreeMap<u64, KeptSlot>,
+    slots: BTreeMap<u64, Rc<KeptSlot>>,
+}
+
+/// What the fills of one slot have in common.
+struct Moment {
+    time: String,
+    own: Rc<KeptSlot>,
+    markouts: [Rc<KeptSlot>; 3],
 }
 
 impl<R: Fn(u64) -> Result<Option<KeptSlot>, StoreError>> Day<R> {
@@ -78,19 +88,21 @@ impl<R: Fn(u64) -> Result<Option<KeptSlot>, StoreError>> Day<R> {
         Self { export, rows: Vec::new(), names: String::new(), read_slot, slots: BTreeMap::new() }
     }
 
-    fn kept(&mut self, slot: u64) -> Result<&KeptSlot, StoreError> {
+    fn kept(&mut self, slot: u64) -> Result<Rc<KeptSlot>, StoreError> {
         if !self.slots.contains_key(&slot) {
             if self.slots.len() >= CACHED_SLOTS {
                 self.slots.pop_first();
             }
-            self.slots.insert(slot, (self.read_slot)(slot)?.unwrap_or_default());
+            self.slots.insert(slot, (self.read_slot)(slot)?.unwrap_or_default().into());
         }
-        Ok(&self.slots[&slot])
+        Ok(self.slots[&slot].clone())
     }
 
     /// When a slot closed, if that was on this day.
     fn time_in_day(&mut self, slot: Slot) -> Result<Option<DateTime<Utc>>, StoreError> {
-        let close = self.kept(slot.0)?.close_us.map(Time).or_else(|| self.export.mark.close(slot, self.export.slot_ms));
+        // This is asked of the whole history, and only a predecessor's slots have their times with them.
+        let kept = if slot < self.export.first_slot { self.kept(slot.0)?.close_us } else { None };
+        let close = kept.map(Time).or_else(|| self.export.mark.close(slot, self.export.slot_ms));
         let time = close.and_then(|close| DateTime::from_timestamp_micros(close.0 as i64));
         Ok(time.filter(|time| time.date_naive() == self.export.date))
     }
@@ -121,37 +133,43 @@ impl<R: Fn(u64) -> Result<Option<KeptSlot>, StoreError>> Day<R> {
 
     /// Hands each fill on, for as long as that says yes.
     pub fn give(mut self, mut to: impl FnMut(Trade) -> bool) -> Result<(), StoreError> {
-        let (mut rows, mut time) = (std::mem::take(&mut self.rows), (None, String::new()));
+        let mut rows = std::mem::take(&mut self.rows);
         rows.sort_unstable_by_key(|row| (row.slot, row.number));
         // The cache drops its earliest slot first, so the last slots of the day would crowd out all others.
         self.slots.clear();
-        for row in rows {
-            if time.0.replace(row.slot) != Some(row.slot) {
-                time.1 = self.time_in_day(row.slot)?.unwrap_or_default().format("%FT%T%.3fZ").to_string();
-            }
-            if !to(self.trade(row, time.1.clone())?) {
-                break;
+        for rows in rows.chunk_by(|one, next| one.slot == next.slot) {
+            let moment = self.moment(rows[0].slot)?;
+            for row in rows {
+                if !to(self.trade(row, &moment)?) {
+                    return Ok(());
+                }
             }
         }
         Ok(())
     }
 
-    fn trade(&mut self, row: Row, time: String) -> Result<Trade, StoreError> {
-        let Row { slot, number, told_in, lots, price, asset, side, .. } = row;
+    fn moment(&mut self, slot: Slot) -> Result<Moment, StoreError> {
+        let time = self.time_in_day(slot)?.unwrap_or_default().to_rfc3339_opts(SecondsFormat::Millis, true);
+        let [first, second, third] = MARKOUT_SLOTS.map(|later| self.kept(slot.0 + later));
+        Ok(Moment { time, own: self.kept(slot.0)?, markouts: [first?, second?, third?] })
+    }
+
+    fn trade(&mut self, row: &Row, moment: &Moment) -> Result<Trade, StoreError> {
+        let Row { slot, number, told_in, lots, price, asset, side, .. } = *row;
         let [arrival, reference] = [row.arrival, row.reference].map(|price| Some(price).filter(|it| it.0 > 0));
         let gain = |against: Option<Price>, sign: i64| {
             against
                 .map(|it| (1e6 * (sign * (side.cost(it) - side.cost(price))) as f64 / f64::from(it.0)).round() / 100.0)
         };
-        let (reference, proof) = (reference.or(self.kept(slot.0)?.reference(asset)), self.kept(told_in.0)?.proof);
+        let (reference, proof) = (reference.or_else(|| moment.own.reference(asset)), self.kept(told_in.0)?.proof);
         let [markout_1_bps, markout_10_bps, markout_60_bps] =
-            MARKOUT_SLOTS.map(|later| self.kept(slot.0 + later).map(|kept| gain(kept.reference(asset), 1)));
+            moment.markouts.each_ref().map(|later| gain(later.reference(asset), 1));
         let Export { listing, mark, voids, .. } = &self.export;
-        let (units, mut names) = (listing.units(asset), self.names[row.names].split(BETWEEN_NAMES));
+        let (units, mut names) = (listing.units(asset), self.names[row.names.clone()].split(BETWEEN_NAMES));
         let mut name = || names.next().filter(|name| !name.is_empty()).map(str::to_owned);
         let is_pending = mark.unproved.contains(&told_in) || mark.unchecked.contains(told_in);
         Ok(Trade {
-            time,
+            time: moment.time.clone(),
             slot: slot.0,
             number,
             id: name(),
@@ -166,9 +184,9 @@ impl<R: Fn(u64) -> Result<Option<KeptSlot>, StoreError>> Day<R> {
             reference: reference.map(|price| units.show(price)),
             arrival_cost_bps: gain(arrival, -1),
             cost_bps: gain(reference, -1),
-            markout_1_bps: markout_1_bps?,
-            markout_10_bps: markout_10_bps?,
-            markout_60_bps: markout_60_bps?,
+            markout_1_bps,
+            markout_10_bps,
+            markout_60_bps,
             proof: row.proof.or(proof).or(is_pending.then_some(Proof::Pending)),
             void: voids.iter().any(|slots| slots.contains(&told_in)),
         })
