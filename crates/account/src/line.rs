@@ -96,6 +96,7 @@ pub struct Line {
     pub clock: Time,
     /// See [`Self::reach`]. Every life must have the same.
     pub reach_slots: u64,
+    terms: qm_protocol::Terms,
     /// The first slot that the records lacked at this life's start.
     pub began_from: Slot,
     /// The slot after the latest whose verdict this life has heard.
@@ -207,6 +208,7 @@ impl Line {
             began_from: mark.next.unwrap_or_default(),
             uptime: Duration::ZERO,
             clock: Time(0),
+            terms: venue.genesis.terms.clone(),
             reach_slots: 2 * u64::from(venue.genesis.terms.deadline_slots) + 2,
             new_relays: (venue.id, standing::read_relays(&file.with_file_name(RELAYS_FILE), venue.id)),
             heard: venue.first_slot(),
@@ -371,6 +373,11 @@ impl Line {
     /// How long so many slots take.
     pub fn span(&self, slots: u64) -> Duration {
         Duration::from_millis(slots * u64::from(self.status.slot_ms))
+    }
+
+    /// So many slots, or [as many more](qm_protocol::Terms::stretched) as take that many seconds.
+    pub fn stretched(&self, slots: u32) -> u64 {
+        self.terms.stretched(slots).into()
     }
 
     /// When a slot closed, which is the time of its trades. It is known from the first time that the venue is reached.

@@ -33,7 +33,7 @@ use super::slicing::{self, Plan};
 use super::unlisted::{self, FINDS, FOUND};
 
 /// How long an earlier life's order waits for its void slots, which may never come.
-const VOID_WAIT_SLOTS: u64 = 60;
+const VOID_WAIT_SLOTS: u32 = 60;
 const UNDONE: &str = "the venue is halted, and any fill that it had is undone";
 const ELSEWHERE: &str =
     "another daemon with this account's key may have been given its id, and slots are still to be read";
@@ -450,7 +450,9 @@ impl Keeper for Blotter {
             let open = &mut self.open[index];
             if open.is_undone(line, self.horizon) {
                 open.ticket.why = Some(UNDONE.into());
-                if line.uptime >= *self.halted_at.get_or_insert(line.uptime) + line.span(VOID_WAIT_SLOTS) {
+                if line.uptime
+                    >= *self.halted_at.get_or_insert(line.uptime) + line.span(line.stretched(VOID_WAIT_SLOTS))
+                {
                     let ticket = &mut open.ticket;
                     (ticket.state, ticket.reason, ticket.try_slot) =
                         (OrderState::Void, None, open.claim.slots().start.0);

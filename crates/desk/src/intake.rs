@@ -2,7 +2,7 @@
 
 use qm_account::label;
 use qm_account::line::{IN_DOUBT, LOST_IDS, Line};
-use qm_account::mark::claim::{Claim, Fact, Strides};
+use qm_account::mark::claim::{Claim, Fact, LAPSE_SLOTS, Strides};
 use qm_api::{Code, MAX_RETRY_SLOTS, OrderRequest, Problem, Ticket};
 use qm_market::{Order, Price, Slot};
 use qm_primitives::Time;
@@ -18,7 +18,7 @@ pub const MAX_WORKING: usize = 32;
 /// An order's claim has this many more slots than it has tries, in case it comes just too late for its first.
 const SPARE_SLOTS: u64 = 1;
 /// An order has this many more slots if it must hear of a verdict before it goes, as that may be late.
-const VERDICT_SLOTS: u64 = 4;
+const VERDICT_SLOTS: u32 = 4;
 /// An order whose first try would not be within this many slots that trade is refused.
 pub const MAX_WAIT_SLOTS: u64 = 48;
 const UNREAD: &str = "the records have no order with that id, but they may be a backup, and the daemon has yet to read slots from \
@@ -142,13 +142,14 @@ impl Blotter {
             let why = if is_paced { "the venue next trades in slot" } else { "other orders have the slots before" };
             return Err(Code::TooMany.because(format!("{why} {slot}, and it ends before that. Nothing was sent")));
         }
-        let spare = SPARE_SLOTS + if replaced.is_some() { VERDICT_SLOTS } else { 0 };
+        let spare = SPARE_SLOTS + if replaced.is_some() { line.stretched(VERDICT_SLOTS) } else { 0 };
         let (pace, tries) = (line.pace(), u64::from(request.retry_slots) + spare);
-        let end = Strides { tries: pace.stride(slot), patience: 1 }.after_tries(slot, tries).next();
+        let strides = Strides { tries: pace.stride(slot), patience: 1, least_wait: line.stretched(LAPSE_SLOTS) };
+        let end = strides.after_tries(slot, tries).next();
         // One that expires is not kept waiting by what comes after that.
         let working =
             slot..last.map_or(end, |last| end.min(last.next())).min(Slot(slot.0 + u64::from(MAX_RETRY_SLOTS)));
-        let strides = Strides { tries: pace.stride(slot), patience: pace.slowest(working) };
+        let strides = Strides { patience: pace.slowest(working), ..strides };
         let taken = line.mark.next.unwrap_or_default();
         let claim =
             Claim::new(line.number(), order, label, request.retry_slots, taken, start..end, slot).with_strides(strides);

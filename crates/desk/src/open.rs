@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qm_account::line::Line;
-use qm_account::mark::claim::{Claim, Fact, LAPSE_SLOTS};
+use qm_account::mark::claim::{Claim, Fact};
 use qm_api::{Cancel, Event, OrderState, Proof, Reason, Ticket};
 use qm_client::Command;
 use qm_market::{Slot, TraderId};
@@ -173,7 +173,7 @@ impl Open {
                 None => "its slots went by while nothing was heard of them".into(),
             }),
             Some(sending) => (claim.lapses_at() <= sending.end)
-                .then(|| format!("no try of it reached the market for {LAPSE_SLOTS} slots")),
+                .then(|| format!("no try of it reached the market for {} slots", claim.strides.least_wait)),
         }
     }
 

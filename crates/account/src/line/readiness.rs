@@ -9,9 +9,9 @@ use qm_protocol::CURRENT_SLOTS;
 use super::{IN_DOUBT, LOST_IDS, Line};
 
 /// A clock that is more slots than this past the last packet is not believed.
-const MOST_UNSENT_SLOTS: u64 = 12;
+const MOST_UNSENT_SLOTS: u32 = 12;
 /// For this long after its start a trader does not call itself ready if it takes only some ids.
-const EXPECTANT_SLOTS: u64 = 20;
+const EXPECTANT_SLOTS: u32 = 20;
 const UNREAD_BRAKES: &str = "the daemon lacks slots of a predecessor, which may show a halt, a limit or a revocation that it has lost. \
     It waits for `quillmark succeed --ledger`, or for its owner's `quillmark confirm-brakes` or `quillmark resume`";
 const OUT_OF_TOUCH: &str = "the daemon has yet to hear of the last few slots, in which a standby may have traded: it has been \
@@ -46,7 +46,7 @@ impl Line {
     /// The slot that a maker's quotes are for. If the clock shows one that is far beyond the client's, it may be wrong.
     pub fn next_to_quote(&self, now: Time) -> Option<Slot> {
         let (after_sent, by_the_clock) = (Slot(self.status.sent?).next(), self.first_unfrozen(now)?);
-        Some(if by_the_clock.0 > after_sent.0 + MOST_UNSENT_SLOTS { after_sent } else { by_the_clock })
+        Some(if by_the_clock.0 > after_sent.0 + self.stretched(MOST_UNSENT_SLOTS) { after_sent } else { by_the_clock })
     }
 
     /// The first slot that has been neither frozen nor entered.
@@ -111,8 +111,10 @@ impl Line {
     /// Whether a trader has doubts, and an archive may be about to end them. A caller who waits until it is ready is then
     /// seldom refused for its id.
     fn expects_an_archive(&self) -> bool {
-        let is_young =
-            self.first_sent.zip(self.status.sent).is_none_or(|(first, sent)| sent < first.0 + EXPECTANT_SLOTS);
+        let is_young = self
+            .first_sent
+            .zip(self.status.sent)
+            .is_none_or(|(first, sent)| sent < first.0 + self.stretched(EXPECTANT_SLOTS));
         self.doubts_ids() && is_young
     }
 

@@ -25,8 +25,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::label;
 
-/// An order ends once none of its tries has been served for this long, not counting other orders' turns.
-pub const LAPSE_SLOTS: u64 = 48;
+/// An order ends once none of its tries has been served for this long, not counting other orders' turns. An outage is no
+/// shorter for shorter slots, so those [stretch](crate::line::Line::stretched) it.
+pub const LAPSE_SLOTS: u32 = 48;
 /// The most slots that an order which tries again gets back for those that other orders have had.
 const TURN_SLOTS: u64 = 128;
 
@@ -114,16 +115,19 @@ impl Fact {
 
 /// How many slots an order allows for each that trades.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Strides {
     /// For its tries: the venue's stride at its first.
     pub tries: u32,
     /// For its wait between two: the longest that the venue was expected to have while it works.
     pub patience: u32,
+    /// However many trade, it waits for this many slots.
+    pub least_wait: u64,
 }
 
 impl Default for Strides {
     fn default() -> Self {
-        Self { tries: 1, patience: 1 }
+        Self { tries: 1, patience: 1, least_wait: LAPSE_SLOTS.into() }
     }
 }
 
@@ -135,6 +139,11 @@ impl Strides {
     /// The slot by which it has had so many more tries after one in `slot`.
     pub fn after_tries(self, slot: Slot, tries: u64) -> Slot {
         Slot(slot.0 + tries * u64::from(self.tries))
+    }
+
+    /// When it gives up, if no try after this slot is served.
+    fn lapse(self, slot: Slot) -> Slot {
+        self.after_waits(slot, LAPSE_SLOTS.into()).max(Slot(slot.0 + self.least_wait))
     }
 
     fn after_waits(self, slot: Slot, waits: u64) -> Slot {
@@ -219,7 +228,7 @@ impl Claim {
         slots: Range<Slot>,
         slot: Slot,
     ) -> Self {
-        let (ending, lapse) = (Fact::missed(slot, Some(order)), Slot(slot.0 + LAPSE_SLOTS));
+        let (ending, lapse) = (Fact::missed(slot, Some(order)), Strides::default().lapse(slot));
         let Range { start: next, end } = slots;
         Self {
             number,
@@ -241,7 +250,7 @@ impl Claim {
 
     /// Has a new claim count only the slots that trade.
     pub fn with_strides(self, strides: Strides) -> Self {
-        Self { strides, lapse: strides.after_waits(self.ending.slot, LAPSE_SLOTS), ..self }
+        Self { strides, lapse: strides.lapse(self.ending.slot), ..self }
     }
 
     /// Makes the slots of a new claim its window, and claims more for the turns of other orders.
@@ -358,7 +367,7 @@ impl Claim {
                 Some(window) => window.renew(fact.slot..end),
                 None => (self.end, self.window) = (self.end.min(end), None),
             }
-            (self.ending, self.lapse) = (fact, self.strides.after_waits(fact.slot, LAPSE_SLOTS));
+            (self.ending, self.lapse) = (fact, self.strides.lapse(fact.slot));
             if let Some(patience) = &mut self.patience {
                 patience.renew(fact.slot..self.lapse);
                 self.lapse = self.strides.after_waits(self.lapse, TURN_SLOTS);

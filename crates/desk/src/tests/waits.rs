@@ -78,6 +78,23 @@ fn a_full_desk_loses_no_order_to_an_outage_of_under_48_slots_and_every_one_to_a_
 }
 
 #[test]
+fn in_short_slots_an_order_outlasts_as_long_an_outage() {
+    for (outage, left) in [(116, 1), (120, 0)] {
+        let (usual, venue) = (rig(), qm_ledger::testing::Stage::new(|it| it.terms.slot_ms = 400).venue);
+        let mut rig = Rig::open(tempfile::tempdir().unwrap(), venue, usual.account, usual.make, usual.ledger, 9);
+        rig.submit(request("a", 3600)).unwrap();
+        serve_unfilled(&mut rig, 10..20);
+        for slot in 20..20 + outage {
+            rig.sent(slot);
+            rig.idles(slot..slot + 1);
+        }
+        serve_unfilled(&mut rig, 20 + outage..160);
+        assert_eq!(rig.keeper.working().len(), left, "after {outage} slots");
+        assert_eq!(rig.ticket("a").why.unwrap().contains("for 120 slots"), left == 0);
+    }
+}
+
+#[test]
 fn a_backup_gives_an_order_a_fill_that_others_turns_put_off_for_over_48_slots() {
     let mut rig = rig();
     rig.submit(request("a", 3600)).unwrap();
