@@ -119,7 +119,7 @@ fn carried(mut mark: Mark, estate: &Estate) -> Mark {
     estate.slots_without_results(first_slot).iter().for_each(|slots| _ = mark.gaps.remove(slots));
     mark.doubts.remove(&(estate.traded_until()..Slot(u64::MAX)));
     mark.doubts.insert(unread);
-    mark.orders.outlive(end.void_from);
+    mark.orders.outlive(end.next_seal, end.void_from);
     // A pull of one side in every asset named all that its format could have.
     for side in Side::BOTH.into_iter().filter(|_| estate.format < 4) {
         if (0..ASSETS_BEFORE_FORMAT_4).all(|asset| mark.stops.pulled.contains(&(asset, side))) {

@@ -263,7 +263,8 @@ impl Premises {
                             .or(new_key)
                             .or(alarm)
                             .or(held)
-                            .or((!status.ready).then_some("not in touch with the venue"));
+                            .or((status.relays == 0).then_some("not in touch with the venue"))
+                            .or((!status.ready).then_some("it is not ready: see `trouble` in /v1/status"));
                         gauges.set(status.settled.map_or(0, |slot| slot + 1), trouble, &readings);
                     }
                     Err(_) => gauges.set(0, Some("the records cannot be kept"), &[]),

@@ -336,6 +336,11 @@ impl Claim {
         is_later
     }
 
+    /// No slot from this one on can hold it.
+    pub(super) fn end_before(&mut self, slot: Slot) {
+        self.end = self.end.min(slot.max(self.next));
+    }
+
     /// It has had its last try, and that has been taken in.
     pub fn close(&mut self) {
         self.end = self.end.min(self.lapse);

@@ -34,8 +34,10 @@ impl Pending {
         self.facts.iter().filter_map(|it| Some((it.slot, u64::from(it.price?.0) * u64::from(it.order?.size.0))))
     }
 
-    /// The venue has ended, so no proof will come. If it was halted, the next tick goes through the history.
-    pub fn outlive(&mut self, void_from: Option<Slot>) {
+    /// The venue has ended before the slot `end`, so no order goes on and no proof will come. If it was halted, the next tick goes
+    /// through the history.
+    pub fn outlive(&mut self, end: Slot, void_from: Option<Slot>) {
+        self.claims.iter_mut().for_each(|claim| claim.end_before(end));
         let facts = self.claims.iter_mut().map(|claim| &mut claim.ending).chain(&mut self.facts);
         facts.filter(|fact| fact.proof == Some(Proof::Pending)).for_each(|fact| fact.proof = Some(Proof::Unchecked));
         self.void_from = void_from.or(self.void_from);

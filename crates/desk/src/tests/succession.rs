@@ -37,6 +37,17 @@ fn an_order_in_a_slot_that_the_predecessor_never_decided_ends_unfilled() {
 }
 
 #[test]
+fn a_resting_order_that_a_succession_ends_names_no_slot_of_the_successors() {
+    let mut old = rig();
+    old.submit(request("a", 3600)).unwrap();
+    serve_unfilled(&mut old, 10..13);
+    let mut new = old.succeed(estate(12, 15), false);
+    new.idles(15..90);
+    let ticket = new.ticket("a");
+    assert_eq!((ticket.state, ticket.try_slot, ticket.slot), (OrderState::Unfilled, 12, 14));
+}
+
+#[test]
 fn an_order_that_may_be_in_a_predecessors_unread_result_stays_unknown_and_holds_up_no_other() {
     for are_latest in [false, true] {
         let mut old = rig();
