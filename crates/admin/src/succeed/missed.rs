@@ -17,7 +17,7 @@ use qm_market::{Account, Slot};
 use qm_migrate::Missed;
 use qm_mpc::Reveals;
 use qm_primitives::encode;
-use qm_protocol::Venue;
+use qm_protocol::{Venue, Verdict};
 use qm_record::Record;
 use serde::{Deserialize, Serialize};
 
@@ -143,6 +143,13 @@ impl ReadMissed {
         let mut client = Client::new(venue.clone(), key, vec![(account, secrets)], config, None, rand::random())?;
         disks.show_past(&last, slots, |past| match past {
             Past::Refused(slots) => print(&Missed::Refused(slots)),
+            // A trader has nothing to learn from it, so it need not be opened.
+            Past::Result(_, record)
+                if matches!(account, Account::Trader(_))
+                    && record.verdict.as_ref().and_then(Verdict::refusal).is_some() =>
+            {
+                print(&Missed::Refused(record.slot..record.slot.next()))
+            }
             Past::Result(ledger, record) if tenure.contains(&record.epoch) => {
                 let archived = |archive: &Record| archive.proof(&record.proof.as_ref()?.digest).ok()?;
                 let (proof, late) = (disks.archives.iter().find_map(archived), releases.get(&record.slot));

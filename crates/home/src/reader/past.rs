@@ -7,7 +7,7 @@ use anyhow::Result;
 use qm_client::Gaps;
 use qm_ledger::{Ledger, SlotRecord};
 use qm_market::Slot;
-use qm_protocol::{Bulletin, FinalBlock, Snapshot, Venue};
+use qm_protocol::{Bulletin, FinalBlock, Snapshot, Venue, Verdict};
 use qm_record::Record;
 use qm_validator::StoredHistory;
 
@@ -15,9 +15,10 @@ use super::Disks;
 
 /// Slots that have ended.
 pub enum Past<'a> {
-    /// They served no order.
+    /// They had no result.
     Refused(Range<Slot>),
-    /// With its proof and its release keys, if the ledger ever had them.
+    /// With its proof and its release keys, if the ledger ever had them. Even one that served no order tells each maker of its
+    /// fills in the result before.
     Result(&'a Ledger, &'a SlotRecord),
 }
 
@@ -82,7 +83,10 @@ fn show_ended(
     for record in ledger.slots().filter(|record| is_ready(record)) {
         let Some(verdict) = &record.verdict else { continue };
         for slots in wanted.remove(&(record.slot..record.slot.next())) {
-            show(if verdict.refusal().is_some() { Past::Refused(slots) } else { Past::Result(ledger, record) })?;
+            show(match verdict {
+                Verdict::Refused(_) => Past::Refused(slots),
+                Verdict::Result { .. } => Past::Result(ledger, record),
+            })?;
         }
     }
     Ok(())
@@ -158,5 +162,29 @@ mod tests {
         };
         assert_eq!(shown(Vec::new()), [Ok(1), Ok(2), Err(last)]);
         assert_eq!(shown(vec![data.path().into()]), [Ok(1), Ok(2), Ok(10), Err(last)]);
+    }
+
+    #[test]
+    fn a_result_that_served_no_order_is_shown_as_a_result_and_a_slot_with_none_as_refused() {
+        let mut stage = Stage::opened();
+        stage.quoting = Some(qm_market::MakerId(0));
+        stage.slots(6);
+        stage.senders = 0;
+        stage.slots(8);
+        let archive = Record::in_memory(&stage.venue).unwrap();
+        archive.put_segment(Slot(0), &Segment { blocks: stage.blocks.clone(), ..Segment::default() }).unwrap();
+
+        let (refused, mut wanted, mut shown) = (stage.refusals()[0].0, Gaps::default(), Vec::new());
+        wanted.insert(Slot(refused - 1)..Slot(refused + 1));
+        let show = |past: Past| {
+            shown.push(match past {
+                Past::Refused(slots) => Err(slots.start.0),
+                Past::Result(_, record) => Ok(record.verdict.as_ref().and_then(Verdict::refusal)),
+            });
+            Ok(())
+        };
+        Disks { folders: Vec::new(), archives: vec![archive] }.show_past(&stage.ledger, wanted, show).unwrap();
+        shown.sort_by_key(Result::is_err);
+        assert_eq!(shown, [Ok(Some(qm_protocol::Refusal::BelowFloor)), Err(refused)]);
     }
 }
