@@ -89,6 +89,7 @@ mod tests {
         assert!(
             lots_by("BOLT = { typical_price = '1.09', lot = '1' }", None).starts_with("[asset.BOLT]: with a lot of 1")
         );
+        assert!(lots_by("BOLT.typical_price = '720.000'", None).contains("may mark thousands"));
         assert!(lots_by("NOPE.typical_price = '1'", None).contains("not one of the symbols"));
 
         let mut stage = qm_ledger::testing::Stage::opened();
