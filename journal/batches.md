@@ -25,4 +25,6 @@ One run each, on four cores that builds shared, in the `edit` profile. The old c
 | the same batch again, which sends nothing | 19 s, nearly all of it reading blocks since the last checkpoint |
 | 512 and then 1,536 deposits, at a running venue of 512 accounts with slots of 1 s | 27 s and 48 s. From the first slot of each to its last, every one had its 32 |
 
-So the circuit's 32 transfers a slot are now the limit. **Counted, and not run:** 40,000 deposits take 1,250 slots, and a new account waits about two minutes for stock. With slots of a second that is 24 minutes in all, and it passes 30 with slots of 1.3 s. `scripts/money/many_accounts.py` runs the whole, and needs a machine that holds such a venue. Only its `batch` function has been run.
+So the circuit's 32 transfers a slot are now the limit. **Counted, and not run:** 40,000 deposits take 1,250 slots, and a new account waits about two minutes for stock. With slots of a second that is 24 minutes in all, and it passes 30 with slots of 1.3 s. `scripts/money/many_accounts.py` runs the whole, and needs a machine that holds such a venue.
+
+**Run whole with `--accounts 4000`,** once, on four busy cores and in slots of a second: 5.3 s to admit them, and 246 s to fund them. That is 125 slots of 32, after about 120 of waiting for stock, as counted. A repeat of all 8,000 requests took 1.1 s.
