@@ -106,18 +106,21 @@ impl Circuit {
             .collect()
     }
 
-    /// The [`Source::Monomials`] in the order in which they can be made: each layer reads only earlier layers.
+    /// The [`Source::Monomials`] and [`Source::MaskProducts`] in the order in which they can be made: each layer reads only
+    /// earlier layers.
     pub fn monomial_layers(&self) -> Vec<Vec<TensorId>> {
         let (mut depths, mut layers) = (Vec::<usize>::new(), Vec::new());
         for (id, tensor) in self.tensors.iter().enumerate() {
+            let mut add_to = |layer: usize| {
+                layers.resize(layers.len().max(layer + 1), Vec::new());
+                layers[layer].push(TensorId(id));
+                layer + 1
+            };
             depths.push(match &tensor.source {
                 Source::Sum(sum) => sum.terms.iter().map(|(term, _)| depths[term.0]).max().unwrap_or(0),
-                Source::Monomials(left, right) => {
-                    let layer = depths[left.0].max(depths[right.0]);
-                    layers.resize(layers.len().max(layer + 1), Vec::new());
-                    layers[layer].push(TensorId(id));
-                    layer + 1
-                }
+                Source::Monomials(left, right) => add_to(depths[left.0].max(depths[right.0])),
+                // Its factors are the masks of gates, which need no correction.
+                Source::MaskProducts(_) => add_to(0),
                 _ => 0,
             });
         }

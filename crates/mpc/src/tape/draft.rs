@@ -35,13 +35,12 @@ pub(super) struct Draft<'a> {
 }
 
 impl Stage {
-    /// Bits, units and the products of the state's masks, then each layer of monomials, then all gates' products.
+    /// Bits and units, then each layer of monomials, then all gates' products. The first layer has the products of the state's masks.
     pub fn all(circuit: &Circuit) -> Vec<Self> {
         let those = |test: fn(&Source) -> bool| {
             (0..circuit.tensors.len()).filter(|&t| test(&circuit.tensors[t].source)).map(TensorId).collect()
         };
-        let mut stages: Vec<Vec<_>> =
-            vec![those(|source| matches!(source, Source::Bits | Source::Units | Source::MaskProducts(_)))];
+        let mut stages: Vec<Vec<_>> = vec![those(is_multiplied)];
         stages.extend(circuit.monomial_layers());
         stages.push(those(|source| matches!(source, Source::Gate(gate) if gate.multiplies_masks())));
         let stage =

@@ -201,7 +201,7 @@ fn colluders_cannot_choose_a_non_bit_a_zero_unit_a_wrong_monomial_or_a_wrong_pro
     let those = |wanted: fn(&Source) -> bool| {
         (0..circuit.tensors.len()).map(TensorId).filter(|&id| wanted(&circuit[id].source)).collect::<Vec<_>>()
     };
-    let random = those(|source| matches!(source, Source::Bits | Source::Units | Source::MaskProducts(_)));
+    let random = those(|source| matches!(source, Source::Bits | Source::Units));
     let products = those(|source| matches!(source, Source::Gate(gate) if gate.multiplies_masks()));
     let stages = [vec![random], circuit.monomial_layers(), vec![products]].concat();
     assert!(stages.len() == honest.0.len() && stages.len() > 2);
