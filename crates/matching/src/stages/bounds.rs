@@ -1,35 +1,32 @@
 //! Checking that every word of a maker's packet is in bounds, as far as it is on the panels.
 //!
-//! Each word has a polynomial that is zero just on its allowed values. That is written as `root^2 + rest`, and both have
-//! only half its degree, so the tape holds only half the powers. The root is multiplied by a random public weight on its
-//! way to a wire. Each check is then one gate for a whole packet, or for each panel's part: a sum of those wires' squares, and of the rests.
+//! Each word has a polynomial that is zero just on its allowed values, and that is looked up. A **check** is the sum of a
+//! packet's polynomials, each times a random public weight. It is linear, so only the sums are wires.
 //!
 //! Check k counts word i with the factor `(i + 1)^k`. So a few words that are out of bounds cannot cancel in all the checks,
-//! and more do that only if as many weights as there are checks have just the right squares.
+//! and more do that only if as many weights as there are checks are just right.
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
 use qm_circuit::gadgets::{Functions, Split, look_up_and_keep};
-use qm_circuit::maps::{Diagonal, Matrix};
+use qm_circuit::maps::Matrix;
 use qm_primitives::{Digest, MODULUS, Word};
 
 use super::cash::passes;
 use super::panels::by_draw;
-use super::polynomial::{root_and_rest, zero_below};
+use super::polynomial::zero_below;
 use crate::sealed::{Input, Inputs};
 use crate::{Matching, QUOTE_WORDS, Sealed};
 
-/// The checks are the entries of one product of this size. A packet that is out of bounds passes each with chance 2^-30.
-const ROWS: usize = 2;
-const COLS: usize = 3;
-const CHECKS: usize = ROWS * COLS;
+/// A packet that is out of bounds passes each with chance 2^-30.
+const CHECKS: usize = 6;
 
 /// The makers' words. All but `sound` are early.
 pub struct Checked<'b> {
     /// `[word of a quote, place, book]`.
     pub words: Secret<'b>,
-    /// For each digit of the rungs, `[place, book]`: its powers from the square on, as far as the tape has them anyway.
-    pub powers: [Vec<Secret<'b>>; 2],
+    /// For each digit of the rungs, `[power, place, book]`: as many powers as it has values, from one.
+    pub powers: [Secret<'b>; 2],
     /// `[draw]`: whether its words are all in bounds.
     pub sound: Secret<'b>,
 }
@@ -39,41 +36,26 @@ pub fn check<'b>(matching: &Matching, words: &Secret<'b>) -> Checked<'b> {
     let (builder, &[_, places, books]) = (words.builder(), words.shape()) else { panic!("expected quotes") };
     builder.stage("quote powers");
     let bounds = [matching.stretches(), matching.stretch(), usize::from(matching.ladder.most_fills) + 1];
-    let exponents = [2..bounds[0] / 2 + 1, 2..bounds[1] / 2 + 1, 0..0];
+    let exponents = [2..bounds[0], 2..bounds[1], 0..0];
     let functions: [_; QUOTE_WORDS] = std::array::from_fn(|word| {
         let power = |exponent: usize| Vec::from_iter((0..=exponent).map(|k| Word::from_bool(k == exponent)));
-        Functions::polynomials(
-            root_and_rest(zero_below(bounds[word])).into_iter().chain(exponents[word].clone().map(power)),
-        )
+        Functions::polynomials([zero_below(bounds[word])].into_iter().chain(exponents[word].clone().map(power)))
     });
     let (found, kept) = look_up_and_keep(words.reshape(&[QUOTE_WORDS, places * books]), &functions);
     let mut rows = (0..found.shape()[0]).map(|row| found.at(0, row).reshape(&[places, books]));
-    let [mut high, mut low, fills] = exponents.map(|more| Vec::from_iter(rows.by_ref().take(2 + more.len())));
-    let powers = [&mut high, &mut low].map(|rows| Vec::from_iter(rows.drain(2..).map(|power| power.wire())));
-    let by_panel = [places, matching.panels(), books / matching.panels()];
-    let [roots, rests] =
-        [0, 1].map(|row| Secret::stack(2, &[&high, &low, &fills].map(|rows| rows[row].reshape(&by_panel))));
+    let [high, low, fills] = exponents.map(|more| Vec::from_iter(rows.by_ref().take(1 + more.len())));
+    let words = kept.reshape(words.shape());
+    let powers = [(0, &high), (1, &low)].map(|(digit, rows)| {
+        let first = [builder.constant(&[places, books], 1), words.at(0, digit)];
+        Secret::stack(0, &Vec::from_iter(first.into_iter().chain(rows[1..].iter().map(Secret::wire))))
+    });
 
     builder.stage("quote checks");
-    let inner = QUOTE_WORDS * books;
-    let roots = roots.map(&[places, inner], Diagonal::Public(Input::CheckWeights as usize)).wire();
-    let (makers, rows) = (matching.makers(), [places * matching.panels(), inner / matching.panels()]);
-    let scaled = |k: usize| match k {
-        0 => roots.reshape(&rows),
-        _ => roots.map(&rows, Diagonal::Fixed((0..inner).map(|at| factor(at, k)).collect())),
-    };
-    let left = Secret::stack(1, &Vec::from_iter((0..ROWS).map(|row| scaled(row * COLS))));
-    let right = Secret::stack(2, &Vec::from_iter((0..COLS).map(scaled)));
-    let weights = Matrix { matrix: Input::RestWeights as usize, inner, cols: CHECKS };
-    let squares = match matching.limits.panel {
-        None => left.matmul(&right),
-        Some(_) => {
-            let parts = by_draw(matching, &left.matmul(&right).relay());
-            parts.reshape(&[makers, matching.panels(), ROWS, COLS]).sum(1).into()
-        }
-    };
-    let sums = squares + by_draw(matching, &rests).map(&[makers, ROWS, COLS], weights);
-    Checked { words: kept.reshape(words.shape()), powers, sound: all_zero(sums.wire().reshape(&[makers, CHECKS])) }
+    let by_panel = [places, matching.panels(), books / matching.panels()];
+    let faults = Secret::stack(2, &[&high, &low, &fills].map(|rows| rows[0].reshape(&by_panel)));
+    let weights = Matrix { matrix: Input::CheckWeights as usize, inner: QUOTE_WORDS * books, cols: CHECKS };
+    let sums = by_draw(matching, &faults).map(&[matching.makers(), CHECKS], weights);
+    Checked { words, powers, sound: all_zero(sums.wire()) }
 }
 
 fn factor(word: usize, check: usize) -> Word {
@@ -95,7 +77,6 @@ pub fn publish(matching: &Matching, sealed: &Sealed, inputs: &mut Inputs) {
     for (at, &bytes) in bytes.as_chunks().0.iter().enumerate() {
         // A weight of zero would pass its word unseen.
         let weight = Word::from_u64(1 + u64::from_le_bytes(bytes) % u64::from(MODULUS - 1));
-        inputs.extend(Input::CheckWeights, [weight]);
-        inputs.extend(Input::RestWeights, (0..CHECKS).map(|check| weight.square() * factor(at, check)));
+        inputs.extend(Input::CheckWeights, (0..CHECKS).map(|check| weight * factor(at, check)));
     }
 }

@@ -73,7 +73,7 @@ pub fn count<'b>(matching: &Matching, quotes: &Quotes<'b>, order: &Secret<'b>) -
     let [high, low, names] = [0, 1, 2].map(|word| rest.at(2, word).shared());
 
     builder.stage("histogram");
-    let highs = Secret::stack(2, &powers_of(&high, &[], matching.stretches()));
+    let highs = Secret::stack(2, &powers_of(&high, matching.stretches()));
     let weighted = times_powers(&fills, &low, matching.stretch());
     by_bench(matching, &highs, &weighted, &names)
 }
