@@ -37,7 +37,7 @@ impl Matching {
     pub(crate) fn pending_parts(&self) -> [(Range<usize>, Vec<usize>); 5] {
         let (books, benches, mut end) = (self.limits.book_count(), self.benches(), 0);
         let shapes = [
-            vec![books, self.rungs(), benches.div_ceil(self.packed_starts().per_word())],
+            vec![books, benches.div_ceil(self.packed_starts().per_word()), self.rungs()],
             vec![books, self.stretch(), benches, Codes::of(self).words],
             vec![books, benches * self.bench()],
             vec![self.shape.lanes(), self.assets() + BOOKS_PER_ASSET + self.rungs() + FILL_WORDS],
@@ -86,8 +86,11 @@ impl Matching {
     /// The turn of the maker that has this ticket.
     fn turn_of(&self, [starts, codes]: [&[usize]; 2], book: usize, rung: usize, ticket: usize) -> Option<usize> {
         let (packed, layout, benches) = (self.packed_starts(), Codes::of(self), self.benches());
-        let starts = &starts[(book * self.rungs() + rung) * benches.div_ceil(packed.per_word())..];
-        let start = |bench: usize| packed.unpack(starts[bench / packed.per_word()], bench % packed.per_word());
+        let steps = &starts[book * benches.div_ceil(packed.per_word()) * self.rungs() + rung..];
+        let start = |bench: usize| {
+            let word = steps.iter().step_by(self.rungs()).take(bench / packed.per_word() + 1).sum();
+            packed.unpack(word, bench % packed.per_word())
+        };
         let bench = (0..benches).rfind(|&bench| start(bench) <= ticket)?;
 
         let codes = &codes[((book * self.stretch() + rung % self.stretch()) * benches + bench) * layout.words..];

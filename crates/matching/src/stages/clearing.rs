@@ -57,7 +57,7 @@ fn padded<'b>(words: &Secret<'b>, axis: usize, len: usize) -> Secret<'b> {
 
 /// Writes the state's pending fills. An order that is not filled leaves zeros.
 pub fn leave<'b>(
-    Tickets { starts, codes, names }: Tickets<'b>,
+    Tickets { starts, codes, names }: Tickets<Quadratic<'b>>,
     orders: &Orders<'b>,
     ranks: &Secret<'b>,
     picks: &Picks<'b>,
@@ -65,7 +65,7 @@ pub fn leave<'b>(
     let builder = ranks.builder();
     builder.stage("settle pending");
     for table in [starts, codes, names] {
-        Quadratic::from(table).state();
+        table.state();
     }
     let words = Secret::stack(1, &[ranks.wire(), orders.size.clone(), picks.price.clone()]);
     let fills = Secret::concat(1, &[orders.asset.clone(), orders.kind.clone(), picks.rung.clone(), words]);
@@ -92,6 +92,7 @@ pub fn find_makers<'b>(builder: &'b Builder, pending: Option<&(Matching, Secret<
     let book = asset.outer(&kind).wire();
 
     builder.stage("maker search");
+    let starts = (starts.sums_before(1) + starts).transpose();
     let tickets = Tickets { starts: starts.wire(), codes: codes.wire(), names: names.wire() };
     let name = find_name(old, &book, &tickets, &rung, &rank);
     let rows = Secret::stack(0, &[&size * FILL_COUNTS.into() + kind.sum(1), price.clone()]);
@@ -110,11 +111,11 @@ pub fn find_makers<'b>(builder: &'b Builder, pending: Option<&(Matching, Secret<
     Clearing { slot, maker, lines, book, gains: [-bought.times_each(&asset).wire(), limbs] }
 }
 
-/// `[lane]`: the name of the maker whose ticket it is.
+/// `[lane]`: the name of the maker whose ticket it is. The starts are summed here, and are `[book, rung, word]`.
 fn find_name<'b>(
     old: &Matching,
     book: &Secret<'b>,
-    tickets: &Tickets<'b>,
+    tickets: &Tickets<Secret<'b>>,
     rung: &Secret<'b>,
     rank: &Secret<'b>,
 ) -> Quadratic<'b> {

@@ -5,9 +5,9 @@
 //!
 //! The tables go into the state, so every attempt at the next slot finds the same maker for a ticket.
 
-use qm_circuit::Secret;
 use qm_circuit::gadgets::Packed;
 use qm_circuit::maps::Matrix;
+use qm_circuit::{Quadratic, Secret};
 
 use super::bits_of;
 use super::polynomial::{by_value, powers_of, times_powers};
@@ -16,13 +16,15 @@ use super::shuffle::Shuffle;
 use crate::Matching;
 use crate::sealed::Input;
 
-pub struct Tickets<'b> {
-    /// `[book, rung, word]`: by bench, the tickets before that bench's on that rung, [packed](Matching::packed_starts).
-    pub starts: Secret<'b>,
+/// The tables, before they are gates or after.
+pub struct Tickets<T> {
+    /// `[book, word, rung]`. A bench's **start** is the number of tickets before its own on that rung. A rung's starts are
+    /// [packed](Matching::packed_starts), and this has each word less the one before it.
+    pub starts: T,
     /// `[book, low, bench, word]`: the bench's [`Codes`].
-    pub codes: Secret<'b>,
+    pub codes: T,
     /// `[book, turn]`, through all benches: the maker's name.
-    pub names: Secret<'b>,
+    pub names: T,
 }
 
 /// How a bench's quotes are packed. From the lowest bit, a code is a guard, the stretch, and the live fills with room for one more.
@@ -55,8 +57,13 @@ impl Matching {
     }
 }
 
-/// `order` is `[place, turn]`.
-pub fn count<'b>(matching: &Matching, quotes: &Quotes<'b>, order: &Secret<'b>) -> Tickets<'b> {
+/// `order` is `[place, turn]`, and `ends` is `[book, rung]`: the tickets up to that rung's end.
+pub fn count<'b>(
+    matching: &Matching,
+    quotes: &Quotes<'b>,
+    ends: &Secret<'b>,
+    order: &Secret<'b>,
+) -> Tickets<Quadratic<'b>> {
     let (builder, books, turns) = (order.builder(), matching.limits.book_count(), matching.turns());
     builder.stage("book order");
     // An unsound packet gets no turn, so every digit that follows is in bounds. The rungs need not wait for the fills.
@@ -73,29 +80,56 @@ pub fn count<'b>(matching: &Matching, quotes: &Quotes<'b>, order: &Secret<'b>) -
     let [high, low, names] = [0, 1, 2].map(|word| rest.at(2, word).shared());
 
     builder.stage("histogram");
-    let highs = Secret::stack(2, &powers_of(&high, matching.stretches()));
-    let weighted = times_powers(&fills, &low, matching.stretch());
-    by_bench(matching, &highs, &weighted, &names)
+    let by_low = by_value(&times_powers(&fills, &low, matching.stretch()));
+    let names = first_turns(&names, matching.benches() * matching.bench()).into();
+    Tickets { starts: starts(matching, ends, &high, &by_low), codes: codes(matching, &high, &by_low).into(), names }
 }
 
-/// `highs` is `[book, turn, i]`, and `weighted` is `[book, turn, j]` with the live fills times `low^j`.
-fn by_bench<'b>(matching: &Matching, highs: &Secret<'b>, weighted: &Secret<'b>, names: &Secret<'b>) -> Tickets<'b> {
-    let (books, benches, bench) = (matching.limits.book_count(), matching.benches(), matching.bench());
-    let (rungs, stretch, codes) = (matching.rungs(), matching.stretch(), Codes::of(matching));
-    let seated = |words: &Secret<'b>| words.pad(1, 0, benches * bench - matching.turns());
-    let by_bench = |words: &Secret<'b>| seated(words).reshape(&[books, benches, bench, words.shape()[2]]);
+/// So many of `[book, turn, ..]`, with zeros beyond the last.
+fn first_turns<'b>(words: &Secret<'b>, count: usize) -> Secret<'b> {
+    let turns = words.shape()[1].min(count);
+    words.slice(1, 0..turns).pad(1, 0, count - turns)
+}
 
-    let (right, by_low) = (by_bench(highs).shared(), by_bench(&by_value(weighted)));
-    let counts = by_value(&by_low.transpose().matmul(&right).relay()).permute(&[0, 3, 2, 1]).shared();
-    let starts = counts.reshape(&[books, rungs * benches]).sums_before(1).reshape(&[books * rungs, benches]);
+/// `high` is `[book, turn]`, and `by_low` is `[book, turn, low]` with the live fills at the quote's own low digit.
+///
+/// A start less the one in the same field of the word before is the tickets of the benches between them. So a word reads
+/// only the turns of a few benches, and no start needs the last bench.
+fn starts<'b>(matching: &Matching, ends: &Secret<'b>, high: &Secret<'b>, by_low: &Secret<'b>) -> Quadratic<'b> {
+    let (books, benches, bench, rungs) = (ends.shape()[0], matching.benches(), matching.bench(), matching.rungs());
+    let packed = matching.packed_starts();
+    let (fields, words) = (packed.per_word().min(benches), benches.div_ceil(packed.per_word()));
+    let weight = |fields: std::ops::Range<usize>| fields.map(|field| packed.weight(field)).sum::<i64>();
+    let earlier_rungs = (ends.pad(1, 1, 0).slice(1, 0..rungs) * weight(0..fields)).repeat(1, 1).pad(1, 0, words - 1);
+    if benches == 1 {
+        return earlier_rungs.into();
+    }
 
+    // To `[book, word, bench of its span, place, ..]`. A word's span starts a whole word's benches before its own first.
+    let (counted, span) = (matching.turns().min((benches - 1) * bench), 2 * fields - 1);
+    let spans = |by_turn: &Secret<'b>| {
+        let padded = first_turns(by_turn, (words * fields - 1) * bench).pad(1, fields * bench, 0);
+        let of_word = |word: usize| padded.slice(1, word * fields * bench..(word * fields + span) * bench);
+        Secret::stack(1, &Vec::from_iter((0..words).map(of_word)))
+    };
+    let highs = by_value(&Secret::stack(2, &powers_of(&high.slice(1, 0..counted), matching.stretches())));
+    let lows = spans(&by_low.slice(1, 0..counted));
+    let weighed = |at: usize| {
+        lows.slice(2, at * bench..(at + 1) * bench) * weight((at + 1).saturating_sub(fields)..fields.min(at + 1))
+    };
+    let counts = spans(&highs).transpose().matmul(&Secret::concat(2, &Vec::from_iter((0..span).map(weighed))));
+    counts.reshape(&[books, words, rungs]) + earlier_rungs
+}
+
+/// From the same two.
+fn codes<'b>(matching: &Matching, high: &Secret<'b>, by_low: &Secret<'b>) -> Secret<'b> {
+    let (books, benches, bench, codes) = (high.shape()[0], matching.benches(), matching.bench(), Codes::of(matching));
     // Each word in its code's place, and `at` bits further up.
     let packed = |words: &Secret<'b>, at: usize| {
-        let padded = words.slice(2, 0..bench - 1).pad(2, 0, codes.words * codes.per_word + 1 - bench);
-        let by_word = padded.reshape(&[books, benches, codes.words, codes.per_word, words.shape()[3]]);
+        let by_bench = first_turns(words, benches * bench).reshape(&[books, benches, bench, words.shape()[2]]);
+        let padded = by_bench.slice(2, 0..bench - 1).pad(2, 0, codes.words * codes.per_word + 1 - bench);
+        let by_word = padded.reshape(&[books, benches, codes.words, codes.per_word, words.shape()[2]]);
         by_word.weigh(3, |code| 1 << (code * codes.bits + at)).permute(&[0, 3, 1, 2])
     };
-    let high = packed(&right.slice(3, 1..2), 1).at(1, 0).repeat(1, stretch);
-    let codes = high + packed(&by_low, codes.stretch_bits + 1);
-    Tickets { starts: matching.packed_starts().pack(&starts), codes, names: seated(names) }
+    packed(&high.repeat(2, 1), 1).at(1, 0).repeat(1, matching.stretch()) + packed(by_low, codes.stretch_bits + 1)
 }
