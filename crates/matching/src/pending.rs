@@ -15,7 +15,7 @@ use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_market::{BOOKS_PER_ASSET, Book, Lots, MAX_FILLS, MAX_SIZE, PRICE_BOUND, Price, ReportLine, Slot};
 use qm_primitives::Word;
 
-use crate::stages::tickets::Codes;
+use crate::stages::tickets::{Codes, Names};
 use crate::{Garbled, Matching};
 
 /// Beside its one-hots a fill has its ticket, its size and its price.
@@ -39,7 +39,7 @@ impl Matching {
         let shapes = [
             vec![books, benches.div_ceil(self.packed_starts().per_word()), self.rungs()],
             vec![books, self.stretch(), benches, Codes::of(self).words],
-            vec![books, benches * self.bench()],
+            vec![books, self.hands().1, Names::of(self).words],
             vec![self.shape.lanes(), self.assets() + BOOKS_PER_ASSET + self.rungs() + FILL_WORDS],
             vec![SLOT_WORDS + self.assets()],
         ];
@@ -71,7 +71,7 @@ impl Matching {
             };
             let book = Book::from_index(asset * BOOKS_PER_ASSET + kind);
             let turn = self.turn_of([starts, codes], book.index(), rung, ticket).ok_or(Garbled)?;
-            let maker = names[book.index() * self.benches() * self.bench() + turn];
+            let maker = self.name_of(names, book.index(), turn).ok_or(Garbled)?;
             let none = (ReportLine { book, fills: 0, lots: Lots(0) }, Price(price as u32));
             let (line, _) = lines.get_mut(maker).ok_or(Garbled)?.entry(book).or_insert(none);
             if line.fills == MAX_FILLS || size > MAX_SIZE as usize || price >= PRICE_BOUND as usize {
@@ -81,6 +81,13 @@ impl Matching {
             line.lots.0 += size as u32;
         }
         Ok(lines.into_iter().map(|by_book| by_book.into_values().collect()).collect())
+    }
+
+    /// The maker that has this turn, unless it is beyond the last.
+    fn name_of(&self, names: &[usize], book: usize, turn: usize) -> Option<usize> {
+        let (layout, (_, hands)) = (Names::of(self), self.hands());
+        let (word, guard) = (turn < self.turns()).then(|| layout.home(turn / hands))?;
+        Some((names[(book * hands + turn % hands) * layout.words + word] >> (guard + 1)) % (1 << layout.bits))
     }
 
     /// The turn of the maker that has this ticket.

@@ -3,14 +3,16 @@
 //! The search finds each ticket's bench, then its place on the bench, and so its maker's name. It draws nothing that
 //! changes an answer, and reads nothing of this slot.
 
+use p3_field::PrimeCharacteristicRing;
 use qm_circuit::gadgets::{Packed, Split, powers_times};
 use qm_circuit::{Builder, Quadratic, Secret};
 use qm_market::{Asset, BOOKS_PER_ASSET};
+use qm_primitives::Word;
 
 use super::orders::{Orders, sells};
 use super::pick::{Picks, choose, fetch};
 use super::polynomial::by_value;
-use super::tickets::{Codes, Tickets};
+use super::tickets::{Codes, Names, Tickets};
 use super::{bits_of, count_of};
 use crate::outcomes::FILL_COUNTS;
 use crate::pending::{FILL_WORDS, SLOT_WORDS, slot_words};
@@ -118,7 +120,7 @@ fn find_name<'b>(
     tickets: &Tickets<Secret<'b>>,
     rung: &Secret<'b>,
     rank: &Secret<'b>,
-) -> Quadratic<'b> {
+) -> Secret<'b> {
     let (lanes, benches, places, codes) = (rank.size(), old.benches(), old.bench(), Codes::of(old));
     let (packed, starts) = (old.packed_starts(), fetch(book, &tickets.starts).wire());
     let past_starts = packed.split(choose(rung, &starts) * -1 + packed.pack(&rank.repeat(1, benches)), benches);
@@ -142,7 +144,15 @@ fn find_name<'b>(
     let packed = Packed { bits: bits_of(places * usize::from(old.ladder.most_fills)) };
     let past_ends = packed.pack(&(number.repeat(1, pivots) - fills.sums_before(1) - fills));
     let place = count_of(&packed.split(past_ends.into(), pivots).not_negative().wire());
-    place.dot(&choose(&bench, &fetch(book, &tickets.names).wire()).wire())
+
+    let names = Names::of(old);
+    let ((hand, hands), words) = (old.hands(), fetch(book, &tickets.names).wire());
+    let turned = |(word, guard): (usize, usize)| {
+        words.reshape(&[lanes, hands, names.words]).at(2, word).scale(Word::ONE.div_2exp_u64(guard as u64))
+    };
+    let by_turn = Secret::concat(1, &Vec::from_iter((0..hand).map(|to| turned(names.home(to)))));
+    let seated = choose(&bench, &by_turn.pad(1, 0, benches * places - old.turns())).wire();
+    Split::new(place.dot(&seated)).field(1..names.bits + 1)
 }
 
 pub fn publish(matching: &Matching, sealed: &Sealed, inputs: &mut Inputs) {

@@ -7,7 +7,7 @@
 //! A **pass** takes a round. It cuts the turns into hands of eight, puts each hand through three layers of swaps, and
 //! reads the hands off by columns. The tape holds each hand's permutation matrix.
 
-use qm_circuit::{Builder, Secret};
+use qm_circuit::{Builder, Quadratic, Secret};
 
 use crate::Matching;
 
@@ -31,6 +31,12 @@ impl Matching {
             bits.min(LAYERS),
         )
     }
+
+    /// The turns in a hand, and the number of hands.
+    pub(crate) fn hands(&self) -> (usize, usize) {
+        let hand = 1 << self.passes().1;
+        (hand, self.turns() / hand)
+    }
 }
 
 /// By pass, `[book, hand, to, from]`, without the last `to`. A hand keeps its sum, so that one gets what is left.
@@ -40,7 +46,7 @@ impl<'b> Shuffle<'b> {
     /// Each pass's bits are `[layer, swap, book, hand]`.
     pub fn draw(matching: &Matching, builder: &'b Builder) -> Self {
         let ((passes, layers), books) = (matching.passes(), matching.limits.book_count());
-        let (hand, hands) = (1 << layers, matching.turns() >> layers);
+        let (hand, hands) = matching.hands();
         let pass =
             |_| matrices(&builder.bits(&[layers, hand / 2, books * hands])).reshape(&[books, hands, hand - 1, hand]);
         Self((0..passes).map(pass).collect())
@@ -48,14 +54,38 @@ impl<'b> Shuffle<'b> {
 
     /// For early `[book, turn, word]`.
     pub fn apply(&self, rows: &Secret<'b>) -> Secret<'b> {
-        let pass = |rows: Secret<'b>, matrices: &Secret<'b>| {
-            let by_hand = rows.reshape(&[rows.shape()[0], matrices.shape()[1], matrices.shape()[3], rows.shape()[2]]);
-            let moved = matrices.matmul(&by_hand).wire();
-            let last = (by_hand.sum(2) - moved.sum(2)).repeat(2, 1);
-            Secret::concat(2, &[moved, last]).permute(&[0, 2, 1, 3]).reshape(rows.shape())
-        };
         self.0.iter().fold(rows.clone(), pass)
     }
+
+    /// The same, and then the last of each turn's words apart, as `[book, hand, word]`. There the turn `to * hands + hand`
+    /// counts `weight(to, word)` times. That takes the place of its last pass, so it is never a wire by itself.
+    pub fn apply_and_pack(
+        &self,
+        matching: &Matching,
+        rows: &Secret<'b>,
+        words: usize,
+        weight: impl Fn(usize, usize) -> i64,
+    ) -> (Secret<'b>, Quadratic<'b>) {
+        let (books, kept, (hand, hands)) = (rows.shape()[0], rows.shape()[2] - 1, matching.hands());
+        let by_word = |each: &dyn Fn(usize) -> Secret<'b>| Secret::stack(2, &Vec::from_iter((0..words).map(each)));
+        let Some((last, earlier)) = self.0.split_last() else {
+            let by_hand = rows.at(2, kept).reshape(&[books, hand, hands]);
+            return (rows.slice(2, 0..kept), by_word(&|word| by_hand.weigh(1, |to| weight(to, word))).into());
+        };
+        let rows = earlier.iter().fold(rows.clone(), pass).shared();
+        let by_hand = rows.at(2, kept).shared().reshape(&[books, hands, hand]);
+        let moved = by_word(&|word| last.weigh(2, |to| weight(to, word) - weight(hand - 1, word)));
+        let unmoved = by_word(&|word| by_hand.sum(2) * weight(hand - 1, word));
+        let packed = moved.matmul(&by_hand.repeat(3, 1)).reshape(unmoved.shape()) + unmoved;
+        (pass(rows.slice(2, 0..kept), last), packed)
+    }
+}
+
+fn pass<'b>(rows: Secret<'b>, matrices: &Secret<'b>) -> Secret<'b> {
+    let by_hand = rows.reshape(&[rows.shape()[0], matrices.shape()[1], matrices.shape()[3], rows.shape()[2]]);
+    let moved = matrices.matmul(&by_hand).wire();
+    let last = (by_hand.sum(2) - moved.sum(2)).repeat(2, 1);
+    Secret::concat(2, &[moved, last]).permute(&[0, 2, 1, 3]).reshape(rows.shape())
 }
 
 /// From bits `[layer, swap, hand]` to `[hand, to, from]`, but for the last `to`. Layer k may swap the places that differ just in bit k.

@@ -23,7 +23,7 @@ pub struct Tickets<T> {
     pub starts: T,
     /// `[book, low, bench, word]`: the bench's [`Codes`].
     pub codes: T,
-    /// `[book, turn]`, through all benches: the maker's name.
+    /// `[book, hand, word]`: the makers' [`Names`].
     pub names: T,
 }
 
@@ -47,6 +47,31 @@ impl Codes {
         // One more guard follows the last code.
         let per_word = (30 / bits).min(matching.bench() - 1);
         Self { stretch_bits, bits, per_word, words: (matching.bench() - 1).div_ceil(per_word) }
+    }
+}
+
+/// How the makers' names are packed. From the lowest bit, each has a guard and its bits. A word holds those that the last
+/// pass of the [shuffle](super::shuffle) deals from one hand.
+///
+/// Halving turns a word of this field by a bit. So any name can be turned to the bottom, and still has a guard on either side.
+#[derive(Clone, Copy)]
+pub struct Names {
+    pub bits: usize,
+    per_word: usize,
+    /// The words for a hand.
+    pub words: usize,
+}
+
+impl Names {
+    pub fn of(matching: &Matching) -> Self {
+        let bits = bits_of(matching.makers() - 1).max(1);
+        let per_word = 31 / (bits + 1);
+        Self { bits, per_word, words: matching.hands().0.div_ceil(per_word) }
+    }
+
+    /// For a place in a hand: its word, and its guard's bit.
+    pub fn home(self, to: usize) -> (usize, usize) {
+        (to / self.per_word, to % self.per_word * (self.bits + 1))
     }
 }
 
@@ -74,14 +99,15 @@ pub fn count<'b>(
     let rungs = quotes.rungs.reshape(&[panels, 2 * own_books, places]).matmul(&order).wire();
     let rest = Secret::concat(1, &[rungs.reshape(&[panels, 2, own_books, turns]), names]).permute(&[0, 2, 3, 1]);
     let shuffle = Shuffle::draw(matching, builder);
-    let rest = shuffle.apply(&rest.reshape(&[books, turns, 3]));
+    let layout = Names::of(matching);
+    let weight = |to: usize, word: usize| i64::from(layout.home(to).0 == word) << (layout.home(to).1 + 1);
+    let (rungs, names) = shuffle.apply_and_pack(matching, &rest.reshape(&[books, turns, 3]), layout.words, weight);
     let fills = quotes.fills.reshape(&[panels, own_books, places]).matmul(&order).wire();
     let fills = shuffle.apply(&fills.reshape(&[books, turns, 1])).at(2, 0).shared();
-    let [high, low, names] = [0, 1, 2].map(|word| rest.at(2, word).shared());
+    let [high, low] = [0, 1].map(|word| rungs.at(2, word).shared());
 
     builder.stage("histogram");
     let by_low = by_value(&times_powers(&fills, &low, matching.stretch()));
-    let names = first_turns(&names, matching.benches() * matching.bench()).into();
     Tickets { starts: starts(matching, ends, &high, &by_low), codes: codes(matching, &high, &by_low).into(), names }
 }
 
