@@ -76,13 +76,6 @@ impl<'b> Bits<'b> {
         find(&self.0, opened, queries).value()
     }
 
-    /// The same for one query, in a form that can be multiplied.
-    pub fn find(&mut self, opened: TensorId, query: Query) -> Found<'b, Lookup> {
-        let queries = [query];
-        let sets = self.make(&queries);
-        find(&self.0.only(sets), opened, &queries)
-    }
-
     /// The one-hot of `digit(piece, value)`, cut off at `count`, where `value` is the number in the piece's own bits.
     pub fn one_hot(&self, piece: Piece, count: usize, digit: impl Fn(usize, usize) -> usize) -> Found<'b, Scatter> {
         let values = 1 << piece.width;
@@ -93,8 +86,8 @@ impl<'b> Bits<'b> {
         })
     }
 
-    /// Gives the monomials that the queries use. Those that the tape lacks are made as their highest bit times the rest.
-    fn make(&mut self, queries: &[Query]) -> BTreeSet<u32> {
+    /// Makes the monomials that the queries use and the tape lacks, each as its highest bit times the rest.
+    fn make(&mut self, queries: &[Query]) {
         let terms = queries.iter().flat_map(|query| (0..query.coefficients.len()).flat_map(|which| query.terms(which)));
         let used = BTreeSet::from_iter(terms.map(|(set, _)| set).filter(|&set| set != 0));
         let highest = |set: u32| 1 << set.ilog2();
@@ -108,7 +101,6 @@ impl<'b> Bits<'b> {
             self.0.multiply(&Vec::from_iter(products.filter(|it| it[2] & waiting == 0)));
             missing.retain(|&set| !self.0.has(set));
         }
-        used
     }
 }
 

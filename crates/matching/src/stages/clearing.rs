@@ -5,6 +5,7 @@
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::gadgets::{Packed, Split, powers_times};
+use qm_circuit::maps::Diagonal;
 use qm_circuit::{Builder, Quadratic, Secret};
 use qm_market::{Asset, BOOKS_PER_ASSET};
 use qm_primitives::Word;
@@ -133,17 +134,27 @@ fn find_name<'b>(
     let each: i64 = (0..codes.per_word).map(|at| 2 << (at * codes.bits)).sum();
     let less = rung.weigh(1, |rung| each * ((1 << codes.stretch_bits) - (rung / old.stretch()) as i64));
     let words = Split::new(words + less.shared().repeat(1, codes.words));
-    let on_rung = |code: usize| {
-        let guard = code * codes.bits;
-        let [is_on_rung, more] = words.field_after_zeros(guard, guard + 1 + codes.stretch_bits..guard + codes.bits);
-        more - is_on_rung
+    let pivots = places - 1;
+    let by_place = |of_code: &dyn Fn(usize) -> Secret<'b>| {
+        let by_code = Vec::from_iter((0..codes.per_word).map(|code| of_code(code * codes.bits + 1)));
+        Secret::stack(2, &by_code).reshape(&[lanes, codes.words * codes.per_word]).slice(1, 0..pivots).wire()
     };
-    let (fills, pivots) = (Secret::stack(2, &Vec::from_iter((0..codes.per_word).map(on_rung))), places - 1);
-    let fills = fills.reshape(&[lanes, codes.words * codes.per_word]).slice(1, 0..pivots).shared();
+    let is_on_rung = by_place(&|at| words.are_zeros(at..at + codes.stretch_bits));
+    // The highest of the zeros is their guard, so the fills of a quote on another rung are any word.
+    let fills = by_place(&|at| words.field(at + codes.stretch_bits..at + codes.bits - 1) - 1);
 
+    // A quote's fills count against the pivots from its own place on.
     let packed = Packed { bits: bits_of(places * usize::from(old.ladder.most_fills)) };
-    let past_ends = packed.pack(&(number.repeat(1, pivots) - fills.sums_before(1) - fills));
-    let place = count_of(&packed.split(past_ends.into(), pivots).not_negative().wire());
+    let against = |word: usize| {
+        let weight = |place: usize| {
+            let counted = (place..pivots).filter(|pivot| pivot / packed.per_word() == word);
+            -counted.map(|pivot| packed.weight(pivot % packed.per_word())).sum::<i64>()
+        };
+        fills.map(fills.shape(), Diagonal::Fixed((0..pivots).map(|place| Word::from_i64(weight(place))).collect()))
+    };
+    let against = Secret::stack(2, &Vec::from_iter((0..pivots.div_ceil(packed.per_word())).map(against)));
+    let past_ends = is_on_rung.select(&against) + packed.pack(&number.repeat(1, pivots));
+    let place = count_of(&packed.split(past_ends, pivots).not_negative().wire());
 
     let names = Names::of(old);
     let ((hand, hands), words) = (old.hands(), fetch(book, &tickets.names).wire());
