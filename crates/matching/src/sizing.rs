@@ -107,10 +107,9 @@ impl Shape {
     }
 }
 
-/// A lane compares its rank with a pivot for each bench, and then reads one bench's quotes.
+/// A lane compares its rank with a pivot for each bench, and then reads one bench's quotes. A power of two leaves no place empty.
 fn benches(makers: u16) -> u16 {
-    let turns = f64::from(u32::from(makers).next_power_of_two());
-    ((turns / 2.0).sqrt().round() as u16).clamp(1, makers.max(1))
+    1 << (u32::from(makers).next_power_of_two().ilog2().saturating_sub(1) / 2)
 }
 
 /// The room that each of `count` bins needs, if each of `tries` falls in it with this chance. A deal is no worse.
