@@ -18,7 +18,17 @@ from pathlib import Path
 
 SCRIPTS = Path(__file__).resolve().parent
 Fault = tuple[int, str, str, int]
-STALL_SECONDS = 0.22
+
+
+@dataclass
+class Stall:
+    """The processes whose names begin so are frozen for `seconds`, again and again, with a rest drawn from `rests`."""
+    name: str
+    seconds: float
+    rests: tuple[float, float]
+
+
+LATE_CROWD = Stall("traders", 0.22, (2, 5))
 
 
 @dataclass
@@ -29,7 +39,7 @@ class Plan:
     slot_ms: int = 1000
     workload: str = ""
     replay: str = ""
-    has_late_crowd: bool = False
+    stall: Stall | None = None
 
 
 def at_once(slot: int, action: str, nodes: list[int], slots: int) -> list[Fault]:
@@ -49,44 +59,49 @@ PLANS = {
     "short-three": Plan("slots of 400 ms, and three nodes alone", 130, at_once(30, "kill", [0, 2], 22) + at_once(30, "pause", [3, 6], 22), 400),
     "liars": Plan("a wrong share and two receipts, from just before a close, when runs start early", 55, LIARS, replay="--fault-phase 95"),
     "short-liars": Plan("a lie in a making and one in a run, in slots of 400 ms beside a late crowd", 150,
-                        [(15, "lie_tape", "node3", 8), (70, "lie", "node6", 5)], 400, replay="--fault-phase 95", has_late_crowd=True),
+                        [(15, "lie_tape", "node3", 8), (70, "lie", "node6", 5)], 400, replay="--fault-phase 95", stall=LATE_CROWD),
     "two-down": Plan("two nodes are dead until they are fined, with a validator and a relay", 80,
                      [*at_once(8, "kill", [1, 5], 62), (8, "kill", "validator1", 62), (8, "kill", "relay0", 62)]),
     "three-alone": Plan("a node is wiped beside a slow one, and those two must later trade with one more", 110,
                         [(5, "drag:450", "node1", 25), (20, "wipe", "node0", 2), *at_once(72, "kill", [3, 4, 5, 6], 20)], replay="--stock 40"),
     "late-crowd": Plan("all traders stall again and again, with panels and rotations, while two nodes fail", 70,
                        [(15, "kill", "node2", 6), (16, "pause", "node6", 3), (40, "wipe", "node4", 2)],
-                       workload="--makers 6 --assets 4 --panel 2", replay="--rotation 25 --stock 24", has_late_crowd=True),
+                       workload="--makers 6 --assets 4 --panel 2", replay="--rotation 25 --stock 24", stall=LATE_CROWD),
+    "slow-validator": Plan("one validator is frozen for half of the time, and each of the others then fails", 70,
+                           [(25, "kill", "validator3", 8), (42, "pause", "validator0", 4), (55, "wipe", "validator2", 2)],
+                           stall=Stall("validator1", 0.06, (0.03, 0.09))),
     "busy": Plan("no fault. Give `idle`'s folder as --same-traffic", 25),
     "idle": Plan("no fault, and no order", 25, workload="--rate 0"),
 }
 
 
-def traders_under(folder: Path) -> list[int]:
-    """The replay's own processes of simulated traders, which have its folder in their command lines."""
+def processes(folder: Path, name: str) -> list[int]:
+    """The replay's own, which have its folder in their command lines."""
     found = []
     for process in Path("/proc").glob("[0-9]*"):
         try:
             words = (process / "cmdline").read_text().split("\0")
         except OSError:
             continue
-        if words[1:2] == ["perform"] and Path(words[2]).is_relative_to(folder) and words[3].startswith("traders"):
+        if words[1:2] == ["perform"] and Path(words[2]).is_relative_to(folder) and words[3].startswith(name):
             found.append(int(process.name))
     return found
 
 
-def stall_traders(replay: subprocess.Popen[bytes], folder: Path, dice: random.Random) -> int:
-    stalls = 0
+def torment(replay: subprocess.Popen[bytes], folder: Path, stall: Stall, dice: random.Random) -> int:
+    stalls, victims = 0, list[int]()
     while replay.poll() is None:
-        time.sleep(dice.uniform(2, 5))
+        time.sleep(dice.uniform(*stall.rests))
+        victims = victims or processes(folder, stall.name)
         try:
-            for process in traders_under(folder):
+            for process in victims:
                 os.kill(process, signal.SIGSTOP)
-                time.sleep(STALL_SECONDS)
+            time.sleep(stall.seconds)
+            for process in victims:
                 os.kill(process, signal.SIGCONT)
-                stalls += 1
+            stalls += bool(victims)
         except ProcessLookupError:
-            pass
+            break
     return stalls
 
 
@@ -103,21 +118,22 @@ def main() -> int:
     parser.add_argument("program", type=lambda path: Path(path).resolve())
     parser.add_argument("plan", choices=PLANS, metavar="PLAN")
     parser.add_argument("folder", type=lambda path: Path(path).resolve(), help="a new one, for the workload, the logs and the record")
+    parser.add_argument("--traders", type=int, default=100)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--same-traffic", type=Path, metavar="FOLDER", help="that of an idle run")
     args = parser.parse_args()
     plan, work, record, homes = PLANS[args.plan], args.folder / "workload", args.folder / "record", args.folder / "homes"
-    subprocess.run([SCRIPTS / "workload.py", "--out", work, *f"--traders 100 --makers 4 --assets 2 --rate 8 --reprice 1 --slots {plan.slots} "
+    subprocess.run([SCRIPTS / "workload.py", "--out", work, *f"--traders {args.traders} --makers 4 --assets 2 --rate 8 --reprice 1 --slots {plan.slots} "
                     f"--seed {args.seed} {plan.workload}".split()], check=True)
     (work / "faults.csv").write_text("slot,action,target,slots\n" + "".join(",".join(map(str, row)) + "\n" for row in plan.faults))
 
     before = ticks()
     replay = subprocess.Popen([SCRIPTS / "wan", "20", "timeout", "600", args.program, "replay", work, "--record", record, "--dir", homes,
                                *f"--own-connections --peak 8 --slot-ms {plan.slot_ms} {plan.replay}".split()])
-    if plan.has_late_crowd:
-        stalls = stall_traders(replay, homes, random.Random(args.seed))
-        print(f"the traders were stalled {stalls} times")
-        assert stalls or replay.wait(), "no process of traders was found"
+    if plan.stall:
+        stalls = torment(replay, homes, plan.stall, random.Random(args.seed))
+        print(f"the processes of {plan.stall.name} were stalled {stalls} times")
+        assert stalls or replay.wait(), "no such process was found"
     codes = {"replay": replay.wait()}
     idle, whole = (after - earlier for after, earlier in zip(ticks(), before, strict=True))
     print(f"the cores were {idle / whole:.0%} idle", flush=True)

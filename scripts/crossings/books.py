@@ -1,4 +1,5 @@
 """Holds what callers were told against the exports, the makers' reports, the balances, the archive and the last resort."""
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
@@ -53,13 +54,14 @@ def each_door_tells_each_fill_once(customers: Customers, trades: dict[str, list[
     yield from customers.engine.breaches
 
 
-def both_sides_agree(trades: dict[str, list[Any]]) -> Iterator[str]:
+def both_sides_agree(venue: Venue, trades: dict[str, list[Any]]) -> Iterator[str]:
     net: dict[tuple[int, str, Decimal], Decimal] = defaultdict(Decimal)
     for name, rows in trades.items():
         for it in rows:
             net[it.slot, it.symbol, it.price] += it.lots if it.side == "buy" else -it.lots
             spread_bps = (it.price / PRICES[it.symbol] - 1) * (10_000 if it.side == "sell" else -10_000)
-            if name in MAKERS and (name not in PANELS[it.symbol] or not 0 <= spread_bps - SPREADS_BPS[name] < 1):
+            is_on_panel = name in PANELS[it.symbol] and it.slot < venue.barred.get((name, it.symbol), math.inf)
+            if name in MAKERS and not (is_on_panel and 0 <= spread_bps - SPREADS_BPS[name] < 1):
                 yield f"{name} traded off its panel or its price: {it}"
     yield from (f"{lots} has no other side in {key}" for key, lots in net.items() if lots)
 
@@ -97,7 +99,7 @@ def breaches(venue: Venue, customers: Customers, moved: Balances, fined: list[st
     say("fills:", {name: len(rows) for name, rows in trades.items()}, dict(Counter(it.symbol for name in TRADERS for it in trades[name])))
     yield from orders_end_as_told(customers)
     yield from each_door_tells_each_fill_once(customers, trades)
-    yield from both_sides_agree(trades)
+    yield from both_sides_agree(venue, trades)
     expected = expected_balances(venue, trades, moved)
     yield from differences("the daemons", stated(), expected)
     yield from (f"{name} has an alarm: {alarm}" for name, it in clients.items() if (alarm := it.status().alarm))

@@ -33,7 +33,7 @@ from operators import (
 )
 from quillmark import Maker, QuillmarkError
 
-RECOVERY = 30
+RECOVERY, NOTICE = 30, 10
 TURNED_AWAY = ("refused", "missed", "expired", "busy")
 
 
@@ -99,11 +99,14 @@ class Story:
 
         self.expect(until(lambda: all(map(reset, MAKERS)), RECOVERY), "a maker could not be reset")
 
-    def succeed(self) -> None:
+    def succeed(self, after_a_crash: bool = False) -> None:
         venue = self.venue
         decided = venue.status()["slots_decided"]
         venue.last_slots = range(decided - 8, decided + 4)
-        venue.stop()
+        if after_a_crash:
+            venue.kill(*venue.running)
+        else:
+            venue.stop()
         venue.succeed()
         venue.open()
         first = venue.status().get("slots_decided", 0)
@@ -156,6 +159,27 @@ class Story:
         self.succeed()
         self.all_trade("the succession")
 
+    def collapse(self) -> None:
+        """a panel drops a maker and an asset is delisted. Everything is then killed in mid-slot, and a successor takes over"""
+        venue = self.venue
+        venue.back_up("maker0")
+        self.customers.patience = 20
+        for command, makers, symbol in [("panel ACME maker1", ["maker0"], "ACME"), ("delist BOLT", MAKERS, "BOLT")]:
+            venue.must(f"custodian custodian --no-wait {command}")
+            first = venue.status()["slots_decided"] + NOTICE + 5
+            venue.barred |= {(name, symbol): first for name in makers}
+        time.sleep((NOTICE + 10) * venue.slot)
+        self.customers.symbols.remove("BOLT")
+        venue.restore("maker0")
+        self.reset_makers()
+        self.withdraw("maker1", "1000", "BOLT")
+        self.all_trade("the delisting", 2 * RECOVERY)
+        self.succeed(after_a_crash=True)
+        self.all_trade("the succession")
+        if venue.unfinished:
+            say(venue.attempt(f"audit accept custodian/audit --slots {venue.last_slots[0]}-{max(venue.unfinished)} --by test --reason crash").stdout)
+        self.withdraw("maker1", "2000", "BOLT")
+
     def fail_over(self, name: str) -> None:
         """A copy of the whole folder takes over, and its owner confirms it."""
         venue = self.venue
@@ -200,12 +224,11 @@ class Story:
         venue.wipe("node1")
         venue.slow_disks(100, "node2")
         self.list_cork()
-        for _ in range(12):
+        for _ in range(20):
             time.sleep(15)
             venue.show_status()
             if not (status := venue.status())["alarms"] and status["tapes"] >= 195 and status["spare_sheets"] >= 195:
                 break
-        say(status)
         venue.slow_disks(0, "node2")
         self.customers.symbols.append("CORK")
         self.fined = NODES[3:]
@@ -228,13 +251,13 @@ class Story:
 
 def terms(story: str) -> str:
     hours = f"{time.strftime('%a', time.gmtime())} 00:00-{time.strftime('%H:%M', time.gmtime(time.time() + 100))}"
-    return {"lifetime": "stock_slots = 24", "unread": "stock_slots = 8",
+    return {"lifetime": "stock_slots = 24", "unread": "stock_slots = 8", "collapse": f"stock_slots = 12\nfloor_notice_slots = {NOTICE}",
             "hours": f'stock_slots = 12\n[pace]\nzone = "UTC"\nhours = ["{hours}"]\nclosed_every = "3s"',
             "reserve": 'rotation_slots = 1200\nopening_stock_slots = 30\n[pace]\ndeep_reserve = true\noutage = "4m"'}[story]
 
 
 def main() -> int:
-    stories = {name: getattr(Story, name).__doc__ for name in ("lifetime", "unread", "hours", "reserve")}
+    stories = {name: getattr(Story, name).__doc__ for name in ("lifetime", "unread", "collapse", "hours", "reserve")}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
                                      epilog="\n".join(f"{name:10} {about}" for name, about in stories.items()))
     parser.add_argument("program", type=lambda path: Path(path).resolve())
@@ -259,7 +282,7 @@ def main() -> int:
     for ending, count in Counter(re.sub(r"found:\S*|\d{2,}", "N", it.ending[:110]) for it in story.customers.requests).most_common():
         say(f"{count:5} {ending}")
     for breach in books.breaches(story.venue, story.customers, story.moved, story.fined, NODES[:3]):
-        story.expect(False, breach)
+        story.expect(False, breach[:800])
     say("FAIL" if story.broken else "PASS", args.story)
     return int(bool(story.broken))
 

@@ -98,6 +98,8 @@ class Customers:
     def __init__(self, venue: Venue, seed: int) -> None:
         self.venue, self.seed, self.is_trading, self.numbers = venue, seed, True, itertools.count()
         self.symbols, self.engine = list(venue.symbols), Engine(venue)
+        # The seconds after which a block over FIX is cancelled.
+        self.patience = 90
         self.requests: list[Request] = []
         self.booked: dict[str, list[Execution]] = defaultdict(list)
         self.threads = [threading.Thread(target=self.trade, args=[name], daemon=True) for name in TRADERS]
@@ -153,7 +155,7 @@ class Customers:
 
     def fix_block(self, request: Request, dice: random.Random) -> None:
         """Its status is asked for now and then, as docs/fix.md advises after a restore."""
-        id, cancel_at = f"b{request.limit}", time.time() + dice.choice([dice.uniform(0, 4), 90, 90, 90])
+        id, cancel_at = f"b{request.limit}", time.time() + dice.choice([dice.uniform(0, 4), *[self.patience] * 3])
         names = {11: id, 55: request.symbol, 54: 1 + (request.side == "sell")}
         while not self.engine.is_on:
             time.sleep(0.2)
@@ -168,7 +170,7 @@ class Customers:
                 return
             with contextlib.suppress(OSError):
                 if self.engine.is_on and time.time() > cancel_at:
-                    cancel_at += 90
+                    cancel_at += self.patience
                     self.engine.send("F", {**names, 11: f"c{tick}{id}", 41: id, 60: stamp()})
                 elif self.engine.is_on and tick % 40 == 0:
                     self.engine.send("H", dict(names))

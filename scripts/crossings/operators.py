@@ -57,6 +57,8 @@ class Venue:
         self.symbols = ["ACME", "BOLT"]
         # A predecessor's, whose proofs may have come after its daemons or relays had stopped.
         self.last_slots = range(0)
+        # From which slot a maker may not trade a symbol.
+        self.barred: dict[tuple[str, str], int] = {}
         folder.mkdir(parents=True)
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", folder / "faults.so", Path(__file__).parents[1] / "durability/faults.c"], check=True)
         for name in PARTIES:
@@ -68,7 +70,8 @@ class Venue:
                        f"[terms]\nslot_ms = {slot_ms}\nfloor_traders = 2\n{terms}\n")
         balances = ", ".join(f'{holding} = "{amount}"' for holding, amount in OPENING.items() if amount)
         accounts = "".join(f'[[{role(name)}s]]\nkeys = "{name}/public.json"\nbalances = {{ {balances} }}\n' for name in DAEMONS)
-        (folder / "venue.toml").write_text(self.description() + accounts)
+        panels = "".join(f"panels.{symbol} = {[MAKERS.index(it) for it in PANELS[symbol]]}\n" for symbol in self.symbols)
+        (folder / "venue.toml").write_text(panels + self.description() + accounts)
         self.must("genesis venue.toml")
         for name in [*PARTIES, "acknowledger"]:
             shutil.copy(folder / "genesis.json", folder / name)
@@ -85,9 +88,9 @@ class Venue:
         threading.Thread(target=self.feed, daemon=True).start()
 
     def description(self) -> str:
-        panels = "".join(f"panels.{symbol} = {[MAKERS.index(it) for it in PANELS[symbol]]}\n" for symbol in self.symbols)
+        """It names no panels, so a successor inherits them."""
         units = "".join(f'[asset.{symbol}]\ntypical_price = "{PRICES[symbol]}"\n' for symbol in self.symbols)
-        return f"{self.head}symbols = {json.dumps(self.symbols)}\n{panels}{units}{self.tables}"
+        return f"{self.head}symbols = {json.dumps(self.symbols)}\n{units}{self.tables}"
 
     def feed(self) -> None:
         while True:
@@ -187,7 +190,14 @@ class Venue:
             self.copy(f"{name}/data", f"{name}.copy")
         copies = " ".join(f"--ledger {name}.copy" for name in VALIDATORS[:3])
         self.must(f"estate custodian {copies}")
-        (self.folder / "next.toml").write_text(f'predecessor = "estate.json"\n{self.description()}')
+        unfinished = json.loads((self.folder / "estate.json").read_text())["unfinished"]
+        releasers = NODES[:3] * any(result["unreleased"] for result in unfinished)
+        for name in releasers:
+            (self.folder / f"{name}.release").write_text(self.must(f"release {name} {copies}"))
+        self.unfinished = [it["slot"] for it in unfinished]
+        say("unfinished results:", self.unfinished)
+        (self.folder / "next.toml").write_text(f'predecessor = "estate.json"\naccept_unfinished = {self.unfinished}\n'
+                                               f"releases = {json.dumps([f'{name}.release' for name in releasers])}\n{self.description()}")
         self.must("genesis next.toml --out next.json")
         for name in VALIDATORS:
             (self.folder / f"{name}.says").write_text(self.must(f"succeed {name} --genesis next.json {copies}"))
@@ -201,6 +211,8 @@ class Venue:
         assert done.returncode == 0, done
         if "lack slots" in done.stderr:
             self.must(f"{command} --ledger archive --ledger validator0.copy")
+        elif "--proofs" in done.stderr:
+            say(self.attempt(f"{command} --ledger validator0.copy" + "".join(f" --proofs {it}/data" for it in NODES)).stderr)
 
     def last_resort(self, nodes: list[str]) -> dict[tuple[str, str], Decimal]:
         copies = " ".join(f"--ledger {name}/data" for name in VALIDATORS)
