@@ -144,4 +144,3 @@
 | what happens | state | test |
 | --- | --- | --- |
 | One replay's `audit` exited with 1, on a record that `check.py` passed. Its message was lost | left: by reading, the replay [had stopped before its last proofs](../a-stock-that-holds.md#the-audit-that-failed), which is mended. That was not seen, so a false proof is not ruled out | none |
-| `blackbox.py`'s scenario `pulls` has not passed. In its one run every pull held, but the cores were saturated, 80 slots were refused, and the checks of liveness, balances and best prices failed | open: it needs a run on idle cores | none |

@@ -38,11 +38,12 @@ TURNED_AWAY = ("refused", "missed", "expired", "busy")
 
 
 class Story:
-    def __init__(self, venue: Venue, seed: int) -> None:
+    def __init__(self, venue: Venue, seed: int, bell: float) -> None:
         self.venue, self.customers = venue, Customers(venue, seed)
         self.moved: books.Balances = {}
         self.broken: list[str] = []
         self.fined: list[str] = []
+        self.bell = bell
 
     def expect(self, holds: object, breach: str) -> None:
         if not holds:
@@ -218,6 +219,23 @@ class Story:
         self.all_trade("a succession while closed", 3 * RECOVERY)
         venue.show_status()
 
+    def morning(self) -> None:
+        """a venue that has long been almost idle opens for the day, just after a node is wiped, and two others then fail"""
+        venue = self.venue
+        assert venue.status()["trades_every"] > 1, "the venue has opened too soon"
+        began = time.time()
+        time.sleep(max(0, self.bell - 3 - began))
+        venue.wipe("node0")
+        assert until(lambda: venue.status()["trades_every"] == 1, RECOVERY), "the venue did not open"
+        self.all_trade("the bell")
+        time.sleep(20)
+        venue.show_status()
+        venue.kill("node3", "node5")
+        time.sleep(20)
+        venue.start("node3", "node5")
+        self.all_trade("their return")
+        self.none_turned_away(began, "the morning")
+
     def reserve(self) -> None:
         """a node is wiped while a deep reserve fills. Once `status` counts it all, that node and two others trade alone into the ration"""
         venue, restored = self.venue, ["trader1", BLOCK_TRADER, FIX_TRADER]
@@ -249,15 +267,18 @@ class Story:
         self.all_trade("the return")
 
 
-def terms(story: str) -> str:
-    hours = f"{time.strftime('%a', time.gmtime())} 00:00-{time.strftime('%H:%M', time.gmtime(time.time() + 100))}"
+def terms(story: str, bell: float) -> str:
+    """In the stories that have hours, the venue closes or opens at the bell."""
+    day, minute = time.strftime("%a %H:%M", time.gmtime(bell)).split()
+    with_hours = 'stock_slots = 12\n[pace]\nzone = "UTC"\n'
     return {"lifetime": "stock_slots = 24", "unread": "stock_slots = 8", "collapse": f"stock_slots = 12\nfloor_notice_slots = {NOTICE}",
-            "hours": f'stock_slots = 12\n[pace]\nzone = "UTC"\nhours = ["{hours}"]\nclosed_every = "3s"',
+            "hours": f'{with_hours}hours = ["{day} 00:00-{minute}"]\nclosed_every = "3s"',
+            "morning": f'{with_hours}hours = ["{day} {minute}-23:59"]\nclosed_every = "10s"',
             "reserve": 'rotation_slots = 1200\nopening_stock_slots = 30\n[pace]\ndeep_reserve = true\noutage = "4m"'}[story]
 
 
 def main() -> int:
-    stories = {name: getattr(Story, name).__doc__ for name in ("lifetime", "unread", "collapse", "hours", "reserve")}
+    stories = {name: getattr(Story, name).__doc__ for name in ("lifetime", "unread", "collapse", "hours", "morning", "reserve")}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
                                      epilog="\n".join(f"{name:10} {about}" for name, about in stories.items()))
     parser.add_argument("program", type=lambda path: Path(path).resolve())
@@ -271,7 +292,8 @@ def main() -> int:
         wan = str(Path(__file__).resolve().parents[1] / "wan")
         os.execv(wan, [wan, "20", "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, *sys.argv])
     logging.getLogger("quillmark").setLevel(logging.ERROR)
-    story = Story(Venue(args.program, args.folder, args.slot_ms, terms(args.story)), args.seed)
+    bell = (time.time() + (180 if args.story == "morning" else 100)) // 60 * 60
+    story = Story(Venue(args.program, args.folder, args.slot_ms, terms(args.story, bell)), args.seed, bell)
     try:
         story.open()
         getattr(story, args.story)()
