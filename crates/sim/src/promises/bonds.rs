@@ -7,7 +7,7 @@ use std::ops::Range;
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, SMALL_CREW};
-use qm_protocol::{Bulletin, Epoch, Evidence, Ground, Job, Offence, Slashing, Transaction, WrongResult};
+use qm_protocol::{Bulletin, Epoch, Evidence, Ground, Job, Offence, Says, Slashing, Transaction, WrongResult};
 
 use super::promise;
 use crate::adversary::Misbehaviour;
@@ -34,14 +34,31 @@ fn offender(record: &Record, slashing: &Slashing) -> Role {
     holder(record, slashing.epoch, slashing.node)
 }
 
-/// When it was silent, in milliseconds. Two faults are one gap if it had no time to call again between them.
+/// Whether a block in these milliseconds has a receipt or an answer from its seat.
+fn was_heard(record: &Record, role: Role, ms: Range<u64>) -> bool {
+    let (Role::Node(seat) | Role::Newcomer(seat) | Role::Standby(seat)) = role else { return false };
+    let blocks = record.blocks.iter().filter(|(_, header)| ms.contains(&record.ms(header.time)));
+    blocks.flat_map(|(block, _)| &block.transactions).any(|transaction| match transaction {
+        Transaction::Seal(seal) => seal.nodes().contains(seat),
+        Transaction::LateReceipt(receipt) => receipt.body.node == seat,
+        Transaction::Notice(notice) => notice.body.node == seat && matches!(notice.body.says, Says::Answer(..)),
+        _ => false,
+    })
+}
+
+/// When it was silent, in milliseconds. Two faults are one gap if it had no time to call again between them, and was not heard.
 fn gaps(record: &Record, role: Role) -> Vec<Range<u64>> {
     let mut faults = Vec::from_iter(record.plan.faults_of(role).filter(|fault| fault.harm.silences()));
     faults.sort_by_key(|fault| fault.ms.start);
     let mut gaps: Vec<Range<u64>> = Vec::new();
     for Fault { ms, .. } in faults {
+        // What it sent in between may reach the ledger just after the second fault has begun.
+        let is_unbroken = |last: &Range<u64>| {
+            ms.start <= last.end
+                || ms.start < last.end + REDIAL_MS && !was_heard(record, role, last.end..ms.start + REDIAL_MS)
+        };
         match gaps.last_mut() {
-            Some(last) if ms.start < last.end + REDIAL_MS => last.end = last.end.max(ms.end),
+            Some(last) if is_unbroken(last) => last.end = last.end.max(ms.end),
             _ => gaps.push(ms.clone()),
         }
     }

@@ -185,6 +185,20 @@ fn a_debt_of_twelve_beats_is_caught_in_a_node_that_was_away_for_less_than_the_to
     });
 }
 
+/// It wakes for 50 ms between two pauses, and gives a receipt.
+#[test]
+fn a_debt_across_two_faults_is_caught_if_the_node_was_heard_between_them() {
+    let plan = Plan { stock_slots: 12, ..Plan::calm(1, 16) }.with(500..7500, Role::nodes([2]), Harm::Pause);
+    let seat = (qm_protocol::Epoch(0), NodeId::new(2).expect("a seat"));
+    is_caught_by(
+        "an honest node is heard in time",
+        &plan.with(7550..14_500, Role::nodes([2]), Harm::Pause),
+        |record| {
+            assert!(record.longest_gaps.insert(seat, 14) < Some(10));
+        },
+    );
+}
+
 #[test]
 fn a_silence_that_is_not_counted_is_caught_in_a_run_too_short_for_its_fine() {
     for harm in [Harm::Pause, Harm::Misbehave(Misbehaviour::Shirk)] {

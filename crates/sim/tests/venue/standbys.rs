@@ -163,3 +163,10 @@ fn schedules_of_machines_that_flap_keep_every_promise() {
     let broken = qm_sim::explore(0..schedules().div_ceil(4), flapping);
     assert!(broken.is_empty(), "{broken:?}");
 }
+
+/// A seat is silent across two faults with no time to call between them, and is fined.
+#[test]
+fn faults_that_are_back_to_back_are_one_silence() {
+    let record = keeps_its_promises(&flapping(62));
+    assert_arose(&record, !record.slashings.is_empty(), "a seat is fined");
+}
