@@ -75,6 +75,16 @@ fn a_node_whose_disk_hangs_says_so_and_leaves_the_slots_to_the_four_that_are_sou
     record.assert_promises_kept();
 }
 
+/// Every making needs that node's report, which comes only once it has written.
+#[test]
+fn five_nodes_keep_their_stock_and_every_slot_though_ones_writes_take_over_two_slots() {
+    let plan = Plan { stock_slots: 14, ..Plan::calm(1, 24) }.with(500..24_000, Role::nodes(5..7), KILL);
+    let record = keeps_its_promises(&plan.with(3500..24_000, Role::nodes([0]), Harm::HungDisk(2500)));
+    assert_a_triple_traded(&record);
+    assert_eq!(record.refused(), [], "{}", record.timeline());
+    assert!(record.waits_ms()[8..].iter().all(|&ms| ms < 1000), "the five are tried again: {:?}", record.waits_ms());
+}
+
 #[test]
 fn a_hung_disk_among_four_nodes_costs_two_slots_at_most() {
     for seat in [0, 2] {
