@@ -138,3 +138,43 @@ As ordinary dependencies those features would have put the tests' hooks into `ca
 ## With the 18 rounds
 `.ci/run` passed whole on 667aca89, in 1,888 s on a quiet 32-core machine with warm dependencies. All but the venues had ended at 926 s, and the 44 venues took 962 s more. Later commits change only documents.
 An earlier run, on 17ad9113 beside other work, failed two of the simulator's tests and the list of refusals. It was stopped after 19 venues had passed.
+
+## From 41 minutes: what was found, and why it is not 20
+From a fresh clone `.ci/run` took 41 minutes: 24 in which all 32 cores compute, and 16 of venues. **No whole run was made for this entry.** We reckon that it now takes three to five minutes less. Times below are processor time, on a machine at a load of 100 to 200, once each unless it says otherwise.
+
+We ran 235 of the slow tests outside the simulator for up to eight seconds each, under `perf`. That took five minutes of three cores, and showed what two passes over the simulator had not: **the rigs of the other crates never had its memory of checks.**
+Three quarters of the archive's, the client's and the ledger's long tests was curve arithmetic, and about 60% of the desk's. Every follower checked every certificate again, and an archive did so at each stocktaking.
+
+| change | test | seconds before | after |
+| --- | --- | ---: | ---: |
+| `Stage` and the client's rig remember what has passed | archive: a hole is filled from another | 71 | 24 |
+| | archive: a damaged list of proofs | 42 | 15 |
+| | client: a slot is unchecked only once… | 12.4 | 4.2 |
+| | client: a restarted trader's pads | 13.1 | 6.6 |
+| | node: a backup from before many restarts | 10.9 | 4.8 |
+| | desk: venue 66 | 27.0 | 12.4 |
+| | ledger: a day from each phase of a rotation | 33 | 26 |
+| the rig opens the simulator's memos, together with the crews and the units below | desk: venue 66 | 12.4 | 10.4 |
+| mimalloc | the ledger's five models | 64 | 46 |
+| | matching: an owner that learns, among 100 | 9.9 | 7.6 |
+| no search for a crew while nothing is marked or cut | 24 schedules of three kinds | 98.8 | 97.1 |
+| one unit of code for each crate that the simulator runs | 4 schedules, three times | 14.3 to 14.5 | 13.5 to 13.8 |
+| | building those crates and its tests | 663 | 564 |
+
+The schedules ran old beside new on one core, and their timelines were the same to the byte. The search for a crew had been 23% of what was left of the first test. The desk's test of rollbacks, put at 8 minutes above, is 82 s.
+The ledger's test of rotations gained little, though four fifths of it was on the curve. We did not look into why.
+
+What is remembered is every byte of key, digest and signature, so a false signature is always checked, and a good one is taken unchecked only if this thread has made or checked it. It is on only under nextest, because two benchmarks borrow `Stage`, and would have been flattered.
+`.ci/check-dist` looks for it in the operators' programs.
+
+Installing Chromium took 49 s here, and CI did that between the phases, with every core idle. It is now a step of the first phase. The three tests of the doors ran last among the venues only because of their names, and now start early. That order comes from reading them, and was not timed.
+
+| weighed, and left | why |
+| --- | --- |
+| applying a block once for all followers in the simulator | all ledgers together are 7% of a schedule |
+| more memos there | the profile is flat. The allocator is 16%, BLAKE3 12%, and signing 6%, each in many small calls on different bytes |
+| sharing dependencies among the three `dist` builds | build scripts and macros are shared already. The rest needs flags for each package, so a wrapper round the compiler, and the field's crates must still be built for each level. By the shares above it saves some 15 minutes of a core, or 30 s, and changes what is shipped |
+| one unit for each crate in `dist` and the older programs | perhaps a minute. But three builds in a row would each wait on one core for consensus, and the shipped program would not be the one that was timed |
+| packing the venues tighter | 4,768 s on 5.4 cores each, on average, is 805 s of 32 cores, and they took 860. So perfect packing would save a minute |
+
+**Twenty minutes cannot be had this way.** The venues alone hold 32 cores for 16, and the sweeps and builds need some 13 more by our reckoning. What is left is to let work in the idle class use the venues' spare cycles, which may bring back the flakes of crowded cores, or a second machine.
