@@ -141,10 +141,3 @@ pub(crate) fn update_with(
 pub(crate) fn split(mut words: &mut [Word], lens: impl Iterator<Item = usize>) -> Vec<&mut [Word]> {
     lens.map(|len| words.split_off_mut(..len).unwrap_or_default()).collect()
 }
-
-/// Drops what holds so many words. Long lists are zeroised by another thread, if there is one, while the job goes on.
-pub(crate) fn discard(words: usize, spent: impl Send + 'static) {
-    if rayon::current_num_threads() > 1 && words > 4 * GRAIN_WORDS {
-        rayon::spawn(move || drop(spent));
-    }
-}

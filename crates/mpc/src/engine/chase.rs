@@ -5,7 +5,6 @@ use std::time::Duration;
 use qm_primitives::{NodeId, NodeSet, Time};
 
 use super::exchange::Exchange;
-use super::head::Head;
 use super::polynomial::Polynomial;
 use super::{Kind, Message, Mode, Want};
 
@@ -23,8 +22,6 @@ pub(super) struct Chase {
     overtaken: NodeSet,
     /// The polynomials that have been tried.
     pub tried: Vec<Polynomial>,
-    /// What has been worked out for the first of them.
-    pub head: Head,
 }
 
 /// What one member has asked for.
@@ -46,15 +43,7 @@ const WANTS: [Want; 3] = [Want::Shares, Want::Follow, Want::Again];
 
 impl Chase {
     pub fn new(round: u32) -> Self {
-        Self {
-            round,
-            since: None,
-            starved_since: None,
-            asked_all: false,
-            overtaken: NodeSet::EMPTY,
-            tried: Vec::new(),
-            head: Head::default(),
-        }
+        Self { round, since: None, starved_since: None, asked_all: false, overtaken: NodeSet::EMPTY, tried: Vec::new() }
     }
 }
 

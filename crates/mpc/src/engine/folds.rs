@@ -31,13 +31,6 @@ use crate::{lagrange, point};
 /// How many peers' folds a node needs.
 pub(super) const FOLDS_NEEDED: usize = 4;
 
-/// The length of a whole chunk's fold.
-pub(super) const CHUNK_FOLD: usize = CHUNK_WORDS / 2;
-
-/// A round's own message has the fold of at most so many shares. The rest goes before it, in pieces of this length, which
-/// the receiver [opens](super::head) while the next are on the wire.
-const PIECE_WORDS: usize = 16 * CHUNK_WORDS;
-
 /// Half a block is a whole number of vectors on every processor.
 const HALF: usize = 16;
 const BLOCK: usize = 2 * HALF;
@@ -96,20 +89,15 @@ fn blocks(shares: &[Word]) -> (&[[Half; 2]], &[Word]) {
     (whole.as_chunks().0.as_chunks().0, rest)
 }
 
-/// Folds one block of a node's shares.
-fn folder(node: NodeId) -> impl Fn(&[Half; 2]) -> Half + Copy {
+/// What `node` sends in place of these shares: half as many words.
+pub fn fold(node: NodeId, shares: &[Word]) -> Vec<Word> {
     let square = point(node).square();
-    move |[f, g]| {
+    let fold = |[f, g]: &[Half; 2]| {
         let mut folded = *f;
         let vectors = Packed::pack_slice_mut(&mut folded).iter_mut().zip(Packed::pack_slice(g));
         vectors.for_each(|(f, &g)| *f += g * square);
         folded
-    }
-}
-
-/// What `node` sends in place of these shares: half as many words.
-pub fn fold(node: NodeId, shares: &[Word]) -> Vec<Word> {
-    let fold = folder(node);
+    };
     let ((whole, rest), mut folded) = (blocks(shares), Vec::with_capacity(shares.len() / BLOCK + 1));
     whole.par_iter().with_min_len(2 * GRAIN_WORDS / BLOCK).map(fold).collect_into_vec(&mut folded);
     folded.push(fold(&short_halves(rest)));
@@ -151,13 +139,6 @@ impl Unfolded {
 
     pub fn shares(&self, node: NodeId) -> &[Word] {
         self.at(node.index() + 1)
-    }
-
-    /// Every node's fold of a whole chunk, one after another.
-    pub fn folds(&self) -> Vec<Word> {
-        let mut folds = Vec::with_capacity(NODES * CHUNK_FOLD / HALF);
-        NodeId::all().for_each(|node| folds.extend(self.values[node.index() + 1].iter().map(folder(node))));
-        folds.into_flattened()
     }
 }
 
@@ -253,34 +234,16 @@ impl Exchange {
         }
     }
 
-    pub fn file_ahead(&mut self, from: NodeId, number: u32, piece: &[Word]) {
-        if !self.setup.folds() || number >= MAX_ROUNDS {
-            return;
-        }
-        if number >= self.next_round {
-            let early = &mut self.peers[from.index()].early_bytes;
-            if *early + size_of_val(piece) > EARLY_BYTES {
-                return;
-            }
+    pub fn file_ahead(&mut self, from: NodeId, round: u32, piece: &[Word]) {
+        let early = &mut self.peers[from.index()].early_bytes;
+        if self.setup.folds() && round < MAX_ROUNDS && *early + size_of_val(piece) <= EARLY_BYTES {
             *early += size_of_val(piece);
-        }
-        let round = self.rounds.entry(number).or_default();
-        // Once the round has been entered, its own length is the bound.
-        let whole = round.shares(self.setup.me).map(|shares| shares.len().div_ceil(2));
-        let received = &mut round.ahead.received[from.index()];
-        let room = whole.map_or(piece.len(), |whole| whole.saturating_sub(received.len()));
-        if !round.closed && piece.len() <= room {
-            received.reserve(room);
-            received.extend_from_slice(piece);
+            let round = self.rounds.entry(round).or_default();
+            if !round.closed {
+                round.ahead.received[from.index()].extend_from_slice(piece);
+            }
         }
     }
-}
-
-/// The fold of what is left of a round's shares: the pieces that go first, and the rest, which goes with the header.
-pub(super) fn in_pieces(node: NodeId, shares: &[Word]) -> (Vec<Words>, Words) {
-    let mut pieces: Vec<Words> = shares.par_chunks(PIECE_WORDS).map(|piece| fold(node, piece).into()).collect();
-    let rest = pieces.pop().unwrap_or_default();
-    (pieces, rest)
 }
 
 impl Round {

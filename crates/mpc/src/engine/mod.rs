@@ -24,7 +24,6 @@ mod blame;
 mod chase;
 mod exchange;
 mod folds;
-mod head;
 mod link;
 mod message;
 mod packing;

@@ -4,8 +4,7 @@ use p3_field::PrimeCharacteristicRing;
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, Word, Words};
 use rayon::prelude::*;
 
-use super::folds::{CHUNK_FOLD, Unfolded, Unfolding, fold};
-use super::head::Head;
+use super::folds::{Unfolded, Unfolding, fold};
 use super::{CHUNK_WORDS, Header, Kind, Payload, hash_chunk, hash_chunks, hash_of_chunks};
 use crate::lagrange;
 use crate::shares::combine;
@@ -65,7 +64,7 @@ impl Basis {
         let own = of(&self.own.1, CHUNK_WORDS);
         if let Some(unfolding) = &self.unfolding {
             let unfolded = room.get_or_insert_with(|| Unfolded::new(self.own.1.len()));
-            unfolding.apply(own, std::array::from_fn(|peer| of(&self.peers[peer].1, CHUNK_FOLD)), unfolded);
+            unfolding.apply(own, std::array::from_fn(|peer| of(&self.peers[peer].1, CHUNK_WORDS / 2)), unfolded);
             nodes.iter().for_each(|node| look(node, unfolded.shares(node)));
             return out.copy_from_slice(unfolded.words());
         }
@@ -104,23 +103,15 @@ impl Opening {
 
 impl Polynomial {
     /// Interpolates, and hashes the shares of `others`, in one pass. `own` is the header for this node's shares.
-    pub fn new(basis: Basis, own: &Header, others: NodeSet, head: Head) -> Self {
-        let Head { words, mut chunks } = head;
-        let mut words = if chunks.is_empty() { Word::zero_vec(basis.own.1.len()) } else { words };
-        chunks.retain(|_| basis.unfolding.is_some());
+    pub fn new(basis: Basis, own: &Header, others: NodeSet) -> Self {
+        let mut words = Word::zero_vec(basis.own.1.len());
         let hash = |room: &mut Room, (chunk, out): (usize, &mut [Word])| {
-            let folds =
-                basis.peers.iter().map(|(node, fold)| (*node, fold.chunks(CHUNK_FOLD).nth(chunk).unwrap_or_default()));
-            if let Some(hashes) = chunks.get(chunk).and_then(|opened| opened.given_by(folds)) {
-                return hashes;
-            }
             let mut hashes = [Digest::default(); NODES];
             basis.evaluate(chunk, others, room, out, |node, shares| hashes[node.index()] = hash_chunk(shares));
             (hash_chunk(out), hashes)
         };
         let (opened, by_chunk): (Vec<_>, Vec<_>) =
             words.par_chunks_mut(CHUNK_WORDS).enumerate().with_min_len(3).map_init(|| None, hash).unzip();
-        crate::shares::discard(chunks.len() * CHUNK_WORDS, chunks);
         let mut hashes = std::array::from_fn(|node| by_chunk.iter().map(|hashes| hashes[node]).collect());
         hashes[own.author.index()] = own.hashes.clone();
         Self { basis, words: words.into(), digest: hash_of_chunks(&opened), hashes }
@@ -150,7 +141,7 @@ impl Polynomial {
         let is_true_fold = |(chunk, words)| words == fold(node, &self.basis.share(node, chunk));
         match payload {
             Payload::Words(shares) => hash_chunks(shares) != self.hashes[node.index()],
-            Payload::Fold(words) => !words.par_chunks(CHUNK_FOLD).enumerate().all(is_true_fold),
+            Payload::Fold(words) => !words.par_chunks(CHUNK_WORDS / 2).enumerate().all(is_true_fold),
             _ => false,
         }
     }

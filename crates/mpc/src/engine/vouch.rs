@@ -50,8 +50,7 @@ fn search(
         let sent_by = |node| if suppliers.len() == 2 { round.shares(node).cloned() } else { round.fold_of(node) };
         let peers = suppliers.iter().map(|node| Some((node, sent_by(node)?))).collect::<Option<_>>()?;
         let basis = Basis::new((setup.me, round.shares(setup.me)?.clone()), peers);
-        let (others, head) = (setup.authors() - setup.me.into(), std::mem::take(&mut chase.head));
-        let polynomial = Polynomial::new(basis, round.expected.as_ref()?, others, head);
+        let polynomial = Polynomial::new(basis, round.expected.as_ref()?, setup.authors() - setup.me.into());
         let found = is_vouched(&polynomial);
         chase.tried.push(polynomial);
         if found {
@@ -94,9 +93,6 @@ impl Exchange {
         if let Some(found) = search(&setup, round, chase, (usable, folded), is_vouched) {
             let polynomial = chase.tried.swap_remove(found);
             return Some(self.settle(polynomial));
-        }
-        if setup.folds() && chase.tried.is_empty() {
-            chase.head.extend(round, setup.me, setup.others() - self.wrong, setup.others());
         }
         let is_hopeless = if members.len() > FULL_CREW { round.supplied() == members } else { !chase.tried.is_empty() };
         if whole && (is_hopeless || !self.wrong.is_empty()) {

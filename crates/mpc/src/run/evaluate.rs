@@ -12,7 +12,7 @@ use qm_primitives::{Word, Words};
 
 use super::plan::{Step, Task, plan};
 use super::{Inputs, RunWords};
-use crate::shares::{discard, split, update};
+use crate::shares::{GRAIN_WORDS, split, update};
 use crate::{Link, Shares, TapeShares};
 
 pub(super) struct Evaluation<'a> {
@@ -98,8 +98,7 @@ impl<'a> Evaluation<'a> {
         });
         self.rounds = rounds;
         let spent = spent.iter().filter_map(|id| self.negated[id.0].take());
-        let spent = Vec::from_iter(spent.chain(gates.iter().map(|(id, _)| std::mem::take(&mut self.offsets[id.0]))));
-        discard(spent.iter().map(|list| list.len()).sum(), spent);
+        discard(spent.chain(gates.iter().map(|(id, _)| std::mem::take(&mut self.offsets[id.0]))).collect());
     }
 
     /// Unmasks the parent state. No step before the circuit's carry round reads it.
@@ -165,4 +164,11 @@ fn unmask(words: &[Word], masks: &[Word]) -> Shares {
     let mut negated = Shares::zeros(words.len());
     update!(&mut negated, words, masks, |_, word, mask| mask - word);
     negated
+}
+
+/// Long lists are zeroised by another thread, if there is one, while the run goes on.
+fn discard(spent: Vec<Shares>) {
+    if rayon::current_num_threads() > 1 && spent.iter().map(|list| list.len()).sum::<usize>() > 4 * GRAIN_WORDS {
+        rayon::spawn(move || drop(spent));
+    }
 }

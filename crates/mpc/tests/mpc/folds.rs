@@ -187,34 +187,3 @@ fn a_wrong_fold_is_held_against_its_sender_though_the_right_one_follows() {
     });
     assert!(last > Time::default() + 2 * lag, "round 1 did not wait for a fourth honest peer: {last:?}");
 }
-
-/// Its pieces come a millisecond apart, as on a wire. The liars' are the first, and are wrong in every other piece.
-#[test]
-fn a_long_round_goes_in_pieces_of_the_same_total_and_opens_right_whichever_two_garble_them() {
-    const LEN: usize = 40 * CHUNK_WORDS + 3;
-    let words: Words = (0..LEN).map(Word::from_usize).collect();
-    for liars in NodeSet::ALL.subsets(2).chain([NodeSet::EMPTY]) {
-        let crew = Crew { members: NodeSet::ALL, mode: Mode::Vouched };
-        let mut network = Dealer::new(1, 0).start(JobId(1), crew, |mut link| async move {
-            let x = point(link.me());
-            let shares = (0..LEN).map(Word::from_usize).map(|w| w + x * (w + Word::TWO + x * w * w));
-            Ok(link.open(shares.collect()).await?.words)
-        });
-        let mut sent = [[(0, 0); 7]; 7];
-        network.settle_with(|mut envelope| {
-            let (pieces, total) = &mut sent[envelope.from.index()][envelope.to.index()];
-            let is_liar = liars.contains(envelope.from);
-            envelope.arrives = envelope.arrives + Duration::from_millis(2 * *pieces + u64::from(!is_liar));
-            let piece = folded(&mut envelope).expect("nobody asks for anything");
-            (*pieces, *total) = (*pieces + 1, *total + piece.len());
-            if is_liar && *pieces % 2 == 1 {
-                *piece = piece.iter().map(|&word| word + Word::ONE).collect();
-            }
-            vec![envelope]
-        });
-        let mut links = sent.as_flattened().iter().filter(|link| link.0 > 0);
-        assert!(links.clone().count() == 42 && links.all(|&(pieces, total)| pieces > 2 && total == LEN.div_ceil(2)));
-        let results = network.results();
-        assert!((NodeSet::ALL - liars).iter().all(|node| results[&node].as_ref() == Ok(&words)), "{liars:?}");
-    }
-}
