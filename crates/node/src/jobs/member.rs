@@ -16,7 +16,8 @@ use crate::memory::Scale;
 use crate::note::{Inner, Note, Private};
 
 /// A run has a hundred short steps. With fewer words than this for each thread, waking one costs more than it gives.
-const RUN_WORDS_A_THREAD: u64 = 1 << 20;
+const RUN_WORDS_A_THREAD: u64 = 1_700_000;
+const FEWEST_RUN_THREADS: u64 = 3;
 
 /// From the main core to a member.
 pub(crate) enum Order {
@@ -86,7 +87,7 @@ impl Member {
     ) -> Self {
         let (job, follows) = (&work.job, work.follows());
         let stopwatch = matches!(job.task, Task::Run(_)).then(Stopwatch::default);
-        let for_run = scale.run_words.div_ceil(RUN_WORDS_A_THREAD).max(2) as usize;
+        let for_run = scale.run_words.div_ceil(RUN_WORDS_A_THREAD).max(FEWEST_RUN_THREADS) as usize;
         let threads = if stopwatch.is_some() { for_run } else { usize::MAX };
         let (job, slot) = (job.id, job.slot);
         Self {
