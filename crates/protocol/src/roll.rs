@@ -8,6 +8,16 @@ use qm_market::Account;
 
 use crate::TableLayout;
 
+/// With no more accounts, leads have no burst to allow for, so packets come just in time for the relays' last point.
+const FEW_ACCOUNTS: usize = 128;
+
+impl TableLayout {
+    /// Whether relays send rolls in a venue of this size.
+    pub fn has_rolls(self) -> bool {
+        self.accounts() > FEW_ACCOUNTS
+    }
+}
+
 /// A bit for each [place](TableLayout::place_of). Its length depends only on the venue's capacity.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Roll(Vec<u8>);

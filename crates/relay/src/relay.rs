@@ -90,7 +90,7 @@ impl Relay {
             signatures: Signatures::default(),
             guests: Guests::new(&venue.genesis.terms),
             linked: NodeSet::EMPTY,
-            calls_rolls: crate::roll_call::is_worthwhile(venue.table_layout()),
+            calls_rolls: venue.table_layout().has_rolls(),
             intake: None,
             archive: Archive::new(venue.first_slot()),
             proofs: Proofs::default(),

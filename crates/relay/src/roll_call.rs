@@ -6,14 +6,6 @@ use qm_protocol::{Roll, TableLayout, Terms};
 /// An account that stays connected and sends nothing, as when its clock is wrong, is left off after so many slots.
 const SILENT_SLOTS: u32 = 16;
 
-/// In a venue with room for no more, there is no roll. Leads there have no burst to allow for, so packets come just in time for the
-/// last point.
-const FEW_ACCOUNTS: usize = 128;
-
-pub(crate) fn is_worthwhile(layout: TableLayout) -> bool {
-    layout.accounts() > FEW_ACCOUNTS
-}
-
 pub(crate) struct RollCall {
     layout: TableLayout,
     silent_slots: u32,

@@ -223,7 +223,7 @@ impl Validator {
     fn seal_at(&self, turn: &Turn) -> Option<Time> {
         let may_seal = !turn.seals.contains(&self.sealing.slot()) && !self.attestations.hide_a_seal();
         let schedule = self.ledger.schedule().filter(|_| may_seal && !self.clock.is_disputed())?;
-        Some(self.sealing.due(&schedule))
+        Some(self.sealing.due(&schedule, self.venue.table_layout()))
     }
 
     fn new_result(&self, turn: &Turn) -> Option<&SlotResult> {

@@ -133,12 +133,13 @@ impl Sealing {
     }
 
     /// When a leader seals the next slot, unless another receipt comes first.
-    pub fn due(&self, schedule: &Schedule) -> Time {
+    pub fn due(&self, schedule: &Schedule, layout: TableLayout) -> Time {
         if (self.nodes() | self.lost()).covers(self.required | self.returning) {
-            // Three receipts include an honest node's word that the relays' last point has passed, and so that the close is at
-            // most `ahead`, or else that it has everybody's packet. If this clock is far from that, it is not waited for.
+            // Three receipts include an honest node's word that the close is at most `ahead`. If this clock is far from that, it is
+            // not waited for.
             let close = schedule.close(self.slot);
-            let ahead = close.since(schedule.last_forward_time(self.slot));
+            let earliest = if layout.has_rolls() { Schedule::earliest_receipt } else { Schedule::last_forward_time };
+            let ahead = close.since(earliest(schedule, self.slot));
             let all_in = self.receipts().map(|&(_, arrived)| arrived).max().filter(|&at| close <= at + 2 * ahead);
             self.since.max(all_in.map_or(close - EARLIEST, |at| close.min(at + ahead)))
         } else {
