@@ -88,7 +88,7 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 - **The stock for any three** fell to about 0 several times on busy cores, as makings left nodes out. Lags, which last up to 128 slots, are a suspect.
 - **The contracts** have had one reading, and no audit.
 - **One slow disk among five** is as it was. `genesis` takes the nodes' cores for the shortest slot, but the ceiling on jobs does not follow them.
-- **Clients, desks and relays** still count several patiences in slots, so those shrink with the slot.
+- **Clients and relays** still count [a few patiences](patiences-in-short-slots.md) in slots, so those shrink with the slot.
 - **Not shown:** an export of a million rows in 5 s, the successor of the scenario `pulls`, funding 40,000 accounts, a standby at full size, and what filling a deep reserve costs the wait.
 - **`refusals.txt`** again lists five seeds of 500, three of them new.
 - **Two of the simulator's checks were changed after the last whole run of CI,** which had failed two sweeps. Of the sweeps, only those two ran again.
