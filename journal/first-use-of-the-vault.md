@@ -21,7 +21,7 @@ The manual was followed on 0a8a63e5, on four cores of a machine whose load was 1
 | A resting order that a succession ended named slot 59, where its venue had ended at 14 | its claim ran on into the successor | it ends with its venue |
 | `/health` called every daemon that was not ready "not in touch", which would explain the frozen one that was seen to say so | one message for all | it points to `trouble`. This has no test |
 
-Saved again in 26 to 61 ways each, a list, a description with a calendar, the vault's settings and a statement were never misread.
+Saved again in 20 to 61 ways each, a list, a description with a calendar, the vault's settings and a statement were never misread.
 A deposit to a mistyped name is still sent, and refunded: to refuse it, the vault's program would need a second copy of the ledger's names. `carry` still exits with 0 when a statement lacks signatures.
 
 ## An order that a backup lacks, in Python's events
