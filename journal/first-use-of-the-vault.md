@@ -11,7 +11,7 @@ The manual was followed on 0a8a63e5, on four cores of a machine whose load was 1
 | seen | cause | now |
 | --- | --- | --- |
 | A batch that was saved again with a no-break space, or with an accent apart from its letter, **was credited twice** | references were compared by their bytes | NFC, one space for any run, and no invisible marks. Not NFKC, nor case: two references that a bank tells apart would then pass for a repeat |
-| After a succession **a maker lacked its last fills**, and that day's export was refused for good. The outside check found this | the reader of a predecessor took a result below the floor for a refused slot. Such a result still clears the one before, and stopping the relays makes one | it is read |
+| After a succession **a maker lacked its last fills**, and that day's export was refused for good. The outside check found this | the reader of a predecessor took a result below the floor for a refused slot. Such a result still clears the one before, and stopping the relays makes one | it is read. The outside check's scenario `unread` then passed, in its one run |
 | `status --check` passed with two signers dead. By reading, so did `/health` while no payment was due | only a payment asked the peers | both ask them, the daemon every ten seconds |
 | Terms with a mistyped custodian were deployed | no checksum was checked | an address with capitals must have its checksum's. One with none is still taken, as programs write those |
 | A token whose `unit` was not the venue's lot raised nothing, and the page's own example did not fit the default `cash_decimals` | `status` only showed both | an alarm, and nothing is paid in. An asset that was listed later is not checked, as the genesis file lacks its lot. `status` no longer says that it is one |
@@ -19,7 +19,7 @@ The manual was followed on 0a8a63e5, on four cores of a machine whose load was 1
 | `zone = "UTC+2"` was taken. As a POSIX rule that is two hours behind UTC | | refused. So is a holiday whose year has two digits, and a holiday needs no quotes |
 | A dead chain node gave "error sending request" to a deposit, which pays again if repeated | | "nothing was sent", and the cause |
 | A resting order that a succession ended named slot 59, where its venue had ended at 14 | its claim ran on into the successor | it ends with its venue |
-| `/health` called every daemon that was not ready "not in touch", which would explain the frozen one that was seen to say so | one message for all | it points to `trouble`. This has no test |
+| `/health` called every daemon that was not ready "not in touch", which would explain the frozen one that was seen to say so | one message for all | it points to `trouble`, as was then seen with a frozen account, though not at a successor. This has no test |
 
 Saved again in 20 to 61 ways each, a list, a description with a calendar, the vault's settings and a statement were never misread.
 A deposit to a mistyped name is still sent, and refunded: to refuse it, the vault's program would need a second copy of the ledger's names. `carry` still exits with 0 when a statement lacks signatures.
