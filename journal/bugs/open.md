@@ -115,10 +115,10 @@
 | One 32-core machine of family 25 has almost no time to spare for all of a venue of 40,000 traders and 500 orders, so on a busy host it refuses about 25 slots in a row, again and again. It [also refused some](../the-cost-of-format-4.md) on a quiet one, beside its auditor (KN14) | left: it [needs a cheaper slot](../riding-out-overload.md#what-needs-a-cheaper-slot) | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
 | One-second slots [can be refused](../../docs/performance.md) on busy hosts, and at 100,000 traders on 8-core nodes, where `genesis` names 1,350 ms (C1b). The test shows only one cause, a larger run | left | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
 | On hosts that withhold much of several nodes' cores, makings go from crew to crew, and the stock can [still fall](../a-stock-that-holds.md) until slots are refused | left: one or two slow hosts are got round | none |
-| With two nodes down, a third whose writes take one to three slots has most slots refused, and is healthy | left: not tried | none: five plans on virtual time refused two slots at most |
+| A node whose writes take one to three slots is healthy (P60). With two nodes down, a third whose disk cannot write a slot's files in a slot leaves four, who make no stock | left: [late writes](../waiting-out-a-stall.md#a-slow-disk-among-five) no longer stop the makings | none |
 | No node has all of a tape. So if four nodes fail while one of the other three is still fetching the stock, that triple may lose a tape which the node had yet to get | open: the price of [short corrections](../short-corrections.md) | `a_wiped_node_gets_every_tape_though_four_peers_fail_while_it_is_fetching` |
 | Nodes that were away join the stock gradually, once it is full. If four others fail meanwhile, three can use only what `status` shows (O4, K12) | two more fixes failed | `three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away` |
-| On saturated cores, makings can leave out nodes that were never away, until some three have no stock at all. `StockLow` fires, and if four nodes then fail every slot can be refused (P55, P67) | open: [the rule for slow hosts is suspected](../outside-check-of-the-early-start.md#the-failures) | none |
+| On hosts with under about half to spare, or with a stock under 118 s, makings can leave out nodes that were never away, until some three have no stock at all. `StockLow` fires, and if four nodes then fail every slot can be refused (P55, P67) | left: hosts with time for joins now [wait a stall out](../waiting-out-a-stall.md#the-stock-for-any-three) | `any_three_keep_their_stock_though_hosts_that_stall_have_little_to_spare` |
 | Three nodes that are alone answer late, and refuse some slots, while the validators' links cannot carry a state and a proof in each slot | cannot, if a result is to outlast the three's disks | `three_nodes_trade_on_once_links_that_were_too_slow_for_their_proofs_have_healed`, which passes, shows it |
 | Three nodes that are alone lose slots if the validators' disks are slow, as each slot waits for two writes there. When it waited for one, at 60 ms a sync, 2 of 15 orders filled (R1) | one fix failed. It is the price of a result that outlasts the three's disks | `three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_write_each_state` |
 | On machines far slower than those measured, a triple's saboteur can cost three slots. On any, two saboteurs among five can cost over two, and one that gives up can have another node suspected (H2) | left | `a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too`, `a_saboteur_among_four_cannot_pass_its_blame_by_giving_up`, `the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others` |
