@@ -3,7 +3,7 @@
 **The problem.** A slot of the full venue [took 3% more processor time than the release's, and sent 18% more](timed-against-the-release.md). The aim was a quarter less time, and no more bytes.
 On separate machines the bytes also hold up the wait. A node sends three words for each that a run opens, and 8/7 for most of a tape's. So a run's word counted most.
 
-**Both aims are still missed.** A run opens 4.5% fewer words at full size, and 9.2% fewer in the fast venue. No round, rule of the market, packet or outcome changed.
+**Both aims are still missed:** [timed in turn](#timed-against-the-release), a slot takes 3 to 5% more time than the release's, and sends 13% more. A run opens 4.5% fewer words at full size, and 9.2% fewer in the fast venue. No round, rule of the market, packet or outcome changed.
 
 ## What each change gains
 All are counted by `costs`, each on top of those above it. The megabytes are what a node sends, from those counts. The full venue is 40,000 traders, 120 makers, 32 assets and a peak of 500, and the fast one 10,000, 60, 32 and 200.
@@ -21,6 +21,20 @@ All are counted by `costs`, each on top of those above it. The megabytes are wha
 | **after** | **6,229,109** | **11,544,906** | **-5.6** | **1,819** | **2,012,096** | **3,896,362** | **-3.1** | **593** |
 
 **What it costs.** Changes 4 and 6 each take a round of the makers' search, which had two to spare. It is now as long as the traders' chain, so less of it is sent ahead: at full size the words that a round waits for fell only from 3.80 million to 3.75.
+
+## Timed against the release
+The release is 59b94395, and new is 712dfd24, which also has other changes to the run and the receipts. They ran in turn, three times each, with [the same commands and kind of machine as before](timed-against-the-release.md): 32 cores without AVX-512, and 30 slots of two seconds. Every run is here.
+
+| seed | program | stolen | ms a slot: most, mean | MB a slot: most, mean | wait: median, 99% |
+| --- | --- | ---: | --- | --- | --- |
+| 63401 | release | 0.07% | 3,160, 3,116 | 133.2, 131.3 | 282, 324 |
+| 63401 | new | 0.07% | 3,288, 3,265 | 151.5, 149.3 | 221, 333 |
+| 63402 | release | 0.07% | 3,094, 3,073 | 133.3, 131.3 | 281, 323 |
+| 63402 | new | 0.08% | 3,181, 3,154 | 150.6, 148.2 | 239, 329 |
+| 63403 | release | 1.58% | 3,628, 3,590 | 133.2, 131.3 | 334, 393 |
+| 63403 | new | 0.58% | 3,740, 3,699 | 150.1, 148.1 | 290, 379 |
+
+No run refused a slot or missed a packet, and all passed `audit` and `check.py`. The mean node sent 154 MB before these cuts, so it lost the 5.6 that were counted. **No gain in time shows:** the model's 2% is less than these runs differ by. The fast venue was not timed.
 
 ## Why each is sound
 The proof is unchanged, and proves whatever circuit it is given. So each change must be right for every tape that colluders may choose, and must open nothing but under a fresh mask. The only new opening is a `Split`, in 4.
@@ -69,4 +83,4 @@ These are counted on paper, at full size.
 | codes with no copy for each low digit | 0.5 MB | the test for zero grows from 11 monomials to 57 |
 | members work out each other's columns from three, as they do shares | 2 MB | the evidence of a false column would have to be designed again |
 
-The traders' table and seats are 2.2 million of a run's words, and we found no way to cut either in 18 rounds. Parity with the release needs about 18 MB more. That is the price of [the 18 rounds](clearing-in-the-next-run.md), or of [any four peers finishing a round](folds.md), so it would take giving one of them up.
+The traders' table and seats are 2.2 million of a run's words, and we found no way to cut either in 18 rounds. Parity with the release needs about 17 MB more. That is the price of [the 18 rounds](clearing-in-the-next-run.md), or of [any four peers finishing a round](folds.md), so it would take giving one of them up.
