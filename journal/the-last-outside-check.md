@@ -34,6 +34,21 @@ Every order of a crossing has a limit of its own, so a fill shows whose it was t
 | 12 | `collapse`: a panel drops a maker, an asset is delisted, all is killed, and a successor follows | 4 | **fail:** C, and D. Both sides agreed on all 544 fills, with two results unproved and one unreleased |
 | 14 | `blackbox.py --scenario pulls --seconds 100` | 7, 53% | **pass, for the first time:** 488 fills, and every planted breach noticed |
 
+### On the way to the final code
+555dad3a was a trial merge with the smaller circuit and a run's fewer threads. 5ee0424e also has rolls, a validator that stands aside, and the fix of A. The replays had 200 traders, as rolls need over 128 accounts.
+
+| run | commit | what | result |
+| --- | --- | --- | --- |
+| 15 to 17 | 555dad3a | `slow-validator`, `short`, and `short-three`: three nodes alone at 400 ms | pass, with no slot refused. `short` missed 4 packets of 36,000, none with an order. A takeover at 400 ms made the slowest answer 2,797 ms, of the 3,600 allowed |
+| 18, 19 | 555dad3a | `collapse`, `morning` | stopped as they began, for the later program |
+| 20 | 5ee0424e | `morning`: a closed venue opens just after a wipe, and two more nodes fail | pass: 349 fills, none refused |
+| 21 | 5ee0424e | `slow-validator`: one is frozen for half of the time, and each other fails in turn | pass: no slot refused, the slowest answer in 569 ms. It stood aside three times |
+| 22, 23 | 5ee0424e | `idle`, and `busy` with `--same-traffic` | pass. The median receipt left 73 ms before the close |
+| 24 | 5ee0424e | `collapse` | **fail:** E. The books were right, and the dropped maker stayed out |
+| 25 | 5ee0424e | `unread` | pass |
+
+A compiler shared the cores of runs 21 to 23.
+
 ### The eight faults that were reported in 59b94395
 Their scripts are not in this repository. Each ran once, on three cores, as runs 8 and 13.
 
@@ -63,3 +78,6 @@ Stopping the relays, which is the manual's first step, leaves a last result with
 | 6 | every fill `proved` | a proof that comes after the relays have stopped leaves it `unchecked`, as the manual says | that is allowed in a predecessor's last slots |
 | 12 | fills from a FIX block in a delisted asset | it rests until it is cancelled | it is cancelled after 20 s |
 | 12 | a payment, and a clean audit, after the crash | the manual has the custodian accept unverified slots, and the archive take the last blocks | the script does both |
+| 24 | a clean audit | two results were never proved, so it must fail | it must fail for just those, and find the estate right |
+
+**E. After a crash, an audit of the archive alone gives a misleading reason.** With results that were never proved, it rightly fails. But it says that the estate differs from the history "in the balances", though `succeed` had been given a validator's data and had stopped warning. With `--ledger` it names the unproved slots, and finds the estate right. This is not mended.

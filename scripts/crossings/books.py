@@ -1,5 +1,6 @@
 """Holds what callers were told against the exports, the makers' reports, the balances, the archive and the last resort."""
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
@@ -15,6 +16,7 @@ from operators import (
     PRICES,
     SPREADS_BPS,
     TRADERS,
+    VALIDATORS,
     Venue,
     say,
     until,
@@ -80,6 +82,17 @@ def differences(whose: str, found: dict[tuple[str, str], Any], expected: Balance
     yield from (f"{whose}: {key} is {found.get(key, 0)}, and not {amount}" for key, amount in expected.items() if found.get(key, 0) != amount)
 
 
+def the_audit_tells_the_truth(venue: Venue) -> Iterator[str]:
+    """It must pass, unless a crash has left results unproved. It must then fail for just those."""
+    copies = "".join(f" --ledger {name}.copy" for name in VALIDATORS[:3]) * bool(venue.unproved)
+    audit = venue.attempt(f"audit archive --genesis genesis.json{copies}")
+    said = audit.stdout + audit.stderr
+    spans = re.findall(r"UNVERIFIED slots? (\d+)(?: to (\d+))?", said)
+    named = [slot for first, last in spans for slot in range(int(first), int(last or first) + 1)]
+    if bool(audit.returncode) != bool(venue.unproved) or named != venue.unproved or "the estate is not" in said:
+        yield f"the audit exited with {audit.returncode}: {said}"
+
+
 def breaches(venue: Venue, customers: Customers, moved: Balances, fined: list[str], operators: list[str]) -> Iterator[str]:
     """It stops the venue."""
     def stated() -> dict[tuple[str, str], Any]:
@@ -109,5 +122,4 @@ def breaches(venue: Venue, customers: Customers, moved: Balances, fined: list[st
     venue.stop()
     yield from (f"{name} stopped by itself" for name in venue.crashed)
     yield from differences("the last resort", venue.last_resort(operators), expected)
-    if (audit := venue.attempt("audit archive --genesis genesis.json")).returncode:
-        yield f"the audit failed: {audit.stdout[-600:]}{audit.stderr[-600:]}"
+    yield from the_audit_tells_the_truth(venue)

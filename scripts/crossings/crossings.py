@@ -177,8 +177,8 @@ class Story:
         self.all_trade("the delisting", 2 * RECOVERY)
         self.succeed(after_a_crash=True)
         self.all_trade("the succession")
-        if venue.unfinished:
-            say(venue.attempt(f"audit accept custodian/audit --slots {venue.last_slots[0]}-{max(venue.unfinished)} --by test --reason crash").stdout)
+        if venue.unproved:
+            say(venue.attempt(f"audit accept custodian/audit --slots {venue.last_slots[0]}-{max(venue.unproved)} --by test --reason crash").stdout)
         self.withdraw("maker1", "2000", "BOLT")
 
     def fail_over(self, name: str) -> None:

@@ -57,6 +57,7 @@ class Venue:
         self.symbols = ["ACME", "BOLT"]
         # A predecessor's, whose proofs may have come after its daemons or relays had stopped.
         self.last_slots = range(0)
+        self.unproved: list[int] = []
         # From which slot a maker may not trade a symbol.
         self.barred: dict[tuple[str, str], int] = {}
         folder.mkdir(parents=True)
@@ -194,9 +195,9 @@ class Venue:
         releasers = NODES[:3] * any(result["unreleased"] for result in unfinished)
         for name in releasers:
             (self.folder / f"{name}.release").write_text(self.must(f"release {name} {copies}"))
-        self.unfinished = [it["slot"] for it in unfinished]
-        say("unfinished results:", self.unfinished)
-        (self.folder / "next.toml").write_text(f'predecessor = "estate.json"\naccept_unfinished = {self.unfinished}\n'
+        self.unproved = [it["slot"] for it in unfinished if not it["is_proved"]]
+        say("unproved results:", self.unproved, "and unreleased:", bool(releasers))
+        (self.folder / "next.toml").write_text(f'predecessor = "estate.json"\naccept_unfinished = {[it["slot"] for it in unfinished]}\n'
                                                f"releases = {json.dumps([f'{name}.release' for name in releasers])}\n{self.description()}")
         self.must("genesis next.toml --out next.json")
         for name in VALIDATORS:
