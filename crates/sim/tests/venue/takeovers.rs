@@ -203,7 +203,7 @@ fn a_late_triple_is_not_slowed_by_the_next_epochs_tapes() {
 /// The pause comes after slot 3's result, and the lie is in the triple's second proof.
 #[test]
 fn a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another() {
-    let record = pause_beside_a_liar(4200, 4, 4000);
+    let record = pause_beside_a_liar(4200, 6, 4000);
     let (first, tried) = (triples_of(&record, 4), triples_of(&record, 5));
     assert_arose(&record, tried.len() > 1 && first[0].0 == tried[0].0, "the triple of slot 4 fails slot 5");
     assert_ne!(tried[0].0, tried[1].0);
