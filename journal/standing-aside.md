@@ -26,6 +26,9 @@ A validator that stands aside has used up the one fault, so what matters is how 
 
 Without those messages the view that was under way had to time out, which also doubled the timeouts. We did not find why two cases still take over a second, nor measure them without standing aside.
 
+**One hostile validator could then stall the ledger.** Any view that ended counted as progress. A validator that withheld only its votes to finalise kept views ending, so the slow one stayed aside, and no block was final for the other two.
+What is final for the slow one shows nothing, as that may take its own withheld vote. So it now also comes back once two colleagues have sent it no later finalization for 500 ms. One of any two is honest, and has told everybody.
+
 ## What it gains
 On virtual time, with one core that answers 90 ms late, the longest time between two blocks goes from 164 ms to 85. It is 74 with none slow.
 
@@ -48,5 +51,6 @@ A relay's profile with 1,000 links is flat: over 40% kernel, and no function out
 ## What it costs
 - Once, as it begins, the others wait 200 ms for its turn. Skipping it then takes a hop and a write in every fourth view.
 - Meanwhile a stall of any other validator holds every block up, for as long as 300 ms, and then brings it back for at least 96 views.
+- Meanwhile a hostile validator is in every quorum, so it can hold each view for just under 300 ms, and finality for just under 500.
 - A validator that is only far away is never outrun, and keeps its turns.
 - It shows only in that validator's log.

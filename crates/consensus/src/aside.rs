@@ -2,26 +2,29 @@
 //!
 //! They need none of its votes, but must wait for it in each of its turns, so a slow validator costs traders more than a dead one. It
 //! goes on voting on its own disk, and so sees when it keeps up again. To the others all of this is a link that loses messages, so
-//! nothing that is safe depends on it. It is back at once if it loses its link to any of them, or they stop making progress,
-//! and then sends what it last withheld.
+//! nothing that is safe depends on it. It is back at once if it loses its link to any of them, or they stop ending views or
+//! making blocks final, and then sends what it last withheld.
 //! `journal/standing-aside.md` has the figures.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::{Copying, Read};
 use commonware_consensus::simplex::elector::{Config as _, Elector, RoundRobinElector};
 use commonware_consensus::simplex::types::{Activity, Attributable};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_consensus::{Reporter, Viewable};
 use commonware_cryptography::certificate::Scheme as _;
-use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
 use commonware_utils::Participant;
 use commonware_utils::sync::Mutex;
 
-use super::{Hash, Leaders, Runtime, Scheme};
+use super::{FINALIZE, Hash, Leaders, Runtime, Scheme};
 
 /// It reviews its part after so many views have become final.
 const REVIEWED_VIEWS: u32 = 96;
@@ -30,9 +33,9 @@ const REVIEWED_VIEWS: u32 = 96;
 const OUTRUN_PARTS: [u32; 2] = [3, 6];
 /// And only if its turns take this much longer than the others', which is more than skipping them costs.
 const COSTLY: Duration = Duration::from_millis(40);
-/// It is needed if no view has ended in so many glances. That outlasts the wait for a leader, and not a view's timeout. Its own
-/// stalls count as one glance each.
-const NEEDED_AFTER: u32 = 12;
+/// It is needed if no view has ended in so many glances, or if its colleagues have made none final in so many. The first outlasts
+/// the wait for a leader, and the second is a view's timeout. Its own stalls count as one glance each.
+const NEEDED_AFTER: [u32; 2] = [12, 20];
 const GLANCE: Duration = Duration::from_millis(25);
 /// The votes and certificates of a few views.
 const KEPT_MESSAGES: usize = 16;
@@ -53,9 +56,24 @@ struct State<E> {
     /// The last view that has ended, and when.
     ended: (u64, SystemTime),
     finalized_view: u64,
+    told: Told,
     /// How many of its two votes it has cast in the views after that one.
     votes: BTreeMap<u64, u8>,
     seen: Seen,
+}
+
+/// The last view whose finalization each colleague has sent, unchecked. Clones share it.
+#[derive(Clone, Debug, Default)]
+struct Told(Arc<Mutex<BTreeMap<PublicKey, u64>>>);
+
+impl Told {
+    /// The last view that is final for two of them. One is honest, and so has told everybody. What is final here shows nothing:
+    /// that may take its own withheld vote, or one that a hostile validator sends to nobody else.
+    fn by_two(&self) -> u64 {
+        let mut views = Vec::from_iter(self.0.lock().values().copied());
+        views.sort_unstable();
+        views.into_iter().nth_back(1).unwrap_or(0)
+    }
 }
 
 /// Since the last review.
@@ -82,6 +100,7 @@ impl<E: Runtime> Aside<E> {
             withheld: VecDeque::new(),
             is_aside: false,
             finalized_view: 0,
+            told: Told::default(),
             votes: BTreeMap::new(),
             seen: Seen::default(),
         })))
@@ -92,14 +111,21 @@ impl<E: Runtime> Aside<E> {
         (Muffled(sender, self.clone()), receiver)
     }
 
+    /// The same channel of certificates, on which it notes its colleagues' finalizations.
+    pub fn overhear<S, R>(&self, (sender, receiver): (S, R)) -> (S, Overheard<R>) {
+        (sender, Overheard(receiver, self.0.lock().told.clone()))
+    }
+
     /// Ends once the validator is back.
     async fn watch(self, context: E) {
-        let (mut view, mut glances) = (0, 0);
+        let (mut views, mut glances) = ([0; 2], [0; 2]);
         loop {
             context.sleep(GLANCE).await;
             let mut state = self.0.lock();
-            glances = if std::mem::replace(&mut view, state.ended.0) == view { glances + 1 } else { 0 };
-            if state.is_aside && (glances >= NEEDED_AFTER || !(state.is_linked_to_all)()) {
+            let before = std::mem::replace(&mut views, [state.ended.0, state.told.by_two()]);
+            glances = [0, 1].map(|at| if views[at] == before[at] { glances[at] + 1 } else { 0 });
+            let is_stuck = glances.iter().zip(NEEDED_AFTER).any(|(&glances, most)| glances >= most);
+            if state.is_aside && (is_stuck || !(state.is_linked_to_all)()) {
                 tracing::info!("the other validators may need this one, so it sends its votes again");
                 state.come_back();
             }
@@ -192,6 +218,30 @@ impl<E: Runtime> Reporter for Aside<E> {
             state.context.child("watch").spawn(move |context| aside.watch(context));
         }
         Feedback::Ok
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Overheard<R>(R, Told);
+
+impl<R: Receiver<PublicKey = PublicKey>> Receiver for Overheard<R> {
+    type Error = R::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
+        let (from, message) = self.0.recv().await?;
+        if let [FINALIZE, rest @ ..] = message.as_ref()
+            && let Ok(round) = Round::read_cfg(&mut Copying(rest), &())
+        {
+            let mut told = self.1.0.lock();
+            let view = told.entry(from.clone()).or_default();
+            *view = round.view().get().max(*view);
+        }
+        Ok((from, message))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.0.capacity()
     }
 }
 

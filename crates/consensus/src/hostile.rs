@@ -10,10 +10,8 @@ use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::IoBufs;
 
+use super::FINALIZE;
 use super::storage::Partitions;
-
-/// The first byte of a vote to finalise, and of a finalization.
-const FINALIZE: u8 = 2;
 
 /// What it keeps to itself.
 #[derive(Clone, Copy, Debug, PartialEq)]

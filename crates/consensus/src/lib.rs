@@ -81,6 +81,8 @@ const RETRY: Duration = Duration::from_millis(200);
 /// While it catches up, what it fetches is given twice as long after each such wait, and at most so many times as long.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(1);
 const CATCH_UP_SLOWDOWN: u32 = 8;
+/// The first byte of a vote to finalise, and of a finalization.
+const FINALIZE: u8 = 2;
 /// The validators never change.
 const ONE_EPOCH: FixedEpocher = FixedEpocher::new(NonZeroU64::MAX);
 
@@ -217,6 +219,7 @@ async fn start<E: Runtime, B: Payload>(
     let pace = Pace::new(context.child("pace"), paced.regulator(), desk.clone(), &scheme);
     let aside = Aside::new(paced.child("aside"), &scheme, votes.0.clone());
     let [votes, certificates] = [votes, certificates].map(|channel| aside.muffle(channel));
+    let certificates = aside.overhear(certificates);
     let fetching = paced.child("backfill");
     let (mut marshal, mut tasks) =
         blocks::start(context, fetching, &scheme, &partitions, genesis, blocks, &desk).await?;

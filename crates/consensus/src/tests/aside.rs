@@ -14,10 +14,17 @@ async fn watch(venue: &Venue, span: Duration) -> (Duration, usize) {
 }
 
 fn beside_a_slow_one<F: Future<Output = ()>>(test: impl Fn(Venue) -> F) {
+    on_disks("first", test);
+}
+
+fn on_disks<F: Future<Output = ()>>(disk: &str, test: impl Fn(Venue) -> F) {
     runner(1).start(|context| async move {
         let mut venue = Venue::start(context, Arc::default(), &[]);
         venue.delay_ms = Some(Arc::new(10.into()));
-        (0..4).for_each(|index| venue.boot(index, "first"));
+        for index in 0..4 {
+            let config = Config { founding: true, ..venue.place(index, &format!("host{index}"), disk) };
+            venue.running[index] = Some(venue.launch(index, config));
+        }
         venue.blocks_in(3 * SECOND).await;
         let (healthy, made) = watch(&venue, 10 * SECOND).await;
         assert!(made > 30, "{made}");
@@ -75,6 +82,18 @@ fn one_that_stands_aside_is_back_at_once_when_another_dies_and_stays() {
 #[test]
 fn one_that_stands_aside_is_back_within_a_slots_deadline_when_another_falls_silent() {
     assert!(longest_after(false) < 2 * SECOND);
+}
+
+/// Views still end, and the slow one sees them become final with its own votes, which nobody else has.
+#[test]
+fn one_that_stands_aside_is_back_when_another_withholds_only_its_votes_to_finalise() {
+    on_disks("unfinal", |venue| async move {
+        hostile::withhold_finalizations("unfinal2", true);
+        assert!(venue.blocks_in(SECOND).await > 0, "the ledger stands still");
+        for _ in 0..30 {
+            assert!(venue.blocks_in(2 * SECOND).await >= 10, "the ledger stands still again");
+        }
+    });
 }
 
 /// Of two views together.
