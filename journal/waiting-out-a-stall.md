@@ -36,6 +36,9 @@ The least stock that the worst three had in three minutes, as a share of the who
 
 Joins alone mend the last row, and clearing alone did not.
 
+In the simulator, with one node ten times slower for 6 s in every 40, failed makings fell from 16 to none and joins from 182 to 82. The worst three had over 100 slots both before and after.
+**The run that first showed the fault is no better:** 15 of 254 makings were by seven, and the worst three had nothing after 176 slots. A step that begins in one of its stalls lasts up to 18 s, so some host is always stalled. Real processes were not run again.
+
 **Beside one host that is always slow,** with the others at eight speeds from 1.24 to 1.45:
 
 | the slow host | runs that refused slots, before | after | runs whose stock fell under 0.8, before | after |
@@ -85,3 +88,4 @@ Neither changes slots of a second or more. Each has a test on the staged ledger,
 
 ## The seeds that refuse
 Two of the five were read. Their machines need about a slot for each run, and a rotation comes while they are behind. No rule was changed for them.
+With the other changes of timing of that day, 89 passes, 194 has three findings and not one, and 259, 344 and 364 are new. We did not find which change moved each.

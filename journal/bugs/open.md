@@ -124,7 +124,7 @@
 | On machines far slower than those measured, a triple's saboteur can cost three slots. On any, two saboteurs among five can cost over two, and one that gives up can have another node suspected (H2) | left | `a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too`, `a_saboteur_among_four_cannot_pass_its_blame_by_giving_up`, `the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others` |
 | Three or four nodes stop until five are back if their proofs fail twice after the permit on a tape that only five made, or once in each triple of four nodes, or if a corrupt member stalls just the proofs that open the balances (K11) | left | `three_nodes_trade_again_after_failed_proofs_on_a_tape_that_only_five_made`, `four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed`, `three_nodes_trade_again_after_one_of_them_has_spoilt_only_first_proofs` |
 | A triple that is alone, and whose failed proofs have left the balances one opening to spare, keeps that for a slot. So while nobody trades the last result stays unproved, until the stock is gone or a fourth node is back (K11c) | left | `a_triple_proves_the_last_result_after_its_rest_though_one_opening_is_left_to_spare` |
-| Machines that need about a slot for each run refuse more slots than they must (K5) | left. Not seen at [measured speeds](../turning-rules-off.md#prices) | `five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must`, and seeds 89, 124, 194, 249 and 498 of `schedules_of_mixed_faults_keep_every_promise_when_slots_overlap`, which [expects their refusals](../../docs/testing.md#schedules-that-refuse-slots) |
+| Machines that need about a slot for each run refuse more slots than they must (K5) | left. Not seen at [measured speeds](../turning-rules-off.md#prices) | `five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must`, and the listed seeds of `schedules_of_mixed_faults_keep_every_promise_when_slots_overlap`, which [expects their refusals](../../docs/testing.md#schedules-that-refuse-slots) |
 | A new maker's fills can stop three or four nodes, until five are back, if every spare sheet that covers it lapses in a refused slot. There are at least eight (P108) | left: only the next result tells that maker of its fills | none |
 | An order that was taken before a ration was announced still gives up after 48 slots with no try, and says why. A daemon that starts needs three slots that trade, which is a minute at the usual ration, and hours if the reserve was shallow | left | none |
 | A node whose disk is three quarters full keeps no more of the reserve's tapes, and two peers may both lack a slice that it needs. Those three then stop when the working stock is spent (P254). That node fails `/health` beforehand | open: its peers would have to keep whole tapes | `a_node_that_keeps_none_of_the_reserve_trades_on_it_with_two_that_were_spared_the_same_slice` |
