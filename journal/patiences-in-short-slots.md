@@ -21,4 +21,4 @@ They now use the same two functions. A type of their own for such counts was not
 - The two by which a clock may be slow, and the slot for which a client listens. The argument that no pad is used twice rests on them.
 - Counts of evidence, such as the eight slots that a new relay must bring, and of room, such as the 16 that a client takes at once.
 
-`client/tests/client/short_slots.rs` tests the relay's memory and the time to restart, and a test in `witness.rs` the calls. The others have no test in short slots.
+`client/tests/client/short_slots.rs` tests the relay's memory and the time to restart, and a test in `witness.rs` the calls. The others have no test in short slots, and those three were not run against the old code.

@@ -44,6 +44,8 @@ With real processes, we stopped one validator for 20 to 120 ms at a time, about 
 | before | 68 | 154 | 175 |
 | standing aside | 63 | **83** | 113 |
 
+On separate machines none has yet stood aside. One whose host withheld 39% kept its turns, and the step took 87 ms in the median and 128 in one slot of ten.
+
 ## What is left between the vote and the trader
 With sound validators we found nothing more than [hops](hops.md) did. No nonce may leave before the verdict is final, which takes four hops from the vote, and two more bring it to the trader.
 A relay's profile with 1,000 links is flat: over 40% kernel, and no function outside it over 1.6%. So [a link's cost](cheap-links.md) did not fall either.

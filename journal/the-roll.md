@@ -31,6 +31,7 @@ Real processes on four cores that builds also used, with 0a8a63e5 and the new pr
 
 So by itself it gains 25 to 45 ms there. A replay of 200 traders on their own links passes `check.py --same-traffic` against one with no orders.
 In a trace of the fast venue on separate machines, without rolls, the last batch with a packet reached the nodes 70 ms before the close in the median slot, and they signed at 33. So we expect about 35 ms there.
+**That is not shown.** The two runs with rolls on separate machines fell behind, on hosts that withheld a fifth of the nodes' time, and their median slots were signed at -17 and +6 ms.
 
 ## A wrong guess
 We expected a small venue to gain its 10 ms of slack. On virtual time, with hops of 10 ms and learnt leads, nodes sign 39 ms before the close with rolls and without: the packets catch only the last point.
