@@ -88,4 +88,4 @@ Neither changes slots of a second or more. Each has a test on the staged ledger,
 
 ## The seeds that refuse
 Two of the five were read. Their machines need about a slot for each run, and a rotation comes while they are behind. No rule was changed for them.
-With the other changes of timing of that day, 89 passes, 194 has three findings and not one, and 259, 344 and 364 are new. We did not find which change moved each.
+With the other changes of timing of that day, 89 passes, 194 has three findings and not one, and 259, 344 and 364 are new. So the list is looser than it was. All eight give the same verdicts without the changes of this entry. We did not find which other change moved them.
