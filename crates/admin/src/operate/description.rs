@@ -573,7 +573,7 @@ mod tests {
             Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None }
                 .shape(&limits, &ladder, slot_ms, None)
         };
-        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_150, 836);
+        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_050, 876);
         let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
         assert!(complaint.ends_with(&advice), "{complaint}");
         assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
@@ -694,10 +694,10 @@ mod tests {
 
     #[test]
     fn a_venue_whose_tapes_no_crew_could_make_is_turned_down() {
-        assert!(is_turned_down(
-            Capacity { traders: 400_000, makers: 120, peak: 500, panel: None, assets: None, node_cores: None },
-            "too many words at once"
-        ));
+        let capacity =
+            |traders| Capacity { traders, makers: 120, peak: 500, panel: None, assets: None, node_cores: None };
+        assert!(is_turned_down(capacity(450_000), "too many words at once"));
+        assert!(is_turned_down(capacity(400_000), "a false proof"));
     }
 
     #[test]
