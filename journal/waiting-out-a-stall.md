@@ -37,7 +37,7 @@ The least stock that the worst three had in three minutes, as a share of the who
 Joins alone mend the last row, and clearing alone did not.
 
 In the simulator, with one node ten times slower for 6 s in every 40, failed makings fell from 16 to none and joins from 182 to 82. The worst three had over 100 slots both before and after.
-**The run that first showed the fault is no better:** 15 of 254 makings were by seven, and the worst three had nothing after 176 slots. A step that begins in one of its stalls lasts up to 18 s, so some host is always stalled. Real processes were not run again.
+**The run that first showed the fault is no better:** 15 of 254 makings were by seven, and the worst three had nothing after 176 slots. A step that begins in one of its stalls lasts up to 18 s, so some host is always stalled. The outside check then passed on real processes with stalls of 8 s followed by three nodes alone for 40 slots, and with a disk of 2 s among five.
 
 **Beside one host that is always slow,** with the others at eight speeds from 1.24 to 1.45:
 
