@@ -161,6 +161,7 @@ Three quarters of the archive's, the client's and the ledger's long tests was cu
 | one unit of code for each crate that the simulator runs | 4 schedules, three times | 14.3 to 14.5 | 13.5 to 13.8 |
 | | building those crates and its tests | 663 | 564 |
 
+**The single units were taken out again.** In them the compiler writes labels of up to 16 bytes into the code, where `other_builds.rs` cannot find them to change them, so that test failed.
 The schedules ran old beside new on one core, and their timelines were the same to the byte. The search for a crew had been 23% of what was left of the first test. The desk's test of rollbacks, put at 8 minutes above, is 82 s.
 The ledger's test of rotations gained little, though four fifths of it was on the curve. We did not look into why.
 

@@ -25,7 +25,7 @@ This is one venue of 10,000 traders in slots of 500 ms, on shared links, whose h
 | change | median difference, ms | its quartiles | pairs that were quicker | time at work | |
 | --- | ---: | --- | --- | ---: | --- |
 | **three threads, not eight** | **-36** | -58, -14 | 82 of 98 | -33 | taken |
-| **background bytes paced, at 160 MB/s** | **-29** | -66, 10 | 64 of 94 | -6 | taken |
+| **background bytes paced, at 160 MB/s** | **-29** | -66, 10 | 64 of 94 | -6 | taken, and [taken out again](#why-it-was-taken-out) |
 | [early opening](early-opening.patch) | 10 | -12, 24 | 41 of 99 | 32 | taken out again |
 | [ring order](ring-order.patch) | 5 | -31, 26 | 42 of 96 | 6 | not taken |
 
@@ -49,7 +49,7 @@ We did not separate those two causes. Two threads also computed for less time th
 [An earlier trial](yielding.md#on-8-core-machines) had found eight better than three, with a circuit for 40,000 traders, in one run each. On quiet cores more threads may well be quicker, and we did not measure that.
 
 ## Pacing
-`net/src/trickle.rs` lets background jobs' long frames leave in pieces of 112 KB, at one rate for the whole server. Urgent bytes never wait, and each puts the others off by 0.6 of its own time. Unlike [the hush that starved makings](runs-and-background-work.md#the-hush-starved-makings), it never stops them.
+[The patch](pacing.patch) lets background jobs' long frames leave in pieces of 112 KB, at one rate for the whole server. Urgent bytes never wait, and each puts the others off by 0.6 of its own time. Unlike [the hush that starved makings](runs-and-background-work.md#the-hush-starved-makings), it never stops them.
 
 | the rate | |
 | --- | --- |
@@ -61,6 +61,27 @@ We did not separate those two causes. Two threads also computed for less time th
 - The trial paced eight slots and then not the next eight. What it held back could leave in those, which would flatter it.
 - Where a server uses over 60% of its wire, the rate is above the wire's, and little is gained.
 - On a very fast wire a slot's background bytes now take about half a slot to leave, so each making is that much longer. Fetches and proofs' copies are not paced.
+
+### Why it was taken out
+The rule that finds the rate then ran on separate machines, in the fast venue with own links. Those hosts withheld so much that whole runs said nothing, so each slot is counted with the share that the seven nodes lost while it ran.
+The times are the median run's, in ms, and the stock is in seconds. [The same runs' waits](where-the-time-goes.md#the-fourth-machines) are elsewhere.
+
+| run | program | slot | 8 to 14% withheld | 14 to 20% | 20 to 30% | stock: at first, least | refused |
+| --- | --- | ---: | ---: | ---: | ---: | --- | ---: |
+| b2 | 0a8a63e5 | 400 | 379 | 408 | 424 | 19, 6 | 5 |
+| c2 | 0a8a63e5 | 400 | 341 | 393 | | 23, 20 | 0 |
+| c4 | 0a8a63e5 | 400 | 346 | 391 | 449 | 15, 2 | 11 |
+| d3 | 0a8a63e5 | 500 | 344 | 400 | 391 | 19, 10 | 0 |
+| b1 | 5ee0424e, paced | 400 | | 339 | 450 | 19, 0 | 26 |
+| c1 | 7e0a9e1b, paced | 400 | 303 | 316 | 432 | 23, 0 | 7 |
+| c3 | the same | 400 | 278 | 319 | 378 | 15, 0 | 26 |
+| d1 | the same | 500 | | 354 | 422 | 19, 0 | 7 |
+| d5 | the same | 500 | 324 | 343 | 386 | 19, 8 | 0 |
+| d2 | 7e0a9e1b without it | 500 | 321 | 373 | 467 | 19, 14 | 0 |
+| d4 | the same | 500 | 326 | 376 | 511 | 19, 4 | 5 |
+
+Pacing does shorten a run, by 25 ms or so where 14 to 20% is withheld. But the stock ran out in four of its five venues, and in none of the six without it. The stock was read at nine moments of each.
+The paced venues also met worse hosts, so this is not proof. Our guess is that a host's pause is lost to the pacer, which makes up only 2 ms of it. A refused slot costs more than 25 ms gains, so it went.
 
 ## What gained nothing
 - **Early opening.** Unfolding and hashing are about a third of a run's arithmetic, and 39% of the folds come rounds ahead. So long folds went in pieces, and each chunk was opened once four peers had sent it, to be used only if the deciding folds gave that very chunk.

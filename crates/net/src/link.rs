@@ -12,7 +12,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use qm_primitives::VerifyingKey;
-use qm_protocol::{Kind, Peer};
+use qm_protocol::Peer;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -29,7 +29,6 @@ use crate::meter::Share;
 use crate::outbox::{self, Outbox};
 use crate::pace::{Cargo, Flow};
 use crate::tls::Stream;
-use crate::trickle::PIECE_BYTES;
 use crate::warming::Warming;
 
 const SERVER_BEAT: Duration = Duration::from_millis(250);
@@ -318,21 +317,8 @@ impl Link {
             }
             let batch = if is_beat && self.bulk.is_some() { None } else { outbox.take() };
             links.cable.reaching(self.peer).await;
-            let bytes = batch.as_ref().map_or(&HEARTBEAT[..], |batch| batch.bytes.as_slice());
-            let is_long = bytes.len() > RECORD_BYTES && self.holding.is_none();
-            // A state or a proof that a peer has asked for may be what traders wait for.
-            let trickles =
-                is_long && lane == Lane::Bulk && Kind::of(&bytes[PREFIX..][..KIND_BYTES]) == Some(Kind::Work);
-            if is_long && lane == Lane::Urgent {
-                links.trickle.note_urgent(bytes.len());
-            }
-            for piece in bytes.chunks(if trickles { PIECE_BYTES } else { bytes.len() }) {
-                if trickles {
-                    links.trickle.wait(piece.len()).await;
-                }
-                stream.write_all(piece).await?;
-                stream.flush().await?;
-            }
+            stream.write_all(batch.as_ref().map_or(&HEARTBEAT, |batch| batch.bytes.as_slice())).await?;
+            stream.flush().await?;
             if let Some(batch) = batch {
                 self.holding.iter().for_each(|holding| holding.remove(batch.cost));
                 outbox.written(batch);

@@ -28,7 +28,6 @@ use crate::pace::{Cargo, Pace};
 use crate::pass::{Pass, PassKey};
 use crate::threads::{CallersThreads, Threads};
 use crate::tls::{Stream, Tls};
-use crate::trickle::Trickle;
 use crate::warming::Warming;
 use crate::{Bounds, Cable, Meter, QuickMap, Settings};
 
@@ -65,7 +64,6 @@ pub(crate) struct Links {
     pub bounds: Bounds,
     /// For a server's guests, or for all of a process's many clients.
     pub pace: Option<Pace>,
-    pub trickle: Trickle,
     burst_bytes: usize,
     identity: SigningKey,
     has_passes: bool,
@@ -123,7 +121,6 @@ impl Links {
             key: settings.identity.public(),
             venue: settings.venue,
             pace: shared_pace.or_else(|| settings.listen.as_ref().map(|_| Pace::new(settings.meter.clone()))),
-            trickle: Trickle::new(),
             burst_bytes: settings.burst_bytes,
             is_server: settings.listen.is_some(),
             has_passes: settings.listen.is_some() || settings.is_listed,
