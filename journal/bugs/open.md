@@ -74,6 +74,7 @@
 | what happens | state | test |
 | --- | --- | --- |
 | `--lost-validators` allows a rival successor, which cannot be ruled out without stranding venues. `accept_unfinished` trusts the signers (KN6) | open | none |
+| A fill whose proof was pending in a backup stays `unchecked` if that is restored after a succession. After a crash that left results unproved, `audit` without `--ledger` says that the estate's balances differ | open: [each was seen from outside](../the-last-outside-check.md#the-failures) | none |
 | No successor can change the bond. A venue of format 2 that has already raised it fines its older operators less for silence, or not at all | open | none |
 | Until a venue of format 1 or 2 is upgraded, its own program makes its viewing keys, and leaves out an old epoch whose committee the archive has lost | open | none |
 
