@@ -60,3 +60,78 @@ Every replay ended by itself and missed no packet, and every audit exited with 0
 - **The failed check** had eight complaints, all of refusals. The first was "slot 96: refused, though five nodes had been sound for 30 slots". The stolen time is the likely cause, but the servers' logs were not read. The release never ran with so much stolen, so these runs do not say which bears it better.
 - The release's audit for seed 91462 said "late: slots 90 to 144: the result has no proof on the ledger". A `late` finding is one whose proof came afterwards, and it passes.
 - A record keeps only its last dozen or so results' proofs, so each audit verified only those. [The earlier failed audit](timed-in-turn.md) did not recur.
+
+## Commit 7e0a9e1b against the release, at 20 and 80 ms
+
+**At 80 ms, one-second slots held with no growing queue in three runs of three.** The release queued and refused 5 to 7 slots of 40.
+**At 20 ms the new program gave 1,305 and 1,291 ms from call to fill, and in a third run refused 15 slots.** The release refused slots in two runs of three, and gave 1,362 in the other.
+This commit still paced background jobs' bytes (02f4534d), which 7fe32815 took out again.
+
+The build and the method are as above, on another such machine of family 25, with the release first in each pair. `audit` and `check.py` ran side by side after each replay. A turn was these two replays:
+
+    scripts/workload.py --out W --traders 10000 --makers 60 --assets 32 --rate 250 --reprice 1 --slots 120 --seed S
+    scripts/wan 20 timeout -k 5 170 P replay W --record R --dir D --slot-ms 500 --stock 48
+
+    scripts/workload.py --out W --traders 10000 --makers 60 --assets 32 --rate 500 --reprice 1 --slots 40 --seed S
+    scripts/wan 80 timeout -k 5 150 P replay W --record R --dir D --slot-ms 1000 --stock 24
+
+A slot's stock, and its run's start and length, are the medians of the nodes' traces. The tables give their medians over the slots. A run's start is from the close.
+Every replay and every audit exited with 0. `check.py` failed exactly the runs that refused slots, with as many complaints as refusals.
+
+### At 20 ms, in slots of 500
+
+| seed | program | stolen | wait: median, 99% | lead | call to fill | refused slots | run: start, length | stock, s: median, last ten slots | proof, 99%, s | the most of any node: cores, MB/s, peak MB |
+| --- | --- | ---: | --- | ---: | ---: | ---: | --- | --- | ---: | --- |
+| 73511 | release | 0.05% | 674, for ever | 147 | **for ever** | **10** | 65, 474 | 13, 0 | 34.1 | 3.57, 86.9, 6,414 |
+| 73511 | new | 0.08% | 478, 670 | 135 | 1,305 | 0 | -44, 384 | 19.5, 20 | 5.4 | 3.18, 116.2, 5,672 |
+| 73512 | release | 1.80% | 664, 752 | 110 | 1,362 | 0 | 64, 487 | 19.5, 17 | 23.8 | 3.09, 96.4, 4,635 |
+| 73512 | new | 0.23% | 503, 671 | 120 | 1,291 | 0 | -35, 381 | 20, 19 | 5.3 | 4.01, 129.3, 6,961 |
+| 73513 | release | 8.04% | 831, for ever | 115 | **for ever** | **30** | 73, 568 | 5, 4 | 37.7 | 3.05, 75.6, 5,815 |
+| 73513 | new | 2.72% | 661, for ever | 152 | **for ever** | **15** | -27, 465 | 11.8, 0.2 | 19.1 | 3.34, 102.1, 7,474 |
+
+- The median wait from the close is 503 ms (478 to 661), against 674 (664 to 831). It is 161 to 196 ms less in every pair.
+- Each run that refused slots had run low on stock. The release did so once with almost nothing stolen, and in that run also missed 10,000 packets. No other run missed any. The logs were not read.
+
+### At 80 ms, in slots of 1,000
+
+| seed | program | stolen | wait: median, 99% | lead | call to fill | refused slots | run: start, length | stock, s: median, last ten slots | proof, 99%, s | the most of any node: cores, MB/s, peak MB |
+| --- | --- | ---: | --- | ---: | ---: | ---: | --- | --- | ---: | --- |
+| 73511 | release | 0.06% | 4,413, for ever | 265 | **for ever** | **5** | 1,745, 2,012 | 12, 11 | 20.9 | 1.44, 50.2, 3,665 |
+| 73511 | new | 0.17% | 1,203, 1,879 | 355 | 3,234 | 0 | -53, 931 | 16, 16 | 5.2 | 2.34, 87.9, 5,149 |
+| 73512 | release | 0.12% | 4,272, for ever | 265 | **for ever** | **6** | 1,737, 2,027 | 12, 12 | 22.2 | 1.40, 48.6, 4,200 |
+| 73512 | new | 1.79% | 1,300, 1,754 | 365 | 3,119 | 0 | -51, 990 | 16, 16 | 6.2 | 2.56, 87.9, 5,609 |
+| 73513 | release | 0.79% | 4,330, for ever | 265 | **for ever** | **7** | 1,728, 2,062 | 12, 11 | 16.6 | 1.58, 46.9, 4,047 |
+| 73513 | new | 0.18% | 1,318, 1,422 | 360 | 2,782 | 0 | -50, 985 | 16, 16 | 5.9 | 2.84, 88.1, 5,461 |
+
+Each slot's median wait from the close, counting the news of a refusal:
+
+| seed | program | the first ten slots | the last ten |
+| --- | --- | --- | --- |
+| 73511 | release | 1987 2091 2196 2445 2507 2649 2776 2858 2993 3065 | 4494 4727 4778 5332 4333 4819 5040 4040 4621 3621 |
+| 73511 | new | 1535 1879 1192 1138 1206 1194 1180 1186 1188 1281 | 1174 1157 1183 1165 1179 1171 1241 1206 1179 1207 |
+| 73512 | release | 1973 2214 2208 2409 2512 2643 2778 2881 3007 3123 | 4994 3994 4505 4631 3631 4178 4268 4831 4950 5315 |
+| 73512 | new | 1752 1515 1390 1217 1215 1188 1269 1256 1249 1343 | 1330 1263 1463 1278 1331 1281 1372 1327 1382 1376 |
+| 73513 | release | 1900 2159 2266 2474 2657 2831 2906 3103 3195 3375 | 3858 4367 4512 3511 4097 4323 4855 5001 4001 4554 |
+| 73513 | new | 1422 1208 1177 1307 1224 1313 1283 1290 1389 1337 | 1365 1332 1238 1258 1350 1311 1239 1238 1319 1344 |
+
+- **There is little to spare:** a run takes 931 to 990 ms of the slot's 1,000. In the second and third runs the last ten slots wait up to about 100 ms more than slots 3 to 8, and forty slots cannot rule out a slow drift.
+- With forty slots, the slowest 1% are in about the worst slot. In each new run that is one of the first two.
+- This was not repeated without the pacing.
+
+## Commit 7fe32815 against 0a8a63e5: the last changes together
+
+**From call to fill is 1,172 ms (1,132 to 1,175), against 1,196 (1,181 to 1,333).** It is less in each pair, by 21, 161 and 49 ms, but the medians' difference is smaller than the old program's range. The target of 1,000 is missed.
+The median wait from the close is 446 ms (440 to 479), against 499 (491 to 499). The stock is the same, and a node sends 6% less.
+
+The commands are those for 20 ms above, on another machine of family 25, with 0a8a63e5 first in each pair. No run refused a slot or missed a packet, and all passed `audit` and `check.py`.
+
+| seed | program | stolen | wait: median, 99% | lead | call to fill | run: start, length | stock, s: median, last ten slots | proof, 99%, s | the most of any node: cores, MB/s, peak MB |
+| --- | --- | ---: | --- | ---: | ---: | --- | --- | ---: | --- |
+| 73521 | 0a8a63e5 | 0.04% | 499, 567 | 130 | 1,196 | -14, 381 | 21, 20 | 3.9 | 3.12, 119.6, 5,341 |
+| 73521 | 7fe32815 | 0.14% | 446, 543 | 132 | 1,175 | -50, 364 | 21, 21 | 2.9 | 3.02, 113.0, 5,098 |
+| 73522 | 0a8a63e5 | 0.88% | 499, 708 | 125 | 1,333 | -14, 383 | 21, 18.2 | 8.5 | 3.17, 118.0, 7,298 |
+| 73522 | 7fe32815 | 0.66% | 479, 545 | 127 | 1,172 | -45, 381 | 20.5, 20 | 4.0 | 3.04, 112.5, 5,169 |
+| 73523 | 0a8a63e5 | 0.24% | 491, 566 | 115 | 1,181 | -14, 377 | 21, 20.8 | 3.4 | 3.05, 119.6, 5,333 |
+| 73523 | 7fe32815 | 0.08% | 440, 505 | 127 | 1,132 | -46, 355 | 21, 21 | 3.3 | 2.98, 112.8, 5,082 |
+
+These runs and the release's were on different machines, so they make no pair. 7fe32815 was not timed in turn with the release.
