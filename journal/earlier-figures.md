@@ -2,6 +2,81 @@
 
 [The manual](../docs/performance.md) has those of the present one.
 
+## The circuit of 28 rounds
+These are of the full venue, with 500 orders in each one-second slot, on shared links. The waits are from the slot's close. [Every run](separate-machines.md) is elsewhere.
+
+### On separate machines
+The program is commit 307b216e, with 256-bit vectors. Rows with a star are of ef4c14a5 or c2f1eec9, which differ from it in the scheduling of late jobs.
+Each node had 8 virtual cores of an AMD EPYC of family 26, each validator 2 and each relay 4, and the clients three machines of 4. Their links were tunnels, and their hosts were shared.
+
+    scripts/machines.py ssh --hosts HOST,HOST,... --dir /var/tmp/run --out results --set-clock --replay "--stock 24" \
+        --workload "--traders 40000 --rate 500 --reprice 1 --slots 150 --seed $RANDOM"
+
+| round trip, and conditions | slots | median | slowest 1% | its target | refused | slowest 1% of proofs | the most of any node: cores, MB/s out, GB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| 2 ms | 150 | 367 | **470** | 500 | 0 | 2.5 s | 2.7, 133, 5.7 |
+| 2 ms * | 150 | 376 | **592** | 500 | 0 | 3.9 s | 2.7, 133, 5.8 |
+| 20 ms * | 300 | 756 | **905** | 900 | 0 | 3.2 s | 2.7, 133, 5.7 |
+| 40 ms | 110 | 1,215 | 1,570 | 1,500 | 0 | 5.3 s | 3.1, 138, 7.1 |
+| 10 ms, and 1% loss | 60 | 591 | 803 | | 0 | 4.8 s | 3.3, 142, 7.2 |
+| 2 ms, `--faults two-down` | 80 | 419 | **880** | 1,000 | 0 | 8.0 s | 3.4, 148, 10.2 |
+| 20 ms, `--faults two-down` * | 80 | 803 | 1,353 | 1,500 | 0 | 12.3 s | 3.8, 150, 13.5 |
+| 2 ms, `--faults one-wiped` * | 60 | 457 | 589 | | 0 | 4.5 s | 3.4, 144, 9.1 |
+| 2 ms, and 1,500 orders | 60 | 578 | 843 | 1,000 | 0 | 7.6 s | 4.0, 201, 17.6 |
+| 2 ms, and 100,000 traders | 60 | 1,120 | for ever | 1,000 | 15 | 30.0 s | 3.9, 157, 25.5 |
+| 2 ms, `--crash 4096`, slots of 2,600 ms, a stock of 12 | 30 | 1,002 | 1,263 | | 0 | 6.9 s | 3.1, 173, 16.6 |
+| the same, with slots of 1,900 ms * | 30 | | for ever | | 3 or more | | two nodes ran out of their 32 GB |
+
+The runs that refused no slot pass `check.py`, `check_faults.py` and `audit`. At 1,500 orders the stock was shrinking at the end. Today's `genesis` [asks for longer slots](../docs/circuit.md) than the rows for 100,000 traders and for 1,500 and 4,096 orders had. A healthy node's targets are 2.5 cores, 100 MB/s and 6 GB, and the proofs' is 3 s.
+
+**`genesis` allows large venues that do not keep up on such machines.** Give those slots half as long again as it names, and try them with [a replay](../docs/replay.md).
+Give a node 8 cores, 32 GB and a disk of 1 TB. With a connection for each trader, a relay needs a core for each 1,000. [The network page](../docs/network.md) has the links.
+
+### On one 32-core machine
+
+    scripts/workload.py --out /dev/shm/W --traders 40000 --rate 500 --reprice 1 --slots 100 --seed $RANDOM
+    target/release/quillmark replay /dev/shm/W --record /dev/shm/R --dir /dev/shm/D --stock 24
+    target/release/quillmark audit /dev/shm/R && scripts/check.py /dev/shm/W /dev/shm/R
+
+These runs are of commit 7aeea9f5, on a quiet AMD EPYC of family 25. The target for the slowest 1% is 600. **All three miss it, and two refused slots with no fault.** `audit` passed on each, though a record keeps only its last ten or so proofs. `check.py` failed those two, for the refusals alone.
+
+| slots refused | median | slowest 1% | from call to fill | slowest 1% of proofs | the largest node, GB | the host withheld its processors for |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 562 | **1,527** | 2,697 | 33 s | 8.6 | 38 s |
+| 0 | 571 | **733** | 1,883 | 32 s | 8.5 | 145 s |
+| 11 | 591 | **for ever** | for ever | 33 s | 8.6 | 83 s |
+
+Format 3, run in turn on the same seeds, refused no slot, and its slowest 1% waited 473 to 633. [The likely cause](the-cost-of-format-4.md) is the auditor that runs beside them.
+
+#### Under overload
+
+    scripts/overload.py target/release/quillmark --dir /dev/shm/overload
+
+One such machine has little time to spare for the whole venue, so **on a busy host it refuses slots with no fault.** It then [catches up](../docs/protocol.md#overload). In these two runs of commit f7ca5b23, half of the cores were gone from slot 20 to slot 80, and each node had a bound of 10 GiB. Both pass.
+
+| slots refused, of 260 | the largest node, GiB | the stock was back at slot | and the proofs at |
+| ---: | ---: | ---: | ---: |
+| 22 | 7.9 | 103 | 108 |
+| 19 | 8.0 | 131 | 199 |
+
+[The journal](riding-out-overload.md) has every run.
+
+### Where the time goes
+These are medians from [the trace](../docs/trace.md) of the first and third runs, so they do not add up exactly.
+
+| | 2 ms | 20 ms | its floor |
+| --- | ---: | ---: | --- |
+| from the close to the run | 28 | 66 | |
+| the run's computing | 116 | 121 | [about 20 ms](outside-the-provers.md#a-runs-floor) on eight whole cores |
+| its waiting for peers | 160 | 448 | 28 hops, which are 28 and 280 ms. It also sends 63 MB, which take 200 ms at 2.5 Gbit/s |
+| from its end to the trader | 55 | 118 | |
+
+A slot's jobs are [modelled](what-a-word-costs.md) at 1.6 core-seconds a node, and the proofs' kernels are [within a factor of two of their floors](cheaper-proofs.md). A slot's proofs are 5.4 MB.
+
+**From a call to its fill** a trader also waits half a slot for the next packet, on average, and then its lead. At full size and 2 ms the lead was 225 ms, which makes about 1,090 by reckoning, against a target of 950.
+`scripts/call_to_fill.py` measures it on a small venue. No run above that ended missed a packet.
+
+## Before secret lanes
 **Every figure below is of f2952bd or an earlier commit,** before lanes and makers had secret keys, and coins decided who is `busy`. Those mend leaks of [traders](bugs/C1-ties-name-a-trader.md) and of [makers](bugs/C4-ties-name-a-maker.md), and made a run larger than the 4.1 million words and 32 rounds that it was then.
 The circuit has not since been measured on separate machines. One-second slots no longer hold 2,000 orders: `genesis` allows a peak of 822.
 
