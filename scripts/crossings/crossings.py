@@ -103,7 +103,7 @@ class Story:
     def succeed(self, after_a_crash: bool = False) -> None:
         venue = self.venue
         decided = venue.status()["slots_decided"]
-        venue.last_slots = range(decided - 8, decided + 4)
+        venue.last_slots = range(decided - max(8, round(8 / venue.slot)), decided + 4)
         if after_a_crash:
             venue.kill(*venue.running)
         else:
@@ -236,6 +236,19 @@ class Story:
         self.all_trade("their return")
         self.none_turned_away(began, "the morning")
 
+    def five(self) -> None:
+        """two nodes are dead for longer than the stock lasts, and each sync of a third takes two seconds"""
+        venue, began = self.venue, time.time()
+        venue.kill("node0", "node4")
+        venue.slow_disks(2000, "node2")
+        for _ in range(3):
+            time.sleep(12)
+            venue.show_status()
+        self.none_turned_away(began, "the slow disk")
+        venue.slow_disks(0, "node2")
+        venue.start("node0", "node4")
+        self.all_trade("their return")
+
     def reserve(self) -> None:
         """a node is wiped while a deep reserve fills. Once `status` counts it all, that node and two others trade alone into the ration"""
         venue, restored = self.venue, ["trader1", BLOCK_TRADER, FIX_TRADER]
@@ -271,14 +284,15 @@ def terms(story: str, bell: float) -> str:
     """In the stories that have hours, the venue closes or opens at the bell."""
     day, minute = time.strftime("%a %H:%M", time.gmtime(bell)).split()
     with_hours = 'stock_slots = 12\n[pace]\nzone = "UTC"\n'
-    return {"lifetime": "stock_slots = 24", "unread": "stock_slots = 8", "collapse": f"stock_slots = 12\nfloor_notice_slots = {NOTICE}",
+    return {"lifetime": "stock_slots = 24", "five": "stock_slots = 24",
+            "unread": "stock_slots = 8", "collapse": f"stock_slots = 12\nfloor_notice_slots = {NOTICE}",
             "hours": f'{with_hours}hours = ["{day} 00:00-{minute}"]\nclosed_every = "3s"',
             "morning": f'{with_hours}hours = ["{day} {minute}-23:59"]\nclosed_every = "10s"',
             "reserve": 'rotation_slots = 1200\nopening_stock_slots = 30\n[pace]\ndeep_reserve = true\noutage = "4m"'}[story]
 
 
 def main() -> int:
-    stories = {name: getattr(Story, name).__doc__ for name in ("lifetime", "unread", "collapse", "hours", "morning", "reserve")}
+    stories = {name: getattr(Story, name).__doc__ for name in ("lifetime", "unread", "collapse", "hours", "morning", "five", "reserve")}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
                                      epilog="\n".join(f"{name:10} {about}" for name, about in stories.items()))
     parser.add_argument("program", type=lambda path: Path(path).resolve())
