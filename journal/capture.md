@@ -174,3 +174,7 @@ A planted leak must fire at the same threshold, in what its own trader sends.
 - **Your own program.** The programs here do next to nothing. One that loads the daemon's processors or uplink only when it has an order can leak that.
 - **Other probes, and faults.** We tried the three that we could think of. The simulator's trace tests cover faults, on virtual time.
 - **Full size.** The venue has ten traders and three assets. [Two replays](../docs/capture.md#comparing-traffic) compare the traffic of larger ones.
+
+## The run on 7fe32815
+No test fired in 2,000 slots of one second, and both planted leaks were caught. It had three cores, at a higher priority than the builds and tests that shared them. A first start had slots of two seconds, which is the default under four cores, and was stopped at slot 884 with no verdict.
+Its venue has under 128 accounts, so **[rolls](the-roll.md) were not in it.** Only `check.py --same-traffic` has compared those, and not their timing.

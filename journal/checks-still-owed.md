@@ -95,3 +95,14 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
   - Flapping seed 62 fined a seat that was silent for 17 slots across faults that were back to back. The check had counted each fault alone. It now joins those that are under 100 ms apart.
   - `--forging` seeds 43, 153, 208 and 353 wanted the bond of a procrastinator. Our first guess was a cheat that went free, as the late header had one hash and no session objected. But the true header has one hash too, and the adversary had made up none: it acts in whole slots, and its three had ended before the first demand, which it answered truly. The check now wants the bond once a header is made up, or after four slots.
   - A second reader agreed that both old checks were wrong, and asked for that bound of four slots. It found the joining looser than it need be: a node that was heard in so short a break, and fined all the same, would pass. It could not say why the first run of seed 43's fault drew no demand.
+
+## Owed for the last changes
+- **Slots of 400 ms under faults** failed [the outside check](the-last-outside-check.md) on nearly full cores. Of 180 slots the final program refused 20, and 0a8a63e5 5 and 6. A regression is not ruled out: it needs runs in turn on spare cores. Twice the relays forwarded nothing for 300 to 430 ms, unexplained.
+- **That check ran only its main plans on the final program.** The restores, the standby and the succession were on 7e0a9e1b, which differs by the pacing, and the deep reserve and `pulls` on 0a8a63e5. Eight corrections to its own new scripts have had no second reader.
+- **`refusals.txt` is looser:** 11 findings in seven seeds of 500, where it had five in five. [The review](review-of-the-last-changes.md) takes that for a reshuffle, but no fresh seeds were counted, and the change that moved them is not known.
+- **Rolls** have had no capture test, and most of the simulator's tests are too small to use them.
+- **The fix to standing aside** (d3c1417c) has been read once more, and has met no hostile validator on real processes.
+- **The wait has not been taken three times for five minutes** at any venue, nor at 40 ms, nor through a real daemon beside the load.
+- `genesis` now allows a peak of 876 in one-second slots, and not 836, by its model alone.
+- The comment on `audit --follow` says that an auditor takes a third of a core at full size. [We have measured 1.3.](where-the-time-goes.md#what-they-showed)
+- Fees were not built. The vault does not check the token's unit of an asset that is listed later.

@@ -236,3 +236,65 @@ A run computed for about 130 ms and waited 385, with half of the cores idle: its
 
 ## The fourth machines
 One machine cannot hold 40,000 own links beside the nodes, and has no wire to fill. The questions for separate machines: what makes the slowest 1% of slots slow, where the time goes after two nodes fail, and what each later change gains in turn with the release.
+
+All were AMD EPYCs of family 25 with AVX-512, in three sets, and their hosts were much busier than the third's. Nodes had 8 cores, validators 4, relays 6 or 8, and traders' machines 4 to 8. Every program was built for family 26, with IFMA.
+**From b1 on we chose the machines that had lost least in a probe of 12 s,** and chose again before e1, e3 and e4. That helped little, as a host's load changed within minutes.
+Every venue had 500 orders a second and own links. The stock was 20 to 60 s, or the default of 120 where it is starred. "Final" is 7e0a9e1b without [the pacing](the-run-on-the-wire.md#why-it-was-taken-out), which is the program of 7fe32815.
+
+| | program | venue, slot | slots | refused | packets missed | median | slowest 1% | lead | from call to fill | stolen from the nodes: mean, most |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| a1 | 0a8a63e5 | fast, 400 | 200 | 0 | 10,839 | 801 | for ever | 178 | for ever | 10%, 16% |
+| a2 | 0a8a63e5, two down | fast, 400 | 200 | 0 | 6,789 | 1,660 | for ever | 200 | for ever | 9%, 19% |
+| a3 | 0a8a63e5 | full, 1,000 | 80 | 0 | 7,197 | 1,053 | 2,024 | 260 | 3,284 | 10%, 25% |
+| b1 | 5ee0424e, paced | fast, 400 | 150 | 26 | 501 | 2,572 | for ever | 200 | for ever | 24%, 43% |
+| b2 | 0a8a63e5, on b1's seed | fast, 400 | 150 | 5 | 4,131 | 2,094 | for ever | 188 | for ever | 17%, 31% |
+| c1 | 7e0a9e1b, paced | fast, 400 | 150 | 7 | 2 | 845 | for ever | 162 | for ever | 19%, 45% |
+| c2 | 0a8a63e5, on c1's seed | fast, 400 | 150 | 0 | 9 | 506 | 969 | 132 | 1,501 | 10%, 30% |
+| c3 | 7e0a9e1b | fast, 400 | 120 | 26 | 3 | 1,953 | for ever | 166 | for ever | 29%, 62% |
+| c4 | 0a8a63e5, on c3's seed | fast, 400 | 120 | 11 | 4,276 | 2,119 | for ever | 200 | for ever | 21%, 44% |
+| d1 | 7e0a9e1b | fast, 500 | 100 | 7 | 0 | 1,096 | for ever | 157 | for ever | 22%, 49% |
+| d2 | final, on d1's seed | fast, 500 | 100 | 0 | 3,938 | 626 | 1,097 | 150 | 1,747 | 14%, 26% |
+| d3 | 0a8a63e5, on d1's seed | fast, 500 | 100 | 0 | 9,614 | 890 | for ever | 165 | for ever | 15%, 47% |
+| d4 | final | fast, 500 | 100 | 5 | 4 | 1,016 | for ever | 200 | for ever | 22%, 59% |
+| d5 | 7e0a9e1b, on d4's seed | fast, 500 | 100 | 0 | 0 | 513 | 795 | 147 | 1,442 | 15%, 57% |
+| e1 | final | fast, 400 | 150 | 0 | 4,226 | 546 | 914 | 200 | 1,514 | 7%, 19% |
+| e2 | 59b94395, on e1's seed, with its two relays | fast, 500 | 120 | 113 | 1,127,997 | for ever | for ever | 250 | for ever | not kept |
+| e3* | final | fast, 400 | 750 | 0 | 7,333 | 635 | 1,490 | 166 | 2,056 | 9%, 30% |
+| e4* | final | full, 1,000 | 300 | 0 | 25,052 | 1,015 | 2,459 | 340 | **3,799** | 11%, 33% |
+| e5 | final | wide, 600 | 100 | 0 | 507 | 848 | 1,466 | 171 | **2,237** | 15%, 55% |
+| e6 | final, two down | fast, 500 | 200 | 0 | 1,185 | 458 | 1,291 | 137 | 1,928 | 9%, 16% |
+| e7* | final | fast, 500 | 600 | 0 | 95 | 461 | 1,366 | 147 | **2,013** | 10%, 28% |
+
+`audit` passed on every run. The runs that refused slots fail `check.py`, and so do a1, for answers that were over 3.6 s late, and a2, for 842 orders that were not served. The rest pass all three checkers.
+A two-down run after b2 was given up unread. The trials with shared links are in [the run on the wire](the-run-on-the-wire.md). The three sets took 495 core-hours.
+
+### The fast venue (e7)
+| phase, ms | half | 90% | last | half, in the worst 1% of slots |
+| --- | ---: | ---: | ---: | ---: |
+| traders send | -147 | -125 | -117 | -120 |
+| relays pass packets on | -69 | -49 | -49 | 53 |
+| nodes sign receipts | -50 | -22 | -22 | 112 |
+| the seal | 63 | 77 | 77 | 377 |
+| the lottery | 5 | 18 | 18 | 391 |
+| the run | 331 | 350 | 350 | 1156 |
+| the verdict | 403 | 415 | 415 | 1285 |
+| relays queue answers | 430 | 438 | 438 | 1336 |
+
+### What they showed
+A run's length follows what the hosts withhold while it runs. These are the median run's milliseconds, by the share that the seven nodes lost in its last half second.
+
+| | under 8% | 8 to 14% | 14 to 20% | 20 to 30% |
+| --- | ---: | ---: | ---: | ---: |
+| fast, 400, 0a8a63e5 (a1, c2) | 348, 334 | 381, 341 | 434, 393 | |
+| fast, 400, final (e1, e3) | 296, 299 | 312, 313 | 347, 336 | 369 in e3 |
+| fast, 500, final (e7) | 296 | 317 | 377 | 465 |
+| full, final (e4) | 540 | 604 | 715 | 863 |
+
+- **On like hosts the last changes take 30 to 50 ms or more off the fast venue's run.** That compares runs on different machines, so it is weaker than [the pairs on one](timed-against-the-release.md).
+- **The slowest 1% are the hosts' bad spells.** A run then nears or passes a slot, and a queue forms. One slow node also costs the early start, which needs all seven receipts.
+- **With two nodes down the queue now drains** (e6 against a2, though in longer slots), and the wait is no worse than that of e7, which had no fault.
+- **The full venue does not hold on these hosts.** Its stock fell from 118 s to 34 in five minutes. a3 was too short to say whether the earlier program would have done better.
+- The release's relays, or its traders, fell behind for good (e2). We did not look into it.
+- **The final program never ran on family 26,** so these figures and the third machines' do not compare.
+
+What is left is as before: a node sends three words for each that a run opens, 18 rounds are 180 ms, and the lead and the verdict are 250 more. A run that could start on five receipts would bear slow hosts better. We have no design for one that keeps a tape to one table.
