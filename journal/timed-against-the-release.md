@@ -135,3 +135,29 @@ The commands are those for 20 ms above, on another machine of family 25, with 0a
 | 73523 | 7fe32815 | 0.08% | 440, 505 | 127 | 1,132 | -46, 355 | 21, 21 | 3.3 | 2.98, 112.8, 5,082 |
 
 These runs and the release's were on different machines, so they make no pair. 7fe32815 was not timed in turn with the release.
+
+## Commit 7fe32815, with one change taken out
+
+**These runs settle little.** The host withheld 11 to 25% of the processors' time in three of them, and a fourth gave no figures. Each program has only one or two steady runs.
+
+The commands are those for 20 ms above, with 40 slots and a timeout of 130 s, on another machine of family 25. So short a run flatters the wait: above, the last ten slots of 120 wait longer than the first ten.
+"Old threads" lacks 0ca4ae44 and 510ff16d. "Old circuit" lacks the cuts from 63e868b3 to b71b3e32. The rows are in the order of running.
+
+| seed | program | stolen | wait: median, 99% | lead | call to fill | run: start, length | stock, s: median, last ten slots | proof, 99%, s | the most of any node: cores, MB/s, peak MB |
+| --- | --- | ---: | --- | ---: | ---: | --- | --- | ---: | --- |
+| 73531 | old threads | 0.05% | 396, 509 | 142 | 1,151 | -60, 340 | 21.5, 21 | 2.3 | 2.91, 112.3, 4,962 |
+| 73531 | 7fe32815 | 0.05% | 387, 540 | 135 | 1,175 | -55, 328 | 21.5, 21.5 | 2.2 | 2.79, 111.9, 4,916 |
+| 73531 | old circuit | 0.04% | 390, 548 | 147 | 1,195 | -63, 337 | 21.5, 21.5 | 2.3 | 2.90, 119.4, 5,145 |
+| 73532 | old threads | **24.69%** | 1,519, 2,159 | 210 | 2,869 | 391, 839 | 18.2, 13.5 | 11.0 | 2.17, 78.1, 5,741 |
+| 73532 | 7fe32815 | not known | **no figures** | | | | | | |
+| 73532 | old circuit | **16.95%** | 1,085, 1,658 | 180 | 2,338 | 23, 794 | 19.2, 16.8 | 12.3 | 2.65, 99.7, 7,035 |
+| 73533 | old threads | **11.44%** | 640, 750 | 162 | 1,412 | -42, 493 | 19.8, 19.5 | 7.0 | 2.94, 112.9, 6,782 |
+| 73533 | 7fe32815 | 0.04% | 403, 535 | 135 | 1,170 | -55, 333 | 21.5, 21.2 | 2.3 | 2.77, 111.7, 4,948 |
+| 73533 | old circuit | 0.04% | 414, 566 | 145 | 1,211 | -58, 346 | 21, 21 | 2.7 | 2.85, 118.5, 5,152 |
+
+The run with no figures was ended after about 95 s, by a limit of 200 s on it and the run before it together. Its neighbours took 102 and 104 s. The other eight refused no slot, missed no packet, and passed `audit` and `check.py`.
+
+- **The circuit's cuts,** in two steady pairs: 20 and 41 ms less from call to fill, of which 12 and 10 are the lead. A run is 9 and 13 ms shorter, and a node sends 6% less.
+- **Fewer threads,** in one steady pair: a run is 12 ms shorter and the median wait 8 ms less, but from call to fill is 24 ms more. That shows neither a gain nor a loss.
+- **Rolls were not timed by themselves.** The program without 26c414b7 and 15580e80 did not build, as the reverse patch left out the simulator's part. With all the changes together a run starts 31 to 36 ms sooner, which is what rolls were meant to give.
+- The pacing was not timed by itself here.
