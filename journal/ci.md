@@ -179,3 +179,7 @@ Installing Chromium took 49 s here, and CI did that between the phases, with eve
 | packing the venues tighter | 4,768 s on 5.4 cores each, on average, is 805 s of 32 cores, and they took 860. So perfect packing would save a minute |
 
 **Twenty minutes cannot be had this way.** The venues alone hold 32 cores for 16, and the sweeps and builds need some 13 more by our reckoning. What is left is to let work in the idle class use the venues' spare cycles, which may bring back the flakes of crowded cores, or a second machine.
+
+## The last runs
+`.ci/run` passed whole on 09bab1f4, in 2,141 s on 32 cores of family 26, with warm dependencies and the older programs cached. The sweeps ended at 1,155 s, and the venues took 985 more. The capture test had three of the cores for the first 14 minutes, and a fresh clone's build and demo ran beside it for five. Later commits change only documents.
+An earlier run, on 7e0a9e1b and 25 cores, failed three tests. Two expected `genesis`'s limits for the larger circuit, and now expect the new ones, which a second reader found as strict. The third failed for the single units above.
