@@ -97,7 +97,7 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
   - A second reader agreed that both old checks were wrong, and asked for that bound of four slots. It found the joining looser than it need be: a node that was heard in so short a break, and fined all the same, would pass. It could not say why the first run of seed 43's fault drew no demand.
 
 ## Owed for the last changes
-- **Slots of 400 ms under faults** failed [the outside check](the-last-outside-check.md) on nearly full cores. Of 180 slots the final program refused 20, and 0a8a63e5 5 and 6. A regression is not ruled out: it needs runs in turn on spare cores. Twice the relays forwarded nothing for 300 to 430 ms, unexplained.
+- **Slots of 400 ms under faults** failed [the outside check](the-last-outside-check.md) on nearly full cores. Of 180 slots the final program refused 20, and 0a8a63e5 5 and 6. With 16 idle cores each, side by side, both then passed that plan three times of three, with no slot refused or packet missed. The final program's median wait was 251 to 255 ms, against 284 to 289. That is an easier test, so a regression on full cores is not ruled out. Twice the relays forwarded nothing for 300 to 430 ms, unexplained.
 - **That check ran only its main plans on the final program.** The restores, the standby and the succession were on 7e0a9e1b, which differs by the pacing, and the deep reserve and `pulls` on 0a8a63e5. Eight corrections to its own new scripts have had no second reader.
 - **`refusals.txt` is looser:** 11 findings in seven seeds of 500, where it had five in five. [The review](review-of-the-last-changes.md) takes that for a reshuffle, but no fresh seeds were counted, and the change that moved them is not known.
 - **Rolls** have had no capture test, and most of the simulator's tests are too small to use them.
