@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Carries a venue that has been lived in from each program to the next, by the changelog's steps alone, on real processes.
 
-    scripts/succession/lived_in.py target/dist/quillmark-3 target/release/quillmark
+    scripts/succession/lived_in.py target/dist/quillmark-4 target/release/quillmark
 
 Balances, bonds, transfers, the books, daemons' records, brakes and backups, a FIX session and the archive's history must all
 come through, and verify. It takes about four minutes on four cores, and 99 ports.

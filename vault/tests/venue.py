@@ -270,6 +270,11 @@ class Venue:
         assert json.loads(site.read("estate.json"))["unfinished"] == []
         return copies
 
+    def replace_a_node(self):
+        self.site.keygen("node", "node7")
+        self.make_wallet("node7", USD=BOND)
+        self.nodes[3] = "node7"
+
     def succeed(self):
         """The old venue leaves a withdrawal that is debited and unpaid, and a deposit comes while no venue runs."""
         site = self.site
@@ -279,9 +284,7 @@ class Venue:
             copies = self.stop()
             assert list(self.wrong_wallets()) == ["maker"]
             self.deposit("bob", 60, "USD")
-            site.keygen("node", "node7")
-            self.make_wallet("node7", USD=BOND)
-            self.nodes[3] = "node7"
+            self.replace_a_node()
             site.make_successor(self.description.replace("node3/", "node7/"), NODES, copies)
             at_once(lambda it: site.write(f"{it}.says", site.run(f"succeed {it} --genesis next.json {copies}")), VALIDATORS)
             endorsed = "--endorsement " + " ".join(f"{it}.says" for it in VALIDATORS)
@@ -330,29 +333,34 @@ class Venue:
         assert min(self.kills[member] for member in MEMBERS) > 1, self.kills
 
 
+def follow(venue, steps):
+    """Founds and opens the venue, and takes the steps while its members are killed in turn."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
+    killer = threading.Thread(target=venue.kill_in_turn, daemon=True)
+    try:
+        venue.found()
+        venue.open()
+        killer.start()
+        for step in steps:
+            step()
+            assert killer.is_alive(), "a member had ended by itself"
+        say(f"the vault is empty, after {venue.kills.total()} kills")
+    except BaseException:
+        for log in sorted(venue.site.root.glob("logs/*-[ad]*.log")):
+            print(f"--- {log.name}", *log.read_text().splitlines()[-6:], sep="\n")
+        raise
+    finally:
+        venue.killing.acquire(timeout=5)
+        for site in [venue.site, venue.vault]:
+            site.stop(*site.running, kill=True)
+        venue.chain.process.kill()
+
+
 def main():
     with tempfile.TemporaryDirectory() as scratch:
         root = Path(sys.argv[3] if len(sys.argv) > 3 else scratch)
         venue = Venue(Site(Path(sys.argv[1]), root, PORT), Site(Path(sys.argv[2]), root, 0), Chain(PORT))
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
-        killer = threading.Thread(target=venue.kill_in_turn, daemon=True)
-        try:
-            venue.found()
-            venue.open()
-            killer.start()
-            for step in [venue.take_deposits, venue.pay_withdrawals, venue.slash_a_liar, venue.succeed, venue.wind_up]:
-                step()
-                assert killer.is_alive(), "a member had ended by itself"
-            say(f"the vault is empty, after {venue.kills.total()} kills")
-        except BaseException:
-            for log in sorted(root.glob("logs/*-[ad]*.log")):
-                print(f"--- {log.name}", *log.read_text().splitlines()[-6:], sep="\n")
-            raise
-        finally:
-            venue.killing.acquire(timeout=5)
-            for site in [venue.site, venue.vault]:
-                site.stop(*site.running, kill=True)
-            venue.chain.process.kill()
+        follow(venue, [venue.take_deposits, venue.pay_withdrawals, venue.slash_a_liar, venue.succeed, venue.wind_up])
 
 
 if __name__ == "__main__":

@@ -49,7 +49,7 @@ fn every_promise_holds_in_blackbox_py_under_the_faults_that_are_tolerated() {
     assert!(status.success());
 }
 
-/// CI builds the programs of earlier formats, and names them in `QUILLMARK_1` to `QUILLMARK_3`.
+/// CI builds the programs of earlier formats, and names them in `QUILLMARK_1` to `QUILLMARK_4`.
 fn carry_over(formats: &[u32], flags: &[&str]) {
     let named = formats.iter().map(|format| std::env::var_os(format!("QUILLMARK_{format}")));
     let Some(older) = named.collect::<Option<Vec<_>>>() else {
@@ -61,13 +61,18 @@ fn carry_over(formats: &[u32], flags: &[&str]) {
 }
 
 #[test]
+fn a_lived_in_venue_of_format_4_comes_through_whole() {
+    carry_over(&[4], &[]);
+}
+
+#[test]
 fn a_lived_in_venue_of_format_3_comes_through_whole() {
     carry_over(&[3], &[]);
 }
 
 #[test]
-fn a_lived_in_venue_comes_through_formats_2_and_3_in_turn() {
-    carry_over(&[2, 3], &[]);
+fn a_lived_in_venue_comes_through_formats_2_3_and_4_in_turn() {
+    carry_over(&[2, 3, 4], &[]);
 }
 
 #[test]

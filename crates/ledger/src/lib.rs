@@ -57,4 +57,4 @@ pub use scheduling::{AMPLE_ROOM, LEAST_ROOM};
 pub use standbys::Machines;
 
 /// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
-pub const RULES_LABEL: &str = "quillmark ledger rules 13";
+pub const RULES_LABEL: &str = "quillmark ledger rules 14";

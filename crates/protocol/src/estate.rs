@@ -21,7 +21,7 @@ use crate::{AccountKeys, Endpoint, Epoch, Instructed, Operator, SettledTransfer,
 
 /// The format of this program's venues. It says what the ledger's rules are, what the words of a masked state mean,
 /// and what is in each folder.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 const DOMAIN: &str = "quillmark estate";
 
 /// A stopped venue, as its last block left it.
