@@ -48,6 +48,7 @@ struct State<E> {
     /// Its clock is slowed with the timeouts.
     context: E,
     me: Option<Participant>,
+    validators: usize,
     leaders: RoundRobinElector<Scheme>,
     is_linked_to_all: Box<dyn FnMut() -> bool + Send>,
     /// Each sends a message. The latest is last.
@@ -67,12 +68,12 @@ struct State<E> {
 struct Told(Arc<Mutex<BTreeMap<PublicKey, u64>>>);
 
 impl Told {
-    /// The last view that is final for two of them. One is honest, and so has told everybody. What is final here shows nothing:
-    /// that may take its own withheld vote, or one that a hostile validator sends to nobody else.
-    fn by_two(&self) -> u64 {
+    /// The last view that is final for more of them than may be hostile. One is honest, and so has told everybody. What is final
+    /// here shows nothing: that may take its own withheld vote, or one that a hostile validator sends to nobody else.
+    fn by_an_honest_one(&self, validators: usize) -> u64 {
         let mut views = Vec::from_iter(self.0.lock().values().copied());
         views.sort_unstable();
-        views.into_iter().nth_back(1).unwrap_or(0)
+        views.into_iter().nth_back((validators - 1) / 3).unwrap_or(0)
     }
 }
 
@@ -93,6 +94,7 @@ impl<E: Runtime> Aside<E> {
             ended: (0, context.current()),
             context,
             me: scheme.me().map(|me| me.index()),
+            validators: colleagues + 1,
             leaders: Leaders::default().build(scheme.participants()),
             is_linked_to_all: Box::new(move || {
                 links.check(Recipients::All).is_ok_and(|all| all.recipients().len() >= colleagues)
@@ -122,7 +124,7 @@ impl<E: Runtime> Aside<E> {
         loop {
             context.sleep(GLANCE).await;
             let mut state = self.0.lock();
-            let before = std::mem::replace(&mut views, [state.ended.0, state.told.by_two()]);
+            let before = std::mem::replace(&mut views, [state.ended.0, state.told.by_an_honest_one(state.validators)]);
             glances = [0, 1].map(|at| if views[at] == before[at] { glances[at] + 1 } else { 0 });
             let is_stuck = glances.iter().zip(NEEDED_AFTER).any(|(&glances, most)| glances >= most);
             if state.is_aside && (is_stuck || !(state.is_linked_to_all)()) {
@@ -287,5 +289,25 @@ impl<S: LimitedSender, E: Runtime> CheckedSender for Outgoing<'_, S, E> {
             state.withheld.pop_front();
         }
         Unreliable::Rejected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+    use commonware_cryptography::ed25519::PrivateKey;
+
+    use super::*;
+
+    #[test]
+    fn as_many_liars_as_simplex_bears_cannot_show_progress_to_one_that_stands_aside() {
+        for (validators, liars) in [(4, 1), (6, 1), (7, 2), (10, 3)] {
+            let told = Told::default();
+            let tell = |nth, view| told.0.lock().insert(PrivateKey::from_seed(nth).public_key(), view);
+            (1..validators as u64).for_each(|nth| _ = tell(nth, if nth <= liars { 100 } else { 7 }));
+            assert_eq!(told.by_an_honest_one(validators), 7);
+            tell(liars + 1, 8);
+            assert_eq!(told.by_an_honest_one(validators), 8);
+        }
     }
 }

@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
-use commonware_runtime::IoBufs;
+use commonware_runtime::{Clock, IoBufs};
 
 use super::FINALIZE;
 use super::storage::Partitions;
@@ -26,6 +26,8 @@ pub enum Withheld {
     Blocks,
     /// Nothing, but its disk never finishes a sync of final blocks that is not waited for.
     Syncs,
+    /// Nothing, but its engine is held up in each view, as by a slow disk.
+    Haste,
 }
 
 /// By journal, so that tests which run at once do not meet.
@@ -44,6 +46,12 @@ pub fn withhold_finalizations(partition: &str, now: bool) {
 pub(super) async fn hold_up_sync(journal: &str) {
     if WITHHOLDING.lock().unwrap().get(journal) == Some(&Withheld::Syncs) {
         std::future::pending().await
+    }
+}
+
+pub(super) async fn hold_up_engine(clock: &impl Clock, journal: &str) {
+    if WITHHOLDING.lock().unwrap().get(journal) == Some(&Withheld::Haste) {
+        clock.sleep(Duration::from_millis(200)).await;
     }
 }
 
@@ -75,7 +83,7 @@ impl<T: CheckedSender> CheckedSender for Hostile<T> {
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let (message, withholds) = (message.into().coalesce(), WITHHOLDING.lock().unwrap().get(&self.journal).copied());
         let is_withheld = withholds.is_some_and(|what| match (self.carries, what) {
-            (_, Withheld::Syncs) => false,
+            (_, Withheld::Syncs | Withheld::Haste) => false,
             (Carries::Votes, Withheld::Finalizations) => message.as_ref().first() == Some(&FINALIZE),
             (Carries::Votes, Withheld::Votes) | (Carries::Proposals, Withheld::Blocks) | (Carries::OldBlocks, _) => {
                 true

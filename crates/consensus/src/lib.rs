@@ -232,13 +232,15 @@ async fn start<E: Runtime, B: Payload>(
         scheme,
         elector: Leaders::default(),
         blocker: oracle,
-        automaton: Patience::new(paced.child("patience"), inline.clone(), marshal),
+        automaton: Patience::new(paced.child("patience"), inline.clone(), marshal, &partitions),
         relay: inline.clone(),
         reporter: Reporters::from((inline, Reporters::from((witness, Reporters::from((pace.clone(), aside)))))),
         track_historical_votes: false,
         strategy: Sequential,
         partition: partitions.journal(),
-        mailbox_size: NZUsize!(1024),
+        // The engine waits for the disk after each message, and passes over outdated ones only when this is full. So it is
+        // the most that a slow validator must work through before it can vote.
+        mailbox_size: NZUsize!(4),
         epoch: Epoch::zero(),
         floor,
         replay_buffer: storage::BUFFER_BYTES,

@@ -18,6 +18,7 @@ use commonware_utils::sync::Mutex;
 use futures::future::{Either, select};
 
 use super::blocks::Marshal;
+use super::storage::Partitions;
 use super::{Hash, Payload, Runtime, VIEW_TIMEOUT};
 
 /// A block that has not come in this time is withheld. One that is only late may still be built on.
@@ -33,18 +34,33 @@ pub(super) struct Patience<E, A, B: Payload> {
     marshal: Marshal<B>,
     /// Of each leader's turns, the latest whose outcome is known, and whether its block was withheld.
     latest: Arc<Mutex<BTreeMap<PublicKey, (Round, bool)>>>,
+    #[cfg(any(test, feature = "testing"))]
+    journal: String,
 }
 
 impl<E, A, B: Payload> Patience<E, A, B> {
-    pub fn new(context: E, inner: A, marshal: Marshal<B>) -> Self {
-        Self { context: Arc::new(context), inner, marshal, latest: Arc::default() }
+    pub fn new(context: E, inner: A, marshal: Marshal<B>, _partitions: &Partitions) -> Self {
+        Self {
+            context: Arc::new(context),
+            inner,
+            marshal,
+            latest: Arc::default(),
+            #[cfg(any(test, feature = "testing"))]
+            journal: _partitions.journal(),
+        }
     }
 }
 
 impl<E, A: Clone, B: Payload> Clone for Patience<E, A, B> {
     fn clone(&self) -> Self {
-        let (context, latest) = (self.context.clone(), self.latest.clone());
-        Self { context, inner: self.inner.clone(), marshal: self.marshal.clone(), latest }
+        Self {
+            context: self.context.clone(),
+            inner: self.inner.clone(),
+            marshal: self.marshal.clone(),
+            latest: self.latest.clone(),
+            #[cfg(any(test, feature = "testing"))]
+            journal: self.journal.clone(),
+        }
     }
 }
 
@@ -80,7 +96,9 @@ impl<E: Runtime, A: CertifiableAutomaton<Context = Turn, Digest = Hash>, B: Payl
         self.inner.prepare(turn)
     }
 
-    fn certify(&mut self, round: Round, digest: Hash) -> impl Future<Output = oneshot::Receiver<bool>> + Send {
-        self.inner.certify(round, digest)
+    async fn certify(&mut self, round: Round, digest: Hash) -> oneshot::Receiver<bool> {
+        #[cfg(any(test, feature = "testing"))]
+        super::hostile::hold_up_engine(&*self.context, &self.journal).await;
+        self.inner.certify(round, digest).await
     }
 }

@@ -109,3 +109,16 @@ fn none_stands_aside_if_all_or_two_are_slow() {
         });
     }
 }
+
+/// The engine takes its messages in turn, and waits for the disk after each.
+#[test]
+fn one_whose_engine_cannot_keep_up_is_back_within_five_seconds_of_being_needed() {
+    on_disks("laggard", |mut venue| async move {
+        venue.record.lock().slowness[0] = Duration::ZERO;
+        hostile::withhold("laggard0", hostile::Withheld::Haste);
+        venue.blocks_in(60 * SECOND).await;
+        venue.kill(2).await;
+        venue.blocks_in(SECOND / 2).await;
+        assert!(venue.blocks_in(9 * SECOND / 2).await > 0, "the ledger stands still");
+    });
+}
