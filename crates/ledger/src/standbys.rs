@@ -16,7 +16,7 @@ use qm_protocol::{Acknowledgement, Endpoint, Takeover, claimed_after};
 
 use crate::registry::MAX_ADDRESS_BYTES;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
-use crate::{Ledger, Rejection};
+use crate::{Bond, EpochRecord, Ledger, Rejection};
 
 const KEPT_TAKEOVERS: usize = 16;
 /// The wait for a takeover doubles so many times at most.
@@ -71,6 +71,12 @@ impl Ledger {
         self.machines(operator).and_then(Machines::latest).map_or(*operator, |takeover| takeover.endpoint.key)
     }
 
+    /// Whether the machine with this link key has had a seat, and so may hold its keys.
+    pub fn has_had_a_seat(&self, link_key: &VerifyingKey) -> bool {
+        let mut takeovers = self.state.standbys.values().flat_map(|machines| &machines.takeovers);
+        self.bond(link_key).is_some() || takeovers.any(|(takeover, _)| takeover.endpoint.key == *link_key)
+    }
+
     /// Where a seat of the latest epoch is called.
     pub fn endpoint_of(&self, seat: NodeId) -> &Endpoint {
         let listed = &self.latest_epoch().nodes[seat.index()].endpoint;
@@ -83,9 +89,26 @@ impl Ledger {
         seats.filter_map(|(seat, it)| Some((seat, self.machines(&it.endpoint.key)?.unacknowledged().next_back()?)))
     }
 
-    /// Whether an operator's seat has been unserved for long enough to be taken over.
+    /// The seats of the latest epoch whose receipts come, in time or not.
+    pub fn heard(&self) -> NodeSet {
+        // A receipt may come a moment after its seal.
+        let is_heard = |bond: &Bond| bond.away.is_some() && bond.owes_from().next() >= self.next_seal();
+        let bond = |seat| self.bond_of(self.latest_epoch().epoch, seat);
+        self.latest_epoch()
+            .members()
+            .iter()
+            .filter(|&seat| bond(seat).is_some_and(is_heard) && !self.is_given_up(seat))
+            .collect()
+    }
+
+    /// Whether an operator's seat has been unserved for long enough to be taken over. A machine that is heard may be getting
+    /// ready. One that is silent gets no more time, as that would outlast the first fine.
     pub fn is_vacant(&self, operator: &VerifyingKey) -> bool {
-        let wait = |it: &Machines| self.cx().terms().vacancy() * (1 << it.fruitless.min(MOST_DOUBLINGS));
+        let terms = self.cx().terms();
+        let owed = self.bond(operator).map_or(0, |bond| self.next_seal().0.saturating_sub(bond.owes_from().0));
+        let is_silent = self.schedule().is_some() && terms.span(owed.try_into().unwrap_or(u32::MAX)) >= terms.vacancy();
+        let doublings = |it: &Machines| if is_silent { 0 } else { it.fruitless.min(MOST_DOUBLINGS) };
+        let wait = |it: &Machines| terms.vacancy() * (1 << doublings(it));
         let has_waited = self.machines(operator).is_some_and(|it| Duration::from_micros(it.unserved_us) >= wait(it));
         has_waited && self.halt().is_none()
     }
@@ -154,9 +177,19 @@ impl Ledger {
     /// Notes who asks for a place in crews. A machine that signs late, as it lacks its keys, does not: the other may have them.
     pub(crate) fn note_served(&mut self) {
         if !self.state.standbys.is_empty() {
-            let present = self.present(self.epoch_of(self.next_seal()).epoch);
-            self.for_seats(present, |it| (it.unserved_us, it.fruitless) = (0, 0));
+            let serving = self.epoch_of(self.next_seal());
+            let present = self.present(serving.epoch).iter();
+            let served = present.filter(|&seat| self.slots().next().is_some() || self.is_claimed(serving, seat));
+            self.for_seats(served.collect(), |it| (it.unserved_us, it.fruitless) = (0, 0));
         }
+    }
+
+    /// Until there are receipts, any notice makes a seat present: even one from a machine that only stands by.
+    fn is_claimed(&self, serving: &EpochRecord, seat: NodeId) -> bool {
+        let operator = &serving.nodes[seat.index()].endpoint.key;
+        let takeovers = self.machines(operator).map_or(0, Machines::count);
+        let mut notices = self.bond(operator).into_iter().flat_map(Bond::away_notices);
+        notices.any(|(_, nonce)| claimed_after(&nonce) == Some(takeovers)) && !self.is_given_up(seat)
     }
 
     fn for_seats(&mut self, seats: NodeSet, change: impl Fn(&mut Machines)) {

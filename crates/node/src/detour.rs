@@ -38,7 +38,7 @@ enum Errand {
 }
 
 impl Detour {
-    /// Answers a peer's first word, in a newcomer that has yet to read of its seat. Or it would never be prompted.
+    /// Answers a peer's first word, in a newcomer or a standby that has yet to read of its seat. Or it would never be prompted.
     pub fn greet<N>(&mut self, peer: NodeId, out: &mut Vec<Action<N>>) {
         if !self.acquainted.contains(peer) {
             self.acquainted.insert(peer);

@@ -27,6 +27,8 @@ pub enum Note {
 pub struct Status {
     /// All that keeps it from being healthy, the gravest first.
     pub shortfalls: Vec<Shortfall>,
+    /// Whether it has read a recent block. Each life starts from the genesis file, whose bonds are not today's.
+    pub is_up_to_date: bool,
     /// Its seat, unless it has none or has lost it.
     pub seat: Option<NodeId>,
     /// Whether another of its operator's machines has that seat.

@@ -17,6 +17,12 @@ fn missing<'a>(cx: &Context, store: &Store, items: impl Iterator<Item = &'a Stoc
     items.flat_map(|item| files_of(cx, item)).filter(|label| !store.is_on_disk(&label.digest)).collect()
 }
 
+/// For each unused tape of the working stock, whether it is here.
+pub(crate) fn tapes_held(cx: &Context, store: &Store) -> impl Iterator<Item = bool> {
+    let unused = cx.ledger.stock().filter(|item| !item.is_sheet() && item.assigned.is_none());
+    unused.map(|item| store.has(&Label::of_tape(item).digest))
+}
+
 /// Fetches the current state, and says whether it is here.
 pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
     let Some(label) = Label::of_state(cx.ledger.hidden_state()) else { return true };

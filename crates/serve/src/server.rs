@@ -220,9 +220,12 @@ impl Server {
                         "Seats with a takeover that is not acknowledged",
                         status.seats_taken_over as u64,
                     ),
+                ];
+                let stake = [
                     ("bond", "What is left of this node's bond", status.bond),
                     ("absences", "Recent slots from which this node was absent", status.absences as u64),
                 ];
+                let readings = [&readings[..], if status.is_up_to_date { &stake } else { &[] }].concat();
                 gauges.set(status.height, status.shortfalls.iter().map(|shortfall| shortfall.advice()), &readings);
             }
         }

@@ -209,6 +209,8 @@ impl History {
         if self.trail.has_parted(peer) {
             return;
         }
+        // A node is given a checkpoint whether it asks for one or not.
+        let from = if matches!(peer, Peer::Node(_)) { from.max(1) } else { from };
         let follower = self.followers.entry(peer).or_default();
         if matches!(peer, Peer::Node(_) | Peer::Relay(_))
             && follower.is_on_its_way(from)

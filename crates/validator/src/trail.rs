@@ -96,12 +96,10 @@ impl Trail {
 
     /// Takes a block that a node says it has seen. It needs no proof, as a lie costs only the liar.
     pub fn show(&mut self, peer: Peer, header: &Header) {
-        if matches!(peer, Peer::Node(_)) {
-            let link = self.links.entry(peer).or_default();
-            if link.shown < SHOWN_PER_LINK {
-                link.shown += 1;
-                link.waiting.push((header.height, fingerprint(header)));
-            }
+        let link = self.links.entry(peer).or_default();
+        if link.shown < SHOWN_PER_LINK {
+            link.shown += 1;
+            link.waiting.push((header.height, fingerprint(header)));
         }
     }
 

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use qm_api::Listing;
-use qm_ledger::{Bond, Ledger};
+use qm_ledger::Ledger;
 use qm_primitives::{FULL_CREW, NodeId, NodeSet};
 use qm_protocol::{Refusal, Takeover};
 use serde::Serialize;
+
+/// A seat that has been late for so many seals in a row is not working.
+const LATE_SLOTS: usize = 3;
 
 /// Something that an operator should see to.
 #[derive(Clone, Debug, Serialize)]
@@ -32,6 +35,7 @@ pub fn alarms(ledger: &Ledger, stalled_for: Option<Duration>) -> Vec<Alarm> {
     for (seat, &state) in states.iter().enumerate() {
         raise("NodeEjected", state == "ejected", format!("node{seat} has no bond left, and must be replaced"));
         raise("NodeSilent", state == "silent", format!("node{seat} is not answering"));
+        raise("NodeUnready", state == "unready", format!("node{seat} answers, but can take no work"));
     }
     for (seat, address) in changing_seats(ledger) {
         raise("SeatChanging", true, format!("{seat} and its keys are going to a new operator, at {address}"));
@@ -96,17 +100,20 @@ pub fn connected(ledger: &Ledger) -> usize {
     ledger.slots().next_back().map_or(0, |record| record.packets.count())
 }
 
-/// `answering`, `silent`, `joining` or `ejected`, of a seat in the latest epoch.
+/// `answering`, `unready`, `silent`, `joining` or `ejected`, of a seat in the latest epoch.
 pub fn seat_state(ledger: &Ledger, seat: NodeId) -> &'static str {
     let (latest, serving) = (ledger.latest_epoch(), ledger.epoch_of(ledger.next_verdict()));
     let is_new = serving.nodes[seat.index()] != latest.nodes[seat.index()];
-    // A receipt may come a moment after its seal.
-    let is_heard = |bond: &Bond| bond.away.is_some() && bond.owes_from().next() >= ledger.next_seal();
+    // A node that cannot work signs late. One that can is in a seal, or just after it, and need not be in each.
+    let is_in_time = ledger.slots().next().is_none()
+        || ledger.present(serving.epoch).contains(seat)
+        || ledger.slots().rev().take(LATE_SLOTS).any(|record| record.receipts.contains(seat));
     match ledger.bond_of(latest.epoch, seat) {
         _ if latest.out.contains(seat) => "ejected",
         Some(bond) if is_new && bond.away.is_some() => "joining",
-        Some(bond) if is_heard(bond) && !ledger.is_given_up(seat) => "answering",
-        _ => "silent",
+        _ if !ledger.heard().contains(seat) => "silent",
+        _ if is_in_time => "answering",
+        _ => "unready",
     }
 }
 
@@ -116,4 +123,31 @@ fn changing_seats(ledger: &Ledger) -> impl Iterator<Item = (NodeId, &str)> {
     let operators = NodeId::all().zip(&ledger.latest_epoch().nodes);
     let new = operators.filter(move |&(seat, operator)| holders.is_some_and(|it| it.nodes[seat.index()] != *operator));
     new.map(|(seat, operator)| (seat, operator.endpoint.address.as_str()))
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::{Stage, node, nodes};
+    use qm_protocol::Transaction;
+
+    use super::*;
+
+    /// That is how a node says that it lacks its keys, or that its disk hangs.
+    #[test]
+    fn a_seat_whose_receipts_only_come_late_does_not_count_towards_a_crew() {
+        let mut stage = Stage::opened();
+        let away = Vec::from_iter(NodeId::all().map(|seat| stage.away(seat, 1)));
+        stage.block(away);
+        stage.slots(5);
+        let raised = |stage: &Stage, name| alarms(&stage.ledger, None).iter().any(|it| it.name == name);
+        assert!(!raised(&stage, "SmallCrew") && !raised(&stage, "NodeUnready"));
+        stage.up = nodes(0..4);
+        stage.slots(5);
+        stage.now = stage.now + Duration::from_millis(400);
+        let (slot, seat) = (stage.ledger.slots().next_back().unwrap().slot, node(4));
+        let late = Transaction::LateReceipt(stage.receipt(slot, seat).receipt);
+        assert_eq!(stage.block(vec![late]).rejected, []);
+        assert_eq!(seat_state(&stage.ledger, seat), "unready");
+        assert!(raised(&stage, "SmallCrew") && raised(&stage, "NodeUnready"));
+    }
 }

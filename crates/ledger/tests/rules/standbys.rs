@@ -39,6 +39,20 @@ fn vacate(stage: &mut Stage) -> u64 {
     stage.now.since(began).as_secs()
 }
 
+/// The same, while the seat's machine is heard and never gets ready.
+fn vacate_by_signing_late(stage: &mut Stage) -> u64 {
+    let began = stage.now;
+    stage.up = nodes(0..6);
+    while !stage.ledger.is_vacant(&operator(stage)) {
+        stage.step();
+        let excuse = stage.away(seat(), stage.now.0);
+        if stage.ledger.check(&excuse).is_ok() {
+            stage.block(vec![excuse]);
+        }
+    }
+    stage.now.since(began).as_secs()
+}
+
 fn taken_over() -> Stage {
     let mut stage = enrolled();
     vacate(&mut stage);
@@ -86,7 +100,7 @@ fn an_outage_of_the_ledger_vacates_no_seat() {
 fn each_takeover_that_serves_no_slot_doubles_the_wait_for_the_next() {
     let mut stage = taken_over();
     let [first, _] = machines(&stage);
-    assert!((59..=60).contains(&vacate(&mut stage)));
+    assert!((59..=60).contains(&vacate_by_signing_late(&mut stage)));
     let back = stage.takeover(seat(), 2, &first);
     accept(&mut stage, back);
     stage.up = NodeSet::ALL;
@@ -154,4 +168,37 @@ fn a_thief_of_the_nodes_key_cannot_end_a_takeovers_alarm() {
     let own = stage.acknowledgement(seat(), 1, &stage.acknowledger(seat()));
     accept(&mut stage, own);
     assert_eq!(stage.ledger.seats_taken_over().count(), 0);
+}
+
+#[test]
+fn a_machine_that_dies_as_it_takes_over_keeps_the_other_out_no_longer_than_any_dead_one() {
+    let mut stage = enrolled();
+    vacate_by_signing_late(&mut stage);
+    let takeover = stage.takeover(seat(), 1, &machines(&stage)[1]);
+    accept(&mut stage, takeover);
+    assert!((29..=31).contains(&vacate(&mut stage)));
+    assert_eq!(stage.ledger.slashings(), []);
+}
+
+/// A successor's standby knocks as it starts, and enrols.
+#[test]
+fn before_the_opening_only_a_machine_that_has_claimed_the_seat_serves_it() {
+    for has_claimed in [false, true] {
+        let mut stage = Stage::new(|_| {});
+        let claim = stage.says(FIRST, seat(), Says::Away(claim_nonce(&[7; 32], 0), stage.now));
+        let spoken = vec![if has_claimed { claim } else { stage.away(seat(), 1) }, stage.enrolment(seat())];
+        stage.block(spoken);
+        for _ in 0..35 {
+            stage.now = stage.now + Duration::from_secs(1);
+            stage.block(Vec::new());
+        }
+        assert_eq!(stage.ledger.is_vacant(&operator(&stage)), !has_claimed);
+    }
+}
+
+#[test]
+fn a_machine_that_has_had_a_seat_is_known_by_its_link_key() {
+    let stage = taken_over();
+    assert!(machines(&stage).iter().all(|it| stage.ledger.has_had_a_seat(&it.identity.public())));
+    assert!(!stage.ledger.has_had_a_seat(&stage.keyring.node(21).identity.public()));
 }

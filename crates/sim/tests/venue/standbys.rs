@@ -170,3 +170,43 @@ fn faults_that_are_back_to_back_are_one_silence() {
     let record = keeps_its_promises(&flapping(62));
     assert_arose(&record, !record.slashings.is_empty(), "a seat is fined");
 }
+
+/// While the first machine stands by, three nodes use the stock up, and seven make it anew. Then three run again, and the
+/// standby is away.
+fn a_triples_standby_is_away(until_ms: u64) -> Record {
+    let ([first, standby], plan) = (machines(SEAT), Plan { sliced_tapes: true, ..hasty(6, until_ms / 1000 + 22) });
+    let plan = plan.with(1500..12_500, [first], KILL).with(36_500..until_ms + 22_000, Role::nodes([0, 1, 2, 6]), KILL);
+    let plan = plan.with(14_500..28_500, Role::nodes([0, 1, 2, 6]), KILL);
+    simulate(&plan.with(38_500..until_ms, [standby], KILL))
+}
+
+#[test]
+fn a_machine_that_lacks_the_stock_leaves_a_triples_seat_to_the_one_that_has_it() {
+    let record = a_triples_standby_is_away(49_500);
+    assert_eq!(takeovers(&record, SEAT).len(), 1, "{:?}", takeovers(&record, SEAT));
+    assert_serves(&record, SEAT, 54..57);
+}
+
+#[test]
+fn a_machine_that_has_taken_a_triples_seat_without_the_stock_spends_none_and_loses_the_seat_again() {
+    let record = a_triples_standby_is_away(58_500);
+    let all = takeovers(&record, SEAT);
+    assert!(matches!(all[..], [(_, false), (_, true), (_, false)]), "{all:?}\n{}", record.timeline());
+    assert_serves(&record, SEAT, all[2].0 + 4..all[2].0 + 7);
+}
+
+#[test]
+fn a_standby_that_has_the_seat_and_restarts_with_no_validator_in_reach_is_heard_through_its_peers() {
+    let [first, standby] = machines(SEAT);
+    let plan = hasty(7, 24).with(1500..56_000, [first], KILL).with(21_500..22_000, [standby], KILL);
+    let record = simulate(&plan.with(20_500..55_500, (0..4).map(Role::Validator), Harm::CutFrom(standby)));
+    assert_arose(&record, takeovers(&record, SEAT).len() == 1, "the standby has the seat");
+    assert_eq!(record.slashings, [], "an honest operator is fined");
+}
+
+#[test]
+fn a_standby_whose_disk_hangs_is_unhealthy() {
+    let standby = Role::Standby(seat(SEAT));
+    let record = simulate(&hasty(8, 12).with(2500..11_000, [standby], Harm::HungDisk(8000)));
+    assert!(record.health[&standby].iter().any(|(_, shortfalls)| shortfalls == &[qm_node::Shortfall::Disk]));
+}

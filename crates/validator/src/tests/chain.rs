@@ -673,3 +673,21 @@ fn history_is_kept_by_checkpoints_within_a_bound_and_a_guest_is_offered_the_olde
     };
     assert_eq!([oldest(60, u64::MAX), oldest(3600, 0)], [(2 * 2048, true), (3 * 2048, true)]);
 }
+
+/// A machine that stands by is a guest, and halts unless it is told.
+#[test]
+fn a_guest_is_told_whether_its_block_is_of_this_history_if_it_has_had_a_seat() {
+    let mut bench = bench(None);
+    bench.run_until(|bench| bench.chain.len() > 3);
+    follow(&mut bench, GUEST, 0, 1);
+    bench.run_until(|bench| bench.chain.len() > 140);
+    let Some((_, LedgerMessage::Block(first))) = bench.received[&GUEST].first().cloned() else { panic!("no block") };
+    let (operator, stranger) = (bench.venue.genesis.nodes[0].endpoint.key, qm_primitives::VerifyingKey([1; 32]));
+    for (guest, key, is_told) in [(Peer::Guest(5), operator, true), (Peer::Guest(6), stranger, false)] {
+        bench.connect(guest, key);
+        bench.send(guest, [0], Message::Ledger(LedgerMessage::Seen(first.certificate.clone())));
+        let told =
+            bench.received.get(&guest).is_some_and(|all| all.iter().any(|it| it.1 == LedgerMessage::SameHistory(1)));
+        assert_eq!(told, is_told);
+    }
+}
