@@ -244,13 +244,18 @@ impl Report {
         self.covered.remove(end.next_seal.0..=u64::MAX);
         self.findings.retain(|finding| finding.first < traded_until || finding.kind == Kind::Ledger);
         let Some(last) = end.next_seal.0.checked_sub(1) else { return Ok(()) };
-        self.asked.insert(0..=last);
         self.covered.extend((traded_until.0 <= last).then_some(traded_until.0..=last));
-        for gap in self.explained().gaps(&(0..=last)) {
+        self.end_with(Slot(last));
+        Ok(())
+    }
+
+    /// Its venue has ended, so no proof is on its way. What it has said nothing of up to this slot is a gap.
+    pub fn end_with(&mut self, last: Slot) {
+        self.asked.insert(0..=last.0);
+        for gap in self.explained().gaps(&(0..=last.0)) {
             let detail = "it had not been verified when its venue ended".into();
             self.add(Finding { kind: Kind::Gap, first: Slot(*gap.start()), last: Slot(*gap.end()), detail });
         }
-        Ok(())
     }
 
     /// Adds a finding, unless it has that already. It joins a neighbour of its kind.

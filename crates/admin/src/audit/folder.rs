@@ -6,6 +6,7 @@
 //! | `report.json` | all that it has covered and found. It is replaced whole, and always before `place` |
 //! | `place` | the checkpoint that it goes on from, and the earlier headers that evidence may need |
 //! | `accepted.jsonl` | each gap that a person has accepted. It is only ever added to |
+//! | `ended.json` | the last result of a venue that is being wound up |
 //! | `unaccepted.json` | in a custodian's: the deposits on its ledger that were not given from the books |
 //! | `evidence/` | a file for each slashing |
 //! | `lock` | held by the one auditor that may write the rest |
@@ -34,6 +35,7 @@ use crate::operate::{books, wording};
 /// A crash loses no more work than this, and no finding.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 const ACCEPTED: &str = "accepted.jsonl";
+const ENDED: &str = "ended.json";
 const UNACCEPTED: &str = "unaccepted.json";
 
 #[derive(Clone, Debug)]
@@ -59,14 +61,29 @@ impl AuditFolder {
     pub fn venue(&self) -> Result<Arc<Venue>> {
         let unused = || format!("no auditor has run in {}", self.0.display());
         // Every party's folder has a genesis file, and would pass for that of an auditor which has found nothing.
-        let has_run = ["lock", "report.json"].iter().any(|name| self.0.join(name).exists());
+        let has_run = ["lock", "report.json", ENDED].iter().any(|name| self.0.join(name).exists());
         ensure!(has_run, "{}. The custodian's runs in `audit`, inside its folder", unused());
         read_venue(&self.0.join("genesis.json")).with_context(unused)
     }
 
     /// The last report, with all that has been accepted. It is empty if no auditor has run.
     pub fn report(&self, venue: &Venue) -> Result<Report> {
-        self.report_of(venue.id)
+        let mut report = self.report_of(venue.id)?;
+        let ended = self.read(ENDED)?.map(|bytes| checked::read_document::<(String, Slot)>(&bytes)).transpose();
+        if let Some((id, last)) = ended.with_context(|| self.damaged(ENDED))?
+            && id == venue.id.to_string()
+        {
+            report.accepted = self.accepted()?;
+            report.end_with(last);
+        }
+        Ok(report)
+    }
+
+    /// Makes a gap of each slot up to the venue's last result that its auditor has said nothing of, for a person to accept.
+    /// An auditor cannot know that the ledger has stopped for good, and may still be running, so this has a file of its own.
+    pub fn note_end(&self, venue: &Venue, last: Slot) -> Result<()> {
+        let ended = checked::document(&(venue.id.to_string(), last));
+        Ok(write_atomically(&self.0.join(ENDED), &[ended.as_bytes()])?)
     }
 
     /// Whether it holds nothing of another venue.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use qm_audit::Report;
+use qm_audit::{Report, Unverified, list_slots};
 use qm_custody::is_for_vault;
 use qm_home::output::remark;
 use qm_ledger::Ledger;
@@ -24,8 +24,7 @@ pub fn write_view(
 ) -> Result<()> {
     let book = ledger.vault().context("the venue has no vault")?;
     let last = ledger.hidden_state().slot;
-    last.map_or(Ok(()), |slot| report.vouches_for(slot))
-        .context("NOT VERIFIED by your auditor: see `quillmark audit show`")?;
+    last.map_or(Ok(()), |slot| check_verified(ledger, report, slot, audit))?;
     let mut view = LedgerView::new(ledger, book, report);
     view.bonds.values_mut().for_each(|bond| bond.is_released = true);
 
@@ -60,4 +59,52 @@ pub fn write_view(
     qm_net::write_privately(&path, &[view.to_string().as_bytes()])?;
     remark!("While {} is there, this member signs to close the vault for good.", path.display());
     Ok(())
+}
+
+/// A crash leaves results whose proofs never come. They become a gap, which each member accepts for itself.
+fn check_verified(ledger: &Ledger, report: &Report, last: Slot, audit: &AuditFolder) -> Result<()> {
+    let why = match report.vouches_for(last) {
+        Ok(()) => return Ok(()),
+        Err(Unverified::Found(wrong)) if !wrong.kind.is_omission() => {
+            return Err(Unverified::Found(wrong)).context("NOT VERIFIED by your auditor: see `quillmark audit show`");
+        }
+        Err(why) => why,
+    };
+    audit.note_end(ledger.venue(), last)?;
+    let mut lacking = audit.report(ledger.venue())?.uncovered();
+    lacking.remove(last.next().0..=u64::MAX);
+    let first = lacking.first().map_or(last.0, |range| *range.start());
+    Err(why).context(format!(
+        "NOT VERIFIED by your auditor: slots {}. If it cannot get their proofs, take the nodes' word for them with \
+         `quillmark audit accept {} --slots {first}-{last} --by NAME --reason WHY`, and repeat this",
+        list_slots(&lacking),
+        audit.0.display()
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_audit::Acceptance;
+    use qm_ledger::testing::Stage;
+
+    use super::*;
+
+    #[test]
+    fn results_that_a_crash_left_unproved_can_be_accepted_and_no_later_slot() {
+        let (mut stage, folder) = (Stage::opened(), tempfile::tempdir().unwrap());
+        stage.slots(4);
+        let (audit, last) = (AuditFolder(folder.path().into()), stage.ledger.hidden_state().slot.unwrap());
+        let check = || check_verified(&stage.ledger, &audit.report(&stage.venue).unwrap(), last, &audit);
+        let accept = |first, last| {
+            let [by, reason, at] = ["operator", "the venue is over", "now"].map(String::from);
+            audit.accept(&stage.venue, &Acceptance { first, last, by, reason, at })
+        };
+        assert!(accept(Slot(0), last).is_err(), "the venue may go on");
+        assert!(check().unwrap_err().to_string().contains(&format!("--slots 0-{last} ")));
+        assert!(accept(Slot(0), last.next()).is_err());
+        accept(Slot(0), Slot(1)).unwrap();
+        assert!(check().unwrap_err().to_string().contains(&format!("--slots 2-{last} ")));
+        accept(Slot(2), last).unwrap();
+        check().unwrap();
+    }
 }
