@@ -44,7 +44,6 @@
 ### Money
 | what happens | state | test |
 | --- | --- | --- |
-| If two of [a vault's](../../docs/vault.md#limits) signers witness a false deposit, or the chain changes a final block, honest signers sign nothing more, not even to wind up | left: it takes two faulty signers, who could also just refuse | `a_ledger_that_differs_from_the_chain_gets_nothing_signed` |
 | With `--no-other-share`, or with three old backups given as validators' data, the last resort can lack results that no copy, archive, book or share's node has (M4, Q1) | cannot | none |
 | With `--no-other-copy` or `--lost-validators`, a result that was only pledged is still refused until `seen-*` is moved aside | cannot | none |
 | By reading, a custodian's auditor that has lost `audit/` can need longer to catch up at full size than the venue waits for it, so slots are refused meanwhile, unless a second auditor runs | left: it must verify every slot again, unless a person accepts them | none |

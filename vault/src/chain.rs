@@ -1,23 +1,28 @@
 //! One's own chain node, over HTTP. It is trusted to say which blocks are final.
 
 use std::error::Error;
+use std::ops::Range;
 use std::time::Duration;
 
+use alloy::consensus::TxEnvelope;
 use alloy::eips::{BlockId, BlockNumberOrTag};
 use alloy::network::{EthereumWallet, NetworkTransactionBuilder, TransactionBuilder};
 use alloy::primitives::{Address, B256, Bytes, U256};
 use alloy::providers::{DynProvider, Provider, ProviderBuilder};
-use alloy::rpc::types::{TransactionReceipt, TransactionRequest};
+use alloy::rpc::types::{Filter, TransactionReceipt, TransactionRequest};
 use alloy::signers::local::PrivateKeySigner;
-use alloy::sol_types::{SolCall, SolConstructor, SolInterface};
+use alloy::sol_types::{SolCall, SolConstructor, SolEventInterface, SolInterface};
 use alloy::transports::TransportError;
 use alloy::transports::http::reqwest::{Client, Url};
 
-use crate::contract::{Terms, Token, Vault, VaultErrors};
+use crate::contract::Vault::VaultEvents;
+use crate::contract::{Arrival, Terms, Token, Vault, VaultErrors};
+use crate::undoing::{arrivals_in, undo};
 use crate::{Block, Council, FinalArrivals, IntakeError, LedgerView, Reading, UNOPENED, VaultId, VaultView};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(20);
-const MINED_WITHIN: Duration = Duration::from_secs(180);
+/// How long a command waits for its transaction.
+pub const MINED_WITHIN: Duration = Duration::from_secs(180);
 const POLL: Duration = Duration::from_millis(250);
 /// Entries in one read, which keeps it far below a node's limit on gas for a call.
 const PAGE: usize = 512;
@@ -40,7 +45,7 @@ pub enum ChainError {
     NotListed(u8),
     #[error("transaction {0} was mined, and failed")]
     Reverted(B256),
-    #[error("transaction {0} may have been sent, and may still be mined: look it up before repeating a deposit")]
+    #[error("transaction {0} may have been sent, and may still be mined: repeat the command to see")]
     InDoubt(B256),
     #[error(transparent)]
     Intake(#[from] IntakeError),
@@ -57,6 +62,8 @@ impl From<TransportError> for ChainError {
             Some(data) => {
                 VaultErrors::abi_decode(&data).map_or_else(|_| Self::Fails(answer.to_string()), Self::Refused)
             }
+            // Some nodes give no data with a revert.
+            None if answer.message.contains("revert") => Self::Fails(answer.to_string()),
             None => Self::Node(answer.to_string()),
         }
     }
@@ -99,6 +106,17 @@ impl Node {
         nonce: u64,
         percent: u128,
     ) -> Result<B256, ChainError> {
+        self.hand_over(self.sign(key, request, nonce, percent).await?).await
+    }
+
+    /// The first half of that, which sends nothing.
+    pub async fn sign(
+        &self,
+        key: &PrivateKeySigner,
+        request: TransactionRequest,
+        nonce: u64,
+        percent: u128,
+    ) -> Result<TxEnvelope, ChainError> {
         let request = request.with_from(key.address());
         // Not on the pending block, where a stuck transaction would pass for one that is done.
         let gas = self.0.estimate_gas(request.clone()).latest().await?;
@@ -110,13 +128,22 @@ impl Node {
             .with_max_fee_per_gas((fees.max_fee_per_gas * percent).div_ceil(100))
             .with_max_priority_fee_per_gas((fees.max_priority_fee_per_gas * percent).div_ceil(100));
         let wallet = EthereumWallet::new(key.clone());
-        let signed = request.build(&wallet).await.map_err(|error| ChainError::Fails(error.to_string()))?;
+        request.build(&wallet).await.map_err(|error| ChainError::Fails(error.to_string()))
+    }
+
+    /// The second half.
+    pub async fn hand_over(&self, signed: TxEnvelope) -> Result<B256, ChainError> {
         let hash = *signed.tx_hash();
         match self.0.send_tx_envelope(signed).await {
             Err(error) if error.is_error_resp() => Err(error.into()),
             // With no answer, the node may have taken it all the same.
             Ok(_) | Err(_) => Ok(hash),
         }
+    }
+
+    /// Whether a transaction is in a block, or in the node's pool.
+    pub async fn knows(&self, hash: B256) -> Result<bool, ChainError> {
+        Ok(self.0.get_transaction_by_hash(hash).await?.is_some())
     }
 
     /// Waits until a transaction is in a block.
@@ -169,6 +196,12 @@ impl Node {
 pub struct OnChain {
     node: Node,
     id: VaultId,
+}
+
+/// Where the vault's final state is read: in a block, less the events between the last final block and that one.
+pub struct FinalState {
+    at: BlockId,
+    since: Vec<VaultEvents>,
 }
 
 /// A call to a contract.
@@ -225,8 +258,18 @@ impl OnChain {
         })
     }
 
-    /// Brings `known` up to the last final block, and gives that.
-    pub async fn follow(&self, known: &mut FinalArrivals) -> Result<Block, ChainError> {
+    /// The arrivals with these numbers.
+    pub async fn arrivals(&self, numbers: Range<u64>, at: BlockId) -> Result<Vec<Arrival>, ChainError> {
+        let mut arrivals = Vec::new();
+        for first in numbers.clone().step_by(PAGE) {
+            let most = (PAGE as u64).min(numbers.end - first);
+            arrivals.extend(self.read(Vault::arrivalsCall { first, most }, at).await?);
+        }
+        Ok(arrivals)
+    }
+
+    /// Brings `known` up to the last final block.
+    pub async fn follow(&self, known: &mut FinalArrivals) -> Result<FinalState, ChainError> {
         let finalized = self.node.block(BlockNumberOrTag::Finalized).await?;
         let finalized = finalized.ok_or_else(|| ChainError::Node("it has no final block yet".into()))?;
         let mut reading = Reading { finalized, hash_at_tip: None, arrived: 0, last: Vec::new() };
@@ -236,18 +279,42 @@ impl OnChain {
             }
             reading.hash_at_tip = self.node.block(tip.number.into()).await?.map(|it| it.hash);
         }
-        let at = finalized.hash.into();
-        reading.arrived = self.read(Vault::arrivedCall, at).await?;
-        for first in (known.arrivals().len() as u64..reading.arrived).step_by(PAGE) {
-            reading.last.extend(self.read(Vault::arrivalsCall { first, most: PAGE as u64 }, at).await?);
-        }
+        let state = self.final_state(finalized).await?;
+        reading.arrived = self.read(Vault::arrivedCall, state.at).await?.saturating_sub(arrivals_in(&state.since));
+        reading.last = self.arrivals(known.arrivals().len() as u64..reading.arrived, state.at).await?;
         known.advance(reading)?;
-        Ok(finalized)
+        Ok(state)
     }
 
-    /// What a signer with this ledger needs, all from the last final block.
-    pub async fn view(&self, known: &mut FinalArrivals, ledger: &LedgerView) -> Result<VaultView, ChainError> {
-        let at = self.follow(known).await?.hash.into();
+    /// A full node keeps some 128 states, and on many chains finality takes more blocks than that.
+    async fn final_state(&self, finalized: Block) -> Result<FinalState, ChainError> {
+        let (node, at) = (&self.node, finalized.hash.into());
+        match node.0.call(request(self.id.address, Vault::arrivedCall.abi_encode())).block(at).await {
+            Err(error) if error.is_error_resp() => {}
+            answer => return answer.map(|_| FinalState { at, since: Vec::new() }).map_err(Into::into),
+        }
+        let moved = || ChainError::Node("its latest block changed while it was read".into());
+        let latest = node.block(BlockNumberOrTag::Latest).await?.ok_or_else(moved)?;
+        let filter = Filter::new().address(self.id.address).select(finalized.number + 1..=latest.number);
+        let logs = if latest.number > finalized.number { node.0.get_logs(&filter).await? } else { Vec::new() };
+        if node.block(latest.number.into()).await? != Some(latest) {
+            return Err(moved());
+        }
+        let since = logs.iter().map(|log| VaultEvents::decode_log(&log.inner).map(|log| log.data));
+        let since = since.collect::<Result<Vec<_>, _>>().map_err(|_| ChainError::NoVault(self.id.address))?;
+        if since.iter().any(|it| matches!(it, VaultEvents::Succeeded(first) if first.venue.is_zero())) {
+            return Err(ChainError::NoVault(self.id.address));
+        }
+        Ok(FinalState { at: latest.hash.into(), since })
+    }
+
+    /// What a signer with this ledger needs, all from the final block that `known` was [brought up to](Self::follow).
+    pub async fn view(
+        &self,
+        FinalState { at, since }: FinalState,
+        known: &FinalArrivals,
+        ledger: &LedgerView,
+    ) -> Result<VaultView, ChainError> {
         let mut view = VaultView {
             venue: self.read(Vault::venueCall, at).await?,
             is_closed: self.read(Vault::isClosedCall, at).await?,
@@ -258,13 +325,14 @@ impl OnChain {
         for (holding, _) in (0..=u8::MAX).zip(self.read(Vault::listingsCall, at).await?) {
             view.held.push(self.read(Vault::heldCall { holding }, at).await?.saturating_to());
         }
-        for ids in ledger.ids().chunks(PAGE) {
+        for ids in ledger.ids(view.arrivals.len() as u64).chunks(PAGE) {
             view.sent.extend(ids.iter().copied().zip(self.read(Vault::sentCall { ids: ids.to_vec() }, at).await?));
         }
         let is_open = |number: u64| number >= ledger.taken || ledger.bonds.contains_key(&number);
         for (arrival, _) in (0..).zip(known.arrivals()).filter(|&(number, it)| it.isBond && is_open(number)) {
             view.bonds.insert(arrival, self.read(Vault::bondLeftCall { arrival }, at).await?);
         }
+        undo(&mut view, &since);
         Ok(view)
     }
 }

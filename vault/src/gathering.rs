@@ -18,10 +18,10 @@ pub struct Council {
     pub custodian: Address,
 }
 
-/// What some signatures add up to. Statements are in the order of their first good signature.
+/// What some signatures add up to.
 #[derive(Debug, Default)]
 pub struct Gathered {
-    /// These can be brought.
+    /// These can be brought. Withdrawals are last, and the smallest first, as each takes what it can of the daily cap.
     pub ready: Vec<(Statement, Approval)>,
     /// These lack a signer or the custodian.
     pub short: Vec<Statement>,
@@ -55,5 +55,6 @@ pub fn gather(vault: VaultId, council: &Council, signed: impl IntoIterator<Item 
             gathered.ready.push((statement, Approval { signers, custodian: custodian.unwrap_or_default() }));
         }
     }
+    gathered.ready.sort_by_key(|(statement, _)| statement.payment().map(|it| it.amount));
     gathered
 }

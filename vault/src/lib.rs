@@ -11,19 +11,22 @@
 
 pub mod chain;
 pub mod contract;
+mod correction;
 mod final_list;
 mod gathering;
 mod intake;
 mod refusal;
 mod signer;
 mod statement;
+mod undoing;
 mod views;
 
+pub use correction::Correction;
 pub use final_list::{Claim, FinalList};
 pub use gathering::{Council, Gathered, gather};
 pub use intake::{Block, FinalArrivals, IntakeError, Reading};
 pub use signer::{Decision, Hold, decide, final_list};
 pub use statement::{Signed, Statement, VaultId};
 pub use views::{
-    Bond, ChainView, FinalBalance, LedgerView, UNOPENED, VaultView, WindingUp, Withdrawal, digest, refund_id,
+    Bond, ChainView, FinalBalance, LedgerView, Named, UNOPENED, VaultView, WindingUp, Withdrawal, digest, refund_id,
 };

@@ -14,7 +14,7 @@ use alloy::primitives::{Address, B256, keccak256};
 use alloy::sol_types::SolValue;
 
 use crate::contract::Payment;
-use crate::{FinalList, LedgerView, Statement, VaultView, WindingUp, Withdrawal, digest, refund_id};
+use crate::{FinalList, LedgerView, Statement, VaultView, WindingUp, Withdrawal, refund_id};
 
 /// Why something is not signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,8 +24,13 @@ pub enum Hold {
     OtherVenue(B256),
     #[error("the ledger has taken arrival {0}, which is not in a final block here: the chain node may be behind")]
     NotFinal(u64),
-    #[error("the ledger's arrivals are not the vault's: two witnesses have lied, or a final block has changed")]
+    #[error(
+        "the ledger's arrivals are not the vault's, and arrivals.jsonl does not show how: compare chain nodes, and add the \
+         lines of another member's copy"
+    )]
     FalseArrivals,
+    #[error("the vault is handed to the venue once that has opened")]
+    NotBegun,
     #[error("the ledger has withdrawal {0} twice")]
     RepeatedId(B256),
     #[error("the vault holds {held} of holding {holding}, and by the ledger it owes {owed}")]
@@ -87,6 +92,10 @@ impl Books<'_> {
         }
         self.check_records()?;
         if ledger.venue != venue {
+            // Only a vault that serves it can return the bonds of a venue that is given up before it opens.
+            if ledger.has_not_begun && ledger.winding_up.is_none() {
+                return Err(Hold::NotBegun);
+            }
             self.check_vouched_before(ledger.first_slot)?;
             self.check_solvent()?;
             self.unbacked_bonds().next().map_or(Ok(()), Err)?;
@@ -129,13 +138,17 @@ impl Books<'_> {
 
     /// Witnesses are not trusted: the arrivals are compared with this signer's own.
     fn check_records(&self) -> Result<(), Hold> {
-        let own = &self.vault.arrivals;
-        if digest(own.get(..self.ledger.taken as usize).ok_or(Hold::NotFinal(own.len() as u64))?) != self.ledger.digest
-        {
-            return Err(Hold::FalseArrivals);
+        if self.ledger.correction.is_none() && !self.ledger.has_taken(&self.vault.arrivals) {
+            return Err(self.not_final().unwrap_or(Hold::FalseArrivals));
         }
         let mut ids = BTreeSet::new();
         self.ledger.withdrawals.iter().find(|it| !ids.insert(it.id)).map_or(Ok(()), |it| Err(Hold::RepeatedId(it.id)))
+    }
+
+    /// An arrival past the end of the chain's may be false, but far more likely the chain node is behind.
+    fn not_final(&self) -> Option<Hold> {
+        let arrived = self.vault.arrivals.len() as u64;
+        (arrived < self.ledger.taken && !self.vault.is_closed).then_some(Hold::NotFinal(arrived))
     }
 
     fn check_vouched_before(&self, slot: u64) -> Result<(), Hold> {
@@ -152,7 +165,7 @@ impl Books<'_> {
     fn check_held(&self, debts: impl Iterator<Item = (u8, u64)>) -> Result<(), Hold> {
         sums(debts).into_iter().try_for_each(|(holding, owed)| {
             let held = self.vault.held.get(usize::from(holding)).copied().unwrap_or(0);
-            if owed <= held { Ok(()) } else { Err(Hold::Shortfall { holding, held, owed }) }
+            if owed <= held { Ok(()) } else { Err(self.not_final().unwrap_or(Hold::Shortfall { holding, held, owed })) }
         })
     }
 
@@ -204,7 +217,9 @@ impl Books<'_> {
         let there = |arrival| self.vault.bonds.get(arrival).copied().unwrap_or(0);
         let unbacked =
             self.ledger.bonds.iter().filter(move |(arrival, it)| !it.is_released && it.left > there(arrival));
-        unbacked.map(|(&arrival, _)| Hold::UnbackedBond(arrival))
+        let never_posted = self.ledger.correction.iter().flat_map(|it| &it.false_bonds);
+        let unbacked = unbacked.map(|(arrival, _)| arrival).chain(never_posted);
+        unbacked.map(|&arrival| self.not_final().unwrap_or(Hold::UnbackedBond(arrival)))
     }
 
     fn final_list(&self, end: &WindingUp) -> Result<FinalList, Hold> {

@@ -94,6 +94,23 @@ impl Statement {
         !matches!(self, Self::Announce { .. } | Self::Cancel { .. } | Self::Resume { .. })
     }
 
+    /// The withdrawal that it pays, if it is for one.
+    pub fn payment(&self) -> Option<&Payment> {
+        if let Self::Pay { payment, .. } = self { Some(payment) } else { None }
+    }
+
+    /// Whether a vault that serves this venue is past it for good.
+    pub fn is_overtaken(&self, serves: B256, is_closed: bool) -> bool {
+        match *self {
+            Self::Pay { venue, .. }
+            | Self::Refund { venue, .. }
+            | Self::Succeed { venue, .. }
+            | Self::Close { venue } => venue != serves || is_closed,
+            Self::Slash { venue, .. } | Self::Release { venue, .. } | Self::Settle { venue, .. } => venue != serves,
+            Self::Announce { .. } | Self::Cancel { .. } | Self::Resume { .. } => false,
+        }
+    }
+
     /// Whether three signers are not enough.
     pub fn needs_custodian(&self) -> bool {
         match self {

@@ -8,8 +8,8 @@ use alloy::primitives::{Address, B256, keccak256};
 use alloy::sol_types::SolValue;
 use serde::{Deserialize, Serialize};
 
-use crate::VaultId;
 use crate::contract::Arrival;
+use crate::{Correction, VaultId};
 
 /// What a new vault serves. A genesis file names its vault, so the vault cannot be made with that file's hash.
 pub const UNOPENED: B256 = B256::repeat_byte(0xff);
@@ -25,6 +25,11 @@ pub struct LedgerView {
     pub predecessors: Vec<B256>,
     /// The slots before this one are theirs.
     pub first_slot: u64,
+    /// Another genesis file may yet take its place, so the vault is not handed to it.
+    #[serde(default)]
+    pub has_not_begun: bool,
+    /// In their places. An auditor of format 4 gives none.
+    pub assets: Option<Vec<Named>>,
     /// The time of its last block, in microseconds since 1970.
     pub time_us: u64,
     /// The signer's own auditor vouches for every result before this slot.
@@ -45,6 +50,19 @@ pub struct LedgerView {
     pub bonds: BTreeMap<u64, Bond>,
     /// Set once the venue is over, and is to have no successor.
     pub winding_up: Option<WindingUp>,
+    /// Set once it has been [corrected](Self::correct).
+    #[serde(skip)]
+    pub correction: Option<Correction>,
+}
+
+/// An asset, or the token that is to stand for one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Named {
+    /// As the venue has it.
+    pub symbol: String,
+    /// How many coins make one of the ledger's units, as a decimal with no spare zeros.
+    pub lot: String,
 }
 
 /// A withdrawal that its owner has consented to.
@@ -120,8 +138,16 @@ pub struct ChainView {
     #[serde(flatten)]
     vault: VaultId,
     arrivals: BTreeMap<u64, serde_json::Value>,
+    #[serde(flatten)]
+    ties: Option<Ties>,
     paid: Vec<String>,
     returned: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+struct Ties {
+    tokens: Vec<Named>,
+    untied: Vec<u8>,
 }
 
 impl ChainView {
@@ -130,7 +156,8 @@ impl ChainView {
 
     /// It is empty if the vault serves another venue, which would never pay for what this one credits.
     pub fn new(id: VaultId, ledger: &LedgerView, vault: &VaultView) -> Self {
-        let mut view = Self { vault: id, arrivals: BTreeMap::new(), paid: Vec::new(), returned: Vec::new() };
+        let mut view =
+            Self { vault: id, arrivals: BTreeMap::new(), ties: None, paid: Vec::new(), returned: Vec::new() };
         if vault.venue != ledger.venue && !ledger.succeeds(vault.venue) {
             return view;
         }
@@ -146,10 +173,17 @@ impl ChainView {
         let is_refunded = |&number: &u64| {
             vault.arrivals.get(number as usize).is_some_and(|it| vault.sent_under(refund_id(number)) == it.amount)
         };
-        view.returned.extend(ledger.refused.iter().copied().filter(is_refunded));
+        let refunded = ledger.refused.iter().copied().filter(is_refunded);
         let is_back = |&(number, bond): &(&u64, &Bond)| bond.is_released && vault.bonds.get(number) == Some(&0);
-        view.returned.extend(ledger.bonds.iter().filter(is_back).map(|(&number, _)| number));
+        let returned = refunded.chain(ledger.bonds.iter().filter(is_back).map(|(&number, _)| number));
+        view.returned.extend(returned.filter_map(|number| ledger.own_number(number)));
         view
+    }
+
+    /// Adds the token in each asset's place, and the holdings whose deposits the ledger must not credit.
+    #[must_use]
+    pub fn with_tokens(self, tokens: Vec<Named>, untied: Vec<u8>) -> Self {
+        Self { ties: Some(Ties { tokens, untied }), ..self }
     }
 }
 
@@ -169,9 +203,11 @@ pub fn refund_id(arrival: u64) -> B256 {
 }
 
 impl LedgerView {
-    /// Every id that may have been paid before the vault was settled.
-    pub fn ids(&self) -> Vec<B256> {
-        self.withdrawals.iter().map(|it| it.id).chain(self.refused.iter().copied().map(refund_id)).collect()
+    /// Every id that may have been paid before a vault with so many arrivals was settled.
+    pub fn ids(&self, arrived: u64) -> Vec<B256> {
+        // The copy that a venue is wound up from may lack a last block, which refused a deposit.
+        let refunds = self.refused.iter().copied().chain((self.taken..arrived).filter(|_| self.winding_up.is_some()));
+        self.withdrawals.iter().map(|it| it.id).chain(refunds.map(refund_id)).collect()
     }
 
     /// Whether a vault that serves this venue is to be handed on to it.

@@ -275,6 +275,18 @@ class Venue:
         self.make_wallet("node7", USD=BOND)
         self.nodes[3] = "node7"
 
+    def move_to_successor(self, description, copies):
+        site, newcomers = self.site, set(self.nodes) - set(NODES)
+        site.make_successor(description, NODES, copies)
+        at_once(lambda it: site.write(f"{it}.says", site.run(f"succeed {it} --genesis next.json {copies}")), VALIDATORS)
+        endorsed = "--endorsement " + " ".join(f"{it}.says" for it in VALIDATORS)
+        movers = [*(set(self.nodes) - newcomers), *RELAYS, "custodian", "prices", *DAEMONS, *SIGNERS]
+        at_once(lambda it: site.run(f"succeed {it} --genesis next.json {endorsed} {copies * (it in DAEMONS)}"), movers)
+        for folder in [".", *newcomers]:
+            shutil.copy(site.root / "next.json", site.root / folder / "genesis.json")
+        at_once(lambda it: site.run(f"node {it} --self-test"), newcomers)
+        self.start()
+
     def succeed(self):
         """The old venue leaves a withdrawal that is debited and unpaid, and a deposit comes while no venue runs."""
         site = self.site
@@ -285,15 +297,7 @@ class Venue:
             assert list(self.wrong_wallets()) == ["maker"]
             self.deposit("bob", 60, "USD")
             self.replace_a_node()
-            site.make_successor(self.description.replace("node3/", "node7/"), NODES, copies)
-            at_once(lambda it: site.write(f"{it}.says", site.run(f"succeed {it} --genesis next.json {copies}")), VALIDATORS)
-            endorsed = "--endorsement " + " ".join(f"{it}.says" for it in VALIDATORS)
-            movers = [*(set(self.nodes) - {"node7"}), *RELAYS, "custodian", "prices", *DAEMONS, *SIGNERS]
-            at_once(lambda it: site.run(f"succeed {it} --genesis next.json {endorsed} {copies * (it in DAEMONS)}"), movers)
-            for place in ["node7/genesis.json", "genesis.json"]:
-                shutil.copy(site.root / "next.json", site.root / place)
-            site.run("node node7 --self-test")
-            self.start()
+            self.move_to_successor(self.description.replace("node3/", "node7/"), copies)
         self.post_bond("node7")
         self.until_served()
         self.repeat(command)

@@ -12,10 +12,10 @@ use qm_protocol::{Address, Arrival, Command, Keyring, Memo, Payout, Sighting, Tr
 fn witness(stage: &mut Stage, arrivals: &[Arrival]) {
     let arrivals = (stage.ledger.vault().unwrap().taken..).zip(arrivals.iter().copied());
     let sighting = |witness| {
-        let sighting = Sighting { witness, arrivals: arrivals.clone().collect(), paid: [].into() };
+        let sighting = Sighting { witness, arrivals: arrivals.clone().collect(), untied: [].into(), paid: [].into() };
         Transaction::Sighting(stage.keyring.auditor(usize::from(witness) + 1).identity.sign(&stage.venue.id, sighting))
     };
-    assert_eq!(stage.block([0, 1].map(sighting).into()).rejected, []);
+    assert_eq!(stage.block([0, 1, 2].map(sighting).into()).rejected, []);
 }
 
 #[test]

@@ -144,6 +144,11 @@ impl Ledger {
         self.state.registry.vault()
     }
 
+    /// The arrivals in that vault that the last block took, each after its number. The ledger keeps only their hash.
+    pub fn arrivals_just_taken(&self) -> impl Iterator<Item = (u64, qm_protocol::Arrival)> {
+        self.state.registry.arrivals_just_taken()
+    }
+
     /// The seats whose bonds are not yet in that vault. The venue does not open while there are any.
     pub fn unbonded(&self) -> NodeSet {
         self.state.registry.unbonded(self.latest_epoch())

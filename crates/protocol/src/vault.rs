@@ -1,6 +1,6 @@
 //! A vault: a contract on an EVM chain, which holds a venue's tokens and bonds. `docs/vault.md` describes it.
 //!
-//! The ledger cannot read the chain, so four **witnesses** tell it what is final there. It believes any two.
+//! The ledger cannot read the chain, so four **witnesses** tell it what is final there. It believes any three.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -57,6 +57,8 @@ pub struct Sighting {
     pub witness: u8,
     /// By number.
     pub arrivals: BTreeMap<u64, Arrival>,
+    /// The holdings whose tokens are not, by name and unit, what the venue has in those places. Such deposits go back.
+    pub untied: BTreeSet<u8>,
     /// The [debts](VaultBook::debts) that are paid in full.
     pub paid: BTreeSet<u64>,
 }

@@ -6,21 +6,25 @@
 //! | `vault.toml` | its chain node, and the other members |
 //! | `ledger-view.json` | what its auditor has read and verified |
 //! | `final-view.json` | the same with the final balances, once its operator has wound the venue up |
+//! | `arrivals.jsonl` | each arrival as the ledger took it, from its auditor |
 //! | `chain-view.json` | what is final on the chain, for its auditor to tell the ledger |
+//! | `payments.jsonl` | what this key has [paid in](crate::paying) |
+//! | `brought.json` | its daemon's transactions that are [not yet mined](crate::outbox) |
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use alloy::primitives::Address;
-use alloy::primitives::utils::format_units;
+use alloy::primitives::{Address, B256};
 use alloy::signers::local::PrivateKeySigner;
 use alloy::transports::http::reqwest::Url;
 use anyhow::{Context, Result, bail, ensure};
 use qm_vault::chain::{Node, OnChain};
-use qm_vault::{ChainView, LedgerView, VaultId};
+use qm_vault::contract::Arrival;
+use qm_vault::{FinalArrivals, LedgerView, VaultId, VaultView};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +51,10 @@ pub struct Config {
     /// For how long a member leaves a payment to each member before it: a few of the chain's blocks
     #[arg(long, default_value_t = 60)]
     pub turn_seconds: u32,
+    /// The address of each token whose own symbol is not its asset's, by the venue's symbol
+    #[arg(skip)]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tokens: BTreeMap<String, Address>,
 }
 
 /// As much of a genesis file as matters here.
@@ -72,14 +80,22 @@ struct Named {
     address: Address,
 }
 
-impl Genesis {
-    /// A holding's name, and one of the ledger's units of it. Nothing for an asset that was listed later.
-    pub fn unit(&self, holding: u8) -> Option<(&str, String)> {
-        let Some(asset) = holding.checked_sub(1).map(usize::from) else {
-            return Some(("cash", format_units(1, self.cash_decimals).ok()?));
-        };
-        Some((self.symbols.get(asset)?, self.lots.get(asset).map_or("1".into(), Clone::clone)))
-    }
+/// What a member judges by.
+pub struct Views {
+    pub ledger: LedgerView,
+    /// That of the ledger's last block.
+    pub age: Duration,
+    pub vault: VaultView,
+}
+
+/// An arrival as an auditor writes it.
+#[derive(Deserialize)]
+struct Noted {
+    payer: Address,
+    holding: u8,
+    is_bond: bool,
+    amount: u64,
+    beneficiary: B256,
 }
 
 impl Config {
@@ -143,7 +159,7 @@ impl Folder {
     }
 
     /// The ledger, and the age of its last block. A final one does not age.
-    pub fn ledger(&self) -> Result<(LedgerView, Duration)> {
+    fn ledger(&self) -> Result<(LedgerView, Duration)> {
         let [last, path] = ["final-view.json", "ledger-view.json"].map(|name| self.0.join(name));
         if last.exists() {
             return Ok((read(&last)?, Duration::ZERO));
@@ -154,9 +170,31 @@ impl Folder {
         Ok((ledger, made.elapsed().unwrap_or_default()))
     }
 
-    pub fn write_chain_view(&self, view: &ChainView) -> Result<()> {
-        let (draft, path) = (self.0.join("chain-view.new"), self.0.join("chain-view.json"));
-        let written = fs::write(&draft, serde_json::to_vec(view)?).and_then(|()| fs::rename(draft, &path));
+    /// The vault is read after the ledger, so that it has every arrival that the ledger has.
+    pub async fn views(&self, vault: &OnChain, known: &mut FinalArrivals) -> Result<Views> {
+        let (mut ledger, age) = self.ledger()?;
+        let state = vault.follow(known).await?;
+        if !ledger.has_taken(known.arrivals()) {
+            ledger.correct(known.arrivals(), &self.noted_arrivals());
+        }
+        Ok(Views { vault: vault.view(state, known, &ledger).await?, ledger, age })
+    }
+
+    /// Whatever can be read of them. They count only if they have the ledger's hash.
+    fn noted_arrivals(&self) -> BTreeMap<u64, Arrival> {
+        let bytes = fs::read(self.0.join("arrivals.jsonl")).unwrap_or_default();
+        let values = |line| serde_json::Deserializer::from_slice(line).into_iter().map_while(Result::ok);
+        let arrival = |(number, Noted { payer, holding, is_bond, amount, beneficiary })| {
+            (number, Arrival { payer, holding, isBond: is_bond, amount, beneficiary })
+        };
+        bytes.split(|&byte| byte == b'\n').flat_map(values).map(arrival).collect()
+    }
+
+    /// Writes a file that a crash may lose, and that no reader sees in part.
+    pub fn replace(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let path = self.0.join(name);
+        let draft = path.with_extension("new");
+        let written = fs::write(&draft, serde_json::to_vec(value)?).and_then(|()| fs::rename(draft, &path));
         written.with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -3,6 +3,8 @@
 mod carrier;
 mod daemon;
 mod folder;
+mod outbox;
+mod paying;
 mod peers;
 mod status;
 mod tokens;
@@ -15,19 +17,24 @@ use std::sync::OnceLock;
 use std::time::SystemTime;
 
 use alloy::eips::BlockId;
-use alloy::primitives::{B256, U256};
+use alloy::primitives::B256;
+use alloy::rpc::types::TransactionReceipt;
 use alloy::signers::local::PrivateKeySigner;
 use alloy::sol_types::SolCall;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
-use qm_vault::chain::{ChainError, OnChain};
-use qm_vault::contract::{Token, Vault};
-use qm_vault::{Claim, FinalArrivals, LedgerView, Signed, Statement, UNOPENED, VaultView, decide, final_list, gather};
+use clap::builder::NonEmptyStringValueParser;
+use qm_vault::chain::{ChainError, OnChain, request};
+use qm_vault::contract::Vault;
+use qm_vault::{Claim, FinalArrivals, Signed, Statement, UNOPENED, decide, final_list, gather};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::folder::{Config, Folder, read, read_lines, read_typed};
+use crate::carrier::Excuse;
+use crate::folder::{Config, Folder, Views, read, read_lines, read_typed};
+use crate::outbox::Outbox;
+use crate::paying::Purpose;
 use crate::tokens::Listed;
 
 /// A file to log to, in place of stderr.
@@ -60,7 +67,7 @@ enum Command {
         #[arg(long)]
         check: bool,
     },
-    /// Pay tokens in for an account. Each run pays again
+    /// Pay tokens in for an account. It is safe to repeat
     Deposit {
         folder: PathBuf,
         #[command(flatten)]
@@ -68,18 +75,24 @@ enum Command {
         /// The account's name, which `quillmark transfers` prints
         #[arg(long, value_name = "NAME", value_parser = read_name)]
         to: B256,
+        #[command(flatten)]
+        once: Once,
     },
-    /// Post an operator's bond. What is left of it comes back to this key. Each run pays again
+    /// Post an operator's bond. What is left of it comes back to this key. It is safe to repeat
     Bond {
         folder: PathBuf,
         /// The node's public.json
         operator: PathBuf,
+        #[command(flatten)]
+        once: Once,
     },
-    /// As the custodian: back balances that the ledger already has. Each run pays again
+    /// As the custodian: back balances that the ledger already has. It is safe to repeat
     PayIn {
         folder: PathBuf,
         #[command(flatten)]
         amount: Amount,
+        #[command(flatten)]
+        once: Once,
     },
     /// Print your signatures on all that your auditor bears out, for `carry`
     Sign { folder: PathBuf },
@@ -109,6 +122,21 @@ struct Amount {
     amount: String,
     /// The token's symbol or address, or "cash"
     token: String,
+}
+
+#[derive(clap::Args)]
+struct Once {
+    /// Your own name for this payment. Each is paid once from this folder. With none, a payment that has the terms of an
+    /// earlier one is not made
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    reference: Option<String>,
+}
+
+/// What became of a statement or a claim. A `Value` could not hold a listing's `unit`.
+#[derive(Serialize)]
+struct Told<'a, T> {
+    state: &'a str,
+    what: &'a T,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -154,27 +182,27 @@ impl Command {
                 daemon::run(folder, listener).await
             }
             Self::Status { folder, check } => status::show(&Folder(folder), check).await,
-            Self::Deposit { folder, amount, to } => {
+            Self::Deposit { folder, amount, to, once } => {
                 let party = Party::open(folder).await?;
                 let serves = party.vault.read(Vault::venueCall, BlockId::latest()).await?;
                 ensure!(serves != UNOPENED, "nothing was sent: the vault serves no venue yet");
                 let (token, amount) = amount.read(&party.vault).await?;
-                party.pay(&token, amount, Vault::depositCall { account: to, holding: token.holding, amount }).await
+                party.pay(&token, amount, Purpose::Deposit { account: to }, once.reference).await
             }
-            Self::Bond { folder, operator } => {
+            Self::Bond { folder, operator, once } => {
                 let (party, operator) = (Party::open(folder).await?, read_operator(&operator)?);
                 let (cash, amount) = (Listed::named(&party.vault, "cash").await?, party.folder.genesis()?.terms.bond);
-                party.pay(&cash, amount, Vault::postBondCall { operator, amount }).await
+                party.pay(&cash, amount, Purpose::Bond { operator }, once.reference).await
             }
-            Self::PayIn { folder, amount } => {
+            Self::PayIn { folder, amount, once } => {
                 let party = Party::open(folder).await?;
                 let (token, amount) = amount.read(&party.vault).await?;
-                party.pay(&token, amount, Vault::payInCall { holding: token.holding, amount }).await
+                party.pay(&token, amount, Purpose::Backing, once.reference).await
             }
             Self::Sign { folder } => {
                 let party = Party::open(folder).await?;
-                let (ledger, view) = party.views().await?;
-                let decision = decide(&ledger, &view);
+                let Views { ledger, vault, .. } = party.views().await?;
+                let decision = decide(&ledger, &vault);
                 decision.holds.iter().for_each(|hold| eprintln!("held: {hold}"));
                 decision.statements.into_iter().try_for_each(|it| print(&it.sign(party.vault.id(), &party.key)))
             }
@@ -186,19 +214,22 @@ impl Command {
             },
             Self::Carry { folder, signed } => Party::open(folder).await?.carry(&signed).await,
             Self::Claims { folder } => {
-                let (ledger, view) = Party::open(folder).await?.views().await?;
-                final_list(&ledger, &view)?.claims().try_for_each(|claim| print(&claim))
+                let Views { ledger, vault, .. } = Party::open(folder).await?.views().await?;
+                final_list(&ledger, &vault)?.claims().try_for_each(|claim| print(&claim))
             }
             Self::Claim { folder, claims } => {
+                let (party, mut claims) = (Party::open(folder).await?, read_lines::<Claim>(&claims)?);
+                // Each takes what it can of the daily cap.
+                claims.sort_by_key(|it| it.payment.amount);
                 let call =
-                    |Claim { payment, proof }| (json!(payment), Vault::claimCall { payment, proof }.abi_encode());
-                Party::open(folder).await?.bring_each(read_lines(&claims)?.into_iter().map(call)).await
+                    |Claim { payment, proof }| (payment.clone(), Vault::claimCall { payment, proof }.abi_encode());
+                party.bring_each(claims.into_iter().map(call)).await
             }
             Self::Enact { folder, terms } => {
                 Party::open(folder).await?.bring(Vault::enactCall { terms: read(&terms)? }).await
             }
-            Self::Veto { folder } => Party::open(folder).await?.bring(Vault::vetoCall).await,
-            Self::Pause { folder } => Party::open(folder).await?.bring(Vault::pauseCall).await,
+            Self::Veto { folder } => Party::open(folder).await?.hurry(Vault::vetoCall).await,
+            Self::Pause { folder } => Party::open(folder).await?.hurry(Vault::pauseCall).await,
         }
     }
 }
@@ -233,50 +264,41 @@ impl Party {
         Ok(Self { key: folder.key()?, vault: folder.vault().await.context("nothing was sent")?, folder })
     }
 
-    async fn views(&self) -> Result<(LedgerView, VaultView)> {
-        let (ledger, _) = self.folder.ledger()?;
-        let view = self.vault.view(&mut FinalArrivals::default(), &ledger).await?;
-        Ok((ledger, view))
+    async fn views(&self) -> Result<Views> {
+        self.folder.views(&self.vault, &mut FinalArrivals::default()).await
     }
 
     async fn bring(&self, call: impl SolCall) -> Result<()> {
-        let receipt = self.vault.bring(&self.key, call.abi_encode()).await?;
-        let mut told = json!({ "transaction": receipt.transaction_hash });
-        receipt.decoded_log::<Vault::Arrived>().into_iter().for_each(|it| told["arrival"] = it.number.into());
-        print(&told)
+        print(&receipt_as_told(&self.vault.bring(&self.key, call.abi_encode()).await?))
     }
 
-    async fn pay(&self, token: &Listed, amount: u64, call: impl SolCall) -> Result<()> {
-        token.check_unit(&self.folder.genesis()?).context("nothing was sent")?;
-        let owner = self.key.address();
-        let has = self.vault.node().ask(token.listing.token, Token::balanceOfCall { owner }).await?;
-        let has: u128 = (has / U256::from(token.listing.unit)).saturating_to();
-        ensure!(
-            has >= amount.into(),
-            "nothing was sent: {owner} has {}, and not {}",
-            token.show(has),
-            token.show(amount.into())
-        );
-        self.vault.allow(&self.key, token.holding, amount).await?;
-        self.bring(call).await
+    /// Brings it before whatever this key's daemon has sent.
+    async fn hurry(self, call: impl SolCall) -> Result<()> {
+        let call = request(self.vault.id().address, call.abi_encode());
+        print(&receipt_as_told(&Outbox::open(self.folder, self.key).hurry(self.vault.node(), call).await?))
     }
 
     /// One member's damaged file must not keep the others' signatures back.
     async fn carry(&self, files: &[PathBuf]) -> Result<()> {
-        let signed =
-            files.iter().filter_map(|it| read_lines::<Signed>(it).map_err(|e| eprintln!("left out: {e:#}")).ok());
-        let gathered = gather(self.vault.id(), &self.vault.council().await?, signed.flatten());
+        let read = |it: &PathBuf| read_lines::<Signed>(it).map_err(|error| eprintln!("left out: {error:#}")).ok();
+        let signed = Vec::from_iter(files.iter().filter_map(read));
+        let gathered = gather(self.vault.id(), &self.vault.council().await?, signed.concat());
+        let is_whole = signed.len() == files.len() && gathered.ignored == 0;
         if gathered.ignored > 0 {
             eprintln!("left out: {} signatures that are damaged, or by no member of this vault", gathered.ignored);
         }
         for statement in &gathered.short {
-            print(&json!({ "what": statement, "state": "lacks signatures" }))?;
+            print(&Told { what: statement, state: "lacks signatures" })?;
         }
-        self.bring_each(gathered.ready.into_iter().map(|(it, approval)| (json!(it), it.call(approval).into()))).await
+        let (ready, short) = (gathered.ready, gathered.short.len());
+        self.bring_each(ready.iter().map(|(it, approval)| (it, it.call(approval.clone()).into()))).await?;
+        ensure!(short == 0, "{short} lack signatures");
+        ensure!(is_whole || !ready.is_empty(), "nothing was brought");
+        Ok(())
     }
 
     /// One that is refused holds up no other.
-    async fn bring_each(&self, calls: impl Iterator<Item = (Value, Vec<u8>)>) -> Result<()> {
+    async fn bring_each(&self, calls: impl Iterator<Item = (impl Serialize, Vec<u8>)>) -> Result<()> {
         let mut refused = 0;
         for (what, call) in calls {
             let state = match self.vault.bring(&self.key, call).await {
@@ -285,16 +307,22 @@ impl Party {
                     None => "brought".into(),
                 },
                 Err(error @ (ChainError::Refused(_) | ChainError::Fails(_) | ChainError::Reverted(_))) => {
-                    refused += usize::from(carrier::excuse(&error).is_none());
-                    carrier::excuse(&error).map_or_else(|| error.to_string(), Into::into)
+                    refused += usize::from(Excuse::of(&error).is_none());
+                    Excuse::of(&error).map_or_else(|| error.to_string(), |it| it.words().into())
                 }
                 Err(error) => return Err(error.into()),
             };
-            print(&json!({ "what": what, "state": state }))?;
+            print(&Told { what: &what, state: &state })?;
         }
         ensure!(refused == 0, "{refused} were refused");
         Ok(())
     }
+}
+
+fn receipt_as_told(receipt: &TransactionReceipt) -> Value {
+    let mut told = json!({ "transaction": receipt.transaction_hash });
+    receipt.decoded_log::<Vault::Arrived>().into_iter().for_each(|it| told["arrival"] = it.number.into());
+    told
 }
 
 fn say(text: &str) -> Result<()> {

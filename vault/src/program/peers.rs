@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy::transports::http::reqwest::{Client, redirect};
+use alloy::transports::http::reqwest::{Client, StatusCode, redirect};
 use anyhow::{Result, ensure};
 use qm_vault::Signed;
 use tokio::task::JoinSet;
@@ -39,6 +39,15 @@ impl Peers {
         }
         self.silent.sort();
         answers
+    }
+
+    /// What the member at this address says is wrong, if it answers.
+    pub async fn troubles_of(&self, member: &str) -> Vec<String> {
+        let answer = self.client.get(format!("http://{member}/health")).send().await;
+        let Some(answer) = answer.ok().filter(|it| it.status() == StatusCode::SERVICE_UNAVAILABLE) else {
+            return Vec::new();
+        };
+        answer.text().await.unwrap_or_default().lines().map(Into::into).collect()
     }
 
     pub fn alarms(&self) -> impl Iterator<Item = String> {

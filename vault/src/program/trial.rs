@@ -151,7 +151,14 @@ impl Trial {
             let listen = Some(peers.remove(seat));
             folder.create(
                 key,
-                &Config { node: chain.url.clone(), genesis: genesis.clone(), listen, peers, turn_seconds: 2 },
+                &Config {
+                    node: chain.url.clone(),
+                    genesis: genesis.clone(),
+                    listen,
+                    peers,
+                    turn_seconds: 2,
+                    tokens: [].into(),
+                },
             )?;
             if seat < 4 {
                 let (log, mut auditor) = (File::create(folder.0.join("log"))?, Command::new(&self.quillmark));
@@ -173,7 +180,14 @@ impl Trial {
     async fn give_wallet(&self, chain: &Chain, listings: &[Listing], local: &Path) -> Result<()> {
         let (wallet, trader, consent) = (PrivateKeySigner::random(), local.join("trader"), local.join("consent"));
         let (genesis, address) = (local.join("genesis.json"), wallet.address().to_string());
-        let config = Config { node: chain.url.clone(), genesis, listen: None, peers: Vec::new(), turn_seconds: 2 };
+        let config = Config {
+            node: chain.url.clone(),
+            genesis,
+            listen: None,
+            peers: Vec::new(),
+            turn_seconds: 2,
+            tokens: [].into(),
+        };
         Folder(trader.clone()).create(&wallet, &config)?;
         chain.give_gas(wallet.address()).await?;
         for listing in listings {

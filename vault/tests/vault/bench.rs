@@ -181,7 +181,8 @@ impl Bench {
 
     /// Every block here is final.
     pub fn view(&mut self, ledger: &LedgerView) -> VaultView {
-        let (ids, arrivals) = (ledger.ids(), self.read(Vault::arrivalsCall { first: 0, most: u64::MAX }));
+        let arrivals = self.read(Vault::arrivalsCall { first: 0, most: u64::MAX });
+        let ids = ledger.ids(arrivals.len() as u64);
         let bonds = (0..).zip(&arrivals).filter(|(_, it)| it.isBond).map(|(arrival, _)| arrival);
         VaultView {
             venue: self.read(Vault::venueCall),

@@ -18,6 +18,11 @@ use tempfile::TempDir;
 
 use crate::bench::{CUSTODIAN, FUND, SUCCESSOR, TrialToken, UNITS, USERS, VENUE, id, key, pay, terms};
 
+mod alarms;
+mod paying;
+mod sending;
+mod tokens;
+
 const CUSTOMER: u8 = 5;
 const CARRIER: u8 = 6;
 const ACCOUNT: B256 = B256::repeat_byte(0xac);
@@ -38,11 +43,16 @@ struct Trial {
     folder: TempDir,
     cash: Address,
     vault: VaultId,
+    final_after: u64,
 }
 
 impl Trial {
     /// A block is final once four more are on it. The customer has 10,000 of cash.
     async fn start() -> Self {
+        Self::start_with(2, &[]).await
+    }
+
+    async fn start_with(epoch: u64, flags: &[&str]) -> Self {
         let platform = match (std::env::consts::OS, std::env::consts::ARCH) {
             ("macos", "aarch64") => "darwin-arm64",
             ("macos", _) => "darwin-amd64",
@@ -51,7 +61,8 @@ impl Trial {
         };
         let mut command =
             Command::new(format!("{}/node_modules/@foundry-rs/anvil-{platform}/bin/anvil", env!("CARGO_MANIFEST_DIR")));
-        command.args(["--host", "127.0.0.1", "--port", "0", "--slots-in-an-epoch", "2"]).stdout(Stdio::piped());
+        command.args(["--host", "127.0.0.1", "--port", "0", "--slots-in-an-epoch", &epoch.to_string()]);
+        command.args(flags).stdout(Stdio::piped());
         let mut anvil = Running(command.spawn().unwrap());
         let mut lines = BufReader::new(anvil.0.stdout.take().unwrap()).lines().map_while(Result::ok);
         let url = lines.find_map(|line| Some(format!("http://{}", line.strip_prefix("Listening on ")?))).unwrap();
@@ -59,7 +70,7 @@ impl Trial {
 
         let (node, folder) = (Node::new(url.parse().unwrap()).unwrap(), TempDir::new().unwrap());
         let vault = VaultId { chain: 0, address: Address::ZERO };
-        let mut trial = Self { anvil, url, node, folder, cash: Address::ZERO, vault };
+        let mut trial = Self { anvil, url, node, folder, cash: Address::ZERO, vault, final_after: 2 * epoch };
         for member in 0..=CARRIER {
             trial.settle(member, &[]);
             trial.ask("anvil_setBalance", json!([key(member).address(), U256::from(u64::MAX)])).await;
@@ -117,7 +128,7 @@ impl Trial {
     }
 
     async fn finalize(&self) {
-        self.ask("anvil_mine", json!([4])).await;
+        self.ask("anvil_mine", json!([self.final_after])).await;
     }
 
     /// Puts empty blocks in the place of the last few.
@@ -188,12 +199,79 @@ impl Trial {
         self.show(ledger);
         let signed = Vec::from_iter(members.iter().flat_map(|&it| self.run(it, &["sign"])));
         self.write("signed.jsonl", &signed);
-        self.states(&["carry", "signed.jsonl"])
+        let output = self.output(CARRIER, &["carry", "signed.jsonl"]);
+        let told = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+        let states = Vec::from_iter(told.map(|it| it.unwrap()["state"].as_str().unwrap().to_owned()));
+        assert_eq!(output.status.success(), !states.contains(&"lacks signatures".into()), "{output:?}");
+        states
+    }
+
+    /// The customer has deposited this much, and so much of it is debited for the first user.
+    async fn owing(&self, deposited: u64, amounts: &[u64]) -> LedgerView {
+        let payees = [(ACCOUNT, USERS[0])].into();
+        let mut ledger =
+            LedgerView { venue: VENUE, vouched_before: 11, totals: vec![0, 0], payees, ..LedgerView::default() };
+        self.deposit(ACCOUNT, deposited);
+        self.finalize().await;
+        self.witness(&mut ledger).await;
+        amounts.iter().for_each(|&amount| debit(&mut ledger, amount));
+        self.show(&ledger);
+        ledger
+    }
+
+    /// Three signers' and the custodian's. Only the custodian's turn ever comes.
+    fn start_daemons(&self) -> [Running; 4] {
+        let free = || std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let addresses = [(); 4].map(|()| free()).map(|it| it.local_addr().unwrap().to_string());
+        [0, 1, 2, 3].map(|seat| {
+            let (member, mut peers) = ([0, 1, 2, CUSTODIAN][seat], addresses.to_vec());
+            self.settle(member, &[format!("listen = '{}'", peers.remove(seat)), format!("peers = {peers:?}")]);
+            let path = self.folder.path().join(format!("{member}/vault.toml"));
+            if member != CUSTODIAN {
+                let config = std::fs::read_to_string(&path).unwrap();
+                std::fs::write(path, config.replace("turn_seconds = 1", "turn_seconds = 9999")).unwrap();
+            }
+            self.start_daemon(member)
+        })
+    }
+
+    fn start_daemon(&self, member: u8) -> Running {
+        let log = std::fs::File::create(self.folder.path().join(format!("{member}.log"))).unwrap();
+        Running(self.command(member, &["run"]).stderr(log).spawn().unwrap())
+    }
+
+    fn text(&self, name: &str) -> String {
+        std::fs::read_to_string(self.folder.path().join(name)).unwrap_or_default()
+    }
+
+    fn status(&self, member: u8) -> String {
+        String::from_utf8(self.output(member, &["status"]).stdout).unwrap()
+    }
+
+    async fn until(&self, what: &str, holds: impl AsyncFn() -> bool) {
+        for _ in 0..480 {
+            if holds().await {
+                return;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        }
+        panic!("gave up waiting for {what}: {}", self.text(&format!("{CUSTODIAN}.log")));
+    }
+
+    /// How many of this key's transactions the node has, mined or not.
+    async fn sent_by(&self, member: u8) -> u64 {
+        self.node.provider().get_transaction_count(key(member).address()).pending().await.unwrap()
     }
 
     fn states(&self, arguments: &[&str]) -> Vec<String> {
         self.run(CARRIER, arguments).iter().map(|it| it["state"].as_str().unwrap().to_owned()).collect()
     }
+}
+
+fn debit(ledger: &mut LedgerView, amount: u64) {
+    let id = id(ledger.withdrawals.len() as u8 + 1);
+    ledger.withdrawals.push(Withdrawal { id, account: ACCOUNT, holding: 0, amount, debited: Some(10) });
+    ledger.totals[0] -= amount;
 }
 
 #[tokio::test]

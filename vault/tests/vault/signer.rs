@@ -1,7 +1,7 @@
 //! What a signer signs, against the real contract and a ledger written out by hand.
 
 use qm_vault::Statement::{Close, Pay, Refund, Release, Settle, Slash, Succeed};
-use qm_vault::contract::{Payment, Vault};
+use qm_vault::contract::{Arrival, Payment, Vault};
 use qm_vault::{
     Bond, ChainView, Decision, FinalBalance, Hold, LedgerView, UNOPENED, WindingUp, Withdrawal, decide, digest,
     final_list,
@@ -86,7 +86,7 @@ fn one_minted_cent_holds_every_payment() {
 }
 
 #[test]
-fn a_ledger_that_differs_from_the_chain_gets_nothing_signed() {
+fn a_ledger_that_differs_from_the_chain_in_unknown_ways_gets_nothing_signed() {
     let (mut bench, good) = venue();
     let mut diverted = bench.view(&good).arrivals;
     diverted[0].beneficiary = id(7);
@@ -99,6 +99,107 @@ fn a_ledger_that_differs_from_the_chain_gets_nothing_signed() {
     assert_eq!(decided(&|it| it.taken += 1), held(Hold::NotFinal(2)));
     assert_eq!(decided(&|it| it.withdrawals.push(it.withdrawals[0])), held(Hold::RepeatedId(id(1))));
     assert_eq!(decided(&|it| it.venue = SUCCESSOR), held(Hold::OtherVenue(VENUE)));
+}
+
+/// The ledger has taken these in the place of whatever the chain has.
+fn corrected(bench: &mut Bench, ledger: &LedgerView, taken: &[Arrival]) -> LedgerView {
+    let mut ledger = LedgerView { taken: taken.len() as u64, digest: digest(taken), ..ledger.clone() };
+    let chain = bench.view(&ledger).arrivals;
+    ledger.correct(&chain, &(0..).zip(taken.iter().cloned()).collect());
+    ledger
+}
+
+fn pay_in(bench: &mut Bench, amount: u64) {
+    bench.send(key(CUSTODIAN).address(), Vault::payInCall { holding: 0, amount }).unwrap();
+}
+
+#[test]
+fn after_a_false_credit_the_true_deposit_goes_back_and_payments_wait_only_for_the_custodian() {
+    let (mut bench, mut ledger) = venue();
+    bench.deposit(USERS[2], 0, 30).unwrap();
+    let mut taken = bench.view(&ledger).arrivals;
+    taken[2] = Arrival { amount: 70, ..taken[0].clone() };
+    ledger.totals[0] += 70;
+    let mut forged = LedgerView { taken: 3, digest: digest(&taken), ..ledger.clone() };
+    forged.correct(&bench.view(&ledger).arrivals, &[(2, Arrival { amount: 71, ..taken[2].clone() })].into());
+    assert_eq!(bench.decide(&forged), held(Hold::FalseArrivals));
+
+    let mut ledger = corrected(&mut bench, &ledger, &taken);
+    assert_eq!(bench.decide(&ledger), held(Hold::Shortfall { holding: 0, held: 930, owed: 1000 }));
+    pay_in(&mut bench, 70);
+    assert_eq!(bench.obey(&ledger), [pay(1, 100), Refund { venue: VENUE, arrival: 2 }]);
+    let told = serde_json::json!(ChainView::new(bench.vault, &ledger, &bench.view(&ledger)));
+    assert_eq!(told["returned"], serde_json::json!([]), "the ledger's arrival 2 is another");
+
+    (ledger.venue, ledger.predecessors) = (SUCCESSOR, vec![VENUE]);
+    assert_eq!(bench.obey(&ledger), [Succeed { venue: VENUE, successor: SUCCESSOR }]);
+    empty(&mut bench, ledger);
+    assert_eq!(USERS.map(|it| bench.balance(0, it)), [RICH - 900, RICH + 970, RICH]);
+}
+
+#[test]
+fn arrivals_that_a_reorganisation_has_only_renumbered_cost_nobody_anything() {
+    let (mut bench, mut ledger) = venue();
+    bench.deposit(USERS[2], 0, 30).unwrap();
+    let mut taken = bench.view(&ledger).arrivals;
+    taken.rotate_left(1);
+    (ledger.bonds, ledger.refused) = ([(0, Bond { left: 450, is_released: false })].into(), [1].into());
+    let ledger = corrected(&mut bench, &ledger, &taken);
+    let venue = VENUE;
+    assert_eq!(
+        bench.obey(&ledger),
+        [Slash { venue, arrival: 1, left: 450 }, pay(1, 100), Refund { venue, arrival: 2 }]
+    );
+    let told = serde_json::json!(ChainView::new(bench.vault, &ledger, &bench.view(&ledger)));
+    assert_eq!(told["returned"], serde_json::json!([1]));
+    empty(&mut bench, ledger);
+    assert_eq!(USERS.map(|it| bench.balance(0, it)), [RICH - 900, RICH + 900, RICH - 50]);
+}
+
+#[test]
+fn false_arrivals_past_the_chains_last_do_not_keep_a_vault_from_being_wound_up() {
+    let (mut bench, mut ledger) = venue();
+    let mut taken = bench.view(&ledger).arrivals;
+    taken.extend([Arrival { amount: 70, ..taken[0].clone() }, Arrival { payer: USERS[1], ..taken[1].clone() }]);
+    ledger.totals[0] += 70;
+    ledger.bonds.insert(3, ledger.bonds[&1]);
+    let behind = corrected(&mut bench, &ledger, &taken);
+    let Decision { statements, holds } = bench.decide(&behind);
+    assert_eq!((statements, holds), (vec![], vec![Hold::NotFinal(2); 2]), "a node that is behind shows no shortfall");
+
+    // It takes the number of the false deposit, so the ledger never hears of it.
+    bench.bond(USERS[0], 9).unwrap();
+    pay_in(&mut bench, 70);
+    ledger.bonds.values_mut().for_each(|bond| bond.is_released = true);
+    let ledger = corrected(&mut bench, &ledger, &taken);
+    empty(&mut bench, ledger);
+    assert_eq!(USERS.map(|it| bench.balance(0, it)), [RICH - 900, RICH + 970, RICH]);
+}
+
+/// Winds the venue up, and brings every claim.
+fn empty(bench: &mut Bench, mut ledger: LedgerView) {
+    wind_up(&mut ledger);
+    ledger.bonds.values_mut().for_each(|bond| bond.is_released = true);
+    while !bench.obey(&ledger).is_empty() {}
+    final_list(&ledger, &bench.view(&ledger)).unwrap().claims().for_each(|claim| drop(bench.claim(claim)));
+    assert_eq!(bench.balance(0, bench.vault.address), 0);
+}
+
+#[test]
+fn a_refund_that_the_last_copy_of_the_ledger_lacks_does_not_pass_for_a_shortfall() {
+    let (mut bench, ledger) = venue();
+    bench.deposit(USERS[2], 0, 30).unwrap();
+    bench.bring(&Refund { venue: VENUE, arrival: 2 }).unwrap();
+    empty(&mut bench, ledger);
+}
+
+#[test]
+fn the_vault_is_handed_to_a_venue_that_has_not_begun_only_to_wind_it_up() {
+    let (mut bench, old) = venue();
+    let mut new = LedgerView { venue: SUCCESSOR, predecessors: vec![VENUE], has_not_begun: true, ..old };
+    assert_eq!(bench.decide(&new), held(Hold::NotBegun));
+    wind_up(&mut new);
+    assert_eq!(bench.obey(&new), [Succeed { venue: VENUE, successor: SUCCESSOR }]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The rules of a venue that has a [vault](qm_protocol::Vault). No other venue reaches any of them.
 //!
-//! Each arrival is taken once, in order, on the word of two witnesses. It is credited, or staked, or else becomes a debt to its
-//! payer, so it holds up none behind it. A debit and a released bond become debts too. A debt is kept until two witnesses have
+//! Each arrival is taken once, in order, on the word of three witnesses. It is credited, or staked, or else becomes a debt to its
+//! payer, so it holds up none behind it. A debit and a released bond become debts too. A debt is kept until three witnesses have
 //! seen it paid. So at all times
 //!
 //! ```text
@@ -23,8 +23,10 @@ use super::{EpochRecord, Registry};
 use crate::Bond;
 use crate::rejection::{Checked, obsolete_if, valid_if};
 
-/// One more than can be corrupt.
-const BELIEVED: usize = 2;
+/// As many as a payment needs. So any false word that is believed takes as many faults as a theft would.
+const BELIEVED: usize = 3;
+/// A witness may mend its chain node, or see an asset listed. Its earlier words stand, so a replay of one changes nothing.
+const MOST_WORDS: usize = 4;
 /// How long a bond waits for its operator to be given a seat.
 const BOND_WAITS: Duration = Duration::from_hours(7 * 24);
 /// Anybody can deposit, so arrivals leave half of the queue of transfers to withdrawals.
@@ -33,10 +35,26 @@ const MAX_QUEUED: usize = super::accounts::MAX_QUEUED_TRANSFERS / 2;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Vault {
     book: VaultBook,
-    /// By number and witness. A witness's first word stands.
-    heard: BTreeMap<(u64, u8), Arrival>,
+    /// By number and witness.
+    heard: BTreeMap<(u64, u8), Vec<Word>>,
+    /// The arrivals that the last block took.
+    just_taken: Vec<Arrival>,
     /// Debts, and a witness that has seen each paid.
     seen_paid: BTreeSet<(u64, u8)>,
+}
+
+/// What a witness says of one arrival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Word {
+    arrival: Arrival,
+    /// It is a deposit of a token that is not the venue's holding.
+    is_untied: bool,
+}
+
+/// The part of a sighting that the ledger has not heard yet from that witness, and has a use for.
+struct News {
+    words: Vec<(u64, Word)>,
+    paid: Vec<u64>,
 }
 
 impl Vault {
@@ -55,20 +73,23 @@ impl Vault {
                 debts: Arc::default(),
             },
         };
-        Some(Arc::new(Self { book, heard: BTreeMap::new(), seen_paid: BTreeSet::new() }))
+        Some(Arc::new(Self { book, heard: BTreeMap::new(), just_taken: Vec::new(), seen_paid: BTreeSet::new() }))
     }
 
-    /// What it has not heard yet from that witness, and has a use for.
-    fn news(&self, &Sighting { witness, ref arrivals, ref paid }: &Sighting) -> Sighting {
+    fn news(&self, &Sighting { witness, ref arrivals, ref untied, ref paid }: &Sighting) -> News {
         let near = arrivals.range(self.book.taken..self.book.taken + Sighting::MOST as u64);
-        let unheard = near.filter(|&(&number, _)| !self.heard.contains_key(&(number, witness)));
+        let word =
+            |arrival: Arrival| Word { arrival, is_untied: !arrival.is_bond && untied.contains(&arrival.holding) };
+        let unheard = near.map(|(&number, &arrival)| (number, word(arrival))).filter(|(number, word)| {
+            self.heard.get(&(*number, witness)).is_none_or(|said| said.len() < MOST_WORDS && !said.contains(word))
+        });
         let is_due = |key| !matches!(self.book.debts.get(&key), None | Some(Debt::Withdrawal { debited: None, .. }));
         let paid = paid.iter().copied().filter(|&key| is_due(key) && !self.seen_paid.contains(&(key, witness)));
-        Sighting { witness, arrivals: unheard.map(|(&number, &it)| (number, it)).collect(), paid: paid.collect() }
+        News { words: unheard.collect(), paid: paid.collect() }
     }
 
-    fn next_believed(&self) -> Option<Arrival> {
-        let words = self.heard.range(..(self.book.taken + 1, 0)).map(|(_, arrival)| arrival);
+    fn next_believed(&self) -> Option<Word> {
+        let words = self.heard.range(..(self.book.taken + 1, 0)).flat_map(|(_, said)| said);
         words.clone().find(|it| words.clone().filter(|other| other == it).count() >= BELIEVED).copied()
     }
 
@@ -86,6 +107,13 @@ impl Registry {
     /// If the venue has a vault.
     pub fn vault(&self) -> Option<&VaultBook> {
         self.vault.as_deref().map(|vault| &vault.book)
+    }
+
+    /// The arrivals that the last block took, each after its number.
+    pub fn arrivals_just_taken(&self) -> impl Iterator<Item = (u64, Arrival)> {
+        self.vault
+            .iter()
+            .flat_map(|it| (it.book.taken - it.just_taken.len() as u64..).zip(it.just_taken.iter().copied()))
     }
 
     fn vault_mut(&mut self) -> Option<&mut Vault> {
@@ -132,19 +160,21 @@ impl Registry {
     }
 
     pub fn check_sighting(&self, venue: &Venue, signed: &Signed<Sighting>) -> Checked {
-        let Sighting { witness, arrivals, paid } = &signed.body;
+        let Sighting { witness, arrivals, paid, .. } = &signed.body;
         let Some(vault) = &self.vault else { return valid_if(false, "the venue has no vault") };
         valid_if(arrivals.len().max(paid.len()) <= Sighting::MOST, "the sighting is too long")?;
         let key = vault.book.vault.witnesses.get(usize::from(*witness));
         valid_if(key.is_some_and(|key| signed.verify(&venue.id, key).is_ok()), "it is not signed by that witness")?;
         let news = vault.news(&signed.body);
-        obsolete_if(news.arrivals.is_empty() && news.paid.is_empty(), "the ledger has no use for any of that")
+        obsolete_if(news.words.is_empty() && news.paid.is_empty(), "the ledger has no use for any of that")
     }
 
     pub fn record_sighting(&mut self, sighting: &Sighting) {
         let vault = self.vault_mut().expect("the sighting was checked");
-        let Sighting { witness, arrivals, paid } = vault.news(sighting);
-        vault.heard.extend(arrivals.into_iter().map(|(number, arrival)| ((number, witness), arrival)));
+        let (witness, News { words, paid }) = (sighting.witness, vault.news(sighting));
+        for (number, word) in words {
+            vault.heard.entry((number, witness)).or_default().push(word);
+        }
         for key in paid {
             vault.seen_paid.insert((key, witness));
             if vault.seen_paid.range((key, 0)..=(key, u8::MAX)).count() >= BELIEVED {
@@ -160,7 +190,11 @@ impl Registry {
         (now, is_halted): (Time, bool),
         bond_of: impl Fn(&VerifyingKey) -> Option<&'a Bond>,
     ) {
-        while let Some((arrival, book)) = self.vault.as_ref().and_then(|it| Some((it.next_believed()?, &it.book)))
+        if let Some(vault) = self.vault.as_mut().filter(|it| !it.just_taken.is_empty()) {
+            Arc::make_mut(vault).just_taken.clear();
+        }
+        while let Some((Word { arrival, is_untied }, book)) =
+            self.vault.as_ref().and_then(|it| Some((it.next_believed()?, &it.book)))
             && (is_halted || self.queued_transfers().len() < MAX_QUEUED)
         {
             let (number, operator) = (book.taken, VerifyingKey(arrival.beneficiary));
@@ -170,7 +204,7 @@ impl Registry {
                 && bond_of(&operator).is_none_or(|bond| !bond.released);
             // An account that has no address could not be paid out.
             let deposit = arrival.deposit(&book.vault, number).filter(|it| {
-                let can_go_out = book.payouts.contains_key(&it.transfer.account);
+                let can_go_out = !is_untied && book.payouts.contains_key(&it.transfer.account);
                 !arrival.is_bond && !is_halted && can_go_out && self.check_transfer(venue, &it.transfer).is_ok()
             });
             deposit.into_iter().for_each(|deposit| self.queue_deposit(deposit));
@@ -183,6 +217,7 @@ impl Registry {
                 vault.owe(Arrival::sequence(number), debt);
             }
             (vault.book.taken, vault.book.digest) = (number + 1, arrival.after(vault.book.digest));
+            vault.just_taken.push(arrival);
             vault.heard = vault.heard.split_off(&(number + 1, 0));
         }
     }

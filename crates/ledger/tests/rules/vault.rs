@@ -44,12 +44,12 @@ fn bond(stage: &Stage, operator: usize) -> Arrival {
 fn sighting(stage: &Stage, witness: u8, first: u64, arrivals: &[Arrival], paid: &[u64]) -> Transaction {
     let (arrivals, paid) = ((first..).zip(arrivals.iter().copied()).collect(), paid.iter().copied().collect());
     let key = stage.keyring.auditor(usize::from(witness) + 1).identity;
-    Transaction::Sighting(key.sign(&stage.venue.id, Sighting { witness, arrivals, paid }))
+    Transaction::Sighting(key.sign(&stage.venue.id, Sighting { witness, arrivals, untied: [].into(), paid }))
 }
 
 fn witness(stage: &mut Stage, arrivals: &[Arrival], paid: &[u64]) {
     let first = book(stage).taken;
-    [0, 3].into_iter().for_each(|it| accept(stage, sighting(stage, it, first, arrivals, paid)));
+    [0, 1, 3].into_iter().for_each(|it| accept(stage, sighting(stage, it, first, arrivals, paid)));
 }
 
 fn post_bonds(stage: &mut Stage, operators: impl Iterator<Item = usize>) {
@@ -100,12 +100,16 @@ fn a_venue_with_no_vault_takes_no_sighting_and_no_address() {
 }
 
 #[test]
-fn neither_the_custodian_nor_one_witness_can_mint_or_fill_the_ledger() {
+fn neither_the_custodian_nor_two_witnesses_can_mint_or_fill_the_ledger() {
     let (mut stage, false_one) = (opened(), [deposit(TRADER, 900)]);
     let minted = Deposit { account: TRADER, holding: Holding::Cash, amount: 5, name: 1 };
     assert!(is_invalid(&stage, &stage.instruct(Command::Deposit(minted), &[])));
     give(&mut stage, |it| sighting(it, 1, 7, &false_one, &[]));
-    assert!(is_obsolete(&stage, &sighting(&stage, 1, 7, &[deposit(TRADER, 901)], &[])));
+    assert!(is_obsolete(&stage, &sighting(&stage, 1, 7, &false_one, &[])));
+    for amount in 900..904 {
+        give(&mut stage, |it| sighting(it, 2, 7, &[deposit(TRADER, amount)], &[]));
+    }
+    assert!(is_obsolete(&stage, &sighting(&stage, 2, 7, &[deposit(TRADER, 904)], &[])));
     assert!(is_obsolete(&stage, &sighting(&stage, 1, 7 + Sighting::MOST as u64, &false_one, &[])));
     assert!(is_invalid(&stage, &sighting(&stage, 1, 8, &[false_one[0]; Sighting::MOST + 1], &[])));
     assert!(is_invalid(&stage, &sighting(&stage, 4, 7, &false_one, &[])));
@@ -113,10 +117,13 @@ fn neither_the_custodian_nor_one_witness_can_mint_or_fill_the_ledger() {
     forged.body.witness = 2;
     assert!(is_invalid(&stage, &Transaction::Sighting(forged)));
 
+    // Witness 1 has mended its chain node.
     witness(&mut stage, &[deposit(TRADER, 5)], &[]);
+    assert_eq!(Vec::from_iter(stage.ledger.arrivals_just_taken()), [(7, deposit(TRADER, 5))]);
     assert!(is_obsolete(&stage, &sighting(&stage, 2, 7, &false_one, &[])));
     stage.until(|ledger| ledger.settled_transfers().count() == 1);
     assert_eq!((stage.ledger.total(Holding::Cash), stage.ledger.next_instruction()), (CASH + 5, 1));
+    assert_eq!(stage.ledger.arrivals_just_taken().count(), 0);
 }
 
 #[test]
@@ -141,6 +148,23 @@ fn what_the_venue_cannot_take_is_owed_back_and_holds_nothing_up() {
 }
 
 #[test]
+fn a_token_that_is_not_the_holding_in_its_place_goes_back_though_witnesses_first_disagree() {
+    let mut stage = opened();
+    let arrivals = [Arrival { holding: 1, ..deposit(TRADER, 5) }, deposit(TRADER, 6), bond(&stage, 7)];
+    let lots = stage.ledger.total(Holding::Lots(qm_market::Asset(0)));
+    for (witness, untied) in [(0, vec![]), (1, vec![]), (2, vec![1]), (3, vec![1]), (0, vec![1])] {
+        assert_eq!(book(&stage).taken, 7);
+        let (arrivals, untied) = ((7..).zip(arrivals).collect(), untied.into_iter().collect());
+        let key = stage.keyring.auditor(usize::from(witness) + 1).identity;
+        let signed = key.sign(&stage.venue.id, Sighting { witness, arrivals, untied, paid: [].into() });
+        accept(&mut stage, Transaction::Sighting(signed));
+    }
+    assert_eq!(*book(&stage).debts, [(Arrival::sequence(7), Debt::Refund)].into());
+    assert_eq!(stage.ledger.total(Holding::Lots(qm_market::Asset(0))), lots);
+    assert_eq!((stage.ledger.total(Holding::Cash), book(&stage).bonds.len()), (CASH + 6, 8));
+}
+
+#[test]
 fn an_address_is_fixed_once_by_its_owner_and_is_the_only_payee() {
     let mut stage = Stage::new(|it| it.vault = Some(vault()));
     assert!(is_invalid(&stage, &withdraw(&stage, withdrawal(5, 0))));
@@ -156,7 +180,7 @@ fn an_address_is_fixed_once_by_its_owner_and_is_the_only_payee() {
 }
 
 #[test]
-fn a_debit_is_owed_through_a_succession_until_two_witnesses_have_seen_it_paid() {
+fn a_debit_is_owed_through_a_succession_until_three_witnesses_have_seen_it_paid() {
     let mut stage = opened();
     stage.covered = false;
     give(&mut stage, |it| withdraw(it, withdrawal(5, 0)));
@@ -173,6 +197,7 @@ fn a_debit_is_owed_through_a_succession_until_two_witnesses_have_seen_it_paid() 
     let mut next = successor(&mut stage).open();
     assert_eq!(*book(&next), VaultBook { predecessors: vec![stage.venue.id], ..book(&stage).clone() });
     give(&mut next, |it| sighting(it, 0, 0, &[], &[2]));
+    give(&mut next, |it| sighting(it, 2, 0, &[], &[2]));
     assert_eq!(debts(&next), owed);
     give(&mut next, |it| sighting(it, 1, 0, &[], &[2]));
     assert_eq!(debts(&next), []);
@@ -288,7 +313,7 @@ proptest! {
         let mut stage = opened();
         let named = |amount: u64| if amount.is_multiple_of(3) { Account::Trader(TraderId(7)) } else { TRADER };
         let (chain, start) = (Vec::from_iter((1..16).map(|it| deposit(named(it), it))), book(&stage).digest);
-        for (witness, first, count) in words.into_iter().chain([(0, 0, 15), (2, 0, 15)]) {
+        for (witness, first, count) in words.into_iter().chain([(0, 0, 15), (1, 0, 15), (2, 0, 15)]) {
             let told = if witness == 3 { first / 2 } else { first };
             stage.block(vec![sighting(&stage, witness, 7 + first as u64, &chain[told..told + count], &[])]);
             let taken = &chain[..book(&stage).taken as usize - 7];

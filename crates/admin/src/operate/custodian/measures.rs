@@ -65,7 +65,11 @@ impl Session {
                 let genesis = &self.venue.genesis;
                 let &steps = genesis.ladder.steps.get(asset.index()).context(NO_BLANK_PLACE)?;
                 let units = Units::choose(&typical_price, lot, genesis.cash_decimals, steps);
-                Measure::ListAsset(Listed { asset, symbol, lot: units.map_err(anyhow::Error::msg)?.lot })
+                let listed = Listed { asset, symbol, lot: units.map_err(anyhow::Error::msg)?.lot };
+                if self.reader.ledger.vault().is_some() {
+                    crate::audit::vault::check_token(&self.audit, &listed).context("nothing was listed")?;
+                }
+                Measure::ListAsset(listed)
             }
             Task::Delist { symbol } => Measure::DelistAsset(self.asset(&symbol)?),
             Task::Panel { symbol, makers } => {
