@@ -2,7 +2,8 @@
 
 A restored backup gives out ids, numbers and revisions again, and finds lost orders under other ids. So a fill is known by
 its slot alone, which no restore changes. It is news if it is untold, and is either later than the slot that was settled
-when the subscription began, or of an order that was working then. Numbers serve only for paging.
+when the subscription began, or of an order that was working then. For a maker's fill that is the slot whose result told of
+it, which comes after the one in which it traded. Numbers serve only for paging.
 
 A backup may also lack an order or a parent that was working. That ends once the daemon can answer for its id, and after any
 fill that the daemon has found by then.
@@ -228,8 +229,15 @@ class TradersMemory(Memory):
             yield parent
 
 
+def told_in(fill: Row) -> int:
+    """The slot whose result told of a maker's fill. Until format 3 that was the fill's own."""
+    slot: int = fill["slot"] if fill.get("told_in") is None else fill["told_in"]
+    return slot
+
+
 def terms(fill: Row) -> Hashable:
-    return tuple(fill[name] for name in ("slot", "symbol", "side", "orders", "lots", "price", "void"))
+    """A successor's report of a fill differs from the one that a halt undid only in where it was told."""
+    return told_in(fill), *(fill[name] for name in ("slot", "symbol", "side", "orders", "lots", "price", "void"))
 
 
 class MakersMemory(Memory):
@@ -249,7 +257,7 @@ class MakersMemory(Memory):
             nonlocal is_reordered
             others = [row for row in page if self._records.get(row["number"]) != terms(row)]
             is_reordered |= any(
-                row["number"] >= lowest and (row["slot"] <= self._began or terms(row) in self._told) for row in others
+                row["number"] >= lowest and (told_in(row) <= self._began or terms(row) in self._told) for row in others
             )
             return not may_be_void and not is_reordered and len(others) < len(page)
 
@@ -259,7 +267,7 @@ class MakersMemory(Memory):
         first = rows[0]["number"] if rows else 0
         self._records = {number: kind for number, kind in self._records.items() if number < first}
         self._recorded = Counter(self._records.values())
-        heard = [(row["slot"], event) for row in rows for event in self.hear("fill", row)]
+        heard = [(told_in(row), event) for row in rows for event in self.hear("fill", row)]
         fills = [event for slot, event in heard if not self._is_new or slot > self._began]
         return [*fills, *self.hear("rules", rules)]
 
@@ -269,6 +277,6 @@ class MakersMemory(Memory):
         elif self._records.get(row["number"]) != terms(row) and (row["void"] or row["number"] not in self._records):
             own = self._records[row["number"]] = terms(row)
             self._recorded[own] += 1
-            if self._recorded[own] > self._told[own] and (row["void"] or row["slot"] > self._began):
+            if self._recorded[own] > self._told[own] and (row["void"] or told_in(row) > self._began):
                 self._told[own] += 1
                 yield Fill.model_validate(row)

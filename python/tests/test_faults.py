@@ -311,6 +311,26 @@ async def test_a_makers_fills_are_told_once_though_a_backup_numbers_them_anew(da
 
 
 @scripted
+async def test_a_makers_fill_is_news_if_it_is_told_after_the_entry_though_it_traded_before(daemon, folder):
+    old, untold = fill(1, 6) | {"told_in": 7}, fill(2, 7) | {"told_in": 8}
+    for is_cut in (False, True):
+        daemon.records = [old]
+        async with AsyncMaker(folder).events() as events:
+            assert booked(await daemon.tell(events, untold, records=[old, untold] if is_cut else None)) == [(7, False)]
+
+
+@scripted
+async def test_a_makers_fill_comes_again_when_a_successor_tells_what_a_halt_undid(daemon, folder):
+    first, again = fill(1, 8) | {"told_in": 9}, fill(2, 8) | {"told_in": 20}
+    undone = first | {"void": True}
+    async with AsyncMaker(folder).events() as events:
+        assert booked(await daemon.tell(events, first, undone)) == [(8, False), (8, True)]
+        daemon.status["earlier_halts"] += 1
+        assert booked(await daemon.tell(events, records=[undone, again])) == [(8, False)]
+        assert booked(await daemon.tell(events, records=[undone, again])) == []
+
+
+@scripted
 async def test_an_old_fill_is_undone_at_a_successor_though_the_halt_was_never_seen(daemon, folder):
     for client, kept, undone in [
         (AsyncTrader, order, order(1, "void")),

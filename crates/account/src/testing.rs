@@ -301,6 +301,7 @@ pub fn result(slot: u64, heard: Time) -> Settled {
         epoch: Epoch(0),
         tape: JobId(0),
         roster,
+        unread_makers: Box::default(),
         packets: digest,
         outcomes: digest,
         references: announced(slot, 10_000).into(),

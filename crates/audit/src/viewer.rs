@@ -17,7 +17,7 @@ use qm_primitives::{Time, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
 use qm_protocol::estate::LastBalances;
 use qm_protocol::{
-    Bulletin, Catalog, Epoch, FinalBlock, Halt, PacketWords, Schedule, Seal, SetBack, Transaction, read_rows,
+    Bridge, Bulletin, Catalog, Epoch, FinalBlock, Halt, PacketWords, Schedule, Seal, SetBack, Transaction, ViewingKeys, read_rows,
 };
 
 use crate::Slots;
@@ -111,6 +111,8 @@ pub struct Viewer {
     keys: BTreeMap<Epoch, PartyKeys>,
     /// Nothing shows that these are true. So whatever they read wrongly is their fault, and not the venue's.
     narrow: BTreeMap<Epoch, NarrowKey>,
+    /// By the epoch of the narrow key that each may yet complete.
+    bridges: BTreeMap<Epoch, Bridge>,
     false_keys: BTreeSet<Epoch>,
     /// The sealed slots that are not over, each with a trader's packet, or what changed in a maker's quotes.
     open: BTreeMap<Slot, (Listed, Vec<Activity>)>,
@@ -142,6 +144,7 @@ impl Viewer {
             untried,
             keys,
             narrow: BTreeMap::new(),
+            bridges: BTreeMap::new(),
             false_keys,
             open,
             unconfirmed,
@@ -156,11 +159,14 @@ impl Viewer {
         }
     }
 
-    /// Also has these keys, for the epochs for which it has no whole one.
-    #[must_use]
-    pub fn with_narrow(mut self, keys: impl IntoIterator<Item = (Epoch, NarrowKey)>) -> Self {
-        self.narrow.extend(keys.into_iter().filter(|(epoch, _)| !self.untried.contains_key(epoch)));
-        self
+    /// The same, with all that some files hold for the account. A narrow key serves only where none has a whole one.
+    pub fn with_files(account: Account, files: Vec<ViewingKeys>) -> Self {
+        let mut viewer = Self::new(account, files.iter().flat_map(|file| file.keys.clone()));
+        for ViewingKeys { narrow, bridge, .. } in files.into_iter().filter(|_| matches!(account, Account::Maker(_))) {
+            viewer.narrow.extend(narrow.filter(|(epoch, _)| !viewer.untried.contains_key(epoch)));
+            viewer.bridges.extend(bridge.map(|bridge| (bridge.to, bridge)));
+        }
+        viewer
     }
 
     fn blame(&mut self, epoch: Epoch, why: ViewError) -> Result<(), ViewError> {
@@ -229,12 +235,17 @@ impl Viewer {
             };
             let is_new = wanted.contains(&seal.slot) && !self.open.contains_key(&seal.slot);
             if let Some(record) = ledger.slot(seal.slot).filter(took_effect).filter(|_| is_new) {
-                // Slots are sealed in order, and may be proved in any.
-                let quoted = self.changed_quotes(ledger, record).unwrap_or_default();
-                self.open.insert(seal.slot, (listed(seal, self.account), quoted));
+                self.open.insert(record.slot, (listed(seal, self.account), Vec::new()));
             }
         }
         for bulletin in &block.certificate.header.bulletins {
+            // Only the attempt that gave the result says whose quotes were read. Verdicts come in order, and proofs in any.
+            if let Bulletin::Verdict(slot, _) = bulletin
+                && let Some(record) = ledger.slot(*slot).filter(|_| self.open.contains_key(slot))
+            {
+                let quoted = self.changed_quotes(ledger, record).unwrap_or_default();
+                self.open.entry(*slot).and_modify(|(_, changes)| *changes = quoted);
+            }
             // No packet of a slot that an outage skipped ever reached the ledger.
             if let Bulletin::Skipped(slots) = bulletin {
                 self.read.insert(slots.start.0..=slots.end.0 - 1);
@@ -322,14 +333,24 @@ impl Viewer {
     }
 
     fn keys_for(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<PartyKeys> {
-        let (registered, public) = (ledger.account_in(self.account, epoch)?, ledger.epoch(epoch)?.keys.as_ref()?);
+        if let Some(Bridge { from, leaves, .. }) = self.bridges.remove(&epoch)
+            && let Some(earlier) = self.unbridged_keys(ledger, from)
+        {
+            self.narrow.entry(epoch).and_modify(|key| key.unlock(&leaves, &earlier));
+        }
+        self.unbridged_keys(ledger, epoch)
+    }
+
+    fn unbridged_keys(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<PartyKeys> {
+        let public = ledger.venue().inherited_keys(epoch).or_else(|| ledger.epoch(epoch)?.keys.as_ref())?;
+        let (registered, party) = (ledger.account_in(self.account, epoch)?, ledger.venue().party_in(self.account, epoch));
         if let Some(key) = self.untried.remove(&epoch) {
-            match key.verify(public, ledger.venue().matching.party(self.account), &registered.exchange) {
+            match key.verify(public, party, &registered.exchange) {
                 Ok(keys) => _ = self.keys.insert(epoch, keys),
                 Err(_) => _ = self.false_keys.insert(epoch),
             }
         }
-        let narrow = || Some(self.narrow.get(&epoch)?.keys(ledger.venue().matching.party(self.account)));
+        let narrow = || Some(self.narrow.get(&epoch)?.keys(party));
         self.keys.get(&epoch).cloned().or_else(narrow)
     }
 
@@ -433,11 +454,12 @@ impl Viewer {
     }
 }
 
-/// A maker's quotes, by book. It has none if its packet is not in the slot, or is out of bounds.
+/// A maker's quotes, by book. It has none if its packet is not in the slot, was not to be read, or is out of bounds.
 fn own_quotes(ledger: &Ledger, record: &SlotRecord, account: Account, pad: &[Word]) -> Option<Vec<Quote>> {
     let Account::Maker(maker) = account else { return None };
     let matching = &ledger.venue().matching;
-    let decoded = record.packets.quotes(maker).and_then(|words| {
+    let is_left_out = record.verdict.as_ref().is_some_and(|verdict| verdict.leaves_out(maker));
+    let decoded = record.packets.quotes(maker).filter(|_| !is_left_out).and_then(|words| {
         let plain = words.as_flattened().iter().zip(pad).map(|(&word, &pad)| Word::new(word) - pad);
         let mut plain = Vec::from_iter(plain);
         let announced = || ledger.catalog().panels_in(&ledger.venue().genesis, record.slot).into();

@@ -412,8 +412,8 @@ pub struct TraderOutcome {
 pub struct MakerOutcome {
     /// The maker.
     pub maker: MakerId,
-    /// By book, its quotes as the slot held them. `None` if its packet was not in the slot, or was out of bounds, as it is
-    /// for a slot that could not be quoted in.
+    /// By book, its quotes as the slot held them. `None` if its packet was not in the slot, was
+    /// [not read](Verdict::leaves_out), or was out of bounds, as it is for a slot that could not be quoted in.
     pub quotes: Option<Vec<Quote>>,
     /// What its quotes traded in the result before this one.
     pub cleared: Cleared,

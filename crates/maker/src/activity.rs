@@ -6,12 +6,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use qm_api::{Listing, Sides, Size};
 use qm_client::Settled;
-use qm_market::{Asset, Book, Side, Slot};
+use qm_market::{Asset, Book, MakerId, Side, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::position::{Position, fills};
 
+const UNREAD: &str =
+    "the slot did not read this maker's quotes: it is frozen, between keys, or newer than the stock that the slot used";
 const KEPT_SPELLS: usize = 20;
 /// Slots pile up only while no verdict comes.
 const KEPT_INTENTS: usize = 600;
@@ -69,7 +71,7 @@ impl ActivityLog {
         }
     }
 
-    pub fn read(&mut self, listing: &Listing, positions: &[Position], settled: &Settled) {
+    pub fn read(&mut self, listing: &Listing, maker: MakerId, positions: &[Position], settled: &Settled) {
         self.intents = self.intents.split_off(&settled.slot);
         let unprepared = |position: &Position| {
             position.intent().map(|side| side.map(|_| "the daemon made no quotes for the slot".into()))
@@ -77,7 +79,7 @@ impl ActivityLog {
         let intents = self.intents.remove(&settled.slot).unwrap_or_else(|| positions.iter().map(unprepared).collect());
         for (asset, intent) in listing.assets().zip(intents) {
             let [bid, ask] =
-                [Side::Sell, Side::Buy].map(|side| fate(asset, side, intent[side.index()].as_deref(), settled));
+                [Side::Sell, Side::Buy].map(|side| fate(maker, asset, side, intent[side.index()].as_deref(), settled));
             let traded =
                 || settled.makers.iter().flat_map(|own| &own.cleared.lines).filter(|it| it.0.book.asset == asset);
             let was_meant = bid.is_some() || ask.is_some();
@@ -118,7 +120,7 @@ impl Activity {
 }
 
 /// Whether a trader on this side met a live quote, or why not. Nothing if it was not meant to.
-fn fate(asset: Asset, side: Side, intent: Option<&str>, settled: &Settled) -> Option<Result<(), String>> {
+fn fate(maker: MakerId, asset: Asset, side: Side, intent: Option<&str>, settled: &Settled) -> Option<Result<(), String>> {
     let own = settled.makers.first();
     let is_quoted = own.and_then(|own| own.quotes.as_deref()).is_some_and(|quotes| fills(asset, side, quotes) > 0);
     let is_short = own.is_some_and(|own| own.short.contains(&Book { asset, side, band: 0 }.maker_pays()));
@@ -127,6 +129,8 @@ fn fate(asset: Asset, side: Side, intent: Option<&str>, settled: &Settled) -> Op
     }
     Some(if let Some(refusal) = settled.verdict.refusal() {
         Err(format!("the slot served no order, as {refusal}"))
+    } else if settled.verdict.leaves_out(maker) {
+        Err(UNREAD.into())
     } else if own.is_none_or(|own| own.quotes.is_none() && settled.packets.is_empty()) {
         Err("the daemon's packet was not in the slot".into())
     } else if !is_quoted {

@@ -3,7 +3,7 @@
 use qm_account::line::Line;
 use qm_account::mark::Cap;
 use qm_account::mark::{CapHalt, NEVER, Stops};
-use qm_api::{OnLapse, Sides};
+use qm_api::{Listing, OnLapse, Sides};
 use qm_market::{Asset, Holding, Quote, ReferencePrices, Side, Slot};
 
 use super::activity::Intent;
@@ -17,7 +17,7 @@ pub(super) struct Position {
     pub asset: Asset,
     /// The file's.
     pub own: Option<Rule>,
-    /// With the first slot that it is not for. One that has stopped the asset stays, and never lapses.
+    /// With the first slot that it is not for. A stop has no fills, and never lapses.
     pub streamed: Option<(Rule, Slot)>,
     /// The user who sent that.
     pub streamed_by: String,
@@ -79,12 +79,10 @@ impl Position {
     }
 
     /// Ends a streamed rule that is not for this slot.
-    pub fn lapse(&mut self, slot: Slot) {
-        match self.streamed.as_mut().filter(|(_, lapses)| *lapses <= slot) {
-            Some((rule, lapses)) if rule.on_lapse == OnLapse::Stop => *lapses = NEVER,
-            Some(_) => self.set_streamed(None, slot),
-            None => {}
-        }
+    pub fn lapse(&mut self, slot: Slot, listing: &Listing) {
+        let Some((lapsed, _)) = self.streamed.as_ref().filter(|(_, lapses)| *lapses <= slot) else { return };
+        let stop = || (self.own.iter().fold(Rule::stop(self.asset, listing), Rule::bounded_by), NEVER);
+        self.set_streamed((lapsed.on_lapse == OnLapse::Stop).then(stop), slot);
     }
 
     /// Writes the asset's quotes and notes what they lack, or says why it has none.

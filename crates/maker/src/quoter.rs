@@ -267,7 +267,7 @@ impl Quoter {
         let (mut quotes, references) = (none.clone(), self.references(Some(slot)));
         for asset in line.listing.assets() {
             let position = &mut self.positions[asset.index()];
-            position.lapse(slot);
+            position.lapse(slot, &line.listing);
             if let Some(reference) = self.announced.get(&slot).and_then(|announced| announced.prices.get(asset)) {
                 line.mark.stops.guard(asset, position.rule(), slot, reference, line.mark.next.unwrap_or(slot));
             }
@@ -538,7 +538,7 @@ impl Keeper for Quoter {
             Report::Settled(settled) if line.enter(settled.slot) => {
                 self.read(line, settled);
                 if !line.precedes_this_life(settled.slot) {
-                    self.activity.read(&line.listing, &self.positions, settled);
+                    self.activity.read(&line.listing, self.maker, &self.positions, settled);
                 }
                 let untold = line.mark.stops.untold.latest();
                 self.positions.iter_mut().for_each(|it| it.exposure.reported(settled.slot.next(), untold));

@@ -129,6 +129,7 @@ impl MissedResult {
             tape: qm_mpc::JobId(0),
             pad: self.slot.into(),
             roster: Roster { traders: 0, makers: 0 },
+            unread_makers: Box::default(),
             packets: Digest::default(),
             outcomes: Digest::default(),
             transferred: Box::default(),

@@ -76,6 +76,9 @@ pub enum Verdict {
         pad: crate::Pad,
         /// The accounts that took part. Only with a spare's pad can they be fewer than in an earlier result.
         roster: crate::Roster,
+        /// The makers among them whose quotes were not read, even if the slot has their packets: those that are frozen or
+        /// between keys, and those that the spare sheets are older than.
+        unread_makers: Box<[qm_market::MakerId]>,
         /// The slot was run with no packets, as too few traders were in it, or it was [for clearing](Service::Clearing).
         /// Every order in it is refused.
         below_floor: bool,
@@ -115,6 +118,12 @@ impl Verdict {
             Self::Result { below_floor, .. } => below_floor.then_some(Refusal::BelowFloor),
             Self::Refused(refusal) => Some(refusal),
         }
+    }
+
+    /// Whether it is a result that was not to read this maker's quotes.
+    pub fn leaves_out(&self, maker: qm_market::MakerId) -> bool {
+        matches!(self, Self::Result { roster, unread_makers, .. }
+            if !roster.covers(Account::Maker(maker)) || unread_makers.contains(&maker))
     }
 
     /// One hash for what became of `slot`, which everybody who saw the verdict agrees on.

@@ -6,6 +6,9 @@ use qm_market::{Account, Slot};
 
 use super::Line;
 
+/// While the ledger is down no verdict says that a result will not come. It is overdue this long after its close.
+const REPORT_SLOTS: u64 = 4;
+
 impl Line {
     fn may_lack_a_row(&self, gaps: &Gaps) -> bool {
         let unheard = self.mark.next.unwrap_or_default();
@@ -25,7 +28,22 @@ impl Line {
             Account::Maker(_) => gaps.meets(&(self.readable_from..Slot(u64::MAX))),
         };
         let may_be_short = lacks_a_fill || self.may_lack_a_row(gaps) || self.first_in_doubt().is_some();
-        check(is_partial || !may_be_short)
+        check(is_partial || !may_be_short)?;
+        match self.overdue_report().filter(|_| !is_partial) {
+            Some(slot) => Err(Code::NotReady.because(format!(
+                "the records lack the result after slot {slot}, which tells of the fills there. Over HTTP, partial=true \
+                 gives what there is"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// The first slot in which a maker may have fills that the next slot should have told of, and has not.
+    fn overdue_report(&self) -> Option<Slot> {
+        let next = self.mark.next?;
+        let untold = self.mark.stops.untold.first_in(self.readable_from..next, &Vec::from_iter(self.voids()))?;
+        let deadline = self.close(untold.next()).map(|close| close + self.span(self.stretched(REPORT_SLOTS)));
+        (untold.next() < next || deadline.is_some_and(|deadline| deadline < self.clock)).then_some(untold)
     }
 }
 

@@ -44,28 +44,24 @@ pub struct Row {
 /// A viewer for each account that these files hold keys of, and the keys that can only be for a predecessor. A file has a
 /// line for each venue.
 pub fn read_viewers(venue: &Venue, files: &[PathBuf]) -> Result<(Vec<Viewer>, Vec<ViewingKeys>)> {
-    let (mut by_account, mut earlier) = (BTreeMap::<Account, (Vec<_>, Vec<_>)>::new(), Vec::new());
+    let (mut by_account, mut earlier) = (BTreeMap::<Account, Vec<_>>::new(), Vec::new());
     for file in files {
         let lines: Option<Vec<_>> = read_text(file)?.split_whitespace().map(ViewingKeys::from_text).collect();
         let lines = lines.filter(|lines| !lines.is_empty());
         for keys in lines.with_context(|| format!("{} is not a viewing key", file.display()))? {
             if keys.venue == venue.id {
-                let (whole, narrow) = by_account.entry(keys.account).or_default();
-                whole.extend(keys.keys);
-                narrow.extend(keys.narrow.filter(|_| matches!(keys.account, Account::Maker(_))));
+                by_account.entry(keys.account).or_default().push(keys);
             } else {
                 ensure!(venue.predecessor().is_some(), "{} is a viewing key for another venue", file.display());
                 earlier.push(keys);
             }
         }
     }
-    Ok((
-        by_account
-            .into_iter()
-            .map(|(account, (whole, narrow))| Viewer::new(account, whole).with_narrow(narrow))
-            .collect(),
-        earlier,
-    ))
+    // A successor's first result tells a maker of its last fills at the predecessor, whose key unlocks that.
+    for keys in earlier.iter().filter(|keys| matches!(keys.account, Account::Maker(_))) {
+        by_account.entry(keys.account).and_modify(|all| all.push(keys.clone()));
+    }
+    Ok((by_account.into_iter().map(|(account, all)| Viewer::with_files(account, all)).collect(), earlier))
 }
 
 pub fn rows(venue: &Venue, viewer: &Viewer) -> impl Iterator<Item = Row> {

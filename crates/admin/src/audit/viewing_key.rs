@@ -13,11 +13,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use qm_home::folder::{Config, Folder, read_text};
 use qm_home::older::{hand_over_if_older, run, succeeded};
-use qm_home::output::{self, tell};
+use qm_home::output::{self, remark, tell};
 use qm_home::reader::Reader;
 use qm_ledger::Ledger;
 use qm_market::Account;
-use qm_mpc::JobId;
+use qm_mpc::{JobId, PairKeys};
 use qm_primitives::VerifyingKey;
 use qm_protocol::{Bulletin, Certificate, Committee, Epoch, Snapshot, Venue, ViewingKeys};
 use qm_record::Record;
@@ -84,9 +84,17 @@ impl MakeViewingKey {
             // A maker is told of all its fills before its key changes.
             if matches!(account, Account::Maker(_))
                 && since < *epochs.start()
-                && let Some((committee, tape)) = bridge(&ledger, archive.as_ref(), &committees, *epochs.start())?
+                && let Some((committee, tape, before)) = bridge(&ledger, archive.as_ref(), &committees, *epochs.start())?
             {
-                keys = keys.without(&venue, &secrets, committee, tape)?;
+                let earlier = public_keys(&ledger, archive.as_ref(), before)?;
+                if earlier.is_none() {
+                    remark!(
+                        "The ledger no longer has epoch {}, so no key for that will read its last fills with this one. For \
+                         that, give --archive.",
+                        before.0
+                    );
+                }
+                keys = keys.without(&venue, &secrets, committee, tape, earlier.as_ref())?;
             }
             parts.push(Part {
                 text: keys.to_text(),
@@ -221,13 +229,14 @@ fn committees(ledger: &Ledger, archive: Option<&Record>, epochs: &RangeInclusive
     Ok(committees)
 }
 
-/// The result of these committees that tells the makers of their fills from before the `first` epoch: who ran it, and its tape.
+/// The result of these committees that tells the makers of their fills from before the `first` epoch: who ran it, its tape,
+/// and the epoch of those fills.
 fn bridge<'a>(
     ledger: &Ledger,
     archive: Option<&Record>,
     committees: &'a [Arc<Committee>],
     first: u64,
-) -> Result<Option<(&'a Committee, JobId)>> {
+) -> Result<Option<(&'a Committee, JobId, Epoch)>> {
     let (oldest, newest) = (&committees[0], &committees[committees.len() - 1]);
     let is_known = |ledger: &Ledger| {
         ledger.hidden_state().slot >= Some(oldest.first_slot)
@@ -245,9 +254,18 @@ fn bridge<'a>(
     );
     let of = |committee: &'a Arc<Committee>| {
         let (tape, before) = ledger.epoch(committee.epoch)?.bridge?;
-        (u64::from(before.0) < first).then_some((&**committee, tape))
+        (u64::from(before.0) < first).then_some((&**committee, tape, before))
     };
     Ok(committees.iter().find_map(of))
+}
+
+/// Those of an epoch that has served, here or at the predecessor, if they can be found.
+fn public_keys(ledger: &Ledger, archive: Option<&Record>, epoch: Epoch) -> Result<Option<PairKeys>> {
+    let known = ledger.venue().inherited_keys(epoch).or_else(|| ledger.epoch(epoch)?.keys.as_ref());
+    match archive.filter(|_| known.is_none()) {
+        Some(archive) => Ok(archived_committee(ledger.venue(), archive, epoch)?.map(|it| it.keys.clone())),
+        None => Ok(known.cloned()),
+    }
 }
 
 /// `None` if the epoch never served. An archive files nothing for such a one, but it may also have lost what it filed, so

@@ -46,6 +46,11 @@ impl Attempt {
         !self.below_floor && self.roster.covers(account) && !self.barred.contains(&account)
     }
 
+    /// The makers that take part in its run, and whose quotes it does not read.
+    pub(super) fn unread_makers(&self) -> impl Iterator<Item = MakerId> {
+        (0..self.roster.makers).map(MakerId).filter(|&maker| self.barred.contains(&Account::Maker(maker)))
+    }
+
     /// Its inputs, given the hash that draws the slot's lotteries. The ledger admits nothing that makes this fail.
     pub fn inputs(&self, venue: &Venue, lottery: Digest) -> Result<RunInputs, SealedError> {
         let layout = venue.table_layout();

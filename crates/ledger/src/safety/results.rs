@@ -132,6 +132,7 @@ impl Safety {
                 tape,
                 pad,
                 roster,
+                unread_makers: attempt.unread_makers().collect(),
                 below_floor,
                 packets,
                 outcomes,

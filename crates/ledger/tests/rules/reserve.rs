@@ -208,6 +208,7 @@ fn no_rotation_for_the_custodian_or_a_new_key_or_an_ejection_waits_behind_a_rout
 /// The next result must tell a maker of its fills, and here no spare sheet has been made since it was admitted.
 #[test]
 fn three_nodes_trade_after_an_outage_though_the_reserve_lacks_a_maker_that_has_quoted() {
+    let mut unread = 0;
     for has_quoted in [false, true] {
         let (mut stage, maker) = (Stage::opened(), qm_market::MakerId(2));
         stage.hold = |job| matches!(job.task, Task::MakeSpare(_));
@@ -222,7 +223,14 @@ fn three_nodes_trade_after_an_outage_though_the_reserve_lacks_a_maker_that_has_q
         stage.up = nodes(0..3);
         stage.slots(12);
         assert!(stage.ledger.hidden_state().slot > last, "the new maker has quoted: {has_quoted}");
+        for record in stage.ledger.slots().filter(|record| record.result.is_some()) {
+            let Some((attempt, verdict)) = record.attempt.as_ref().zip(record.verdict.as_ref()) else { continue };
+            let is_read = attempt.reads(Account::Maker(maker));
+            assert!(attempt.below_floor || verdict.leaves_out(maker) != is_read, "in slot {}", record.slot);
+            unread += usize::from(attempt.roster.covers(Account::Maker(maker)) && verdict.leaves_out(maker));
+        }
     }
+    assert!(unread > 0, "no verdict says that its quotes were not read");
 }
 
 #[test]

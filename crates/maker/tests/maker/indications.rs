@@ -32,3 +32,16 @@ fn a_maker_publishes_only_what_a_rule_says_and_no_fill_cap_or_pull_changes_that(
     assert_eq!(published(&rig), [shown(300), shown(500), shown(300)]);
     assert!(with("indicative_bps = 200").checked(&Listing::example()).err().unwrap().message.contains("wider than"));
 }
+
+#[test]
+fn a_rule_that_has_stopped_its_asset_by_lapsing_is_published_no_longer() {
+    for (own, after) in [(with("indicative_bps = 20"), 0), (rules("", ""), 1)] {
+        let mut rig = rig(own);
+        rig.play(10, 10_000);
+        let streamed = RuleSet { life_slots: 2, on_lapse: OnLapse::Stop, ..with("indicative_bps = 1") };
+        rig.call(|quoter, line, now| quoter.stream(line, now, &streamed));
+        assert_eq!([11, 12, 13].map(|slot| rig.play(slot, 10_000)), [true, true, false]);
+        let all = published(&rig);
+        assert_eq!(all.last(), Some(&[all[0], [None; 4]][after]));
+    }
+}

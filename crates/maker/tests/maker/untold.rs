@@ -114,3 +114,39 @@ fn a_fill_that_a_void_result_told_of_counts_once_when_the_successor_tells_it_aga
     assert_eq!(new.day_until(11), Some(vec![(10, 90)]));
     assert!(new.play(14, 10_000), "{}", new.withheld());
 }
+
+#[test]
+fn the_list_of_fills_is_not_whole_once_the_result_that_tells_of_a_slot_is_overdue() {
+    let is_whole = |rig: &Rig<Quoter>| rig.line.check_history(false).is_ok();
+    for is_ledger_down in [false, true] {
+        let mut rig = has_quoted_in_slot_10("");
+        rig.hear(Report::Cleared(Slot(10)));
+        assert!(is_whole(&rig));
+        if is_ledger_down {
+            (11..17).for_each(|slot| rig.sent(slot));
+            rig.line.clock = rig.line.close(Slot(16)).unwrap();
+        } else {
+            rig.settle(11, |settled| settled.verdict = Verdict::Refused(Refusal::TooFewNodes));
+        }
+        let problem = rig.line.check_history(false).err().unwrap();
+        assert!(problem.code == Code::NotReady && problem.message.contains("after slot 10"), "{}", problem.message);
+        assert!(rig.line.check_history(true).is_ok());
+        rig.tell(if is_ledger_down { 11 } else { 12 }, 10, 7);
+        assert!(is_whole(&rig));
+    }
+}
+
+#[test]
+fn a_maker_is_told_of_a_slot_that_did_not_read_its_quotes() {
+    let mut rig = has_quoted_in_slot_10("");
+    assert!(rig.play(11, 10_000) && rig.keeper.view(&rig.line).rules[0].in_force);
+    let unread = MakerOutcome { quotes: None, ..outcome(&rig, 11, 10, 0) };
+    rig.settle(11, |settled| {
+        let Verdict::Result { unread_makers, .. } = &mut settled.verdict else { unreachable!() };
+        *unread_makers = [ME].into();
+        settled.makers.push(unread);
+    });
+    let spell = rig.keeper.activity()[0].spells[0].clone();
+    assert!(spell.last == 11 && spell.why.contains("did not read"), "{}", spell.why);
+    assert!(!rig.keeper.view(&rig.line).rules[0].in_force);
+}

@@ -34,7 +34,7 @@ pub use handover::Handover;
 pub use lock::{Lock, LockKey, Locked, Token};
 pub use node::{NodeKeys, PairKeys, Scope};
 pub use pair::{PAIRS, Pair, PairSet};
-pub use party::{BLINDER_WORDS, NarrowKey, OutcomeMasks, PairTables, PartyKeys, ViewingKey};
+pub use party::{BLINDER_WORDS, LockedLeaves, NarrowKey, OutcomeMasks, PairTables, PartyKeys, ViewingKey};
 pub use reveal::{Collector, Purpose, Reveal, Revealed, Reveals};
 
 /// Why a key, or a proof about one, was refused.

@@ -6,7 +6,7 @@ use curve25519_dalek::ristretto::RistrettoBasepointTable;
 use qm_primitives::{Digest, Word};
 
 use super::curve::{LogProof, batch_weights, weigh};
-use super::tree::{Pruned, SHORT_OUTCOME_WORDS, fork, leaf};
+use super::tree::{Half, Pruned, SHORT_OUTCOME_WORDS, fork, leaf, toggle_lock};
 use super::{ExchangeSecret, KeyError, PAIRS, Pair, PairKeys, PairSet, Point, Purpose, Revealed, Scope};
 use crate::random::{Hook, PartyKey, PartyPurpose, Seat, party_words};
 use crate::{JobId, Shares};
@@ -40,6 +40,10 @@ pub struct NarrowKey {
     keys: Box<[Pruned; PAIRS]>,
 }
 
+/// What a [`NarrowKey`] is without, which only the same party's keys for an earlier epoch unlock.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LockedLeaves(Box<[Half; PAIRS]>);
+
 /// A party's masks on one tape.
 pub struct OutcomeMasks(Shares);
 
@@ -56,7 +60,7 @@ pub struct PairTables {
     tables: Vec<RistrettoBasepointTable>,
 }
 
-opaque_debug!(PartyKeys, OutcomeMasks, NarrowKey, ViewingKey, PairTables);
+opaque_debug!(PartyKeys, OutcomeMasks, NarrowKey, LockedLeaves, ViewingKey, PairTables);
 
 /// Hashes Diffie-Hellman points into one party's keys. Doubling them first lets one inversion serve for all.
 pub(super) fn agreed(
@@ -115,7 +119,13 @@ impl PartyKeys {
 
     /// Whether they give its outcome on this tape.
     pub fn open(&self, tape: JobId) -> bool {
-        !matches!(&self.trees, Trees::Pruned(key) if fork(key.without, tape).is_none())
+        !matches!(&self.trees, Trees::Pruned(key) if fork(key.without, tape).is_none() && !key.keys[0].is_restored(tape))
+    }
+
+    /// The leaves of whole keys for one tape, locked with the `earlier` keys.
+    pub fn lock(&self, tape: JobId, earlier: &Self) -> LockedLeaves {
+        let locked = |at: usize| toggle_lock(&leaf(&self.keys[at], tape).as_chunks().0[1], tape, &earlier.keys[at]);
+        LockedLeaves(Box::new(std::array::from_fn(locked)))
     }
 
     fn words(&self, keys: &[PartyKey], purpose: &PartyPurpose, len: usize) -> Shares {
@@ -130,6 +140,13 @@ impl NarrowKey {
     pub fn new(keys: &PairKeys, party: usize, secret: &ExchangeSecret, without: JobId) -> Result<Self, KeyError> {
         let whole = PartyKeys::new(keys, party, secret)?;
         Ok(Self { without, keys: whole.keys.each_ref().map(|key| Pruned::new(key, without)).into() })
+    }
+
+    /// Adds the tape that it is without. Other `earlier` keys than the lock's make it false for that tape.
+    pub fn unlock(&mut self, LockedLeaves(locked): &LockedLeaves, earlier: &PartyKeys) {
+        for ((key, locked), lock) in self.keys.iter_mut().zip(&**locked).zip(&*earlier.keys) {
+            key.restore(self.without, toggle_lock(locked, self.without, lock));
+        }
     }
 
     /// As the keys of the party with this number.

@@ -4,6 +4,7 @@
 //! in a tree of hashes whose root is the second half of the party's key. Whoever has the siblings along one path has every leaf but that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_primitives::Digest;
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::JobId;
@@ -16,7 +17,7 @@ const LEVELS: usize = 8;
 const DIGIT_BITS: usize = 4;
 const CHILDREN: usize = 1 << DIGIT_BITS;
 
-type Half = [u8; 16];
+pub(super) type Half = [u8; 16];
 
 fn digit(tape: JobId, level: usize) -> usize {
     (tape.0 >> (DIGIT_BITS * level)) as usize % CHILDREN
@@ -46,6 +47,12 @@ pub(super) fn leaf(key: &PartyKey, tape: JobId) -> PartyKey {
     descend(&halves[0], &halves[1], 0, tape)
 }
 
+/// Hides a tape's leaf from all who lack the half for pads of `lock`, a key of another epoch, or shows it again.
+pub(super) fn toggle_lock(leaf: &Half, tape: JobId, lock: &PartyKey) -> Half {
+    let mask = Zeroizing::new(Digest::of("quillmark locked leaf", &(&lock[..16], tape)).0);
+    std::array::from_fn(|at| leaf[at] ^ mask[at])
+}
+
 /// One of a party's keys, without one tape's leaf.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Pruned {
@@ -63,6 +70,16 @@ impl Pruned {
             children
         });
         Self { pad: key.as_chunks().0[0], children }
+    }
+
+    /// Puts back the leaf of the tape that it is without.
+    pub fn restore(&mut self, without: JobId, leaf: Half) {
+        self.children[LEVELS - 1][digit(without, LEVELS - 1)] = leaf;
+    }
+
+    /// Whether that has been done.
+    pub fn is_restored(&self, without: JobId) -> bool {
+        self.children[LEVELS - 1][digit(without, LEVELS - 1)] != Half::default()
     }
 
     /// The same as [`leaf`]. For the tape that it is without, it has only the half for pads.

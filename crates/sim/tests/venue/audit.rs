@@ -265,18 +265,22 @@ fn makers_keys(epochs: RangeInclusive<u32>, maker: u16) -> ViewingKeys {
     let committees = records.iter().filter(|it| epochs.contains(&it.epoch.0)).filter_map(|it| it.committee.as_deref());
     let mut keys = ViewingKeys::new(venue.id, account, &secrets, committees).expect("they are points");
     let first = &records[*epochs.start() as usize];
-    if let Some((committee, (tape, _))) = first.committee.as_ref().zip(first.bridge) {
-        keys = keys.without(venue, &secrets, committee, tape).expect("they are points");
+    if let Some((committee, (tape, before))) = first.committee.as_ref().zip(first.bridge) {
+        let earlier = records[before.0 as usize].keys.as_ref();
+        keys = keys.without(venue, &secrets, committee, tape, earlier).expect("they are points");
     }
     ViewingKeys::from_text(&keys.to_text()).expect("it is read back")
 }
 
 /// A maker's fills in these slots, by its keys for these epochs, and the slots that those read.
 fn makers_fills(slots: RangeInclusive<u64>, epochs: RangeInclusive<u32>, maker: u16) -> (Vec<Entry>, Slots) {
-    let ViewingKeys { account, keys, narrow, .. } = makers_keys(epochs, maker);
+    fills_by_files(slots, vec![makers_keys(epochs, maker)])
+}
+
+fn fills_by_files(slots: RangeInclusive<u64>, files: Vec<ViewingKeys>) -> (Vec<Entry>, Slots) {
     let scope = Scope { from: Slot(*slots.start()), to: Some(Slot(*slots.end())), ..Scope::default() };
     let mut auditor =
-        Auditor::new(RUN.0.ledger.venue().clone(), scope, vec![Viewer::new(account, keys).with_narrow(narrow)]);
+        Auditor::new(RUN.0.ledger.venue().clone(), scope, vec![Viewer::with_files(files[0].account, files)]);
     let mut history = History::whole();
     while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
     let viewer = &auditor.viewers()[0];
@@ -330,6 +334,17 @@ fn a_makers_viewing_key_opens_no_fill_of_an_earlier_epoch() {
         assert!(whole.iter().zip(narrow).all(|(&whole, narrow)| whole != narrow));
     }
     assert!(hidden > 0 && shown > 0, "{hidden} and {shown}");
+}
+
+#[test]
+fn a_makers_viewing_keys_for_two_epochs_read_together_what_one_key_for_both_does() {
+    let (last, mut fills) = (first_slot_of_epoch_1() - 1, 0);
+    for maker in 0..RUN.0.ledger.roster().makers {
+        let apart = fills_by_files(last..=last + 1, vec![makers_keys(0..=0, maker), makers_keys(1..=1, maker)]);
+        assert_eq!(apart, makers_fills(last..=last + 1, 0..=1, maker));
+        fills += apart.0.iter().filter(|fill| fill.slot.0 == last).count();
+    }
+    assert!(fills > 0);
 }
 
 /// All of another run's history.
