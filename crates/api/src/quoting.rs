@@ -58,6 +58,9 @@ pub struct Quoting {
     pub pulled: Vec<Scope>,
     /// One for each asset that has a rule.
     pub rules: Vec<Standing>,
+    /// Whether `rules` leaves some out. Only a stream's answer to rules does, which has just their assets.
+    #[serde(default)]
+    pub partial: bool,
     /// Why quotes were not live in the last result.
     pub not_live: Vec<Shortfall>,
     /// The holdings that are too small for the rules, so that the next packet has fewer fills than they ask for.

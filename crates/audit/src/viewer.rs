@@ -17,7 +17,8 @@ use qm_primitives::{Time, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
 use qm_protocol::estate::LastBalances;
 use qm_protocol::{
-    Bridge, Bulletin, Catalog, Epoch, FinalBlock, Halt, PacketWords, Schedule, Seal, SetBack, Transaction, ViewingKeys, read_rows,
+    Bridge, Bulletin, Catalog, Epoch, FinalBlock, Halt, PacketWords, Schedule, Seal, SetBack, Transaction, ViewingKeys,
+    read_rows,
 };
 
 use crate::Slots;
@@ -343,7 +344,8 @@ impl Viewer {
 
     fn unbridged_keys(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<PartyKeys> {
         let public = ledger.venue().inherited_keys(epoch).or_else(|| ledger.epoch(epoch)?.keys.as_ref())?;
-        let (registered, party) = (ledger.account_in(self.account, epoch)?, ledger.venue().party_in(self.account, epoch));
+        let (registered, party) =
+            (ledger.account_in(self.account, epoch)?, ledger.venue().party_in(self.account, epoch));
         if let Some(key) = self.untried.remove(&epoch) {
             match key.verify(public, party, &registered.exchange) {
                 Ok(keys) => _ = self.keys.insert(epoch, keys),

@@ -62,19 +62,22 @@ pub(crate) fn first_unannounced(schedule: Schedule, time: Time, sealed_before: S
 impl Client {
     /// Why another life may use this slot's pad, if it may, or else whether the relays have kept the client behind.
     pub(crate) fn shares_pad(&self, now: Time, schedule: Schedule, slot: Slot) -> Option<Declined> {
-        let (Clearance { from, is_certified, sealed_before, .. }, length) = (&self.clearance, schedule.slot_length());
+        let (Clearance { from, is_certified, .. }, length) = (&self.clearance, schedule.slot_length());
         if self.config.has_no_secrets {
             None
         } else if !is_certified || from.is_none_or(|from| slot < from) {
             Some(Declined::Uncleared(slot))
-        } else if self.wallet.traders.is_empty() || slot < first_unannounced(schedule, self.ledger_time, *sealed_before)
-        {
+        } else if self.wallet.traders.is_empty() || self.is_announced(schedule, slot) {
             self.fence.bars(slot).or((self.wants_words() || self.is_kept_behind()).then_some(Declined::Stalled(slot)))
         } else if schedule.close(slot) > self.reckoned(now) + length + DELAY.max(2 * length) {
             Some(Declined::Early(slot))
         } else {
             Some(Declined::Stalled(slot))
         }
+    }
+
+    pub(crate) fn is_announced(&self, schedule: Schedule, slot: Slot) -> bool {
+        slot < first_unannounced(schedule, self.ledger_time, self.clearance.sealed_before)
     }
 
     /// Relays can bring that about by keeping back one outcome. A daemon then takes no order, so its packets must not count

@@ -58,12 +58,16 @@ impl Fence {
         self.displaced.is_none().then_some(self.own_from)
     }
 
+    /// Whether it has watched every slot up to the one before last.
+    pub fn has_watched_for(&self, slot: Slot) -> bool {
+        self.unwatched.is_some_and(|first| slot.0 < first.0 + ANNOUNCED_AHEAD)
+    }
+
     /// Why a later life may have been cleared for this slot, if one may.
     pub fn bars(&self, slot: Slot) -> Option<Declined> {
-        let is_watched = self.unwatched.is_some_and(|first| slot.0 < first.0 + ANNOUNCED_AHEAD);
         match self.displaced {
             Some((_, true)) => Some(Declined::Displaced(slot)),
-            None if is_watched && slot >= self.own_from => None,
+            None if self.has_watched_for(slot) && slot >= self.own_from => None,
             _ => Some(Declined::Stalled(slot)),
         }
     }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qm_market::{Account, Slot};
 use qm_primitives::Digest;
-use qm_protocol::{Openings, RelayId, Remembered, Subject};
+use qm_protocol::{Openings, Refusal, RelayId, Remembered, Subject};
 
 use crate::client::report;
 use crate::inbox::Inbox;
@@ -168,6 +168,13 @@ impl Client {
             false
         });
         self.speech.unsealed = unsealed;
+    }
+
+    /// Whether a slot was sealed and refused, and no relay has shown if it holds the words that this life sent for it.
+    pub(crate) fn lacks_sealed_words(&self, slot: Slot) -> bool {
+        let refusal = self.inboxes.get(&slot).and_then(|inbox| inbox.verdict.as_ref()?.refusal());
+        let was_sealed = refusal.is_some_and(|why| !matches!(why, Refusal::Outage | Refusal::Halted(_)));
+        was_sealed && self.speech.unsealed.contains(&slot)
     }
 
     /// A slot's packets, once a certificate has named them and every account's has been shown.

@@ -4,11 +4,13 @@
 //! others **stand by**: each only offers the slot, a moment after it has it. The client turns to them all on its next
 //! beat if the first relay
 //! - has no link, or has sent something false;
-//! - has not supplied a slot that another offers; or
-//! - has supplied a slot without three receipts for a packet in it, or with a receipt that the slot belies. The slot then
-//!   waits for the others' receipts.
+//! - has not supplied a slot that another offers;
+//! - has supplied a slot without three receipts for a packet in it, or with a receipt that the slot belies, or a refused
+//!   slot without the seal and the path that show what became of the packet's last word. The slot then waits for the others; or
+//! - has not, shortly before a freeze, shown the seal, the receipts and the references without which that packet is idle.
 //!
-//! Cover has receipts and an outcome as an order has, so none of these depends on an order. A false offer costs only
+//! Cover has receipts, a last word and an outcome as an order has, and is idle when an order would be. So none of these
+//! depends on an order or a brake. A false offer costs only
 //! bytes. A standby relay still answers positions, so withheld fingerprints and committees come from it unasked.
 //!
 //! The others serve for a few slots, and on until the first keeps up. That span doubles whenever the first fails again
@@ -31,6 +33,8 @@ use crate::path::{coarse, tolerance};
 use crate::{Client, Out, Report};
 
 const SHORTEST_SPAN: u64 = 4;
+/// The others are called for what a packet needs within this part of a slot before its freeze, which has two beats.
+const LAST_CALL_PART: u32 = 4;
 const LONGEST_SPAN: u64 = 1024;
 /// A first relay that has served alone for this many slots is forgiven, and one that was late gets its place back.
 const PROBATION_SLOTS: u32 = 128;
@@ -141,7 +145,7 @@ impl Client {
         }
     }
 
-    /// Whether the next slot is complete but for receipts that another relay may have. It waits until a slot or a second
+    /// Whether the next slot is complete but for receipts or a seal that another relay may have. It waits until a slot or a second
     /// after its close, whichever is later.
     pub(crate) fn awaits_receipts(&self, now: Time) -> bool {
         self.can_spare()
@@ -151,8 +155,19 @@ impl Client {
             && self.relays.values().any(|state| state.up && state.served_until <= self.next)
             && self.reading(self.next).is_some_and(|reading| {
                 let packets = &self.places[Subject::Packets as usize];
-                reading.lacks_receipts() || self.inboxes[&self.next].belied(packets).next().is_some()
+                reading.lacks_receipts()
+                    || self.lacks_sealed_words(self.next)
+                    || self.inboxes[&self.next].belied(packets).next().is_some()
             })
+    }
+
+    /// When to call on the others, if they stand by and the next packets would be idle for want of what relays supply.
+    /// A client that is behind with the slots that they offer calls on them for that reason, and in its own time.
+    pub(crate) fn last_call(&self, now: Time) -> Option<Time> {
+        let (clock, slot) = (self.clock?, self.outbox.slot());
+        let is_lacking = self.can_spare() && self.owed().is_none() && self.awaits_announcement(clock.schedule, slot);
+        let freeze = clock.timetable.freeze_time(slot);
+        (is_lacking && now < freeze).then(|| freeze - clock.schedule.slot_length() / LAST_CALL_PART)
     }
 
     /// Has all the relays serve for a few slots from this one, and on until the usual first keeps up and takes over.
@@ -190,12 +205,14 @@ impl Client {
             self.call_all(slot, out);
         }
 
+        // A relay that is late would be too late.
+        let is_starved = patience.is_none() && self.last_call(now).is_some_and(|call| call <= now);
         let first = &self.relays[&self.first()];
         // What it has passed over is not on its way.
         let has_passed = first.served_until > self.next;
         let patience = patience.filter(|_| !has_passed).unwrap_or_default();
         let is_overtaken = self.owed().is_some_and(|(_, since)| since + patience <= now);
-        let has_failed = !first.up || first.faults > 0 || is_overtaken || self.awaits_receipts(now);
+        let has_failed = !first.up || first.faults > 0 || is_overtaken || is_starved || self.awaits_receipts(now);
         if has_failed && !self.standby.is_called && has_passed {
             self.standby.withholder = Some(self.first());
         }
@@ -265,7 +282,8 @@ impl Client {
             }
         }
         self.deliver(now, out);
-        if (self.owed().is_some() && self.can_spare()) || self.outrun_by(now).is_some() {
+        if (self.owed().is_some() && self.can_spare()) || self.outrun_by(now).is_some() || self.last_call(now).is_some()
+        {
             self.on_next_beat(now);
         }
     }

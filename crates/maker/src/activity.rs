@@ -120,7 +120,13 @@ impl Activity {
 }
 
 /// Whether a trader on this side met a live quote, or why not. Nothing if it was not meant to.
-fn fate(maker: MakerId, asset: Asset, side: Side, intent: Option<&str>, settled: &Settled) -> Option<Result<(), String>> {
+fn fate(
+    maker: MakerId,
+    asset: Asset,
+    side: Side,
+    intent: Option<&str>,
+    settled: &Settled,
+) -> Option<Result<(), String>> {
     let own = settled.makers.first();
     let is_quoted = own.and_then(|own| own.quotes.as_deref()).is_some_and(|quotes| fills(asset, side, quotes) > 0);
     let is_short = own.is_some_and(|own| own.short.contains(&Book { asset, side, band: 0 }.maker_pays()));

@@ -23,7 +23,7 @@ use qm_account::brakes::Brake;
 use qm_account::line::Line;
 use qm_account::{Office, Setup, SetupError, User};
 use qm_api::{Fill, Problem, Quoting, RuleSet, Scope, Sides};
-use qm_market::{Account, MakerId, Side};
+use qm_market::{Account, Asset, MakerId, Side};
 use qm_primitives::Time;
 
 pub use activity::{Activity, Spell};
@@ -50,15 +50,12 @@ pub impl Maker {
     /// daemon's own rules then come back, unless either says to stop.
     /// The bounds of those hold all along, and a rule with no fills never lapses.
     async fn stream(&self, rules: RuleSet, user: &User) -> Result<Quoting, Problem> {
-        let user = user.clone();
-        let (came, stops) = (Instant::now(), rules.only_stops().then(|| rules.checked(&self.listing())).transpose()?);
-        let stream = move |quoter: &mut Quoter, line: &mut Line| {
-            quoter.stream_after(line, Time::now(), came.elapsed(), &rules, &user).map(drop)
-        };
-        match stops {
-            Some(stops) => self.brake(Brake::Books(Some(stops.into_keys().collect()), None), stream, view).await,
-            None => self.command(stream, view).await,
-        }
+        stream(self, rules, user, |quoter, line, _| quoter.view(line)).await
+    }
+
+    /// The same, but its answer has the rules of only these assets. So what it costs hardly grows with the others.
+    async fn stream_briefly(&self, rules: RuleSet, user: &User) -> Result<Quoting, Problem> {
+        stream(self, rules, user, |quoter, line, assets| quoter.view_of(line, Some(&assets))).await
     }
 
     /// Quotes nothing from the next packet on, across restarts too, until it is [reset](Self::reset).
@@ -109,6 +106,23 @@ pub impl Maker {
             Ok(Quoter::fills(line, before.unwrap_or(u64::MAX), most)?)
         })
         .await
+    }
+}
+
+async fn stream(
+    maker: &Maker,
+    rules: RuleSet,
+    user: &User,
+    view: fn(&Quoter, &Line, Vec<Asset>) -> Quoting,
+) -> Result<Quoting, Problem> {
+    let user = user.clone();
+    let (came, stops) = (Instant::now(), rules.only_stops().then(|| rules.checked(&maker.listing())).transpose()?);
+    let stream = move |quoter: &mut Quoter, line: &mut Line| {
+        quoter.stream_after(line, Time::now(), came.elapsed(), &rules, &user)
+    };
+    match stops {
+        Some(stops) => maker.brake(Brake::Books(Some(stops.into_keys().collect()), None), stream, view).await,
+        None => maker.command(stream, view).await,
     }
 }
 

@@ -27,13 +27,15 @@ pub(super) struct Position {
     /// Why the next packet has nothing, or less than the rule asks for.
     pub withheld: Option<String>,
     pub cuts: Vec<Cut>,
+    /// The same two, before the quotes of all assets were trimmed to the maker's holdings.
+    pub untrimmed: (Option<String>, Vec<Cut>),
     pub exposure: Exposure,
 }
 
 impl Position {
     pub fn new(asset: Asset, own: Option<Rule>) -> Self {
-        let (streamed, streamed_by, since, in_force, withheld, cuts, exposure) = Default::default();
-        Self { asset, own, streamed, streamed_by, since, in_force, withheld, cuts, exposure }
+        let (streamed, streamed_by, since, in_force, withheld, cuts, untrimmed, exposure) = Default::default();
+        Self { asset, own, streamed, streamed_by, since, in_force, withheld, cuts, untrimmed, exposure }
     }
 
     pub fn rule(&self) -> Option<&Rule> {

@@ -24,10 +24,13 @@ use super::activity::{Activity, ActivityLog};
 use super::funds::Funds;
 use super::guard::Guard;
 use super::position::{Position, fills, is_quoted};
+use super::protection::books;
 use super::rule::{Rule, WINDOW_SLOTS};
 use crate::RuleChecks;
 
 const FILLS_IN_A_READ: usize = 1000;
+/// An event has all the rules, so those that are streamed are told together, and less often the more assets there are.
+const NEWS_PAUSE_PER_ASSET: Duration = Duration::from_millis(2);
 const STOPPED: &str =
     "a streamed rule has stopped it, by lapsing or by having no fills: send another to quote it again";
 const PULLED: &str = "the quotes were pulled";
@@ -60,6 +63,8 @@ pub struct Quoter {
     first_sent: Option<Slot>,
     /// The next packet: its slot, and the quotes that the client has for it.
     packet: Option<(Slot, Vec<Quote>)>,
+    /// Those quotes before they were trimmed to the maker's holdings.
+    untrimmed: Vec<Quote>,
     /// The slots for which the client has been given quotes, and that it has not sent.
     quoted: BTreeSet<Slot>,
     /// The last result that this life has read, and its quotes there.
@@ -70,6 +75,9 @@ pub struct Quoter {
     trimmed: Vec<Shortfall>,
     activity: ActivityLog,
     told: Gist,
+    /// When the subscribers were last given the news, and whether rules have been streamed since.
+    told_at: Time,
+    has_news: bool,
     /// What the client has been given to publish.
     indicated: Vec<Indicated>,
     /// The subscribers have been told that the fills from this slot on are void, or an earlier life's have.
@@ -112,6 +120,7 @@ impl Quoter {
             announced,
             first_sent,
             packet,
+            untrimmed: Vec::new(),
             quoted,
             last_quotes: None,
             indicated: Vec::new(),
@@ -120,6 +129,8 @@ impl Quoter {
             trimmed,
             activity,
             told,
+            told_at: Time::default(),
+            has_news: false,
             void_from: line.mark.void_from,
         };
         quoter.funds.learn(&line.listing, &line.tally, &Default::default(), &[]);
@@ -137,11 +148,14 @@ impl Quoter {
     /// The owner's rules, which have not waited.
     #[cfg(feature = "testing")]
     pub fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
-        self.stream_after(line, now, Duration::ZERO, rules, &User::owner())
+        self.stream_after(line, now, Duration::ZERO, rules, &User::owner())?;
+        Ok(self.tell(line, now))
     }
 
     /// Takes rules that have waited so long for their turn. The packets that went meanwhile count towards their life, but
     /// for one that they missed only by the office's hush.
+    ///
+    /// It prices only their assets, which it gives, and leaves the subscribers to a later [tick](Keeper::tick).
     pub fn stream_after(
         &mut self,
         line: &mut Line,
@@ -149,7 +163,7 @@ impl Quoter {
         waited: Duration,
         rules: &RuleSet,
         user: &User,
-    ) -> Result<Quoting, Problem> {
+    ) -> Result<Vec<Asset>, Problem> {
         user.check_not_revoked()?;
         let checked = rules.checked(&line.listing)?;
         // A stop is taken however the daemon stands.
@@ -160,6 +174,7 @@ impl Quoter {
         let came = now - waited.saturating_sub(line.span(1) / HUSH_PART);
         let missed = line.timetable.map_or(0, |it| it.first_unfrozen(now).0.saturating_sub(it.first_unfrozen(came).0));
         let life = u64::from(rules.life_slots).saturating_sub(missed);
+        let assets = Vec::from_iter(checked.keys().copied());
         for (asset, rule) in checked {
             let position = &mut self.positions[asset.index()];
             let lapses = if rule.spec.has_fills() { Slot(slot.0 + life) } else { NEVER };
@@ -171,7 +186,9 @@ impl Quoter {
             position.set_streamed(Some((rule, lapses)), slot);
             position.streamed_by.clone_from(&user.name);
         }
-        Ok(self.requote(line, now))
+        self.reprice(line, now, Some(&assets));
+        self.has_news = true;
+        Ok(assets)
     }
 
     /// Halts all quoting until a reset.
@@ -226,11 +243,21 @@ impl Quoter {
 
     /// Brings the next packet up to date, and tells the subscribers of any news.
     fn requote(&mut self, line: &mut Line, now: Time) -> Quoting {
+        self.reprice(line, now, None);
+        self.tell(line, now)
+    }
+
+    /// Brings the next packet up to date, if nothing has changed but the rules of some assets, or else in all.
+    fn reprice(&mut self, line: &mut Line, now: Time, changed: Option<&[Asset]>) {
         line.mark.stops.has_had_cap |= self.has_cap();
         if let Some(slot) = line.next_to_quote(now) {
-            self.fill_packet(line, slot);
+            self.fill_packet(line, slot, changed);
             self.indicate(line, slot);
         }
+    }
+
+    fn tell(&mut self, line: &mut Line, now: Time) -> Quoting {
+        (self.told_at, self.has_news) = (now, false);
         let view = self.view(line);
         let rules =
             view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.withheld.clone(), it.in_force));
@@ -261,11 +288,15 @@ impl Quoter {
         self.positions.iter().any(|position| position.caps().next().is_some())
     }
 
-    fn fill_packet(&mut self, line: &mut Line, slot: Slot) {
+    fn fill_packet(&mut self, line: &mut Line, slot: Slot, changed: Option<&[Asset]>) {
         self.announced = self.announced.split_off(&slot);
         let none = vec![Quote::default(); line.listing.limits.book_count()];
-        let (mut quotes, references) = (none.clone(), self.references(Some(slot)));
-        for asset in line.listing.assets() {
+        let changed = changed.filter(|_| self.packet.as_ref().is_some_and(|&(of, _)| of == slot));
+        let mut quotes = if changed.is_some() { std::mem::take(&mut self.untrimmed) } else { none.clone() };
+        let references = self.references(Some(slot));
+        for asset in changed.map_or_else(|| line.listing.assets().collect(), <[_]>::to_vec) {
+            let own = Side::BOTH.into_iter().flat_map(|side| books(asset, side));
+            own.for_each(|book| quotes[book.index()] = Quote::default());
             let position = &mut self.positions[asset.index()];
             position.lapse(slot, &line.listing);
             if let Some(reference) = self.announced.get(&slot).and_then(|announced| announced.prices.get(asset)) {
@@ -276,7 +307,9 @@ impl Quoter {
             position.cuts.clear();
             position.withheld =
                 allowed.and_then(|()| position.quote(line, slot, &references, &self.funds, &mut quotes)).err();
+            position.untrimmed = (position.withheld.clone(), position.cuts.clone());
         }
+        self.untrimmed.clone_from(&quotes);
         self.trim(line, slot, &references, &mut quotes);
         for position in &mut self.positions {
             position.exposure.offer(&line.listing.limits, position.asset, slot, &quotes);
@@ -304,6 +337,7 @@ impl Quoter {
         self.trimmed = self.funds.trim(&line.listing, references, unreported, priority, quotes);
         for position in &mut self.positions {
             let asset = position.asset;
+            (position.withheld, position.cuts) = position.untrimmed.clone();
             for (side, why) in [
                 (Side::Sell, "the bids are trimmed to the cash held"),
                 (Side::Buy, "the asks are trimmed to the lots held"),
@@ -372,6 +406,11 @@ impl Quoter {
 
     /// The rules, what they quote, and why any does not.
     pub fn view(&self, line: &Line) -> Quoting {
+        self.view_of(line, None)
+    }
+
+    /// The same, with the rules of just some assets, if any are named.
+    pub fn view_of(&self, line: &Line, only: Option<&[Asset]>) -> Quoting {
         let (slot, quotes) = self.packet.as_ref().map(|(slot, quotes)| (*slot, &quotes[..])).unzip();
         let (references, cut_off, stops) = (self.references(slot), line.why_cut_off(), &line.mark.stops);
         let standing = |position: &Position| {
@@ -392,7 +431,9 @@ impl Quoter {
                 in_force: position.in_force && cut_off.is_none(),
             })
         };
-        let mut rules = Vec::from_iter(self.positions.iter().filter_map(standing));
+        let (shown, others): (Vec<_>, Vec<_>) =
+            self.positions.iter().partition(|position| only.is_none_or(|only| only.contains(&position.asset)));
+        let mut rules = Vec::from_iter(shown.into_iter().filter_map(standing));
         rules.sort_by(|one, other| one.rule.symbol.cmp(&other.rule.symbol));
 
         let symbol = |asset| line.listing.symbol(Asset(asset)).to_owned();
@@ -411,6 +452,7 @@ impl Quoter {
             halted_only,
             pulled: pulled.map(|(asset, side)| Scope { symbol: Some(symbol(asset)), side: Some(side) }).collect(),
             rules,
+            partial: others.iter().any(|position| position.rule().is_some() || position.is_stopped(stops)),
             not_live: self.not_live.clone(),
             trimmed: self.trimmed.clone(),
         }
@@ -562,7 +604,11 @@ impl Keeper for Quoter {
         }
     }
 
-    fn tick(&mut self, line: &mut Line, _: Time) -> Result<(), StoreError> {
+    fn tick(&mut self, line: &mut Line, now: Time) -> Result<(), StoreError> {
+        let pause = NEWS_PAUSE_PER_ASSET * line.listing.symbols.len() as u32;
+        if self.has_news && !(self.told_at..self.told_at + pause).contains(&now) {
+            self.tell(line, now);
+        }
         self.tell_of_voids(line)
     }
 

@@ -162,15 +162,20 @@ impl Ladder {
     ///
     /// `None` if the book is closed for the slot: its asset has no reference, or some rung would have no price.
     pub fn prices(&self, book: Book, references: &ReferencePrices) -> Option<Rungs> {
+        let price = self.pricing(book, references)?;
+        Some(Rungs { side: book.side, prices: self.rungs.iter().map(price).collect::<Option<_>>()? })
+    }
+
+    /// Gives the price of a rung's spread, unless that is out of bounds. It is monotonic.
+    fn pricing(&self, book: Book, references: &ReferencePrices) -> Option<impl Fn(&i32) -> Option<Price>> {
         let reference = i64::from(references.get(book.asset)?.0);
         let step = reference * i64::from(self.step(book));
         let scale = ((MILLION << Self::FRACTION_BITS) + step / 2) / step;
-        let price = |&spread: &i32| {
+        Some(move |&spread: &i32| {
             let distance = -(-i64::from(spread) << Self::FRACTION_BITS).checked_div_euclid(scale)?;
             let price = if book.side == Side::Buy { reference + distance } else { reference - distance };
             u32::try_from(price).ok().filter(|price| (1..PRICE_BOUND).contains(price)).map(Price)
-        };
-        Some(Rungs { side: book.side, prices: self.rungs.iter().map(price).collect::<Option<_>>()? })
+        })
     }
 
     /// An order as a client sends it in the slot that has these references.
@@ -181,7 +186,8 @@ impl Ladder {
 
     /// The most that a trader can get for a lot in a book of sales, unless that is closed.
     pub fn highest_bid(&self, book: Book, references: &ReferencePrices) -> Option<Price> {
-        self.prices(book, references).map(|rungs| rungs.prices[0])
+        let price = self.pricing(book, references)?;
+        price(self.rungs.last()?).and(price(self.rungs.first()?))
     }
 
     /// The most that one fill can cost a maker, in [`Book::maker_pays`]. Cash is reckoned at the highest bid, as the

@@ -20,7 +20,7 @@ use qm_home::spool::Spool;
 use qm_maker::{Maker, MakerCalls};
 use qm_market::Account;
 use qm_net::Meter;
-use qm_protocol::{RelayId, Venue};
+use qm_protocol::{Catalog, RelayId, Venue};
 use qm_web::Console;
 use qm_web::http::{self, Access};
 use tokio::net::TcpListener;
@@ -36,6 +36,8 @@ pub const MAKER_ADDRESS: &str = "127.0.0.1:7701";
 pub const CONSOLE_ADDRESS: &str = "127.0.0.1:7702";
 pub const FIX_ADDRESS: &str = "127.0.0.1:7703";
 pub const FIX_NAME: &str = "QUILLMARK";
+/// A start waits no longer for the validators' word on new listings, unless its settings cannot be read without.
+const LISTING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a trader's daemon and a maker's have in common.
 #[derive(clap::Args)]
@@ -166,22 +168,41 @@ impl Premises {
         Ok(listener)
     }
 
-    /// The owner's settings may name an asset that was listed while this folder was not in use. Only then are the validators asked.
+    /// The owner's settings may name an asset that was listed while this folder was not in use. So the validators are asked at
+    /// every start while the listing has a blank place, whatever the settings say, as their calls would show that.
     async fn with_listings<T>(&self, start: impl AsyncFn() -> Result<T>) -> Result<T> {
+        let folder = Folder(self.folder.clone());
+        let (via, venue) = (folder.start_config()?.via, folder.usual_venue()?);
+        let known = read_listing(&folder.data(), &venue).symbols.len();
+        if known == usize::from(venue.genesis.limits.assets) {
+            return start().await;
+        }
+        let note = |catalog: Catalog| {
+            if venue.genesis.symbols.len() + catalog.listed.len() > known {
+                folder.claim_data(&venue)?;
+                write_listing(&folder.data(), venue.id, &catalog)?;
+            }
+            anyhow::Ok(())
+        };
+        let asked = venue.clone();
+        // It runs to its end even if nobody waits for it.
+        let mut asking = tokio::spawn(async move {
+            Reader::connect_even_if_stalled(&asked, via).await.map(|reader| reader.ledger.catalog().clone())
+        });
+        let answer = tokio::time::timeout(LISTING_PATIENCE, &mut asking).await.ok().transpose()?;
+        if let Some(Ok(catalog)) = &answer {
+            note(catalog.clone())?;
+            return start().await;
+        }
         let error = match start().await {
             Err(error) if format!("{error:#}").contains(qm_api::NOT_LISTED) => error,
             other => return other,
         };
-        let folder = Folder(self.folder.clone());
-        let venue = folder.usual_venue()?;
-        if read_listing(&folder.data(), &venue).symbols.len() == usize::from(venue.genesis.limits.assets) {
-            return Err(error);
-        }
-        let reader = Reader::connect(&venue, folder.config()?.via).await;
-        let reader =
-            reader.with_context(|| format!("{error:#}, and no validator says whether it has been listed since"))?;
-        qm_net::make_private_folder(&folder.data())?;
-        write_listing(&folder.data(), venue.id, reader.ledger.catalog())?;
+        let answer = match answer {
+            Some(failure) => failure,
+            None => asking.await?,
+        };
+        note(answer.with_context(|| format!("{error:#}, and no validator says whether it has been listed since"))?)?;
         start().await
     }
 

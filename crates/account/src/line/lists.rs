@@ -7,7 +7,7 @@ use qm_market::{Account, Slot};
 use super::Line;
 
 /// While the ledger is down no verdict says that a result will not come. It is overdue this long after its close.
-const REPORT_SLOTS: u64 = 4;
+const REPORT_SLOTS: u32 = 4;
 
 impl Line {
     fn may_lack_a_row(&self, gaps: &Gaps) -> bool {

@@ -84,7 +84,8 @@ impl MakeViewingKey {
             // A maker is told of all its fills before its key changes.
             if matches!(account, Account::Maker(_))
                 && since < *epochs.start()
-                && let Some((committee, tape, before)) = bridge(&ledger, archive.as_ref(), &committees, *epochs.start())?
+                && let Some((committee, tape, before)) =
+                    bridge(&ledger, archive.as_ref(), &committees, *epochs.start())?
             {
                 let earlier = public_keys(&ledger, archive.as_ref(), before)?;
                 if earlier.is_none() {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use qm_client::{Config, Report};
 use qm_market::{Slot, Status};
+use qm_matching::Shape;
 use qm_primitives::NODES;
-use qm_protocol::{Message, Subject, ToClient};
-use qm_sim::world::MachineId;
+use qm_protocol::{Bulletin, Calendar, Message, Pacing, Subject, ToClient};
+use qm_sim::world::{MachineId, Weather};
 
-use crate::rig::{Rig, buy, sending_early};
+use crate::rig::{Rig, TRADERS, buy, sending_early};
 
 /// The standby relay's delay, a beat, and a round trip.
 pub const MOST_EXTRA_MS: u128 = 63 + 125 + 10;
@@ -177,4 +178,51 @@ fn a_trader_has_a_slots_references_before_that_can_hold_an_order_though_verdicts
     }
     assert!(free.iter().all(|&(_, was_told)| was_told), "{free:?}");
     assert!(free.ends_with(&Vec::from_iter((6..16).map(|slot| (slot, true)))), "{free:?}");
+}
+
+#[test]
+fn a_first_relay_that_withholds_what_a_packet_needs_while_verdicts_are_late_keeps_no_order_out() {
+    let is_seal = |it: &ToClient| {
+        let is_sealing = |it: &Bulletin| matches!(it, Bulletin::Sealed { slot: Slot(8..), .. });
+        matches!(it, ToClient::Certificate(it) if it.header.bulletins.iter().any(is_sealing))
+    };
+    let is_path = |it: &ToClient| {
+        matches!(it, ToClient::Openings(it) if it.slot >= Slot(8) && it.subject == Subject::Packets)
+    };
+    let withheld: [fn(&ToClient) -> bool; 3] = [|_| false, is_seal, is_path];
+    for (case, is_withheld) in withheld.into_iter().enumerate() {
+        let mut rig = Rig::new();
+        rig.has_secrets = true;
+        rig.corrupt_relay(0, withholding(is_withheld));
+        let alice = rig.alice(sending_early(), None);
+        for (until, is_stalled) in [(7, false), (11, true), (14, false)] {
+            rig.backstage().nodes.conduct.stall = is_stalled;
+            rig.run_to(until, 500);
+        }
+        let held_back = rig.picked(alice, |it| if let Report::HeldBack(slot, _) = it { Some(slot.0) } else { None });
+        assert!(held_back.iter().all(|&slot| slot < 7), "case {case}: {held_back:?}");
+        assert_eq!(turns(&rig, alice).is_empty(), case == 0, "case {case}");
+    }
+}
+
+#[test]
+fn a_first_relay_that_withholds_the_paths_of_paused_slots_keeps_no_word_unconfirmed() {
+    let is_path = |it: &ToClient| {
+        matches!(it, ToClient::Openings(it) if it.slot >= Slot(20) && it.subject == Subject::Packets)
+    };
+    for is_hostile in [false, true] {
+        let (zone, hours) = ("UTC0".into(), vec!["Sat 12:00-13:00".into()]);
+        let calendar = Some(Calendar { zone, hours, holidays: Vec::new(), closed_every_ms: 8000 });
+        let shape = Shape::for_peak(TRADERS + 1, 1, 1, TRADERS).unwrap();
+        let mut rig = Rig::paced(Pacing { calendar, outage_seconds: None }, 1, shape, TRADERS, Weather::FAIR);
+        rig.has_secrets = true;
+        rig.corrupt_relay(0, withholding(move |it| is_hostile && is_path(it)));
+        let alice = rig.alice(Config { keeps_words: true, ..Config::default() }, None);
+        for slot in 20..40 {
+            rig.run_to(slot, 500);
+            let sealed = rig.picked(alice, |it| if let Report::WordSealed { slot, .. } = it { Some(slot.0) } else { None });
+            assert_eq!(sealed.last(), Some(&slot), "the relay is hostile: {is_hostile}");
+        }
+        assert_eq!(turns(&rig, alice).is_empty(), !is_hostile);
+    }
 }

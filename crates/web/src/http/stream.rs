@@ -115,7 +115,7 @@ impl Streamed for Quoter {
 
     async fn obey(maker: &Office<Self>, message: &[u8], user: &User) -> Result<Option<Event>, Problem> {
         if parse::<Typed>(message)?.r#type.is_none() {
-            return Ok(Some(Event::Rules(maker.stream(parse(message)?, user).await?)));
+            return Ok(Some(Event::Rules(maker.stream_briefly(parse(message)?, user).await?)));
         }
         let MakerInstruction::Pull(scope) = parse(message)?;
         Ok(Some(Event::Rules(maker.pull_only(scope).await?)))
