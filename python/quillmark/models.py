@@ -66,6 +66,7 @@ class Status(Answer):
     new_floor: str | None
     new_key: str | None
     restrictions: list[str]
+    unserved: str | None = None
     symbols: list[str]
     decimals: int
     lot_sizes: dict[str, Decimal] = {}
@@ -206,6 +207,7 @@ class Cancellation(Answer):
     result: Cancel
     order: Order
     replacement: Order | None
+    repeated: bool = False
 
 
 class Limit(Answer):
@@ -355,6 +357,7 @@ class Quoting(Answer):
     halted_only: list[str]
     pulled: list[Scope]
     rules: list[Standing]
+    partial: bool = False
     not_live: list[Shortfall]
     trimmed: list[Shortfall]
 

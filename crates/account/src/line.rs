@@ -172,6 +172,7 @@ impl Line {
             new_floor: None,
             new_key: None,
             restrictions: Vec::new(),
+            unserved: None,
             trouble: None,
             alarm: None,
             desk_halt: None,

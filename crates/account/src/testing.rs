@@ -291,6 +291,14 @@ pub fn announced(slot: u64, price: u32) -> qm_protocol::Announced {
     qm_protocol::Announced { slot: Slot(slot), prices, ages: vec![2; 2], turn: Default::default() }
 }
 
+/// The venue's word that it has delisted ACME from this slot on.
+pub fn delisting(from: u64) -> Report {
+    let delisted = [(qm_market::Asset(0), Slot(from))].into();
+    let (catalog, slot) = (qm_protocol::Catalog { delisted, ..Default::default() }, Slot(8));
+    let (halted, frozen, notices, rekeyed, relays) = Default::default();
+    Report::Standing(qm_protocol::Standing { slot, halted, frozen, notices, rekeyed, relays, catalog }.into())
+}
+
 /// One with no outcomes.
 pub fn result(slot: u64, heard: Time) -> Settled {
     let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });

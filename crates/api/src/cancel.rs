@@ -38,6 +38,9 @@ pub struct Cancellation {
     pub order: Ticket,
     /// The one that takes its place, if any. It is sent only if the result is `cancelled`.
     pub replacement: Option<Ticket>,
+    /// Whether this answers a replacement that had been taken before, so that the request changed nothing.
+    #[serde(default)]
+    pub repeated: bool,
 }
 
 /// Which of the working orders to cancel. With neither field, all.

@@ -43,6 +43,9 @@ pub struct Status {
     /// A line for each halted asset, and one if this account is frozen or between two keys.
     #[serde(default)]
     pub restrictions: Vec<String>,
+    /// If the last slot that was to trade served nobody's order, why.
+    #[serde(default)]
+    pub unserved: Option<String>,
     /// The assets.
     pub symbols: Vec<String>,
     /// The most digits that cash has after the point, and so has the price of a lot.

@@ -233,6 +233,85 @@ def test_a_replace_that_is_too_late_tells_of_the_fill(page, trader):
     pytest.fail("no replace was pending and then too late")
 
 
+def test_a_replacement_that_only_the_second_press_brings_is_told_as_new(page, trader):
+    [old] = rest(trader, 33)
+    questions(page, True)
+    line(page, 33).get_by_role("button", name="replace").click()
+    type_order(page, size=34)
+    page.route("**/replace", lambda route: route.abort(), times=1)
+    page.click("#send")
+    expect(page.locator("#refusal")).to_contain_text("did not answer")
+    page.click("#send")
+    expect(page.locator("#send")).to_have_text("Send")
+    assert [order.replaces for order in with_size(trader, 34)] == [old.id]
+    assert not page.locator("#refusal").is_visible()
+
+
+def test_a_replacement_whose_answer_was_lost_is_told_as_a_repeat(page, trader):
+    rest(trader, 35)
+    questions(page, True)
+    line(page, 35).get_by_role("button", name="replace").click()
+    type_order(page, size=36)
+    page.route("**/replace", lambda route: (route.fetch(), route.abort()), times=1)
+    page.evaluate("ticket.requestSubmit()")
+    expect(page.locator("#unanswered")).to_contain_text("a replacement")
+    page.evaluate("ticket.requestSubmit()")
+    expect(page.locator("#refusal")).to_contain_text("Nothing new was sent")
+    assert len(with_size(trader, 36)) == 1
+
+
+def test_a_blocks_cancel_that_is_lost_goes_again_and_a_new_load_shows_how_it_ended(page, trader):
+    questions(page, True)
+    type_order(page, size=38, limit=50, retry_slots=3000, slice=19)
+    page.click("#send")
+    block = page.locator("#parents li", has_text="buy 38 ACME, limit 50")
+    expect(page.locator("#blotter")).to_contain_text("ACME, a slice")
+    page.route("**/parents/*/cancel", lambda route: route.abort(), times=1)
+    block.get_by_role("button", name="cancel").press("Enter")
+    expect(block).to_contain_text("stopped: 0 of 38 ACME")
+    expect(block.locator(".bad")).to_be_hidden()
+    page.reload()
+    expect(block).to_contain_text("stopped: 0 of 38 ACME; it was cancelled")
+
+
+def with_status(page, **changes):
+    """Has every status that the page gets say so."""
+
+    def pass_on(socket, text):
+        event = json.loads(text)
+        socket.send(json.dumps(event | changes if event["type"] == "status" else event))
+
+    page.route("**/v1/status", lambda route: route.fulfill(json=route.fetch().json() | changes))
+    page.route_web_socket("**/stream", lambda it: it.connect_to_server().on_message(lambda text: pass_on(it, text)))
+
+
+def test_a_size_may_have_a_comma_for_its_point(blank, trader):
+    with_status(blank, lot_sizes={"ACME": "0.01"})
+    page = load(blank)
+    questions(page, True)
+    for size, meant in [("0,05", "0.05"), ("0,050", "0.05"), ("2,5", "2.5")]:
+        type_order(page, size=size, limit=50)
+        with page.expect_response(lambda it: it.request.method == "POST") as answer:
+            page.click("#send")
+        assert answer.value.request.post_data_json["size"] == meant
+    type_order(page, size="2,500")
+    page.click("#send")
+    expect(page.locator("#refusal")).to_contain_text("must be a plain decimal")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+@pytest.mark.parametrize("folder", [TRADER, MAKER], ids=["trader", "maker"])
+def test_a_page_says_when_the_venue_serves_no_orders(blank, trader, folder):
+    with_status(blank, unserved="fewer than three nodes answered")
+    blank.goto(run(folder, "page").strip())
+    expect(blank.locator("#notice")).to_contain_text("serves no orders, as fewer than three nodes answered")
+    assert "good" not in blank.locator("#link").get_attribute("class")
+    if folder == MAKER:
+        expect(blank.locator("#assets .pill").first).to_have_text("not quoting")
+        expect(blank.locator("#figures")).to_contain_text("0 of")
+    blank.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_ticket_replaces_no_order_that_has_ended(page, trader):
     [order] = rest(trader, 70)
     line(page, 70).get_by_role("button", name="replace").click()

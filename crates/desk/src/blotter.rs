@@ -277,6 +277,10 @@ impl Blotter {
         if is_over || !claim.allows(slot) || line.mark.void_from.is_some() {
             return false;
         }
+        if let Err(delisted) = line.check_not_delisted(claim.order.asset, slot) {
+            self.open[index].sending.iter_mut().for_each(|sending| sending.delisted = Some(delisted.message.clone()));
+            return false;
+        }
         // An order with one try cannot wait for the last slots of an absence, which are too few for a standby to begin in.
         let may_skip = if self.open[index].ticket.retry_slots > 0 { 0 } else { AWAY_SLOTS };
         let must_hear_first = line.unread_absence(claim.taken, now) > may_skip;

@@ -103,7 +103,7 @@ impl Blotter {
     pub(crate) fn cancellation(line: &Line, id: &str) -> Result<Cancellation, Problem> {
         let order = Self::find(line, id)?;
         let replacement = order.replaced_by.as_deref().map(|id| Self::find(line, id)).transpose()?;
-        Ok(Cancellation { result: order.cancel.unwrap_or(Cancel::TooLate), order, replacement })
+        Ok(Cancellation { result: order.cancel.unwrap_or(Cancel::TooLate), order, replacement, repeated: false })
     }
 
     /// The place of the order with this id, if `order` can replace it.

@@ -115,6 +115,7 @@ impl Blotter {
         let replaced = replaces.as_deref().map(|id| self.replaceable(line, id, order)).transpose()?;
         self.check_room(line, replaced.is_some())?;
         let (first, index) = (line.next_for_an_order(now)?, self.open.len());
+        line.check_not_delisted(order.asset, first)?;
         check_dated(line, &request.id, first)?;
         // At most one of an order and its replacement fills.
         let (parent, arrival) = parent.unzip();

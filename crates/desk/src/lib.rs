@@ -89,9 +89,12 @@ pub impl Desk {
         let replace = |blotter: &mut Blotter, line: &mut Line| {
             user.check_not_revoked()?;
             let origin = Origin { user: Some(user.name), replaces: Some(id.clone()), ..Origin::default() };
-            blotter.take(line, Time::now(), request, origin).map(|_| vec![id])
+            blotter.take(line, Time::now(), request, origin).map(|(_, is_new)| (id, is_new))
         };
-        Ok(self.command(replace, cancellations).await??.remove(0))
+        let view = |blotter: &Blotter, line: &Line, (id, is_new): (String, bool)| {
+            Ok(Cancellation { repeated: !is_new, ..cancellations(blotter, line, vec![id])?.remove(0) })
+        };
+        self.command(replace, view).await?
     }
 
     /// Cancels every order, and takes no more until [`Self::unhalt`], across restarts too.
@@ -124,7 +127,11 @@ pub impl Desk {
                 self.call(|blotter, line| cancellations(blotter, line, ids)).await
             };
             let Ok(news) = timeout_at(deadline, news).await else { break };
-            orders = news?;
+            orders = news?
+                .into_iter()
+                .zip(orders)
+                .map(|(new, old)| Cancellation { repeated: old.repeated, ..new })
+                .collect();
         }
         Ok(orders)
     }

@@ -39,6 +39,8 @@ pub struct Sending {
     pub is_stopped: bool,
     /// Why the limits barred its latest try, if they did.
     pub barred: Option<String>,
+    /// Why it can have no further try, if its asset is delisted.
+    pub delisted: Option<String>,
     /// For a sale under a limit on value, the try's book and the highest price that the limits leave it.
     pub ceiling: Option<(qm_market::Book, qm_market::Price)>,
     /// It is given for no slot from this one on.
@@ -190,6 +192,7 @@ impl Open {
         let (why, ticket, mut ending) = (self.why_unfilled(), &mut self.ticket, self.claim.ending);
         let was_called_back = ticket.stopped && self.claim.tries < ticket.tries;
         let was_held = self.sending.as_ref().is_some_and(|sending| sending.follows.is_some());
+        let delisted = self.sending.as_ref().and_then(|sending| sending.delisted.clone());
         let (state, bar) = (ending.state(), line.bar.why_missed(ending.slot));
         ticket.why = match why.filter(|_| state == OrderState::Unfilled) {
             Some(_) if was_held && !ticket.stopped => {
@@ -208,6 +211,7 @@ impl Open {
                 ending.reason = None;
                 Some("no try of it had reached the market when a restart of the daemon ended it".into())
             }
+            Some(_) if delisted.is_some() => delisted,
             Some(why) => Some(match cut_short {
                 Some(cause) => format!("{cause}, after a try in which {why}"),
                 None => why,

@@ -331,6 +331,9 @@ impl Blotter {
         request: ParentRequest,
         ParentOrigin { user, session, expires, is_spread }: ParentOrigin,
     ) -> Result<(Preview, Plan), Problem> {
+        for asset in request.legs.iter().filter_map(|leg| line.listing.asset(&leg.symbol).ok()) {
+            line.check_not_delisted(asset, line.first_open(now))?;
+        }
         let orders = request.orders(&line.listing, |asset| line.reference(asset))?;
         let first = line.next_for_an_order(now)?;
         let mut committed = self.committed(line, None, None);
@@ -576,6 +579,10 @@ impl Blotter {
             plan.stop(halt);
         } else if plan.is_over(line, slot) {
             plan.stop(OVER);
+        }
+        let mut unfilled = plan.legs.iter().filter(|leg| leg.left() > 0);
+        if let Err(delisted) = unfilled.try_for_each(|leg| line.check_not_delisted(leg.whole.asset, slot)) {
+            plan.stop(delisted.message);
         }
         let spreads = plan.legs.iter_mut().flat_map(|leg| &mut leg.spread);
         spreads.for_each(|spread| spread.advance(line.close(slot).unwrap_or_default()));

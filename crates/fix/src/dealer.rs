@@ -287,9 +287,7 @@ impl Dealer {
             }
             Ok(Request::Cancel { id, order }) => self.cancel(turn, id, &order)?,
             Ok(Request::CancelAll { which, resent_from }) => self.cancel_all(turn, message, which, resent_from)?,
-            Ok(Request::Securities) => {
-                turn.send(market::security_list(message, &turn.line.listing, &self.visitor.profile, now))
-            }
+            Ok(Request::Securities) => turn.send(market::security_list(message, turn.line, &self.visitor.profile, now)),
             Ok(Request::Refused(answer)) => turn.send(answer),
             Ok(Request::Order { request, first_sent, expires, slicing }) => {
                 self.order(turn, message, (request, slicing), first_sent, expires)?
@@ -307,7 +305,8 @@ impl Dealer {
                 }
             }
             Ok(Request::Quote { symbol, side, size }) => {
-                let quote = turn.line.quotes().and_then(|all| market::quote(message, &all, (&symbol, side, size)));
+                let quotes = market::check_trades(turn.line, &symbol, now).and_then(|()| turn.line.quotes());
+                let quote = quotes.and_then(|all| market::quote(message, &all, (&symbol, side, size)));
                 turn.send(quote.unwrap_or_else(|problem| market::no_quote(message, &problem)));
             }
         }

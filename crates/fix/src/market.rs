@@ -1,6 +1,7 @@
 //! The answers that are about the market, and about no order.
 
-use qm_api::{Code, Listing, Problem, Quotes, Size, Source};
+use qm_account::line::Line;
+use qm_api::{Code, Problem, Quotes, Size, Source};
 use qm_market::Side;
 use qm_primitives::Time;
 
@@ -73,19 +74,26 @@ pub fn no_quote(message: &Message, problem: &Problem) -> Message {
         .with(tag::TEXT, &problem.message)
 }
 
-/// The answer to a SecurityListRequest, for one symbol or for all.
-pub fn security_list(message: &Message, listing: &Listing, profile: &Profile, now: Time) -> Message {
+/// Fails unless the venue lists this symbol, and has not delisted it.
+pub fn check_trades(line: &Line, symbol: &str, now: Time) -> Result<(), Problem> {
+    line.check_not_delisted(line.listing.asset(symbol)?, line.first_open(now))
+}
+
+/// The answer to a SecurityListRequest, for one symbol or for all that are not delisted.
+pub fn security_list(message: &Message, line: &Line, profile: &Profile, now: Time) -> Message {
     const VALID: u8 = 0;
     const UNSUPPORTED: u8 = 1;
     const NONE_FOUND: u8 = 2;
     let list = echo(Message::new(kind::SECURITY_LIST), message, &[tag::SECURITY_REQ_ID])
         .with(tag::SECURITY_RESPONSE_ID, now.0);
     let names_one = message.get(tag::SYMBOL).or(message.get(tag::SECURITY_ID)).is_some();
-    let symbols = match message.get(tag::SECURITY_LIST_REQUEST_TYPE).map(tag::unpadded) {
-        Some("0") if names_one => Vec::from_iter(profile.symbol(message).ok().filter(|it| listing.asset(it).is_ok())),
+    let listing = &line.listing;
+    let mut symbols = match message.get(tag::SECURITY_LIST_REQUEST_TYPE).map(tag::unpadded) {
+        Some("0") if names_one => Vec::from_iter(profile.symbol(message).ok()),
         Some("0" | "4") => listing.symbols.clone(),
         _ => return list.with(tag::SECURITY_REQUEST_RESULT, UNSUPPORTED),
     };
+    symbols.retain(|symbol| check_trades(line, symbol, now).is_ok());
     if symbols.is_empty() {
         return list.with(tag::SECURITY_REQUEST_RESULT, NONE_FOUND);
     }

@@ -1,6 +1,6 @@
 // How the trader's page and the maker's call their own daemon, and say what is wrong with it.
 
-import { $, showLink } from "./common.js";
+import { $, grouped, showLink } from "./common.js";
 
 const PATIENCE_MS = 4000;
 export const NO_ANSWER = "The daemon did not answer.";
@@ -44,11 +44,18 @@ export function say(id, text) {
   Object.assign($(id), { textContent: text ?? "", hidden: !text });
 }
 
+export function showTouch(status) {
+  if (status.unserved) showLink("warn", "the venue serves no orders");
+  else if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
+  else showLink("warn", "not in touch with the venue");
+}
+
 // The worst comes first, and hides none of the others.
 export function showNotices(status) {
   const cause = status.pace?.is_rationed ? "has too few nodes" : "is outside its hours";
   const pace = status.pace && `The venue ${cause}, and trades in one slot of ${status.pace.every}: next at ${new Date(status.pace.next_ms).toLocaleTimeString()}`;
-  const notices = [status.halted, status.new_key, status.alarm && `Alarm: ${status.alarm}`, status.desk_halt, status.trouble, ...(status.restrictions ?? []), pace];
+  const unserved = status.unserved && !status.halted && `The venue serves no orders, as ${status.unserved}`;
+  const notices = [status.halted, status.new_key, status.alarm && `Alarm: ${status.alarm}`, status.desk_halt, unserved, status.trouble, ...(status.restrictions ?? []), pace];
   say("notice", [...new Set(notices.filter(Boolean))].join("\n"));
 }
 

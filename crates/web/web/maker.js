@@ -1,7 +1,7 @@
 // The maker's page. It asks how things stand twice a second.
 
-import { $, el, figure, fill, grouped, guardAim, pill, rows, showLink } from "./common.js";
-import { call, doubt, isRefusal, list, pause, say, showFailure, showNotices } from "./daemon.js";
+import { $, el, figure, fill, grouped, guardAim, pill, rows } from "./common.js";
+import { call, doubt, isRefusal, list, pause, say, showFailure, showNotices, showTouch } from "./daemon.js";
 
 const SHOWN_FILLS = 20;
 const SHOWN_SPELLS = 12;
@@ -19,6 +19,8 @@ let answers = 0;
 let doneAt = null;
 // By symbol: how each rule stood when its next packet last waited for no report.
 const steady = new Map();
+// Whether the venue serves orders. If not, no quote is live, whatever the packets hold.
+let isServed = true;
 // Draws the rules anew, beside what the last look found.
 let showRules = () => {};
 
@@ -125,7 +127,7 @@ function steadied(quoting) {
   return { ...quoting, rules };
 }
 
-const isLive = (standing) => !!standing && (standing.waits || (!standing.withheld && standing.offer.bands.some((band) => band.bid || band.ask)));
+const isLive = (standing) => isServed && !!standing && (standing.waits || (!standing.withheld && standing.offer.bands.some((band) => band.bid || band.ask)));
 
 function showQuoting(quoting, activity) {
   const symbols = new Set([...quoting.rules.map((it) => it.rule.symbol), ...quoting.pulled.map((it) => it.symbol)]);
@@ -198,8 +200,8 @@ async function look() {
   const [status, quoting, balances, activity, fills] = await Promise.all([call("status"), ...book]);
   $("subtitle").textContent = [status.account, status.venue, me.role !== "owner" && me.name].filter(Boolean).join(" · ");
   $("controls").hidden = me.role === "read";
-  if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
-  else showLink("warn", "not in touch with the venue");
+  isServed = !status.unserved;
+  showTouch(status);
   showNotices(status);
   if (!quoting || began !== answers) return;
   if (doneAt && doneAt !== brakes(quoting)) say("done");

@@ -1,10 +1,12 @@
 // The trader's page. It loads how things stand each time that its stream opens, and then follows the events.
 
 import { $, el, grouped, guardAim, holdFocus, lines, pill, removeLine, rows, showLink } from "./common.js";
-import { NO_ANSWER, call, doubt, exchange, isRefusal, list, pause, say, showFailure, showNotices } from "./daemon.js";
+import { NO_ANSWER, call, doubt, exchange, isRefusal, list, pause, say, showFailure, showNotices, showTouch } from "./daemon.js";
 
 const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", void: "bad", mismatch: "bad" };
 const SHOWN_ORDERS = 50;
+// A new load shows the parents of so many of the latest slices, though they have ended.
+const SHOWN_PARENTS = 5;
 const CURRENT_SLOTS = 10;
 // The page asks before it sends a limit that is further than this from the reference.
 const FAR_PERCENT = 3;
@@ -108,8 +110,7 @@ function showStatus(status) {
   hasSeenHalt ||= !!status.desk_halt;
   if (!status.desk_halt && (hasSeenHalt || $("brake").textContent?.startsWith("The halt was taken"))) say("brake");
   if (status.desk_halt) showLink("bad", "halted");
-  else if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
-  else showLink("warn", "not in touch with the venue");
+  else showTouch(status);
   showNotices(status);
   isInTouch = status.ready;
   takesOrders = status.ready && !status.desk_halt;
@@ -141,10 +142,14 @@ function takeQuotes(latest) {
 
 const freshReference = (symbol) => isInTouch && performance.now() < quotes?.lapses && quotes.assets.find((it) => it.symbol === symbol)?.reference;
 
-// Some phones' number pads have a comma and no point. Before three digits it may mean thousands, and the daemon refuses it.
+// Some phones' number pads have a comma and no point. Before three digits it may mean thousands, unless it follows a zero, and is refused.
+const withPoint = (text = "") => text.trim().replace(/^(\d+),(\d{1,2}|\d{4,})$/, "$1.$2").replace(/^0,(?=\d+$)/, "0.");
+
 function readTicket() {
   const typed = Object.fromEntries(new FormData(form));
-  return { ...typed, limit: typed.limit.trim().replace(/^(\d+),(\d{1,2}|\d{4,})$/, "$1.$2") };
+  const sizes = Object.hasOwn(lotSizes, typed.symbol) ? ["size", "slice", "min_slice"] : [];
+  for (const name of ["limit", ...sizes]) typed[name] = withPoint(typed[name]);
+  return typed;
 }
 
 function showWorth() {
@@ -289,22 +294,30 @@ function story(order) {
   return [`${named(order)} is ${order.state}`, isWorking(order) ? "" : outcome(order)].filter(Boolean).join(order.state === "filled" ? " " : ": ");
 }
 
-// It goes on until the daemon has saved it or refused, or the order has ended.
-async function stop(id, line) {
+// Stops an order or a parent, until the daemon has saved that or refused, or it works no more. `show` takes the answer, and gives any remark.
+async function insist(path, line, isStillWorking, show) {
   const tell = (text) => Object.assign(line.trouble, { textContent: text ?? "", hidden: !text });
   if (line.isStopping) return;
   line.isStopping = true;
-  while (working.get(id) === line) {
-    const answer = await call(`orders/${id}/stop`, {}).catch((problem) => problem);
-    if (answer.state) showOrders(answer);
+  let remark = null;
+  while (isStillWorking()) {
+    const answer = await call(path, {}).catch((problem) => problem);
     if (answer.state || isRefusal(answer)) {
-      tell(answer.error ? `It was not stopped: ${answer.message}` : answer.stopped ? null : "It is from before the daemon started, and is not being sent.");
+      remark = answer.state ? show(answer) : `It was not stopped: ${answer.message}`;
       break;
     }
     tell(answer.error ? `${doubt(answer)} The stop is being sent again.` : "The daemon has not answered the stop, which is being sent again.");
     await pause(500);
   }
+  tell(remark);
   line.isStopping = false;
+}
+
+function stop(id, line) {
+  return insist(`orders/${id}/stop`, line, () => working.get(id) === line, (order) => {
+    showOrders(order);
+    return order.stopped ? null : "It is from before the daemon started, and is not being sent.";
+  });
 }
 
 function addWorking(order) {
@@ -335,33 +348,34 @@ function showWorking(all) {
     if (!working.has(order.id)) addWorking(order);
     working.get(order.id).news.textContent = [`${order.state} for slot ${grouped(order.slot)}`, outcome(order)].filter(Boolean).join(": ");
   }
-  $("none-working").hidden = all.length > 0 || isShort.working;
   showCancelAll();
 }
 
 function showCancelAll() {
-  const isAnyWorking = working.size > 0 || [...parents.values()].some((line) => !line.button.hidden);
+  const isAnyWorking = working.size > 0 || [...parents.values()].some((line) => line.mayFill);
+  $("none-working").hidden = isAnyWorking || isShort.working;
   $("cancel-all").hidden = !isAnyWorking || me.role === "read";
 }
 
 function showParent(parent) {
   if (!parents.has(parent.id)) {
     const [button, news, trouble] = [el("button", "", "cancel"), el("p", "note"), Object.assign(el("p", "bad"), { hidden: true })];
-    const tell = (text) => Object.assign(trouble, { textContent: text ?? "", hidden: !text });
-    const failed = (problem) => tell(problem.error ? problem.message : `${NO_ANSWER} Press again.`);
-    button.onclick = () => call(`parents/${parent.id}/cancel`, {}).then((answer) => (tell(), showParent(answer)), failed);
-    const row = el("li", "", el("b", "", parent.legs.map((leg) => named(leg.terms)).join(", ")), button, news, trouble);
+    const terms = ({ terms }) => named(terms) + (terms.limit ? `, limit ${terms.limit}` : "");
+    const row = el("li", "", el("b", "", parent.legs.map(terms).join("; ")), button, news, trouble);
+    const line = { row, button, news, trouble, revision: 0 };
+    // A new stream makes the lines anew, and the cancel must outlast that.
+    button.onclick = () => insist(`parents/${parent.id}/cancel`, line, () => parents.get(parent.id)?.mayFill !== false, showParent);
     $("parents").append(row);
-    parents.set(parent.id, { row, button, news, revision: 0 });
+    parents.set(parent.id, line);
   }
   const line = parents.get(parent.id);
   if (parent.revision < line.revision) return;
   const legs = parent.legs.map((it) => `${grouped(it.filled)} of ${grouped(it.terms.size)} ${it.terms.symbol}${it.average ? ` at ${it.average}` : ""}`);
   line.revision = parent.revision;
   line.news.textContent = [`${parent.state}: ${legs.join(", ")}`, parent.why].filter(Boolean).join("; ");
-  const mayFill = ["working", "unknown"].includes(parent.state);
-  if (!mayFill) holdFocus(line.row);
-  line.button.hidden = !mayFill || me.role === "read";
+  line.mayFill = ["working", "unknown"].includes(parent.state);
+  if (!line.mayFill) holdFocus(line.row);
+  line.button.hidden = !line.mayFill || me.role === "read";
   showCancelAll();
 }
 
@@ -384,7 +398,7 @@ function showOrders(...changed) {
   // The chart marks the slots of the latest orders, whether they have rows or not.
   for (const order of latest.slice(SHOWN_ORDERS)) if (!shown.includes(order)) orders.delete(order.number);
   const cells = (it) => [
-    el("span", "faint", new Date(it.taken_ms).toLocaleTimeString("en-GB")), grouped(it.slot), named(it),
+    el("span", "faint", new Date(it.taken_ms).toLocaleTimeString("en-GB")), grouped(it.slot), named(it) + (it.parent ? ", a slice" : ""),
     it.limit, pill(TONES[it.state] ?? "faint", it.state), outcome(it), it.proof ? pill(TONES[it.proof] ?? "faint", it.proof) : "", it.user ?? "",
   ];
   rows("blotter", shown.map(cells), isShort.orders ? "None is known yet." : "No orders yet. Cover goes out in every slot all the same.");
@@ -449,7 +463,7 @@ form.addEventListener("submit", async (event) => {
   unanswered.set(terms, own);
   own.sends++;
   own.awaited = (own.awaited ?? 0) + 1;
-  const [clear, isRepeat, isPlain] = [clearer(), own.isOverdue, !replacing];
+  const [clear, isPlain] = [clearer(), !replacing];
   // A plain ticket may repeat a replacement from long ago, whose story is not this ticket's.
   lastSent = isPlain && own.replaces ? null : own.id;
   for (const place of ["refusal", "brake", "cancelled"]) say(place);
@@ -470,8 +484,9 @@ form.addEventListener("submit", async (event) => {
     clear();
     forget(terms, own);
     // Both presses of a double click may be sent before either is answered.
-    own.isNew ||= status === 201 || (!!value.replacement && !isRepeat && !isPlain);
+    own.isNew ||= status === 201 || (!!value.replacement && !value.repeated);
     if (own.isNew) {
+      if (value.replacement && isPlain) say("answer", `That repeats a replacement whose answer was lost. It has been taken now: ${story(value.replacement)}`);
       say("refusal");
     } else {
       const { taken_ms, state } = value.replacement ?? value;
@@ -509,6 +524,10 @@ async function loadOrders() {
   showOrders(...history.all, ...open.all);
   const hasRoom = history.all.length === SHOWN_ORDERS && withoutOldMisses(history.all).length < SHOWN_ORDERS;
   if (hasRoom) showOrders(...(await list(`orders?count=${LONGEST_LIST}`)).all);
+  // The daemon lists only the parents that are working.
+  const latest = new Set([...orders.values()].sort((a, b) => b.number - a.number).map((order) => order.parent).filter(Boolean));
+  const unshown = [...latest].slice(0, SHOWN_PARENTS).filter((id) => !parents.has(id)).reverse();
+  for (const parent of await Promise.all(unshown.map((id) => call(`parents/${id}`).catch(() => null)))) if (parent) showParent(parent);
 }
 
 // Returns once the stream has closed or missed a slot, and fails once the daemon does not answer.

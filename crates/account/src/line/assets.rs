@@ -3,7 +3,7 @@
 //! A daemon that was away may be told of a fill before it hears what that asset is called, and in which lots. So reports
 //! wait from the first that has a price for a place which it knows as blank. That is public, whatever the account did.
 
-use qm_api::Event;
+use qm_api::{Code, Event, Problem};
 use qm_client::Report;
 use qm_market::{Account, Asset, Panels, Slot};
 use qm_primitives::Time;
@@ -73,6 +73,13 @@ impl Line {
             (self.status.symbols, self.status.lot_sizes) = (self.listing.symbols.clone(), self.listing.lot_sizes());
             self.events.push(Event::Status(self.status()));
         }
+    }
+
+    /// Fails if an asset trades no more from this slot on, as far as it has heard.
+    pub fn check_not_delisted(&self, asset: Asset, slot: Slot) -> Result<(), Problem> {
+        let Some(from) = self.assets.catalog.delisted.get(&asset).filter(|&&from| from <= slot) else { return Ok(()) };
+        let symbol = self.listing.symbol(asset);
+        Err(Code::UnknownSymbol.because(format!("{symbol} is delisted from slot {from}, and can only be withdrawn")))
     }
 
     /// Whether the venue reads this account's quotes in an asset, as far as it has heard.

@@ -120,7 +120,10 @@ impl Line {
         if settled.slot >= self.heard {
             let refusal = settled.verdict.refusal();
             self.heard = settled.slot.next();
-            self.is_refused = if refusal == Some(Refusal::Paused) { self.is_refused } else { refusal.is_some() };
+            if refusal != Some(Refusal::Paused) {
+                self.is_refused = refusal.is_some();
+                self.status.unserved = refusal.map(|why| why.to_string());
+            }
         }
         self.mark.outage_from = match settled.verdict {
             Verdict::Refused(Refusal::Outage) => self.mark.outage_from.or(self.mark.next),

@@ -352,7 +352,7 @@ mod tests {
         stage.until(|ledger| ledger.epoch(Epoch(1)).is_some_and(|it| it.committee.is_some()));
         let left_out = |ledger: &Ledger, first: u64| {
             let committees = committees(ledger, None, &(first..=1))?;
-            anyhow::Ok(bridge(ledger, None, &committees, first)?.map(|(committee, tape)| (committee.epoch, tape)))
+            anyhow::Ok(bridge(ledger, None, &committees, first)?.map(|(committee, tape, _)| (committee.epoch, tape)))
         };
         assert!(left_out(&stage.ledger, 1).unwrap_err().to_string().contains("no result of those epochs"));
         stage.until(|ledger| ledger.hidden_state().tape.is_some_and(|(epoch, _)| epoch == Epoch(1)));

@@ -186,9 +186,8 @@ fn a_first_relay_that_withholds_what_a_packet_needs_while_verdicts_are_late_keep
         let is_sealing = |it: &Bulletin| matches!(it, Bulletin::Sealed { slot: Slot(8..), .. });
         matches!(it, ToClient::Certificate(it) if it.header.bulletins.iter().any(is_sealing))
     };
-    let is_path = |it: &ToClient| {
-        matches!(it, ToClient::Openings(it) if it.slot >= Slot(8) && it.subject == Subject::Packets)
-    };
+    let is_path =
+        |it: &ToClient| matches!(it, ToClient::Openings(it) if it.slot >= Slot(8) && it.subject == Subject::Packets);
     let withheld: [fn(&ToClient) -> bool; 3] = [|_| false, is_seal, is_path];
     for (case, is_withheld) in withheld.into_iter().enumerate() {
         let mut rig = Rig::new();
@@ -207,9 +206,8 @@ fn a_first_relay_that_withholds_what_a_packet_needs_while_verdicts_are_late_keep
 
 #[test]
 fn a_first_relay_that_withholds_the_paths_of_paused_slots_keeps_no_word_unconfirmed() {
-    let is_path = |it: &ToClient| {
-        matches!(it, ToClient::Openings(it) if it.slot >= Slot(20) && it.subject == Subject::Packets)
-    };
+    let is_path =
+        |it: &ToClient| matches!(it, ToClient::Openings(it) if it.slot >= Slot(20) && it.subject == Subject::Packets);
     for is_hostile in [false, true] {
         let (zone, hours) = ("UTC0".into(), vec!["Sat 12:00-13:00".into()]);
         let calendar = Some(Calendar { zone, hours, holidays: Vec::new(), closed_every_ms: 8000 });
@@ -220,7 +218,8 @@ fn a_first_relay_that_withholds_the_paths_of_paused_slots_keeps_no_word_unconfir
         let alice = rig.alice(Config { keeps_words: true, ..Config::default() }, None);
         for slot in 20..40 {
             rig.run_to(slot, 500);
-            let sealed = rig.picked(alice, |it| if let Report::WordSealed { slot, .. } = it { Some(slot.0) } else { None });
+            let sealed =
+                rig.picked(alice, |it| if let Report::WordSealed { slot, .. } = it { Some(slot.0) } else { None });
             assert_eq!(sealed.last(), Some(&slot), "the relay is hostile: {is_hostile}");
         }
         assert_eq!(turns(&rig, alice).is_empty(), !is_hostile);

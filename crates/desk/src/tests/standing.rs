@@ -65,3 +65,47 @@ fn a_fill_in_an_asset_that_was_listed_while_the_daemon_was_away_waits_for_its_na
     std::fs::remove_file(rig.folder.path().join("listed")).unwrap();
     assert_eq!(rig.crash(12).line.status().symbols, ["ACME", "COIN"], "the records have the name too");
 }
+
+#[test]
+fn a_delisting_ends_the_orders_in_its_asset_from_its_slot_and_refuses_new_ones() {
+    let mut rig = rig();
+    rig.hear(qm_account::testing::delisting(12));
+    assert_eq!(rig.submit(request("a", 100)), Ok(true));
+    for slot in 10..12 {
+        rig.sent(slot);
+        rig.ends(slot, the_order(), Outcome::unfilled(Status::NoQuote));
+    }
+    let Ticket { state, why, .. } = rig.ticket("a");
+    assert_eq!((state, rig.slots_ordered()), (OrderState::Unfilled, vec![10, 11]));
+    assert_eq!(why.unwrap(), "ACME is delisted from slot 12, and can only be withdrawn");
+    assert_eq!(rig.submit(other("b", 0)), Err(Code::UnknownSymbol));
+    assert_eq!(rig.submit(request("a", 100)), Ok(false), "an order that is sent again is still answered");
+    assert_eq!(rig.submit(OrderRequest { symbol: "BOLT".into(), ..other("c", 0) }), Ok(true));
+}
+
+#[test]
+fn a_delisting_stops_a_block_that_waits_for_its_next_slice_and_refuses_a_new_one() {
+    let mut rig = super::controls::limited("order_lots = 1000");
+    let block = |id: &str| {
+        let legs = vec![super::parents::leg(Side::Buy, 1000, "ACME")];
+        ParentRequest { id: id.into(), legs, slots: None, over_seconds: Some(3000) }
+    };
+    assert!(rig.work(block("block")).is_ok());
+    rig.hear(qm_account::testing::delisting(12));
+    (10..12).for_each(|slot| rig.sent(slot));
+    rig.idles(10..12);
+    assert!(Blotter::find_parent(&rig.line, "block").unwrap().why.unwrap().contains("ACME is delisted"));
+    assert!(rig.slots_ordered().iter().all(|&slot| slot < 12));
+    assert!(rig.work(block("next")).err().unwrap().message.contains("ACME is delisted"));
+}
+
+#[test]
+fn the_status_says_while_the_venue_serves_no_orders_and_a_paused_slot_changes_nothing() {
+    let mut rig = rig();
+    for (slot, refusal) in [(10, Refusal::TooFewNodes), (11, Refusal::Paused)] {
+        rig.settle(slot, |it| it.verdict = Verdict::Refused(refusal));
+        assert_eq!(rig.line.status().unserved, Some(Refusal::TooFewNodes.to_string()));
+    }
+    rig.idles(12..13);
+    assert_eq!(rig.line.status().unserved, None);
+}

@@ -212,6 +212,16 @@ fn the_security_list_has_every_asset_or_the_one_that_is_named() {
 }
 
 #[test]
+fn a_delisted_asset_is_in_no_security_list_and_gets_no_quote_and_no_order() {
+    let (mut desk, mut caller) = start();
+    desk.hear(qm_account::testing::delisting(10));
+    assert_eq!(brief(&caller.ask(&mut desk, &["x|320=s|559=4"]), &[146, 55]), ["y|146=1|55=BOLT"]);
+    let told = caller.ask(&mut desk, &["R|131=q|146=1|55=ACME", &order("a", 1)]);
+    assert_eq!(brief(&told, &[658, 103]), ["AG|658=1", "8|103=1"]);
+    assert!(told.iter().all(|it| it.get(58).unwrap().contains("ACME is delisted")));
+}
+
+#[test]
 fn a_drop_copy_hears_of_the_orders_of_every_door_even_while_it_is_away_and_can_change_none() {
     let (mut desk, _) = resting();
     let mut copy = call(&mut desk, "RISK", || visitor(Role::Read));

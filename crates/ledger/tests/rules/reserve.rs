@@ -217,18 +217,18 @@ fn three_nodes_trade_after_an_outage_though_the_reserve_lacks_a_maker_that_has_q
         stage.block(vec![stage.instruct(qm_protocol::Command::Admit(qm_market::Account::Maker(maker), keys), &[])]);
         stage.quoting = has_quoted.then_some(maker);
         stage.slots(14);
-        stage.up = NodeSet::EMPTY;
-        stage.slots(20);
-        let last = stage.ledger.hidden_state().slot;
-        stage.up = nodes(0..3);
-        stage.slots(12);
-        assert!(stage.ledger.hidden_state().slot > last, "the new maker has quoted: {has_quoted}");
         for record in stage.ledger.slots().filter(|record| record.result.is_some()) {
             let Some((attempt, verdict)) = record.attempt.as_ref().zip(record.verdict.as_ref()) else { continue };
             let is_read = attempt.reads(Account::Maker(maker));
             assert!(attempt.below_floor || verdict.leaves_out(maker) != is_read, "in slot {}", record.slot);
             unread += usize::from(attempt.roster.covers(Account::Maker(maker)) && verdict.leaves_out(maker));
         }
+        stage.up = NodeSet::EMPTY;
+        stage.slots(20);
+        let last = stage.ledger.hidden_state().slot;
+        stage.up = nodes(0..3);
+        stage.slots(12);
+        assert!(stage.ledger.hidden_state().slot > last, "the new maker has quoted: {has_quoted}");
     }
     assert!(unread > 0, "no verdict says that its quotes were not read");
 }

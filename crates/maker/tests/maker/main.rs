@@ -6,6 +6,7 @@ mod controls;
 mod indications;
 mod pace;
 mod schedules;
+mod streams;
 mod units;
 mod untold;
 

@@ -153,7 +153,7 @@ fn exit_unless_cancelled(all: &[Cancellation]) -> Result<()> {
 fn in_words(all: &[Cancellation]) -> String {
     let named =
         |Ticket { id, side, size, symbol, limit, .. }: &Ticket| format!("{id} ({side} {size} {symbol}, limit {limit})");
-    let lines = |Cancellation { result, order, replacement }: &Cancellation| {
+    let lines = |Cancellation { result, order, replacement, .. }: &Cancellation| {
         let (state, words) = show::outcome(order);
         let (result, more, next) = match result {
             Cancel::Cancelled => ("cancelled", String::new(), "takes its place"),

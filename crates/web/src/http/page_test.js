@@ -206,7 +206,7 @@ async function checkPlainOrderLikeALostReplacement() {
     const first = tab();
     await first.answer("silence");
     const later = open(storage);
-    assert.match(await later().answer(answer, { order: ended("old", 1), replacement: ended(first.id, 2) }), /Nothing new was sent/);
+    assert.match(await later().answer(answer, { order: ended("old", 1), replacement: ended(first.id, 2), repeated: true }), /Nothing new was sent/);
     assert.ok(later.$("answer").hidden, "an old order's ending passes for this one's");
     assert.equal(later().path, "v1/orders");
   }
@@ -243,7 +243,7 @@ function checkBlockThatCannotFill() {
   const order = (number, state, parent) => ({ ...resting(`o${number}`, number), number, revision: 1, state, parent, why: "" });
   tab.showOrders(order(1, "filled"), order(2, "unfilled"), order(3, "filled", "block"));
   for (let number = 4; number <= 200; number++) tab.showOrders(order(number, "unfilled", "block"));
-  assert.deepEqual(tab.$("blotter").cells.map((row) => row[2]), [200, 3, 2, 1].map((size) => `buy ${size} ACME`));
+  assert.deepEqual(tab.$("blotter").cells.map((row) => row[2]), ["buy 200 ACME, a slice", "buy 3 ACME, a slice", "buy 2 ACME", "buy 1 ACME"]);
 }
 
 async function checkUnsavedHalt() {

@@ -454,9 +454,10 @@ fn a_streamed_rules_life_runs_from_its_arrival() {
     let rules = RuleSet { life_slots: 3, ..serde_json::from_str(&STOP.replace("[0,", "[1,")).unwrap() };
     let lapses = [0, 500, 1500, 2500, 60_000].map(|waited| {
         let mut rig = quoting_rig();
-        let quoting =
+        let taken =
             rig.keeper.stream_after(&mut rig.line, rig.now, Duration::from_millis(waited), &rules, &User::owner());
-        quoting.unwrap().rules[0].lapses
+        assert!(taken.is_ok());
+        rig.keeper.view(&rig.line).rules[0].lapses
     });
     assert_eq!(lapses, [Some(13), Some(12), Some(11), None, None]);
 }
