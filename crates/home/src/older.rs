@@ -7,7 +7,10 @@ use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
 use qm_protocol::Genesis;
-use qm_protocol::estate::{Estate, FORMAT};
+use qm_protocol::estate::{Estate, FORMAT, InForce};
+
+/// Its ledger has all that an estate calls [`InForce`], and its own estates leave that out.
+pub const FORMAT_WITH_PATCHED_ESTATE: u32 = 4;
 
 /// The last program of a format, such as `quillmark-1`: where `QUILLMARK_1` says, beside this one, or on the path.
 pub fn program(format: u32) -> Result<Command> {
@@ -39,8 +42,8 @@ pub fn hand_over_if_older(genesis: &str) -> Result<()> {
     Err(error).with_context(|| format!("cannot run {}", older.get_program().display()))
 }
 
-/// The estate that these copies give, by the program of the venue's format. With none, the venue never started.
-pub fn ending_from(format: u32, genesis: &Path, copies: &[PathBuf]) -> Result<Ending> {
+/// Asks the program of the venue's format for the estate that these copies give. With none, the venue never started.
+pub fn estate_command(format: u32, genesis: &Path, copies: &[PathBuf]) -> Result<Command> {
     ensure!(format > 1 || !copies.is_empty(), "there is no ledger here to check the estate against: add --ledger");
     let mut program = program_or_own(format)?;
     let extent = if copies.is_empty() { "--never-started" } else { "--no-other-copy" };
@@ -48,13 +51,13 @@ pub fn ending_from(format: u32, genesis: &Path, copies: &[PathBuf]) -> Result<En
     // Earlier formats only warn of them.
     program.args((format > 2).then_some("--drop-accusations"));
     program.args(copies.iter().flat_map(|copy| ["--ledger".as_ref(), copy.as_os_str()]));
-    Ending::by(program)
+    Ok(program)
 }
 
 /// What the `estate` command of some format's program has given.
 pub struct Ending {
     pub estate: Estate,
-    /// The file, as that program wrote it.
+    /// The text of its file.
     pub text: String,
     pub remarks: String,
 }
@@ -68,6 +71,25 @@ impl Ending {
         succeeded(&done)?;
         let text = crate::folder::read_text(&out)?;
         Ok(Self { estate: Estate::from_json(&text)?, text, remarks: String::from_utf8_lossy(&done.stderr).into() })
+    }
+
+    /// The same, with all that a successor needs of a venue of this format.
+    pub fn whole(format: u32, mut command: Command) -> Result<Self> {
+        if format != FORMAT_WITH_PATCHED_ESTATE {
+            return Self::by(command);
+        }
+        let help = run(Command::new(command.get_program()).args(["estate", "--in-force", "FILE", "--help"]))?;
+        ensure!(
+            help.status.success(),
+            "{} leaves the auditors, the trustee and the acknowledgers out of an estate. Put in its place the program \
+             that `scripts/dist --format-{format}` builds, which has the same rules",
+            command.get_program().display()
+        );
+        let file = tempfile::NamedTempFile::new()?;
+        command.arg("--in-force").arg(file.path());
+        let Self { mut estate, remarks, .. } = Self::by(command)?;
+        estate.in_force = Some(borsh::from_slice::<InForce>(&std::fs::read(file.path())?)?);
+        Ok(Self { text: estate.to_json(), estate, remarks })
     }
 
     /// An estate does not show that, but every format's program says so in these words.

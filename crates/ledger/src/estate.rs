@@ -1,13 +1,17 @@
 //! Writing down what a successor needs of the ledger. There is no rule here.
+//!
+//! Whatever the ledger keeps is either in the estate, or is lost at every upgrade. So each part takes its state apart with no
+//! `..`, in its `account_for_estate`, and says which. What is to carry over is written here, read in that part's `new`, and
+//! compared with the successor's terms by `quillmark genesis`.
 
 use std::collections::BTreeSet;
 
 use qm_market::{Account, Slot};
 use qm_protocol::estate::{
-    Charter, End, Estate, FORMAT, Keys, LastBalances, MaskedState, Penalty, SinceFormat1, SinceFormat3, Stake,
+    Charter, End, Estate, FORMAT, InForce, Keys, LastBalances, MaskedState, Penalty, SinceFormat1, SinceFormat3, Stake,
     Unfinished, Unreleased,
 };
-use qm_protocol::{Catalog, Posts, Slashing, Venue};
+use qm_protocol::{Catalog, Posts, Slashing, Trustee, Venue};
 
 use crate::{EpochRecord, Ledger, SlotRecord};
 
@@ -20,6 +24,7 @@ impl Ledger {
     /// The venue's estate, if it ends with the last block. Attempts that have no verdict are left out: their release
     /// keys never come out, so they have traded nothing.
     pub fn estate(&self) -> Result<Estate, ForgottenState> {
+        self.state.account_for_estate();
         let is_void = |record: &SlotRecord| self.state.safety.is_void(record.slot);
         let backlog = self.slots().filter(|record| record.is_in_backlog() && !is_void(record));
         let unfinished = Vec::from_iter(backlog.map(|record| unfinished(&self.venue, record)));
@@ -57,6 +62,7 @@ impl Ledger {
                 delisted: self.catalog().delisted.clone(),
                 panels: self.catalog().panels_in(&self.venue.genesis, Slot(u64::MAX)),
             },
+            in_force: Some(self.in_force()),
         })
     }
 
@@ -64,6 +70,20 @@ impl Ledger {
     pub fn penalties(&self) -> Vec<Penalty> {
         let earlier = self.venue.predecessor().into_iter().flat_map(|estate| estate.penalties.clone());
         earlier.chain(self.slashings().iter().map(penalty)).collect()
+    }
+
+    fn in_force(&self) -> InForce {
+        let (posts, catalog, enrolled, first) = (self.posts(), self.catalog(), &self.state.standbys, self.next_seal());
+        let taken_over = enrolled.iter().filter(|(_, machines)| machines.unacknowledged().next().is_some());
+        let coming_panels = catalog.panels.iter().filter(|((_, from), _)| first < *from);
+        InForce {
+            trustee: posts.trustee.map(Trustee),
+            auditors: posts.auditors.clone(),
+            acknowledgers: enrolled.iter().map(|(&operator, machines)| (operator, machines.acknowledger)).collect(),
+            taken_over: taken_over.map(|(&operator, _)| operator).collect(),
+            panels: catalog.panels_in(&self.venue.genesis, first),
+            coming_panels: coming_panels.map(|(&key, panel)| (key, panel.clone())).collect(),
+        }
     }
 
     fn since_format_1(&self) -> SinceFormat1 {

@@ -53,6 +53,30 @@ pub(crate) struct State {
     pub standbys: Standbys,
 }
 
+impl State {
+    /// Does nothing. A new field does not compile until [its fate](crate::estate) is given here.
+    pub fn account_for_estate(&self) {
+        let Self {
+            registry,
+            safety,
+            accountability,
+            standbys,
+            // A successor has blocks of its own.
+            height: _,
+            time: _,
+            set_back: _,
+            checkpoint: _,
+            lineage: _,
+            // It only makes proposals.
+            scheduler: _,
+        } = self;
+        registry.account_for_estate();
+        safety.account_for_estate();
+        accountability.account_for_estate();
+        standbys.values().for_each(crate::Machines::account_for_estate);
+    }
+}
+
 /// What came of a block.
 #[derive(Clone, Debug)]
 pub struct Applied {
@@ -87,7 +111,7 @@ impl Ledger {
             safety: Safety::new(&venue),
             accountability: Accountability::new(&venue),
             scheduler: Scheduler::default(),
-            standbys: Standbys::new(),
+            standbys: crate::standbys::inherited(&venue),
         };
         Self { head: venue.id, venue, state, effects: Vec::new(), bulletins: Vec::new() }
     }

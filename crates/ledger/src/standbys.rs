@@ -12,7 +12,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_primitives::{NodeId, NodeSet, Signed, VerifyingKey};
-use qm_protocol::{Acknowledgement, Endpoint, Takeover, claimed_after};
+use qm_protocol::{Acknowledgement, Endpoint, Takeover, Venue, claimed_after};
 
 use crate::registry::MAX_ADDRESS_BYTES;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
@@ -44,7 +44,24 @@ pub struct Machines {
     fruitless: u32,
 }
 
+/// Every enrolment carries over, or a thief of a node's key could be the first to enrol at a successor.
+pub(crate) fn inherited(venue: &Venue) -> Standbys {
+    let enrolled = venue.predecessor().and_then(|estate| estate.in_force.as_ref()).map(|it| &it.acknowledgers);
+    enrolled.into_iter().flatten().map(|(&operator, &key)| (operator, Machines::enrolled(key))).collect()
+}
+
 impl Machines {
+    fn enrolled(acknowledger: VerifyingKey) -> Self {
+        let (acknowledged, takeovers, unserved_us, fruitless) = Default::default();
+        Self { acknowledger, acknowledged, takeovers, unserved_us, fruitless }
+    }
+
+    /// Does nothing. A new field does not compile until [its fate](crate::estate) is given here.
+    pub(crate) fn account_for_estate(&self) {
+        // Each seat starts at its listed address. The estate has the acknowledger, and whether a takeover awaited it.
+        let Self { acknowledger: _, acknowledged: _, takeovers: _, unserved_us: _, fruitless: _ } = self;
+    }
+
     fn latest(&self) -> Option<&Takeover> {
         self.takeovers.back().map(|(takeover, _)| takeover)
     }
@@ -119,10 +136,7 @@ impl Ledger {
     }
 
     pub(crate) fn record_enrolment(&mut self, operator: VerifyingKey, acknowledger: VerifyingKey) {
-        let (acknowledged, takeovers, unserved_us, fruitless) = Default::default();
-        self.state
-            .standbys
-            .insert(operator, Machines { acknowledger, acknowledged, takeovers, unserved_us, fruitless });
+        self.state.standbys.insert(operator, Machines::enrolled(acknowledger));
     }
 
     pub(crate) fn check_takeover(&self, by: &VerifyingKey, signed: &Signed<Takeover>) -> Checked {

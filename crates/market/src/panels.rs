@@ -42,6 +42,11 @@ impl Panels {
         limits.panel.is_none() || self.0.get(&asset).is_some_and(|panel| panel.contains(&maker))
     }
 
+    /// Whether an asset has the same makers in both.
+    pub fn agree(&self, other: &Self, asset: Asset) -> bool {
+        self.0.get(&asset).into_iter().flatten().eq(other.0.get(&asset).into_iter().flatten())
+    }
+
     /// Checks them against a venue that has room for so many makers.
     pub fn check(&self, limits: &Limits, makers: u16) -> Result<(), PanelError> {
         self.0.iter().try_for_each(|(&asset, panel)| {

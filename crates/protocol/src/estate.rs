@@ -61,6 +61,40 @@ pub struct Estate {
     #[serde(default, skip_serializing_if = "SinceFormat3::is_empty")]
     #[borsh(serialize_with = "SinceFormat3::serialize_unless_empty")]
     pub since_format_3: SinceFormat3,
+    /// `None` before format 4, and in an estate that format 4's own `estate` command wrote.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "InForce::serialize_last")]
+    pub in_force: Option<InForce>,
+}
+
+/// What had changed since the founding, and has no place in the [`Charter`]. `format-4.patch` writes its encoding too.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InForce {
+    /// As decrees have left it.
+    pub trustee: Option<crate::Trustee>,
+    /// The same. The custodian's own comes first.
+    #[serde(with = "json::hex_list")]
+    pub auditors: Vec<VerifyingKey>,
+    /// By the identity key of each operator that has enrolled.
+    #[serde(with = "json::hex")]
+    pub acknowledgers: BTreeMap<VerifyingKey, VerifyingKey>,
+    /// The operators that had yet to acknowledge a takeover.
+    #[serde(with = "json::hex")]
+    pub taken_over: BTreeSet<VerifyingKey>,
+    /// The panels of the first slot that was not sealed.
+    pub panels: qm_market::Panels,
+    /// Those of which there was notice, each by its first slot.
+    #[serde(with = "json::hex")]
+    pub coming_panels: BTreeMap<(qm_market::Asset, Slot), BTreeSet<qm_market::MakerId>>,
+}
+
+impl InForce {
+    /// None takes no bytes, so an estate that lacks it keeps its hash.
+    #[allow(clippy::ref_option, reason = "borsh passes the field")]
+    fn serialize_last<W: std::io::Write>(in_force: &Option<Self>, writer: &mut W) -> std::io::Result<()> {
+        in_force.iter().try_for_each(|it| BorshSerialize::serialize(&("in force", it), writer))
+    }
 }
 
 /// An earlier format's estate has the default. That is not in its file, its hash, or the hash of a genesis file that names it.
@@ -88,6 +122,11 @@ pub struct SinceFormat3 {
 }
 
 impl Estate {
+    /// The panels that were in force at its end.
+    pub fn panels(&self) -> &qm_market::Panels {
+        self.in_force.as_ref().map_or(&self.since_format_3.panels, |in_force| &in_force.panels)
+    }
+
     /// The lot of the asset in this place, if there was one. No successor may change it.
     pub fn lot(&self, place: usize) -> Option<qm_market::LotSize> {
         let symbol = self.venue.symbols.get(place).filter(|symbol| !symbol.is_empty());
@@ -452,9 +491,10 @@ impl Estate {
             makers,
             since_format_1,
             since_format_3,
+            in_force,
         } = self;
         let of_format_1 = (format, venue, end, balances, epochs, unfinished, money, bonds, penalties, traders, makers);
-        if since_format_1.is_empty() && since_format_3.is_empty() {
+        if since_format_1.is_empty() && since_format_3.is_empty() && in_force.is_none() {
             Digest::of(DOMAIN, &of_format_1)
         } else {
             Digest::of(DOMAIN, self)

@@ -4,11 +4,13 @@
 //! from there. Its first result starts from the predecessor's last masked state, as the first of a new epoch does from
 //! the old one's, but on a tape for the [first circuit](qm_matching::Matching::first_circuit).
 
+mod notices;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Balances, Slot};
+use qm_market::{Balances, Panels, Slot};
 use qm_matching::{Depth, Inheritance, Matching};
 use qm_mpc::{Collector, JobId, PairKeys, PartyKeys, Purpose, Reveal, Reveals};
 use qm_primitives::{Digest, NodeId, SMALL_CREW, Word};
@@ -105,6 +107,15 @@ impl Genesis {
         let is_kept =
             |place| estate.lot(place).is_none_or(|old| old == self.lots.get(place).copied().unwrap_or_default());
         need((0..self.symbols.len()).all(is_kept), "lots: keep the predecessor's")?;
+        let fits = |((asset, _), panel)| Panels([(asset, panel)].into()).check(&self.limits, self.shape.makers).is_ok();
+        need(
+            self.inherited_catalog().panels.into_iter().all(fits),
+            "capacity.panel: keep room for each panel of which the custodian has given notice",
+        )?;
+        need(
+            self.inherited_floor().is_none_or(|floor| floor.traders <= self.shape.traders),
+            "capacity: keep room for the floor of which the custodian has given notice",
+        )?;
         let relays = self.relays.iter().map(|relay| relay.key);
         let auditors = self.audits.iter().flat_map(|audits| audits.auditors.iter().copied());
         let mut holders =

@@ -74,6 +74,11 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
         estate.since_format_3.transfers.as_ref().map(|it| (it.numbers.clone(), ids(it), it.before_vouchers))
     };
     let depth = |estate: &Estate| estate.inheritance().map(|state| state.depth);
+    // Notices of panels run out as time passes.
+    let in_force = |estate: &Estate| {
+        let posts = estate.in_force.clone().map(|it| (it.trustee, it.auditors, it.acknowledgers));
+        (posts, estate.since_format_3.panels.clone(), estate.since_format_3.delisted.clone())
+    };
     let (later, named_later) = (&own.since_format_1, &named.since_format_1);
     let parts = [
         ("genesis file", (own.format, &own.venue) == (named.format, &named.venue)),
@@ -82,6 +87,7 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
         ("transfers", own.money == named.money && own.end.next_instruction == named.end.next_instruction),
         ("bonds", (&own.bonds, &own.penalties) == (&named.bonds, &named.penalties)),
         ("measures", (&later.measures, &later.revoked) == (&named_later.measures, &named_later.revoked)),
+        ("posts, acknowledgers or panels", in_force(own) == in_force(named)),
         ("payments", later.payments == named_later.payments),
         // Each seal encrypts them afresh.
         (

@@ -336,7 +336,7 @@ impl Description {
         }
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         // A description may be older than the custodian's last changes, so it need name only those that are to differ.
-        let inherited = estate.as_ref().filter(|_| limits.panel.is_some()).map(|it| it.since_format_3.panels.clone());
+        let inherited = estate.as_ref().filter(|_| limits.panel.is_some()).map(|it| it.panels().clone());
         let mut panels: Panels = inherited.unwrap_or_default();
         panels.0.extend(by_asset("panels", self.panels, &self.symbols)?);
         panels.check(&limits, shape.makers).context("panels, and capacity.panel")?;

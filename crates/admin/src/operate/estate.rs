@@ -45,7 +45,7 @@ impl WriteEstate {
         if let Some(format @ ..FORMAT) = Genesis::format_of(&read_text(&genesis)?) {
             let mut program = older::program(format)?;
             program.args(for_older_program(std::env::args_os().skip(1)));
-            return write_older(&Ending::by(program)?, &self.out, self.drop_accusations);
+            return write_older(&Ending::whole(format, program)?, &self.out, self.drop_accusations);
         }
         let (venue, via) = match &folder {
             Some(folder) => (folder.venue()?, folder.config()?.via),
@@ -73,7 +73,7 @@ pub async fn estate_from(format: u32, genesis: &Path, copies: Vec<PathBuf>) -> R
         check_accusations(ledger.next_accusation().is_some(), true)?;
         return Ok(ledger.estate()?);
     }
-    let ending = older::ending_from(format, genesis, &copies)?;
+    let ending = Ending::whole(format, older::estate_command(format, genesis, &copies)?)?;
     check_accusations(ending.has_open_accusation(), true)?;
     Ok(ending.estate)
 }

@@ -5,8 +5,11 @@
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
-use qm_protocol::estate::{Charter, End, Estate, SinceFormat1};
-use qm_protocol::{Audits, Endpoint, Genesis, Measures, Terms, Trustee, Vault};
+use qm_home::older::FORMAT_WITH_PATCHED_ESTATE;
+use qm_market::{Asset, Panels};
+use qm_primitives::VerifyingKey;
+use qm_protocol::estate::{Charter, End, Estate, InForce, SinceFormat1};
+use qm_protocol::{Audits, Endpoint, Genesis, Terms, Trustee, Vault};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -147,24 +150,61 @@ impl Changes {
     }
 
     /// Before format 4, the custodian's auditor was heard without being named.
-    fn of_audits(&mut self, old: Option<&Audits>, new: &Audits) {
-        match (old.map_or(1, |old| old.auditors.len()), new.auditors.len()) {
+    fn of_auditors(&mut self, old: Option<&[VerifyingKey]>, new: &[VerifyingKey]) {
+        match (old.map_or(1, <[_]>::len), new.len()) {
             (1.., 0) => self.add("no_auditor", Effect::Weakens, "a false proof that is found late leaves no balances"),
             (0, 1..) => self.add("no_auditor", Effect::Harmless, "there now is one"),
-            (2, 1) => self.add("second_auditor", Effect::Weakens, "there is none, so one auditor's word pays"),
             _ => {}
         }
-        if let Some(second) = new.auditors.get(1).filter(|key| old.is_none_or(|old| !old.auditors.contains(key))) {
-            self.add("second_auditor", Effect::Harmless, format!("now {}", hex::encode(second.0)));
-        }
-        // The usual limit follows the venue's size, and a halt could void that many results.
-        if let Some(old) = old {
-            let (old, new) = (old.unaudited_slots, new.unaudited_slots);
-            self.count("unaudited_slots", old, new, new > old);
+        let [old, new] = [old.unwrap_or_default(), new].map(|auditors| auditors.get(1).map(|key| hex::encode(key.0)));
+        match (old, new) {
+            (None, Some(new)) => self.add("second_auditor", Effect::Harmless, format!("now {new}")),
+            (Some(old), None) => {
+                self.add("second_auditor", Effect::Weakens, format!("{old} is left out, so one auditor's word pays"));
+            }
+            (Some(old), Some(new)) if old != new => {
+                self.add("second_auditor", Effect::Weakens, format!("its word goes from {old} to {new}"));
+            }
+            _ => {}
         }
     }
 
-    fn of_end(&mut self, end: &End, terms: &Terms) {
+    /// An estate from before format 4 shows only that a decree has replaced the first trustee.
+    fn of_trustee(&mut self, old: Option<Trustee>, is_replaced: bool, new: Option<Trustee>) {
+        let [old, new] = [old, new].map(|trustee| trustee.map(|it| hex::encode(it.0.0)));
+        let weaker = match (old, new) {
+            (None, Some(new)) => {
+                return self.add("trustee", Effect::Harmless, format!("there was none, and now {new}"));
+            }
+            (Some(_), None) => "there is none, to replace a stolen key".into(),
+            (Some(_), Some(new)) if is_replaced => {
+                format!(
+                    "its powers go to {new}. A decree had passed them on, and an estate of that format does not say to whom"
+                )
+            }
+            (Some(old), Some(new)) if old != new => format!("its powers go from {old} to {new}"),
+            _ => return,
+        };
+        self.add("trustee", Effect::Weakens, weaker);
+    }
+
+    /// Another panel lets in a maker whom the custodian may have dropped, or hides its members among fewer with no notice.
+    fn of_panels(&mut self, venue: &Charter, old: &Panels, new: &Genesis) {
+        if venue.limits.panel.is_some() && new.limits.panel.is_none() {
+            return self.add("panels", Effect::Weakens, "there are none, so every maker may quote every asset");
+        }
+        let list = |panels: &Panels, asset| json!(panels.0.get(&asset).cloned().unwrap_or_default());
+        for (asset, symbol) in (0..).map(Asset).zip(&new.symbols).filter(|&(it, _)| !old.agree(&new.panels, it)) {
+            let now = list(&new.panels, asset);
+            if venue.limits.panel.is_some() && asset.index() < venue.symbols.len() {
+                self.add("panels", Effect::Weakens, format!("{symbol}'s goes from {} to {now}", list(old, asset)));
+            } else {
+                self.add("panels", Effect::Harmless, format!("{symbol}'s is {now}"));
+            }
+        }
+    }
+
+    fn of_end(&mut self, end: &End, successor: &Genesis) {
         let &End {
             floor,
             coming_floor,
@@ -183,21 +223,47 @@ impl Changes {
             // Daemons, the books and audits keep those slots void.
             void_from: _,
         } = end;
-        // One that is to fall has not had its notice, and one that is to rise has been found necessary.
-        let floor = coming_floor.map_or(floor, |(_, coming)| coming.max(floor));
-        self.count("floor_traders", floor, terms.floor_traders, terms.floor_traders < floor);
+        // Any other floor takes the place of a notice. One that is to fall has not had its time, and one that is to rise has
+        // been found necessary.
+        let dropped = coming_floor.filter(|_| successor.inherited_floor().is_none());
+        let (old, new) = (dropped.map_or(floor, |(_, coming)| coming.max(floor)), successor.terms.floor_traders);
+        self.count("floor_traders", old, new, new < old);
     }
 
-    fn of_measures(&mut self, since_format_1: &SinceFormat1, old_slot_ms: u32, terms: &Terms) {
-        // The ledger takes all of these over as they are.
-        let SinceFormat1 { measures, spare_keys: _, left_keys: _, payments: _, revoked: _ } = since_format_1;
-        let Measures { notices, halted: _, frozen: _, rekeyed: _ } = measures;
-        if let Some(account) = notices.keys().next()
-            && terms.slot_ms < old_slot_ms
-        {
-            let why = format!("or {account} has less time to veto the new key that it has notice of");
-            self.add("slot_ms", Effect::Breaks, format!("keep at least {old_slot_ms}, {why}"));
+    fn of_in_force(&mut self, founding: &Founding, estate: &Estate, successor: &Genesis) -> Result<()> {
+        // The ledger takes all of these over.
+        let SinceFormat1 { revoked, measures: _, spare_keys: _, left_keys: _, payments: _ } = &estate.since_format_1;
+        let audits = successor.audits.as_ref().context("it names no auditors")?;
+        // The usual limit follows the venue's size, and a halt could void that many results.
+        if let Some(old) = &founding.audits {
+            let (old, new) = (old.unaudited_slots, audits.unaudited_slots);
+            self.count("unaudited_slots", old, new, new > old);
         }
+        self.of_panels(&estate.venue, estate.panels(), successor);
+        let Some(InForce { trustee, auditors, taken_over, acknowledgers: _, panels: _, coming_panels: _ }) =
+            &estate.in_force
+        else {
+            ensure!(
+                estate.format < FORMAT_WITH_PATCHED_ESTATE,
+                "predecessor: this estate lacks the auditors, the trustee and the acknowledgers. Write it again with this \
+                 program's `quillmark estate`"
+            );
+            self.of_auditors(None, &audits.auditors);
+            self.of_trustee(
+                founding.trustee,
+                founding.trustee.is_some_and(|it| revoked.contains(&it.0)),
+                successor.trustee,
+            );
+            return Ok(());
+        };
+        self.of_auditors(Some(auditors), &audits.auditors);
+        self.of_trustee(*trustee, false, successor.trustee);
+        for (seat, _) in successor.nodes.iter().enumerate().filter(|(_, it)| taken_over.contains(&it.endpoint.key)) {
+            let how =
+                format!("number {seat} is back at its listed address, from a takeover that was never acknowledged");
+            self.add("nodes", Effect::Harmless, how);
+        }
+        Ok(())
     }
 }
 
@@ -207,7 +273,6 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         name,
         symbols,
         limits,
-        panels,
         ladder,
         shape,
         terms,
@@ -216,11 +281,13 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         relays,
         custodian,
         price_source,
-        trustee,
         predecessor,
-        audits,
         pacing,
         vault,
+        // See `of_in_force`.
+        panels: _,
+        trustee: _,
+        audits: _,
         // No venue is made with others than its predecessor's.
         cash_decimals: _,
         // A new asset's is given with its symbol.
@@ -234,14 +301,17 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         format: _,
         build: _,
     } = successor;
+    let estate = predecessor.as_deref().context("it names no predecessor")?;
     let Estate {
         venue: old,
         end,
         epochs,
-        since_format_1,
-        since_format_3,
+        // See `of_in_force`.
+        since_format_1: _,
+        in_force: _,
         // The ledger takes these over as they are.
         format: _,
+        since_format_3: _,
         balances: _,
         unfinished: _,
         money: _,
@@ -249,19 +319,20 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         penalties: _,
         traders: _,
         makers: _,
-    } = predecessor.as_deref().context("it names no predecessor")?;
+    } = estate;
     let Charter {
         name: old_name,
         symbols: old_symbols,
         limits: old_limits,
         ladder: old_ladder,
         shape: old_shape,
-        slot_ms: old_slot_ms,
         validators: old_validators,
         relays: old_relays,
         custodian: old_custodian,
         price_source: old_price_source,
         id: _,
+        // Notices keep their time in slots of any length.
+        slot_ms: _,
         cash_decimals: _,
         proof: _,
     } = old;
@@ -277,7 +348,6 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
         changes.add("symbols", Effect::Harmless, format!("it adds {}", added.join(", ")));
     }
     changes.count("bands", format!("{:?}", old_limits.usual_bands), format!("{:?}", limits.usual_bands), false);
-    changes.compare("panels", &since_format_3.panels, panels);
     changes.compare("own_bands", &old_limits.own_bands, &limits.own_bands);
     changes.count(
         "capacity.panel",
@@ -302,20 +372,13 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
     for relay in relays.iter().filter(|relay| founding.relays.contains(relay) && !old_relays.contains(relay)) {
         changes.add("relays", Effect::Weakens, format!("a decree had moved one away from {}", relay.address));
     }
-    match (founding.trustee, *trustee) {
-        (None, Some(_)) => changes.add("trustee", Effect::Harmless, "there was none"),
-        (Some(_), None) => changes.add("trustee", Effect::Weakens, "there is none, to replace a stolen key"),
-        (old, new) if old != new => changes.add("trustee", Effect::Weakens, "its powers go to another key"),
-        _ => {}
-    }
     changes.of_terms(&founding.terms(terms)?, terms, |name| founding.terms.contains_key(name));
-    changes.of_audits(founding.audits.as_ref(), audits.as_ref().context("it names no auditors")?);
+    changes.of_in_force(founding, estate, successor)?;
     changes.compare("pace", &founding.pacing.calendar, &pacing.calendar);
     let [old_outage, outage] = [&founding.pacing, pacing].map(|it| it.outage_seconds.unwrap_or(0));
     changes.count("outage", format!("{old_outage} s"), format!("{outage} s"), outage < old_outage);
     changes.compare("vault", &founding.vault, vault);
-    changes.of_end(end, terms);
-    changes.of_measures(since_format_1, *old_slot_ms, terms);
+    changes.of_end(end, successor);
     Ok(changes.0)
 }
 
@@ -339,17 +402,15 @@ pub fn check_accepted(changes: &[Change], accepted: &[String]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use qm_ledger::testing::Stage;
-    use qm_market::{Account, Slot, TraderId};
-    use qm_primitives::VerifyingKey;
-    use qm_protocol::NewKey;
+    use qm_market::{MakerId, Slot};
+    use qm_protocol::{Appointment, Measure};
 
     use super::*;
 
     /// What `genesis` says against a successor that is made from the old description, and then changed so.
     fn refusal(accepted: &[&str], change: impl FnOnce(&mut Genesis, &mut Estate)) -> Option<String> {
         let stage = Stage::new(|_| {});
-        let trustee = Some(Trustee(VerifyingKey([1; 32])));
-        let mut genesis = Genesis { terms: Terms::new(1000), trustee, ..stage.venue.genesis.clone() };
+        let mut genesis = Genesis { terms: Terms::new(1000), ..stage.venue.genesis.clone() };
         let mut estate = stage.ledger.estate().unwrap();
         (estate.venue.id, estate.venue.slot_ms, estate.end.floor) = (genesis.id(), 1000, genesis.terms.floor_traders);
         let founding = Founding::read(&genesis.to_json(), &estate).unwrap();
@@ -366,7 +427,7 @@ mod tests {
             ("no_auditor", |new, _| new.audits.as_mut().unwrap().auditors.clear()),
             ("unaudited_slots", |new, _| new.audits.as_mut().unwrap().unaudited_slots += 1),
             ("floor_traders", |_, old| old.end.floor = 4),
-            ("floor_traders", |_, old| old.end.coming_floor = Some((Slot(99), 4))),
+            ("floor_traders", |new, old| (new.terms.floor_traders, old.end.coming_floor) = (3, Some((Slot(99), 4)))),
             ("floor_traders", |_, old| (old.end.floor, old.end.coming_floor) = (4, Some((Slot(99), 2)))),
             ("relays", |_, old| old.venue.relays[0].address = "elsewhere:1".into()),
             ("validators", |_, old| old.venue.validators.push(old.venue.relays[0].clone())),
@@ -400,16 +461,65 @@ mod tests {
     }
 
     #[test]
-    fn another_bond_and_shorter_slots_during_a_notice_are_refused_even_if_named() {
+    fn another_bond_is_refused_even_if_named() {
         for bond in [500_000, 2_000_000] {
             assert!(refusal(&["bond"], |new, _| new.terms.bond = bond).unwrap().starts_with("bond: keep"));
         }
-        let hurried = refusal(&["slot_ms"], |new, old| {
-            let notice = (Slot(99), NewKey { sequence: 0, keys: old.traders[1].clone() });
-            old.since_format_1.measures.notices.insert(Account::Trader(TraderId(0)), notice);
-            new.terms = Terms::new(500);
-        });
-        assert!(hurried.unwrap().contains("less time to veto"));
+    }
+
+    /// What the parties are told of a successor that is made from the first description, and then changed so.
+    fn weakenings(stage: &Stage, change: impl FnOnce(&mut Genesis, &mut Estate)) -> Result<Vec<String>> {
+        let (mut genesis, mut estate) = (stage.venue.genesis.clone(), stage.ledger.estate().unwrap());
+        let founding = Founding::read(&genesis.to_json(), &estate).unwrap();
+        change(&mut genesis, &mut estate);
+        let changes = changes(&founding, &genesis.succeeding(estate))?;
+        Ok(changes.iter().filter(|it| it.effect == Effect::Weakens).map(ToString::to_string).collect())
+    }
+
+    #[test]
+    fn posts_are_compared_with_those_that_decrees_have_left() {
+        let mut stage = Stage::opened();
+        let [second, trustee, stranger] = [1, 2, 3].map(|nth| stage.keyring.auditor(nth).identity.public());
+        for appointment in [Appointment::SecondAuditor(second), Appointment::Trustee(trustee)] {
+            assert_eq!(stage.block(vec![stage.decree(appointment)]).rejected, []);
+        }
+        let with = |second: Option<VerifyingKey>, trustee| {
+            let said = weakenings(&stage, |new, _| {
+                new.audits.as_mut().unwrap().auditors.extend(second);
+                new.trustee = Some(Trustee(trustee));
+            });
+            said.unwrap().join("; ")
+        };
+        let [shown_second, shown_trustee, shown_stranger] = [second, trustee, stranger].map(|key| hex::encode(key.0));
+        assert_eq!(with(Some(second), trustee), "");
+        assert!(with(None, trustee).starts_with(&format!("second_auditor: {shown_second} is left out")));
+        assert!(with(Some(stranger), trustee).starts_with("second_auditor: its word goes"));
+        assert_eq!(
+            with(Some(second), stranger),
+            format!("trustee: its powers go from {shown_trustee} to {shown_stranger}")
+        );
+
+        let of_format = |format| {
+            weakenings(&stage, |new, old| {
+                (new.trustee, old.format, old.in_force) = (Some(Trustee(trustee)), format, None)
+            })
+        };
+        assert!(of_format(3).unwrap()[0].contains(&format!("go to {shown_trustee}. A decree had passed them on")));
+        assert!(of_format(4).unwrap_err().to_string().contains("Write it again"));
+    }
+
+    #[test]
+    fn a_description_that_still_names_a_dropped_maker_is_a_weakening() {
+        let panel = |makers: &[u16]| Panels([(Asset(0), makers.iter().copied().map(MakerId).collect())].into());
+        let mut stage =
+            Stage::new(|it| (it.limits.panel, it.panels, it.terms.floor_notice_slots) = (Some(2), panel(&[0, 1]), 16))
+                .open();
+        stage.block(vec![stage.measure(Measure::SetPanel(Asset(0), [MakerId(0)].into()))]);
+        assert_eq!(weakenings(&stage, |_, _| {}).unwrap(), [""; 0], "the notice goes on");
+        stage.slots(18);
+        assert_eq!(weakenings(&stage, |_, _| {}).unwrap(), ["panels: ACME's goes from [0] to [0,1]"]);
+        assert_eq!(weakenings(&stage, |new, _| new.panels = panel(&[0])).unwrap(), [""; 0]);
+        assert!(weakenings(&stage, |new, _| (new.limits.panel, new.panels) = Default::default()).unwrap().len() == 1);
     }
 
     #[test]

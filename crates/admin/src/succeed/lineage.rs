@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use qm_home::folder::{Folder, stamp};
-use qm_home::older;
+use qm_home::older::{self, Ending};
 use qm_home::predecessors::{PREDECESSORS, kept};
 use qm_market::Slot;
 use qm_mpc::Reveals;
@@ -135,7 +135,9 @@ impl Predecessor {
 
     /// The estate that these copies end in.
     pub fn estate_from(&self, copies: &[PathBuf]) -> Result<Estate> {
-        Ok(older::ending_from(self.estate.format, &self.genesis_file(), copies)?.estate)
+        let (format, has_all) = (self.estate.format, self.estate.in_force.is_some());
+        let command = older::estate_command(format, &self.genesis_file(), copies)?;
+        Ok(if has_all { Ending::whole(format, command) } else { Ending::by(command) }?.estate)
     }
 }
 

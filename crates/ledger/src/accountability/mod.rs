@@ -75,6 +75,24 @@ impl Accountability {
         }
     }
 
+    /// Does nothing. A new field does not compile until [its fate](crate::estate) is given here.
+    pub fn account_for_estate(&self) {
+        let Self {
+            // In the estate.
+            bonds: _,
+            slashings: _,
+            // No estate is written while one is open, unless it is dropped by name.
+            accusations: _,
+            // No offence at the old venue can be punished at a successor.
+            metronome: _,
+            served: _,
+            in_touch: _,
+            demandable: _,
+            nonces_called_before: _,
+            discredited: _,
+        } = self;
+    }
+
     /// Takes note of what has happened in the other parts.
     pub fn observe(&mut self, cx: Context, safety: &Safety, effect: &Effect, out: &mut Vec<Effect>) {
         match effect {

@@ -16,11 +16,6 @@ use super::measures::FREEZE_AFTER_SLOTS;
 use crate::Rejection;
 use crate::rejection::{Checked, valid_if};
 
-pub(super) fn first_catalog(venue: &Venue) -> Catalog {
-    let delisted = venue.predecessor().map(|estate| estate.since_format_3.delisted.clone()).unwrap_or_default();
-    Catalog { delisted, ..Catalog::default() }
-}
-
 impl Registry {
     pub(super) fn check_listed(&self, venue: &Venue, asset: Asset) -> Checked {
         valid_if(asset < self.catalog.first_blank(&venue.genesis), "that asset is not listed")

@@ -72,8 +72,8 @@ impl Registry {
     pub fn new(venue: &Venue) -> Self {
         let (genesis, inherited) = (&venue.genesis, EpochRecord::inherited(venue));
         let earlier = venue.predecessor().into_iter().flat_map(|estate| &estate.bonds).map(|bond| bond.operator);
-        let measures = venue.predecessor().map(|estate| estate.since_format_1.measures.clone()).unwrap_or_default();
-        let catalog = catalog::first_catalog(venue);
+        let (measures, catalog) = (genesis.inherited_measures(), genesis.inherited_catalog());
+        let first_floor = Floor { from: Slot(0), traders: genesis.terms.floor_traders };
         let mut registry = Self {
             posts: Arc::new(decrees::first_posts(venue)),
             has_standing: measures != Measures::default() || catalog != Catalog::default(),
@@ -84,7 +84,7 @@ impl Registry {
             holding: inherited.as_ref().map_or(venue.first_epoch(), |record| record.epoch),
             departure: inherited.as_ref().map_or_else(Departure::default, |record| Departure::after(record.epoch)),
             epochs: inherited.into_iter().chain([EpochRecord::first(venue)]).collect(),
-            floors: vec![Floor { from: Slot(0), traders: genesis.terms.floor_traders }],
+            floors: [first_floor].into_iter().chain(genesis.inherited_floor()).collect(),
             operators: genesis.nodes.iter().map(|node| node.endpoint.key).chain(earlier).collect(),
             accounts: Accounts::new(genesis),
             names: venue.predecessor().map(Names::inherited).unwrap_or_default(),
@@ -99,6 +99,39 @@ impl Registry {
         let debits = Vec::from_iter(registry.settled_transfers().filter(|settled| settled.took_effect).copied());
         debits.iter().for_each(|debit| registry.names.complete(debit.instructed.sequence, &registry.posts.auditors));
         registry
+    }
+
+    /// Does nothing. A new field does not compile until [its fate](crate::estate) is given here.
+    pub fn account_for_estate(&self) {
+        let Self {
+            // In the estate.
+            epochs: _,
+            floors: _,
+            operators: _,
+            accounts: _,
+            names: _,
+            spares: _,
+            vault: _,
+            posts,
+            measures,
+            catalog,
+            // A successor makes new keys at once, and these follow from that.
+            holding: _,
+            departure: _,
+            planned: _,
+            has_standing: _,
+            // Its slots close at times of its own.
+            schedule: _,
+            turns: _,
+            // They lapse within seconds.
+            references: _,
+            indications: _,
+        } = self;
+        // All are in the estate, but a successor numbers its decrees afresh, and its traders find their relays afresh.
+        let Posts { trustee: _, custodian: _, auditors: _, price_source: _, relays: _, revoked: _, next_decree: _ } =
+            &**posts;
+        let Measures { halted: _, frozen: _, notices: _, rekeyed: _ } = &**measures;
+        let Catalog { listed: _, delisted: _, panels: _ } = &**catalog;
     }
 
     /// Takes note of what has happened in the other parts.

@@ -56,6 +56,33 @@ impl StockItem {
 }
 
 impl Safety {
+    /// Does nothing. A new field does not compile until [its fate](crate::estate) is given here.
+    pub fn account_for_estate(&self) {
+        let Self {
+            // In the estate, as far as they bear on the last balances.
+            next_seal: _,
+            next_verdict: _,
+            slots: _,
+            last_words: _,
+            hidden: _,
+            seals: _,
+            halt: _,
+            jobs_opened: _,
+            // They are for the old venue's circuit and keys.
+            established: _,
+            booking: _,
+            stock: _,
+            reserve: _,
+            spares: _,
+            refusing: _,
+            jobs: _,
+            failed: _,
+            // No successor can undo a predecessor's result. Its auditors hold payments until they have verified them all.
+            past: _,
+            unaudited: _,
+        } = self;
+    }
+
     /// Whether the last final balances are still the predecessor's.
     pub fn is_inheriting(&self, cx: Context) -> bool {
         self.hidden.tape.is_some_and(|(_, tape)| cx.venue.has_inherited(tape))

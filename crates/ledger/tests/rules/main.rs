@@ -19,6 +19,7 @@ mod false_proofs;
 mod floor;
 mod follower;
 mod hostile;
+mod in_force;
 mod indications;
 mod keeping;
 mod known_issues;
