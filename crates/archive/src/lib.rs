@@ -11,6 +11,7 @@
 //! | `states` | keeps the masked states that have long awaited an auditor |
 //! | `stocktaking` | has all history checked again and again by a `walk`, which mends what it can and reports the rest |
 //! | `earlier` | does the same for the venue's predecessors, and copies what they lack from other archives |
+//! | [`Borrower`] | makes such a copy for an auditor |
 //! | `serving` | answers guests, and `recall` works out what a relay would have sent a client |
 //!
 //! **It may be killed at any moment.** It keeps nothing but the record, and writes each thing before whatever would stop
@@ -39,6 +40,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 pub use archive::Archive;
+pub use earlier::Borrower;
 pub use filler::Filler;
 use qm_market::Slot;
 use qm_protocol::{Action, Endpoint, Hole, Progress, Venue};

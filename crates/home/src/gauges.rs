@@ -114,12 +114,17 @@ impl Gauges {
 
     fn free_bytes(&self) -> Option<u64> {
         let folder = self.latest().folder.clone()?;
-        rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        free_bytes(&folder)
     }
 
     fn latest(&self) -> MutexGuard<'_, Latest> {
         self.latest.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// On the disk that has this folder.
+pub fn free_bytes(folder: &std::path::Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 impl Collector for Gauges {

@@ -9,6 +9,7 @@
 //! | `ended.json` | the last result of a venue that is being wound up |
 //! | `unaccepted.json` | in a custodian's: the deposits on its ledger that were not given from the books |
 //! | `evidence/` | a file for each slashing |
+//! | `borrowed/` | for a while, a copy of a predecessor's record |
 //! | `lock` | held by the one auditor that may write the rest |
 
 use std::fs::{self, File, TryLockError};
@@ -29,6 +30,7 @@ use qm_primitives::{Digest, Time, encode};
 use qm_protocol::{Disk, Succession, Venue};
 use qm_record::Record;
 
+use super::earlier::EarlierHistory;
 use super::running::{Routes, STALL, live_source, run_to_end};
 use crate::operate::{books, wording};
 
@@ -311,6 +313,8 @@ impl Tenancy {
         let scope = Scope { from: Slot(0), to: Some(to), as_of: Some(as_of), needs_every_proof: true };
         let (mut auditor, mut source) =
             (self.resume(venue, scope)?, live_source(venue, self.folder.routes()?, archive, &Meter::default())?);
+        let history = EarlierHistory::new(venue, &self.folder, archive);
+        history.audit(auditor.lacks_earlier(), &mut |part| part.tell(&mut auditor));
         run_to_end(&mut auditor, &mut source, |auditor| {
             let events = auditor.take_events();
             self.keep(auditor, &events)

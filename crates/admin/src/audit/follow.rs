@@ -14,6 +14,7 @@ use qm_protocol::Venue;
 use tracing::{error, info, warn};
 
 use super::countersigning::Countersigner;
+use super::earlier::{Catchup, EarlierHistory};
 use super::folder::{AuditFolder, Tenancy};
 use super::running::{BoxedSource, NAP, live_source, take_step};
 use super::vault::Liaison;
@@ -23,8 +24,8 @@ use super::vouching::{NO_KEY, Spokesman};
 const LOGGED_REFUSALS: u64 = 1000;
 
 /// An archive that was away may be back, so skipped blocks are asked for again: after this long, and then ever less often.
-const FIRST_RETRY: Duration = Duration::from_secs(20);
-const LONGEST_RETRY: Duration = Duration::from_secs(600);
+pub const FIRST_RETRY: Duration = Duration::from_secs(20);
+pub const LONGEST_RETRY: Duration = Duration::from_secs(600);
 
 pub async fn follow(
     venue: Arc<Venue>,
@@ -61,7 +62,9 @@ pub async fn follow(
     }
     let source = live_source(&venue, routes, archive, &meter)?;
     info!(name = venue.genesis.name, venue = %venue.id, from = from.0, height = auditor.ledger().height(), "auditing");
-    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, spokesman, has_archive, &gauges)).await?
+    let history = tenancy.as_ref().filter(|_| has_archive).map(|it| EarlierHistory::new(&venue, &it.folder, archive));
+    let catchup = history.map(Catchup::new);
+    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, spokesman, catchup, has_archive, &gauges)).await?
 }
 
 /// A custodian's command has the folder for as long as it is checking a withdrawal.
@@ -80,6 +83,7 @@ fn run(
     mut source: BoxedSource,
     mut tenancy: Option<Tenancy>,
     mut spokesman: Option<Spokesman>,
+    mut catchup: Option<Catchup>,
     has_archive: bool,
     gauges: &Gauges,
 ) -> Result<()> {
@@ -94,6 +98,7 @@ fn run(
             auditor.go_back(&mut *source)?;
             (whole_at, retry) = (Instant::now(), LONGEST_RETRY.min(2 * retry));
         }
+        catchup.iter_mut().for_each(|catchup| catchup.tend(&mut auditor));
         let events = auditor.take_events();
         tenancy.iter_mut().try_for_each(|tenancy| tenancy.keep(&mut auditor, &events))?;
         events.iter().for_each(|event| log(auditor.ledger().venue(), event));
@@ -111,7 +116,8 @@ fn run(
             source.submit(sighting);
         }
         let lacks_key = spokesman.as_ref().is_some_and(|spokesman| spokesman.lacks_key);
-        show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), lacks_key, gauges);
+        let is_catching_up = catchup.as_ref().is_some_and(Catchup::is_running);
+        show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), lacks_key, is_catching_up, gauges);
         match step? {
             Step::Worked => {}
             Step::Waiting => std::thread::sleep(NAP),
@@ -141,7 +147,7 @@ fn log(venue: &Venue, event: &Event) {
     }
 }
 
-fn show(auditor: &Auditor, has_unaccepted: bool, lacks_key: bool, gauges: &Gauges) {
+fn show(auditor: &Auditor, has_unaccepted: bool, lacks_key: bool, is_catching_up: bool, gauges: &Gauges) {
     let (report, ledger) = (auditor.report(), auditor.ledger());
     let alarms = Vec::from_iter(report.alarms().map(|finding| finding.kind));
     let wrong = alarms.iter().filter(|kind| !kind.is_omission()).count();
@@ -167,6 +173,8 @@ fn show(auditor: &Auditor, has_unaccepted: bool, lacks_key: bool, gauges: &Gauge
         Some("the venue's record is false: pay nothing, and see `quillmark audit show`")
     } else if has_unaccepted {
         Some("the ledger has a deposit that the custodian's books lack: pay nothing, and see `quillmark audit show`")
+    } else if is_catching_up {
+        Some("this auditor is verifying the slots before the succession, and payments wait for that")
     } else if !alarms.is_empty() {
         Some("some slots were not verified in time: see `quillmark audit show`, and then `quillmark audit accept`")
     } else if is_behind(auditor) {

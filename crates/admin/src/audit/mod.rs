@@ -1,6 +1,7 @@
 //! `quillmark audit`, `viewing-key` and `verify`. An audit takes no secret, and trusts only the genesis file.
 
 pub mod countersigning;
+mod earlier;
 mod folder;
 mod follow;
 mod history;

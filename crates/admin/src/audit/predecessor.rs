@@ -55,25 +55,29 @@ pub fn latest_genesis(store: &Record) -> Result<String> {
     successors.into_iter().max().map_or_else(|| text(store), |(_, text)| Ok(text))
 }
 
-/// A record can lack a venue's last moments, or have some that its founders did not. Those must have changed nothing
-/// that anybody owns.
-fn compare(own: &Estate, named: &Estate) -> Result<String> {
-    if own == named {
-        return Ok(format!("{} is just what that history ends in", named.id()));
-    }
-    // A proof that is begun in those moments counts as an opening.
+pub fn have_same_balances(one: &Estate, other: &Estate) -> bool {
+    // A proof that is begun in a venue's last moments counts as an opening.
     let state = |estate: &Estate| match estate.inherited_state() {
         Some(it) => {
             LastBalances::Inherited(Box::new(InheritedState { state: MaskedState { openings: 0, ..it.state }, ..it }))
         }
         None => estate.balances.clone(),
     };
+    let depth = |estate: &Estate| estate.inheritance().map(|state| state.depth);
+    state(one) == state(other) && depth(one) == depth(other)
+}
+
+/// A record can lack a venue's last moments, or have some that its founders did not. Those must have changed nothing
+/// that anybody owns.
+fn compare(own: &Estate, named: &Estate) -> Result<String> {
+    if own == named {
+        return Ok(format!("{} is just what that history ends in", named.id()));
+    }
     // Auditors countersign again at a successor.
     let names = |estate: &Estate| {
         let ids = |it: &NamedTransfers| Vec::from_iter(it.vouchers.iter().map(|(&number, record)| (number, record.id)));
         estate.since_format_3.transfers.as_ref().map(|it| (it.numbers.clone(), ids(it), it.before_vouchers))
     };
-    let depth = |estate: &Estate| estate.inheritance().map(|state| state.depth);
     // Notices of panels run out as time passes.
     let in_force = |estate: &Estate| {
         let posts = estate.in_force.clone().map(|it| (it.trustee, it.auditors, it.acknowledgers));
@@ -82,7 +86,8 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
     let (later, named_later) = (&own.since_format_1, &named.since_format_1);
     let parts = [
         ("genesis file", (own.format, &own.venue) == (named.format, &named.venue)),
-        ("balances", state(own) == state(named) && depth(own) == depth(named) && own.unfinished == named.unfinished),
+        ("balances", have_same_balances(own, named)),
+        ("unfinished results", own.unfinished == named.unfinished),
         ("accounts", (&own.traders, &own.makers) == (&named.traders, &named.makers)),
         ("transfers", own.money == named.money && own.end.next_instruction == named.end.next_instruction),
         ("bonds", (&own.bonds, &own.penalties) == (&named.bonds, &named.penalties)),
@@ -150,7 +155,7 @@ impl Question {
             answer.agreement = Some(compare(&venue.estate_from(&[])?, named)? + ". That venue never started");
             return Ok(());
         }
-        let archived = venue.estate_from(&venue.copies()[..1])?;
+        let archived = venue.archived_estate(&venue.records[0])?;
         let whole = if venue.data.is_empty() { None } else { Some(venue.estate_from(&venue.copies())?) };
         answer.agreement = Some(compare(whole.as_ref().unwrap_or(&archived), named)?);
 
@@ -181,8 +186,7 @@ impl Question {
 
     /// Adds any rows to the answer's table.
     fn audit_slots(&self, venue: &Predecessor, slots: RangeInclusive<u64>, answer: &mut Answer) -> Result<Output> {
-        let (mut command, first) = (venue.command("audit")?, slots.start());
-        command.arg(&venue.records[0]).arg("--genesis").arg(venue.genesis_file());
+        let (mut command, first) = (venue.audit_command(&venue.records[0])?, slots.start());
         command.args([format!("--from={first}"), format!("--to={}", slots.end())]);
         if venue.estate.format > 1 {
             command.args(self.sources.archives.iter().map(|archive| format!("--predecessor={archive}")));

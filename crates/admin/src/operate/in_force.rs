@@ -16,6 +16,8 @@ pub struct InForce {
     next_decree: u64,
     custodian: String,
     price_source: String,
+    /// The custodian's own comes first.
+    auditors: Vec<String>,
     relays: Vec<Relay>,
     #[serde(flatten)]
     assets: Assets,
@@ -83,6 +85,7 @@ impl InForce {
             next_decree: posts.next_decree,
             custodian: hex::encode(posts.custodian.0),
             price_source: hex::encode(posts.price_source.0),
+            auditors: posts.auditors.iter().map(|key| hex::encode(key.0)).collect(),
             relays: posts.relays.serving(genesis).map(relay).collect(),
             halted_assets: measures.halted.iter().map(|&asset| listing.symbol(asset).into()).collect(),
             assets: Assets::of(ledger),
@@ -97,6 +100,9 @@ impl fmt::Display for InForce {
         match &self.trustee {
             Some(key) => writeln!(f, "trustee   {key}. Next decree {}", self.next_decree)?,
             None => writeln!(f, "trustee   none")?,
+        }
+        for (key, which) in self.auditors.iter().zip(["the custodian's own", "the second"]) {
+            writeln!(f, "auditor   {key}, {which}")?;
         }
         if self.next_decree > 0 {
             writeln!(f, "custodian {}\nprices    {}", self.custodian, self.price_source)?;

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use qm_home::folder::read_venue;
 use qm_home::reader::Reader;
 use qm_ledger::Ledger;
+use qm_market::Slot;
 use qm_primitives::{NodeId, NodeSet, Time};
 use qm_protocol::estate::Penalty;
 use qm_protocol::{Peer, RelayId, Task, ValidatorId};
@@ -203,9 +204,26 @@ impl Status {
             bonds_released: ledger.bonds().all(|(_, bond)| bond.released),
             slashings: ledger.penalties(),
             in_force: InForce::of(ledger),
-            alarms: health::alarms(ledger, is_stalled.then_some(age)),
+            alarms: health::alarms(ledger, is_stalled.then_some(age))
+                .into_iter()
+                .chain(held_payments(ledger))
+                .collect(),
         }
     }
+}
+
+/// A debit is proved within `backlog_slots`, and is then signed within seconds.
+fn held_payments(ledger: &Ledger) -> Vec<Alarm> {
+    let patience = 2 * u64::from(ledger.venue().genesis.terms.backlog_slots);
+    // An auditor may be new at a successor, and cannot have signed between two venues.
+    let is_late = |debited: Slot| debited.max(ledger.venue().first_slot()).0 + patience < ledger.next_verdict().0;
+    let unsigned = ledger.posts().auditors.iter().filter_map(|&auditor| {
+        let (debit, _) = ledger.uncountersigned(auditor).next().filter(|(debit, _)| is_late(debit.slot))?;
+        let (number, key) = (debit.instructed.sequence, hex::encode(auditor.0));
+        Some(format!("withdrawal {number} was debited in slot {}, and the auditor {key} has not signed it", debit.slot))
+    });
+    let held = unsigned.filter(|_| ledger.halt().is_none());
+    held.map(|detail| Alarm { name: "PaymentsHeld", detail }).collect()
 }
 
 impl FormerOperator {
@@ -473,6 +491,28 @@ mod tests {
         stage.leave_unaudited(14_400);
         stage.slots(2);
         assert!(shown(&stage).contains("served no order, as the custodian's auditor is too far behind"));
+    }
+
+    #[test]
+    fn the_auditors_are_named_and_one_that_holds_a_payment_up_is_an_alarm() {
+        let mut stage = Stage::new(|it| (it.auditors, it.terms.backlog_slots) = (2, 8)).open();
+        let second = hex::encode(stage.keyring.auditor(1).identity.public().0);
+        assert!(Status::of(&stage.ledger, false).to_string().contains(&format!("auditor   {second}, the second")));
+        stage.block(vec![stage.transfer(qm_market::Transfer {
+            account: qm_market::Account::Trader(qm_market::TraderId(0)),
+            holding: qm_market::Holding::Cash,
+            amount: 100,
+            direction: qm_market::Direction::Withdrawal,
+        })]);
+        stage.slots(8);
+        let mut signatures = stage.countersignatures();
+        stage.block(vec![signatures.remove(0)]);
+        assert!(!raises(&stage, "PaymentsHeld"));
+        stage.slots(16);
+        let shown = Status::of(&stage.ledger, false).to_string();
+        assert!(shown.matches("PaymentsHeld").count() == 1 && shown.contains(&format!("{second} has not")), "{shown}");
+        stage.block(signatures);
+        assert!(!raises(&stage, "PaymentsHeld"));
     }
 
     #[test]

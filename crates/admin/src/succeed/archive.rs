@@ -108,7 +108,7 @@ fn has_every_result(old: &Predecessor, record: &Record) -> Result<bool> {
         return Ok(!old.has_started());
     }
     let results = |estate: &Estate| (estate.traded_until(), estate.unfinished.clone(), estate.end.void_from);
-    Ok(old.estate_from(&[record.to_string().into()]).is_ok_and(|archived| results(&archived) == results(&old.estate)))
+    Ok(old.archived_estate(&record.to_string()).is_ok_and(|archived| results(&archived) == results(&old.estate)))
 }
 
 /// Files each of a validator's runs of blocks that meets a hole. They stay only if they lead to a certified ledger.
@@ -159,12 +159,11 @@ fn audit_last_slots(old: &Predecessor, record: &Record, evidence: &[PathBuf]) ->
     let promised = if_sound(record.manifest())?.map_or(0, |manifest| manifest.proofs_through_height);
     let sealed_by_then = record.segments_from(promised)?.next().transpose()?.filter(|entry| entry.first <= promised);
     let from = sealed_by_then.map_or(0, |entry| entry.slot.0.saturating_sub(UNPROVED_SLOTS)).max(old.first_slot.0);
-    let archived = old.estate_from(&[record.to_string().into()])?.end.next_verdict;
+    let archived = old.archived_estate(&record.to_string())?.end.next_verdict;
     let unverifiable = old.estate.unfinished.first().map(|result| result.slot).or(old.estate.end.void_from);
     let Slot(until) = unverifiable.unwrap_or(archived.max(old.estate.traded_until()));
     let Some(last) = until.checked_sub(1).filter(|&last| old.first_slot.0 <= last) else { return Ok(()) };
-    let mut command = old.command("audit")?;
-    command.arg(record.to_string()).arg("--genesis").arg(old.genesis_file());
+    let mut command = old.audit_command(&record.to_string())?;
     let mut done = run(command.args([format!("--from={}", from.min(last)), format!("--to={last}"), "--json".into()]))?;
     if !done.status.success()
         && let Ok(Audit { slashings, findings }) = serde_json::from_slice(&done.stdout)

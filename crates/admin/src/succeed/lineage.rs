@@ -128,6 +128,18 @@ impl Predecessor {
         Ok(command)
     }
 
+    /// Its program's audit of one of its records.
+    pub fn audit_command(&self, record: &str) -> Result<Command> {
+        let mut command = self.command("audit")?;
+        command.arg(record).arg("--genesis").arg(self.genesis_file());
+        Ok(command)
+    }
+
+    /// The estate that one of its records ends in.
+    pub fn archived_estate(&self, record: &str) -> Result<Estate> {
+        self.estate_from(&[record.into()])
+    }
+
     /// Every copy of its ledger.
     pub fn copies(&self) -> Vec<PathBuf> {
         self.records.iter().map(PathBuf::from).chain(self.data.iter().cloned()).collect()

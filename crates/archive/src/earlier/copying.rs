@@ -12,7 +12,6 @@ use qm_protocol::{Action, ArchiveId, EarlierPart, EarlierRequest, Message, Peer,
 use qm_record::{Entry, GENESIS, MANIFEST, Record};
 
 use super::{BLOCKS, FOLDERS, Predecessor, SNAPSHOTS, sums};
-use crate::Out;
 
 /// A request is made again after this long, and then after twice as long, up to so many times in all.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
@@ -82,7 +81,7 @@ impl Copying {
     }
 
     /// Makes the next request, unless there is none or the peer does not answer.
-    pub fn ask(&mut self, now: Time, out: &mut Out) -> bool {
+    pub fn ask<Note>(&mut self, now: Time, out: &mut Vec<Action<Note>>) -> bool {
         let Some(part) = self.parts.front().filter(|_| self.tries < TRIES).cloned() else { return false };
         let request = EarlierRequest { venue: self.of.id, format: self.of.format, part };
         out.push(Action::Send(vec![Peer::Archive(self.peer)], Message::ToArchive(ToArchive::Earlier(request))));

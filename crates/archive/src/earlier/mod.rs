@@ -4,6 +4,7 @@
 //! they lack [copied](copying) from other archives, object by object. A record of this program's format is checked by a
 //! [`Walk`]. It cannot read one of an earlier format, and holds that to [checksums](sums).
 
+mod borrowing;
 mod copying;
 mod sums;
 
@@ -12,6 +13,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use borrowing::Borrower;
 use copying::Copying;
 pub(crate) use copying::answer;
 use qm_market::Slot;

@@ -32,7 +32,7 @@ use qm_protocol::{Certificate, Halt, Refusal, Slashing, Snapshot, Venue};
 use self::ahead::Ahead;
 use self::checks::{Check, Shelf};
 use self::lanes::Lanes;
-use crate::{Acceptance, Clerk, Dossier, Finding, Kind, ProofError, Report, Source, Standing, Viewer};
+use crate::{Acceptance, Clerk, Dossier, Finding, Kind, ProofError, Report, Slots, Source, Standing, Viewer};
 
 /// No block is read while this many results wait to be checked.
 const READ_AHEAD: usize = 16;
@@ -220,6 +220,22 @@ impl Auditor {
         let is_open = |finding: &&Finding| self.report.standing(finding) == Standing::Open;
         let mut open = self.report.findings.iter().filter(is_open);
         open.any(|finding| finding.kind == Kind::Gap && finding.last >= self.scope.from)
+    }
+
+    /// Its predecessors' slots that it answers for, and has not settled.
+    pub fn lacks_earlier(&self) -> Slots {
+        let mut lacking = self.report.uncovered();
+        lacking.remove(self.ledger.venue().first_slot().0..=u64::MAX);
+        lacking
+    }
+
+    /// Takes what an audit of a predecessor has covered of those, and has found to be false.
+    pub fn take_earlier(&mut self, covered: &Slots, wrong: Vec<Finding>) {
+        for Finding { kind, first, last, detail } in wrong {
+            self.find(kind, first..last.next(), detail);
+        }
+        let covered = covered & &self.lacks_earlier();
+        self.report.covered.extend(covered);
     }
 
     /// All that it has covered and found so far.
