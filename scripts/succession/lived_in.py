@@ -284,6 +284,19 @@ class Venue:
         site.run(f"verify {next((site.root / 'archive/data/evidence').iterdir())} --genesis first.json")
         say("the archive is healthy, its old objects are untouched, and an audit, evidence and a viewing key need nothing else")
 
+    def check_new_auditor(self) -> None:
+        site, first = self.site, json.loads(self.site.read("estate.json"))["end"]["next_seal"]
+        site.keygen("auditor", "newcomer")
+        self.configure("newcomer", 'archives = ["../archive/public.json"]')
+        site.start("newcomer", command="audit --follow newcomer --genesis genesis.json")
+
+        def has_covered() -> bool:
+            return any(start == 0 and last >= first for start, last in site.json("audit show newcomer").get("covered", []))
+
+        until("a new auditor to verify every earlier slot", has_covered)
+        site.stop("newcomer")
+        say("a new auditor has verified the earlier venues' slots, from an archive that it can only call")
+
     def read_history(self, flags: str) -> None:
         site = self.site
         self.lineage.audit([], flags)
@@ -325,6 +338,7 @@ def main() -> None:
         venue.check_backups()
         venue.lineage.pay()
         venue.check_history(history)
+        venue.check_new_auditor()
     finally:
         site.stop(*site.running, kill=True)
     shutil.rmtree(site.root)

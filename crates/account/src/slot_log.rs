@@ -27,7 +27,7 @@ pub struct KeptSlot {
     has_fill: bool,
     /// By asset.
     references: BTreeMap<u8, Price>,
-    /// Only if it has a fill.
+    /// Only if it has a fill, or its proof does not fit.
     pub proof: Option<Proof>,
     /// When it closed, if format 2 read it. The records' calendar may not go back so far.
     pub close_us: Option<u64>,
@@ -73,7 +73,7 @@ impl SlotLog {
         let Some(references) = settled.verdict.references() else { return };
         let cleared = settled.makers.iter().map(|own| &own.cleared).find(|cleared| !cleared.lines.is_empty());
         let has_fill = cleared.is_some() || settled.traders.iter().any(|own| own.outcome.fill.is_some());
-        // A maker's fill has the prices of the slot in which it was made, and the proof of the one that told of it.
+        // A maker's fill has the prices of the slot in which it was made, and needs the proofs of both.
         let made_in = cleared.and_then(|cleared| Some((cleared.slot?, &cleared.references)));
         for (slot, references) in [(settled.slot, references)].into_iter().chain(made_in) {
             self.note_references(slot, references).has_fill |= has_fill;
@@ -106,8 +106,9 @@ impl SlotLog {
             if is_needed {
                 new.references.extend(&heard.references);
             }
-            if new.has_fill {
-                new.proof = heard.proof.or(old.proof);
+            // A maker may yet be told of a fill in it. And one copy may lack a proof that another has shown.
+            if new.has_fill || heard.proof == Some(Proof::Mismatch) {
+                new.proof = heard.proof.filter(|&it| it != Proof::Unchecked).or(old.proof).or(heard.proof);
             }
             if new != old {
                 changes.push(SLOTS.put("", slot.0, &new));

@@ -36,6 +36,8 @@ pub struct RecordSource {
     ran_out: Time,
     /// Why it could not give the last block that it was asked for, if that is there.
     damage: Option<String>,
+    /// Those that come after its last certified block.
+    uncertified: Vec<FinalBlock>,
 }
 
 impl RecordSource {
@@ -43,7 +45,14 @@ impl RecordSource {
     pub fn new(venue: Arc<Venue>, record: Record) -> io::Result<Self> {
         let manifest = record.manifest_of(&venue)?;
         let (tip, set_back, seals, refreshed, ran_out) = Default::default();
-        Ok(Self { venue, record, manifest, tip, set_back, seals, refreshed, blocks: None, ran_out, damage: None })
+        let (blocks, damage, uncertified) = Default::default();
+        Ok(Self { venue, record, manifest, tip, set_back, seals, refreshed, blocks, ran_out, damage, uncertified })
+    }
+
+    /// Ends with these, which an auditor takes only if it is [told that they are final](crate::Auditor::take_as_final).
+    #[must_use]
+    pub fn ending_with(self, uncertified: Vec<FinalBlock>) -> Self {
+        Self { uncertified, ..self }
     }
 
     fn refresh(&mut self) -> io::Result<()> {
@@ -76,6 +85,9 @@ fn is_recent(moment: Time) -> bool {
 
 impl Source for RecordSource {
     fn next(&mut self, height: u64) -> io::Result<Next> {
+        if let Some(block) = self.uncertified.iter().find(|block| block.certificate.header.height == height) {
+            return Ok(Next::Block(block.clone()));
+        }
         let mut blocks = match self.blocks.take() {
             Some((next, blocks)) if next == height => blocks,
             _ if is_recent(self.ran_out) => return Ok(Next::Wait),

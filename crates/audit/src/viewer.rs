@@ -12,7 +12,7 @@ use qm_market::{
     Account, Book, Lots, Order, Outcome, Price, Quote, ReferencePrices, ReportLine, Request, Slot, Status,
 };
 use qm_matching::{Cleared, Garbled, Matching};
-use qm_mpc::{NarrowKey, PartyKeys, ViewingKey};
+use qm_mpc::{NarrowKey, PartyKeys, Purpose, Revealed, Reveals, ViewingKey};
 use qm_primitives::{Time, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
 use qm_protocol::estate::LastBalances;
@@ -34,7 +34,8 @@ pub struct Entry {
     pub epoch: Epoch,
     /// What the account did.
     pub activity: Activity,
-    /// Whether the slot's proofs verified, and the account's fingerprint in them fits.
+    /// Whether the slot's proofs verified, and the account's fingerprint in them fits. A maker's fill also needs those of
+    /// the slot that told of it.
     pub is_proved: bool,
     /// Whether the venue has halted since, and gone back to the balances before this result.
     pub is_void: bool,
@@ -129,6 +130,11 @@ pub struct Viewer {
     /// The slots that were asked for. They may begin with a predecessor's.
     asked: Range<Slot>,
     read: Slots,
+    /// The results whose proofs verified, and those in which the account's fingerprint was found too.
+    proved: Slots,
+    confirmed: Slots,
+    /// The release keys that only a successor's genesis file has.
+    releases: BTreeMap<Slot, Reveals>,
     catalog: Catalog,
     /// By the slot whose proof bears them out.
     entries: BTreeMap<Slot, Vec<Entry>>,
@@ -155,6 +161,9 @@ impl Viewer {
             told_in,
             asked,
             read,
+            proved: Slots::new(),
+            confirmed: Slots::new(),
+            releases: BTreeMap::new(),
             catalog: Catalog::default(),
             entries,
         }
@@ -168,6 +177,19 @@ impl Viewer {
             viewer.bridges.extend(bridge.map(|bridge| (bridge.to, bridge)));
         }
         viewer
+    }
+
+    /// Also reads the results that its venue never released, with the keys that the successor has for them.
+    #[must_use]
+    pub fn with_releases(self, releases: BTreeMap<Slot, Reveals>) -> Self {
+        Self { releases, ..self }
+    }
+
+    fn nonces(&self, ledger: &Ledger, record: &SlotRecord) -> Option<Revealed> {
+        ledger.nonces(record.slot).or_else(|| {
+            let (keys, tape) = (ledger.epoch(record.epoch)?.keys.as_ref()?, record.attempt.as_ref()?.tape);
+            self.releases.get(&record.slot)?.verify(keys, Purpose::Nonce(tape)).ok()
+        })
     }
 
     fn blame(&mut self, epoch: Epoch, why: ViewError) -> Result<(), ViewError> {
@@ -257,7 +279,9 @@ impl Viewer {
 
     /// There are no more blocks, so it reads the results that are released and not proved, and marks what is void.
     pub(crate) fn finish(&mut self, ledger: &Ledger, halt: Option<Halt>) -> Vec<(Slot, ViewError)> {
-        let wrong = self.read_where(ledger, |record| record.is_settled() && record.missing_nonces().is_empty());
+        let released = ledger.slots().filter(|record| record.is_settled() && self.nonces(ledger, record).is_some());
+        let released = BTreeSet::from_iter(released.map(|record| record.slot));
+        let wrong = self.read_where(ledger, |record| released.contains(&record.slot));
         // A later slot lists only what has changed since these, and a slot's quotes can be read before its outcomes can.
         let last_listed = self.read.last().map_or(0, |slots| *slots.end());
         for (slot, (_, quoted)) in Vec::from_iter(self.open.extract_if(..Slot(last_listed), |_, _| true)) {
@@ -280,6 +304,10 @@ impl Viewer {
 
     /// Takes a slot's proof, which has verified, unless it is no longer kept.
     pub(crate) fn confirm(&mut self, slot: Slot, proof: Option<&[u8]>) -> Result<(), ViewError> {
+        if proof.is_some() {
+            self.proved.insert(slot.0..=slot.0);
+            self.told_in.get(&slot).copied().into_iter().for_each(|teller| self.mark_proved(teller));
+        }
         let Some(((commitments, party, expected, epoch), proof)) = self.unconfirmed.remove(&slot).zip(proof) else {
             return Ok(());
         };
@@ -287,8 +315,15 @@ impl Viewer {
         if pages.bytes().get(Fingerprint::stretch(party)) != Some(&expected.0) {
             return self.blame(epoch, ViewError::Fingerprint);
         }
-        self.entries.get_mut(&slot).into_iter().flatten().for_each(|entry| entry.is_proved = true);
+        self.confirmed.insert(slot.0..=slot.0);
+        self.mark_proved(slot);
         Ok(())
+    }
+
+    fn mark_proved(&mut self, teller: Slot) {
+        for entry in self.entries.get_mut(&teller).into_iter().flatten() {
+            entry.is_proved = self.confirmed.contains(&teller.0) && self.proved.contains(&entry.slot.0);
+        }
     }
 
     fn read_where(&mut self, ledger: &Ledger, is_ready: impl Fn(&SlotRecord) -> bool) -> Vec<(Slot, ViewError)> {
@@ -379,7 +414,7 @@ impl Viewer {
         let is_refused = record.verdict.as_ref().is_none_or(|verdict| verdict.refusal().is_some());
         let unserved = if is_refused { Status::Refused } else { Status::Missed };
         let covered = record.attempt.as_ref().is_some_and(|attempt| attempt.roster.covers(account));
-        let (Some(result), Some(nonces), true) = (&record.result, ledger.nonces(slot), covered) else {
+        let (Some(result), Some(nonces), true) = (&record.result, self.nonces(ledger, record), covered) else {
             return Ok((answered(Outcome::unfilled(unserved)), Vec::new()));
         };
         let own = own_quotes(ledger, record, account, &pad).unwrap_or_default();
@@ -421,6 +456,11 @@ impl Viewer {
             return if cleared.lines.is_empty() { Ok(Vec::new()) } else { Err(ViewError::Rules) };
         };
         self.told_in.insert(slot, told_in);
+        // A predecessor's slot is for an audit of that venue. Its estate says whether it ever had a proof.
+        let estate = ledger.venue().predecessor().filter(|_| slot < ledger.venue().first_slot());
+        if estate.is_some_and(|estate| estate.masked().is_some_and(|state| state.state_root.is_some())) {
+            self.proved.insert(slot.0..=slot.0);
+        }
         let offered = self.uncleared.remove(&slot);
         // No slot between the two had a result.
         self.uncleared.extract_if(slot..told_in, |_, _| true).for_each(drop);

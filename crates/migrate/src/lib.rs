@@ -11,15 +11,14 @@ pub mod testing;
 use std::path::Path;
 
 use qm_account::mark::{Earlier, Mark, Store, owner};
-use qm_account::slot_log::{self, SLOTS};
-use qm_api::Proof;
+use qm_account::slot_log;
 use qm_client::Gaps;
 use qm_market::{Account, MAX_ASSETS, Side, Slot};
 use qm_protocol::Succession;
 use qm_protocol::estate::Estate;
-use qm_store::{Change, StoreError};
+use qm_store::StoreError;
 
-pub use self::missed::{Missed, MissedResult, take_in_missed};
+pub use self::missed::{Missed, MissedResult, take_in_missed, take_in_proofs};
 
 const ASSETS_BEFORE_FORMAT_4: u8 = 32;
 
@@ -67,10 +66,12 @@ pub fn carry_records(
         (made, mark.earlier, mark.calendar) = Default::default();
     }
     slot_log::take_over_file(&folder.join("slots"), &store, &mark)?;
-    let changes = if made < successions.len() { give_up_proofs(&store, &mark)? } else { Vec::new() };
     for Succession { estate, successor } in &successions[made..] {
         check(&mark, estate)?;
         mark = Mark { owner: owner(account, *successor), ..carried(mark, estate) };
+    }
+    for slot in successions.iter().flat_map(|step| never_proved(&step.estate)) {
+        mark.unchecked.insert(slot..slot.next());
     }
     // A maker's records do not say in which slots it had quotes.
     if are_latest && matches!(account, Account::Trader(_)) {
@@ -80,21 +81,25 @@ pub fn carry_records(
         }
         mark.doubts.remove(&(Slot(0)..first_slot));
     }
-    store.commit(&mark, &[], &changes)?;
+    store.commit(&mark, &[], &[])?;
     mark.gaps.remove(&(first_slot..Slot(u64::MAX)));
     Ok(mark.gaps)
 }
 
-/// No proof comes once a venue has ended.
-fn give_up_proofs(store: &Store, mark: &Mark) -> Result<Vec<Change>, StoreError> {
-    let (unproved, mut changes) = (mark.unproved.iter().map(|&slot| slot..slot.next()), Vec::new());
-    for slots in unproved.chain(mark.unchecked.ranges().iter().cloned()) {
-        for (slot, mut kept) in SLOTS.range(store, "", slots.start.0..=slots.end.0 - 1, usize::MAX)? {
-            kept.proof.get_or_insert(Proof::Unchecked);
-            changes.push(SLOTS.put("", slot, &kept));
-        }
+/// The slots of these venues that have a proof on their ledgers, which the carried records have yet to check.
+pub fn lacked_proofs(folder: &Path, successions: &[Succession], account: Account) -> Result<Gaps, StoreError> {
+    let last = successions.last().ok_or(StoreError::Foreign)?;
+    let mut slots = Store::read_mark(&folder.join("records"), owner(account, last.successor))?.unchecked;
+    slots.remove(&(last.estate.end.next_seal..Slot(u64::MAX)));
+    for Succession { estate, .. } in successions {
+        never_proved(estate).for_each(|slot| _ = slots.remove(&(slot..slot.next())));
+        slots.remove(&(estate.end.void_from.unwrap_or(estate.end.next_verdict)..estate.end.next_seal));
     }
-    Ok(changes)
+    Ok(slots)
+}
+
+fn never_proved(estate: &Estate) -> impl Iterator<Item = Slot> {
+    estate.unfinished.iter().filter(|result| !result.is_proved).map(|result| result.slot)
 }
 
 fn check(mark: &Mark, Estate { end, .. }: &Estate) -> Result<(), SuccessionError> {
@@ -127,8 +132,10 @@ fn carried(mut mark: Mark, estate: &Estate) -> Mark {
         }
     }
     mark.earlier.push(Earlier::with(std::mem::take(&mut mark.calendar), estate));
-    let (unchecked, unproved) = Default::default();
-    Mark { next: Some(end.next_seal), unchecked, unproved, outage_from: None, void_from: None, ..mark }
+    // No successor can supply those proofs either.
+    std::mem::take(&mut mark.unproved).into_iter().for_each(|slot| mark.unchecked.insert(slot..slot.next()));
+    mark.unchecked.remove(&(end.next_seal..Slot(u64::MAX)));
+    Mark { next: Some(end.next_seal), outage_from: None, void_from: None, ..mark }
 }
 
 #[cfg(all(test, feature = "testing"))]

@@ -10,16 +10,17 @@ use std::path::Path;
 use qm_account::Keeper;
 use qm_account::editions::{Named, check_packet};
 use qm_account::line::Line;
-use qm_account::mark::Earlier;
+use qm_account::mark::{Earlier, Store, owner};
 use qm_account::office::ROUNDS;
+use qm_account::slot_log::SLOTS;
 use qm_api::Proof;
 use qm_client::{
     Author, Checked, Cleared, Label, Life, MakerOutcome, Recalled, Recovered, Report, Said, Settled, TraderOutcome,
 };
 use qm_desk::Blotter;
 use qm_maker::Quoter;
-use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReferencePrices, ReportLine, Slot};
-use qm_primitives::{Digest, Time, Word};
+use qm_market::{Account, Asset, Limits, Order, Outcome, Price, ReferencePrices, ReportLine, Slot, Status};
+use qm_primitives::{Digest, SMALL_CREW, Time, Word};
 use qm_protocol::{Announced, Epoch, Roster, SetBack, Venue, Verdict};
 use qm_store::StoreError;
 use serde::{Deserialize, Serialize};
@@ -148,7 +149,12 @@ impl MissedResult {
                     order,
                     label,
                     outcome,
-                    receipts: 0,
+                    // No order is served with fewer.
+                    receipts: if order.is_some() && !matches!(outcome.status, Status::Missed | Status::Refused) {
+                        SMALL_CREW as u8
+                    } else {
+                        0
+                    },
                     statement: None,
                 }));
             }
@@ -204,6 +210,36 @@ pub fn take_in_missed(
         }
         Account::Maker(maker) => take_in(Quoter::load(maker, BTreeMap::new(), &mut line)?, line, account, missed),
     }
+}
+
+/// Takes from `missed` the proofs that the records [lack](crate::lacked_proofs). It comes before [`take_in_missed`] and the
+/// daemon's start, either of which ends an order whose proof has not come.
+pub fn take_in_proofs(
+    folder: &Path,
+    venue: &Venue,
+    account: Account,
+    missed: &mut dyn Iterator<Item = Missed>,
+) -> Result<(), StoreError> {
+    let (store, mut mark) = Store::open(&folder.join("records"), owner(account, venue.id))?;
+    let mut changes = Vec::new();
+    for piece in missed {
+        match piece {
+            Missed::Refused(slots) => _ = mark.unchecked.remove(&slots),
+            Missed::Result(MissedResult { slot, proof: proof @ (Proof::Proved | Proof::Mismatch), .. })
+                if mark.unchecked.contains(slot) =>
+            {
+                mark.unchecked.remove(&(slot..slot.next()));
+                mark.orders.take_late_proof(slot, proof);
+                let kept = SLOTS.get(&store, "", slot.0)?;
+                if let Some(mut kept) = kept.or_else(|| (proof == Proof::Mismatch).then(Default::default)) {
+                    kept.proof = Some(proof);
+                    changes.push(SLOTS.put("", slot.0, &kept));
+                }
+            }
+            Missed::Venue(_) | Missed::Result(_) => {}
+        }
+    }
+    store.commit(&mark, &[], &changes)
 }
 
 fn take_in(

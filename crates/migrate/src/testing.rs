@@ -9,10 +9,19 @@ use qm_ledger::testing::Stage;
 use qm_protocol::Venue;
 use qm_protocol::estate::Estate;
 
+fn read(printed: &[serde_json::Value]) -> impl Iterator<Item = crate::Missed> {
+    printed.iter().map(|piece| serde_json::from_value(piece.clone()).unwrap())
+}
+
 #[easy_ext::ext(Succeeding)]
 pub impl<K: Keeper> Rig<K> {
     /// Starts again at the successor of this estate, whose slots are twice as long, as the client sends for its first.
     fn succeed(self, estate: Estate, are_latest: bool) -> Rig<K> {
+        self.succeed_with_proofs(estate, are_latest, &[])
+    }
+
+    /// The same, where another program prints this of the slots whose proofs the records lack.
+    fn succeed_with_proofs(self, estate: Estate, are_latest: bool, missed: &[serde_json::Value]) -> Rig<K> {
         drop(self.line);
         let genesis = Stage::new(|it| it.terms.slot_ms = 2000).venue.genesis.clone();
         let venue = Arc::new(Venue::new(genesis.succeeding(estate.clone())).unwrap());
@@ -20,6 +29,12 @@ pub impl<K: Keeper> Rig<K> {
         for _ in 0..2 {
             crate::carry_records(self.folder.path(), &successions, self.account, are_latest).unwrap();
         }
+        let lacked = crate::lacked_proofs(self.folder.path(), &successions, self.account).unwrap();
+        let is_asked = |piece: &&serde_json::Value| {
+            piece["result"]["slot"].as_u64().is_some_and(|slot| lacked.contains(qm_market::Slot(slot)))
+        };
+        let asked = Vec::from_iter(missed.iter().filter(is_asked).cloned());
+        crate::take_in_proofs(self.folder.path(), &venue, self.account, &mut read(&asked)).unwrap();
         Rig::open(self.folder, venue.clone(), self.account, self.make, self.ledger, venue.first_slot().0)
     }
 
@@ -28,8 +43,8 @@ pub impl<K: Keeper> Rig<K> {
         let home = self.line.home.clone();
         drop(self.line);
         for _ in 0..2 {
-            let mut missed = missed.iter().map(|piece| serde_json::from_value(piece.clone()).unwrap());
-            crate::take_in_missed(&home, self.folder.path(), &self.venue, self.account, &mut missed).unwrap();
+            crate::take_in_proofs(self.folder.path(), &self.venue, self.account, &mut read(missed)).unwrap();
+            crate::take_in_missed(&home, self.folder.path(), &self.venue, self.account, &mut read(missed)).unwrap();
         }
         Rig::open(self.folder, self.venue.clone(), self.account, self.make, self.ledger, self.venue.first_slot().0)
     }

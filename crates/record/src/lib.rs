@@ -13,6 +13,7 @@
 //! | `unaudited/<hash>` | a masked state that has long awaited an auditor, until one has passed it |
 //! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing. A node's second for that offence in that block has `<offence>.2` |
 //! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that nobody has supplied |
+//! | `uncertified/<height>` | after a crash, [the last blocks](UNCERTIFIED), for which the successor's estate vouches |
 //! | `writer` | at the top of a bucket: which process writes to it |
 //! | `damaged/<name>` | an object that failed an archive's check. Nothing reads it |
 //! | `ends/<height>`, `finished/<height>`, `sums/<folder>` | once the venue has a successor: how far the record reached, that no result came later, and if it is of an earlier format, its objects' hashes |
@@ -34,6 +35,7 @@ mod record;
 mod replay;
 mod root;
 mod store;
+mod uncertified;
 mod writer;
 
 pub use expired::Expired;
@@ -41,4 +43,5 @@ pub use index::Entry;
 pub use manifest::Manifest;
 pub use objects::{FINISHED, GENESIS, MANIFEST, if_sound};
 pub use record::{Record, Segment, Wanted};
+pub use uncertified::UNCERTIFIED;
 pub use writer::{Writer, expiring_with, proofs_of, proved_in};

@@ -166,6 +166,12 @@ pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, Optio
     Ok((ledger, last.map(|kept| kept.tip)))
 }
 
+/// The final blocks after this height that a validator's folder has, with or without their certificates.
+pub fn read_final_blocks(venue: &Arc<Venue>, folder: &Path, after: u64) -> io::Result<Vec<qm_protocol::Block>> {
+    let kept = qm_consensus::final_blocks_after(venue, &folder.join(CONSENSUS), PARTITION, after)?;
+    Ok(kept.iter().flat_map(|kept| &kept.blocks).map(|block| qm_protocol::Block::clone(block)).collect())
+}
+
 /// A height up to which the validator in this folder had certified blocks, whether or not they can still be read.
 pub fn read_certified_height(folder: &Path) -> io::Result<u64> {
     certified_height(Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?))

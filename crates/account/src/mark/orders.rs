@@ -42,6 +42,13 @@ impl Pending {
         facts.filter(|fact| fact.proof == Some(Proof::Pending)).for_each(|fact| fact.proof = Some(Proof::Unchecked));
         self.void_from = void_from.or(self.void_from);
     }
+
+    /// A copy of that venue's record had this slot's proof after all.
+    pub fn take_late_proof(&mut self, slot: Slot, proof: Proof) {
+        let facts = self.claims.iter_mut().map(|claim| &mut claim.ending).chain(&mut self.facts);
+        let unchecked = facts.filter(|fact| fact.slot == slot && fact.proof == Some(Proof::Unchecked));
+        unchecked.for_each(|fact| fact.proof = Some(proof));
+    }
 }
 
 /// The value of the fills of the last few days, in UTC, by the days since 1970.

@@ -164,10 +164,19 @@ impl<R: Fn(u64) -> Result<Option<KeptSlot>, StoreError>> Day<R> {
         let (reference, proof) = (reference.or_else(|| moment.own.reference(asset)), self.kept(told_in.0)?.proof);
         let [markout_1_bps, markout_10_bps, markout_60_bps] =
             moment.markouts.each_ref().map(|later| gain(later.reference(asset), 1));
-        let Export { listing, mark, voids, .. } = &self.export;
+        let Export { listing, mark, voids, first_slot, .. } = &self.export;
         let (units, mut names) = (listing.units(asset), self.names[row.names.clone()].split(BETWEEN_NAMES));
         let mut name = || names.next().filter(|name| !name.is_empty()).map(str::to_owned);
-        let is_pending = mark.unproved.contains(&told_in) || mark.unchecked.contains(told_in);
+        // No proof comes once a venue has ended.
+        let awaited = |slot| if slot < *first_slot { Proof::Unchecked } else { Proof::Pending };
+        let lacks_proof = |slot: &Slot| mark.unproved.contains(slot) || mark.unchecked.contains(*slot);
+        let of_telling = row.proof.or(proof).or(lacks_proof(&told_in).then(|| awaited(told_in)));
+        // A maker is told of a fill in a later result, whose proof says nothing of the slot that made it.
+        let of_making = moment.own.proof.or((lacks_proof(&slot) || mark.gaps.contains(slot)).then(|| awaited(slot)));
+        let proof = match (of_making, of_telling) {
+            (Some(own), Some(Proof::Proved)) | (Some(own @ Proof::Mismatch), _) if slot != told_in => Some(own),
+            _ => of_telling,
+        };
         Ok(Trade {
             time: moment.time.clone(),
             slot: slot.0,
@@ -187,7 +196,7 @@ impl<R: Fn(u64) -> Result<Option<KeptSlot>, StoreError>> Day<R> {
             markout_1_bps,
             markout_10_bps,
             markout_60_bps,
-            proof: row.proof.or(proof).or(is_pending.then_some(Proof::Pending)),
+            proof,
             void: voids.iter().any(|slots| slots.contains(&told_in)),
         })
     }

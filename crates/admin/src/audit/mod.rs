@@ -26,8 +26,8 @@ use qm_home::older::hand_over_if_older;
 use qm_home::output::{self, tell};
 use qm_market::Slot;
 use qm_net::Meter;
-use qm_primitives::Time;
-use qm_protocol::Venue;
+use qm_primitives::{Digest, Time};
+use qm_protocol::{FinalBlock, Venue};
 use qm_record::Record;
 use qm_selftest::Extent;
 
@@ -40,7 +40,7 @@ use self::tip::Tip;
 pub use self::viewing_key::MakeViewingKey;
 pub use self::vouching::issue_auditor_key;
 use crate::operate::wording;
-use crate::succeed::Sources;
+use crate::succeed::{Sequel, Sources};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -96,6 +96,9 @@ pub struct Audit {
     /// Print the report as JSON
     #[arg(long, conflicts_with = "follow")]
     json: bool,
+    /// A file that the audit of a successor has written, with what that knows of this venue's end
+    #[arg(long, hide = true, requires_all = ["folder", "genesis"], conflicts_with = "follow")]
+    sequel: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -159,7 +162,9 @@ impl Audit {
     fn check(self) -> Result<()> {
         ensure!(self.to.is_none_or(|to| self.from <= to), "--to must not be before --from");
         let asked = Time::now();
-        let (venue, mut source, mut tip) = self.open()?;
+        let sequel: Sequel =
+            self.sequel.as_ref().map_or(Ok(Sequel::default()), |it| borsh::from_slice(&fs::read(it)?))?;
+        let (venue, mut source, mut tip, uncertified) = self.open(sequel.head)?;
         venue.check_accounts()?;
         let (viewers, earlier_keys) = history::read_viewers(&venue, &self.viewing_keys)?;
         ensure!(
@@ -169,7 +174,9 @@ impl Audit {
         let csv = self.csv.as_deref().map(viewing_key::create_private).transpose()?;
         let (from, to) = (Slot(self.from), self.to.map(Slot));
         let scope = Scope { from, to, as_of: Some(tip.as_of(asked)), needs_every_proof: false };
+        let viewers = viewers.into_iter().map(|viewer| viewer.with_releases(sequel.releases.clone())).collect();
         let mut auditor = Auditor::new(venue.clone(), scope, viewers);
+        auditor.take_as_final(uncertified);
         run_to_end(&mut auditor, &mut source, |auditor| tip.renew(auditor, asked, self.archive.as_deref()))?;
 
         let (report, viewers) = (auditor.report(), auditor.viewers());
@@ -217,13 +224,14 @@ impl Audit {
         Ok(())
     }
 
-    fn open(&self) -> Result<(Arc<Venue>, BoxedSource, Tip)> {
+    /// Also gives the blocks that have no certificate, and lead to `head`.
+    fn open(&self, head: Digest) -> Result<(Arc<Venue>, BoxedSource, Tip, Vec<FinalBlock>)> {
         let trusted = self.genesis.as_deref().map(read_venue).transpose()?;
         let Some(location) = &self.folder else {
             let venue = trusted.context("give --genesis")?;
             let source = live_source(&venue, Default::default(), self.archive.as_deref(), &Meter::default())?;
             let tip = Tip::of_venue(&venue, self.archive.as_deref());
-            return Ok((venue, source, tip));
+            return Ok((venue, source, tip, Vec::new()));
         };
         ensure!(self.archive.is_none(), "--archive backs a running venue: give it or {location}, and not both");
         let venue = match trusted {
@@ -237,7 +245,9 @@ impl Audit {
         };
         let record = Record::open_of(location, &venue)?;
         let tip = Tip::of_record(&venue, &record);
-        Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?), tip))
+        let uncertified = record.uncertified_to(&venue, head)?.map(|(blocks, _)| blocks).unwrap_or_default();
+        let source = RecordSource::new(venue.clone(), record)?.ending_with(uncertified.clone());
+        Ok((venue, Box::new(source), tip, uncertified))
     }
 }
 

@@ -106,9 +106,15 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
     let different = Vec::from_iter(parts.into_iter().filter(|(_, agrees)| !agrees).map(|(part, _)| part)).join(", ");
     let heights = format!("That history ends at block {}, and the estate at {}", own.end.height, named.end.height);
     ensure!(
+        different.is_empty() || own.end.height >= named.end.height,
+        "the archive lacks blocks {} to {}, without which it cannot bear out the estate's {different}. Give a validator's \
+         old data with --ledger, here or to the archive's `succeed`",
+        own.end.height + 1,
+        named.end.height
+    );
+    ensure!(
         different.is_empty(),
-        "the estate is not what the predecessor's history ends in: they differ in the {different}. {heights}. If the \
-         archive lacks the last blocks, give a validator's old data with --ledger"
+        "the estate is not what the predecessor's history ends in: they differ in the {different}. {heights}"
     );
     Ok(format!("{} has the balances, accounts, transfers and bonds that it should. {heights}", named.id()))
 }
@@ -157,7 +163,8 @@ impl Question {
         }
         let archived = venue.archived_estate(&venue.records[0])?;
         let whole = if venue.data.is_empty() { None } else { Some(venue.estate_from(&venue.copies())?) };
-        answer.agreement = Some(compare(whole.as_ref().unwrap_or(&archived), named)?);
+        // Whatever comes of that, the slots that the archive has are audited and exported.
+        let agreement = compare(whole.as_ref().unwrap_or(&archived), named).map(|it| answer.agreement = Some(it));
 
         let asked = |first: Slot, until: Slot| {
             Some(self.from.max(first.0)..=self.to.unwrap_or(u64::MAX).min(until.0.checked_sub(1)?))
@@ -181,7 +188,12 @@ impl Question {
                 answer.halt = Some((void_from, String::from_utf8_lossy(&done.stdout).into()));
             }
         }
-        verdict
+        agreement?;
+        let lacks_result = archived.traded_until() < named.traded_until();
+        verdict.map_err(|why| match lacks_result {
+            true => why.context(format!("the archive lacks blocks {} to {}", archived.end.height + 1, end.height)),
+            false => why,
+        })
     }
 
     /// Adds any rows to the answer's table.
@@ -261,7 +273,13 @@ mod tests {
             let mut changed = from.clone();
             change(&mut changed);
             let refusal = compare(&own, &changed).unwrap_err().to_string();
-            assert!(refusal.contains(&format!("differ in the {part}.")), "{refusal}");
+            let is_shorter = own.end.height < changed.end.height;
+            let reason = if is_shorter {
+                format!("cannot bear out the estate's {part}")
+            } else {
+                format!("differ in the {part}.")
+            };
+            assert!(refusal.contains(&reason) && refusal.contains("lacks blocks") == is_shorter, "{refusal}");
         };
         differs(&named, "accounts", |it| it.traders.swap(0, 1));
         differs(&named, "transfers", |it| it.money.unpaid.push(0));

@@ -218,7 +218,9 @@ fn held_payments(ledger: &Ledger) -> Vec<Alarm> {
     // An auditor may be new at a successor, and cannot have signed between two venues.
     let is_late = |debited: Slot| debited.max(ledger.venue().first_slot()).0 + patience < ledger.next_verdict().0;
     let unsigned = ledger.posts().auditors.iter().filter_map(|&auditor| {
-        let (debit, _) = ledger.uncountersigned(auditor).next().filter(|(debit, _)| is_late(debit.slot))?;
+        let mut debits = ledger.uncountersigned(auditor).map(|(debit, _)| debit);
+        let debit =
+            debits.find(|it| !ledger.vouchers()[&it.instructed.sequence].is_complete).filter(|it| is_late(it.slot))?;
         let (number, key) = (debit.instructed.sequence, hex::encode(auditor.0));
         Some(format!("withdrawal {number} was debited in slot {}, and the auditor {key} has not signed it", debit.slot))
     });

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qm_audit::{Finding, Slashed};
 use qm_home::folder::read_text;
 use qm_home::older::{run, succeeded};
@@ -13,7 +13,7 @@ use qm_home::output::remark;
 use qm_home::predecessors::kept;
 use qm_market::Slot;
 use qm_net::FolderDisk;
-use qm_protocol::estate::Estate;
+use qm_protocol::estate::{Estate, FORMAT};
 use qm_protocol::{Disk, proof_digest};
 use qm_record::{Entry, FINISHED, GENESIS, Record, if_sound};
 
@@ -85,11 +85,12 @@ fn complete(party: &Party, old: &Predecessor, record: &Record) -> Result<()> {
     record.put_object(TAKING, Vec::new())?;
     marks.iter().try_for_each(|height| record.remove_object(&format!("{FINISHED}/{height}")))?;
     old.data.iter().try_for_each(|data| take_blocks(old, record, data))?;
+    take_uncertified(old, record)?;
     for folder in &party.options.proofs {
         let set_aside = kept(folder, old.estate.venue.id);
         take_proofs(record, if set_aside.is_dir() { &set_aside } else { folder })?;
     }
-    match audit_last_slots(old, record, &party.options.evidence) {
+    match audit_last_slots(old, record, &party.options.evidence).and_then(|()| check_end(old, record)) {
         Ok(()) => mark_finished(record)?,
         Err(error) => remark!("WARNING: {record} lacks its venue's last results or proofs: {error:#}. {REMEDY}."),
     }
@@ -107,8 +108,12 @@ fn has_every_result(old: &Predecessor, record: &Record) -> Result<bool> {
     if old.records.is_empty() || !record.wanted_heights()?.is_empty() {
         return Ok(!old.has_started());
     }
+    Ok(ends_in_last_result(old, record))
+}
+
+fn ends_in_last_result(old: &Predecessor, record: &Record) -> bool {
     let results = |estate: &Estate| (estate.traded_until(), estate.unfinished.clone(), estate.end.void_from);
-    Ok(old.archived_estate(&record.to_string()).is_ok_and(|archived| results(&archived) == results(&old.estate)))
+    old.archived_estate(&record.to_string()).is_ok_and(|archived| results(&archived) == results(&old.estate))
 }
 
 /// Files each of a validator's runs of blocks that meets a hole. They stay only if they lead to a certified ledger.
@@ -135,6 +140,34 @@ fn take_blocks(old: &Predecessor, record: &Record, data: &Path) -> Result<()> {
     {
         taken.iter().try_for_each(|name| record.remove_object(name))?;
         remark!("WARNING: the blocks of {} are left out: {error:#}.", data.display());
+    }
+    Ok(())
+}
+
+/// After a crash, the estate may include final blocks whose certificates no validator had stored.
+fn take_uncertified(old: &Predecessor, record: &Record) -> Result<()> {
+    let (after, last) = (record.last_height()?, old.estate.end.height);
+    if old.estate.format != FORMAT || after >= last {
+        return Ok(());
+    }
+    let venue = old.venue()?;
+    for data in &old.data {
+        for (height, block) in (after + 1..=last).zip(qm_validator_process::read_final_blocks(&venue, data, after)?) {
+            record.put_uncertified(height, &block)?;
+        }
+    }
+    Ok(())
+}
+
+/// An earlier format's program reads no block without a certificate. If the validators have none, nothing can mend that.
+fn check_end(old: &Predecessor, record: &Record) -> Result<()> {
+    if !ends_in_last_result(old, record) {
+        let lack = format!("it ends at block {}, and the venue at {}", record.last_height()?, old.estate.end.height);
+        ensure!(old.estate.format < FORMAT && !old.data.is_empty(), lack);
+        remark!(
+            "WARNING: {record} lacks its venue's last result or proof: {lack}. These validators have no later certificate. \
+             Keep their data, and give it to `audit` as --ledger."
+        );
     }
     Ok(())
 }

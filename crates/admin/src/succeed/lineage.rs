@@ -8,15 +8,17 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use qm_home::folder::{Folder, stamp};
 use qm_home::older::{self, Ending};
 use qm_home::predecessors::{PREDECESSORS, kept};
 use qm_market::Slot;
 use qm_mpc::Reveals;
-use qm_primitives::Digest;
-use qm_protocol::estate::Estate;
+use qm_primitives::{Digest, encode};
+use qm_protocol::estate::{Estate, FORMAT};
 use qm_protocol::{Epoch, Genesis, Succession, Venue};
 use qm_record::{Record, if_sound};
 use tempfile::TempDir;
@@ -91,6 +93,17 @@ impl Sources {
     }
 }
 
+const FIRST_WITH_SEQUEL: u32 = 5;
+
+/// What only its successor's genesis file says of a venue. It passes between the programs of different formats, so it must
+/// stay readable.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Sequel {
+    /// The hash of its last header.
+    pub head: Digest,
+    pub releases: BTreeMap<Slot, Reveals>,
+}
+
 /// A stopped venue.
 pub struct Predecessor {
     /// The one that its successor starts from.
@@ -132,12 +145,27 @@ impl Predecessor {
     pub fn audit_command(&self, record: &str) -> Result<Command> {
         let mut command = self.command("audit")?;
         command.arg(record).arg("--genesis").arg(self.genesis_file());
+        if self.estate.format >= FIRST_WITH_SEQUEL {
+            let (file, head) = (self.folder().join("sequel"), self.estate.end.head);
+            fs::write(&file, encode(&Sequel { head, releases: self.releases.clone() }))?;
+            command.arg("--sequel").arg(file);
+        }
         Ok(command)
     }
 
     /// The estate that one of its records ends in.
     pub fn archived_estate(&self, record: &str) -> Result<Estate> {
+        if self.estate.format == FORMAT
+            && let Some((_, ledger)) = Record::open(record)?.uncertified_to(&self.venue()?, self.estate.end.head)?
+        {
+            return Ok(ledger.estate()?);
+        }
         self.estate_from(&[record.into()])
+    }
+
+    /// Only one of this program's format can be read.
+    pub fn venue(&self) -> Result<Arc<Venue>> {
+        Ok(Venue::new(Genesis::from_json(&fs::read_to_string(self.genesis_file())?)?)?.into())
     }
 
     /// Every copy of its ledger.

@@ -24,7 +24,7 @@ use qm_protocol::estate::Estate;
 use qm_protocol::{Secrets, Succession, Venue};
 
 pub use self::changes::{Change, Effect, Founding, changes, check_accepted};
-pub use self::lineage::{Lineage, Predecessor, Sources};
+pub use self::lineage::{Lineage, Predecessor, Sequel, Sources};
 pub use self::missed::ReadMissed;
 use self::moving::Move;
 pub use self::release::{Release, gather_releases};

@@ -33,7 +33,7 @@ pub enum Role {
     Custodian,
     /// Or a vault's witness.
     SecondAuditor,
-    /// The price source or the trustee.
+    /// It keeps only a key: the price source, the trustee, an acknowledger, or an account whose key is still to come.
     Signer,
 }
 
@@ -42,6 +42,9 @@ impl Role {
         let (genesis, key) = (&venue.genesis, secrets.identity.public());
         let account = genesis.accounts().find(|(_, (keys, _))| keys.identity == key);
         let is_witness = genesis.vault.as_ref().is_some_and(|vault| vault.witnesses.contains(&key));
+        let card = Card::read(&folder.0.join("public.json")).ok();
+        let mut notices = estate.since_format_1.measures.notices.iter();
+        let coming = notices.find(|(_, (_, new))| new.keys.identity == key).map(|(&account, _)| account);
         let roles = [
             estate.venue.validators.iter().any(|it| it.key == key).then_some(Self::Validator),
             genesis.nodes.iter().any(|it| it.endpoint.key == key).then_some(Self::Node),
@@ -50,12 +53,18 @@ impl Role {
             (genesis.custodian == key).then_some(Self::Custodian),
             (venue.audits().auditors.contains(&key) || is_witness).then_some(Self::SecondAuditor),
             (genesis.price_source == key || genesis.trustee.is_some_and(|it| it.0 == key)).then_some(Self::Signer),
-            matches!(Card::read(&folder.0.join("public.json")), Ok(Card::Archive(_))).then_some(Self::Archive),
+            matches!(card, Some(Card::Archive(_))).then_some(Self::Archive),
+            coming.filter(|_| folder.data().join("records").exists()).map(Self::Daemon),
+            (coming.is_some() || matches!(card, Some(Card::Acknowledger(_)))).then_some(Self::Signer),
         ];
-        roles.into_iter().flatten().next().context(
-            "the successor has no place for this folder's key. If you are leaving, keep the folder as it is until the \
-             successor has a proved result, and then delete its data",
-        )
+        let advice = match card {
+            Some(Card::Node(_) | Card::Relay(_)) => {
+                "If you are leaving, keep the folder as it is until the successor has a proved result, and then delete its data"
+            }
+            _ => "Keep the folder as it is: it may have the only records of what that key did",
+        };
+        let role = roles.into_iter().flatten().next();
+        role.with_context(|| format!("the successor has no place for this folder's key. {advice}"))
     }
 
     /// Fails if the party's process is running. It cannot start while what this gives is kept. A daemon's records have a
@@ -182,6 +191,12 @@ impl Role {
 pub fn complete_records(Party { folder, venue, options, successions, .. }: &Party, account: Account) -> Result<()> {
     let lacked = |are_latest| qm_migrate::carry_records(&folder.data(), successions, account, are_latest);
     if !options.ledger.is_empty() {
+        let slots = qm_migrate::lacked_proofs(&folder.data(), successions, account)?;
+        let lack = Lack { folder: &folder.0, account, slots, copies: &options.ledger };
+        let taken = lack.fill(venue, |missed| Ok(qm_migrate::take_in_proofs(&folder.data(), venue, account, missed)?));
+        if let Err(error) = taken {
+            remark!("Some old outcomes stay `unchecked`: {error:#}.");
+        }
         let lack = Lack { folder: &folder.0, account, slots: lacked(false)?, copies: &options.ledger };
         lack.fill(venue, |missed| Ok(qm_migrate::take_in_missed(&folder.0, &folder.data(), venue, account, missed)?))?;
     }

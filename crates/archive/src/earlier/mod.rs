@@ -20,7 +20,7 @@ use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::estate::{End, FORMAT};
 use qm_protocol::{Action, ArchiveId, Core, Event, Genesis, Venue};
-use qm_record::{Expired, FINISHED, GENESIS, MANIFEST, Manifest, Record, if_sound};
+use qm_record::{Expired, FINISHED, GENESIS, MANIFEST, Manifest, Record, UNCERTIFIED, if_sound};
 use serde_json::Value;
 use sums::Summing;
 
@@ -31,7 +31,7 @@ use crate::{Config, Loss, Note, Out};
 
 /// The folders of a record's history. They are copied in this order, so that a copy that is cut short has a hole to show for
 /// it, or is not marked as finished.
-const FOLDERS: [&str; 7] = ["committees", "evidence", "states", PROOFS, SNAPSHOTS, BLOCKS, FINISHED];
+const FOLDERS: [&str; 8] = ["committees", "evidence", "states", PROOFS, SNAPSHOTS, BLOCKS, UNCERTIFIED, FINISHED];
 const PROOFS: &str = "proofs";
 /// These two have a folder for each shard.
 const SNAPSHOTS: &str = "snapshots";

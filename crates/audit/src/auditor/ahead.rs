@@ -40,7 +40,10 @@ impl Auditor {
         let (reached, time, halt) =
             match latest.map_or_else(|| source.next(height + 1), |it| Ok(Next::Checkpoint(it)))? {
                 Next::Block(block) => {
-                    let header = block.certificate.verify(&venue).map_err(io::Error::other)?;
+                    let header = &block.certificate.header;
+                    if !self.endorsed.contains(&block) {
+                        block.certificate.verify(&venue).map_err(io::Error::other)?;
+                    }
                     if header.height != height + 1 {
                         return Err(io::Error::other(format!(
                             "the next block is missing, and block {} comes",

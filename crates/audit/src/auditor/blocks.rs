@@ -74,7 +74,10 @@ impl Auditor {
 
     fn apply(&mut self, block: &FinalBlock, source: &mut dyn Source) -> io::Result<()> {
         let bad = |why| io::Error::other(format!("the next block's certificate is bad: {why}"));
-        let header = block.verify(self.ledger.venue()).map_err(bad)?;
+        let header = &block.certificate.header;
+        if !self.endorsed.contains(block) {
+            block.verify(self.ledger.venue()).map_err(bad)?;
+        }
         if header.height != self.ledger.height() + 1 {
             return Err(io::Error::other(format!("the next block is missing, and block {} comes", header.height)));
         }

@@ -27,7 +27,7 @@ use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::Time;
-use qm_protocol::{Certificate, Halt, Refusal, Slashing, Snapshot, Venue};
+use qm_protocol::{Certificate, FinalBlock, Halt, Refusal, Slashing, Snapshot, Venue};
 
 use self::ahead::Ahead;
 use self::checks::{Check, Shelf};
@@ -123,6 +123,8 @@ pub struct Auditor {
     /// The first result from there on, if a maker's history needs it for the fills of the one before.
     teller: Option<Slot>,
     reading: Reading,
+    /// Blocks that need no certificate.
+    endorsed: Vec<FinalBlock>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,6 +189,7 @@ impl Auditor {
             end: scope.to.map(Slot::next),
             teller: None,
             reading: Reading::NotBegun,
+            endorsed: Vec::new(),
         }
     }
 
@@ -271,6 +274,11 @@ impl Auditor {
     /// Takes all that people have accepted, in place of what it had.
     pub fn set_accepted(&mut self, accepted: Vec<Acceptance>) {
         self.report.accepted = accepted;
+    }
+
+    /// Takes its owner's word for blocks that have no certificate, as they lead to the head of an endorsed estate.
+    pub fn take_as_final(&mut self, blocks: Vec<FinalBlock>) {
+        self.endorsed = blocks;
     }
 
     /// Says when it was asked, if that was not known at its start.

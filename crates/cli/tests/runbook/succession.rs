@@ -217,6 +217,13 @@ fn no_folder_lacks_its_old_fills_once_the_pinned_program_has_read_them_though_it
     let as_they_were = fills();
     assert_eq!(as_they_were.len(), 2);
 
+    for (role, name) in [("acknowledger", "owner"), ("trader", "former")] {
+        site.ok(&format!("keygen {role} {name}"));
+        site.write(&format!("{name}/genesis.json"), &site.read("old.json"));
+    }
+    site.ok(&format!("succeed owner {ENDORSED}"));
+    site.refuses(&format!("succeed former {ENDORSED}"), "Keep the folder as it is");
+
     fs::remove_file(site.path("alice/data/records")).unwrap();
     let warning = |flags: &str| site.run(&format!("succeed alice --genesis genesis.json {flags}"), "").2;
     assert!(warning("").contains("lack slots 0 to 13"));

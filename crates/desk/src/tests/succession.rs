@@ -100,8 +100,18 @@ fn filled(slot: u64, id: &str) -> Value {
 fn an_order_in_a_result_that_its_daemon_missed_gets_its_ending_at_the_successor() {
     let mut new = away_at_the_end().take_in(&[refused(9..10), filled(10, "a"), refused(11..13)]);
     assert_eq!(new.ending("a"), (OrderState::Filled, None, 10, Some(Proof::Proved)));
-    assert_eq!(new.ticket("a").price.as_deref(), Some("100.10"));
+    assert_eq!((new.ticket("a").price.as_deref(), new.ticket("a").receipts), (Some("100.10"), 3));
     assert_eq!([new.submit(request("a", 0)), new.submit(other("b", 0))], [Ok(false), Ok(true)]);
+}
+
+#[test]
+fn a_fill_whose_proof_its_daemon_never_heard_of_is_proved_from_an_archive_at_the_succession() {
+    let mut old = with_a_fill();
+    old.idles(11..13);
+    let new = old.succeed_with_proofs(estate(12, 15), false, &[filled(10, "a")]);
+    assert_eq!(new.ending("a"), (OrderState::Filled, None, 10, Some(Proof::Proved)));
+    let export = qm_account::trades::prepare(&new.line, "1970-01-01", true, Time(0)).unwrap();
+    assert_eq!(export(&|| true).unwrap()[0].proof, Some(Proof::Proved));
 }
 
 #[test]

@@ -150,3 +150,24 @@ fn a_maker_is_told_of_a_slot_that_did_not_read_its_quotes() {
     assert!(spell.last == 11 && spell.why.contains("did not read"), "{}", spell.why);
     assert!(!rig.keeper.view(&rig.line).rules[0].in_force);
 }
+
+#[test]
+fn a_fill_is_proved_only_once_its_own_slot_and_the_one_that_told_of_it_both_are() {
+    use qm_api::Proof;
+    let proof = |rig: &Rig<Quoter>| {
+        let export = qm_account::trades::prepare(&rig.line, "1970-01-01", true, Time(0)).unwrap();
+        export(&|| true).unwrap()[0].proof.unwrap()
+    };
+    let mut rig = has_quoted_in_slot_10("");
+    rig.play(11, 10_000);
+    rig.tell(11, 10, 7);
+    rig.hear(Report::Proved(Slot(11)));
+    assert_eq!(proof(&rig), Proof::Pending);
+    rig.hear(Report::Proved(Slot(10)));
+    assert_eq!(proof(&rig), Proof::Proved);
+
+    let mut new = has_quoted_in_slot_10("").succeed(estate(10, 11), true);
+    new.tell(11, 10, 7);
+    new.hear(Report::Proved(Slot(11)));
+    assert_eq!(proof(&new), Proof::Unchecked);
+}
