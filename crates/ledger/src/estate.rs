@@ -11,7 +11,7 @@ use qm_protocol::estate::{
     Charter, End, Estate, FORMAT, InForce, Keys, LastBalances, MaskedState, Penalty, SinceFormat1, SinceFormat3, Stake,
     Unfinished, Unreleased,
 };
-use qm_protocol::{Catalog, Posts, Slashing, Trustee, Venue};
+use qm_protocol::{Catalog, Epoch, Posts, Slashing, Trustee, Venue};
 
 use crate::{EpochRecord, Ledger, SlotRecord};
 
@@ -76,7 +76,13 @@ impl Ledger {
         let (posts, catalog, enrolled, first) = (self.posts(), self.catalog(), &self.state.standbys, self.next_seal());
         let taken_over = enrolled.iter().filter(|(_, machines)| machines.unacknowledged().next().is_some());
         let coming_panels = catalog.panels.iter().filter(|((_, from), _)| first < *from);
+        let rekeyed = &self.measures().rekeyed;
+        // An account that had its new key at a predecessor starts with that.
+        let accounts = BTreeSet::from_iter(rekeyed.keys().map(|&(account, _)| account));
+        let firsts = accounts.into_iter().filter_map(|account| self.account_in(account, Epoch(0)));
+        let replaced = firsts.filter(|&keys| rekeyed.values().all(|new| new.keys != *keys));
         InForce {
+            replaced_keys: self.venue.replaced_keys().iter().chain(replaced).cloned().collect(),
             trustee: posts.trustee.map(Trustee),
             auditors: posts.auditors.clone(),
             acknowledgers: enrolled.iter().map(|(&operator, machines)| (operator, machines.acknowledger)).collect(),

@@ -230,6 +230,11 @@ pub fn take_in_proofs(
             {
                 mark.unchecked.remove(&(slot..slot.next()));
                 mark.orders.take_late_proof(slot, proof);
+                if proof == Proof::Mismatch {
+                    mark.alarm.get_or_insert(format!(
+                        "slot {slot}'s proof is not about this account's own order and outcome"
+                    ));
+                }
                 let kept = SLOTS.get(&store, "", slot.0)?;
                 if let Some(mut kept) = kept.or_else(|| (proof == Proof::Mismatch).then(Default::default)) {
                     kept.proof = Some(proof);

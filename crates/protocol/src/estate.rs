@@ -87,6 +87,9 @@ pub struct InForce {
     /// Those of which there was notice, each by its first slot.
     #[serde(with = "json::hex")]
     pub coming_panels: BTreeMap<(qm_market::Asset, Slot), BTreeSet<qm_market::MakerId>>,
+    /// The first keys of the accounts that have been given others. Nobody is admitted with them again.
+    #[serde(serialize_with = "json::lines::serialize")]
+    pub replaced_keys: Vec<AccountKeys>,
 }
 
 impl InForce {

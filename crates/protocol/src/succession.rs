@@ -261,6 +261,11 @@ impl Venue {
         self.genesis.predecessor.as_deref()
     }
 
+    /// The keys that accounts had at earlier venues, before their first new ones.
+    pub fn replaced_keys(&self) -> &[AccountKeys] {
+        self.predecessor().and_then(|estate| estate.in_force.as_ref()).map_or(&[], |in_force| &in_force.replaced_keys)
+    }
+
     /// The slot that it opens with. Earlier ones are its predecessor's.
     pub fn first_slot(&self) -> Slot {
         self.genesis.first_slot()

@@ -7,7 +7,7 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use qm_archive::Borrower;
@@ -23,7 +23,7 @@ use serde::Deserialize;
 use tracing::{info, warn};
 
 use super::AuditFolder;
-use super::follow::{FIRST_RETRY, LONGEST_RETRY};
+use super::follow::LONGEST_RETRY;
 use super::predecessor::have_same_balances;
 use crate::succeed::{Lineage, Predecessor, Sources};
 
@@ -31,6 +31,8 @@ use crate::succeed::{Lineage, Predecessor, Sources};
 const BORROWED: &str = "borrowed";
 /// A copy leaves the auditor's disk this much room.
 const SPARE_BYTES: u64 = 1 << 30;
+/// An archive may be starting at the same time.
+const FIRST_RETRY: Duration = Duration::from_secs(2);
 /// A restart loses no more work than so many slots.
 const SLOTS_AT_ONCE: u64 = 2000;
 
@@ -77,14 +79,14 @@ impl EarlierHistory {
     }
 
     /// Tries the store and then each archive, and gives `take` each part as it is done. Returns the slots that are of no use to
-    /// try again, as they were never proved or their proofs have expired.
-    pub fn audit(&self, mut lacking: Slots, take: &mut dyn FnMut(Audited)) -> Slots {
+    /// try again, as they are verified, were never proved, or have proofs that have expired.
+    pub fn audit(&self, asked: Slots, take: &mut dyn FnMut(Audited)) -> Slots {
         let archives = self.folder.routes().map(|routes| routes.archives).unwrap_or_default();
         let places = self.store.iter().map(|_| None).chain(archives.iter().map(Some));
-        let mut hopeless = Slots::new();
+        let (mut lacking, mut expired) = (asked.clone(), Slots::new());
         for lender in places {
             let mut note = |audited: Audited| {
-                hopeless.extend(audited.proofs_expired.iter().cloned());
+                expired.extend(audited.proofs_expired.iter().cloned());
                 take(audited);
             };
             let done = self.audit_in(lender, &mut lacking, &mut note);
@@ -94,7 +96,7 @@ impl EarlierHistory {
                 warn!(archive, "cannot verify a predecessor's slots: {error:#}");
             }
         }
-        &hopeless | &self.venue.predecessor().map(unfinished).unwrap_or_default()
+        &expired | &without(&asked, &lacking)
     }
 
     fn borrowed(&self) -> PathBuf {
@@ -174,14 +176,14 @@ fn audit_slots(old: &Predecessor, slots: RangeInclusive<u64>) -> Result<Audited>
 pub struct Catchup {
     history: EarlierHistory,
     running: Option<(mpsc::Receiver<Audited>, std::thread::JoinHandle<Slots>)>,
-    hopeless: Slots,
+    done_with: Slots,
     due: Instant,
-    retry: std::time::Duration,
+    retry: Duration,
 }
 
 impl Catchup {
     pub fn new(history: EarlierHistory) -> Self {
-        Self { history, running: None, hopeless: Slots::new(), due: Instant::now(), retry: FIRST_RETRY }
+        Self { history, running: None, done_with: Slots::new(), due: Instant::now(), retry: FIRST_RETRY }
     }
 
     pub fn is_running(&self) -> bool {
@@ -194,13 +196,13 @@ impl Catchup {
             let has_ended = thread.is_finished();
             parts.try_iter().for_each(|part| part.tell(auditor));
             if has_ended {
-                self.hopeless.extend(thread.join().unwrap_or_default());
+                self.done_with.extend(thread.join().unwrap_or_default());
             } else {
                 self.running = Some((parts, thread));
             }
             self.due = Instant::now() + self.retry;
         } else if self.due <= Instant::now() {
-            let (history, lacking) = (self.history.clone(), without(&auditor.lacks_earlier(), &self.hopeless));
+            let (history, lacking) = (self.history.clone(), without(&auditor.lacks_earlier(), &self.done_with));
             let (sender, parts) = mpsc::channel();
             self.running = (!lacking.is_empty()).then(|| {
                 (parts, std::thread::spawn(move || history.audit(lacking, &mut |part| _ = sender.send(part))))

@@ -24,7 +24,7 @@ use super::vouching::{NO_KEY, Spokesman};
 const LOGGED_REFUSALS: u64 = 1000;
 
 /// An archive that was away may be back, so skipped blocks are asked for again: after this long, and then ever less often.
-pub const FIRST_RETRY: Duration = Duration::from_secs(20);
+const FIRST_RETRY: Duration = Duration::from_secs(20);
 pub const LONGEST_RETRY: Duration = Duration::from_secs(600);
 
 pub async fn follow(

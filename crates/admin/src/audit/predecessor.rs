@@ -80,7 +80,7 @@ fn compare(own: &Estate, named: &Estate) -> Result<String> {
     };
     // Notices of panels run out as time passes.
     let in_force = |estate: &Estate| {
-        let posts = estate.in_force.clone().map(|it| (it.trustee, it.auditors, it.acknowledgers));
+        let posts = estate.in_force.clone().map(|it| (it.trustee, it.auditors, it.acknowledgers, it.replaced_keys));
         (posts, estate.since_format_3.panels.clone(), estate.since_format_3.delisted.clone())
     };
     let (later, named_later) = (&own.since_format_1, &named.since_format_1);

@@ -240,8 +240,15 @@ impl Changes {
             self.count("unaudited_slots", old, new, new > old);
         }
         self.of_panels(&estate.venue, estate.panels(), successor);
-        let Some(InForce { trustee, auditors, taken_over, acknowledgers: _, panels: _, coming_panels: _ }) =
-            &estate.in_force
+        let Some(InForce {
+            trustee,
+            auditors,
+            taken_over,
+            acknowledgers: _,
+            panels: _,
+            coming_panels: _,
+            replaced_keys: _,
+        }) = &estate.in_force
         else {
             ensure!(
                 estate.format < FORMAT_WITH_PATCHED_ESTATE,

@@ -228,7 +228,8 @@ impl Registry {
     fn all_account_keys<'a>(&'a self, venue: &'a Venue) -> impl Iterator<Item = &'a AccountKeys> {
         let (later, measures) = (&self.accounts, &self.measures);
         let new = measures.notices.values().map(|(_, new)| new).chain(measures.rekeyed.values()).map(|new| &new.keys);
-        venue.genesis.accounts().map(|(_, (keys, _))| keys).chain(&*later.traders).chain(&*later.makers).chain(new)
+        let first = venue.genesis.accounts().map(|(_, (keys, _))| keys).chain(venue.replaced_keys());
+        first.chain(&*later.traders).chain(&*later.makers).chain(new)
     }
 
     pub fn check_instruction(

@@ -165,3 +165,38 @@ fn nobody_enrols_a_second_acknowledger_at_a_successor() {
         |seat| new.says(new.venue.first_epoch(), node(seat), Says::Enrol(new.keyring.trustee().identity.public()));
     assert!(new.ledger.check(&thiefs(0)).is_err() && new.ledger.check(&thiefs(1)).is_ok());
 }
+
+/// Trader 1 has been given key 20.
+fn rekeyed() -> Stage {
+    let mut stage = Stage::new(|it| it.terms.rekey_notice_slots = 16).open();
+    let rekey = stage.measure(Measure::Rekey(trader(1), stage.keyring.trader(20).account_keys()));
+    accept(&mut stage, rekey);
+    stage.until(|ledger| !ledger.measures().rekeyed.is_empty());
+    stage.senders = 0;
+    stage.until(|ledger| ledger.backlog() == 0);
+    stage
+}
+
+fn admits(stage: &Stage, key: usize) -> bool {
+    let admission = Command::Admit(trader(6), stage.keyring.trader(key).account_keys());
+    stage.ledger.check(&stage.instruct(admission, &[])).is_ok()
+}
+
+#[test]
+fn an_accounts_replaced_key_is_admitted_at_no_successor() {
+    let mut stage = rekeyed();
+    for _ in 0..2 {
+        stage = stage.successor(stage.ledger.estate().unwrap());
+        assert_eq!([1, 20, 21].map(|key| admits(&stage, key)), [false, false, true]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the stolen key is admitted")]
+fn an_accounts_replaced_key_is_not_admitted_after_an_estate_of_format_3() {
+    let old = rekeyed();
+    assert!(
+        !admits(&old.successor(Estate { in_force: None, ..old.ledger.estate().unwrap() }), 1),
+        "the stolen key is admitted"
+    );
+}
