@@ -312,6 +312,17 @@ fn a_makers_fills_are_in_the_history_of_the_slots_in_which_they_traded_wherever_
 
 /// An epoch's first result reports the fills of the one before.
 #[test]
+fn a_makers_fill_is_not_proved_by_the_result_that_only_tells_of_it() {
+    let fill = makers_fills(0..=30, 0..=u32::MAX, 1).0[0];
+    let (keys, scope) = (makers_keys(0..=u32::MAX, 1), Scope { to: Some(Slot(30)), ..Scope::default() });
+    let mut auditor =
+        Auditor::new(RUN.0.ledger.venue().clone(), scope, vec![Viewer::with_files(keys.account, vec![keys])]);
+    let mut history = History::without_proof_of(fill.slot.0);
+    while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
+    assert!(auditor.viewers()[0].entries().any(|it| *it == Entry { is_proved: false, ..fill }));
+}
+
+#[test]
 fn a_makers_viewing_key_opens_no_fill_of_an_earlier_epoch() {
     let (ledger, last) = (&RUN.0.ledger, first_slot_of_epoch_1() - 1);
     let (first, _) = ledger.epochs()[1].bridge.expect("it has had a result");
