@@ -17,9 +17,8 @@
 ### Restores and standbys
 | what happens | state | test |
 | --- | --- | --- |
-| A trader that is carried to a successor from format 1 or 2, or with `--latest-records`, is not held for a standby that ran in the slots which it lacked (KN2) | cannot: those formats' packets name no folder, and the flag is its owner's word | `a_desk_that_is_carried_over_as_the_latest_takes_no_order_as_unread_slots_may_show_a_halt` |
-| After a snapshot of the file system is rolled back, or a declared standby takes over, an id that was told `unfilled`, or Canceled or Rejected over FIX, can trade if it is sent as new, and no later packet had been sealed. A cancel's `cancelled` waits for that | left: a copy is found out, and these look like a crash. Or else no order could end while the venue is down | `an_id_that_was_told_unfilled_before_the_next_seal_is_not_taken_after_a_snapshot`, `ids_that_were_canceled_or_rejected_before_the_next_seal_are_not_taken_after_a_snapshot` |
-| The same undoes a brake whose answer was `not_saved` | cannot: nothing outside that disk has it | `a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot` |
+| A trader that is carried to a successor from format 1 or 2 is not held for a standby that ran in the slots which it lacks (KN2) | left: those formats' packets name no folder. With `--latest-records` it holds | none |
+| A snapshot of the file system, or a declared standby, undoes a brake whose answer was `not_saved` | cannot: nothing outside that disk has it | `a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot` |
 | A maker that lacks no confirmed brake quotes again by itself after a snapshot is rolled back, and after any restore if it has `standby = true`. A backup that is copied over a folder whose `brakes` has not been written since counts as a snapshot (P155) | cannot: they look just like a crash or a failover | `a_maker_that_lacks_no_confirmed_brake_is_held_after_a_snapshot_or_a_restore_beside_a_declared_standby` |
 | A standby that holds, and whose packets always reach the relays first, keeps the running daemon from trading until one is stopped. That one says so in `trouble` | left: it never sees the other's packets | none |
 | A tool that opens `records` anew for each part can make a copy that is refused as damaged | left | none |

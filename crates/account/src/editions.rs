@@ -59,6 +59,11 @@ impl OldEditions {
         if self.first_sent.is_some() { self.confirmed_before..first_slot } else { Slot(0)..Slot(0) }
     }
 
+    /// Whether nobody has answered for some of the slots before this one.
+    pub(crate) fn lacks(&self, slot: Slot) -> bool {
+        self.confirmed_before < slot
+    }
+
     fn has_makers(&self, named: u32) -> bool {
         self.runs.iter().chain(&[0]).any(|&first| {
             let longest = first..first + RUN_EDITIONS;

@@ -6,6 +6,7 @@
 mod absence;
 mod assets;
 mod calendar;
+mod company;
 mod days;
 mod hearing;
 mod hold;
@@ -45,7 +46,7 @@ use crate::slot_log::{self, SlotLog};
 use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
 
 pub const IN_DOUBT: &str = "the daemon lacks slots from before its start or from an absence, in which an id may have traded. Until one of those \
-    in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N. \
+    in `archives` supplies them, or you run `quillmark resume --unread-slots`, it takes only ids that begin `after:N:`, with a later `settled` for N. \
     Slots from before a succession come only by `quillmark succeed --ledger`";
 
 pub const LOST_IDS: &str = "these records may lack ids that were cancelled or rejected, and that no slot names. \
@@ -72,6 +73,7 @@ pub struct Line {
     /// Another daemon that takes over is then no thief.
     pub has_standby: bool,
     absences: absence::Absences,
+    company: company::Company,
     pub mark: Mark,
     /// Those of the mark's `unproved` whose proofs have come since the last verdict. They leave it with the next one's write,
     /// which saves a write in each slot. An order's own writes must not take them out sooner: see [`Self::resume`].
@@ -114,8 +116,6 @@ pub struct Line {
     pub bound: Option<Slot>,
     /// A result has shown when this [life](qm_client::Life) began. Until then it must send no order.
     pub is_shown: bool,
-    /// The latest verdict that it has heard is a refusal.
-    is_refused: bool,
     /// A person has said, in this life, that it may go on without the slots that it lacks.
     has_waiver: bool,
     /// Why the client has stopped sending.
@@ -195,6 +195,7 @@ impl Line {
             exchange: Default::default(),
             has_standby: false,
             absences: Default::default(),
+            company: company::Company::at_the_start(mark.entries),
             just_proved: BTreeSet::new(),
             bar: Bar::default(),
             send_lead: None,
@@ -219,7 +220,6 @@ impl Line {
             cleared_from: None,
             bound: None,
             is_shown: false,
-            is_refused: false,
             has_waiver: false,
             silence: None,
             journal_fails_until: None,
@@ -306,10 +306,15 @@ impl Line {
         Some(self.bound?.max(self.cleared_from?).max(self.first_sent?))
     }
 
-    /// Takes a person's word that nothing in those slots matters, nor any id that other records owed.
+    /// Takes a person's word that nothing in those slots matters.
     pub fn waive_doubts(&mut self) {
-        self.mark.said.lost_ids_before = None;
+        self.keep_doubt_of_brakes();
         (self.mark.doubts, self.has_waiver) = (Gaps::default(), true);
+    }
+
+    /// Takes a person's word that no id which other records owed will come again.
+    pub fn waive_lost_ids(&mut self) {
+        self.mark.said.lost_ids_before = None;
     }
 
     /// Whether only an earlier life can have sent for a slot.

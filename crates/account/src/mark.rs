@@ -41,6 +41,9 @@ pub struct Mark {
     pub gaps: qm_client::Gaps,
     /// Those of the gaps in which a life may have run that these records know nothing of, unless a person has waived that.
     pub doubts: qm_client::Gaps,
+    /// A person has waived doubts about a predecessor's slots before this one. That says nothing of the brakes.
+    #[serde(default)]
+    pub waived_before: Slot,
     /// The slots that are in them, and whose fingerprints must come from an archive.
     pub unchecked: qm_client::Gaps,
     /// The results whose fingerprints are awaited from a relay. Both are the same with orders and without.

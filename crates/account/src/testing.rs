@@ -17,7 +17,7 @@ use qm_market::{Account, Slot};
 use qm_mpc::JobId;
 use qm_primitives::{Digest, Time};
 use qm_protocol::estate::{Estate, LastBalances};
-use qm_protocol::{Epoch, RelayId, Roster, Schedule, Venue, Verdict};
+use qm_protocol::{Calendar, Epoch, RelayId, Roster, Schedule, Venue, Verdict};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
@@ -104,9 +104,26 @@ impl Snapshot {
 impl<K: Keeper> Rig<K> {
     /// One whose client has just sent for slot 9.
     pub fn new(account: Account, make: fn(&mut Line) -> K) -> Self {
+        Self::paced(account, make, None)
+    }
+
+    /// The same, at a venue that is open in these hours of this zone. Slot 0 closes at 00:16:40 UTC on Thursday, 1 January 1970.
+    pub fn with_hours(account: Account, make: fn(&mut Line) -> K, zone: &str, hours: &str) -> Self {
+        let (zone, hours) = (zone.into(), vec![hours.into()]);
+        Self::paced(account, make, Some(Calendar { zone, hours, holidays: Vec::new(), closed_every_ms: 29_000 }))
+    }
+
+    fn paced(account: Account, make: fn(&mut Line) -> K, calendar: Option<Calendar>) -> Self {
         let word = LastWord { brakes: LastWord::NO_BRAKES, told_before: Slot(u64::MAX) };
         let ledger = Register { word, is_down: false };
-        Self::open(tempfile::tempdir().unwrap(), Stage::new(|_| {}).venue, account, make, ledger, 9)
+        Self::open(
+            tempfile::tempdir().unwrap(),
+            Stage::new(|it| it.pacing.calendar = calendar).venue,
+            account,
+            make,
+            ledger,
+            9,
+        )
     }
 
     /// Forgets all that is not on disk, and starts again as the client sends for this slot.

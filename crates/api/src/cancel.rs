@@ -53,3 +53,14 @@ pub struct Selection {
     #[schema(value_type = Option<String>, pattern = "^(buy|sell)$")]
     pub side: Option<Side>,
 }
+
+/// What `resume` lifts besides the bar on ids that ended without reaching the market. With either, an id that has filled can trade
+/// again.
+#[derive(Clone, Copy, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Waiver {
+    /// Takes ids that may have traded in slots which no archive has supplied.
+    pub unread_slots: bool,
+    /// Takes ids that may be those of fills found from formats 1 to 3.
+    pub old_fills: bool,
+}

@@ -26,10 +26,12 @@ use qm_market::{Order, Slot, TraderId};
 use qm_primitives::Time;
 use qm_store::StoreError;
 
+use super::endings::Endings;
 use super::limits::RiskLimits;
 use super::open::{Open, Sending, new_ticket, note_spread, publish, void};
 use super::retired::{self, Carrier};
-use super::slicing::{self, Plan};
+use super::slicing::{self, Others, Plan};
+use super::twins::Twins;
 use super::unlisted::{self, FINDS, FOUND};
 
 /// How long an earlier life's order waits for its void slots, which may never come.
@@ -46,18 +48,19 @@ pub struct Blotter {
     /// The folder with the limits and the halt.
     pub(super) home: PathBuf,
     pub(super) limits: RiskLimits,
-    /// The orders that are not done, or whose claims have yet to run out. Oldest first.
+    /// The orders that may still change. Oldest first.
     pub(super) open: Vec<Open>,
+    /// Those that have left it, and only wait for the ledger.
+    pub(super) endings: Endings,
+    twins: Twins,
     /// The parent orders that are working.
     pub(super) plans: Vec<Plan>,
-    /// The labels that are known to be retired, and that those have yet to heed.
-    pub(super) just_retired: Vec<Label>,
+    /// What those have yet to heed of other lives.
+    pub(super) others: Others,
     /// Those that no order has taken in yet.
     facts: BTreeMap<Slot, Fact>,
     /// No earlier life gave its client an order for this slot, or for a later one.
     horizon: Option<Slot>,
-    /// How many orders the records had when this life began.
-    inherited: u64,
     /// The uptime at which this life knew that the venue is halted.
     halted_at: Option<Duration>,
     carrier: Carrier,
@@ -68,12 +71,13 @@ impl Blotter {
     pub fn load(trader: TraderId, line: &mut Line) -> Result<Self, StoreError> {
         line.store.latest(u64::MAX, RECALLED_ORDERS)?.iter().rev().for_each(|ticket| _ = note_spread(line, ticket));
         super::limits::count_history(line)?;
-        let just_retired = retired::take_over(line);
+        let others = Others::new(retired::take_over(line), line);
         let load = |claim: &Claim| {
             let told: Ticket = line.store.entry(claim.number)?;
             let state = if told.state.is_working() { OrderState::Unknown } else { told.state };
-            let retired =
-                (!state.is_working() && told.cancel == Some(Cancel::Pending)).then_some(line.mark.said.owed.end);
+            // Format 4 told the state at once, and withheld only a cancel's result.
+            let is_withheld = !state.is_working() && told.cancel == Some(Cancel::Pending);
+            let retired = is_withheld.then_some((line.mark.said.owed.end, Duration::ZERO));
             let ticket = Ticket { state, ..told.clone() };
             Ok(Open { told: Some(told), retired, ..Open::new(claim.clone(), ticket, None) })
         };
@@ -86,10 +90,11 @@ impl Blotter {
             limits: RiskLimits::default(),
             open,
             plans,
-            just_retired,
+            others,
+            endings: Endings::load(line)?,
+            twins: Twins::default(),
             facts,
             horizon: None,
-            inherited: line.mark.entries,
             halted_at: None,
             carrier: Carrier::default(),
         })
@@ -104,12 +109,15 @@ impl Blotter {
 
     /// The open orders, newest first.
     pub fn working(&self) -> Vec<Ticket> {
-        self.open.iter().rev().map(|open| &open.ticket).filter(|ticket| ticket.state.is_working()).cloned().collect()
+        let all = self.open.iter().map(|open| &open.ticket).chain(self.endings.working());
+        let mut working = Vec::from_iter(all.filter(|ticket| ticket.state.is_working()).cloned());
+        working.sort_by_key(|ticket| std::cmp::Reverse(ticket.number));
+        working
     }
 
-    /// Whether the records had this order when this life began.
-    pub fn is_an_earlier_lifes(&self, ticket: &Ticket) -> bool {
-        ticket.number <= self.inherited || unlisted::is_found(ticket)
+    /// Whether another life may have told anything of this order.
+    pub fn may_have_been_told(line: &Line, ticket: &Ticket) -> bool {
+        line.may_share_entry(ticket.number) || unlisted::is_found(ticket)
     }
 
     /// Whether a working order is known not to have traded, as a halt has undone all the slots that it waits for.
@@ -132,7 +140,7 @@ impl Blotter {
     /// The end of the claims whose packets would be like such an order's.
     pub(super) fn twins_end(&self, order: Order, label: Label) -> Slot {
         let twins = self.open.iter().filter(|open| open.claim.order == order && label::agree(open.claim.label, label));
-        twins.map(|twin| twin.claim.slots().end).max().unwrap_or_default()
+        twins.map(|twin| twin.claim.slots().end).fold(self.twins.end(order, label), Slot::max)
     }
 
     /// Whether a slot's order may be an older one's than that at `index`. Twins' claims overlap in records of formats 1 and 2.
@@ -163,10 +171,8 @@ impl Blotter {
         if let Some(own) = settled.traders.first().filter(|_| line.is_latest(slot)) {
             line.tally.add_trader(settled, own);
         }
-        for label in settled.packets.iter().filter_map(|said| said.retired) {
-            self.carrier.note(line, label);
-            self.just_retired.push(label);
-        }
+        settled.packets.iter().filter_map(|said| said.retired).for_each(|label| self.carrier.note(line, label));
+        self.others.note_result(settled);
         self.pass_over(&(slot..slot.next()), settled.verdict.refusal().is_some());
         if let Some(sending) = self.out_in(slot).and_then(|open| open.sending.as_mut()) {
             sending.refusal = settled.verdict.refusal().or(sending.refusal);
@@ -198,6 +204,7 @@ impl Blotter {
 
     /// This life's own orders meet a later one only if that ran while the daemon was paused. It may have filled their ids.
     fn give_way(&mut self, line: &mut Line, life: &Life) {
+        self.others.note_life(life);
         for open in &mut self.open {
             let is_out = open.sending.as_ref().is_some_and(|sending| sending.is_out);
             if open.claim.give_way(life, if is_out { Slot(open.ticket.try_slot).next() } else { Slot(0) }) {
@@ -397,6 +404,7 @@ impl Keeper for Blotter {
                     (ticket.state, ticket.receipts) = (OrderState::Placed, placed.receipts);
                 }
             }
+            Report::Cleared(slot) => slicing::note_own_life(line, slot, &self.plans),
             Report::Life(ref life) => self.give_way(line, life),
             Report::Unknown(slot) => self.call_unknown(&(slot..slot.next())),
             Report::Missing(ref slots) => self.call_unknown(slots),
@@ -471,11 +479,23 @@ impl Keeper for Blotter {
         }
         let mut by_slot = Vec::from_iter(&mut self.open);
         by_slot.sort_by_key(|open| open.ticket.slot);
-        by_slot.into_iter().for_each(|open| open.publish(line));
+        for open in by_slot {
+            open.publish(line);
+            open.told.iter().filter(|told| !told.state.is_working()).for_each(|told| self.endings.note_told(told));
+        }
         line.mark.orders.facts = self.facts.values().copied().collect();
         self.call_back_barred(line, now);
         self.work_parents(line, now)?;
-        self.open.retain(|open| !open.ticket.done || line.mark.next < Some(open.claim.slots().end));
+        for Open { claim, ticket, told, retired, .. } in
+            self.open.extract_if(.., |open| open.ticket.done || open.retired.is_some())
+        {
+            self.twins.add(&claim);
+            if let Some(((retired, deadline), told)) = retired.zip(told) {
+                self.endings.withhold(line, ticket, told, retired, deadline);
+            }
+        }
+        self.twins.pass(line.mark.next.unwrap_or_default());
+        self.endings.tick(line);
         let claims = self.open.iter().map(|open| open.claim.clone()).collect();
         (line.mark.orders.claims, line.mark.orders.void_from) = (claims, void_from);
         Ok(())

@@ -58,6 +58,10 @@ impl Blotter {
     /// Cancels the order that is [in the place](Self::in_place_of) of this one, and any that waits to replace that.
     pub fn cancel(&mut self, line: &mut Line, id: &str, user: &str) -> Result<Ticket, Problem> {
         let mut ticket = Self::in_place_of(line, id)?;
+        while let Some(withheld) = self.endings.cancel(line, user, |it| it.id == ticket.id).pop() {
+            let Some(next) = &withheld.replaced_by else { return Ok(withheld) };
+            ticket = Self::in_place_of(line, next)?;
+        }
         for open in &mut self.open {
             if open.ticket.id == ticket.id {
                 open.cancel(line, self.trader, Some(user));
@@ -74,15 +78,20 @@ impl Blotter {
         let asset = which.symbol.as_deref().map(|symbol| line.listing.asset(symbol)).transpose()?;
         let is_meant =
             |order: Order| asset.is_none_or(|it| it == order.asset) && which.side.is_none_or(|it| it == order.side);
-        let mut ids = Vec::new();
+        let is_selected = |it: &Ticket| {
+            which.symbol.as_ref().is_none_or(|symbol| *symbol == it.symbol)
+                && which.side.is_none_or(|side| side == it.side)
+        };
+        let mut orders = self.endings.cancel(line, user, is_selected);
         for open in self.open.iter_mut().filter(|open| open.ticket.state.is_working()) {
             if is_meant(open.claim.order) {
                 open.cancel(line, self.trader, Some(user));
-                ids.push(open.ticket.id.clone());
+                orders.push(open.ticket.clone());
             }
         }
         self.cancel_parents(line, user, |_, leg| is_meant(leg))?;
-        Ok(ids)
+        orders.sort_by_key(|ticket| ticket.number);
+        Ok(orders.into_iter().map(|ticket| ticket.id).collect())
     }
 
     /// The order's try, if it has one out. A brake must stop it just if the cancel that follows that will.
@@ -116,6 +125,7 @@ impl Blotter {
             return Err(match last.state {
                 _ if last.id != id => too_late(&format!("has been replaced by {}", last.id)),
                 OrderState::Filled => too_late("has filled"),
+                state if state.is_working() => too_late("is about to end"),
                 _ => too_late("has ended"),
             });
         };

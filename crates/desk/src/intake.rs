@@ -6,6 +6,7 @@ use qm_account::mark::claim::{Claim, Fact, LAPSE_SLOTS, Strides};
 use qm_api::{Code, MAX_RETRY_SLOTS, OrderRequest, Problem, Ticket};
 use qm_market::{Order, Price, Slot};
 use qm_primitives::Time;
+use qm_protocol::Pace;
 use qm_store::{Change, Shelf, StoreError};
 
 use super::open::{Open, Sending, new_ticket};
@@ -145,7 +146,9 @@ impl Blotter {
         }
         let spare = SPARE_SLOTS + if replaced.is_some() { line.stretched(VERDICT_SLOTS) } else { 0 };
         let (pace, tries) = (line.pace(), u64::from(request.retry_slots) + spare);
-        let strides = Strides { tries: pace.stride(slot), patience: 1, least_wait: line.stretched(LAPSE_SLOTS) };
+        // One that rests until it expires has a try for every slot.
+        let stride = if rests_until_it_expires { pace.stride(slot) } else { stride_of_tries(&pace, slot, tries) };
+        let strides = Strides { tries: stride, patience: 1, least_wait: line.stretched(LAPSE_SLOTS) };
         let end = strides.after_tries(slot, tries).next();
         // One that expires is not kept waiting by what comes after that.
         let working =
@@ -185,6 +188,17 @@ impl Blotter {
         }
         Ok(())
     }
+}
+
+/// The stride that leaves an order so many more tries after one in `slot`, though the venue closes meanwhile.
+fn stride_of_tries(pace: &Pace, slot: Slot, tries: u64) -> u32 {
+    if pace.slowest(slot..Slot(slot.0 + tries + 1)) == 1 {
+        return 1;
+    }
+    let later = pace.trading(slot.next()).take(tries as usize);
+    let within_reach = later.take_while(|later| later.0 <= slot.0 + u64::from(MAX_RETRY_SLOTS));
+    let mean = within_reach.zip(1..).last().map_or(1, |(last, count)| (last.0 - slot.0).div_ceil(count));
+    pace.stride(slot).max(mean as u32)
 }
 
 /// Fails unless the records have every slot before `first` in which this id can have traded.

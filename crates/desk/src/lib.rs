@@ -2,6 +2,7 @@
 
 mod blotter;
 mod cancel;
+mod endings;
 mod halt;
 mod intake;
 mod limits;
@@ -11,18 +12,22 @@ pub mod retired;
 mod slicing;
 #[cfg(test)]
 mod tests;
+mod twins;
 pub mod unlisted;
 
 use qm_account::brakes::{Brake, Name};
 use qm_account::line::Line;
 use qm_account::{Office, Setup, SetupError, User};
-use qm_api::{Cancel, Cancellation, OrderRequest, Parent, ParentRequest, Preview, Problem, Selection, Status, Ticket};
+use qm_api::{
+    Cancel, Cancellation, OrderRequest, Parent, ParentRequest, Preview, Problem, Selection, Status, Ticket, Waiver,
+};
 use qm_market::{Account, TraderId};
 use qm_primitives::Time;
 use qm_store::StoreError;
 use tokio::time::timeout_at;
 
 pub use blotter::Blotter;
+pub use endings::withheld;
 pub use intake::{MAX_WAIT_SLOTS, MAX_WORKING, NOTES, Origin};
 pub use limits::{Limit, write_unlimited};
 pub use slicing::{Block, BlockFill, ParentOrigin};
@@ -81,6 +86,23 @@ pub impl Desk {
     async fn cancel_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
         let (brake, user) = (Brake::books(&self.listing(), which.symbol.as_deref(), which.side)?, user.name.clone());
         self.brake(brake, move |blotter, line| blotter.cancel_all(line, &which, &user), cancellations).await?
+    }
+
+    /// Makes that cancel, and [concludes](Self::conclude) it. The answer names only orders, so unless one of them is pending it
+    /// is given only once no block or list that it was for can go on.
+    async fn conclude_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
+        let (deadline, mut events) = (self.brakes_deadline(), self.subscribe());
+        let orders = self.conclude(self.cancel_all(which, user)).await?;
+        if orders.iter().any(|order| order.result == Cancel::Pending) {
+            return Ok(orders);
+        }
+        while let Err(problem) = self.call(|blotter, line| blotter.check_parents_stopped(line)).await {
+            if problem.code != qm_api::Code::NotSaved || timeout_at(deadline, events.recv()).await.is_err() {
+                return Err(problem);
+            }
+            events = events.resubscribe();
+        }
+        Ok(orders)
     }
 
     /// Cancels an order, and takes one that is sent only if that succeeds. Asking again is as safe as with [`Self::submit`].
@@ -194,15 +216,10 @@ pub impl Desk {
         self.call(move |blotter, line| line.check_working(is_partial).map(|()| blotter.working())).await
     }
 
-    /// Takes any id that is not known to have been used, though the records may lack some. The caller gives its word that no id
-    /// which it has used before will be sent again.
-    async fn resume(&self) -> Result<Status, Problem> {
-        self.call(|_, line| {
-            line.waive_doubts();
-            unlisted::trust_short_labels(line);
-            Ok(line.status())
-        })
-        .await
+    /// Takes ids that the records may lack the endings of. The caller gives its word that no id which it has used before will be
+    /// sent again.
+    async fn resume(&self, waiver: Waiver) -> Result<Status, Problem> {
+        self.call(move |_, line| unlisted::waive(line, waiver).map(|()| line.status())).await
     }
 
     /// The last `most` orders whose numbers are below `before`, newest first.

@@ -36,6 +36,8 @@ unlimited = true
 const SET_OR_WAIVE: &str = "set one, such as `order_lots = 5000`, or write `unlimited = true`";
 /// The venue's time can be set back.
 const KEPT_DAYS: usize = 3;
+/// No day starts so few microseconds after the first, so a smaller key is a number of days.
+const LATEST_DAY_NUMBER: u64 = 1_000_000;
 /// Until its slot's references come, a try may keep this share more of `day_value` than its value. A smaller rise then does
 /// not have to wait for the office.
 const SLACK_PART: i128 = 100;
@@ -152,16 +154,22 @@ pub fn write_unlimited(home: &Path) -> io::Result<bool> {
 
 pub fn count_fill(line: &mut Line, slot: Slot, value: u64) {
     let Some(close) = line.close(slot) else { return };
+    let day = line.days().of(close).start;
     let Traded(days) = &mut line.mark.traded;
-    let sum = days.entry(close.0 / DAY_US).or_default();
+    let sum = days.entry(day.0).or_default();
     *sum = sum.saturating_add(value);
     while days.len() > KEPT_DAYS {
         days.pop_first();
     }
 }
 
-/// Format 1 kept no sums, and has the fills.
+/// Makes the sums from the fills, if the records have none, or those of other days than this venue's.
 pub fn count_history(line: &mut Line) -> Result<(), StoreError> {
+    let start = |(day, sum)| (if day < LATEST_DAY_NUMBER { day * DAY_US } else { day }, sum);
+    let sums = BTreeMap::from_iter(std::mem::take(&mut line.mark.traded.0).into_iter().map(start));
+    if sums.keys().all(|&start| line.days().of(Time(start)).start == Time(start)) {
+        line.mark.traded.0 = sums;
+    }
     if line.mark.traded.0.is_empty() && line.mark.entries > 0 {
         for ticket in line.store.snapshot()? {
             let ticket: Ticket = ticket?;
@@ -365,10 +373,10 @@ impl Exposure<'_> {
 
     fn day_value(&self, stated: &[(Range<Slot>, i128)]) -> Result<i128, String> {
         let (line, unreached) = (self.line, "the venue has not been reached");
-        let day = line.close(self.slot).ok_or(unreached)?.0 / DAY_US;
-        let first = line.first_closing_from(Time(day * DAY_US)).ok_or(unreached)?;
+        let day = line.days().of(line.close(self.slot).ok_or(unreached)?).start;
+        let first = line.first_closing_from(day).ok_or(unreached)?;
         let loose = line.mark.orders.loose_fills().filter(|&(slot, _)| slot >= first).map(|(_, value)| value);
-        let filled: i128 = loose.chain(line.mark.traded.0.get(&day).copied()).map(i128::from).sum();
+        let filled: i128 = loose.chain(line.mark.traded.0.get(&day.0).copied()).map(i128::from).sum();
         // One asset's reference that has gone stale since must not bar the orders in all others.
         let as_taken = |order: Order| i128::from(order.limit.0) * i128::from(order.size.0);
         let working: i128 = self.orders.iter().map(|&order| self.value(order).unwrap_or(as_taken(order))).sum();

@@ -21,8 +21,8 @@ pub struct Open {
     pub told: Option<Ticket>,
     /// Only while an order that this life took is working.
     pub sending: Option<Sending>,
-    /// Its id has been retired, and the ledger has that once it has [this number](Line::has_confirmed_ids).
-    pub retired: Option<u64>,
+    /// Its id has been retired, so its ending is [withheld](super::endings): the number for that, and its deadline.
+    pub retired: Option<(u64, Duration)>,
     /// The daemon was away while it was working, and had come back by this slot.
     pub back_from: Slot,
 }
@@ -218,11 +218,12 @@ impl Open {
             }),
             None => None,
         };
+        let deadline = self.sending.as_ref().map_or(Duration::ZERO, |sending| sending.deadline);
         if self.sending.take().is_none() && ending.price.is_some() {
             line.changes.push(super::unlisted::LATE_FILLS.put("", ticket.number, &ending.slot));
         }
-        if !ending.is_served() && !self.claim.label.is_short() {
-            self.retired = Some(retired::retire(line, &ticket.id, Retirement::Cancelled));
+        if !ending.is_served() && !self.claim.label.is_short() && self.told.is_some() {
+            self.retired = Some((retired::retire(line, &ticket.id, Retirement::Cancelled), deadline));
         }
         self.claim.close();
         ticket.due_ms = None;
@@ -256,16 +257,16 @@ impl Open {
     pub fn publish(&mut self, line: &mut Line) {
         self.date(line);
         let ticket = &mut self.ticket;
-        let awaits_the_ledger = ticket.cancel.is_some() && self.retired.is_some_and(|end| !line.has_confirmed_ids(end));
-        if ticket.state.is_working() {
+        if self.retired.is_some() {
+            return;
+        } else if ticket.state.is_working() {
             ticket.slot = ticket.try_slot.max(self.claim.slots().start.0);
         } else if !ticket.done {
             ticket.proof = self.claim.ending.proof;
-            ticket.done = ticket.proof != Some(Proof::Pending) && !awaits_the_ledger;
+            ticket.done = ticket.proof != Some(Proof::Pending);
         }
         void(line, ticket);
-        ticket.cancel =
-            ticket.cancel.map(|_| if awaits_the_ledger { Cancel::Pending } else { Cancel::of(ticket.state) });
+        ticket.cancel = ticket.cancel.map(|_| Cancel::of(ticket.state));
         if self.told.as_ref() != Some(ticket) {
             publish(line, ticket);
             self.told = Some(ticket.clone());

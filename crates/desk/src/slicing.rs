@@ -7,9 +7,12 @@
 //!    may have sent one, and has counted those fills. So it can go on after a restart, a restore or a succession.
 //! 4. A stop is [retired](super::retired) as a cancelled id is, and the parent has ended only once the ledger has that. So no
 //!    older records go on with it.
+//! 5. A life whose records lack a parent can reject its id, or say that nothing goes on, and cannot name it to the ledger. So a
+//!    parent stops once the ledger shows a later life that is not known to have had it.
 
 mod resuming;
 mod sizing;
+mod tempo;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -25,7 +28,9 @@ use qm_primitives::Time;
 use qm_store::{Shelf, StoreError};
 use serde::{Deserialize, Serialize};
 
-use self::sizing::{Reach, SLOTS_FOR_A_SLICE, Spread};
+pub(crate) use self::resuming::{Others, note_own_life};
+use self::sizing::{Reach, Spread, TRIES_FOR_A_SLICE, VERDICT_SLOTS};
+use self::tempo::Tempo;
 use super::intake::{Origin, check_dated, check_no_fact, last_slot_by};
 use super::{retired, unlisted};
 use crate::Blotter;
@@ -119,6 +124,10 @@ pub struct Plan {
     /// It has looked at the found orders up to this number.
     #[serde(default)]
     counted: u64,
+    #[serde(default)]
+    tempo: Tempo,
+    /// How many slots that trade its last slice took, from its own until the next could go.
+    lag: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -245,14 +254,16 @@ impl Plan {
     }
 
     /// Takes in the ending of a leg's slice.
-    fn take_in(&mut self, line: &mut Line, at: usize, slice: &Ticket) {
+    fn take_in(&mut self, line: &mut Line, now: Time, at: usize, slice: &Ticket) {
+        let passed = line.trading(Slot(slice.try_slot)).take_while(|&slot| slot < line.first_open(now));
+        self.lag = Some(passed.take(VERDICT_SLOTS as usize).count().max(1) as u64);
         let (size, asset) = (self.legs[at].out.take().map_or(0, |(_, size)| size), self.legs[at].whole.asset);
         self.waits_for.clone_from(&slice.why);
         let (bands, sizes) = (line.listing.limits.bands(asset), self.request.legs[at].slices(&line.listing, asset));
         match (slice.state, slice.reason) {
             (OrderState::Filled, _) => {
                 self.count_fill(line, at, slice);
-                self.legs[at].reach.fill(&bands, &sizes);
+                self.legs[at].reach.fill(size, &bands, &sizes);
             }
             (OrderState::Lost, _) => {
                 self.stop(format!("the outcome of {} cannot be read, and it may have filled", slice.id))
@@ -263,15 +274,20 @@ impl Plan {
         }
     }
 
-    /// The leg that is to have a slice in this slot, and that slice's size.
-    fn next_leg(&self, line: &Line, slot: Slot) -> Option<(usize, u32)> {
+    /// Whether it has only just the time for slices of the size that is filling, if each waits for so many other orders.
+    fn must_hurry(&self, line: &Line, slot: Slot, queue: u64) -> bool {
+        let slices = self.legs.iter().map(|leg| u64::from(leg.left().div_ceil(leg.reach.slice))).sum::<u64>();
+        let slots = slices * TRIES_FOR_A_SLICE * (self.lag.unwrap_or(VERDICT_SLOTS) + queue);
+        self.is_over(line, Slot(slot.0 + slots))
+            || line.trading(slot).nth(slots as usize).is_none_or(|last| self.is_over(line, last))
+    }
+
+    /// The leg that is to have a slice in this slot, and that slice's size. So many other orders have a `queue` for the slots.
+    fn next_leg(&self, line: &Line, slot: Slot, queue: u64) -> Option<(usize, u32)> {
         if self.stop.is_some() || self.legs.iter().filter(|leg| leg.out.is_some()).count() >= SLICES_AT_ONCE {
             return None;
         }
-        // However it is spread, it leaves itself the time for slices of the size that is filling.
-        let slices = self.legs.iter().map(|leg| u64::from(leg.left().div_ceil(leg.reach.slice))).sum::<u64>();
-        let slots = slices * SLOTS_FOR_A_SLICE * u64::from(line.pace().stride(slot));
-        let must_hurry = self.is_over(line, Slot(slot.0 + slots));
+        let must_hurry = self.legs.iter().any(|leg| leg.spread.is_some()) && self.must_hurry(line, slot, queue);
         let is_selling = self.legs.iter().any(|leg| leg.whole.side == Side::Sell && leg.left() > 0);
         let due = |at: usize| {
             let leg = &self.legs[at];
@@ -352,9 +368,10 @@ impl Blotter {
             }
         };
         let time = line.close(first).zip(line.close(last));
-        let slots = (last.0 + 1 - first.0) / u64::from(line.pace().stride(first)) / orders.len() as u64;
+        let tempo = Tempo::new(line, first, last);
+        let slots = tempo.slots() / orders.len() as u64;
         let spread = |whole: Order, sizes| {
-            let (from, until) = time.filter(|_| is_spread || request.over_seconds.is_some())?;
+            let (from, until) = tempo.span().or(time).filter(|_| is_spread || request.over_seconds.is_some())?;
             // Nothing is bought until every sale has filled, so each side has half of the time.
             let middle = Time(from.0.midpoint(until.0));
             let own = match whole.side {
@@ -393,6 +410,8 @@ impl Blotter {
             ended_us: None,
             retired: None,
             counted: 0,
+            tempo,
+            lag: None,
             request,
         };
         Ok((preview, plan))
@@ -513,6 +532,27 @@ impl Blotter {
         Ok(())
     }
 
+    /// Fails while a parent that has been cancelled could go on after a failover, or one that the records lack after a hand-back.
+    pub(crate) fn check_parents_stopped(&self, line: &Line) -> Result<(), Problem> {
+        let pending = Vec::from_iter(self.plans.iter().filter(|plan| plan.is_cancelled).map(|plan| &*plan.request.id));
+        let why = if !pending.is_empty() {
+            format!("the cancel of {} is pending", pending.join(", "))
+        } else if !self.others.will_stop(line) {
+            "the ledger has yet to show that this daemon has taken over".into()
+        } else {
+            return Ok(());
+        };
+        Err(Code::NotSaved.because(format!(
+            "nothing that it names is sent from here, but {why}. Until then a standby or a snapshot could go on with a block or \
+             a list: ask again"
+        )))
+    }
+
+    /// How many parents have been cancelled and have yet to end.
+    pub fn cancelled_parents(&self) -> usize {
+        self.plans.iter().filter(|plan| plan.is_cancelled).count()
+    }
+
     /// The legs that a working parent has yet to fill.
     pub(super) fn legs_left(&self, id: &str) -> impl Iterator<Item = Order> {
         let plans = self.plans.iter().filter(move |plan| plan.request.id == id);
@@ -521,10 +561,10 @@ impl Blotter {
 
     /// Takes in the slices that have ended, and makes the next.
     pub(super) fn work_parents(&mut self, line: &mut Line, now: Time) -> Result<(), StoreError> {
-        let retired = std::mem::take(&mut self.just_retired);
+        self.others.note_return(line);
         for index in 0..self.plans.len() {
             let mut plan = self.plans[index].clone();
-            plan.heed_other_records(line, &retired);
+            plan.heed_other_records(line, &self.others);
             for at in 0..plan.legs.len() {
                 let out = plan.legs[at].out.map(|(number, _)| number);
                 let Some(slice) = self.open.iter().find(|open| Some(open.claim.number) == out) else { continue };
@@ -532,7 +572,7 @@ impl Blotter {
                     plan.stop("a slice of it was cancelled");
                 }
                 if !slice.ticket.state.is_working() {
-                    plan.take_in(line, at, &slice.ticket);
+                    plan.take_in(line, now, at, &slice.ticket);
                 }
             }
             self.make_slices(line, now, &mut plan)?;
@@ -548,6 +588,7 @@ impl Blotter {
                 self.plans[index] = plan;
             }
         }
+        self.others.forget();
         self.plans.retain(|plan| plan.state.is_working());
         line.mark.parents = self.plans.iter().map(|plan| plan.request.id.clone()).collect();
         Ok(())
@@ -584,12 +625,11 @@ impl Blotter {
         if let Err(delisted) = unfilled.try_for_each(|leg| line.check_not_delisted(leg.whole.asset, slot)) {
             plan.stop(delisted.message);
         }
-        let spreads = plan.legs.iter_mut().flat_map(|leg| &mut leg.spread);
-        spreads.for_each(|spread| spread.advance(line.close(slot).unwrap_or_default()));
-        if plan.next_leg(line, slot).is_none() {
-            return Ok(());
-        } else if let Some(hold) = line.hold.why() {
-            plan.waits_for = Some(format!("its next slice waits: {hold}"));
+        let time = plan.tempo.evened(line.close(slot).unwrap_or_default());
+        plan.legs.iter_mut().flat_map(|leg| &mut leg.spread).for_each(|spread| spread.advance(time));
+        let others = self.open.iter().filter(|open| open.ticket.parent.as_ref() != Some(&plan.request.id));
+        let queue = others.filter(|open| open.sending.is_some()).count() as u64;
+        if plan.next_leg(line, slot, queue).is_none() {
             return Ok(());
         } else if !plan.count_found(line, now, &self.open)? {
             plan.waits_for = Some(UNREAD.into());
@@ -597,7 +637,7 @@ impl Blotter {
         }
         plan.state = ParentState::Working;
         plan.waits_for.take_if(|why| why == UNREAD);
-        while let Some((at, size)) = plan.next_leg(line, slot) {
+        while let Some((at, size)) = plan.next_leg(line, slot, queue) {
             let has_room = line.next_for_an_order(now).and_then(|_| self.check_room(line, false));
             let slice = has_room.and_then(|()| plan.slice(line, at, size));
             match slice.and_then(|(request, origin)| self.take(line, now, request, origin)) {

@@ -14,7 +14,9 @@ use super::*;
 
 mod blocks;
 mod controls;
+mod hand_backs;
 mod holds;
+mod hours;
 mod ids;
 mod pace;
 mod parents;
@@ -1153,8 +1155,15 @@ fn no_order_is_sent_until_a_result_has_shown_the_life_and_a_refused_slot_is_told
         });
     };
     refuse(&mut rig, 9);
-    rig.submit(request("a", 0)).unwrap();
-    rig.submit(other("b", 5)).unwrap();
+    let refusal = rig.keeper.submit(&mut rig.line, rig.now, request("a", 0)).err().unwrap();
+    assert!(refusal.code == Code::NotReady && refusal.message.contains("no result by the deadline"), "{refusal}");
+    // Nor would one be sent that had been taken.
+    for request in [request("a", 0), other("b", 5)] {
+        rig.line.is_shown = true;
+        rig.keeper.submit(&mut rig.line, rig.now, request).unwrap();
+        rig.line.is_shown = false;
+        rig.commit();
+    }
     refuse(&mut rig, 10);
     assert_eq!(
         (rig.ending("a"), rig.slots_ordered()),

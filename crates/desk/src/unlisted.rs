@@ -7,7 +7,7 @@
 
 use qm_account::label;
 use qm_account::line::Line;
-use qm_api::{Code, OrderRequest, OrderState, Problem, Ticket};
+use qm_api::{Code, OrderRequest, OrderState, Problem, Ticket, Waiver};
 use qm_client::Label;
 use qm_market::{Order, Slot};
 use qm_store::{Entry, Shelf, StoreError};
@@ -28,7 +28,7 @@ pub const LATE_FILLS: Shelf<Slot> = Shelf::new("late fills");
 const TRUSTED: Shelf<Slot> = Shelf::new("trusted ids");
 
 const WAY_ON: &str = ". An id that begins `after:N:`, with the status's `settled` for N, is never refused so. If no \
-    earlier id will be sent again, `quillmark resume` ends these refusals";
+    earlier id will be sent again, `quillmark resume --old-fills` ends these refusals";
 
 /// By id, under the number 0.
 pub const REJECTIONS: Shelf<Rejection> = Shelf::new("rejections");
@@ -43,6 +43,9 @@ pub struct Rejection {
     /// A found order with its label and terms was killed in the market, or undone.
     #[serde(default)]
     pub was_canceled: bool,
+    /// It is told only once the ledger has [this number](Line::has_confirmed_ids).
+    #[serde(default)]
+    pub retired: u64,
 }
 
 /// Whether the records had lost this order.
@@ -106,6 +109,21 @@ pub fn parents_suspects(line: &Line, id: &str, is_slice: impl Fn(&Ticket) -> boo
     let mut alike = traced(line, id, None, label::of(id).short())?;
     alike.tickets.retain(is_slice);
     alike.or_fills(line, id)?.and_certain(line, id)
+}
+
+/// Lifts the bar on ids that ended without reaching the market, and each other that the `waiver` names.
+pub(crate) fn waive(line: &mut Line, waiver: Waiver) -> Result<(), Problem> {
+    if let Some(why) = line.why_unread() {
+        return Err(Code::NotReady.because(format!("{why}. Nothing was changed: try again in a few slots")));
+    }
+    line.waive_lost_ids();
+    if waiver.unread_slots {
+        line.waive_doubts();
+    }
+    if waiver.old_fills {
+        trust_short_labels(line);
+    }
+    Ok(())
 }
 
 /// Takes the owner's word that no id of an earlier format's fills will come again.

@@ -132,7 +132,7 @@ impl Subject {
             .with(tag::LEAVES_QTY, if is_working { self.left(total) } else { Size::ZERO })
             .with(tag::TRANSACT_TIME, timestamp(time));
         let report = notes.add_to(self.with_total(report, total));
-        let is_old = turn.line.precedes_this_life(self.block.first_slot);
+        let is_old = turn.line.may_share_slot(self.block.first_slot);
         Ok(if is_old && reports::is_event(&report) { reports::perhaps_again(report) } else { report })
     }
 
@@ -215,7 +215,11 @@ impl Subject {
             }
             let value = u64::from(fill.lots.0) * u64::from(fill.price.0);
             told.total = Total { lots: told.total.lots + fill.lots.0, value: told.total.value + value };
-            let status = if self.left(told.total) > Size::ZERO { PARTLY_FILLED } else { FILLED };
+            let status = match told.cancel {
+                _ if self.left(told.total) == Size::ZERO => FILLED,
+                Some(_) => PENDING_CANCEL,
+                None => PARTLY_FILLED,
+            };
             let id = reports::fill_id(&turn.line.alias(fill.slot), fill.slot.0);
             let report = self
                 .report(turn, id, [TRADE, status], told.total, turn.line.close(fill.slot).unwrap_or(self.block.taken))?

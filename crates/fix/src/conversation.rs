@@ -114,7 +114,7 @@ impl Conversation {
         let changes = enrol(line, &visitor, &name, &stored)?;
         let mut conversation = Self {
             user: visitor.user.name.clone(),
-            dealer: Dealer::new(&logon, visitor, line.uptime, stored.owed.clone()),
+            dealer: Dealer::new(&logon, visitor, line.time_alone(), stored.owed.clone()),
             session: Session::open(logon, stored.numbers, now),
             name,
             decoder,

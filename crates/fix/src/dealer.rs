@@ -25,7 +25,7 @@ use super::market;
 use super::notes::{Notes, way_back};
 use super::profile::Profile;
 use super::reports::{self, Refusal, Subject, Told};
-use super::request::{Expiry, Request, end_of_day};
+use super::request::{Expiry, Request};
 use super::session::{CLOCK_TOLERANCE, Logon, Session};
 use super::tables::{CANCELS, FILLS, Fill, MASS_CANCELS, NOTES, Owed, PUT_OFF, PutOff};
 use super::tag;
@@ -115,7 +115,7 @@ pub struct Dealer {
     put_off_from: u64,
     /// The first void slot that this connection has been told of, and the first order that may yet turn out void.
     halt: Option<(Slot, u64)>,
-    /// What was first sent within this long before the Logon was answered was first sent in this life of the daemon.
+    /// What was first sent within this long before the Logon was answered was not meant for another life of the daemon.
     lived: Duration,
     /// By the client's clock, when it had that answer at the latest, once it has shown that.
     answered: Option<Time>,
@@ -128,7 +128,7 @@ pub struct Dealer {
 }
 
 impl Dealer {
-    pub fn new(logon: &Logon, visitor: Visitor, uptime: Duration, owed: Owed) -> Self {
+    pub fn new(logon: &Logon, visitor: Visitor, time_alone: Duration, owed: Owed) -> Self {
         Self {
             needs_news: true,
             visitor,
@@ -136,7 +136,7 @@ impl Dealer {
             owed,
             put_off_from: 0,
             halt: None,
-            lived: uptime.saturating_sub(COARSEST_TIME),
+            lived: time_alone.saturating_sub(COARSEST_TIME),
             answered: None,
             logged_on: logon.sent,
             admitted: logon.heard,
@@ -149,7 +149,7 @@ impl Dealer {
         let old = finds.iter().take_while(|&&(_, found_ms)| now.since(Time(1000 * found_ms)) > RECENT_FINDS);
         let mut watched = BTreeMap::new();
         if visitor.is_copy() {
-            for number in line.stored().orders.numbers() {
+            for number in line.stored().orders.numbers().chain(qm_desk::withheld(line)?) {
                 let ticket: Ticket = line.store.entry(number)?;
                 watched.extend(ticket.state.is_working().then_some((ticket.id, Told::Nothing)));
             }
@@ -252,8 +252,12 @@ impl Dealer {
             match turn.line.store.named(&row.id)? {
                 Some(ticket) => self.show(turn, &ticket, &row.rejection)?,
                 None => match deny(turn, &row)? {
+                    // A copy of the records has the same row, and gives the same ExecID.
+                    Denial::Final(answer) if reports::is_event(&answer) && turn.line.may_share_slot(row.slot) => {
+                        turn.send(amend::in_kind(turn, reports::perhaps_again(answer))?)
+                    }
                     Denial::Final(answer) => turn.send(amend::in_kind(turn, answer)?),
-                    Denial::Pending(_) => continue,
+                    Denial::Pending(_) | Denial::Unsealed(_) => continue,
                 },
             }
             turn.stop_waiting(&row.id);
@@ -343,8 +347,7 @@ impl Dealer {
                 block.reject(Amendment::Replace, id, Obstacle::Other, "a block cannot be replaced: cancel it")
             }
             Request::Order { request, expires, slicing: Some(slicing), .. } => {
-                let expires =
-                    if let Expiry::At(time) = expires { Some(*time) } else { block.expires().map(end_of_day) };
+                let expires = expires.time(turn.line, block.expires().unwrap_or(turn.now));
                 let origin = ParentOrigin { expires, is_spread: slicing.is_spread, ..ParentOrigin::default() };
                 if turn.blotter.take_parent(turn.line, turn.now, slicing.of(request.clone()), origin).is_err() {
                     return Ok(Some(block.duplicate(turn, message)?));
@@ -380,13 +383,9 @@ impl Dealer {
                 && opened.since(first_sent) <= CLOCK_TOLERANCE;
             return refuse(turn, PutOff { may_have_ended, ..row });
         }
-        let expires = match (expiry, known.as_ref().and_then(|ticket| ticket.expires_ms)) {
-            (Expiry::Once, _) => None,
-            (Expiry::At(time), _) => Some(time),
-            // A repeat means the day that the order has.
-            (Expiry::Day, Some(expires_ms)) => Some(end_of_day(Time(1000 * expires_ms))),
-            (Expiry::Day, None) => Some(end_of_day(self.by_own_clock(first_sent, message, now))),
-        };
+        // A repeat means the day that the order has.
+        let day = known.as_ref().and_then(|ticket| Some(Time(1000 * ticket.expires_ms?)));
+        let expires = expiry.time(turn.line, day.unwrap_or_else(|| self.by_own_clock(first_sent, message, now)));
         if let Some(slicing) = slicing {
             let (user, session) = (self.visitor.user.name.clone(), Some(turn.session.name().into()));
             let origin = ParentOrigin { user, session, expires, is_spread: slicing.is_spread };
@@ -486,16 +485,22 @@ impl Dealer {
             return Ok(());
         }
         // After a restore an engine resends all that it ever sent, and today's orders were never meant.
+        let parents_before = turn.blotter.cancelled_parents();
         let stopped = if resent_from.is_some_and(|time| self.may_precede_this_life(message, time)) {
             Err(Code::Malformed.because(
-                "it was first sent before the daemon started, which stopped every order but the blocks. Send it afresh",
+                "it was first sent before the daemon started or was handed back to, which stopped every order but the blocks. Send it afresh",
             ))
         } else {
             which.and_then(|which| turn.blotter.cancel_all(turn.line, &which, &user))
         };
-        let answer = amend::mass_report(message, stopped.clone().map(|ids| ids.len()), turn.now);
+        // A block is one order, however many slices it has out.
+        let (working, parents) = (turn.blotter.working(), turn.blotter.cancelled_parents() - parents_before);
+        let count = |ids: Vec<String>| {
+            parents + working.iter().filter(|it| it.parent.is_none() && ids.contains(&it.id)).count()
+        };
+        let answer = amend::mass_report(message, stopped.clone().map(count), turn.now);
         if let Ok(ids) = stopped {
-            let mut stopped = turn.blotter.working();
+            let mut stopped = working;
             let is_told_as_a_block = |id: &String| self.owed.blocks.contains_key(id);
             stopped.retain(|it| ids.contains(&it.id) && !it.parent.as_ref().is_some_and(is_told_as_a_block));
             stopped.iter().for_each(|ticket| self.watch(ticket));
@@ -645,7 +650,7 @@ impl Dealer {
             let ticket: Ticket = turn.line.store.entry(number)?;
             if ticket.state.is_working() {
                 unended = unended.min(number);
-            } else if ticket.state == OrderState::Void && turn.line.precedes_this_life(Slot(ticket.slot)) {
+            } else if ticket.state == OrderState::Void && turn.line.may_share_slot(Slot(ticket.slot)) {
                 void.push(ticket);
             }
         }

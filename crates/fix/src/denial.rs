@@ -1,9 +1,11 @@
 //! The answers for a ClOrdID that the records lack, and under which no order is taken.
 
+use qm_account::line::Line;
 use qm_api::{Code, OrderRequest, Problem};
 use qm_desk::Blotter;
 use qm_desk::retired::{self, Retirement};
 use qm_desk::unlisted::{self, REJECTIONS, Rejection};
+use qm_market::Slot;
 
 use super::amend;
 use super::reports::{self, Refusal};
@@ -20,22 +22,30 @@ pub enum Denial {
     Final(Message),
     /// The desk cannot tell yet.
     Pending(Message),
+    /// It is rejected, and a snapshot or a standby would take it until the ledger has that.
+    Unsealed(Message),
 }
 
 pub fn refuse(turn: &mut Turn, row: PutOff) -> Result<(), Problem> {
     let is_status = reports::is_about_status(&row.rejection);
+    let row = PutOff { slot: Slot(turn.line.first_open(turn.now).0.saturating_sub(1)), ..row };
     let answer = match deny(turn, &row)? {
         Denial::Final(answer) => amend::in_kind(turn, answer)?,
+        // The rejection follows with the next seal, so an order needs no other answer.
+        Denial::Unsealed(_) if !is_status && turn.line.expects_a_seal() => {
+            turn.changes.push(PUT_OFF.put(turn.session.name(), PutOff::key(&row.id), &row));
+            return Ok(());
+        }
         // A request for the status does not take the place of an order.
-        Denial::Pending(answer) if is_status && turn.is_waiting(&row.id)? => answer,
-        Denial::Pending(answer)
+        Denial::Pending(answer) | Denial::Unsealed(answer) if is_status && turn.is_waiting(&row.id)? => answer,
+        Denial::Pending(answer) | Denial::Unsealed(answer)
             if is_status && PUT_OFF.has_at_least(&turn.line.store, turn.session.name(), MAX_PUT_OFF)? =>
         {
             let doubt = answer.get(tag::TEXT).unwrap_or_default();
             let text = format!("{doubt}. {MAX_PUT_OFF} ids are waiting, so no answer will follow by itself");
             answer.set(tag::TEXT, text)
         }
-        Denial::Pending(answer) => {
+        Denial::Pending(answer) | Denial::Unsealed(answer) => {
             turn.changes.push(PUT_OFF.put(turn.session.name(), PutOff::key(&row.id), &row));
             answer
         }
@@ -48,18 +58,23 @@ pub fn refuse(turn: &mut Turn, row: PutOff) -> Result<(), Problem> {
 /// an order is then the ending of its id.
 pub fn deny(
     turn: &mut Turn,
-    &PutOff { ref id, terms, ref rejection, may_have_ended }: &PutOff,
+    &PutOff { ref id, terms, ref rejection, may_have_ended, .. }: &PutOff,
 ) -> Result<Denial, Problem> {
     if OrderRequest::check_id(id).is_err() {
         return Ok(Denial::Final(rejection.clone()));
     }
     let is_order = !reports::is_about_status(rejection);
-    let end = |ending: &Rejection| {
+    let size = terms.map(|order| turn.line.listing.units(order.asset).size(order.size.0));
+    let end = |line: &Line, ending: &Rejection| {
+        if !line.has_confirmed_ids(ending.retired) {
+            let why = format!("{}. It is not sent, and is rejected once the ledger has noted that", ending.advice);
+            return Ok(Denial::Unsealed(reports::doubt(rejection, size, &Code::NotReady.because(why))));
+        }
         let answer = reports::final_rejection(rejection.clone(), ending);
         Ok(Denial::Final(if may_have_ended { reports::restate(answer) } else { answer }))
     };
     if let Some(ending) = REJECTIONS.get(&turn.line.store, id, 0)? {
-        return end(&ending);
+        return end(turn.line, &ending);
     }
     let suspects = unlisted::suspects(turn.line, id, terms)?;
     // Whoever resumes a daemon vouches for the ids that are sent afresh. An engine resends old ones by itself.
@@ -77,12 +92,10 @@ pub fn deny(
                 Err(found) if was_canceled => found.message,
                 _ => rejection.get(tag::TEXT).unwrap_or_default().to_owned(),
             };
-            let ending = Rejection { reason, advice, was_canceled };
-            if !suspects.did_not_trade() {
-                retired::retire(turn.line, id, Retirement::Rejected);
-            }
+            let retired = (!suspects.did_not_trade()).then(|| retired::retire(turn.line, id, Retirement::Rejected));
+            let ending = Rejection { reason, advice, was_canceled, retired: retired.unwrap_or(0) };
             turn.changes.push(REJECTIONS.put(id, 0, &ending));
-            return end(&ending);
+            return end(turn.line, &ending);
         }
         _ => return Ok(Denial::Final(rejection.clone())),
     };
@@ -90,8 +103,7 @@ pub fn deny(
     if !suspects.have_other_terms {
         suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket, true))?;
     }
-    let doubt =
-        reports::doubt(rejection, terms.map(|order| turn.line.listing.units(order.asset).size(order.size.0)), &problem);
+    let doubt = reports::doubt(rejection, size, &problem);
     let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
     Ok(if problem.code == Code::NotReady || may_find_more { Denial::Pending(doubt) } else { Denial::Final(doubt) })
 }

@@ -65,8 +65,12 @@ fn move_all(line: &Line, file: &Path) -> Result<(), StoreError> {
 /// Format 1 let a rejected id be taken after all. Such an id is its order's, which is always looked for first.
 fn move_rejections(line: &Line, journal: &Database) -> Result<(), StoreError> {
     let Some(rejected) = read_table(journal, OLD_REJECTED)? else { return Ok(()) };
-    let rejection =
-        Rejection { reason: Refusal::Stale as u8, advice: "it has been rejected already".into(), was_canceled: false };
+    let rejection = Rejection {
+        reason: Refusal::Stale as u8,
+        advice: "it has been rejected already".into(),
+        was_canceled: false,
+        retired: 0,
+    };
     let mut changes = Vec::new();
     for row in rejected.iter().map_err(disk)? {
         let (id, _) = row.map_err(disk)?;

@@ -96,7 +96,7 @@ pub struct Subject<'a> {
     /// When its slot closed. For one that did not fill, that is the last slot which its ending rests on.
     pub traded: Time,
     pub notes: Notes,
-    /// An earlier life took the order, and may have reported anything of it, whatever the records say.
+    /// Another life may have had the order, and reported anything of it, whatever the records say.
     pub is_old: bool,
 }
 
@@ -357,7 +357,7 @@ pub fn rejection(message: &Message, why: Refusal, advice: &str, now: Time) -> Me
 }
 
 /// A rejection as the ending of its ClOrdID, which every later message with that id gets too.
-pub fn final_rejection(rejection: Message, Rejection { reason, advice, was_canceled }: &Rejection) -> Message {
+pub fn final_rejection(rejection: Message, Rejection { reason, advice, was_canceled, .. }: &Rejection) -> Message {
     if *was_canceled {
         let what = if is_about_status(&rejection) { ORDER_STATUS } else { CANCELED };
         let report = rejection.set(tag::EXEC_TYPE, what).set(tag::ORD_STATUS, CANCELED);

@@ -3,7 +3,6 @@
 //! A message that lacks a field which its type always needs gets a session-level Reject. One that is well formed, but asks for what the venue
 //! does not do, gets the refusal of its own kind.
 
-use qm_account::line::DAY_US;
 use qm_api::{Code, Listing, OrderRequest, Problem, Selection, Size};
 use qm_market::Side;
 use qm_primitives::Time;
@@ -76,15 +75,25 @@ pub enum Request {
 pub enum Expiry {
     /// In one slot.
     Once,
-    /// Until the end of the day on which it was first sent. The client's clock has no say in which that is.
+    /// Until the close of the trading day on which it was first sent. The client's clock has no say in which that is.
     Day,
     /// In the slots that close by this time.
     At(Time),
+    /// Until the close of a trading day, whose date is that of this time in UTC.
+    Date(Time),
 }
 
-/// A day is one of UTC.
-pub fn end_of_day(time: Time) -> Time {
-    Time(time.0 - time.0 % DAY_US + DAY_US - 1)
+impl Expiry {
+    /// Its last moment, for an order whose day has this time.
+    pub fn time(self, line: &qm_account::line::Line, sent: Time) -> Option<Time> {
+        let days = line.days();
+        match self {
+            Self::Once => None,
+            Self::Day => Some(days.last_moment(sent)),
+            Self::At(time) => Some(time),
+            Self::Date(date) => Some(days.last_moment_of_date(date)),
+        }
+    }
 }
 
 impl Request {
@@ -183,7 +192,7 @@ fn expiry(message: &Message) -> Result<Expiry, Problem> {
         ("3" | "4", None, None) => Ok(Expiry::Once),
         ("0", None, None) => Ok(Expiry::Day),
         ("6", Some(Some(time)), None) => Ok(Expiry::At(time)),
-        ("6", None, Some(Some(date))) => Ok(Expiry::At(end_of_day(date))),
+        ("6", None, Some(Some(date))) => Ok(Expiry::Date(date)),
         ("6", ..) => {
             refuse("good till date (59=6) needs either ExpireTime (126), or ExpireDate (432) such as 20270104")
         }

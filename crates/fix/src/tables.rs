@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_market::Order;
+use qm_market::{Order, Slot};
 use qm_store::Shelf;
 use serde::{Deserialize, Serialize};
 
@@ -87,11 +87,14 @@ pub struct PutOff {
     /// The order was resent, and may have had an ending that the records lack.
     #[serde(default)]
     pub may_have_ended: bool,
+    /// The last slot that had been frozen when it was put off.
+    #[serde(default)]
+    pub slot: Slot,
 }
 
 impl PutOff {
     pub fn new(id: &str, terms: Option<Order>, rejection: Message) -> Self {
-        Self { id: id.into(), terms, rejection, may_have_ended: false }
+        Self { id: id.into(), terms, rejection, may_have_ended: false, slot: Slot(0) }
     }
 
     pub fn key(id: &str) -> u64 {

@@ -55,7 +55,7 @@ impl<'a> Turn<'a> {
     }
 
     pub fn subject<'t>(&self, ticket: &'t Ticket) -> Result<Subject<'t>, StoreError> {
-        Subject::of(self.line, ticket, self.session.name(), self.blotter.is_an_earlier_lifes(ticket))
+        Subject::of(self.line, ticket, self.session.name(), Blotter::may_have_been_told(self.line, ticket))
     }
 
     pub fn send(&mut self, mut message: Message) {
@@ -123,7 +123,7 @@ impl<'a> Turn<'a> {
 
     pub fn undo(&mut self, slot: u64, fill: &Message) -> Result<(), StoreError> {
         let cancel = super::blocks::with_what_stands(self, reports::trade_cancel(fill, slot))?;
-        self.send(if self.line.precedes_this_life(Slot(slot)) { reports::perhaps_again(cancel) } else { cancel });
+        self.send(if self.line.may_share_slot(Slot(slot)) { reports::perhaps_again(cancel) } else { cancel });
         self.note(slot, Fill::Undone);
         Ok(())
     }

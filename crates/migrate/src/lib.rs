@@ -76,6 +76,10 @@ pub fn carry_records(
     // A maker's records do not say in which slots it had quotes.
     if are_latest && matches!(account, Account::Trader(_)) {
         let lacked = mark.gaps.remove(&(Slot(0)..first_slot));
+        // The word is about orders, and says nothing of a standby's halt.
+        if mark.doubts.meets(&(Slot(0)..first_slot)) {
+            mark.waived_before = first_slot;
+        }
         for (gap, claim) in lacked.iter().flat_map(|gap| mark.orders.claimed().map(move |claim| (gap, claim))) {
             mark.gaps.insert(gap.start.max(claim.start)..gap.end.min(claim.end));
         }

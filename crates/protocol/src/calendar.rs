@@ -3,6 +3,8 @@
 //! Every validator must read them alike, whatever its machine knows of time zones. So the genesis file holds the zone's own
 //! rule, and no name to look up.
 
+mod days;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -11,6 +13,8 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
+
+pub use self::days::Days;
 
 const DAYS: [&str; 7] = ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"];
 const DAY_MINUTES: u16 = 24 * 60;
@@ -72,9 +76,16 @@ impl Hours {
     pub fn is_open(&self, time: Time) -> bool {
         let Ok(minute) = jiff::Timestamp::from_second((time.0 / 60_000_000 * 60) as i64) else { return false };
         let local = self.zone.to_datetime(minute);
-        let (day, minute) = (local.weekday().to_monday_zero_offset(), 60 * local.hour() as u16 + local.minute() as u16);
-        self.sessions[day as usize].iter().any(|session| session.contains(&minute))
-            && !self.holidays.contains(&local.date())
+        let minute = 60 * local.hour() as u16 + local.minute() as u16;
+        self.sessions_of(local.date()).iter().any(|session| session.contains(&minute))
+    }
+
+    fn sessions_of(&self, date: Date) -> &[Range<u16>] {
+        if self.holidays.contains(&date) {
+            &[]
+        } else {
+            &self.sessions[date.weekday().to_monday_zero_offset() as usize]
+        }
     }
 }
 

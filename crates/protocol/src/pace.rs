@@ -19,7 +19,7 @@ use qm_market::Slot;
 use qm_primitives::{NODES, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Calendar, Genesis, Hours, Schedule, Venue};
+use crate::{Calendar, Days, Genesis, Hours, Schedule, Venue};
 
 /// A venue trades at least about this often, whatever its calendar and its stock.
 pub const LONGEST_PAUSE: Duration = Duration::from_hours(1);
@@ -110,6 +110,11 @@ impl Pace {
     #[must_use]
     pub fn at(&self, schedule: Schedule, ration: Option<Ration>) -> Self {
         Self { calendar: self.calendar.clone().map(|(hours, _, stride)| (hours, schedule, stride)), ration }
+    }
+
+    /// The venue's trading days.
+    pub fn days(&self) -> Days {
+        Days(self.calendar.as_ref().map(|(hours, ..)| hours.clone()))
     }
 
     /// The venue trades in one slot of so many, around this one.

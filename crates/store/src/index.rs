@@ -1,13 +1,14 @@
 //! The rows that the log has left, in a database where they can be looked up.
 //!
-//! Nothing rests on it. It is seldom synced, a copy of it may be spoilt, and it is made again from the log unless it is
-//! sound and names one of the log's marks. redb checks its pages only as it opens, so each row has a checksum too.
+//! It is seldom synced, a copy of it may be spoilt, and it is made again from the log unless it is
+//! sound and names one of the log's marks. Each row has a checksum, and so has each [page](super::pages) while it is open.
 
 use std::ops::{Bound, RangeBounds};
 use std::path::{Path, PathBuf};
 
 use redb::{Database, Durability, ReadableDatabase, TableDefinition, TableHandle};
 
+use super::pages::CheckedPages;
 use super::{Change, Edit, StoreError, disk, read_table};
 
 const CACHE_BYTES: usize = 16 << 20;
@@ -49,7 +50,7 @@ fn checksum((name, number): Key, json: &[u8]) -> [u8; SUM_BYTES] {
 }
 
 /// Removes an index that has been found damaged, so that the next start makes another.
-fn condemn(path: &Path) -> StoreError {
+pub fn condemn(path: &Path) -> StoreError {
     std::fs::remove_file(path).ok();
     StoreError::Index
 }
@@ -58,7 +59,11 @@ impl Index {
     /// Checks every page.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         qm_net::make_private_file(path, |_| Ok(())).map_err(disk)?;
-        let database = Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
+        let pages = CheckedPages::open(path).map_err(disk)?;
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(pages);
         Ok(Self { database: database.map_err(disk)?, path: path.into() })
     }
 
@@ -150,5 +155,35 @@ impl Staged {
     pub fn commit(mut self, durability: Durability) -> Result<(), StoreError> {
         self.0.set_durability(durability).map_err(disk)?;
         self.0.commit().map_err(disk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn a_key_that_changes_on_disk_while_the_index_is_open_hides_no_row() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("index");
+        let index = Index::create(&path).unwrap();
+        let write = |shelf: &str, name: &str, number, bytes| {
+            let (staged, edit) = (index.stage().unwrap(), Edit::Put(number, vec![7; bytes]));
+            staged.apply(&[Change { shelf: shelf.into(), name: name.into(), edit }]).unwrap();
+            staged.commit(Durability::Immediate).unwrap();
+        };
+        write("names", "z0100-pay", 0, 1);
+        (0..2000).for_each(|number| write("filler", "", number, CACHE_BYTES / 512));
+        // That reading pushes the name's page out of the cache.
+        (0..3).for_each(|_| assert_eq!(index.rows("filler", ..).unwrap().count(), 2000));
+
+        let (file, bytes) = (std::fs::File::options().write(true).open(&path).unwrap(), std::fs::read(&path).unwrap());
+        for (place, _) in (0..).zip(bytes.windows(9)).filter(|(_, key)| key == b"z0100-pay") {
+            file.write_all_at(b"x", place + 8).unwrap();
+        }
+        assert!(matches!(index.get("names", ("z0100-pay", 0)), Err(StoreError::Index)));
+        assert!(!path.exists(), "the next start would not make it again");
     }
 }

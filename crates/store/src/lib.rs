@@ -16,6 +16,7 @@ mod compaction;
 mod format2;
 mod index;
 mod log;
+mod pages;
 mod scratch;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -74,6 +75,7 @@ pub fn disk(error: impl Into<redb::Error>) -> StoreError {
     match error.into() {
         redb::Error::DatabaseAlreadyOpen => StoreError::InUse,
         redb::Error::Corrupted(_) => StoreError::Damaged,
+        redb::Error::Io(error) if pages::is_damage(&error) => StoreError::Index,
         other => StoreError::Disk(other.to_string()),
     }
 }

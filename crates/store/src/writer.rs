@@ -154,6 +154,7 @@ impl<M: Marking> Writer<M> {
                 self.compact_at = 2 * self.log.place() + SLACK_BYTES;
             }
             Ok(compaction) => self.compaction = Some(compaction),
+            Err(StoreError::Index) => return Err(StoreError::Index),
             Err(error) => {
                 warn!(%error, "cannot compact the records, which go on growing: see whether the disk is full");
                 self.compact_at = self.log.place() + self.log.place() / 4;

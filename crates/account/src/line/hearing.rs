@@ -27,12 +27,14 @@ pub(super) fn verdicts(report: &Report) -> Vec<&Settled> {
 impl Line {
     pub(super) fn take_named(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
+        self.note_company();
         self.hear(now, report);
         self.note_presence(report);
         self.note_proofs(report);
         self.note_times(now, report);
         self.slot_log.note(report);
         self.hear_word(keeper, report);
+        self.note_company();
         keeper.hear(self, now, report);
         match report {
             Report::Settled(settled)
@@ -121,7 +123,6 @@ impl Line {
             let refusal = settled.verdict.refusal();
             self.heard = settled.slot.next();
             if refusal != Some(Refusal::Paused) {
-                self.is_refused = refusal.is_some();
                 self.status.unserved = refusal.map(|why| why.to_string());
             }
         }

@@ -7,13 +7,16 @@
 //!
 //! A daemon that holds sends only cover, and refuses named tokens. The owner's word ends that, and nothing else.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use qm_api::{Code, Problem};
+use qm_client::Label;
 use qm_custody::checked;
+use qm_market::Slot;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -25,6 +28,8 @@ use crate::mark::LastingStops;
 use crate::mark::Mark;
 
 const FILE: &str = "brakes";
+/// Records that are older than so many starts no longer go on with their blocks.
+const KEPT_LIVES: usize = 64;
 pub(super) const TAG_BITS: u32 = 17;
 pub(super) const UNREAD_WORD: &str = "the daemon has yet to hear from the venue whether its folder lacks a brake";
 
@@ -55,6 +60,9 @@ struct Kept {
     stops: LastingStops,
     /// A trader's, likewise. They are no brake, so they make no version.
     owed: Option<Owed>,
+    /// A trader's last lives that began with blocks or lists: the slot that each was cleared from, and their labels.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    lives: VecDeque<(Slot, Vec<Label>)>,
     /// Hashes of the limits and of the rules.
     #[serde(default)]
     bounds: [Option<String>; 2],
@@ -234,6 +242,19 @@ impl Hold {
         self.edit(|kept| kept.owed = owed);
     }
 
+    /// Notes that this life has the parents with these labels.
+    pub fn note_life(&self, cleared_from: Slot, parents: Vec<Label>) {
+        self.edit(|kept| {
+            kept.lives.push_back((cleared_from, parents));
+            kept.lives.drain(..kept.lives.len().saturating_sub(KEPT_LIVES));
+        });
+    }
+
+    /// Whether the life that was cleared from this slot ran in this folder, and had that parent.
+    pub fn life_had(&self, cleared_from: Slot, parent: Label) -> bool {
+        self.read(|state| state.kept.lives.iter().any(|(slot, had)| *slot == cleared_from && had.contains(&parent)))
+    }
+
     pub(crate) fn old_editions(&self) -> Option<OldEditions> {
         self.read(|state| Some(state.kept.old.clone()))
     }
@@ -314,7 +335,7 @@ impl Hold {
     }
 
     /// The owner has answered for all that came before this venue's first slot, too.
-    pub(super) fn end(&self, first_slot: qm_market::Slot) {
+    pub(super) fn end(&self, first_slot: Slot) {
         let is_checked = self.read(|state| state.is_checked);
         self.edit(|kept| {
             (kept.held, kept.has_left) = (None, false);

@@ -2,7 +2,7 @@
 
 use qm_api::SlowPace;
 use qm_market::Slot;
-use qm_protocol::{Pace, Service};
+use qm_protocol::{Days, Pace, Service};
 
 use super::Line;
 
@@ -10,6 +10,10 @@ impl Line {
     /// It has every slot until the venue has been reached.
     pub fn pace(&self) -> Pace {
         self.timetable.map(|timetable| self.calendar.at(timetable.schedule, self.ration.1)).unwrap_or_default()
+    }
+
+    pub fn days(&self) -> Days {
+        self.calendar.days()
     }
 
     /// The slots that are expected to trade, from this one on.

@@ -13,7 +13,7 @@ const MOST_UNSENT_SLOTS: u32 = 12;
 /// For this long after its start a trader does not call itself ready if it takes only some ids.
 const EXPECTANT_SLOTS: u32 = 20;
 const UNREAD_BRAKES: &str = "the daemon lacks slots of a predecessor, which may show a halt, a limit or a revocation that it has lost. \
-    It waits for `quillmark succeed --ledger`, or for its owner's `quillmark confirm-brakes` or `quillmark resume`";
+    It waits for `quillmark succeed --ledger`, or for its owner's `quillmark confirm-brakes`";
 const OUT_OF_TOUCH: &str = "the daemon has yet to hear of the last few slots, in which a standby may have traded: it has been \
     paused or cut off, or the venue has stalled";
 const UNOPENED: &str = "the venue has not opened yet, or the daemon has only just started";
@@ -57,7 +57,14 @@ impl Line {
     /// The same, if a new order can be taken for it.
     pub fn next_for_an_order(&self, now: Time) -> Result<Slot, Problem> {
         let slot = self.next_to_send(now)?.max(self.first_open(now));
-        match self.bars_orders(slot) {
+        // Until a result has shown this life it can neither send an order, nor have the ledger note its ending.
+        let refused = self
+            .status
+            .unserved
+            .as_ref()
+            .filter(|_| !self.is_shown)
+            .map(|why| format!("the venue refuses its slots, as {why}"));
+        match self.bars_orders(slot).map(str::to_owned).or(refused) {
             Some(why) => Err(Code::NotReady.because(format!("{why}. Nothing was sent: try again later"))),
             None => Ok(slot),
         }
@@ -93,8 +100,8 @@ impl Line {
     /// As [`Self::too_soon`], and also while a slot may yet show an earlier life's order that the records lack.
     fn why_starting(&self, slot: Slot) -> Option<&'static str> {
         let unshown = "the daemon has only just started, and no result has held one of its packets yet";
-        // While slots are refused an order is taken all the same, and told so.
-        let unshown = (!self.is_shown && !self.is_refused).then_some(unshown);
+        // While slots are refused the fault is the venue's, and an order is told so.
+        let unshown = (!self.is_shown && self.status.unserved.is_none()).then_some(unshown);
         let read_until = slot.min(self.mark.next.unwrap_or_default());
         let unbounded = "the daemon has only just started, or slots have been refused ever since, so it cannot tell yet what \
             it sent before its start";
@@ -105,7 +112,17 @@ impl Line {
     /// Whether it lacks slots in which its key may have run at a venue that kept no word, and so cannot tell whether it must hold.
     fn may_lack_a_brake(&self) -> bool {
         let old = self.hold.old_editions().filter(|_| self.readable_from <= self.first_slot);
-        old.is_some_and(|old| self.mark.doubts.meets(&old.unconfirmed(self.first_slot)))
+        old.is_some_and(|old| {
+            let unconfirmed = old.unconfirmed(self.first_slot);
+            self.mark.doubts.meets(&unconfirmed) || old.lacks(self.mark.waived_before)
+        })
+    }
+
+    /// Has a waiver of the doubts leave that as it is.
+    pub(super) fn keep_doubt_of_brakes(&mut self) {
+        if self.may_lack_a_brake() {
+            self.mark.waived_before = self.first_slot;
+        }
     }
 
     /// Whether a trader has doubts, and an archive may be about to end them. A caller who waits until it is ready is then
@@ -140,7 +157,11 @@ impl Line {
             send_lead_ms: self.timetable.map(|timetable| timetable.lead.as_millis() as u64),
             missing_slots: self.lacked().count(),
             alarm: self.mark.alarm.clone(),
-            held: self.hold.why().or((self.doubts_ids() && self.may_lack_a_brake()).then(|| UNREAD_BRAKES.into())),
+            held: self
+                .hold
+                .why()
+                .or((matches!(self.account, Account::Trader(_)) && self.may_lack_a_brake())
+                    .then(|| UNREAD_BRAKES.into())),
             brakes_kept: self.are_brakes_kept(),
             ..self.status.clone()
         }

@@ -286,7 +286,14 @@ impl Line {
 
     /// Whether no life can take the retired ids with numbers below this one. None can take any at a venue that is halted.
     pub fn has_confirmed_ids(&self, end: u64) -> bool {
-        self.mark.void_from.is_some() || self.exchange.sealed.is_some_and(|sealed| sealed.owed_end >= end)
+        let is_sealed = self.exchange.sealed.is_some_and(|sealed| sealed.owed_end >= end);
+        is_sealed || end <= self.mark.said.owed.start || self.mark.void_from.is_some()
+    }
+
+    /// Whether nothing is known that keeps its next word from the ledger.
+    pub fn expects_a_seal(&self) -> bool {
+        let is_in_touch = self.why_cut_off().is_none() && !self.may_have_company();
+        self.exchange.turn.is_some() && self.hold.why().is_none() && is_in_touch
     }
 
     /// Makes a version of the records, if the next write calls for one.
@@ -380,7 +387,7 @@ impl<K: Keeper> Office<K> {
         let call = self.call(|keeper, line| {
             let as_of = line.mark.next.unwrap_or_default();
             let words = LastWords { as_of, is_final: true, words: vec![(line.account, LastWord::default())] };
-            line.exchange.seals_at_once = true;
+            (line.exchange.seals_at_once, line.is_shown) = (true, true);
             line.hear_word(keeper, &Report::LastWords(words));
             Ok(())
         });

@@ -117,7 +117,7 @@ impl Fact {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Strides {
-    /// For its tries: the venue's stride at its first.
+    /// For its tries: the venue's stride at its first, or their mean if the pace slows meanwhile.
     pub tries: u32,
     /// For its wait between two: the longest that the venue was expected to have while it works.
     pub patience: u32,

@@ -51,6 +51,7 @@ impl Pending {
     }
 }
 
-/// The value of the fills of the last few days, in UTC, by the days since 1970.
+/// The value of the fills of the last few trading days, by their starts in microseconds since 1970. Formats 2 to 4 had the
+/// numbers of days of UTC.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traded(pub BTreeMap<u64, u64>);

@@ -1,5 +1,6 @@
 //! How large a leg's next slice is, and when it is due.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use qm_account::line::draw;
@@ -7,8 +8,10 @@ use qm_market::Lots;
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 
-/// A slice and its verdict take about three slots, and this allows for every other one to miss.
-pub const SLOTS_FOR_A_SLICE: u64 = 6;
+/// A slice and its verdict take at most about so many slots.
+pub const VERDICT_SLOTS: u64 = 3;
+/// This allows for every other slice to miss.
+pub const TRIES_FOR_A_SLICE: u64 = 2;
 /// A leg is spread over this many slices, unless its largest or smallest slice, or its time, says otherwise.
 const USUAL_SLICES: u32 = 10;
 /// All of it is due by this part of its time, and the rest is for catching up.
@@ -29,24 +32,31 @@ pub struct Reach {
     fills: u32,
     #[serde(default)]
     has_grown: bool,
+    /// The tops of the bands that have had no quote, and no fill since, nor has a smaller one.
+    #[serde(default)]
+    unquoted: BTreeSet<u32>,
 }
 
 impl Reach {
     pub fn new(largest: u32) -> Self {
-        Self { slice: largest, misses: 0, fills: 0, has_grown: false }
+        Self { slice: largest, misses: 0, fills: 0, has_grown: false, unquoted: BTreeSet::new() }
     }
 
     /// A slice of this size found no quote. Makers may quote only the smaller bands. After the smallest it is the price that
     /// is in the way.
     pub fn miss(&mut self, size: u32, bands: &[Lots], sizes: &RangeInclusive<u32>) {
+        let mut unquoted = std::mem::take(&mut self.unquoted);
+        unquoted.extend(bands.iter().map(|top| top.0).find(|&top| top >= size));
         *self = match bands.iter().map(|top| top.0).rfind(|top| *top < size && sizes.contains(top)) {
             Some(smaller) => Self { misses: MOST_MISSES.min(self.misses + 1), ..Self::new(smaller) },
             None => Self::new(*sizes.end()),
         };
+        self.unquoted = unquoted;
     }
 
-    /// A slice has filled.
-    pub fn fill(&mut self, bands: &[Lots], sizes: &RangeInclusive<u32>) {
+    /// One has filled.
+    pub fn fill(&mut self, size: u32, bands: &[Lots], sizes: &RangeInclusive<u32>) {
+        self.unquoted.retain(|&top| top < size);
         if std::mem::take(&mut self.has_grown) {
             self.misses = 0;
         }
@@ -57,9 +67,11 @@ impl Reach {
         }
     }
 
-    /// The size of a slice that is to trade the `due` lots of those `left`. If it can, it leaves no fewer than the `smallest`.
+    /// The size of a slice that is to trade the `due` lots of those `left`. If it can, it leaves no fewer than the `smallest`,
+    /// and no rest that is too small for the makers.
     pub fn size(&self, due: u32, left: u32, smallest: u32) -> u32 {
         let size = due.max(smallest).min(self.slice).min(left);
+        let smallest = self.unquoted.range(..size).next_back().map_or(smallest, |top| smallest.max(top + 1));
         match left - size {
             rest if rest == 0 || rest >= smallest => size,
             _ if left <= self.slice => left,
@@ -84,7 +96,8 @@ pub struct Spread {
 impl Spread {
     /// For a leg of this size, which has this time and so many of the slots in it.
     pub fn new(size: u32, sizes: &RangeInclusive<u32>, time: Range<Time>, slots: u64) -> Self {
-        let usual = u64::from(USUAL_SLICES.min(size / sizes.start())).min(slots / SLOTS_FOR_A_SLICE) as u32;
+        let usual =
+            u64::from(USUAL_SLICES.min(size / sizes.start())).min(slots / (VERDICT_SLOTS * TRIES_FOR_A_SLICE)) as u32;
         let parts = size.div_ceil(*sizes.end()).max(usual);
         let part_us = (time.end.0.saturating_sub(time.start.0) * DUE_BY_PERCENT / 100 / u64::from(parts)).max(1);
         Self { from_us: time.start.0, part_us, parts, due: 0, next_us: time.start.0 + draw(0..part_us) }

@@ -15,7 +15,7 @@ use super::*;
 /// A real verdict comes after the next slot's packet has gone.
 const VERDICT_LAG: u64 = 2;
 
-fn block(size: u32, slice: Option<u32>) -> ParentRequest {
+pub(super) fn block(size: u32, slice: Option<u32>) -> ParentRequest {
     let legs = vec![LegRequest { slice: slice.map(Into::into), ..leg(Side::Buy, size, "ACME") }];
     ParentRequest { id: "block".into(), legs, slots: None, over_seconds: None }
 }
@@ -26,7 +26,11 @@ fn desk() -> Rig<Blotter> {
 
 /// Plays a venue whose verdicts lag, and whose makers fill the sizes that they `take`. It gives each slice's slot and size, and
 /// whether it filled.
-fn play(rig: &mut Rig<Blotter>, slots: Range<u64>, mut take: impl FnMut(u32) -> bool) -> Vec<(u64, u32, bool)> {
+pub(super) fn play(
+    rig: &mut Rig<Blotter>,
+    slots: Range<u64>,
+    mut take: impl FnMut(u32) -> bool,
+) -> Vec<(u64, u32, bool)> {
     let mut slices = Vec::new();
     for slot in slots {
         rig.sent(slot + VERDICT_LAG - 1);
@@ -199,4 +203,38 @@ fn a_block_goes_on_at_a_successor_until_the_time_at_which_it_was_to_end() {
         new.serve(15..70, 100);
         assert_eq!(new.progress(), progress);
     }
+}
+
+#[test]
+fn a_spread_block_is_done_beside_resting_orders() {
+    for _ in 0..4 {
+        let mut rig = desk();
+        for nth in 0..16 {
+            rig.submit(OrderRequest { size: 7.into(), limit: "100".into(), ..request(&nth.to_string(), 600) }).unwrap();
+        }
+        rig.work(ParentRequest { over_seconds: Some(60), ..block(5000, None) }).unwrap();
+        play(&mut rig, 10..80, |size| size != 7);
+        assert_eq!(rig.progress(), (ParentState::Filled, vec![5000]));
+    }
+}
+
+#[test]
+fn a_spread_block_leaves_no_rest_of_a_size_that_has_had_no_quote() {
+    for _ in 0..8 {
+        let mut rig = desk();
+        rig.work(ParentRequest { over_seconds: Some(60), ..block(5000, None) }).unwrap();
+        let slices = play(&mut rig, 10..80, |size| size > 1000);
+        assert_eq!(rig.progress(), (ParentState::Filled, vec![5000]), "{slices:?}");
+    }
+}
+
+/// In long slots each verdict comes before the next packet is frozen.
+#[test]
+fn a_spread_block_with_three_slots_for_each_slice_keeps_an_even_pace() {
+    let mut rig = desk();
+    rig.work(ParentRequest { over_seconds: Some(30), ..block(2000, Some(200)) }).unwrap();
+    rig.serve(10..22, 200);
+    assert!((800..=1200).contains(&rig.progress().1[0]), "{:?}", rig.progress());
+    rig.serve(22..41, 200);
+    assert_eq!(rig.progress(), (ParentState::Filled, vec![2000]));
 }

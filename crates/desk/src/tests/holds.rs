@@ -23,7 +23,7 @@ pub(super) fn at_home() -> Rig<Blotter> {
 }
 
 #[easy_ext::ext(HoldsSteps)]
-impl Rig<Blotter> {
+pub(super) impl Rig<Blotter> {
     fn halts(&mut self) {
         self.keeper.halt(&mut self.line, self.now, "risk").unwrap();
         self.keeper.keep_halt(&self.line).unwrap();
@@ -393,9 +393,9 @@ fn an_order_that_was_taken_and_cancelled_after_the_backup_stays_cancelled() {
         rig.keeper.cancel(&mut rig.line, "a", "owner").unwrap();
         rig.hear(Report::Cancelled(ME, Slot(10)));
         let standing = |rig: &Rig<Blotter>| (rig.ticket("a").state, rig.ticket("a").cancel, rig.ticket("a").done);
-        assert_eq!(standing(&rig), (OrderState::Unfilled, Some(Cancel::Pending), false));
+        assert_eq!(standing(&rig), (OrderState::Queued, Some(Cancel::Pending), false));
         let mut rig = rig.crash(9);
-        assert_eq!(standing(&rig), (OrderState::Unfilled, Some(Cancel::Pending), false));
+        assert_eq!(standing(&rig), (OrderState::Unknown, Some(Cancel::Pending), false));
         rig.ledger.is_down = false;
         rig.hear_last_word(9, true);
         assert_eq!(standing(&rig), (OrderState::Unfilled, Some(Cancel::Cancelled), true));
@@ -493,12 +493,26 @@ fn a_flipped_bit_anywhere_in_the_file_of_brakes_has_the_daemon_hold() {
     assert!(!holds(&whole));
 }
 
-/// A known issue. Its owner's word that the records lack no order is taken for the brakes too.
+/// Its owner's word that the records lack no order says nothing of the brakes.
 #[test]
-#[should_panic(expected = "it trades")]
 fn a_desk_that_is_carried_over_as_the_latest_takes_no_order_as_unread_slots_may_show_a_halt() {
     let mut rig = of_format_3().succeed(qm_account::testing::estate(12, 15), true);
-    assert!(rig.submit(request("a", 0)).is_err(), "it trades");
+    assert!(rig.submit(request("a", 0)).is_err() && rig.is_held(), "it trades");
+    rig.line.confirm_brakes().unwrap();
+    assert_eq!(rig.submit(request("a", 0)), Ok(true));
+}
+
+#[test]
+fn each_waiver_lifts_only_its_own_bar() {
+    let mut rig = of_format_3().succeed(qm_account::testing::estate(12, 15), false);
+    rig.idles(15..18);
+    rig.line.mark.said.lost_ids_before = Some(Slot(15));
+    unlisted::waive(&mut rig.line, Waiver::default()).unwrap();
+    assert!(rig.line.mark.said.lost_ids_before.is_none() && rig.line.first_in_doubt().is_some());
+    unlisted::waive(&mut rig.line, Waiver { unread_slots: true, old_fills: false }).unwrap();
+    assert_eq!(rig.submit(request("a", 0)), Err(Code::NotReady), "it may lack a halt");
+    rig.line.confirm_brakes().unwrap();
+    assert_eq!(rig.submit(request("a", 0)), Ok(true));
 }
 
 #[test]
@@ -510,7 +524,7 @@ fn a_copy_of_the_folder_undoes_no_halt_and_takes_no_id_that_the_ledger_never_hea
         rig.ledger.is_down = true;
         rig.halts();
         rig.hear(Report::Cancelled(ME, Slot(10)));
-        assert_eq!(rig.ticket("a").state, OrderState::Unfilled);
+        assert_eq!(rig.ticket("a").cancel, Some(Cancel::Pending));
 
         backup.copy_settings(&rig.line.home);
         backup.put_back_records(rig.folder.path());
@@ -530,28 +544,67 @@ fn a_copy_of_the_folder_undoes_no_halt_and_takes_no_id_that_the_ledger_never_hea
             [request("a", 0), request("after:8:b", 0)].map(|it| rig.submit(it)),
             [Err(Code::NotReady), Ok(true)]
         );
-        rig.line.waive_doubts();
+        rig.line.waive_lost_ids();
         rig.commit();
         assert!(rig.crash(9).line.mark.said.lost_ids_before.is_none());
     }
 }
 
-/// A known issue. No seal follows the ending, so the ledger and the folder are as if the order had never been taken.
+/// Until a seal follows the ending, the ledger and the folder are as if the order had never been taken.
 #[test]
-#[should_panic(expected = "it is taken again")]
-fn an_id_that_was_told_unfilled_before_the_next_seal_is_not_taken_after_a_snapshot() {
-    let mut rig = at_home();
-    let snapshot = rig.snapshot();
-    rig.submit(request("a", 0)).unwrap();
-    rig.ledger.is_down = true;
-    rig.keeper.cancel(&mut rig.line, "a", "owner").unwrap();
-    rig.hear(Report::Cancelled(ME, Slot(10)));
-    assert_eq!(rig.ticket("a").state, OrderState::Unfilled);
-    rig.ledger.is_down = false;
-    assert!(rig.roll_back(&snapshot, 9).submit(request("a", 0)) != Ok(true), "it is taken again");
+fn an_order_that_no_slot_has_served_is_told_unfilled_only_once_no_snapshot_would_take_its_id() {
+    for is_sealed in [false, true] {
+        let mut rig = at_home();
+        let snapshot = rig.snapshot();
+        rig.submit(request("a", 0)).unwrap();
+        rig.ledger.is_down = true;
+        rig.sent(10);
+        rig.ends(10, the_order(), Outcome::unfilled(Status::Refused));
+        assert!(rig.ticket("a").state.is_working() && rig.keeper.working().len() == 1);
+        rig.line.uptime += rig.line.span(5);
+        rig.commit();
+        assert_eq!(rig.ending("a"), (OrderState::Unknown, Some(Reason::Refused), 10, None));
+        rig.ledger.is_down = false;
+        if is_sealed {
+            rig = rig.crash(11);
+            assert_eq!(rig.ending("a"), (OrderState::Unfilled, Some(Reason::Refused), 10, None));
+        }
+        let mut rig = rig.roll_back(&snapshot, 11);
+        rig.idles(10..11);
+        assert_eq!(rig.submit(request("a", 0)), if is_sealed { Err(Code::NotReady) } else { Ok(true) });
+    }
 }
 
-/// The same, for a halt whose caller was told `not_saved`.
+#[test]
+fn a_cancel_reaches_the_last_of_some_replacements_whose_endings_wait_for_the_ledger() {
+    let mut rig = at_home();
+    rig.submit(request("a", 9)).unwrap();
+    rig.ledger.is_down = true;
+    for (old, new) in [("a", "b"), ("b", "c")] {
+        let (origin, slot) = (Origin { replaces: Some(old.into()), ..Origin::default() }, rig.ticket(old).try_slot);
+        rig.keeper.take(&mut rig.line, rig.now, request(new, 9), origin).unwrap();
+        rig.hear(Report::Cancelled(ME, Slot(slot)));
+    }
+    assert_eq!(rig.keeper.cancel(&mut rig.line, "a", "owner").unwrap().id, "c");
+}
+
+#[test]
+fn orders_that_have_been_cancelled_leave_the_mark_at_once() {
+    let mut rig = at_home();
+    rig.ledger.is_down = true;
+    for nth in 0..50 {
+        let id = nth.to_string();
+        rig.submit(request(&id, 600)).unwrap();
+        rig.keeper.cancel(&mut rig.line, &id, "owner").unwrap();
+        rig.hear(Report::Cancelled(ME, Slot(10)));
+    }
+    assert_eq!((rig.line.mark.orders.claims.len(), rig.keeper.working().len()), (0, 50));
+    rig.ledger.is_down = false;
+    rig.commit();
+    assert!(rig.keeper.working().is_empty() && withheld(&rig.line).unwrap().is_empty());
+}
+
+/// A known issue. Its caller was told `not_saved`.
 #[test]
 #[should_panic(expected = "it trades")]
 fn a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot() {

@@ -159,6 +159,7 @@ impl Daemon {
         self.has_archives = !archives.is_empty();
         if self.resumes {
             line.waive_doubts();
+            line.waive_lost_ids();
         }
         let config = Config { archives, ..line.client_config() };
         rig.start(self.machine, rig.traders(self.trader.0..self.trader.0 + 1), config, Some(&self.journal));

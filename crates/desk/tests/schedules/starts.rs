@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use qm_api::{Code, Listing, OrderRequest, Reason};
+use qm_api::{Code, Listing, OrderRequest};
 use qm_client::{Command, Config, Label};
 use qm_desk::Blotter;
 use qm_market::{Side, Slot, TraderId};
@@ -135,5 +135,7 @@ fn a_daemon_that_starts_below_the_floor_is_soon_ready_and_its_orders_are_refused
     assert_eq!(denial(&daemon, "a"), Some(Code::NotFound));
     daemon.office.as_mut().unwrap().inputs.push_back(Input::Submit(request(&rig, "a")));
     run_to(&mut rig, &mut daemon, 10, 400, None);
-    assert_eq!(daemon.history()["a"].reason, Some(Reason::Refused));
+    assert!(daemon.history().is_empty() && daemon.words.refused == ["a"]);
+    let line = &daemon.office.as_ref().unwrap().line;
+    assert!(line.next_for_an_order(line.clock).unwrap_err().message.contains("too few traders"));
 }

@@ -11,7 +11,7 @@ const BLOCK: &str = "D|11=b|55=ACME|54=1|38=250|40=2|44=101.25|111=100";
 const TAGS: [u32; 8] = [11, 150, 39, 32, 31, 14, 151, 6];
 
 /// Fills the slice in each slot, at a price that rises, and gives what they held.
-fn serve(desk: &mut Desk, slots: std::ops::Range<u64>) -> Vec<TraderOutcome> {
+pub fn serve(desk: &mut Desk, slots: std::ops::Range<u64>) -> Vec<TraderOutcome> {
     let serve = |slot| {
         let held = desk.commands.iter().find_map(|command| match *command {
             Command::Order { order, label, slot: Some(Slot(of)), .. } if of == slot => Some((order, label)),
@@ -60,7 +60,7 @@ fn a_block_can_be_cancelled_and_not_replaced() {
     let answers = caller.ask(&mut desk, &["G|11=r|41=b|55=ACME|54=1|38=1|40=2|44=101", "F|11=c|41=b"]);
     assert_eq!(brief(&answers, &[11, 41, 150, 39]), ["9|11=r|41=b|39=0", "8|11=c|41=b|150=6|39=6"]);
     serve(&mut desk, 10..14);
-    let reports = ["8|11=b|150=F|39=1|14=100|151=150", "8|11=c|150=4|39=4|14=100|151=0"];
+    let reports = ["8|11=b|150=F|39=6|14=100|151=150", "8|11=c|150=4|39=4|14=100|151=0"];
     assert_eq!(brief(&caller.hear(&mut desk), &[11, 150, 39, 14, 151]), reports);
 }
 
@@ -126,4 +126,13 @@ fn a_halt_undoes_a_blocks_later_fills_and_leaves_it_the_rest() {
     let undone = of_type(&told, "H");
     assert_eq!(brief(&undone, &[11, 32, 14, 151, 6]), ["8|11=b|32=100|14=100|151=0|6=100.00"]);
     assert_eq!((undone[0].get(19), brief(&of_type(&told, "4"), &[14])), (fills[1].get(17), vec!["8|14=100".into()]));
+}
+
+#[test]
+fn a_mass_cancel_counts_a_block_as_one_order_though_it_has_no_slice_out() {
+    let mut desk = desk();
+    let (mut caller, end) = (Caller::logged_on(&mut desk, "FUND", Habit::Asks), desk.now + Duration::from_secs(80_000));
+    caller.ask(&mut desk, &[&format!("{BLOCK}|847=3|59=6|126={}", timestamp(end))]);
+    assert!(desk.keeper.working().is_empty());
+    assert_eq!(brief(&caller.ask(&mut desk, &["q|11=m|530=7"])[..1], &[533]), ["r|533=1"]);
 }

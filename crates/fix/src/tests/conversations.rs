@@ -233,7 +233,7 @@ fn a_rejection_is_the_ending_of_its_id_in_every_session_at_every_door_and_in_eve
     let (original, resend) = (order("a", 1), format!("{}|97=Y|60={}", order("a", 1), timestamp(desk.now)));
     // The resend overtakes the original.
     desk.hear(Report::Link(RelayId(0), false));
-    assert_eq!(brief(&standby.ask(&mut desk, &[&resend]), &[150, 103]), ["8|150=8|103=2"]);
+    assert_eq!(brief(&standby.ask(&mut desk, &[&resend]), &[150, 103]), ["8|150=I", "8|150=8|103=2"]);
     desk.hear(Report::Link(RelayId(0), true));
     assert_eq!(brief(&main.ask(&mut desk, &[&original, &resend]), &[150, 103]), ["8|150=8|103=2"; 2]);
     // These come in one read.
@@ -476,7 +476,7 @@ fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_t
     assert_eq!(told, ["a", "b", "c", "d"].map(|id| format!("8|11={id}|150=I|39=A")));
 
     settle(&mut desk, 10, Some(("a", 250)));
-    let known = ["8|11=a|150=I|39=9", "8|11=b|150=8|39=8|103=2", "8|11=c|150=8|39=8|103=8", "8|11=d|150=I|39=8|103=5"];
+    let known = ["8|11=a|150=I|39=9", "8|11=d|150=I|39=8|103=5", "8|11=b|150=8|39=8|103=2", "8|11=c|150=8|39=8|103=8"];
     assert_eq!(exchange(&mut desk, &[]), [&["8|11=found:10:07070707|150=F|39=2", "B"][..], &known].concat());
     assert_eq!(exchange(&mut desk, &[&status("a"), &resent("a", 1), &resent("a", 600)]), [known[0]; 3]);
     let mistyped = |id: &str| resent(id, 1).replace("ACME", "ACNE");
@@ -603,7 +603,7 @@ fn repeat_a_rejected_order(keeps_its_time: bool, is_carried: bool) -> Vec<String
     let (mut caller, backup) = (Caller::logged_on(&mut desk, "FUND", Habit::Resets), desk.backup());
     let (dated, made) = (|id, size, time| format!("{}|60={}", order(id, size), timestamp(time)), desk.now);
     desk.hear(Report::Link(RelayId(0), false));
-    assert_eq!(brief(&caller.ask(&mut desk, &[&dated("a", 1, made)]), &[39]), ["8|39=8"]);
+    assert_eq!(brief(&caller.ask(&mut desk, &[&dated("a", 1, made)]), &[39]), ["8|39=A", "8|39=8"]);
     let retired = desk.retired.pop().filter(|_| is_carried);
     let mut desk = desk.restore(&backup, 30);
     retired.into_iter().for_each(|label| desk.carries(10, label));

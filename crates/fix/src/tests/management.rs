@@ -361,3 +361,17 @@ fn a_day_order_has_the_daemons_day_whatever_the_clients_clock_shows() {
         assert_eq!(brief(&caller.ask(&mut desk, &[&(day_order + "|97=Y")]), &[150]), ["8|150=I"]);
     }
 }
+
+/// The session runs from 23:00 to 05:00 UTC.
+#[test]
+fn a_day_order_and_one_with_a_date_expire_at_the_venues_close() {
+    let (account, make) = (qm_market::Account::Trader(conversations::ME), desk().make);
+    let mut desk = conversations::Desk::with_hours(account, make, "AEDT-11", "Mon-Sun 10:00-16:00");
+    settle(&mut desk, 9, None);
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    for (id, terms, hours) in [("a", "59=0", 5), ("b", "59=6|432=19700102", 29)] {
+        let sent = order(id, 1).replace("59=4", terms);
+        assert_eq!(brief(&caller.ask(&mut desk, &[&sent, &sent]), &[150]), ["8|150=A", "8|150=I"]);
+        assert_eq!(qm_desk::Blotter::find(&desk.line, id).unwrap().expires_ms, Some(hours * 3_600_000 - 1));
+    }
+}

@@ -233,7 +233,7 @@ fn an_order_that_is_resent_to_a_desk_on_a_dead_link_is_not_rejected_as_a_standby
     desk.send_on_a_dead_link(10..17);
     let resent = format!("{}|97=Y|60={}", order("a", 1), crate::wire::timestamp(desk.now));
     let told = caller.ask(&mut desk, &[&resent, &order("new", 2)]);
-    assert_eq!(brief(&told, &[11, 150, 39]), ["8|11=a|150=I|39=A", "8|11=new|150=8|39=8"]);
+    assert_eq!(brief(&told, &[11, 150, 39]), ["8|11=a|150=I|39=A", "8|11=new|150=I|39=A", "8|11=new|150=8|39=8"]);
     (10..17).for_each(|slot| settle(&mut desk, slot, (slot == 16).then_some(("a", 1))));
     caller.hear(&mut desk);
     assert_eq!((of_type(&booked(&caller), "F").len(), last_status(&caller, "a")), (1, "9".into()));
@@ -257,25 +257,72 @@ fn an_order_that_waited_in_a_paused_desks_socket_is_not_rejected_as_a_standby_ma
     }
 }
 
-/// A known issue. No seal follows the endings, and the engine begins its numbers again.
+/// The engine begins its numbers again.
 #[test]
-#[should_panic(expected = "both are taken again")]
-fn ids_that_were_canceled_or_rejected_before_the_next_seal_are_not_taken_after_a_snapshot() {
-    let mut desk = desk();
-    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
-    let snapshot = desk.snapshot();
-    desk.ledger.is_down = true;
-    caller.ask(&mut desk, &[&order("a", 1), "F|11=x|41=a", &order("b", 0)]);
-    desk.hear(qm_client::Report::Cancelled(conversations::ME, qm_market::Slot(10)));
-    caller.hear(&mut desk);
-    assert_eq!(["a", "b"].map(|id| last_status(&caller, id)), ["4", "8"]);
+fn ids_that_were_canceled_or_rejected_are_not_taken_after_a_snapshot() {
+    for is_sealed in [false, true] {
+        let mut desk = desk();
+        desk.make = |line| {
+            line.check_folder(&line.folder.clone()).unwrap();
+            qm_desk::Blotter::load(conversations::ME, line).unwrap()
+        };
+        desk.ledger.word.brakes = qm_client::LastWord::NO_BRAKES;
+        let mut desk = desk.crash(9);
+        desk.line.uptime = desk.line.span(10);
+        let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+        let snapshot = desk.snapshot();
+        desk.ledger.is_down = true;
+        caller.ask(&mut desk, &[&order("a", 1), "F|11=x|41=a", &order("b", 0)]);
+        desk.hear(qm_client::Report::Cancelled(conversations::ME, qm_market::Slot(10)));
+        caller.ask(&mut desk, &["H|11=b|55=ACME|54=1"]);
+        assert!(!caller.engine.told.iter().any(reports::is_ending));
+        assert_eq!(["a", "b"].map(|id| last_status(&caller, id)), ["6", "A"]);
+        desk.ledger.is_down = false;
+        if is_sealed {
+            desk.commit();
+            caller.hear(&mut desk);
+            assert_eq!(["a", "b"].map(|id| last_status(&caller, id)), ["4", "8"]);
+        }
 
+        let mut desk = desk.roll_back(&snapshot, 9);
+        desk.line.uptime = desk.line.span(10);
+        caller.log_on(&mut desk);
+        caller.ask(&mut desk, &[&order("a", 1), &order("b", 2)]);
+        assert_eq!(desk.keeper.working().len(), if is_sealed { 0 } else { 2 });
+    }
+}
+
+#[test]
+fn a_rejection_that_a_backup_had_put_off_comes_again_flagged() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    desk.ledger.is_down = true;
+    assert!(caller.ask(&mut desk, &[&order("a", 0)]).is_empty());
+    let backup = desk.backup();
     desk.ledger.is_down = false;
-    let mut desk = desk.roll_back(&snapshot, 9);
-    desk.line.uptime = desk.line.span(10);
+    desk.commit();
+    let first = caller.hear(&mut desk);
+    let mut desk = desk.restore(&backup, 10);
     caller.log_on(&mut desk);
-    caller.ask(&mut desk, &[&order("a", 1), &order("b", 2)]);
-    let taken = desk.keeper.working().len();
-    assert!(taken < 2, "both are taken again");
-    assert_eq!(taken, 0);
+    let all = of_type(&caller.engine.told, "8");
+    assert_eq!(brief(&all, &[97]), ["8", "8|97=Y"]);
+    assert_eq!(all[1].get(17), first[0].get(17));
+}
+
+/// A standby may have told the engine of them meanwhile.
+#[test]
+fn the_fills_of_an_order_and_of_a_block_from_before_a_pause_are_flagged_and_later_ones_are_not() {
+    for more in ["|59=4", "|111=250"] {
+        let mut desk = desk();
+        let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+        let sent = |id: &str| order(id, 250).replace("|59=4", more);
+        caller.ask(&mut desk, &[&sent("a")]);
+        desk.now = desk.now + desk.line.span(9);
+        desk.line.clock = desk.now;
+        super::blocks::serve(&mut desk, 10..20);
+        caller.ask(&mut desk, &[&sent("b")]);
+        super::blocks::serve(&mut desk, 20..23);
+        caller.hear(&mut desk);
+        assert_eq!(brief(&of_type(&caller.engine.told, "F"), &[11, 97]), ["8|11=a|97=Y", "8|11=b"], "{more}");
+    }
 }

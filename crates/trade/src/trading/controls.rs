@@ -79,7 +79,14 @@ impl Controls {
             }
             Self::Cancel { id: None, symbol, side, target, .. } => {
                 let which = json!({"symbol": symbol, "side": side});
-                let all: Vec<Cancellation> = target.brake(Owner::Trader, |remote| remote.post("/v1/cancel", &which))?;
+                let all: Vec<Cancellation> =
+                    match target.brake(Owner::Trader, |remote| remote.post("/v1/cancel", &which)) {
+                        Err(error) if error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::NotSaved) => {
+                            qm_home::output::fail(&error, target.json);
+                            std::process::exit(NOT_CANCELLED)
+                        }
+                        answer => answer?,
+                    };
                 target.print_done(&all, |all| {
                     if all.is_empty() {
                         "No such order was working, and no such block or list goes on.\n".into()

@@ -46,10 +46,19 @@ pub enum Trading {
     // An override: it gets a daemon taking undated ids again without an archive. It is never automatic, as an id that
     // traded in the missing slots would trade twice. Use it when the archives are down or there are none, and send only
     // new ids. See journal/bugs/X2-waiting-for-a-dead-archive.md.
-    /// Have a trader's daemon take any id though its records may lack some that were used
+    /// Have a trader's daemon take undated ids, though its records may lack some that were cancelled or rejected
     ///
     /// From then on, send no id that you have used before.
-    Resume(Target),
+    Resume {
+        /// Also take ids that may have filled in slots which no archive has supplied
+        #[arg(long)]
+        unread_slots: bool,
+        /// Also take ids that may be those of fills found from formats 1 to 3
+        #[arg(long)]
+        old_fills: bool,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Have a trader or maker go on whose folder was restored, moved or made anew
     ///
     /// Such a folder may lack a halt, a pull, a limit or a token's revocation. First check `limits` or `rule show`, and
@@ -103,9 +112,14 @@ impl Trading {
             Self::Working(target) => lists::print(&target, show::orders, |is_partial| {
                 target.brake(remote::Owner::Trader, |remote| remote.get(&format!("/v1/working?partial={is_partial}")))
             }),
-            Self::Resume(target) => {
-                let status: Status = target.trader()?.post("/v1/resume", &())?;
-                target.print_done(&status, |_| "It cannot know the ids that traded in slots that it lacks, so send no id that you have used before.\n".into())
+            Self::Resume { unread_slots, old_fills, target } => {
+                let status: Status =
+                    target.trader()?.post("/v1/resume", &qm_api::Waiver { unread_slots, old_fills })?;
+                target.print_done(&status, |status| {
+                    let left =
+                        status.trouble.as_ref().map(|why| format!("It still says: {why}.\n")).unwrap_or_default();
+                    format!("It cannot know every id that has ended, so send no id that you have used before.\n{left}")
+                })
             }
             Self::ConfirmBrakes(target) => {
                 let (held, status) = target.confirm_brakes()?;

@@ -100,12 +100,9 @@ impl Parents {
             Self::List { file, how } => {
                 how.work(super::list::read(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?)
             }
-            Self::Parent(Manage::Show { id: None, target }) => {
-                let remote = target.trader()?;
-                lists::print(&target, all_in_words, |is_partial| {
-                    remote.get(&format!("/v1/parents?partial={is_partial}"))
-                })
-            }
+            Self::Parent(Manage::Show { id: None, target }) => lists::print(&target, all_in_words, |is_partial| {
+                target.brake(Owner::Trader, |remote| remote.get(&format!("/v1/parents?partial={is_partial}")))
+            }),
             Self::Parent(Manage::Show { id: Some(id), target }) => {
                 OrderRequest::check_id(&id)?;
                 target.print(&target.trader()?.get(&format!("/v1/parents/{id}"))?, in_words)

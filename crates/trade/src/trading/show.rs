@@ -129,7 +129,10 @@ pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
                     .unwrap_or_default(),
             )
         }
-        OrderState::Unknown => ("unknown", "no word yet. It may have filled, so do not replace it".into()),
+        OrderState::Unknown => {
+            let known = ticket.why.as_ref().map(|why| format!(" (so far: {why})")).unwrap_or_default();
+            ("unknown", format!("no word yet. It may have filled, so do not replace it{known}"))
+        }
         OrderState::Lost => ("lost", "its outcome cannot be read: three or more nodes are corrupt".into()),
         OrderState::Void => ("void", "any fill that it had was undone when the venue was halted".into()),
         OrderState::Unfilled => ("unfilled", why_unfilled(ticket).unwrap_or_default()),

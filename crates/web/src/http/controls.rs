@@ -58,6 +58,8 @@ async fn replace(
 }
 
 /// Cancels every working order, or those that the body selects, whoever sent them. No bound on calls applies to it.
+///
+/// Blocks and lists stop too. While the ledger has yet to note that, an order is `pending`, or the answer is `not_saved`.
 #[utoipa::path(post, path = "/v1/cancel", request_body = Option<Selection>, responses(
     (status = 200, body = [Cancellation], description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
@@ -68,7 +70,7 @@ async fn cancel_all(
     body: Bytes,
 ) -> Result<Json<Vec<Cancellation>>, Problem> {
     let which: Option<Selection> = if body.trim_ascii().is_empty() { None } else { parse(&body)? };
-    desk.conclude(desk.cancel_all(which.unwrap_or_default(), &user)).await.map(Json)
+    desk.conclude_all(which.unwrap_or_default(), &user).await.map(Json)
 }
 
 /// Cancels every order, and takes no more, across restarts too. Cover goes on. No bound on calls applies to it.

@@ -78,7 +78,7 @@ pub(super) async fn spare_brakes(request: Request, bound: Result<(), Problem>) -
     let (head, body) = request.into_parts();
     let Ok(body) = axum::body::to_bytes(body, LARGEST_BODY).await else { return Err(refusal) };
     let is_spared = match (&head.method, head.uri.path()) {
-        (&Method::GET, "/v1/working") => true,
+        (&Method::GET, "/v1/working" | "/v1/parents") => true,
         (&Method::POST, "/v1/rules") => only_stops(&body),
         (method, path) => is_brake(method, path),
     };

@@ -112,12 +112,13 @@ async fn stop(
     Ok(Json(desk.cancel(id, &user).await?.order))
 }
 
-/// Has a daemon take any id that it does not know to have been used, though its records may lack some. From then on send no id
-/// that you have used before.
-#[utoipa::path(post, path = "/v1/resume", responses(
+/// Has a daemon take undated ids, though its records may lack some that were cancelled or rejected. From then on send no id that
+/// you have used before.
+#[utoipa::path(post, path = "/v1/resume", request_body = Option<qm_api::Waiver>, responses(
     (status = 200, body = Status, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn resume(State(desk): State<Desk>) -> Result<Json<Status>, Problem> {
-    desk.resume().await.map(Json)
+async fn resume(State(desk): State<Desk>, body: axum::body::Bytes) -> Result<Json<Status>, Problem> {
+    let waiver = if body.trim_ascii().is_empty() { None } else { super::extract::parse(&body)? };
+    desk.resume(waiver.unwrap_or_default()).await.map(Json)
 }
