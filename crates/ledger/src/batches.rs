@@ -35,7 +35,7 @@ impl Ledger {
 
     pub(crate) fn check_instruction(&self, instruction: &Signed<Instruction>, consents: &[Signature]) -> Checked {
         valid_if(self.halt().is_none(), "the venue is halted")?;
-        self.state.registry.check_instruction(&self.venue, self.time(), instruction, consents)
+        self.state.registry.check_instruction(&self.venue, self.state.time, self.time(), instruction, consents)
     }
 
     pub(crate) fn record_instruction(&mut self, instruction: &Instruction) {

@@ -224,8 +224,8 @@ impl Ledger {
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
             Transaction::Countersignatures(given) => self.state.registry.record_countersignatures(given),
             Transaction::Decree(decree) => {
-                let next_seal = safety.next_seal();
-                self.state.registry.record_decree(&self.venue, &decree.body.appointment, next_seal);
+                let (next_seal, now, appointment) = (safety.next_seal(), self.state.time, &decree.body.appointment);
+                self.state.registry.record_decree(&self.venue, now, appointment, next_seal, &mut self.effects);
             }
             Transaction::Veto(veto) => self.state.registry.record_veto(&veto.body),
             Transaction::Indication(signed) => self.state.registry.indications.record(&signed.body),

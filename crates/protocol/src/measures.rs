@@ -30,6 +30,8 @@ pub enum Measure {
     DelistAsset(Asset),
     /// Gives notice of the asset's new panel. It replaces any earlier notice.
     SetPanel(Asset, BTreeSet<MakerId>),
+    /// Takes back a notice of delisting that has not run out.
+    CancelDelisting(Asset),
 }
 
 /// An account's refusal of the new key that it has notice of.
@@ -101,6 +103,7 @@ impl Measure {
             Self::CancelRekey(account) => format!("take back {account}'s notice of a new key"),
             Self::ListAsset(Listed { symbol, lot, .. }) => format!("list {}, in lots of {lot}", symbol.escape_debug()),
             Self::DelistAsset(asset) => format!("delist {}", symbol(asset)),
+            Self::CancelDelisting(asset) => format!("take back the delisting of {}", symbol(asset)),
             Self::SetPanel(asset, makers) if makers.is_empty() => format!("let no maker quote {}", symbol(asset)),
             Self::SetPanel(asset, makers) => {
                 let makers = Vec::from_iter(makers.iter().map(|maker| format!("maker{maker}")));

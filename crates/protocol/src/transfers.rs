@@ -9,7 +9,7 @@ use qm_primitives::{Digest, Statement, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::secrets::derive;
-use crate::{Secrets, json};
+use crate::{Arrival, Secrets, json};
 
 /// Money that the custodian has received.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -137,7 +137,30 @@ pub struct Instructed {
     /// What it ordered.
     pub transfer: Transfer,
     /// A deposit's [name](Deposit::name), or a withdrawal's [number](Withdrawal::number). Up to format 3 it was random.
+    /// A deposit through a vault has its [place among the instructions](Self::arriving_before) here.
     pub reference: u64,
+}
+
+impl Instructed {
+    /// A vault's deposit, as the ledger takes it while `instruction` is its next. Format 4 left the arrival's own number, which is
+    /// below every [sequence](Arrival::sequence).
+    #[must_use]
+    pub fn arriving_before(self, instruction: u64) -> Self {
+        Self { reference: Arrival::sequence(instruction), ..self }
+    }
+
+    /// Sorts transfers as the ledger took them. A vault's deposits from format 4 come before all else.
+    pub fn order(&self) -> (u64, u64) {
+        match Arrival::number(self.sequence) {
+            Some(arrival) => (Arrival::number(self.reference).unwrap_or(0), arrival),
+            None => Self::order_of_instruction(self.sequence),
+        }
+    }
+
+    /// The same for any instruction, by its number.
+    pub fn order_of_instruction(number: u64) -> (u64, u64) {
+        (number, u64::MAX)
+    }
 }
 
 /// What became of a transfer.

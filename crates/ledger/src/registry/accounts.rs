@@ -188,7 +188,7 @@ impl Registry {
     /// For one that came through the vault.
     pub(super) fn queue_deposit(&mut self, deposit: Instructed) {
         *self.accounts.totals.entry(deposit.transfer.holding).or_default() += deposit.transfer.amount;
-        self.accounts.queued.push(deposit);
+        self.accounts.queued.push(deposit.arriving_before(self.accounts.next_instruction));
     }
 
     /// Puts the transfers of void results back in the queue, which then holds all that the final balances lack.
@@ -205,7 +205,7 @@ impl Registry {
         }
         Arc::make_mut(settled).retain(|settled| settled.slot < void_from);
         queued.extend(unsettled);
-        queued.sort_by_key(|instructed| instructed.sequence);
+        queued.sort_by_key(Instructed::order);
         queued.dedup();
     }
 
@@ -235,6 +235,7 @@ impl Registry {
     pub fn check_instruction(
         &self,
         venue: &Venue,
+        now: Time,
         time_of_day: Time,
         signed: &Signed<Instruction>,
         consents: &[Signature],
@@ -256,7 +257,7 @@ impl Registry {
             }
             Command::SetFloor(traders) => self.check_floor(venue, *traders),
             Command::NewEpoch(newcomers) => self.check_new_epoch(venue, newcomers),
-            Command::Measure(measure) => self.check_measure(venue, measure),
+            Command::Measure(measure) => self.check_measure(venue, now, measure),
             Command::FixPayout(_) => Ok(()),
         }?;
         self.check_consents(venue, instruction, consents)
@@ -290,7 +291,12 @@ impl Registry {
             (Holding::Cash, _) => {}
         }
         let most = holding.bound() - 1 - if direction == Direction::Deposit { self.total(holding) } else { 0 };
-        valid_if((1..=most).contains(&amount), &format!("the amount of {holding} must be from 1 to {most}"))?;
+        let name = match holding {
+            Holding::Cash => "cash",
+            Holding::Lots(asset) => self.catalog.symbols(&venue.genesis).nth(asset.index()).unwrap_or_default(),
+        };
+        valid_if(amount > 0, &format!("the amount of {name} must be more than 0"))?;
+        valid_if(amount <= most, &format!("the venue cannot hold so much {name}, in all its accounts together"))?;
         early_if(self.queued_transfers().len() >= MAX_QUEUED_TRANSFERS, "too many transfers are waiting")
     }
 

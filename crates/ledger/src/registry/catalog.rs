@@ -66,6 +66,13 @@ impl Registry {
         self.catalog = Arc::new(catalog);
     }
 
+    /// Drops the delistings that have not taken effect, and the panels of slots for which no packet has been sent.
+    pub(super) fn drop_catalog_notices(&mut self, open: Slot) {
+        let Catalog { delisted, panels, .. } = Arc::make_mut(&mut self.catalog);
+        delisted.retain(|_, from| *from <= open);
+        panels.retain(|(_, from), _| from.0 <= open.0 + FREEZE_AFTER_SLOTS);
+    }
+
     /// Puts off the notices that have not run out by as many slots as are `skipped`.
     pub fn postpone_catalog(&mut self, skipped: Range<Time>) {
         let Some(schedule) = self.schedule else { return };

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use qm_market::Slot;
-use qm_primitives::Signed;
+use qm_primitives::{Signed, Time};
 use qm_protocol::{Appointment, Decree, Move, NewRelays, Posts, Venue};
 
 use super::Registry;
 use super::relays::check_address;
+use crate::context::Effect;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 
 pub(super) fn first_posts(venue: &Venue) -> Posts {
@@ -51,7 +52,19 @@ impl Registry {
         valid_if(only_moves || !is_taken, "that key is in use, or has been")
     }
 
-    pub fn record_decree(&mut self, venue: &Venue, appointment: &Appointment, next_seal: Slot) {
+    pub fn record_decree(
+        &mut self,
+        venue: &Venue,
+        now: Time,
+        appointment: &Appointment,
+        next_seal: Slot,
+        out: &mut Vec<Effect>,
+    ) {
+        if let Appointment::Custodian { .. } = appointment {
+            Arc::make_mut(&mut self.measures).notices.clear();
+            self.drop_catalog_notices(self.open_slot(venue, now));
+            self.drop_coming_floor(venue, now, out);
+        }
         let posts = Arc::make_mut(&mut self.posts);
         posts.next_decree += 1;
         let replaced = match appointment {
@@ -61,7 +74,6 @@ impl Registry {
             }
             Appointment::Custodian { key, auditor } => {
                 posts.revoked.extend(posts.auditors.first_mut().map(|own| std::mem::replace(own, *auditor)));
-                Arc::make_mut(&mut self.measures).notices.clear();
                 Some(std::mem::replace(&mut posts.custodian, *key))
             }
             Appointment::Relay(id, endpoint) => {

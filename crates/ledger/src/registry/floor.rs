@@ -37,6 +37,15 @@ impl Registry {
         }
     }
 
+    /// Takes back a change that is still to come. Clients have heard of it, so a notice of the present floor takes its place.
+    pub(super) fn drop_coming_floor(&mut self, venue: &Venue, now: Time, out: &mut Vec<Effect>) {
+        let open = self.open_slot(venue, now);
+        let present = self.floor_of(open);
+        if self.coming_floor(open).is_some_and(|coming| coming.traders != present) {
+            self.record_floor(venue, now, present, out);
+        }
+    }
+
     /// It takes the place of a change that is still to come.
     pub(super) fn record_floor(&mut self, venue: &Venue, now: Time, traders: u32, out: &mut Vec<Effect>) {
         let open = self.schedule.map_or(venue.first_slot(), |schedule| schedule.open_slot(now));

@@ -79,7 +79,7 @@ impl Registry {
         })
     }
 
-    pub(super) fn check_measure(&self, venue: &Venue, measure: &Measure) -> Checked {
+    pub(super) fn check_measure(&self, venue: &Venue, now: Time, measure: &Measure) -> Checked {
         let Measures { halted, frozen, notices, .. } = &*self.measures;
         let exists = |account| valid_if(self.account(venue, account).is_some(), &format!("there is no {account}"));
         match measure {
@@ -111,11 +111,20 @@ impl Registry {
             Measure::ListAsset(listed) => self.check_listing(venue, listed),
             Measure::DelistAsset(asset) => self.check_staying(venue, *asset),
             Measure::SetPanel(asset, makers) => self.check_panel(venue, *asset, makers),
+            Measure::CancelDelisting(asset) => valid_if(
+                self.catalog.delisted.get(asset).is_some_and(|&from| self.open_slot(venue, now) < from),
+                "that asset has no notice of delisting, or it has run out",
+            ),
         }
     }
 
+    /// The slot from which a notice is counted.
+    pub(super) fn open_slot(&self, venue: &Venue, now: Time) -> Slot {
+        self.schedule.map_or(Slot(0), |schedule| schedule.open_slot(now)).max(venue.first_slot())
+    }
+
     pub(super) fn record_measure(&mut self, venue: &Venue, now: Time, sequence: u64, measure: &Measure) {
-        let open = self.schedule.map_or(Slot(0), |schedule| schedule.open_slot(now)).max(venue.first_slot());
+        let open = self.open_slot(venue, now);
         let Measures { halted, frozen, notices, .. } = Arc::make_mut(&mut self.measures);
         self.has_standing = true;
         match measure {
@@ -131,6 +140,7 @@ impl Registry {
             Measure::ListAsset(listed) => self.record_listing(open, listed),
             Measure::DelistAsset(asset) => self.record_delisting(venue, open, *asset),
             Measure::SetPanel(asset, makers) => self.record_panel(venue, open, *asset, makers),
+            Measure::CancelDelisting(asset) => _ = Arc::make_mut(&mut self.catalog).delisted.remove(asset),
         }
     }
 

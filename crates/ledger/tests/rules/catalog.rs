@@ -110,6 +110,48 @@ fn a_maker_joins_a_panel_after_a_short_notice_and_leaves_after_a_long_one_that_c
 }
 
 #[test]
+fn a_delisting_can_be_taken_back_until_its_notice_has_run_out() {
+    let (mut stage, asset) = (opened(), Asset(0));
+    let is_too_late = |stage: &Stage| is_invalid(stage, &stage.measure(Measure::CancelDelisting(asset)));
+    let is_unquoted = |it: &qm_ledger::Attempt| it.references.get(asset).is_none();
+    let priced = price(&stage, asset);
+    accept(&mut stage, priced);
+    assert!(is_too_late(&stage), "there is no notice");
+    take(&mut stage, Measure::DelistAsset(asset));
+    stage.slots(LONG_NOTICE / 2);
+    take(&mut stage, Measure::CancelDelisting(asset));
+    assert_eq!(first_slot(&mut stage, 2 * LONG_NOTICE, is_unquoted), None);
+
+    take(&mut stage, Measure::DelistAsset(asset));
+    assert!(first_slot(&mut stage, 2 * LONG_NOTICE, is_unquoted).is_some() && is_too_late(&stage));
+}
+
+#[test]
+fn a_new_custodian_ends_every_notice_of_the_old_one_and_nothing_that_is_in_force() {
+    let (mut stage, asset) = (opened(), Asset(0));
+    let floor = stage.ledger.floor_of(stage.ledger.next_seal());
+    for measure in [listing(NEW, "BOLT"), Measure::DelistAsset(NEW), Measure::SetPanel(asset, makers(&[0, 1]))] {
+        take(&mut stage, measure);
+    }
+    stage.slots(LONG_NOTICE + 1);
+    let in_force = stage.ledger.catalog().clone();
+    take(&mut stage, Measure::SetPanel(asset, makers(&[])));
+    take(&mut stage, Measure::DelistAsset(asset));
+    let raised = stage.instruct(Command::SetFloor(floor + 1), &[]);
+    accept(&mut stage, raised);
+
+    let [key, auditor] = [20, 21].map(|it| stage.keyring.trader(it).identity.public());
+    let decree = stage.decree(Appointment::Custodian { key, auditor });
+    accept(&mut stage, decree);
+    assert_eq!((stage.ledger.catalog(), stage.ledger.floor_of(Slot(u64::MAX))), (&in_force, floor));
+    stage.slots(10);
+    let floors = stage.bulletins().filter_map(|it| if let Bulletin::Floor(it) = it { Some(it.traders) } else { None });
+    let catalogs =
+        stage.bulletins().filter_map(|it| if let Bulletin::Standing(it) = it { Some(&it.catalog) } else { None });
+    assert_eq!((floors.last(), catalogs.last()), (Some(floor), Some(&in_force)), "clients hear of it");
+}
+
+#[test]
 fn a_successor_keeps_the_symbols_and_the_delistings() {
     let mut stage = opened();
     for measure in [listing(NEW, "CORK"), Measure::SetPanel(NEW, makers(&[1])), Measure::DelistAsset(Asset(0))] {

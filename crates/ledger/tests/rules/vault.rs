@@ -204,6 +204,18 @@ fn a_debit_is_owed_through_a_succession_until_three_witnesses_have_seen_it_paid(
 }
 
 #[test]
+fn a_halt_keeps_a_deposit_ahead_of_the_withdrawal_that_it_covered() {
+    let mut stage = opened();
+    witness(&mut stage, &[deposit(TRADER, 5000)], &[]);
+    give(&mut stage, |it| withdraw(it, withdrawal(5500, 0)));
+    witness(&mut stage, &[deposit(TRADER, 1)], &[]);
+    stage.until(|ledger| ledger.settled_transfers().count() == 1);
+    let slot = stage.ledger.settled_transfers().next().unwrap().slot;
+    halt(&mut stage, slot);
+    assert_eq!(Vec::from_iter(stage.ledger.queued_transfers().iter().map(|it| it.transfer.amount)), [5000, 5500, 1]);
+}
+
+#[test]
 fn a_void_debit_is_not_owed_until_a_successor_makes_it_again() {
     let mut stage = opened();
     give(&mut stage, |it| withdraw(it, withdrawal(6, 0)));

@@ -30,6 +30,8 @@ pub(super) enum Task {
     },
     /// Give notice that an asset will never trade again. Its deposits end at once, and its withdrawals go on
     Delist { symbol: String },
+    /// Take such a notice back, before it has run out
+    CancelDelist { symbol: String },
     /// Give notice of who may quote an asset: 16 slots, or as long as for a new floor if a maker leaves
     Panel {
         symbol: String,
@@ -72,6 +74,7 @@ impl Session {
                 Measure::ListAsset(listed)
             }
             Task::Delist { symbol } => Measure::DelistAsset(self.asset(&symbol)?),
+            Task::CancelDelist { symbol } => Measure::CancelDelisting(self.asset(&symbol)?),
             Task::Panel { symbol, makers } => {
                 let maker = |name: &String| match self.account(name)? {
                     Account::Maker(maker) => Ok(maker),
