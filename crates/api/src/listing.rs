@@ -113,16 +113,23 @@ impl Listing {
         if name == "cash" { Ok(Holding::Cash) } else { self.asset(name).map(Holding::Lots) }
     }
 
-    /// Reads an amount of a holding, and gives it in lots or in cash units. It is never rounded.
+    /// [Reads](Self::amount_back) an amount that a person may have typed.
     pub fn read_amount(&self, holding: Holding, text: &str) -> Result<u64, Problem> {
+        match holding {
+            Holding::Cash => check_typed_amount(text, self.decimals)?,
+            Holding::Lots(_) => check_typed_size(text)?,
+        }
+        self.amount_back(holding, text)
+    }
+
+    /// Reads an amount of a holding whose point marks decimals, and gives it in lots or in cash units. It is never rounded.
+    pub fn amount_back(&self, holding: Holding, text: &str) -> Result<u64, Problem> {
         let (units, form) = match holding {
             Holding::Cash => {
-                check_typed_amount(text, self.decimals)?;
                 let units = Numeral::read(text).and_then(|numeral| numeral.units(self.decimals.into()));
                 (units, format!("with at most {} decimals", self.decimals))
             }
             Holding::Lots(asset) => {
-                check_typed_size(text)?;
                 let units = self.units(asset);
                 (text.parse().ok().and_then(|size| units.lots(size)), format!("in steps of {}", units.lot))
             }
@@ -215,7 +222,9 @@ mod tests {
         assert_eq!(listing.read_amount(lots, "250"), Ok(250));
         assert_eq!(listing.read_amount(lots, "25.00"), Ok(25));
         for holding in [lots, Holding::Cash] {
-            assert!(listing.read_amount(holding, "25.000").unwrap_err().message.contains("may mark thousands"));
+            for listing in [2, 4].map(|decimals| Listing { decimals, ..listing.clone() }) {
+                assert!(listing.read_amount(holding, "25.000").unwrap_err().message.contains("may mark thousands"));
+            }
         }
         for (holding, text) in [(lots, "2.5"), (lots, "268435456"), (lots, "+1"), (Holding::Cash, "1.001")] {
             assert!(listing.read_amount(holding, text).is_err(), "{text}");

@@ -265,7 +265,15 @@ impl RuleSet {
         !self.rule.is_empty() && !self.rule.iter().any(RuleSpec::has_fills)
     }
 
-    /// Reads a rule file.
+    /// The prices in a rule file as they were typed, each after its symbol, for [`check_typed_price`](crate::check_typed_price).
+    pub fn typed_prices(text: &str) -> Vec<(String, String)> {
+        let prices = crate::written(text)
+            .into_iter()
+            .filter(|it| ["floor", "ceiling", "fair", "bid", "ask"].contains(&&*it.key));
+        prices.filter_map(|it| Some((it.symbol?, it.text))).collect()
+    }
+
+    /// Reads a rule file, whose [prices](Self::typed_prices) have yet to be checked.
     pub fn from_toml(text: &str) -> Result<Self, Problem> {
         let counts = |key: &str, value: &str| match key {
             _ if key.ends_with("slots") => crate::check_typed_amount(value, 0),

@@ -71,7 +71,7 @@ impl OrderRequest {
         let asset = listing.asset(&self.symbol)?;
         let (limit, units) = (listing.units(asset).price(&self.limit)?, listing.units(asset));
         let size = units.lots_within(self.size, 1, listing.largest_order(asset));
-        let size = Lots(size.map_err(|advice| Code::BadSize.because(format!("the size {advice}")))?);
+        let size = Lots(size.map_err(|advice| Code::BadSize.because(format!("the size of {} {advice}", self.symbol)))?);
         Ok(Order { asset, side: self.side, size, limit })
     }
 }

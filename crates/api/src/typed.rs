@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
+use toml::de::{DeTable, DeValue};
 
 /// Reads a file that may be left out. It gives nothing only if the file's folder is there, and has no such name in it. A link
 /// to nothing, as to a share that is not mounted, is an error.
@@ -25,7 +26,7 @@ pub fn unless_absent<T>(file: &Path, read: io::Result<T>) -> io::Result<Option<T
 /// The error shows the line. It also names a character there that only looks like a space, a quote or a minus, as a word
 /// processor or a web page leaves them.
 pub fn read_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
-    let text = &String::from_iter(text.split_inclusive('\n').map(quote_symbol));
+    let text = &quote_symbols(text);
     let read = toml::from_str(text).map_err(|error| {
         let number = error.span().and_then(|span| text.get(..span.start)).map(|before| before.matches('\n').count());
         let line = number.and_then(|number| text.lines().nth(number)?.split('#').next());
@@ -46,15 +47,46 @@ fn advice(character: char) -> Option<&'static str> {
     }
 }
 
-/// Refuses a setting whose point may mark thousands, which a number no longer shows once it is parsed. `check` is given each
-/// key and its value.
-pub fn check_points(text: &str, check: impl Fn(&str, &str) -> Result<(), crate::Problem>) -> Result<(), String> {
-    let settings = text.lines().filter_map(|line| line.split('#').next()).flat_map(|line| line.split([',', '{', '}']));
-    for (key, value) in settings.filter_map(|setting| setting.rsplit_once('=')) {
-        let (key, value) = (key.trim(), value.trim().trim_matches(['+', '"', '\'']));
-        check(key, value).map_err(|problem| format!("{key}: {problem}"))?;
+/// A number or a string in a file, as it was typed. Once a number is parsed, nothing shows that its point may mark thousands.
+pub struct Written {
+    /// The innermost key that it is under.
+    pub key: String,
+    /// Without quotes, or a plus.
+    pub text: String,
+    /// The `symbol` of its table, or of one around that.
+    pub symbol: Option<String>,
+}
+
+/// All of them, even within lists. There are none if the file is not TOML.
+pub fn written(text: &str) -> Vec<Written> {
+    fn gather(value: &DeValue<'_>, key: &str, symbol: Option<&str>, all: &mut Vec<Written>) {
+        let text = match value {
+            DeValue::Float(number) => number.as_str(),
+            DeValue::String(text) => text,
+            DeValue::Array(items) => return items.iter().for_each(|item| gather(item.get_ref(), key, symbol, all)),
+            DeValue::Table(table) => {
+                let symbol = table.get("symbol").and_then(|it| it.get_ref().as_str()).or(symbol);
+                return table.iter().for_each(|(key, value)| gather(value.get_ref(), key.get_ref(), symbol, all));
+            }
+            DeValue::Integer(_) | DeValue::Boolean(_) | DeValue::Datetime(_) => return,
+        };
+        let text = text.trim().trim_start_matches('+').into();
+        all.push(Written { key: key.into(), text, symbol: symbol.map(Into::into) });
     }
-    Ok(())
+    let (text, mut all) = (quote_symbols(text), Vec::new());
+    if let Ok(table) = DeTable::parse(&text) {
+        gather(&DeValue::Table(table.into_inner()), "", None, &mut all);
+    }
+    all
+}
+
+/// Refuses a setting whose point may mark thousands. `check` is given each key and its value.
+pub fn check_points(text: &str, check: impl Fn(&str, &str) -> Result<(), crate::Problem>) -> Result<(), String> {
+    written(text).iter().try_for_each(|it| check(&it.key, &it.text).map_err(|problem| format!("{}: {problem}", it.key)))
+}
+
+fn quote_symbols(text: &str) -> String {
+    text.split_inclusive('\n').map(quote_symbol).collect()
 }
 
 /// TOML would refuse `[asset.BTC/USD]`, and read `[asset.BRK.B]` as a table in another.

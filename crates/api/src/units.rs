@@ -82,7 +82,7 @@ impl Units {
         self.lots(size).filter(|lots| (least..=most).contains(lots)).ok_or_else(|| {
             let (least, most) = (self.size(least), self.size(most));
             match self.lot.power() {
-                0 => format!("must be from {least} to {most} lots, and whole"),
+                0 => format!("must be from {least} to {most}, and whole"),
                 _ => format!("must be from {least} to {most}, and a multiple of {}", self.lot),
             }
         })
@@ -100,29 +100,28 @@ impl Units {
 
     /// Reads a price. It is never rounded.
     pub fn price(self, text: &str) -> Result<Price, Problem> {
-        self.read_price(text, self.places())
-    }
-
-    /// Reads a reference. A feed knows nothing of lots, so it may have as many decimals as cash, and is rounded to the nearest step.
-    pub fn reference(self, text: &str) -> Result<Price, Problem> {
-        self.read_price(text, self.places().max(self.cash_decimals as i8))
-    }
-
-    fn read_price(self, text: &str, finest: i8) -> Result<Price, Problem> {
-        let bad = |advice: String| Code::BadPrice.because(format!("{text:?} {advice}"));
-        let Some(numeral) = Numeral::read(text) else {
-            return Err(bad(format!("is not a price: write a plain decimal, such as {}", self.show(Price(10_125)))));
-        };
-        let places = finest.max(0);
-        let step = 10u128.pow((places - self.places()) as u32);
-        let exact = numeral.units::<u128>(places as usize);
-        if numeral.decimals() > places as usize || (finest < 0 && exact.is_some_and(|it| !it.is_multiple_of(step))) {
-            return Err(bad(match self.lot.power() {
-                0 => format!("has too many decimals: this venue's prices have at most {places}"),
-                _ => format!("is too fine: this asset's prices go in steps of {}", decimal(1, finest)),
+        let (numeral, places) = (Numeral::read(text), self.places());
+        if numeral.is_some_and(|it| !it.fits(places.into())) {
+            return Err(Code::BadPrice.because(match self.lot.power() {
+                0 => format!("{text:?} has too many decimals: this venue's prices have at most {places}"),
+                _ => format!("{text:?} is too fine: this asset's prices go in steps of {}", decimal(1, places)),
             }));
         }
-        let units = exact.and_then(|exact| u32::try_from(exact.saturating_add(step / 2) / step).ok());
+        self.nearest_price(text, numeral)
+    }
+
+    /// Reads a reference. A feed knows nothing of the venue, so it may have any decimals or exponent, and is rounded to the
+    /// nearest step.
+    pub fn reference(self, text: &str) -> Result<Price, Problem> {
+        self.nearest_price(text, Numeral::read_approximate(text))
+    }
+
+    fn nearest_price(self, text: &str, numeral: Option<Numeral<'_>>) -> Result<Price, Problem> {
+        let bad = |advice: String| Code::BadPrice.because(format!("{text:?} {advice}"));
+        let Some(numeral) = numeral else {
+            return Err(bad(format!("is not a price: write a plain decimal, such as {}", self.show(Price(10_125)))));
+        };
+        let units = numeral.rounded(self.places().into()).and_then(|units| u32::try_from(units).ok());
         units.filter(|units| (1..PRICE_BOUND).contains(units)).map(Price).ok_or_else(|| {
             let [least, most] = [1, PRICE_BOUND - 1].map(|units| self.show(Price(units)));
             bad(format!("is out of range: prices go from {least} to {most}"))
@@ -172,6 +171,20 @@ mod tests {
         assert_eq!([lots(dear, "0.25"), lots(cheap, "1000000")], [Ok(250), Ok(1)]);
         assert_eq!(lots(dear, "0.2505").unwrap_err(), "must be from 0.001 to 65.535, and a multiple of 0.001");
         assert!(lots(cheap, "1500000").is_err() && lots(dear, "0").is_err() && lots(dear, "65.536").is_err());
+    }
+
+    #[test]
+    fn a_reference_is_rounded_from_any_decimals_or_exponent() {
+        for (lot, text, rounded) in [
+            ("1", "1.09125", "1.0913"),
+            ("10", "1.091234999", "1.09123"),
+            ("0.0001", "72010.123456", "72010"),
+            ("1000000", "7.91e-06", "0.0000079100"),
+            ("1", "1.0125E+02", "101.2500"),
+        ] {
+            assert_eq!(units(lot, 4).reference(text).map(|it| units(lot, 4).show(it)).as_deref(), Ok(rounded));
+        }
+        assert!(["0.00004", "1e40", "9e32767"].iter().all(|text| units("1", 4).reference(text).is_err()));
     }
 
     #[test]

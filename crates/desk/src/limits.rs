@@ -107,9 +107,8 @@ impl Kind {
             _ => String::new(),
         };
         if self.is_cash() {
-            return listing.read_amount(Holding::Cash, &text).map(i128::from).map_err(|problem| problem.message);
+            return listing.amount_back(Holding::Cash, &text).map(i128::from).map_err(|problem| problem.message);
         }
-        qm_api::check_typed_size(&text).map_err(|problem| problem.message)?;
         let own = listing.assets().filter(|&it| self.is_size() && asset.is_none_or(|asset| asset == it));
         let finest = own.map(|it| listing.units(it)).filter(|it| it.lot.power() < 0).min_by_key(|it| it.lot);
         let size = text.parse::<Size>().ok();

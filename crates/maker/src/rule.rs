@@ -387,10 +387,10 @@ fn widening(quote: &str, asked_bps: f64, charged_bps: f64, cause: &str) -> Optio
         .then(|| format!("{quote} is {charged_bps} bps out where the rule asks for {asked_bps}, as {cause}"))
 }
 
-/// Such as "the ask for up to 100 lots".
+/// Such as "the ask for up to 100 ACME".
 fn name(book: Book, listing: &Listing) -> String {
     let units = listing.units(book.asset);
-    let what = if units.lot.power() == 0 { "lots" } else { listing.symbol(book.asset) };
+    let what = listing.symbol(book.asset);
     format!("the {} for up to {} {what}", Sides::facing(book.side).name(), units.size(listing.limits.sizes(book).1.0))
 }
 

@@ -61,7 +61,7 @@ pub fn parse(listing: &Listing, known: &ReferencePrices, line: &str, now: Time) 
         let asset = listing.asset(symbol)?;
         let units = listing.units(asset);
         let last = known.get(asset).map(|last| units.show(last));
-        qm_api::check_typed_price(price, units.places().max(listing.decimals as i8), last.as_deref())?;
+        qm_api::check_typed_price(price, units.places(), last.as_deref())?;
         Ok(Some(Tick { asset, price: units.reference(price)?, seen: seen.min(now) }))
     };
     read().with_context(|| format!("{:?} was not signed", String::from_iter(line.trim_end().chars().take(80))))
@@ -135,6 +135,15 @@ mod tests {
     }
 
     #[test]
+    fn at_the_usual_decimals_thousands_are_refused_and_more_decimals_are_rounded() {
+        let coin = Listing { decimals: 4, lots: vec!["0.0001".parse().unwrap()], ..listing("COIN") };
+        let known = ReferencePrices::from_iter([Some(Price(72_000))]);
+        let read = |price| parse(&coin, &known, &format!("COIN {price} 1800000000\n"), NOW).ok().flatten();
+        let prices = ["72.000", "72010.123456", "7.201e4"].map(|it| read(it).map(|tick| tick.price.0));
+        assert_eq!(prices, [None, Some(72_010), Some(72_010)]);
+    }
+
+    #[test]
     fn a_line_is_a_symbol_a_price_and_a_time_however_it_was_saved() {
         let feeds: [&[u8]; _] = [
             b"ACME 101.25 @\n",
@@ -193,9 +202,9 @@ mod tests {
             (b"ACME;101,25;@\n", "a point for its decimals"),
             (b"ACME;101,25\n", "a point for its decimals"),
             (b"ACME,\"1,012\",2027-01-15T08:00:00Z\n", "no comma"),
-            (b"ACME,1.0125E+02,@\n", "plain decimal"),
+            (b"ACME,NaN,@\n", "plain decimal"),
             (b"AMCE 1 @\n", "use one of ACME"),
-            (b"ACME 1.234 @\n", "at most 2"),
+            (b"ACME 1.234 @\n", "may mark thousands"),
             (b"ACME\xa0101.25 @\n", "UTF-8"),
             (&utf16("\u{feff}ACME 101.25 1800000000\r\n"), "UTF-8"),
             (&utf16("# prices\nACME 101.25 1800000000\n"), "UTF-8"),

@@ -95,8 +95,8 @@ fn a_check_names_each_quote_that_the_ladder_or_the_cap_leaves_out() {
     assert_eq!(
         Vec::from_iter(check.left_out.iter().map(|(_, why)| why)),
         [
-            "the ask for up to 100 lots is wider than the ladder",
-            "the ask for up to 65535 lots could pass cap.net_lots in one fill"
+            "the ask for up to 100 ACME is wider than the ladder",
+            "the ask for up to 65535 ACME could pass cap.net_lots in one fill"
         ]
     );
 }

@@ -131,9 +131,9 @@ fn a_rule_widens_with_size_leans_with_its_skew_and_needs_its_worst_case() {
 fn a_bad_rule_is_told_which_number_to_change() {
     let cases = [
         ("ACME", "ACNE", "use one of ACME, BOLT"),
-        ("= 2", "= 200", "the ask for up to 100 lots is 199 bps out, and the ladder ends at 117.5: lower spread_bps"),
-        ("= 3", "= 300", "the ask for up to 1000 lots is 301 bps out, and the ladder ends at 235: lower widen_bps"),
-        ("= -1", "= -116", "the bid for up to 100 lots is 118 bps out, and the ladder ends at 117.5: bring skew_bps"),
+        ("= 2", "= 200", "the ask for up to 100 ACME is 199 bps out, and the ladder ends at 117.5: lower spread_bps"),
+        ("= 3", "= 300", "the ask for up to 1000 ACME is 301 bps out, and the ladder ends at 235: lower widen_bps"),
+        ("= -1", "= -116", "the bid for up to 100 ACME is 118 bps out, and the ladder ends at 117.5: bring skew_bps"),
         ("= 3", "= 10000", "widen_bps must be below 10000"),
         ("= 3", "= '3 bps'", "\"3 bps\" is not a number"),
         ("spread_bps = 2", "", "give spread_bps, or a bid and an ask"),
@@ -486,7 +486,7 @@ fn a_check_says_what_a_rule_charges_where_a_rung_or_a_cash_unit_makes_that_more_
     let on_rungs = offer(20.0, &references(1_000_000));
     assert_eq!([on_rungs.bands[0].ask_bps, on_rungs.bands[2].bid_bps].map(|bps| bps.unwrap().round()), [29.0, 20.0]);
     for widened in [on_rungs.widened, offer(20.0, &ReferencePrices::default()).widened] {
-        assert!(widened.len() == 2 && widened[0].contains("100 lots is 29") && widened[0].ends_with("next rung"));
+        assert!(widened.len() == 2 && widened[0].contains("100 ACME is 29") && widened[0].ends_with("next rung"));
     }
     let cheap = offer(0.5, &references(109));
     assert_eq!(cheap.bands[0].ask_bps, Some(91.74));

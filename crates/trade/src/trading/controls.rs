@@ -8,7 +8,7 @@ use serde_json::json;
 use super::order::new_id;
 use super::remote::{Owner, Target};
 use super::show;
-use super::typed::{Count, LARGEST_ORDER, check_limits};
+use super::typed::{Count, check_limits, largest_order};
 
 const NOT_CANCELLED: i32 = 3;
 
@@ -99,9 +99,10 @@ impl Controls {
             Self::Replace { id, size, limit, retry_slots, new_id: own_id, target } => {
                 OrderRequest::check_id(&id)?;
                 let remote = target.trader()?;
-                let size = size.map(|size| size.meant(LARGEST_ORDER, limit.as_deref())).transpose()?;
                 let retry_slots = retry_slots.map(|slots| slots.slots(limit.as_deref())).transpose()?;
                 let old: Ticket = remote.get(&format!("/v1/orders/{id}"))?;
+                let size =
+                    size.map(|it| it.meant(|| largest_order(&remote, &old.symbol), limit.as_deref())).transpose()?;
                 check_limits(&remote, limit.as_deref().map(|limit| (&*old.symbol, limit)))?;
                 let request = OrderRequest {
                     id: own_id.map_or_else(|| new_id(&remote), Ok)?,

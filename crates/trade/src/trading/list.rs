@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
-use qm_api::LegRequest;
+use qm_api::{LegRequest, Size};
 use qm_market::Side;
 
 use super::typed::{TypedLeg, parse_bps};
@@ -11,7 +11,7 @@ use super::typed::{TypedLeg, parse_bps};
 const COLUMNS: [&str; 10] =
     ["side", "size", "symbol", "limit", "limit_bps", "slice", "min_slice", "notes", "remarks", "comment"];
 
-pub fn read(text: &str) -> Result<Vec<LegRequest>> {
+pub fn read(text: &str, largest_order: impl Fn(&str) -> Result<Size>) -> Result<Vec<LegRequest>> {
     // No column's name has one of these in it.
     let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
     let reader =
@@ -37,13 +37,15 @@ pub fn read(text: &str) -> Result<Vec<LegRequest>> {
         );
         ensure!(!names[..at].contains(name), "it has two columns named {name}");
     }
-    let legs = (1..).zip(rows).map(|(nth, row)| leg(&names, row).with_context(|| format!("leg {nth}")));
+    let legs = (1..).zip(rows).map(|(nth, row)| {
+        leg(&names, row).and_then(|leg| leg.meant(&largest_order)).with_context(|| format!("leg {nth}"))
+    });
     let legs: Vec<_> = legs.collect::<Result<_>>()?;
     ensure!(!legs.is_empty(), "it has no row under its header");
     Ok(legs)
 }
 
-fn leg(names: &[String], row: &StringRecord) -> Result<LegRequest> {
+fn leg(names: &[String], row: &StringRecord) -> Result<TypedLeg> {
     // A comma in a number would move the cells after it.
     let is_named = |(name, cell): (&String, &str)| !name.is_empty() || cell.is_empty();
     ensure!(
@@ -60,7 +62,7 @@ fn leg(names: &[String], row: &StringRecord) -> Result<LegRequest> {
         "sell" => Side::Sell,
         other => bail!("its side is {other:?}: write buy or sell"),
     };
-    let leg = TypedLeg {
+    Ok(TypedLeg {
         side,
         size: count("size")?.context("it has no size")?,
         symbol: cell("symbol").context("it has no symbol")?.into(),
@@ -68,8 +70,7 @@ fn leg(names: &[String], row: &StringRecord) -> Result<LegRequest> {
         limit_bps: bps.transpose()?,
         slice: count("slice")?,
         min_slice: count("min_slice")?,
-    };
-    leg.meant()
+    })
 }
 
 #[cfg(test)]
@@ -77,6 +78,18 @@ mod tests {
     use super::*;
 
     const CLEAN: &str = "side,size,symbol,limit,slice\nbuy,1500,ACME,101.25,\n";
+
+    /// DOGE has a lot of 100.
+    fn read(text: &str) -> Result<Vec<LegRequest>> {
+        super::read(text, |symbol| Ok(if symbol == "DOGE" { 6_553_500 } else { 65_535 }.into()))
+    }
+
+    #[test]
+    fn thousands_are_held_against_the_largest_order_in_coins() {
+        let is_taken =
+            |symbol| read(&format!("side,size,symbol,limit,slice\nsell,1000000,{symbol},0.14,250.000")).is_ok();
+        assert!(is_taken("ACME") && !is_taken("DOGE"));
+    }
 
     #[test]
     fn a_list_reads_the_same_however_a_spreadsheet_saves_it() {

@@ -10,7 +10,7 @@ use qm_primitives::SMALL_CREW;
 
 use super::remote::{Remote, Target};
 use super::show;
-use super::typed::{Count, LARGEST_ORDER, check_limits};
+use super::typed::{Count, check_limits, largest_order};
 
 const NOT_FILLED: i32 = 3;
 
@@ -47,7 +47,7 @@ pub struct Order {
 impl Order {
     pub fn run(self) -> Result<()> {
         let remote = self.target.trader()?;
-        let size = self.size.meant(LARGEST_ORDER, Some(&self.limit))?;
+        let size = self.size.meant(|| largest_order(&remote, &self.symbol), Some(&self.limit))?;
         let retry_slots = self.retry_slots.slots(Some(&self.limit))?;
         check_limits(&remote, [(&*self.symbol, &*self.limit)])?;
         let id = self.id.map_or_else(|| new_id(&remote), Ok)?;

@@ -12,7 +12,7 @@ use super::lists;
 use super::order::new_id;
 use super::remote::{Owner, Remote, Target};
 use super::show::table;
-use super::typed::{Count, TypedLeg, check_limits, parse_bps, parse_seconds};
+use super::typed::{Count, TypedLeg, check_limits, largest_order, parse_bps, parse_seconds};
 
 const NOT_DONE: i32 = 3;
 
@@ -95,10 +95,13 @@ impl Parents {
         match self {
             Self::Block { side, size, symbol, limit, limit_bps, slice, min_slice, how } => {
                 let side = if side == "buy" { Side::Buy } else { Side::Sell };
-                how.work(vec![TypedLeg { side, size, symbol, limit, limit_bps, slice, min_slice }.meant()?])
+                let leg = TypedLeg { side, size, symbol, limit, limit_bps, slice, min_slice };
+                let leg = leg.meant(|symbol| largest_order(&how.target.trader()?, symbol))?;
+                how.work(vec![leg])
             }
             Self::List { file, how } => {
-                how.work(super::list::read(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?)
+                let legs = super::list::read(&read_text(&file)?, |symbol| largest_order(&how.target.trader()?, symbol));
+                how.work(legs.with_context(|| format!("{} is wrong", file.display()))?)
             }
             Self::Parent(Manage::Show { id: None, target }) => lists::print(&target, all_in_words, |is_partial| {
                 target.brake(Owner::Trader, |remote| remote.get(&format!("/v1/parents?partial={is_partial}")))

@@ -10,8 +10,9 @@ use qm_maker::{Activity, RuleChecks};
 use qm_market::{Asset, Holding, Price};
 use serde::Serialize;
 
-use super::remote::{Owner, Target};
+use super::remote::{Owner, Remote, Target};
 use super::show;
+use super::typed::check_limits;
 use crate::rule_file;
 
 #[derive(clap::Subcommand)]
@@ -90,9 +91,14 @@ impl Rule {
         match self {
             Self::Check(check) => check.run(),
             Self::Send { file, target } => {
-                let rules = rule_file::read(&file)?;
-                target
-                    .print_done(&target.brake(Owner::Maker, |remote| remote.post("/v1/rules", &rules))?, show::quoting)
+                let (rules, prices) = rule_file::read(&file)?;
+                let send = |remote: &Remote| {
+                    // Nothing may hold a stop up.
+                    let prices = prices.iter().filter(|_| !rules.only_stops());
+                    check_limits(remote, prices.map(|(symbol, price)| (symbol.as_str(), price.as_str())))?;
+                    remote.post("/v1/rules", &rules)
+                };
+                target.print_done(&target.brake(Owner::Maker, send)?, show::quoting)
             }
             Self::Show(target) => target.print(&target.maker()?.get("/v1/rules")?, show::quoting),
             Self::Activity(target) => {
@@ -158,6 +164,7 @@ impl Check {
             quotes.into_iter().flat_map(|quotes| quotes.assets).filter_map(|it| Some(Ok((it.symbol, it.reference?))));
         let given = self.references.iter().map(|text| {
             let (symbol, price) = text.rsplit_once('=').context("write a reference as SYMBOL=PRICE")?;
+            qm_api::check_typed_price(price, listing.units(listing.asset(symbol)?).places(), None)?;
             anyhow::Ok((symbol.to_owned(), price.to_owned()))
         });
         let read = |(symbol, price): (String, String)| {

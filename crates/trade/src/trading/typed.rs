@@ -3,14 +3,12 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
-use qm_api::{LegRequest, Numeral, Quotes, Size, Status, check_typed_price};
+use qm_api::{LegRequest, Numeral, Quotes, Size, Status, Units, check_typed_price};
 use qm_market::Side;
 
 use super::remote::Remote;
 
 const WHOLE: &str = "give a whole number in digits alone, such as 250";
-/// No venue takes an order for more lots.
-pub const LARGEST_ORDER: u32 = u16::MAX as u32;
 
 /// A size, or a count of slots, in any spelling. One such as `25.000` may be meant as thousands.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,21 +27,34 @@ impl FromStr for Count {
 
 impl Count {
     /// Fails if thousands may be meant: they would be no more than `most`, and the `limit` beside it is not padded likewise.
-    pub fn meant(&self, most: u32, limit: Option<&str>) -> Result<Size> {
+    /// Only such a one has `most` asked for.
+    pub fn meant(&self, most: impl FnOnce() -> Result<Size>, limit: Option<&str>) -> Result<Size> {
         let (Self { value, text }, padded) = (self, |text| Numeral::read(text).filter(|it| it.is_padded()));
-        let as_thousands = padded(text).and_then(Numeral::as_thousands);
-        match as_thousands.filter(|&thousands| thousands <= most && limit.and_then(padded).is_none()) {
-            Some(thousands) => {
+        match padded(text).and_then(Numeral::as_thousands).filter(|_| limit.and_then(padded).is_none()) {
+            Some(thousands) if Size::from(thousands) <= most()? => {
                 bail!("the point in {text:?} may mark thousands: write {value} or {thousands}, in digits alone")
             }
-            None => Ok(*value),
+            _ => Ok(*value),
         }
     }
 
     /// The same, for slots.
     pub fn slots(&self, limit: Option<&str>) -> Result<u32> {
-        self.meant(u32::MAX, limit)?.whole().with_context(|| format!("{:?} is no count of slots: {WHOLE}", self.text))
+        self.meant(unbounded, limit)?.whole().with_context(|| format!("{:?} is no count of slots: {WHOLE}", self.text))
     }
+}
+
+fn unbounded() -> Result<Size> {
+    Ok(u32::MAX.into())
+}
+
+/// No venue takes a larger order in this asset.
+pub fn largest_order(remote: &Remote, symbol: &str) -> Result<Size> {
+    Ok(units(&remote.get("/v1/status")?, symbol).size(u16::MAX))
+}
+
+fn units(status: &Status, symbol: &str) -> Units {
+    Units { lot: status.lot_sizes.get(symbol).copied().unwrap_or_default(), cash_decimals: status.decimals }
 }
 
 /// Nobody writes thousands of basis points.
@@ -71,10 +82,12 @@ pub struct TypedLeg {
 
 impl TypedLeg {
     /// Its limit has yet to be [checked](check_limits).
-    pub fn meant(self) -> Result<LegRequest> {
+    pub fn meant(self, largest_order: impl Fn(&str) -> Result<Size>) -> Result<LegRequest> {
         let Self { side, size, symbol, limit, limit_bps, slice, min_slice } = self;
-        let size = size.meant(u32::MAX, limit.as_deref())?;
-        let meant = |slice: Option<Count>| slice.map(|slice| slice.meant(LARGEST_ORDER, limit.as_deref())).transpose();
+        let size = size.meant(unbounded, limit.as_deref())?;
+        let meant = |slice: Option<Count>| {
+            slice.map(|slice| slice.meant(|| largest_order(&symbol), limit.as_deref())).transpose()
+        };
         let (slice, min_slice) = (meant(slice)?, meant(min_slice)?);
         Ok(LegRequest { side, size, symbol, limit, limit_bps, slice, min_slice })
     }
@@ -86,12 +99,11 @@ pub fn check_limits<'a>(remote: &Remote, limits: impl IntoIterator<Item = (&'a s
     if doubtful.is_empty() {
         return Ok(());
     }
-    let Status { decimals: cash_decimals, lot_sizes, .. } = remote.get("/v1/status")?;
+    let status = remote.get("/v1/status")?;
     let assets = remote.get::<Quotes>("/v1/quotes").map(|quotes| quotes.assets).unwrap_or_default();
     for (symbol, limit) in doubtful {
         let reference = assets.iter().find(|asset| asset.symbol == symbol).and_then(|asset| asset.reference.as_deref());
-        let units = qm_api::Units { lot: lot_sizes.get(symbol).copied().unwrap_or_default(), cash_decimals };
-        check_typed_price(limit, units.places(), reference)?;
+        check_typed_price(limit, units(&status, symbol).places(), reference)?;
     }
     Ok(())
 }
@@ -100,9 +112,12 @@ pub fn check_limits<'a>(remote: &Remote, limits: impl IntoIterator<Item = (&'a s
 mod tests {
     use super::*;
 
+    const LARGEST_ORDER: u32 = u16::MAX as u32;
+
     #[test]
     fn a_size_with_three_zeros_is_taken_unless_thousands_may_be_meant() {
-        let meant = |text: &str, most, limit| text.parse::<Count>().unwrap().meant(most, Some(limit)).ok();
+        let meant =
+            |text: &str, most: u32, limit| text.parse::<Count>().unwrap().meant(|| Ok(most.into()), Some(limit)).ok();
         for text in ["250", "0250", "250.", "250.00", "250.000", "250.000000"] {
             assert_eq!(meant(text, LARGEST_ORDER, "101.25"), Some(250.into()), "{text}");
         }

@@ -102,7 +102,7 @@ fn a_bad_order_is_told_what_to_change() {
     let cases = [
         ("ACME", "ACNE", 422, "use one of ACME, BOLT"),
         ("101.25", "101.255", 422, "at most 2"),
-        ("250", "70000", 422, "from 1 to 65535 lots"),
+        ("250", "70000", 422, "from 1 to 65535, and whole"),
         ("\"101.25\"", "101.25", 400, "limit: invalid type: floating point `101.25`, expected a string"),
         ("\"101.25\"", "101", 400, "Put it in quotes"),
         ("buy", "hold", 400, "expected `buy` or `sell`"),
