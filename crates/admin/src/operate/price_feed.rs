@@ -1,7 +1,7 @@
 //! Brings a price feed's lines, from a file or from standard input. Each states its own time, so it does not matter when
 //! or how it comes.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
@@ -99,8 +99,11 @@ impl Watch {
             // A file that is written in place is empty for a moment.
             Ok(bytes) if bytes == self.last || bytes.is_empty() => None,
             Ok(bytes) => {
-                let known = HashSet::<_>::from_iter(split(&self.last));
-                let new = split(&bytes).filter(|line| !known.contains(line)).map(text).collect();
+                // A price may go back to where it was within its feed's smallest unit of time, so equal lines are counted.
+                let mut known = HashMap::<_, i32>::new();
+                split(&self.last).for_each(|line| *known.entry(line).or_default() += 1);
+                let is_new = |line: &_| known.get_mut(line).is_none_or(|left| std::mem::replace(left, *left - 1) <= 0);
+                let new = split(&bytes).filter(is_new).map(text).collect();
                 self.last = bytes;
                 Some(Ok(new))
             }

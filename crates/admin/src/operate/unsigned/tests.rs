@@ -202,3 +202,15 @@ fn a_file_that_has_grown_long_is_not_utf8_or_is_half_written_is_read_from_its_en
     assert_eq!(rig.look(105_500), Some((6, vec![(0, 25, 1)])));
     assert!(matches!(&rig.errors[..], [why] if why.contains("half written")), "{:?}", rig.errors);
 }
+
+#[test]
+fn a_price_that_goes_back_to_where_it_was_within_one_stated_time_is_signed_there() {
+    let mut rig = Rig::new();
+    rig.append(&line("ACME", 100, 104_000));
+    assert_eq!(rig.look(104_500), Some((5, vec![(0, 100, 0)])));
+    for (ms, price) in [(104_600, 103), (104_700, 100)] {
+        rig.append(&line("ACME", price, 104_000));
+        assert_eq!(rig.look(ms), None);
+    }
+    assert_eq!(rig.look(105_500), Some((6, vec![(0, 100, 1)])));
+}
