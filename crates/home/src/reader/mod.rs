@@ -131,8 +131,14 @@ impl Reader {
 
     /// Sees a transaction applied in the last block that it reads, or gives the ledger's rejection.
     pub async fn submit(&mut self, transaction: Transaction) -> Result<Option<Rejection>> {
+        let id = transaction.id();
         self.send(transaction).await?;
-        let answer = self.watch(|_, ended| ended.ok_or("waiting for the ledger to take it".into())).await?;
+        // One that was sent earlier, and not waited out, may be answered first.
+        let own = |_: &Ledger, ended: Option<(Digest, _)>| match ended {
+            Some((answered, rejection)) if answered == id => Ok(rejection),
+            _ => Err("waiting for the ledger to take it".into()),
+        };
+        let answer = self.watch(own).await?;
         answer.context("the ledger has stalled. It may still take this when it goes on")
     }
 
@@ -145,7 +151,7 @@ impl Reader {
     /// Gives nothing if the ledger stalls. `known` is also given any answer to a transaction.
     async fn watch<T>(
         &mut self,
-        mut known: impl FnMut(&Ledger, Option<Option<Rejection>>) -> Result<T, String>,
+        mut known: impl FnMut(&Ledger, Option<(Digest, Option<Rejection>)>) -> Result<T, String>,
     ) -> Result<Option<T>> {
         // Silence is counted in waits, so that a pause of this process is not taken for one of the ledger.
         let (mut status, mut silence, mut answer) = (StatusLine::default(), Duration::ZERO, None);
@@ -156,7 +162,7 @@ impl Reader {
             }
             silence += SHOW_EVERY;
             if let Ok(ended) = tokio::time::timeout(SHOW_EVERY, self.step()).await {
-                (silence, answer) = (Duration::ZERO, ended?.map(|(_, rejection)| rejection));
+                (silence, answer) = (Duration::ZERO, ended?);
             }
             self.is_stalled = self.observer.is_none() || silence > STALL;
             if self.is_stalled {
