@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::checked::{self, Damage};
 use crate::earlier::EarlierPayments;
 use crate::fate::{Fate, on_ledger, standing};
+use crate::reference::{Reference, fold};
 
 /// Instructions' numbers, as ranges that include both ends.
 pub type Numbers = RangeInclusiveSet<u64>;
@@ -252,9 +253,10 @@ impl Books {
         &self.naming_keys
     }
 
-    pub(crate) fn note_reference(&mut self, name: u64, text: &str) {
+    /// Before a deposit is sent under this name.
+    pub fn note_reference(&mut self, name: u64, reference: &Reference) {
         if !self.references.contains_key(&name) {
-            self.add(Entry::Reference { name, text: text.into() });
+            self.add(Entry::Reference { name, text: reference.shown.clone() });
         }
     }
 
@@ -368,6 +370,10 @@ impl Books {
     /// Those that were signed in this folder, whose number went to another instruction, and that got no other.
     pub fn displaced(&self, ledger: &Ledger) -> Vec<Instructed> {
         let (fates, is_whole) = (self.fates(ledger), self.lacking(ledger) == 0);
+        let has_one_name = |a: &Instructed, b: &Instructed| {
+            a.reference == b.reference
+                || self.reference(a).zip(self.reference(b)).is_some_and(|(a, b)| fold(a) == fold(b))
+        };
         let is_displaced = |it: &Instructed| match fates.get(&it.sequence) {
             Some((taken, _)) if taken == it => false,
             // Each repeat drew a new reference.
@@ -375,7 +381,7 @@ impl Books {
                 it.transfer.direction == Direction::Deposit && !self.signed(it.sequence).contains(taken)
             }
             None if !is_whole => false,
-            _ => !fates.values().any(|(taken, _)| (taken.transfer, taken.reference) == (it.transfer, it.reference)),
+            _ => !fates.values().any(|(taken, _)| taken.transfer == it.transfer && has_one_name(taken, it)),
         };
         let passed = self.signed.range(..ledger.next_instruction());
         passed.flat_map(|(_, signed)| distinct(ledger, signed)).filter(is_displaced).collect()

@@ -9,11 +9,13 @@ pub mod checked;
 mod earlier;
 mod fate;
 mod naming;
+mod reference;
 mod review;
 mod winding_up;
 
 pub use books::{Acceptance, Books, BooksError, Numbers, is_for_vault, is_unnamed, new_keys};
 pub use fate::{Fate, is_void, undecided};
 pub use naming::{Clash, Deposits};
+pub use reference::Reference;
 pub use review::{Course, Hold, Item, Review, Told};
 pub use winding_up::{Settlement, Sums, WindingUp};

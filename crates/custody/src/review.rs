@@ -4,7 +4,7 @@ use qm_audit::{Report, Unverified};
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Slot};
 use qm_primitives::SigningKey;
-use qm_protocol::{PaymentTerms, Voucher, VoucherId};
+use qm_protocol::{Arrival, PaymentTerms, Voucher, VoucherId};
 
 use crate::{Books, Fate, Numbers, is_for_vault, is_unnamed};
 
@@ -50,6 +50,8 @@ pub enum Hold {
     Uncountersigned(usize),
     /// The ledger has forgotten its voucher's record, and the books lack that.
     NoRecord,
+    /// The ledger has forgotten it, and an auditor who has been appointed since cannot countersign it.
+    Superseded,
     /// The vault pays it, so a voucher would pay it twice.
     ForVault,
     /// It is from before vouchers, and these books said to pay it.
@@ -139,6 +141,27 @@ impl<'a> Review<'a> {
         Ok(Voucher::issue(terms.clone(), record.ok_or(Hold::NoRecord)?, custodian))
     }
 
+    /// The ledger gathers no new auditor's signature for a debit that it has forgotten. The custodian's `own` auditor signs that
+    /// here, on the terms on which it would have there.
+    pub fn renewed(
+        &self,
+        number: u64,
+        mut voucher: Voucher,
+        own: impl FnOnce() -> Option<SigningKey>,
+    ) -> Result<Voucher, Hold> {
+        let id = voucher.terms.id();
+        let has_signed = |auditor| voucher.countersignatures.iter().any(|it| id.is_countersigned(auditor, it));
+        let lacking = Vec::from_iter(self.ledger.posts().auditors.iter().filter(|it| !has_signed(it)));
+        if lacking.is_empty() {
+            return Ok(voucher);
+        }
+        let own = own().filter(|own| lacking == [&own.public()]).ok_or(Hold::Superseded)?;
+        let Some((_, Fate::Done(slot))) = self.books.fate(self.ledger, number) else { return Err(Hold::NotDebited) };
+        self.may_pay(Some(slot))?;
+        voucher.countersignatures.push(id.countersign(&own));
+        Ok(voucher)
+    }
+
     /// The deposits that hold every payment up.
     pub fn unaccepted(&self) -> &Numbers {
         &self.unaccepted
@@ -147,6 +170,19 @@ impl<'a> Review<'a> {
     /// Every transfer that the books or the ledger know to have been taken, by number.
     pub fn items(&self) -> impl Iterator<Item = Item> {
         self.books.fates(self.ledger).into_values().map(|(instructed, fate)| self.judge(instructed, fate))
+    }
+
+    /// The same in the order that the ledger took them, after the one whose number is `from - 1`. A vault's deposits are
+    /// numbered apart from instructions, so no comparison of numbers could say what is new.
+    pub fn items_from(&self, from: u64) -> impl Iterator<Item = Item> {
+        let fates = self.books.fates(self.ledger);
+        let seen = match Arrival::number(from) {
+            Some(_) => fates.range(Arrival::sequence(0)..from).next_back().map(|(_, (last, _))| last.order()),
+            None => from.checked_sub(1).map(Instructed::order_of_instruction),
+        };
+        let mut later = Vec::from_iter(fates.into_values().filter(|(it, _)| Some(it.order()) > seen));
+        later.sort_by_key(|(it, _)| it.order());
+        later.into_iter().map(|(instructed, fate)| self.judge(instructed, fate))
     }
 
     /// One of those.

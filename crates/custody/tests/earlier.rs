@@ -3,7 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
 use qm_audit::Report;
-use qm_custody::{Books, BooksError, Course, Hold, Review, Told};
+use qm_custody::{Books, BooksError, Clash, Course, Hold, Review, Told};
 use qm_ledger::testing::Stage;
 use qm_market::{Account, Direction, Holding, TraderId, Transfer};
 use qm_protocol::NamingKey;
@@ -111,11 +111,19 @@ fn an_estate_that_lacks_a_payment_is_too_old_unless_it_is_of_format_1() {
 }
 
 #[test]
-fn books_that_lack_only_transfers_from_before_names_can_give_a_deposit() {
-    let (stage, mut estate) = old_venue(&[]);
+fn a_deposit_from_before_references_is_not_credited_again_under_one() {
+    let (mut stage, deposit) = (Stage::opened(), Transfer { direction: Direction::Deposit, ..WITHDRAWAL });
+    stage.block(vec![stage.transfer(deposit)]);
+    stage.slots(3);
+    stage.until(|ledger| ledger.backlog() == 0);
+    let mut estate = Estate { format: 3, since_format_3: Default::default(), ..stage.ledger.estate().unwrap() };
+    let find = |estate: &Estate, transfer| {
+        let (ledger, mut books) = (stage.successor(estate.clone()).ledger, books(&stage, &[TAKEN]));
+        let deposits = books.deposits(&ledger, NamingKey::of(&stage.keyring.custodian()));
+        deposits.find(&mut books, transfer, &"wire".parse().unwrap())
+    };
+    assert_eq!(find(&estate, deposit), Err(Clash::Twin(estate.money.settled[0].instructed)));
+    assert_eq!(find(&estate, Transfer { amount: 6, ..deposit }), Ok(None));
     (estate.money.settled, estate.money.forgotten) = (Vec::new(), 1);
-    let (ledger, mut lost) = (stage.successor(estate).ledger, Books::default());
-    let (key, deposit) =
-        (NamingKey::of(&stage.keyring.custodian()), Transfer { direction: Direction::Deposit, ..WITHDRAWAL });
-    assert_eq!((lost.lacking(&ledger), lost.find_deposit(&ledger, key, deposit, "wire")), (1, Ok(None)));
+    assert_eq!(find(&estate, deposit), Err(Clash::Lacking(1)), "the books lack it, and the ledger has forgotten it");
 }

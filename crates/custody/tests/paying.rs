@@ -55,6 +55,20 @@ fn verified() -> Report {
     Report { covered: [0..=9999].into(), ..Report::default() }
 }
 
+fn reference(text: &str) -> qm_custody::Reference {
+    text.parse().unwrap()
+}
+
+fn find(
+    books: &mut Books,
+    ledger: &Ledger,
+    key: NamingKey,
+    transfer: Transfer,
+    text: &str,
+) -> Result<Option<qm_ledger::Instructed>, Clash> {
+    books.deposits(ledger, key).find(books, transfer, &reference(text))
+}
+
 impl World {
     fn new(stage: Stage) -> Self {
         let payee = Payee { text: "DE89 3704".into(), salt: [3; 16] };
@@ -89,8 +103,14 @@ impl World {
         *next = match next.clone() {
             Step::Find(direction) => {
                 let (found, command, owner) = if direction == Direction::Deposit {
-                    let deposit = Deposit { account: TRADER, holding: Holding::Cash, amount: 70, name: key.name(WIRE) };
-                    (books.find_deposit(ledger, key, DEPOSIT, WIRE), Command::Deposit(deposit), None)
+                    let deposit = Deposit {
+                        account: TRADER,
+                        holding: Holding::Cash,
+                        amount: 70,
+                        name: reference(WIRE).name(key),
+                    };
+                    books.note_reference(deposit.name, &reference(WIRE));
+                    (find(books, ledger, key, DEPOSIT, WIRE), Command::Deposit(deposit), None)
                 } else {
                     let owner = Some(self.stage.keyring.trader(0).identity);
                     (books.find_withdrawal(ledger, &self.terms), Command::Withdraw(self.terms.withdrawal), owner)
@@ -241,17 +261,36 @@ fn a_name_with_other_terms_is_refused_and_a_reference_outlasts_the_custodians_ke
     world.finish(world.start(&disk), &mut disk);
     let Script { mut books, ledger, .. } = world.start(&disk);
     let (taken, heir) = (books.fate(&ledger, 0).unwrap().0, NamingKey::of(&world.stage.keyring.trader(20)));
-    assert_eq!(books.find_deposit(&ledger, heir, DEPOSIT, WIRE), Ok(Some(taken)));
-    assert_eq!(
-        books.find_deposit(&ledger, heir, Transfer { amount: 71, ..DEPOSIT }, WIRE),
-        Err(Clash::Reference(taken))
-    );
-    assert_eq!(books.find_deposit(&ledger, heir, DEPOSIT, "wire 4472"), Ok(None));
+    assert_eq!(find(&mut books, &ledger, heir, DEPOSIT, WIRE), Ok(Some(taken)));
+    assert_eq!(find(&mut books, &ledger, heir, Transfer { amount: 71, ..DEPOSIT }, WIRE), Err(Clash::Reference(taken)));
+    assert_eq!(find(&mut books, &ledger, heir, DEPOSIT, "wire 4472"), Ok(None));
 
     let payee = Payee { text: "a thief".into(), ..world.terms.payee.clone() };
     assert_eq!(books.find_withdrawal(&ledger, &PaymentTerms { payee, ..world.terms.clone() }), Err(Clash::Number));
     let elsewhere = PaymentTerms { venue: Default::default(), ..world.terms.clone() };
     assert_eq!(books.find_withdrawal(&ledger, &elsewhere), Err(Clash::Venue));
+}
+
+/// The books' lines are as 671bc2d0 wrote them: it named a deposit by its reference with the spaces in.
+#[test]
+fn a_reference_that_format_4_stored_is_known_in_any_spacing_and_each_of_two_spellings_keeps_its_own_deposit() {
+    let (mut world, mut disk) = (World::new(Stage::opened()), String::new());
+    let key = NamingKey::of(&world.stage.keyring.custodian());
+    for text in ["RF18 5390 0754", "INV 1 23", "INV 12 3", "wire \u{61c}7"] {
+        let name = key.name(text);
+        let deposit = Command::Deposit(Deposit { account: TRADER, holding: Holding::Cash, amount: 70, name });
+        world.stage.block(vec![world.stage.instruct(deposit, &[])]);
+        disk += &qm_custody::checked::line(&serde_json::json!({"reference": {"name": name, "text": text}}));
+    }
+    world.stage.slots(6);
+    world.stage.until(|ledger| ledger.backlog() == 0);
+    world.succeed(&mut [&mut disk]);
+    let Script { mut books, ledger, .. } = world.start(&disk);
+    let found = ["RF1853900754", "RF18 5390 0754", "INV 1 23", "INV  12 3", "INV123", "wire 7", "wire 8"]
+        .map(|text| find(&mut books, &ledger, key, DEPOSIT, text).unwrap().map(|it| it.sequence));
+    assert_eq!(found, [Some(0), Some(0), Some(1), Some(2), Some(1), Some(3), None]);
+    let mut lost = Books::default();
+    assert!(find(&mut lost, &ledger, key, DEPOSIT, "RF1853900754").is_err_and(Clash::may_be_a_repeat));
 }
 
 #[test]
@@ -270,9 +309,9 @@ fn lost_books_and_a_new_key_credit_no_old_deposit_again() {
         }
         let (Script { books: mut lost, ledger, .. }, key) = (world.start(""), NamingKey::of(&heir));
         let taken = lost.fate(&ledger, 0).unwrap().0;
-        assert_eq!(lost.find_deposit(&ledger, key, DEPOSIT, WIRE), Err(Clash::Twin(taken)));
-        assert_eq!(lost.find_deposit(&ledger, key, Transfer { amount: 71, ..DEPOSIT }, "wire 4472"), Ok(None));
-        assert_eq!(world.start(&disk).books.find_deposit(&ledger, key, DEPOSIT, "wire 4472"), Ok(None));
+        assert_eq!(find(&mut lost, &ledger, key, DEPOSIT, WIRE), Err(Clash::Twin(taken)));
+        assert_eq!(find(&mut lost, &ledger, key, Transfer { amount: 71, ..DEPOSIT }, "wire 4472"), Ok(None));
+        assert_eq!(find(&mut world.start(&disk).books, &ledger, key, DEPOSIT, "wire 4472"), Ok(None));
     }
 }
 
@@ -300,8 +339,24 @@ fn transfers_that_the_ledger_has_forgotten_are_repeats_to_the_books_and_stop_an_
     let Script { books: mut lost, ledger, .. } = world.start("");
     let (key, lacking) =
         (NamingKey::of(&world.stage.keyring.custodian()), Clash::Lacking(ledger.forgotten_transfers()));
-    assert_eq!(lost.find_deposit(&ledger, key, DEPOSIT, WIRE), Err(lacking));
+    assert_eq!(find(&mut lost, &ledger, key, DEPOSIT, WIRE), Err(lacking));
     assert_eq!(lost.find_withdrawal(&ledger, &world.terms), Err(lacking));
+
+    // The ledger has no record for a new auditor to sign.
+    let (books, stage) = (world.start(&disk).books, &mut world.stage);
+    let [key, auditor, second] = [20, 21, 22].map(|it| stage.keyring.trader(it).identity);
+    let issue = |ledger: &Ledger, report: &Report| {
+        let review = Review::new(ledger, &books, report, Course::Moving);
+        let voucher = review.renewed(1, review.voucher(1, &world.terms, &key)?, || Some(auditor.clone()))?;
+        Ok(voucher.check(&ledger.posts().custodian, &ledger.posts().auditors).is_ok())
+    };
+    stage.block(vec![
+        stage.decree(qm_protocol::Appointment::Custodian { key: key.public(), auditor: auditor.public() }),
+    ]);
+    assert_eq!(issue(&stage.ledger, &verified()), Ok(true));
+    assert!(matches!(issue(&stage.ledger, &Report::default()), Err(Hold::Unverified(_))));
+    stage.block(vec![stage.decree(qm_protocol::Appointment::SecondAuditor(second.public()))]);
+    assert_eq!(issue(&stage.ledger, &verified()), Err(Hold::Superseded));
 }
 
 #[test]

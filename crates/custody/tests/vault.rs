@@ -54,4 +54,13 @@ fn arrivals_are_no_unknown_deposits_even_once_forgotten_and_a_debit_gets_no_vouc
     let report = Report { covered: [0..=999].into(), ..Report::default() };
     let review = Review::new(&stage.ledger, &books, &report, Course::Moving);
     assert_eq!(review.may_issue(&review.item(6).unwrap()), Err(Hold::ForVault));
+
+    witness(&mut stage, &deposits[..1]);
+    let review = Review::new(&stage.ledger, &books, &report, Course::Moving);
+    let all = Vec::from_iter(review.items_from(0).map(|it| it.instructed.sequence));
+    assert_eq!((all.len(), all[all.len() - 2]), (70 * deposits.len() + 2, 6));
+    for seen in (0..all.len()).rev().take(4).chain([0]) {
+        let later = review.items_from(all[seen] + 1).map(|it| it.instructed.sequence);
+        assert!(later.eq(all[seen + 1..].iter().copied()), "a caller that goes on from one past {}", all[seen]);
+    }
 }

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use icu_normalizer::ComposingNormalizerBorrowed;
 use qm_api::Listing;
 use qm_home::card::{Card, read_as};
 use qm_home::folder::{Folder, read_text};
@@ -63,7 +62,7 @@ enum Subject {
 /// So much of one holding.
 #[derive(clap::Args)]
 pub struct Amount {
-    /// Whole lots, or cash as a decimal
+    /// In the asset's coins or shares, or in cash, such as 250 or 0.25
     pub amount: String,
     /// A symbol, or "cash"
     pub holding: String,
@@ -183,20 +182,13 @@ fn payee(ledger: &Ledger, account: Account, text: String) -> Result<Payee> {
     Ok(address.payee())
 }
 
-/// A reference or a payee, without the spaces around it.
+/// A payee, without the spaces around it.
 fn read_line(text: &str) -> Result<String, &'static str> {
     match text.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}') {
         "" => Err("it is empty"),
         text if text.chars().any(char::is_control) => Err("it must be one line, with no control characters"),
         text => Ok(text.into()),
     }
-}
-
-/// A bank's reference. Two that look the same must name one deposit, whichever program or clipboard each has come through.
-pub fn read_reference(text: &str) -> Result<String, &'static str> {
-    let is_unseen = |it| matches!(it, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}');
-    let line = read_line(&text.replace(is_unseen, ""))?;
-    Ok(ComposingNormalizerBorrowed::new_nfc().normalize(&Vec::from_iter(line.split_whitespace()).join(" ")).into())
 }
 
 fn read_span(text: &str) -> Result<Duration, &'static str> {
@@ -332,18 +324,6 @@ pub fn describe(ledger: &Ledger, Instruction { sequence, command, .. }: &Instruc
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn references_that_look_the_same_are_the_same() {
-        for text in ["Zoe\u{308} 4471", "Zoë\u{a0}4471", " Zoë  4471\r\n", "\u{200e}Zoë\u{202f}44\u{200b}71\u{feff}"]
-        {
-            assert_eq!(read_reference(text).as_deref(), Ok("Zoë 4471"), "{text:?}");
-        }
-        for text in ["zoë 4471", "Zoë4471", "Zoë 447¹"] {
-            assert_eq!(read_reference(text).as_deref(), Ok(text));
-        }
-        assert!(["\u{200b}", "a\nb"].iter().all(|text| read_reference(text).is_err()));
-    }
 
     #[test]
     fn a_payee_stays_as_it_was_written_when_its_consent_is_wrapped_or_laid_out() {

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_audit::Report;
-use qm_custody::{Acceptance, Books, Course, Item, Review};
+use qm_custody::{Acceptance, Books, Course, Hold, Item, Reference, Review};
 use qm_home::card::Card;
 use qm_home::folder::Folder;
 use qm_home::output::{self, remark, tell};
@@ -30,13 +30,14 @@ use qm_ledger::Ledger;
 use qm_market::{Account, Direction, MakerId, TraderId};
 use qm_primitives::{NodeId, Time};
 use qm_protocol::{
-    Address, Command, Epoch, Floor, Instruction, Measure, Memo, Operator, Payout, Secrets, Transaction, Venue,
+    Address, Command, Epoch, Floor, Instruction, Measure, Memo, Operator, PaymentTerms, Payout, Secrets, Transaction,
+    Venue, Voucher,
 };
 use qm_record::Record;
 
 use super::address::read_address;
 use super::books::{self, Turn};
-use super::consent::{Amount, Consent, Seats, describe, gather, read_account, read_reference};
+use super::consent::{Amount, Consent, Seats, describe, gather, read_account};
 use super::post::Post;
 use super::wording::{self, SAFE_TO_REPEAT};
 use crate::audit::{AuditFolder, Decision, issue_auditor_key, parse_range, timestamp};
@@ -95,11 +96,11 @@ enum Task {
         #[command(flatten)]
         amount: Amount,
         /// The bank's reference for this money. Each is credited once, so the command is always safe to repeat
-        #[arg(long, value_parser = read_reference, allow_hyphen_values = true)]
-        reference: String,
-        // An override: it lets books that lack old transfers give a deposit. Off by default, as a repeat of one of those
-        // would be credited twice. Use it only if no archive has them. See journal/vouchers.md.
-        /// State that this reference is not among the old transfers that the books lack, if no archive has those or their key is gone
+        #[arg(long, allow_hyphen_values = true)]
+        reference: Reference,
+        // An override: it lets books that lack old transfers, or their references, give a deposit. Off by default, as a
+        // repeat of one of those would be credited twice. Use it once the bank's records show that. See journal/vouchers.md.
+        /// State that this payment is new, where the books cannot tell it from an old deposit
         #[arg(long)]
         never_credited: bool,
     },
@@ -278,7 +279,12 @@ async fn read_up_to(books: &Books, reader: &mut Reader) -> Result<()> {
             (it.next_instruction() >= next).then_some(()).ok_or("reading up to your last instruction".into())
         };
         let ahead = || {
-            format!("nothing was sent: {} has instruction {} as taken, and the ledger lacks it", books::BOOKS, next - 1)
+            format!(
+                "nothing was sent: {} has instruction {} as taken, and the ledger lacks it. If `quillmark status` shows a ledger \
+                 that moves, move the books aside, and put back an earlier backup",
+                books::BOOKS,
+                next - 1
+            )
         };
         tokio::time::timeout(CATCHING_UP, reader.until(is_seen)).await.ok().with_context(ahead)??;
     }
@@ -318,6 +324,12 @@ impl Session {
     fn review<'a>(&'a self, report: &'a Report) -> Review<'a> {
         let course = if self.reader.is_stalled { Course::Stalled } else { Course::Moving };
         Review::new(&self.reader.ledger, &self.books, report, course)
+    }
+
+    /// The voucher of a withdrawal, with the signatures of today's auditors.
+    fn issuable(&self, review: &Review<'_>, number: u64, terms: &PaymentTerms) -> Result<Voucher, Hold> {
+        let voucher = review.voucher(number, terms, &self.secrets.identity)?;
+        review.renewed(number, voucher, || self.audit.key())
     }
 
     fn item(&self, number: u64) -> Option<Item> {

@@ -162,9 +162,6 @@ impl LastResort {
                 if let Some(path) = for_signers {
                     qm_net::write_privately(path, &[&Zeroizing::new(encode(&shares))])?;
                 }
-                if ledger.vault().is_some() {
-                    remark!("PAY NOTHING YOURSELF: the vault pays all of this, once its members have run `wind-up`.");
-                }
                 Ok(())
             }
         }
@@ -290,6 +287,7 @@ fn balances(review: &Review<'_>, shares: &[BalanceShare], disks: &Disks) -> Resu
         }
         Err(hold) => return Err(wording::refusal(&hold)),
     }
+    wording::who_pays(ledger, &wound_up).into_iter().for_each(|line| remark!("{line}"));
     Ok(())
 }
 

@@ -1,10 +1,13 @@
 //! What the custodian is told of its transfers. `qm_custody` decides, and this puts it into words.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Error, Result, anyhow, ensure};
 use qm_api::Listing;
 use qm_audit::list_slots as list;
 use qm_custody::{
-    Books, Clash, Fate, Hold, Item, Numbers, Review, Settlement, Sums, Told, WindingUp, is_unnamed, new_keys,
+    Books, Clash, Fate, Hold, Item, Numbers, Review, Settlement, Sums, Told, WindingUp, is_for_vault, is_unnamed,
+    new_keys,
 };
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Holding, Transfer};
@@ -43,8 +46,8 @@ pub fn clash(ledger: &Ledger, clash: Clash, transfer: Transfer) -> Error {
             format!("that reference has other terms. The ledger has {}", describe_transfer(ledger, &taken))
         }
         Clash::Twin(taken) => format!(
-            "the ledger has {}. The books lack its reference, and it may be from an earlier key, so this may be a repeat. If your \
-             bank's records show another payment, add --never-credited",
+            "the ledger has {}. It is from before references, or the books lack its own, so this may be a repeat. If your \
+             bank's records show another payment, add --never-credited, or in JSON \"never_credited\": true",
             describe_transfer(ledger, &taken)
         ),
         Clash::Number => format!(
@@ -123,6 +126,11 @@ pub fn refusal(hold: &Hold) -> Error {
         ),
         Hold::ForVault => anyhow!("NO VOUCHER. {}", by_vault(None)),
         Hold::NoRecord => anyhow!("NO VOUCHER: the books lack its signatures. Give --archive, to read them from there"),
+        Hold::Superseded => {
+            anyhow!(
+                "NO VOUCHER: it is debited, but the ledger has forgotten it, and so a newer auditor cannot countersign it"
+            )
+        }
         Hold::PaidEarlier => {
             anyhow!("NO VOUCHER: you were told to pay this before there were vouchers. Do not pay it again")
         }
@@ -135,6 +143,9 @@ pub fn refusal(hold: &Hold) -> Error {
 /// The error of a `withdraw` whose debit the ledger has.
 pub fn no_voucher(hold: &Hold, number: u64, id: VoucherId) -> Error {
     match hold {
+        Hold::Superseded => {
+            anyhow!("{}. If your bank has no payment with the id {id}, make one by hand", refusal(hold))
+        }
         Hold::MayBePaidEarlier => anyhow!(
             "{}. If your bank has no payment for instruction {number}, make one by hand, with the id {id}",
             refusal(hold)
@@ -241,9 +252,16 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
     let listing = Listing::now(&ledger.venue().genesis, ledger.catalog());
     for (item, settlement) in &wound_up.transfers {
         let (Transfer { account, holding, .. }, origin) = (item.instructed.transfer, origin(review, item));
+        let (has_vault, is_vaults) = (ledger.vault().is_some(), is_paid_by_vault(ledger, item));
         let mut words = vec![match *settlement {
             Settlement::Credited if origin.is_none() => continue,
             Settlement::Credited => "credited".into(),
+            _ if is_vaults => left_to_vault(&listing, item, *settlement),
+            Settlement::Recovered { .. } if has_vault => format!(
+                "{}, and its debit was voided. The vault pays the whole balance, so pay nothing for it. If you have paid it, \
+                 {account} OWES YOU that",
+                gone_out(item)
+            ),
             Settlement::Owed(debited) => {
                 let hold = review.may_pay(debited).err();
                 let owed =
@@ -288,7 +306,7 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
             },
         }];
         let is_due = matches!(settlement, Settlement::Owed(Some(_))) || item.told == Told::ByVoucher;
-        let terms = books.terms(ledger, &item.instructed).filter(|_| is_due);
+        let terms = books.terms(ledger, &item.instructed).filter(|_| is_due && !is_vaults);
         words.extend(terms.map(|terms| format!("Its payee is {:?}", terms.payee.text)));
         words.extend(origin.into_iter().chain((item.told == Told::Elsewhere).then(|| PAID_ELSEWHERE.into())));
         lines.push(format!("{}: {}.", describe_transfer(ledger, &item.instructed), words.join(". ")));
@@ -303,6 +321,59 @@ pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String>
         lines.push(format!("{what}: NOT ON THE LEDGER, and in none of these sums. {advice}."));
     }
     lines
+}
+
+/// A vault pays back every deposit that was not applied, and pays the withdrawals that were given since the venue has had it.
+fn is_paid_by_vault(ledger: &Ledger, Item { instructed, .. }: &Item) -> bool {
+    match instructed.transfer.direction {
+        Direction::Deposit => ledger.vault().is_some(),
+        Direction::Withdrawal => is_for_vault(ledger, instructed.sequence),
+    }
+}
+
+fn left_to_vault(listing: &Listing, item: &Item, settlement: Settlement) -> String {
+    let id = item.voucher.map(|id| format!(", with the id 0x{}", id.0)).unwrap_or_default();
+    match settlement {
+        Settlement::Owed(Some(slot)) | Settlement::Paid(slot) => {
+            format!("debited in slot {slot}. THE VAULT has paid it, or will{id}")
+        }
+        Settlement::Owed(None) | Settlement::Credited => "never applied. THE VAULT pays it with the balance".into(),
+        Settlement::Recovered { taken, .. } => format!(
+            "its debit was voided, and {} is taken off its balance in this table. THE VAULT has paid it, or pays that with \
+             the balance",
+            listing.amount(item.instructed.transfer.holding, taken)
+        ),
+        Settlement::Nothing if matches!(item.fate, Fate::NotCovered(_)) => "NOT COVERED".into(),
+        Settlement::Nothing => {
+            "never applied, or voided. If THE VAULT has paid it, it takes that off the balance".into()
+        }
+    }
+}
+
+/// The last resort's last line, at a venue that has a vault. What a bank owed before the venue got that is still the bank's.
+pub fn who_pays(ledger: &Ledger, wound_up: &WindingUp) -> Option<String> {
+    ledger.vault()?;
+    let (listing, mut own) = (Listing::now(&ledger.venue().genesis, ledger.catalog()), BTreeMap::<_, [u64; 2]>::new());
+    for (item, settlement) in wound_up.transfers.iter().filter(|(item, _)| !is_paid_by_vault(ledger, item)) {
+        let Transfer { holding, amount, .. } = item.instructed.transfer;
+        match settlement {
+            Settlement::Owed(_) => own.entry(holding).or_default()[0] += amount,
+            Settlement::Paid(_) if item.told == Told::ByVoucher => own.entry(holding).or_default()[1] += amount,
+            _ => {}
+        }
+    }
+    let sums = Vec::from_iter(own.into_iter().map(|(holding, sums)| {
+        let [owed, vouchers] = sums.map(|sum| listing.amount(holding, sum));
+        format!("{}: owed {owed} + vouchers {vouchers}", listing.holding(holding))
+    }));
+    Some(match sums.is_empty() {
+        true => "PAY NOTHING YOURSELF: the vault pays all of this, once its members have run `wind-up`.".into(),
+        false => format!(
+            "PAY ONLY the withdrawals from before the vault, as their lines say, and no voucher twice ({}). The vault pays \
+             the balances and the rest, once its members have run `wind-up`.",
+            sums.join("; ")
+        ),
+    })
 }
 
 fn pay_once(item: &Item) -> String {
@@ -356,7 +427,8 @@ mod tests {
         let report = Report::default();
         let review = Review::new(&stage.ledger, books, &report, Course::Over);
         let wound = WindingUp::new(&review, &balances, &[]);
-        let said = [final_transfers(&review, &wound), final_sums(&stage.ledger, &wound)?];
+        let last = Vec::from_iter(who_pays(&stage.ledger, &wound));
+        let said = [final_transfers(&review, &wound), final_sums(&stage.ledger, &wound)?, last];
         Ok((wound.balances[&TRADER].cash, said.concat().join("\n")))
     }
 
@@ -417,6 +489,58 @@ mod tests {
         assert!(said.contains(&format!("Pay it with the id {owed}")), "{said}");
         assert!(said.contains("opening 80.00 + deposits 0.50 = balances 77.50 + owed 2.00 + vouchers 1.00"), "{said}");
         assert!(wind_up(&stage, &books, 751).is_err());
+    }
+
+    #[test]
+    fn each_line_says_whether_the_bank_or_the_vault_pays_it() {
+        use qm_protocol::{
+            Address, Arrival, Genesis, Operator, Payout, Sighting, Transaction, Vault, Venue, Withdrawal,
+        };
+
+        let mut stage = Stage::opened();
+        transfer(&mut stage, Direction::Withdrawal, 100);
+        stage.block(stage.countersignatures());
+        stage.until(|ledger| ledger.backlog() == 0);
+        let (address, keyring) = (Address([1; 20]), stage.keyring.clone());
+        let witnesses = (1..=4).map(|it| keyring.auditor(it).identity.public()).collect();
+        let mut genesis = stage.venue.genesis.clone().succeeding(stage.ledger.estate().unwrap());
+        genesis.vault = Some(Vault { chain: 1, address: Address([9; 20]), witnesses });
+        let mut stage = stage.successor(stage.ledger.estate().unwrap());
+        stage.venue = Venue::new(genesis).unwrap().into();
+        stage.ledger = Ledger::new(stage.venue.clone());
+        let Genesis { nodes, terms, .. } = stage.venue.genesis.clone();
+        let bond = |it: &Operator| Arrival {
+            payer: address,
+            holding: 0,
+            is_bond: true,
+            amount: terms.bond,
+            beneficiary: it.endpoint.key.0,
+        };
+        let sighting = |witness| {
+            let sighting = Sighting {
+                witness,
+                arrivals: (0..).zip(nodes.iter().map(bond)).collect(),
+                paid: [].into(),
+                untied: [].into(),
+            };
+            Transaction::Sighting(keyring.auditor(usize::from(witness) + 1).identity.sign(&stage.venue.id, sighting))
+        };
+        stage.block([0, 1, 2].map(sighting).into());
+        let mut stage = stage.open();
+        let (payee, expires) = (address.payee().digest(), qm_primitives::Time(u64::MAX));
+        let withdrawal = Withdrawal { account: TRADER, holding: Holding::Cash, amount: 200, number: 9, payee, expires };
+        for command in [Command::FixPayout(Payout { account: TRADER, address }), Command::Withdraw(withdrawal)] {
+            stage.block(vec![stage.instruct(command, &[keyring.trader(0)])]);
+        }
+        stage.slots(3);
+        for _ in ["before the auditors have signed", "and after"] {
+            let (_, said) = wind_up(&stage, &Books::default(), 700).unwrap();
+            let lines = Vec::from_iter(said.lines());
+            assert!(lines[0].contains("1.00 cash from trader 0: VOUCHER") && lines[0].contains("Pay it"), "{said}");
+            assert!(lines[1].contains("THE VAULT has paid it, or will") && !lines[1].contains("Pay it"), "{said}");
+            assert!(said.contains("(cash: owed 0.00 + vouchers 1.00)") && !said.contains("PAY NOTHING"), "{said}");
+            stage.block(stage.countersignatures());
+        }
     }
 
     /// Takes over from it as from a venue of format 3, in which nothing was paid.

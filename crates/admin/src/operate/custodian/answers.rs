@@ -21,7 +21,7 @@ pub enum State {
     /// The ledger may or may not have it. Repeat it.
     #[default]
     Unanswered,
-    /// Nothing was sent, and a repeat would fare no better.
+    /// The ledger is known to lack it, and a repeat would fare no better.
     Refused,
     Admitted,
     /// The ledger has it, and no verdict.
@@ -120,11 +120,8 @@ impl Session {
     pub(super) fn answers(&mut self, outcomes: &[Outcome]) -> Result<Vec<Answer>> {
         self.refresh_books()?;
         self.books.note_verdicts(&self.reader.ledger);
-        let (report, listing, mut issued) = (
-            self.audit.report(&self.venue)?,
-            Listing::now(&self.venue.genesis, self.reader.ledger.catalog()),
-            Vec::new(),
-        );
+        let (report, listing) =
+            (self.audit.report(&self.venue)?, Listing::now(&self.venue.genesis, self.reader.ledger.catalog()));
         let (review, ledger) = (self.review(&report), &self.reader.ledger);
         let answer = |outcome: &Outcome| match *outcome {
             Outcome::Unsent(ref why) => Answer::because(State::Unanswered, why),
@@ -140,28 +137,43 @@ impl Session {
                 };
                 let mut answer = Answer::of(&review, &listing, &item);
                 let terms = self.books.terms(ledger, &taken).filter(|_| answer.state == State::Debited);
-                if let Some(Ok(voucher)) = terms.map(|it| review.voucher(taken.sequence, &it, &self.secrets.identity)) {
-                    answer.voucher = serde_json::from_str(&voucher::to_json(&self.reader.ledger, &voucher)).ok();
-                    issued.push(taken.sequence);
+                match terms.map(|it| self.issuable(&review, taken.sequence, &it)) {
+                    Some(Ok(it)) => answer.voucher = serde_json::from_str(&voucher::to_json(ledger, &it)).ok(),
+                    None | Some(Err(Hold::ForVault)) => {}
+                    Some(Err(hold)) => {
+                        (answer.state, answer.reason) = (State::Held, Some(wording::refusal(&hold).to_string()))
+                    }
                 }
                 answer
             }
         };
-        let answers = outcomes.iter().map(answer).collect();
-        issued.into_iter().for_each(|number| self.books.note_issued(number));
-        Ok(answers)
+        Ok(outcomes.iter().map(answer).collect())
     }
 
-    /// A page of transfers, by number.
+    /// Records the vouchers among answers that go out.
+    pub(super) fn note_vouchers(&mut self, answers: &[Answer]) {
+        let issued =
+            answers.iter().filter(|it| it.voucher.is_some()).filter_map(|it| Some(it.transfer.as_ref()?.number));
+        let new = Vec::from_iter(issued.filter(|&number| !self.books.has_issued(number)));
+        if !new.is_empty() {
+            new.into_iter().for_each(|number| self.books.note_issued(number));
+            self.write_books_if_possible();
+        }
+    }
+
+    /// A page of transfers, from one past the number of the last that the caller has.
     pub(super) fn page(&mut self, account: Option<Account>, from: u64) -> Result<Vec<Answer>> {
         self.refresh_books()?;
         crate::operate::books::check_whole(&self.books, &self.reader.ledger)?;
         let (report, listing) =
             (self.audit.report(&self.venue)?, Listing::now(&self.venue.genesis, self.reader.ledger.catalog()));
         let review = self.review(&report);
-        let is_wanted = |it: &Item| {
-            it.instructed.sequence >= from && account.is_none_or(|own| own == it.instructed.transfer.account)
-        };
-        Ok(review.items().filter(is_wanted).take(PAGE).map(|item| Answer::of(&review, &listing, &item)).collect())
+        let is_wanted = |it: &Item| account.is_none_or(|own| own == it.instructed.transfer.account);
+        Ok(review
+            .items_from(from)
+            .filter(is_wanted)
+            .take(PAGE)
+            .map(|item| Answer::of(&review, &listing, &item))
+            .collect())
     }
 }

@@ -7,21 +7,21 @@ use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use qm_custody::Deposits;
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use qm_custody::{Clash, Deposits, Reference, is_unnamed};
 use qm_home::card::Card;
 use qm_home::folder::read_text;
 use qm_home::output::{self, remark};
 use qm_home::status_line::StatusLine;
 use qm_ledger::{Instructed, Ledger};
-use qm_market::{Account, Direction, MakerId, TraderId};
+use qm_market::{Account, Direction, MakerId, TraderId, Transfer};
 use qm_protocol::{Command, Deposit, Instruction, MOST_IN_A_BATCH, Memo, NamingKey, Payout, Transaction};
 use serde::Deserialize;
 
 use super::answers::State;
 use super::{Session, read_up_to, take_turn};
 use crate::operate::address::read_address;
-use crate::operate::consent::{Amount, Consent, gather, read_account, read_reference};
+use crate::operate::consent::{Amount, Consent, gather, read_account};
 use crate::operate::{books, wording};
 
 /// No more transfers than this are left in the ledger's queue, so that another command's does not wait long.
@@ -29,6 +29,8 @@ const QUEUED: usize = 512;
 /// Other commands look for the folder's turn ten times a second.
 const YIELD_EVERY: Duration = Duration::from_secs(3);
 const YIELD_FOR: Duration = Duration::from_millis(250);
+/// Requests that are refused, or done already, fill no batch. So a round also ends after so many, to give up the turn.
+pub(super) const MOST_IN_A_ROUND: usize = 2048;
 /// Auditors that keep up have countersigned well within this time of a debit.
 const VOUCHERS_WITHIN: Duration = Duration::from_secs(120);
 
@@ -37,15 +39,34 @@ const VOUCHERS_WITHIN: Duration = Duration::from_secs(120);
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Request {
     Admit(Card),
-    Payout { account: String, address: String, consent: Consent },
-    Deposit { account: String, amount: String, holding: String, reference: String },
-    Withdraw { account: String, amount: String, holding: String, consent: Consent },
+    Payout {
+        account: String,
+        address: String,
+        consent: Consent,
+    },
+    Deposit {
+        account: String,
+        amount: String,
+        holding: String,
+        reference: String,
+        /// As `deposit --never-credited`.
+        #[serde(default)]
+        never_credited: bool,
+    },
+    Withdraw {
+        account: String,
+        amount: String,
+        holding: String,
+        consent: Consent,
+    },
 }
 
 /// How far a request has got.
 #[derive(Clone)]
 pub enum Outcome {
+    /// The ledger may or may not have it.
     Unsent(String),
+    /// The ledger is known to lack it.
     Refused(String),
     /// It is admitted, or has its address.
     Account(Account),
@@ -55,6 +76,7 @@ pub enum Outcome {
 enum Plan<'a> {
     Done(Outcome),
     Give(Command, Option<&'a Consent>),
+    Credit(Deposit, Reference),
 }
 
 /// What is looked up for each request of a round.
@@ -74,6 +96,7 @@ impl Index {
 
 impl Session {
     pub(super) async fn batch(&mut self, file: &Path) -> Result<()> {
+        self.turn = None;
         let text = read_text(file)?;
         let lines = text.trim_start_matches('\u{feff}').lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
         let read = |(line, number)| {
@@ -88,6 +111,7 @@ impl Session {
         }
         let answers = self.answers(&outcomes)?;
         output::print(&String::from_iter(answers.iter().map(|it| serde_json::json!(it).to_string() + "\n")))?;
+        self.note_vouchers(&answers);
         self.write_books_if_possible();
         let failed = answers.iter().filter(|it| !it.is_good(self.waits)).count();
         ensure!(
@@ -136,6 +160,8 @@ impl Session {
                     self.reader.while_awaiting(tokio::time::sleep(YIELD_FOR)).await?;
                     yielded = Instant::now();
                 }
+                // A signal is seen only here, if the round sent nothing.
+                tokio::task::yield_now().await;
             }
             Ok(())
         };
@@ -180,15 +206,21 @@ impl Session {
             deposits: self.books.deposits(&ledger, NamingKey::of(&self.secrets)),
         };
         let (mut rehearsal, mut batch, mut sent, mut later) = (ledger.clone(), Vec::new(), Vec::new(), Vec::new());
-        while let Some(at) = left.pop_front_if(|_| batch.len() < MOST_IN_A_BATCH) {
-            let (command, consent) = match self.plan(&requests[at], &ledger, &rehearsal, &index) {
-                Ok(Plan::Give(command, consent)) => (command, consent),
+        // A ledger that is out of reach may have gone on, and taken what this one would refuse.
+        let refusal = if self.reader.is_stalled { Outcome::Unsent } else { Outcome::Refused };
+        for _ in 0..MOST_IN_A_ROUND {
+            let Some(at) = left.pop_front_if(|_| batch.len() < MOST_IN_A_BATCH) else { break };
+            let (command, consent, reference) = match self.plan(&requests[at], &ledger, &rehearsal, &index) {
+                Ok(Plan::Give(command, consent)) => (command, consent, None),
+                Ok(Plan::Credit(deposit, reference)) => {
+                    (Command::Deposit(deposit), None, Some((deposit.name, reference)))
+                }
                 Ok(Plan::Done(outcome)) => {
                     outcomes[at] = outcome;
                     continue;
                 }
                 Err(error) => {
-                    outcomes[at] = Outcome::Refused(format!("{error:#}"));
+                    outcomes[at] = refusal(format!("{error:#}"));
                     continue;
                 }
             };
@@ -216,10 +248,11 @@ impl Session {
                     if let Command::Admit(account, keys) = &signed.0.body.command {
                         index.accounts.insert(keys.identity.0, *account);
                     }
+                    reference.into_iter().for_each(|(name, reference)| self.books.note_reference(name, &reference));
                     batch.push(signed);
                     sent.push((at, outcome));
                 }
-                Err(error) if batch.is_empty() => outcomes[at] = Outcome::Refused(format!("{error:#}")),
+                Err(error) if batch.is_empty() => outcomes[at] = refusal(format!("{error:#}")),
                 // It may repeat one that is in this batch.
                 Err(_) => later.push(at),
             }
@@ -244,7 +277,8 @@ impl Session {
         Ok(())
     }
 
-    /// Only what the `ledger` itself has is done. The `rehearsal` also has this round's earlier requests.
+    /// Only what the `ledger` itself has is done. The `rehearsal` also has this round's earlier requests. An error means that
+    /// the ledger has never taken the request.
     fn plan<'a>(
         &mut self,
         request: &'a Request,
@@ -281,31 +315,52 @@ impl Session {
                     _ => Plan::Give(Command::FixPayout(payout), Some(consent)),
                 }
             }
-            Request::Deposit { account, amount, holding, reference } => {
-                let transfer = transfer(account, amount, holding, Direction::Deposit)?;
-                let reference = read_reference(reference).map_err(|why| anyhow!("reference: {why}"))?;
-                let (found, name) =
-                    (index.deposits.find(&mut self.books, transfer, &reference), index.deposits.name(&reference));
-                match found.map_err(|clash| wording::clash(ledger, clash, transfer))? {
-                    Some(taken) => Plan::Done(Outcome::Transfer(taken)),
-                    None => {
-                        let qm_market::Transfer { account, holding, amount, .. } = transfer;
-                        Plan::Give(Command::Deposit(Deposit { account, holding, amount, name }), None)
-                    }
+            Request::Deposit { account, amount, holding, reference, never_credited } => {
+                let reference: Reference = reference.parse().map_err(|why| anyhow!("reference: {why}"))?;
+                let transfer = match transfer(account, amount, holding, Direction::Deposit) {
+                    Ok(transfer) => transfer,
+                    Err(error) => return unreadable(error, index.deposits.named(&self.books, &reference) != Ok(None)),
+                };
+                let (Transfer { account, holding, amount, .. }, key) = (transfer, NamingKey::of(&self.secrets));
+                match index.deposits.find(&mut self.books, transfer, &reference) {
+                    Ok(Some(taken)) => Plan::Done(Outcome::Transfer(taken)),
+                    Err(clash) if !(*never_credited && clash.may_be_a_repeat()) => clashing(ledger, clash, transfer)?,
+                    _ => Plan::Credit(Deposit { account, holding, amount, name: reference.name(key) }, reference),
                 }
             }
             Request::Withdraw { account, amount, holding, consent } => {
-                let transfer = transfer(account, amount, holding, Direction::Withdrawal)?;
-                let terms = consent.terms(transfer).context("that is no consent to a withdrawal at this venue")?;
-                match self
-                    .books
-                    .find_withdrawal(ledger, &terms)
-                    .map_err(|clash| wording::clash(ledger, clash, transfer))?
-                {
-                    Some(taken) => Plan::Done(Outcome::Transfer(taken)),
-                    None => Plan::Give(Command::Withdraw(terms.withdrawal), Some(consent)),
+                let transfer = match transfer(account, amount, holding, Direction::Withdrawal) {
+                    Ok(transfer) => transfer,
+                    Err(error) => {
+                        let may_be_used = match index.account(account) {
+                            Ok(account) => ledger.used_numbers(account).contains(consent.number),
+                            // A successor does not know an account by the key that it first had.
+                            Err(_) => hex::decode(account).is_ok() && !ledger.measures().rekeyed.is_empty(),
+                        };
+                        return unreadable(error, may_be_used);
+                    }
+                };
+                let Some(terms) = consent.terms(transfer) else {
+                    let error = anyhow!("that is no consent to a withdrawal at this venue");
+                    return unreadable(error, is_unnamed(ledger, consent.number));
+                };
+                match self.books.find_withdrawal(ledger, &terms) {
+                    Ok(Some(taken)) => Plan::Done(Outcome::Transfer(taken)),
+                    Ok(None) => Plan::Give(Command::Withdraw(terms.withdrawal), Some(consent)),
+                    Err(clash) => clashing(ledger, clash, transfer)?,
                 }
             }
         })
     }
+}
+
+/// For terms that cannot be read now. They may have been once, before a new key or a stricter reader.
+fn unreadable<'a>(error: Error, may_be_a_repeat: bool) -> Result<Plan<'a>> {
+    let doubt = "The ledger may have taken it before: put that right, and repeat it";
+    if may_be_a_repeat { Ok(Plan::Done(Outcome::Unsent(format!("{error:#}. {doubt}")))) } else { Err(error) }
+}
+
+fn clashing<'a>(ledger: &Ledger, clash: Clash, transfer: Transfer) -> Result<Plan<'a>> {
+    let error = wording::clash(ledger, clash, transfer);
+    if clash.may_be_a_repeat() { Ok(Plan::Done(Outcome::Unsent(error.to_string()))) } else { Err(error) }
 }

@@ -49,7 +49,7 @@ impl Session {
     /// Gives the voucher, and the report that it rests on.
     pub(super) async fn issue(&mut self, number: u64, slot: Slot, terms: &PaymentTerms) -> Result<(Voucher, Report)> {
         let mut report = self.audit.report(&self.venue)?;
-        let voucher = |it: &Self, report: &Report| it.review(report).voucher(number, terms, &it.secrets.identity);
+        let voucher = |it: &Self, report: &Report| it.issuable(&it.review(report), number, terms);
         // An auditor cannot catch up with a ledger that it cannot reach.
         if !self.reader.is_stalled && matches!(voucher(self, &report), Err(Hold::Unverified(_))) {
             let ledger = self.reader.ledger.clone();

@@ -19,6 +19,7 @@ use serde_json::{Value, json};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Session;
+use super::answers::Answer;
 use super::batch::Request;
 use crate::operate::consent::read_account;
 
@@ -66,6 +67,13 @@ impl Session {
         }
     }
 
+    pub(super) async fn answer_all(&mut self, requests: &[Request]) -> Result<Vec<Answer>> {
+        let outcomes = self.give_all(requests, Some(PATIENCE)).await;
+        let answers = self.answers(&outcomes)?;
+        self.note_vouchers(&answers);
+        Ok(answers)
+    }
+
     /// The requests of all the calls that wait go to the ledger together.
     async fn work(&mut self, mut queue: mpsc::Receiver<(Job, Reply)>) -> Result<()> {
         let (mut jobs, mut heard) = (Vec::new(), (self.reader.ledger.height(), Instant::now()));
@@ -93,8 +101,9 @@ impl Session {
                 }
             }
             if !callers.is_empty() {
-                let outcomes = self.give_all(&requests, Some(PATIENCE)).await;
-                let answers = self.answers(&outcomes).map_err(|error| format!("{error:#}"));
+                let answers = self.answer_all(&requests).await.map_err(|error| format!("{error:#}"));
+                // Blocks that came before a stall in that call are no sign of its end.
+                heard = (self.reader.ledger.height(), if self.reader.is_stalled { heard.1 } else { Instant::now() });
                 for (own, reply) in callers {
                     _ = reply.send(answers.as_ref().map(|all| json!({ "answers": all[own] })).map_err(Clone::clone));
                 }
@@ -108,8 +117,8 @@ fn fail(status: StatusCode, message: impl ToString) -> Failure {
 }
 
 async fn guard(State(token): State<Arc<Token>>, call: Call, next: Next) -> Response {
-    let shown = call.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok()?.strip_prefix("Bearer "));
-    if shown.is_some_and(|shown| token.is(shown)) {
+    let shown = call.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+    if shown.is_some_and(|(scheme, shown)| scheme.eq_ignore_ascii_case("Bearer") && token.is(shown)) {
         return next.run(call).await;
     }
     fail(StatusCode::UNAUTHORIZED, "send `Authorization: Bearer`, with the `token` in the custodian's folder")
@@ -118,7 +127,8 @@ async fn guard(State(token): State<Arc<Token>>, call: Call, next: Next) -> Respo
 
 async fn give(State(jobs): State<mpsc::Sender<(Job, Reply)>>, body: Bytes) -> Result<Json<Value>, Failure> {
     let unread = |error| fail(StatusCode::BAD_REQUEST, format!("nothing was sent: {error}"));
-    let Requests { requests } = serde_json::from_slice(&body).map_err(unread)?;
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
+    let Requests { requests } = serde_json::from_slice(body).map_err(unread)?;
     ask(&jobs, Job::Give(requests)).await
 }
 

@@ -12,8 +12,10 @@ use qm_market::{Holding, Slot, Transfer};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::SigningKey;
 use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Payee, PaymentTerms, Voucher, Withdrawal};
+use serde_json::json;
 use tempfile::TempDir;
 
+use super::answers::State;
 use super::*;
 use crate::audit::countersigning::{Countersigner, countersignatures};
 use crate::operate::voucher;
@@ -238,15 +240,98 @@ fn the_custodians_auditor_countersigns_nothing_beside_a_deposit_that_the_books_l
 #[tokio::test]
 async fn a_deposit_whose_number_goes_to_another_is_sent_again_and_credited_once() {
     let scene = Scene::new(|stage| Some(stage.instruct(Command::SetFloor(3), &[])));
-    for copy in ["first", "first", "standby"] {
-        let mut session = scene.command(copy, &verified());
-        session.deposit(DEPOSIT, "wire 4471", false).await.unwrap();
+    for (copy, reference) in [("first", "wire 4471"), ("first", "wire \u{61c}4471"), ("standby", "wire4471")] {
+        let (mut session, reference) = (scene.command(copy, &verified()), &reference.parse().unwrap());
+        session.deposit(DEPOSIT, reference, false).await.unwrap();
         let ledger = &session.reader.ledger;
         assert_eq!(Vec::from_iter(ledger.queued_transfers().iter().map(|it| it.sequence)), [2]);
         assert!(session.books.unaccepted(ledger).is_empty() && session.books.displaced(ledger).is_empty());
-        let refusal = session.deposit(Transfer { amount: 6, ..DEPOSIT }, "wire 4471", false).await.unwrap_err();
+        let refusal = session.deposit(Transfer { amount: 6, ..DEPOSIT }, reference, false).await.unwrap_err();
         assert!(refusal.to_string().contains("that reference has other terms"), "{refusal}");
     }
+}
+
+fn requests(all: impl IntoIterator<Item = serde_json::Value>) -> Vec<batch::Request> {
+    all.into_iter().map(|it| serde_json::from_value(it).unwrap()).collect()
+}
+
+fn deposit(account: &str, amount: &str, reference: &str) -> serde_json::Value {
+    json!({"deposit": {"account": account, "amount": amount, "holding": "cash", "reference": reference}})
+}
+
+async fn states(session: &mut Session, all: impl IntoIterator<Item = serde_json::Value>) -> Vec<State> {
+    session.answer_all(&requests(all)).await.unwrap().iter().map(|it| it.state).collect()
+}
+
+#[tokio::test]
+async fn a_request_that_the_ledger_may_have_taken_is_never_called_refused() {
+    let scene = Scene::new(|stage| {
+        let [key, auditor] = [20, 21].map(|it| stage.keyring.trader(it).identity.public());
+        stage.block(vec![stage.transfer(DEPOSIT)]);
+        stage.block(vec![stage.decree(qm_protocol::Appointment::PriceSource(key))]);
+        stage.block(vec![stage.decree(qm_protocol::Appointment::SecondAuditor(auditor))]);
+        None
+    });
+    let mut session = scene.command("first", &verified());
+    session.reader.until(|it| (it.posts().next_decree == 2).then_some(()).ok_or(String::new())).await.unwrap();
+    let mut twin = deposit("trader0", "0.05", "wire 1");
+    assert_eq!(states(&mut session, [twin.clone()]).await, [State::Unanswered], "the books lack the other's reference");
+    twin["deposit"]["never_credited"] = true.into();
+    assert_eq!(states(&mut session, [twin]).await, [State::Waiting]);
+
+    let replaced_key = "ab".repeat(32);
+    for (reference, state) in [("wire 1", State::Unanswered), ("wire 2", State::Refused)] {
+        let unreadable = [deposit(&replaced_key, "0.05", reference), deposit("trader0", "25.000", reference)];
+        assert_eq!(states(&mut session, unreadable).await, [state; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_voucher_that_the_service_hands_out_is_in_the_books_on_disk() {
+    let scene = Scene::new(|stage| {
+        stage.block(stage.countersignatures());
+        None
+    });
+    let mut session = scene.command("first", &verified());
+    session.reader.until(|it| it.vouchers()[&0].is_complete.then_some(()).ok_or(String::new())).await.unwrap();
+    let mut consent = json!(crate::operate::consent::OwnersTerms::of(&scene.terms));
+    (consent["number"], consent["signature"]) = (0.into(), "".into());
+    let request = json!({"withdraw": {"account": "trader0", "amount": "0.05", "holding": "cash", "consent": consent}});
+    assert_eq!(states(&mut session, [request]).await, [State::Debited]);
+    assert!(books::open(&session.folder.0, &session.venue).unwrap().has_issued(0));
+}
+
+#[tokio::test]
+async fn the_answer_to_a_transaction_that_was_not_waited_out_is_not_taken_for_the_next_ones() {
+    let mut earlier = None;
+    let scene = Scene::new(|stage| {
+        earlier = Some(stage.instruct(Command::SetFloor(3), &[]));
+        None
+    });
+    let mut session = scene.command("first", &verified());
+    session.reader.send(earlier.unwrap()).await.unwrap();
+    let answers = states(&mut session, [deposit("trader0", "1", "wire 1"), deposit("trader1", "1", "wire 2")]).await;
+    assert_eq!((answers, session.reader.ledger.next_instruction()), (vec![State::Waiting; 2], 4));
+    assert_eq!(session.books.next_instruction(), 4);
+}
+
+/// A signal is seen, and another command gets its turn, only where the batch yields.
+#[tokio::test]
+async fn a_long_batch_of_refusals_gives_up_the_turn_before_its_end_and_leaves_nothing_in_the_books() {
+    let scene = Scene::new(|_| None);
+    let mut session = scene.command("first", &verified());
+    let (folder, count) = (session.folder.0.clone(), 2 * batch::MOST_IN_A_ROUND);
+    let refused = requests((0..count).map(|nth| deposit("trader0", "0", &format!("wire {nth}"))));
+    let mut giving = std::pin::pin!(session.give_all(&refused, None));
+    poll_once(giving.as_mut());
+    assert!(Turn::take(&folder).unwrap().is_some());
+    assert!(
+        giving
+            .await
+            .iter()
+            .all(|it| matches!(it, batch::Outcome::Refused(why) if why.ends_with("cash must be more than 0")))
+    );
+    assert!(!std::fs::read_to_string(folder.join(books::BOOKS)).unwrap().contains("wire"));
 }
 
 #[tokio::test]
@@ -267,6 +352,12 @@ async fn a_vouchers_json_passes_only_as_it_was_printed() {
     ]
     .map(|(old, new)| json.replacen(old, new, 1));
     changes.iter().for_each(|changed| assert!(!passes(changed), "{changed}"));
+
+    let with_the_same_keys = Stage::new(|it| (it.auditors, it.terms.bond) = (2, 70)).ledger;
+    assert_eq!(
+        [&scene.ledger, &with_the_same_keys].map(|it| voucher::check_venue(it, &issued.terms).is_ok()),
+        [true, false]
+    );
 }
 
 #[test]

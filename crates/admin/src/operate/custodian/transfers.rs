@@ -1,7 +1,7 @@
 //! `deposit` and `withdraw`, as far as the verdict.
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_custody::{Books, Clash, Fate, Told, is_for_vault, is_unnamed};
+use qm_custody::{Books, Clash, Fate, Reference, Told, is_for_vault, is_unnamed};
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Direction, Slot, Transfer};
 use qm_protocol::{Command, Deposit, Instruction, NamingKey, PaymentTerms};
@@ -14,12 +14,19 @@ use qm_home::output::{remark, tell};
 
 impl Session {
     /// `is_new` is a person's word that the reference is not among old transfers that the books lack, or cannot read.
-    pub(super) async fn deposit(&mut self, transfer: Transfer, reference: &str, is_new: bool) -> Result<()> {
+    pub(super) async fn deposit(&mut self, transfer: Transfer, reference: &Reference, is_new: bool) -> Result<()> {
         let (key, Transfer { account, holding, amount, .. }) = (NamingKey::of(&self.secrets), transfer);
-        let command = Command::Deposit(Deposit { account, holding, amount, name: key.name(reference) });
-        let find = |books: &mut Books, ledger: &Ledger| match books.find_deposit(ledger, key, transfer, reference) {
-            Err(Clash::Lacking(_) | Clash::Twin(_)) if is_new => Ok(None),
-            found => found.map_err(|clash| wording::clash(ledger, clash, transfer)),
+        let name = reference.name(key);
+        let command = Command::Deposit(Deposit { account, holding, amount, name });
+        let find = |books: &mut Books, ledger: &Ledger| {
+            let found = match books.deposits(ledger, key).find(books, transfer, reference) {
+                Err(clash) if is_new && clash.may_be_a_repeat() => None,
+                found => found.map_err(|clash| wording::clash(ledger, clash, transfer))?,
+            };
+            if found.is_none() {
+                books.note_reference(name, reference);
+            }
+            Ok(found)
         };
         let (taken, is_repeat) = self.give_once(command, &[], find).await?;
         match self.await_verdict(taken).await? {
