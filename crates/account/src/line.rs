@@ -44,6 +44,7 @@ use crate::mark::LastingStops;
 use crate::mark::{Mark, Store};
 use crate::slot_log::{self, SlotLog};
 use crate::standing::{self, Bar, EARLIER_KEY_FILE, RELAYS_FILE};
+use crate::trades::spans::Spans;
 
 pub const IN_DOUBT: &str = "the daemon lacks slots from before its start or from an absence, in which an id may have traded. Until one of those \
     in `archives` supplies them, or you run `quillmark resume --unread-slots`, it takes only ids that begin `after:N:`, with a later `settled` for N. \
@@ -57,6 +58,7 @@ pub struct Line {
     pub listing: Listing,
     pub(crate) shared_listing: SharedListing,
     assets: assets::Assets,
+    pub(crate) spans: Spans,
     pub store: Store,
     slot_log: SlotLog,
     venue: String,
@@ -184,6 +186,7 @@ impl Line {
         Ok(Self {
             shared_listing: SharedListing::new(&listing),
             assets: assets::Assets::new(venue),
+            spans: Spans::default(),
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
             venue: venue.id.to_string(),
             first_slot: venue.first_slot(),
@@ -409,7 +412,8 @@ impl Line {
     /// Writes what has changed, and then gives what may go to subscribers.
     pub fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
         let slots = std::mem::take(&mut self.slot_log).into_changes(&self.store, |slot| self.awaits(slot))?;
-        self.changes.extend(slots);
+        let spans = Spans::changes(self)?;
+        self.changes.extend(slots.into_iter().chain(spans));
         self.hold.save().map_err(disk)?;
         self.mark.brakes = self.hold.on_disk().map(|(edition, _)| edition).or(self.mark.brakes);
         self.count_version();

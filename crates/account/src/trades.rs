@@ -1,6 +1,7 @@
 //! A day's fills, a trader's or a maker's, as a back office wants them. All of it comes from the daemon's own folder.
 
 mod day;
+pub(crate) mod spans;
 
 use std::ops::Range;
 use std::path::Path;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use chrono::{NaiveDate, NaiveTime};
 use qm_api::{Code, Problem, Proof, Size};
-use qm_market::{Account, Price, Side};
+use qm_market::{Account, Price, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Venue;
 use qm_store::{Shelf, StoreError};
@@ -110,7 +111,10 @@ fn prepare_to_give(
     if !is_partial {
         check_whole(line, export.date, now).map_err(|why| Code::NotReady.because(why))?;
     }
-    let (entries, slots) = (line.store.snapshot::<Entry>()?, SLOTS.snapshot(&line.store)?);
+    let slots = slots_of(line, export.date, Time(u64::MAX)).unwrap_or(Slot(0)..Slot(u64::MAX));
+    let runs = spans::numbers_for(line, slots)?.into_iter().map(|numbers| line.store.snapshot_of::<Entry>(numbers));
+    let entries = runs.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+    let slots = SLOTS.snapshot(&line.store)?;
     Ok(move |go_on: GoOn, sink: Sink| {
         let mut day = Day::new(export, slots);
         entries.take_while(|_| go_on()).try_for_each(|entry| day.take(entry?))?;
@@ -136,11 +140,15 @@ pub fn prepare(
     })
 }
 
-fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
+/// The slots that may close on this day, and before `end`.
+fn slots_of(line: &Line, date: NaiveDate, end: Time) -> Option<Range<Slot>> {
     let midnight = date.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
-    let [from, until] = [midnight, midnight + DAY_US as i64].map(|us| Time((us.max(0) as u64).min(now.0 + 1)));
-    let unreached = "this daemon has heard of no slot yet";
-    let slots = line.first_closing_from(from).ok_or(unreached)?..line.end_of_those_before(until).ok_or(unreached)?;
+    let [from, until] = [midnight, midnight + DAY_US as i64].map(|us| Time((us.max(0) as u64).min(end.0)));
+    Some(line.first_closing_from(from)?..line.end_of_those_before(until)?)
+}
+
+fn check_whole(line: &Line, date: NaiveDate, now: Time) -> Result<(), String> {
+    let slots = slots_of(line, date, Time(now.0 + 1)).ok_or("this daemon has heard of no slot yet")?;
     let loose = line.mark.orders.loose_fills().map(|(slot, _)| slot..slot.next()).find(|it| slots.contains(&it.start));
     let untold = line.mark.stops.untold.first_in(slots.clone(), &Vec::from_iter(line.voids()));
     let Some(Range { start, end }) = line.unread(slots).ranges().first().cloned().or(loose) else {

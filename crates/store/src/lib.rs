@@ -121,6 +121,16 @@ impl Entry {
     pub fn new(number: u64, name: Option<&str>, body: &impl Serialize) -> Self {
         Self { number, name: name.map(str::to_owned), json: serde_json::to_vec(body).unwrap_or_default() }
     }
+
+    /// Its number.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// Its body, or the part of that which `T` has.
+    pub fn read<T: DeserializeOwned>(&self) -> Result<T, StoreError> {
+        decode(&self.json)
+    }
 }
 
 /// A table of rows of one type, each under a name and a number.
@@ -265,7 +275,15 @@ impl<M: Marking> Store<M> {
     pub fn snapshot<T: DeserializeOwned>(
         &self,
     ) -> Result<impl Iterator<Item = Result<T, StoreError>> + Send + use<T, M>, StoreError> {
-        Ok(self.index.rows(ENTRIES, ..)?.map(|row| decode(&row?.json)))
+        self.snapshot_of(0..u64::MAX)
+    }
+
+    /// The same for those with these numbers.
+    pub fn snapshot_of<T: DeserializeOwned>(
+        &self,
+        numbers: Range<u64>,
+    ) -> Result<impl Iterator<Item = Result<T, StoreError>> + Send + use<T, M>, StoreError> {
+        Ok(self.index.rows(ENTRIES, ("", numbers.start)..("", numbers.end))?.map(|row| decode(&row?.json)))
     }
 
     /// The last `most` entries with numbers below `before`, newest first.

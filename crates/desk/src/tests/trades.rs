@@ -104,6 +104,43 @@ fn an_export_has_every_fill_of_a_long_day() {
 }
 
 #[test]
+fn an_export_reads_only_the_entries_of_its_day_once_older_records_have_been_indexed() {
+    const DAYS: [&str; 3] = ["1970-01-01", "1970-01-02", "1970-01-03"];
+    let mut rig = rig();
+    rig.submit(request("a", 0)).unwrap();
+    rig.ends(10, the_order(), FILLED);
+    let filled = rig.ticket("a");
+    let fill = |line: &mut Line, day: u64| {
+        let number = line.number();
+        qm_store::Entry::new(number, None, &Ticket { number, slot: 10 + 86_400 * day, ..filled.clone() })
+    };
+    // By day: the fills that it exports, and the entries that it reads for them.
+    let export = |rig: &Rig<Blotter>| {
+        DAYS.map(|day| {
+            let steps = std::cell::Cell::new(0);
+            let go_on = || steps.replace(steps.get() + 1) < usize::MAX;
+            let fills = qm_account::trades::prepare(&rig.line, day, true, rig.now).unwrap()(&go_on).unwrap().len();
+            (fills, steps.get() - fills)
+        })
+    };
+    // As format 4 wrote them, with no index.
+    rig.line.changes.push(qm_store::Shelf::<()>::new("slots of fills").clear("", 0..u64::MAX));
+    rig.commit();
+    let entries = Vec::from_iter((1..15_000).map(|nth| fill(&mut rig.line, nth / 5000)));
+    rig.line.store.commit(&rig.line.mark, &entries, &[]).unwrap();
+    assert!(export(&rig).iter().all(|&(fills, read)| fills == 5000 && read == 15_000));
+
+    for _ in 0..20 {
+        let found_late = fill(&mut rig.line, 0);
+        rig.line.entries.push(found_late);
+        rig.commit();
+    }
+    let days = export(&rig);
+    assert_eq!(days.map(|(fills, _)| fills), [5020, 5000, 5000]);
+    assert!(days.iter().all(|&(_, read)| read < 7200), "{days:?}");
+}
+
+#[test]
 fn a_day_with_a_fill_that_no_order_has_taken_in_yet_is_exported_only_as_partial() {
     let midnight = 85_400;
     let mut rig = rig().crash(midnight - 3);
