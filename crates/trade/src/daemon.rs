@@ -15,8 +15,9 @@ use qm_desk::{Desk, DeskCalls};
 use qm_fix::{Acceptor, FixSettings, Profile};
 use qm_home::folder::{Folder, read_venue};
 use qm_home::gauges::Gauges;
-use qm_home::reader::Reader;
+use qm_home::reader::Search;
 use qm_home::spool::Spool;
+use qm_ledger::Ledger;
 use qm_maker::{Maker, MakerCalls};
 use qm_market::Account;
 use qm_net::Meter;
@@ -187,7 +188,12 @@ impl Premises {
         let asked = venue.clone();
         // It runs to its end even if nobody waits for it.
         let mut asking = tokio::spawn(async move {
-            Reader::connect_even_if_stalled(&asked, via).await.map(|reader| reader.ledger.catalog().clone())
+            let mut search = Search::of_validators(Ledger::new(asked), &via);
+            search.finish().await;
+            // A reading that was cut short does no harm, as listings are only ever added.
+            let ledger = search.end()?.ledger;
+            ensure!(ledger.height() > 0, "none of them can be reached");
+            Ok(ledger.catalog().clone())
         });
         let answer = tokio::time::timeout(LISTING_PATIENCE, &mut asking).await.ok().transpose()?;
         if let Some(Ok(catalog)) = &answer {

@@ -23,12 +23,19 @@ fn an_asset_is_listed_traded_and_delisted_while_the_venue_runs() {
     site.open();
     site.refuses("custodian custodian deposit maker0 1 COIN --reference early", "is not listed");
 
+    site.stop("bob");
     let listed = site.ok("custodian custodian list COIN --typical-price 720000");
     assert!(listed.contains("once it has a panel and a price"), "{listed}");
     site.refuses("custodian custodian list CORK --typical-price 1", "no blank place is left");
     site.ok("custodian custodian panel COIN maker0");
     site.ok("custodian custodian deposit maker0 1.5 COIN --reference coins");
     site.ok("custodian custodian deposit alice.json 100000.00 cash --reference wire");
+
+    // Were only those to ask whose settings name the asset, their calls would show that.
+    site.write("bob.log", "");
+    site.start_daemon("trader", "bob");
+    site.until_healthy("bob");
+    assert!(site.read("bob.log").contains(r#""peer":"validator"#), "{}", site.read("bob.log"));
 
     // Its new disk has never heard of the asset that its rules name.
     site.stop("maker");
