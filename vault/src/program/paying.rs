@@ -121,6 +121,9 @@ impl Party {
 
         let told = attempts.iter().rfind(|it| it.was_told);
         let mined_nonces = node.provider().get_transaction_count(payer).latest().await.map_err(ChainError::from)?;
+        if standing.is_some() && !may_be_meant {
+            eprintln!("The vault has this bond. If the venue has released it, post the next with a --reference.");
+        }
         if let Some((attempt, receipt)) = fate(node, &attempts).await? {
             let hash = attempt.transaction;
             ensure!(!may_be_meant || told.is_none(), "nothing was sent: transaction {hash} paid that. {TO_PAY_AGAIN}");
