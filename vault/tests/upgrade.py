@@ -31,10 +31,10 @@ class OldSite(Site):
 
 
 class Upgraded(Venue):
-    def replace_a_node(self):
-        """The old program has no liar, so the node leaves with its bond."""
-        super().replace_a_node()
+    def wind_up(self):
+        """The old program has no liar, so the node that left has its bond still, which is locked for ten minutes."""
         self.wallets["node3"]["USD"] += BOND
+        super().wind_up()
 
     def check_formats(self):
         genesis = json.loads(self.site.read("genesis.json"))
