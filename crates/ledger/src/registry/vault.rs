@@ -15,9 +15,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Direction, Slot};
+use qm_market::{Direction, Slot, Transfer};
 use qm_primitives::{Signed, Time, VerifyingKey};
-use qm_protocol::{Address, Arrival, Command, Debt, PostedBond, SettledTransfer, Sighting, VaultBook, Venue};
+use qm_protocol::{
+    Address, Arrival, Command, Debt, Instructed, PostedBond, SettledTransfer, Sighting, VaultBook, Venue,
+};
 
 use super::{EpochRecord, Registry};
 use crate::Bond;
@@ -31,6 +33,10 @@ const MOST_WORDS: usize = 4;
 const BOND_WAITS: Duration = Duration::from_hours(7 * 24);
 /// Anybody can deposit, so arrivals leave half of the queue of transfers to withdrawals.
 const MAX_QUEUED: usize = super::accounts::MAX_QUEUED_TRANSFERS / 2;
+/// A slot applies one transfer to a balance. Once so many wait for one, the deposits that a block takes for it become one.
+const ADD_UP_FROM: usize = 4;
+/// Once so many wait for it, they go back. So dust for a few balances holds up no arrival behind it.
+const MAX_QUEUED_FOR_ONE: usize = 64;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Vault {
@@ -193,9 +199,10 @@ impl Registry {
         if let Some(vault) = self.vault.as_mut().filter(|it| !it.just_taken.is_empty()) {
             Arc::make_mut(vault).just_taken.clear();
         }
+        let mut deposits = Vec::new();
         while let Some((Word { arrival, is_untied }, book)) =
             self.vault.as_ref().and_then(|it| Some((it.next_believed()?, &it.book)))
-            && (is_halted || self.queued_transfers().len() < MAX_QUEUED)
+            && (is_halted || self.queued_transfers().len() + deposits.len() < MAX_QUEUED)
         {
             let (number, operator) = (book.taken, VerifyingKey(arrival.beneficiary));
             let is_staked = arrival.is_bond
@@ -203,16 +210,15 @@ impl Registry {
                 && !book.bonds.contains_key(&operator)
                 && bond_of(&operator).is_none_or(|bond| !bond.released);
             // An account that has no address could not be paid out.
-            let deposit = arrival.deposit(&book.vault, number).filter(|it| {
-                let can_go_out = !is_untied && book.payouts.contains_key(&it.transfer.account);
-                !arrival.is_bond && !is_halted && can_go_out && self.check_transfer(venue, &it.transfer).is_ok()
-            });
-            deposit.into_iter().for_each(|deposit| self.queue_deposit(deposit));
+            let deposit =
+                arrival.deposit(&book.vault, number).filter(|it| book.payouts.contains_key(&it.transfer.account));
+            let is_credited = !(arrival.is_bond || is_untied || is_halted)
+                && deposit.is_some_and(|deposit| self.add_deposit(venue, deposit, &mut deposits));
 
             let vault = self.vault_mut().expect("it was just read");
             if is_staked {
                 vault.book.bonds.insert(operator, PostedBond { arrival: number, lapses: now + BOND_WAITS });
-            } else if deposit.is_none() {
+            } else if !is_credited {
                 let debt = if arrival.is_bond { Debt::Release(arrival.amount) } else { Debt::Refund };
                 vault.owe(Arrival::sequence(number), debt);
             }
@@ -220,6 +226,25 @@ impl Registry {
             vault.just_taken.push(arrival);
             vault.heard = vault.heard.split_off(&(number + 1, 0));
         }
+        deposits.into_iter().for_each(|deposit| self.queue_deposit(deposit));
+    }
+
+    /// Adds a deposit to those of this block, which no run has yet, unless there is no room for it.
+    fn add_deposit(&self, venue: &Venue, deposit: Instructed, of_block: &mut Vec<Instructed>) -> bool {
+        let transfer = deposit.transfer;
+        let of_holding = of_block.iter().filter(|it| it.transfer.holding == transfer.holding);
+        let amount = of_holding.fold(transfer.amount, |sum, it| sum.saturating_add(it.transfer.amount));
+        if transfer.amount == 0 || self.check_transfer(venue, &Transfer { amount, ..transfer }).is_err() {
+            return false;
+        }
+        let is_alike = |it: &Instructed| it.transfer.clashes_with(&transfer);
+        let waiting = self.queued_transfers().iter().chain(&*of_block).filter(|it| is_alike(it)).count();
+        match of_block.iter_mut().rfind(|it| is_alike(it)) {
+            Some(last) if waiting >= ADD_UP_FROM => last.transfer.amount += transfer.amount,
+            _ if waiting >= MAX_QUEUED_FOR_ONE => return false,
+            _ => of_block.push(deposit),
+        }
+        true
     }
 
     /// A bond that is released, or has waited for a seat in vain, is owed from then on. So it is never staked again.

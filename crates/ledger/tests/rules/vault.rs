@@ -306,14 +306,47 @@ fn a_successor_keeps_the_vault_and_a_banks_may_take_one() {
 
 #[test]
 fn deposits_wait_while_they_would_crowd_out_withdrawals() {
-    let mut stage = opened();
+    let mut stage = Stage::new(|it| {
+        (it.vault, it.terms.tolerance_slots) = (Some(vault()), 2);
+        (it.shape, it.traders) = (qm_matching::Shape::for_peak(64, 3, 2, 2).unwrap(), vec![it.traders[0].clone(); 64]);
+    });
+    post_bonds(&mut stage, 0..7);
+    let traders = Vec::from_iter((0..64).map(|it| Account::Trader(TraderId(it))));
+    for (number, &account) in traders.iter().enumerate() {
+        let fix = Command::FixPayout(Payout { account, address: WALLET });
+        give(&mut stage, |it| it.instruct(fix.clone(), &[it.keyring.trader(number)]));
+    }
+    let (mut stage, one_each) = (stage.open(), Vec::from_iter(traders.iter().map(|&it| deposit(it, 1))));
     stage.hold = |job| crate::is_run(&job.task);
-    (0..9).for_each(|_| witness(&mut stage, &[deposit(TRADER, 1); Sighting::MOST], &[]));
+    (0..33).for_each(|_| witness(&mut stage, &one_each, &[]));
     assert_eq!((stage.ledger.queued_transfers().len(), book(&stage).taken), (2048, 7 + 2048));
     give(&mut stage, |it| withdraw(it, withdrawal(5, 0)));
     stage.hold = |_| false;
     stage.until(|ledger| ledger.vault().unwrap().taken > 7 + 2048);
     assert_eq!(debts(&stage), []);
+}
+
+#[test]
+fn dust_for_one_balance_is_added_up_or_goes_back_and_holds_up_no_other() {
+    let mut stage = opened();
+    stage.hold = |job| crate::is_run(&job.task);
+    (0..9).for_each(|_| witness(&mut stage, &[deposit(TRADER, 1); Sighting::MOST], &[]));
+    let queued = |stage: &Stage| Vec::from_iter(stage.ledger.queued_transfers().iter().map(|it| it.transfer.amount));
+    assert_eq!(queued(&stage), [&[1, 1, 1, 253][..], &[256; 8]].concat());
+    (0..53).for_each(|_| witness(&mut stage, &[deposit(TRADER, 1)], &[]));
+    assert_eq!((debts(&stage), stage.ledger.total(Holding::Cash)), (vec![Debt::Refund], CASH + 9 * 256 + 52));
+    witness(&mut stage, &[Arrival { holding: 1, ..deposit(TRADER, 7) }], &[]);
+    assert_eq!(queued(&stage)[64..], [7]);
+}
+
+#[test]
+fn deposits_of_one_block_do_not_together_pass_the_venues_bound() {
+    let mut stage = opened();
+    witness(&mut stage, &[deposit(TRADER, Holding::Cash.bound() / 2); 2], &[]);
+    assert_eq!(
+        (debts(&stage), stage.ledger.total(Holding::Cash)),
+        (vec![Debt::Refund], CASH + Holding::Cash.bound() / 2)
+    );
 }
 
 proptest! {
