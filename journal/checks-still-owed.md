@@ -105,4 +105,4 @@ An earlier run, on 1826fbd2, was stopped unfinished, with one unit test failed. 
 - **The wait has not been taken three times for five minutes** at any venue, nor at 40 ms, nor through a real daemon beside the load.
 - `genesis` now allows a peak of 876 in one-second slots, and not 836, by its model alone.
 - The comment on `audit --follow` says that an auditor takes a third of a core at full size. [We have measured 1.3.](where-the-time-goes.md#what-they-showed)
-- Fees were not built. The vault does not check the token's unit of an asset that is listed later.
+- Fees were not built.

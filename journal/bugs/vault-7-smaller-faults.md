@@ -8,6 +8,8 @@
 | `carry` panicked on a `unit` over 2^64, so no terms could change | a JSON `Value` cannot hold that | it writes straight to text | `a_token_with_no_decimals_and_a_unit_past_64_bits_is_listed_and_hinders_no_other` |
 | one token with no `decimals()` broke `status` and `deposit` for all | it was an error | it counts in its smallest units | the same |
 | `claim` stopped at a revert with no data | that passed for the node's failure | it is the call's | `a_revert_with_no_data_is_the_calls_fault_and_not_the_nodes` |
+| one member's `wind-up` outlived a succession, so the vault never followed, with no alarm | `final-view.json` always overrode the auditor's view | a successor's view goes first, unless the vault is closed with the old venue | `a_member_that_has_wound_up_follows_a_later_successor_unless_the_vault_is_closed` |
+| three signers' `wind-up` returned every bond, though a successor might still follow | a release needs no custodian | it waits until the vault is closed. So a shortfall that holds the closing up now holds the bonds too | `a_winding_up_returns_no_bond_before_the_custodian_has_joined_in_closing_the_vault` |
 | `carry` exited with 0 though signatures were lacking | | it fails | `tokens_come_out_exact_through_reorganisations_a_succession_and_a_winding_up` |
 | one large withdrawal held all others up for days | whichever was tried first took all the cap | of those that wait for the cap, the smallest goes first, and so do claims | `withdrawals_that_wait_for_the_cap_go_before_a_larger_one` |
 

@@ -258,6 +258,12 @@ impl OnChain {
         })
     }
 
+    /// Whether it has been closed while it served this venue.
+    pub async fn is_closed_with(&self, venue: B256) -> Result<bool, ChainError> {
+        let at = BlockId::latest();
+        Ok(self.read(Vault::isClosedCall, at).await? && self.read(Vault::venueCall, at).await? == venue)
+    }
+
     /// The arrivals with these numbers.
     pub async fn arrivals(&self, numbers: Range<u64>, at: BlockId) -> Result<Vec<Arrival>, ChainError> {
         let mut arrivals = Vec::new();

@@ -206,7 +206,8 @@ impl Books<'_> {
                 return Some(Statement::Release { venue, arrival, left: there });
             }
             let bond = self.ledger.bonds.get(&arrival)?;
-            if bond.is_released {
+            // Until the vault is closed, members that have wound up can still found a successor, which needs the bonds.
+            if bond.is_released && (self.ledger.winding_up.is_none() || self.vault.is_closed) {
                 return Some(Statement::Release { venue, arrival, left: bond.left });
             }
             (bond.left < there).then_some(Statement::Slash { venue, arrival, left: bond.left })

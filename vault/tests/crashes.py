@@ -19,7 +19,20 @@ from decimal import Decimal
 from pathlib import Path
 
 from chain import FINAL_AFTER, Chain
-from venue import BOND, DAEMONS, MEMBERS, NODES, PORT, VALIDATORS, Site, Venue, at_once, follow, say, until
+from venue import (
+    BOND,
+    DAEMONS,
+    MEMBERS,
+    NODES,
+    PORT,
+    VALIDATORS,
+    Site,
+    Venue,
+    at_once,
+    follow,
+    say,
+    until,
+)
 
 
 class Crashing(Venue):

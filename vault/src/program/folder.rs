@@ -159,11 +159,20 @@ impl Folder {
     }
 
     /// The ledger, and the age of its last block. A final one does not age.
-    fn ledger(&self) -> Result<(LedgerView, Duration)> {
-        let [last, path] = ["final-view.json", "ledger-view.json"].map(|name| self.0.join(name));
-        if last.exists() {
-            return Ok((read(&last)?, Duration::ZERO));
+    ///
+    /// A member that has moved to a successor since `wind-up` has changed its mind, unless the vault is closed already.
+    async fn ledger(&self, vault: &OnChain) -> Result<(LedgerView, Duration)> {
+        let (path, running) = (self.0.join("final-view.json"), self.running_ledger());
+        if !path.exists() {
+            return running;
         }
+        let last: LedgerView = read(&path)?;
+        let has_moved = running.as_ref().is_ok_and(|(it, _)| it.predecessors.contains(&last.venue));
+        if has_moved && !vault.is_closed_with(last.venue).await? { running } else { Ok((last, Duration::ZERO)) }
+    }
+
+    fn running_ledger(&self) -> Result<(LedgerView, Duration)> {
+        let path = self.0.join("ledger-view.json");
         let ledger: LedgerView =
             read(&path).context("no auditor has read the ledger: run `quillmark audit --follow` in this folder")?;
         let made = UNIX_EPOCH + Duration::from_micros(ledger.time_us);
@@ -172,7 +181,7 @@ impl Folder {
 
     /// The vault is read after the ledger, so that it has every arrival that the ledger has.
     pub async fn views(&self, vault: &OnChain, known: &mut FinalArrivals) -> Result<Views> {
-        let (mut ledger, age) = self.ledger()?;
+        let (mut ledger, age) = self.ledger(vault).await?;
         let state = vault.follow(known).await?;
         if !ledger.has_taken(known.arrivals()) {
             ledger.correct(known.arrivals(), &self.noted_arrivals());

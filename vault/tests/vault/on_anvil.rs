@@ -323,7 +323,7 @@ async fn tokens_come_out_exact_through_reorganisations_a_succession_and_a_windin
     let balances = vec![FinalBalance { account: ACCOUNT, holding: 0, amount: 800 }];
     ledger.winding_up = Some(WindingUp { end_slot: 11, balances });
     ledger.bonds.insert(2, Bond { left: 300, is_released: true });
-    for statements in [2, 1, 0] {
+    for statements in [1, 2, 0] {
         assert_eq!(trial.round(&ledger, &all), vec!["brought"; statements]);
         trial.finalize().await;
     }
@@ -333,6 +333,25 @@ async fn tokens_come_out_exact_through_reorganisations_a_succession_and_a_windin
     for (who, balance) in [(trial.vault.address, 0), (USERS[0], 900), (FUND, 200), (key(CUSTOMER).address(), 8_900)] {
         assert_eq!(trial.balance(who).await, balance);
     }
+}
+
+#[tokio::test]
+async fn a_member_that_has_wound_up_follows_a_later_successor_unless_the_vault_is_closed() {
+    let trial = Trial::start().await;
+    let old = trial.owing(900, &[]).await;
+    let balances = vec![FinalBalance { account: ACCOUNT, holding: 0, amount: 900 }];
+    let last = LedgerView { winding_up: Some(WindingUp { end_slot: 11, balances }), ..old.clone() };
+    trial.write("0/final-view.json", &[&last]);
+    let signs = |ledger: &LedgerView, what: &str| {
+        trial.write("0/ledger-view.json", &[ledger]);
+        assert!(trial.run(0, &["sign"])[0]["statement"].get(what).is_some(), "{what}");
+    };
+    let new = LedgerView { venue: SUCCESSOR, predecessors: vec![VENUE], ..old.clone() };
+    signs(&old, "close");
+    signs(&new, "succeed");
+    assert_eq!(trial.round(&last, &[1, 2, 3, CUSTODIAN]), ["brought"]);
+    trial.finalize().await;
+    signs(&new, "settle");
 }
 
 #[tokio::test]

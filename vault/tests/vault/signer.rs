@@ -203,6 +203,15 @@ fn the_vault_is_handed_to_a_venue_that_has_not_begun_only_to_wind_it_up() {
 }
 
 #[test]
+fn a_winding_up_returns_no_bond_before_the_custodian_has_joined_in_closing_the_vault() {
+    let (mut bench, mut ledger) = venue();
+    wind_up(&mut ledger);
+    ledger.bonds.insert(1, Bond { left: 500, is_released: true });
+    assert_eq!(bench.obey(&ledger), [Close { venue: VENUE }]);
+    assert_eq!(bench.obey(&ledger)[0], Release { venue: VENUE, arrival: 1, left: 500 });
+}
+
+#[test]
 fn only_what_the_ledger_refused_goes_back() {
     let (mut bench, mut ledger) = venue();
     bench.obey(&ledger);

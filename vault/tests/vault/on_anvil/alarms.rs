@@ -75,7 +75,7 @@ async fn a_node_that_has_pruned_the_final_state_shows_each_event_just_when_it_is
     ledger.winding_up = Some(WindingUp { end_slot: 11, balances });
     ledger.bonds.insert(0, Bond { left: 200, is_released: true });
     step(&ledger, 2).await;
-    step(&ledger, 1).await;
+    step(&ledger, 2).await;
 }
 
 #[test]
