@@ -13,6 +13,7 @@
 //! | `unaudited/<hash>` | a masked state that has long awaited an auditor, until one has passed it |
 //! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing. A node's second for that offence in that block has `<offence>.2` |
 //! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that nobody has supplied |
+//! | `proofs-expired` | once its successor has run for as long as proofs are kept: that all of them go |
 //! | `uncertified/<height>` | after a crash, [the last blocks](UNCERTIFIED), for which the successor's estate vouches |
 //! | `writer` | at the top of a bucket: which process writes to it |
 //! | `damaged/<name>` | an object that failed an archive's check. Nothing reads it |
@@ -41,7 +42,7 @@ mod writer;
 pub use expired::Expired;
 pub use index::Entry;
 pub use manifest::Manifest;
-pub use objects::{FINISHED, GENESIS, MANIFEST, if_sound};
+pub use objects::{FINISHED, GENESIS, MANIFEST, PROOFS_EXPIRED, if_sound};
 pub use record::{Record, Segment, Wanted};
 pub use uncertified::UNCERTIFIED;
 pub use writer::{Writer, expiring_with, proofs_of, proved_in};

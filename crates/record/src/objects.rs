@@ -11,6 +11,8 @@ pub const GENESIS: &str = "genesis.json";
 /// A folder in a stopped venue's record. An empty object there is named after a height, and says that the blocks up to that
 /// have the venue's last result, and that the record has had their proofs.
 pub const FINISHED: &str = "finished";
+/// An empty object in a stopped venue's record, which says that even its last proofs are too old to be kept.
+pub const PROOFS_EXPIRED: &str = "proofs-expired";
 
 /// The error for an object that is not what its name says. Unlike a failure to read it, that will not pass.
 pub(crate) fn damaged(name: &str, why: impl fmt::Display) -> io::Error {

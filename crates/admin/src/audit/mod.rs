@@ -2,6 +2,7 @@
 
 pub mod countersigning;
 mod earlier;
+mod expired;
 mod folder;
 mod follow;
 mod history;
@@ -191,6 +192,7 @@ impl Audit {
             viewing_keys: earlier_keys,
             wants_csv: csv.is_some(),
             wants_json: self.json,
+            keep_proofs: venue.genesis.terms.span(venue.genesis.terms.keep_proofs_slots),
         }
         .ask(&venue);
         let earlier_rows = earlier.as_ref().map_or("", |answer| &answer.csv_rows);

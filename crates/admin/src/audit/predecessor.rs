@@ -3,6 +3,7 @@
 use std::fs;
 use std::ops::RangeInclusive;
 use std::process::Output;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qm_home::folder::read_text;
@@ -13,9 +14,11 @@ use qm_protocol::{Genesis, Venue, ViewingKeys};
 use qm_record::Record;
 use serde_json::{Value, json};
 
+use super::expired;
 use crate::succeed::{Lineage, Predecessor, Sources};
 
 /// What is asked of the slots before a succession.
+#[derive(Clone)]
 pub struct Question {
     pub from: u64,
     pub to: Option<u64>,
@@ -24,6 +27,8 @@ pub struct Question {
     pub viewing_keys: Vec<ViewingKeys>,
     pub wants_csv: bool,
     pub wants_json: bool,
+    /// For how long an archive must keep proofs.
+    pub keep_proofs: Duration,
 }
 
 /// What came of that, at one venue and those before it.
@@ -174,8 +179,15 @@ impl Question {
         let until = archived.end.next_verdict.max(named.traded_until()).min(end.void_from.unwrap_or(end.next_verdict));
         let mut verdict = Ok(());
         if let Some(slots) = asked(venue.first_slot, until) {
-            let done = self.audit_slots(venue, slots, answer)?;
+            let done = self.audit_slots(venue, slots.clone(), answer)?;
             (answer.report, verdict) = (String::from_utf8_lossy(&done.stdout).into(), succeeded(&done));
+            if verdict.is_err() && expired::has_let_proofs_go(venue, self.keep_proofs)? {
+                let as_json = Self { wants_csv: false, wants_json: true, ..self.clone() };
+                let report = as_json.audit_slots(venue, slots, &mut Answer::default())?.stdout;
+                if let Some(excused) = expired::excuse(&report, &answer.report, self.wants_json) {
+                    (answer.report, verdict) = (excused, Ok(()));
+                }
+            }
         }
         if let Some(void_from) = end.void_from {
             answer.halt = Some((void_from, String::new()));
@@ -214,7 +226,7 @@ impl Question {
             }
         }
         let done = run(command.args(self.wants_json.then_some("--json")))?;
-        if csv.exists() {
+        if self.wants_csv && csv.exists() {
             answer.csv_rows += read_text(&csv)?.split_once('\n').unwrap_or_default().1;
         }
         Ok(done)

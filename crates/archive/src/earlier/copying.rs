@@ -76,7 +76,7 @@ impl Copying {
     pub fn new(of: Predecessor, peer: ArchiveId) -> Self {
         let labels = [GENESIS, MANIFEST].into_iter().filter(|name| matches!(of.record.object(name), Ok(None)));
         let labels = labels.map(|name| EarlierPart::Object(name.into()));
-        let parts = labels.chain(FOLDERS.map(|folder| all_of(folder.into()))).collect();
+        let parts = labels.chain(of.folders().map(|folder| all_of(folder.into()))).collect();
         Self { of, peer, parts, tries: 0, ask_at: Time(0), has_copied: false }
     }
 

@@ -20,7 +20,7 @@ use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::estate::{End, FORMAT};
 use qm_protocol::{Action, ArchiveId, Core, Event, Genesis, Venue};
-use qm_record::{Expired, FINISHED, GENESIS, MANIFEST, Manifest, Record, UNCERTIFIED, if_sound};
+use qm_record::{Expired, FINISHED, GENESIS, MANIFEST, Manifest, PROOFS_EXPIRED, Record, UNCERTIFIED, if_sound};
 use serde_json::Value;
 use sums::Summing;
 
@@ -49,11 +49,13 @@ struct Predecessor {
     end: End,
     /// Its first result that is void, or was never finished. From there on, proofs may be in no archive.
     unverifiable_from: Option<Slot>,
+    /// Whether its proofs are still kept. No time passes in its own record, so they all expire together.
+    keeps_proofs: bool,
     record: Record,
 }
 
 enum Check {
-    /// Proofs expire by the venue's own end, as they do for an audit of it.
+    /// Until they all go, proofs expire by the venue's own end, as they do for an audit of it.
     Walk(Box<Walk>, Expired),
     Sums(Summing),
 }
@@ -131,7 +133,7 @@ impl Predecessor {
                 Check::Walk(Walk::new(venue.into(), record.clone(), 1, last)?.into(), expired)
             }
             None if self.format == FORMAT => Check::Sums(Summing::default()),
-            None => Check::Sums(Summing::of(record, FOLDERS.into_iter().filter(|&folder| folder != FINISHED))?),
+            None => Check::Sums(Summing::of(record, self.folders().filter(|&folder| folder != FINISHED))?),
         };
         Ok((Visit { of: self.clone(), check, loss }, genesis))
     }
@@ -160,11 +162,29 @@ impl Predecessor {
         let (Some(id), Some(format), Some(end)) = (id, format, end) else { return Ok(None) };
         let unfinished = estate["unfinished"][0]["slot"].as_u64().map(Slot);
         let unverifiable_from = unfinished.into_iter().chain(end.void_from).min();
-        Ok(Some(Self { id, format, end, unverifiable_from, record: own.predecessor(id, format)? }))
+        Ok(Some(Self { id, format, end, unverifiable_from, keeps_proofs: true, record: own.predecessor(id, format)? }))
+    }
+
+    /// The record says so first, so that an audit never misses one.
+    fn let_proofs_go(&mut self) -> io::Result<()> {
+        self.keeps_proofs = false;
+        let proofs = self.record.list(PROOFS)?;
+        if self.record.object(PROOFS_EXPIRED)?.is_none() {
+            self.record.put_object(PROOFS_EXPIRED, Vec::new())?;
+        }
+        proofs.iter().try_for_each(|name| self.record.remove_object(&format!("{PROOFS}/{name}")))
+    }
+
+    /// Those that its record should have.
+    fn folders(&self) -> impl Iterator<Item = &'static str> {
+        FOLDERS.into_iter().filter(|&folder| folder != PROOFS || self.keeps_proofs)
     }
 
     /// A proof that a step has not found, and that the record should have.
     fn lost_proof(&self, step: &Step) -> io::Result<Option<Digest>> {
+        if !self.keeps_proofs {
+            return Ok(None);
+        }
         // Those that were on their way when the venue stopped may be in no archive, until `succeed` has found them all.
         let through = if_sound(self.record.manifest())?.map_or(0, |manifest| manifest.proofs_through_height);
         let promised = step.lacking.iter().rfind(|list| list.height <= through).map(|list| list.proofs[0]);
@@ -207,9 +227,18 @@ impl Earlier {
     fn begin_tour(&mut self) -> io::Result<()> {
         self.lineage.clear();
         let mut estate = serde_json::to_value(self.venue.predecessor())?;
-        while let Some(predecessor) = Predecessor::of(&estate, &self.record)?
+        // As for its own proofs, age goes by certified seals. A successor numbers those on.
+        let tip = if_sound(self.record.tip())?.flatten();
+        let seals = tip.and_then(|tip| Some(tip.verify(&self.venue).ok()?.seals)).unwrap_or(0);
+        let expired = Expired::at(seals, self.config.keep_proofs, &self.venue);
+        let has_expired = self.venue.predecessor().is_some_and(|last| expired.has(last.end.seals));
+        while let Some(mut predecessor) = Predecessor::of(&estate, &self.record)?
             && self.lineage.iter().all(|known| known.id != predecessor.id)
         {
+            // One that has been marked so stays so, under a later successor too.
+            if has_expired || predecessor.record.object(PROOFS_EXPIRED)?.is_some() {
+                predecessor.let_proofs_go()?;
+            }
             let (id, (visit, genesis)) = (predecessor.id, predecessor.begin_visit()?);
             estate = genesis.and_then(|mut genesis| Some(genesis.get_mut("predecessor")?.take())).unwrap_or_default();
             self.losses.extend(visit.loss.clone().map(|loss| (id, loss)));

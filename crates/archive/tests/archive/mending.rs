@@ -275,6 +275,11 @@ fn a_silence_has_its_evidence_however_many_blocks_ago_it_began() {
 
 /// A venue that has stopped, a store with its record as `succeed` leaves that, and its successor, which takes it to be of this format.
 fn succession(format: u32) -> (Stage, TempDir, Scene) {
+    succession_after(format, 0)
+}
+
+/// The same, once the successor has had so many slots.
+fn succession_after(format: u32, slots: u64) -> (Stage, TempDir, Scene) {
     let (mut old, store) = (Scene::of(eventful()), empty_store());
     let mark = format!("finished/{:012}", old.stage.ledger.height());
     old.only_archive(&store).record.put_object(&mark, Vec::new()).unwrap();
@@ -284,7 +289,9 @@ fn succession(format: u32) -> (Stage, TempDir, Scene) {
     ended = Stage::new(|_| {});
     ended.venue = Arc::new(Venue::new(ended.venue.genesis.clone().succeeding(estate)).unwrap());
     ended.ledger = Ledger::new(ended.venue.clone());
-    (old.stage, store, Scene::of(ended.open()))
+    ended = ended.open();
+    ended.slots(slots);
+    (old.stage, store, Scene::of(ended))
 }
 
 #[test]
@@ -416,13 +423,12 @@ fn an_archive_that_is_filled_from_one_which_never_had_a_proof_of_an_earlier_form
     assert!(!is_healthy(&scene.tend(&process, 120)), "it is healthy without a proof");
 }
 
-/// An audit goes by the predecessor's own record, in which no time passes.
 #[test]
-fn a_predecessors_last_proofs_are_copied_however_old_its_successor_is() {
-    let ((old, whole, mut scene), emptied) = (succession(2), empty_store());
+fn a_predecessors_last_proofs_are_copied_until_its_successor_has_run_for_as_long_as_they_are_kept() {
+    let ((old, whole, mut scene), emptied) = (succession_after(2, 3), empty_store());
     let peer = scene.launch(&whole, None);
     let mut process = scene.launch(&emptied, Some(&peer));
-    process.config.keep_proofs = Duration::ZERO;
+    process.config.keep_proofs = Duration::from_secs(4);
     scene.start(process.machines[0], &process.record, &process.config);
     assert!(is_healthy(&scene.tend(&process, 120)));
     assert_same_history(&old, &whole, &emptied, "it was emptied");
@@ -440,14 +446,18 @@ fn a_predecessors_record_that_was_made_whole_from_a_backup_misses_a_proof_from_a
     assert!(loss.what.contains(&Record::proof_name(&proof)), "{loss:?}");
 }
 
-/// An audit of the predecessor would miss them, as no time passes in its record.
 #[test]
-#[should_panic(expected = "they are kept for good")]
-fn a_predecessors_proofs_expire() {
-    let (_, store, mut scene) = succession(estate::FORMAT);
-    let mut process = scene.launch(&store, None);
-    process.config.keep_proofs = Duration::ZERO;
-    scene.start(process.machines[0], &process.record, &process.config);
-    scene.tend(&process, 30);
-    assert!(!files(store.path()).keys().any(|name| name.starts_with("proofs")), "they are kept for good");
+fn a_predecessors_proofs_expire_and_are_neither_missed_nor_copied_again() {
+    for format in [estate::FORMAT, 2] {
+        let (_, whole, mut scene) = succession_after(format, 6);
+        let store = copy(&whole);
+        let peer = scene.launch(&whole, None);
+        let mut process = scene.launch(&store, Some(&peer));
+        assert!(is_healthy(&scene.tend(&process, 30)));
+        process.config.keep_proofs = Duration::from_secs(4);
+        scene.start(process.machines[0], &process.record, &process.config);
+        let status = scene.tend(&process, 120);
+        assert!(is_healthy(&status) && store.path().join(qm_record::PROOFS_EXPIRED).exists(), "{status:?}");
+        assert!(!files(store.path()).keys().any(|name| name.starts_with("proofs")), "they are kept for good");
+    }
 }
