@@ -385,6 +385,12 @@ pub fn changes(founding: &Founding, successor: &Genesis) -> Result<Vec<Change>> 
     let [old_outage, outage] = [&founding.pacing, pacing].map(|it| it.outage_seconds.unwrap_or(0));
     changes.count("outage", format!("{old_outage} s"), format!("{outage} s"), outage < old_outage);
     changes.compare("vault", &founding.vault, vault);
+    // Their word credits deposits.
+    for (old, new) in founding.vault.iter().zip(vault) {
+        for key in new.witnesses.iter().filter(|key| !old.witnesses.contains(key)) {
+            changes.add("witnesses", Effect::Weakens, format!("{} was none", hex::encode(key.0)));
+        }
+    }
     changes.of_end(end, successor);
     Ok(changes.0)
 }
@@ -513,6 +519,16 @@ mod tests {
         };
         assert!(of_format(3).unwrap()[0].contains(&format!("go to {shown_trustee}. A decree had passed them on")));
         assert!(of_format(4).unwrap_err().to_string().contains("Write it again"));
+    }
+
+    #[test]
+    fn another_witness_of_the_vault_is_a_weakening() {
+        let witnesses = Vec::from_iter((1..=4).map(|nth| VerifyingKey([nth; 32])));
+        let vault = Vault { chain: 1, address: borsh::from_slice(&[1; 20]).unwrap(), witnesses };
+        let stage = Stage::new(|it| it.vault = Some(vault));
+        assert_eq!(weakenings(&stage, |_, _| {}).unwrap(), [""; 0]);
+        let said = weakenings(&stage, |new, _| new.vault.as_mut().unwrap().witnesses[0] = VerifyingKey([9; 32]));
+        assert_eq!(said.unwrap(), [format!("witnesses: {} was none", "09".repeat(32))]);
     }
 
     #[test]
