@@ -66,13 +66,13 @@
 | While no archive runs, one or two nodes, or one validator of four, that run out of room before the rest stop no trading. Each halts once its disk is full, and a node is then fined for silence | open | `no_packet_is_taken_while_two_nodes_have_no_room` |
 | An archive cannot read a predecessor's record of an earlier format. It finds holes and damaged proofs there, and any change since it first saw the record. Other earlier damage, a proof that it or its peer never had, or a false copy from a peer, is found only by an audit | open | `an_archive_that_is_filled_from_one_which_never_had_a_proof_of_an_earlier_format_misses_it` |
 | A node neither mends nor counts a damaged tape or proof of a past slot, and finds damage that comes while it runs only when it uses the file | open | none |
-| A predecessor's proofs never expire (KN18) | open | `a_predecessors_proofs_expire` |
 
 ### Succession
 | what happens | state | test |
 | --- | --- | --- |
+| A successor can admit an account's first key again, if that was replaced at a venue of format 2 or 3, or one that 671bc2d0 has succeeded | left: those estates lack the key | `an_accounts_replaced_key_is_not_admitted_after_an_estate_of_format_3` |
 | `--lost-validators` allows a rival successor, which cannot be ruled out without stranding venues. `accept_unfinished` trusts the signers (KN6) | open | none |
-| A fill whose proof was pending in a backup stays `unchecked` if that is restored after a succession. After a crash that left results unproved, `audit` without `--ledger` says that the estate's balances differ | open: [each was seen from outside](../the-last-outside-check.md#the-failures) | none |
+| If a venue of format 4 or earlier crashed before any validator had stored its last certificate, no viewing key exports that block's fills (emergencies 5) | left: only that format's program reads its blocks, and it takes none without a certificate. `succeed` and `audit` say so | none |
 | No successor can change the bond. A venue of format 2 that has already raised it fines its older operators less for silence, or not at all | open | none |
 | Until a venue of format 1 or 2 is upgraded, its own program makes its viewing keys, and leaves out an old epoch whose committee the archive has lost | open | none |
 
