@@ -141,7 +141,12 @@ fn trap_8_they_would_see_a_client_that_frets_which_a_calm_venue_does_not_show() 
 
 #[test]
 fn trap_9_relays_that_say_an_order_came_to_nothing_are_not_believed_and_it_fills_once() {
-    let plan = Plan { demand: Demand::Flood, ..Plan::calm(45, 8) };
+    // Only two of the baited slots can hold orders, and in a flood the lottery may give those no lane.
+    assert!((45..51).map(fills_despite_bait).sum::<usize>() > 0);
+}
+
+fn fills_despite_bait(seed: u64) -> usize {
+    let plan = Plan { demand: Demand::Flood, ..Plan::calm(seed, 8) };
     let mut record = keeps_its_promises(&plan.with(0..8000, RELAYS, Harm::Misbehave(Misbehaviour::Bait)));
     let reports = record.reports.get_mut(&TRADERS).expect("it ran");
     assert!(reports.iter().any(|(_, report)| matches!(report, Report::Unknown(Slot(1)))));
@@ -158,8 +163,9 @@ fn trap_9_relays_that_say_an_order_came_to_nothing_are_not_believed_and_it_fills
             }
         }
     }
-    assert!(unplaced_fills > 0);
-    assert!(record.broken_promises().iter().any(|it| it.promise == "every answer follows the market's rules"));
+    let is_caught = record.broken_promises().iter().any(|it| it.promise == "every answer follows the market's rules");
+    assert_eq!(is_caught, unplaced_fills > 0, "seed {seed}");
+    unplaced_fills
 }
 
 #[test]
