@@ -36,7 +36,6 @@
 | A daemon whose clock was two to four seconds fast, and is put right, takes orders or quotes only up to eight seconds later. It sits out the slots that it had sent for or reserved (C3) | left: not tried | `a_life_that_follows_one_with_a_fast_clock_and_has_its_disk_is_served_as_soon_as_any` |
 | A maker quotes again five slots after its start, and not four. A client from which both relays hide a new committee says `unknown` of a slot that was below the floor (K28) | left: not tried | `a_maker_quotes_again_in_the_fourth_slot_after_its_start`, `a_slot_below_the_floor_is_reported_so_though_both_relays_hide_the_new_committee` |
 | A spreadsheet that opens the export may read an id such as `0012` as a number | cannot, without changing the id for programs | `the_csv_has_no_id_that_a_spreadsheet_takes_for_a_number` |
-| Each export reads the whole history. By reckoning `fills` passes its 30 s at 17 million rows. [A day of a million fills](../an-export-that-streams.md) takes 4 s | not tried | none |
 | A fill that f41fdff8 misdated after a set-back of the ledger's time keeps that time. One that `succeed --ledger` reads is misdated if its proof came after a set-back (machines 1) | left | none |
 | A relay and the price source pass over `archives`, and any role but a node or validator passes over `keep_minutes = 12`. The custodian's and auditors' commands do not check their settings against their role | left: the manual of f41fdff8 allowed the first, and its `up` wrote the second | `a_relay_refuses_every_setting_that_it_has_no_use_for` |
 
