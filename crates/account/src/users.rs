@@ -4,7 +4,7 @@
 //! backup of the whole folder, the daemon [holds](Hold).
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
@@ -19,9 +19,13 @@ use crate::caller::Caller;
 use crate::line::{Hold, Line};
 use crate::{Keeper, Office};
 
+/// In a daemon's folder.
+pub const TOKENS_FILE: &str = "tokens.json";
 const OWNER: &str = "owner";
 const LONGEST_NAME: usize = 64;
 const MAX_USERS: usize = 256;
+/// The file remembers the work of so many names, the latest to be revoked.
+const KEPT_ENDINGS: usize = 4 * MAX_USERS;
 
 /// What a token may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -119,13 +123,54 @@ impl User {
     }
 }
 
+/// That the work of a revoked token is to end. It is written with the token's removal, so the records' own cancel may be lost
+/// to a crash, a full disk or a backup.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ending {
+    /// The token's name.
+    revoked: String,
+    /// When that name was next given to a token, in microseconds.
+    reissued_us: Option<u64>,
+}
+
+impl Ending {
+    /// Those in a file of tokens.
+    pub fn read(file: &Path) -> io::Result<Vec<Self>> {
+        read_rows(file).map(|(_, endings)| endings)
+    }
+
+    /// Whether it is for the work that was taken from this user then.
+    pub fn covers(&self, user: &str, taken: Time) -> bool {
+        self.revoked == user && self.reissued_us.is_none_or(|reissued| taken.0 < reissued)
+    }
+}
+
+/// The file is a list of these.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "a row is neither a token, with its name, role and hash, nor a revocation")]
+enum Row {
+    Token(User),
+    Ending(Ending),
+}
+
+fn read_rows(file: &Path) -> io::Result<(Vec<User>, Vec<Ending>)> {
+    let (mut named, mut endings) = (Vec::new(), Vec::new());
+    for row in serde_json::from_str::<Vec<Row>>(qm_api::read_if_present(file)?.as_deref().unwrap_or("[]"))? {
+        match row {
+            Row::Token(user) => named.push(user),
+            Row::Ending(ending) => endings.push(ending),
+        }
+    }
+    Ok((named, endings))
+}
+
 /// The named tokens of one daemon. Clones share them. The default has no file.
 #[derive(Clone, Default)]
 pub struct Users {
     file: Option<PathBuf>,
     named: Arc<Mutex<Vec<User>>>,
-    /// Held over a change and its write, which `named` never is, so that a slow disk keeps no caller out.
-    changing: Arc<Mutex<()>>,
+    /// Oldest first. Held over a change and its write, which `named` never is, so that a slow disk keeps no caller out.
+    endings: Arc<Mutex<Vec<Ending>>>,
     hold: Arc<OnceLock<Hold>>,
     /// Those that have been revoked, until a caller has been told that the ledger has that. Till then it may ask again.
     unconfirmed: Arc<Mutex<Vec<User>>>,
@@ -140,11 +185,17 @@ fn hash(token: &str) -> String {
 impl Users {
     /// A missing file holds none.
     pub fn read(file: PathBuf) -> io::Result<Self> {
-        let named: Vec<User> = match qm_api::read_if_present(&file)? {
-            None => Vec::new(),
-            Some(json) => serde_json::from_str(&json)?,
-        };
-        Ok(Self { file: Some(file), named: Arc::new(named.into()), ..Self::default() })
+        let (named, endings) = read_rows(&file)?;
+        // An earlier life may have told its caller to ask again.
+        let unconfirmed = endings.iter().filter(|ending| ending.reissued_us.is_none()).map(|ending| User {
+            name: ending.revoked.clone(),
+            role: Role::Trade,
+            is_revoked: Arc::new(true.into()),
+            ..User::owner()
+        });
+        let unconfirmed = Arc::new(Vec::from_iter(unconfirmed).into());
+        let (named, endings) = (Arc::new(named.into()), Arc::new(endings.into()));
+        Ok(Self { file: Some(file), named, endings, unconfirmed, ..Self::default() })
     }
 
     /// Takes every token from these users of this machine too.
@@ -202,7 +253,7 @@ impl Users {
     pub fn issue(&self, Grant { name, role, uid }: Grant) -> Result<Issued, Problem> {
         Grant::check_name(&name)?;
         let token = Token::random().expose().to_owned();
-        self.change(|named| {
+        self.change(|named, endings| {
             if role == Role::Owner {
                 Err("the role must be read, trade or halt".into())
             } else if named.iter().map(|user| &*user.name).chain([OWNER]).any(|it| it.eq_ignore_ascii_case(&name)) {
@@ -210,6 +261,9 @@ impl Users {
             } else if named.len() >= MAX_USERS {
                 Err(format!("there are {MAX_USERS} tokens: revoke one first"))
             } else {
+                for ending in endings.iter_mut().filter(|ending| ending.revoked == name) {
+                    ending.reissued_us.get_or_insert(Time::now().0);
+                }
                 named.push(User { name, role, hash: hash(&token), uid, is_revoked: Arc::default() });
                 Ok(())
             }
@@ -233,10 +287,25 @@ impl Users {
         self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner).retain(|user| user.name != name);
     }
 
+    /// Takes a token out of the file, and notes there that its work is to end.
     pub fn revoke(&self, name: &str) -> Result<(), Problem> {
+        self.remove(name, true)
+    }
+
+    /// The same for one whose work is to go on.
+    pub fn revoke_only(&self, name: &str) -> Result<(), Problem> {
+        self.remove(name, false)
+    }
+
+    fn remove(&self, name: &str, ends_work: bool) -> Result<(), Problem> {
         let barred = self.bar(name)?;
-        let saved = self.change(|named| {
+        let saved = self.change(|named, endings| {
             named.retain(|user| user.hash != barred.hash);
+            if ends_work && barred.role == Role::Trade {
+                endings.retain(|ending| ending.revoked != name);
+                endings.push(Ending { revoked: name.into(), reissued_us: None });
+                endings.drain(..endings.len().saturating_sub(KEPT_ENDINGS));
+            }
             Ok(())
         });
         saved
@@ -246,15 +315,16 @@ impl Users {
         })
     }
 
-    fn change(&self, edit: impl FnOnce(&mut Vec<User>) -> Result<(), String>) -> Result<(), Problem> {
-        let _alone = self.changing.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut changed = self.named().clone();
-        edit(&mut changed).map_err(|advice| Code::Malformed.because(advice))?;
+    fn change(&self, edit: impl FnOnce(&mut Vec<User>, &mut Vec<Ending>) -> Result<(), String>) -> Result<(), Problem> {
+        let mut kept_endings = self.endings.lock().unwrap_or_else(PoisonError::into_inner);
+        let (mut named, mut endings) = (self.named().clone(), kept_endings.clone());
+        edit(&mut named, &mut endings).map_err(|advice| Code::Malformed.because(advice))?;
         if let Some(file) = &self.file {
-            let write = || qm_net::write_privately(file, &[&serde_json::to_vec_pretty(&changed)?]);
+            let rows = named.iter().cloned().map(Row::Token).chain(endings.iter().cloned().map(Row::Ending));
+            let write = || qm_net::write_privately(file, &[&serde_json::to_vec_pretty(&Vec::from_iter(rows))?]);
             write().map_err(|error| Code::NotSaved.because(format!("the file of tokens is as it was: {error}")))?;
         }
-        *self.named() = changed;
+        (*self.named(), *kept_endings) = (named, endings);
         Ok(())
     }
 
@@ -271,8 +341,8 @@ pub trait Delegated: Keeper {
     fn cancel_for(&mut self, line: &mut Line, now: Time, user: &str) -> Result<(), Problem>;
 }
 
-/// Cancels all that a user has sent, which must be [barred](Users::bar) first. A restart ends all of that too, so no crash
-/// can leave a token revoked and its work going on.
+/// Cancels all that a user has sent, which must be [barred](Users::bar) first. A restart ends its orders and its rules,
+/// and its parents by the [`Ending`] in the file. So no crash can leave a token revoked and its work going on.
 pub async fn cancel_work<K: Delegated>(office: &Office<K>, user: User) -> Result<(), Problem> {
     if user.role != Role::Trade {
         return Ok(());

@@ -100,10 +100,11 @@ impl Blotter {
         })
     }
 
-    /// Takes the limits and the halt that are in this folder.
+    /// Takes the limits, the halt and the revocations that are in this folder.
     pub fn obey(&mut self, line: &mut Line, home: PathBuf) -> Result<(), Problem> {
         self.home = home;
         self.read_halt(line)?;
+        self.read_revocations(line)?;
         self.read_limits(line)
     }
 

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use qm_account::User;
 use qm_account::brakes::{Brake, Name, Try};
 use qm_account::line::Line;
-use qm_account::users::Delegated;
+use qm_account::users::{Delegated, Ending, TOKENS_FILE};
 use qm_api::{Cancel, Cancellation, Code, OrderState, Problem, Selection, Ticket};
 use qm_market::{Order, TraderId};
 use qm_primitives::Time;
 
 use super::open::Open;
+use super::slicing::Plan;
 use crate::Blotter;
 
 impl Open {
@@ -75,9 +76,7 @@ impl Blotter {
 
     /// Gives the ids of the orders that it was for, oldest first. A parent with such a leg stops whole.
     pub fn cancel_all(&mut self, line: &mut Line, which: &Selection, user: &str) -> Result<Vec<String>, Problem> {
-        let asset = which.symbol.as_deref().map(|symbol| line.listing.asset(symbol)).transpose()?;
-        let is_meant =
-            |order: Order| asset.is_none_or(|it| it == order.asset) && which.side.is_none_or(|it| it == order.side);
+        let is_meant = selector(line, which)?;
         let is_selected = |it: &Ticket| {
             which.symbol.as_ref().is_none_or(|symbol| *symbol == it.symbol)
                 && which.side.is_none_or(|side| side == it.side)
@@ -92,6 +91,26 @@ impl Blotter {
         self.cancel_parents(line, user, |_, leg| is_meant(leg))?;
         orders.sort_by_key(|ticket| ticket.number);
         Ok(orders.into_iter().map(|ticket| ticket.id).collect())
+    }
+
+    /// Carries out what is left of a cancel of all that was sent to an earlier life by this time. Only parents outlast a life.
+    pub fn cancel_earlier_parents(
+        &mut self,
+        line: &mut Line,
+        which: &Selection,
+        user: &str,
+        sent: Time,
+    ) -> Result<(), Problem> {
+        let is_meant = selector(line, which)?;
+        Ok(self.cancel_parents(line, user, |plan, leg| plan.taken() <= sent && is_meant(leg))?)
+    }
+
+    /// Cancels the parents of revoked tokens, as the records may lack that.
+    pub(super) fn read_revocations(&mut self, line: &mut Line) -> Result<(), Problem> {
+        let endings = Ending::read(&self.home.join(TOKENS_FILE))
+            .map_err(|error| Code::Malformed.because(format!("cannot read the file `{TOKENS_FILE}`: {error}")))?;
+        let has_ended = |plan: &Plan, _| endings.iter().any(|ending| ending.covers(&plan.user, plan.taken()));
+        Ok(self.cancel_parents(line, &User::owner().name, has_ended)?)
     }
 
     /// The order's try, if it has one out. A brake must stop it just if the cancel that follows that will.
@@ -158,6 +177,12 @@ impl Blotter {
             _ => {}
         }
     }
+}
+
+/// Tells whether an order, or a parent's leg, is among those selected.
+fn selector(line: &Line, which: &Selection) -> Result<impl Fn(Order) -> bool + use<>, Problem> {
+    let (asset, side) = (which.symbol.as_deref().map(|symbol| line.listing.asset(symbol)).transpose()?, which.side);
+    Ok(move |order: Order| asset.is_none_or(|it| it == order.asset) && side.is_none_or(|it| it == order.side))
 }
 
 impl Delegated for Blotter {

@@ -78,6 +78,11 @@ pub fn note_own_life(line: &Line, cleared_from: Slot, plans: &[Plan]) {
 }
 
 impl Plan {
+    /// When the desk took it.
+    pub(crate) fn taken(&self) -> Time {
+        Time(self.taken_us)
+    }
+
     /// Whether another life may have sent a slice that the records lack.
     pub(super) fn is_in_doubt(&self, line: &Line, now: Time) -> bool {
         let first = *self.slots.start();

@@ -615,3 +615,45 @@ fn a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot() {
     rig.ledger.is_down = false;
     assert!(rig.roll_back(&snapshot, 9).submit(request("a", 0)).is_err(), "it trades");
 }
+
+#[test]
+fn a_revoked_tokens_block_ends_at_the_next_start_though_the_records_lack_its_cancel() {
+    use super::parents::ParentsSteps;
+    for (revoked, ends_work, is_reissued) in
+        [("ann", true, false), ("ann", true, true), ("ann", false, false), ("bob", true, false)]
+    {
+        let mut rig = at_home();
+        let grant = Grant { name: revoked.into(), role: Role::Trade, uid: None };
+        rig.users().issue(grant.clone()).unwrap();
+        let mut block = super::blocks::block(250, Some(100));
+        (block.legs[0].limit, block.legs[0].limit_bps) = (Some("101".into()), None);
+        rig.work(block).unwrap();
+        rig.serve(10..11, 100);
+        let users = rig.users();
+        if ends_work { users.revoke(revoked) } else { users.revoke_only(revoked) }.unwrap();
+        if is_reissued {
+            users.issue(grant).unwrap();
+        }
+        let mut rig = rig.crash(11);
+        rig.serve(11..60, 100);
+        let expected =
+            if revoked == "ann" && ends_work { (ParentState::Stopped, 100) } else { (ParentState::Filled, 250) };
+        assert_eq!(rig.progress(), (expected.0, vec![expected.1]), "{revoked}, {ends_work}, {is_reissued}");
+    }
+}
+
+#[test]
+fn a_revocation_can_be_repeated_after_a_restart_and_spares_the_work_of_the_names_next_token() {
+    let rig = at_home();
+    let file = rig.line.home.join(qm_account::users::TOKENS_FILE);
+    // As format 4 wrote it.
+    let hash = "0".repeat(64);
+    let old = format!("[\n  {{\n    \"name\": \"dana\",\n    \"role\": \"trade\",\n    \"hash\": \"{hash}\"\n  }}\n]");
+    fs::write(&file, old).unwrap();
+    rig.users().revoke("dana").unwrap();
+    rig.users().revoke("dana").unwrap();
+    assert!(rig.users().list().is_empty() && rig.users().revoke("dan").is_err());
+    rig.add_dana();
+    let [ending] = &qm_account::users::Ending::read(&file).unwrap()[..] else { panic!("a name has one") };
+    assert!(ending.covers("dana", rig.now) && !ending.covers("dana", Time::now()));
+}

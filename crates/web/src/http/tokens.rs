@@ -79,10 +79,14 @@ async fn revoke<K: Delegated>(
     let cancel = async { if revocation.keep_working { Ok(()) } else { cancel_work(&office, user).await } };
     // Both begin at once, and go on if the caller leaves.
     let (users, revoked) = (guard.users().clone(), name.clone());
-    let (cancelled, saved) = tokio::join!(cancel, office.confirmed(aside(move || users.revoke(&revoked))));
+    let revoke = move || if revocation.keep_working { users.revoke_only(&revoked) } else { users.revoke(&revoked) };
+    let (cancelled, saved) = tokio::join!(cancel, office.confirmed(aside(revoke)));
+    if let Err(problem) = cancelled {
+        let token = saved.map_or_else(|unsaved| unsaved.message, |()| "the token is revoked".into());
+        return Err(problem.code.because(format!("{token}. As for its work, {problem}")));
+    }
     saved?;
     guard.users().forget_revoked(&name);
-    cancelled.map_err(|problem| problem.code.because(format!("the token is revoked. As for its work, {problem}")))?;
     Ok(Json(guard.users().list()))
 }
 
