@@ -50,6 +50,11 @@ fn pass_on_notes(line: &Line, old: &str, new: &str) -> Result<Option<Change>, St
 }
 
 impl Blotter {
+    /// Whether the records have an order, a block or a list with this id.
+    pub fn has_id(line: &Line, id: &str) -> Result<bool, StoreError> {
+        Ok(line.store.named::<Ticket>(id)?.is_some() || PLANS.get(&line.store, id, 0)?.is_some())
+    }
+
     /// The order with this id, for a caller who only asks.
     pub fn find(line: &Line, id: &str) -> Result<Ticket, Problem> {
         // A mistyped id must not be said never to have traded.

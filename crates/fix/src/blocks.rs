@@ -247,6 +247,13 @@ impl Subject {
     }
 }
 
+/// Refuses a request about this `id`, which names no block, if it names a list. No report can say how several legs stand.
+pub fn about_a_list(turn: &Turn, message: &Message, id: &str) -> Result<Option<Message>, StoreError> {
+    let is_a_list = turn.line.store.named::<Ticket>(id)?.is_none() && Blotter::has_id(turn.line, id)?;
+    let advice = "that id names a list, which may be working: use `quillmark parent` or /v1/parents, or a mass cancel";
+    Ok(is_a_list.then(|| reports::business_reject(message, 0, advice)))
+}
+
 /// Sends every report that is due on a session's blocks.
 pub fn catch_up(turn: &mut Turn, watched: &mut Watched) -> Result<(), StoreError> {
     for (id, mut told) in std::mem::take(watched) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use qm_account::line::Line;
 use qm_account::{Role, User, Users};
 use qm_api::{Code, OrderRequest, OrderState, Problem, Selection, Ticket};
-use qm_desk::unlisted::{self, FINDS, LATE_FILLS};
+use qm_desk::unlisted::{self, FINDS, LATE_FILLS, REJECTIONS};
 use qm_desk::{Blotter, MAX_WORKING, Origin, ParentOrigin};
 use qm_market::Slot;
 use qm_primitives::Time;
@@ -317,7 +317,7 @@ impl Dealer {
         Ok(())
     }
 
-    /// The answer to a request that names a block which the records have.
+    /// The answer to a request that names a block or a list which the records have.
     fn about_a_block(
         &mut self,
         turn: &mut Turn,
@@ -335,7 +335,9 @@ impl Dealer {
         };
         let is_new = old.is_none() && !matches!(request, Request::Status(_));
         let named = if is_new { id.clone() } else { orders_id(turn, old.unwrap_or(id))? };
-        let Some(block) = blocks::Subject::named(turn, &named)? else { return Ok(None) };
+        let Some(block) = blocks::Subject::named(turn, &named)? else {
+            return Ok(if is_new { None } else { blocks::about_a_list(turn, message, &named)? });
+        };
         let (watched, user) = (&mut self.owed.blocks, &self.visitor.user.name);
         Ok(Some(match request {
             Request::Status(_) => block.show(turn, message)?,
@@ -486,13 +488,19 @@ impl Dealer {
         }
         // After a restore an engine resends all that it ever sent, and today's orders were never meant.
         let parents_before = turn.blotter.cancelled_parents();
-        let stopped = if resent_from.is_some_and(|time| self.may_precede_this_life(message, time)) {
-            Err(Code::Malformed.because(
-                "it was first sent before the daemon started or was handed back to, which stopped every order but the blocks. Send it afresh",
-            ))
-        } else {
-            which.and_then(|which| turn.blotter.cancel_all(turn.line, &which, &user))
-        };
+        let stopped = which.and_then(|which| {
+            let Some(first_sent) = resent_from.filter(|&time| self.may_precede_this_life(message, time)) else {
+                return turn.blotter.cancel_all(turn.line, &which, &user);
+            };
+            let sent = self.by_own_clock(first_sent, message, turn.now) + COARSEST_TIME;
+            turn.blotter.cancel_earlier_parents(turn.line, &which, &user, sent)?;
+            if turn.blotter.cancelled_parents() == parents_before {
+                return Err(Code::Malformed.because(
+                    "it was first sent before the daemon started or was handed back to, and nothing from then goes on. Send it afresh",
+                ));
+            }
+            Ok(Vec::new())
+        });
         // A block is one order, however many slices it has out.
         let (working, parents) = (turn.blotter.working(), turn.blotter.cancelled_parents() - parents_before);
         let count = |ids: Vec<String>| {
@@ -675,9 +683,10 @@ fn hold_back_latest_fills(tickets: &mut Vec<Ticket>, watched: &BTreeMap<String, 
     tickets.retain(|ticket| !latest.contains(&ticket.number));
 }
 
-/// The ClOrdID of the order that this one names, which may be that of a request to cancel it.
+/// The ClOrdID of the order that this one names, which may be that of a request to cancel it. An engine may use a cancel's
+/// ClOrdID again, so whatever has been sent as an order under it comes first.
 fn orders_id(turn: &Turn, id: &str) -> Result<String, StoreError> {
-    if turn.line.store.named::<Ticket>(id)?.is_some() {
+    if Blotter::has_id(turn.line, id)? || REJECTIONS.get(&turn.line.store, id, 0)?.is_some() || turn.is_waiting(id)? {
         return Ok(id.into());
     }
     Ok(CANCELS.get(&turn.line.store, turn.session.name(), PutOff::key(id))?.unwrap_or_else(|| id.into()))

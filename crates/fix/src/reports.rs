@@ -415,7 +415,7 @@ pub fn not_authorized(message: &Message) -> Message {
     business_reject(message, 6, "this session is a drop copy, as its token may only read")
 }
 
-fn business_reject(message: &Message, reason: u8, advice: &str) -> Message {
+pub fn business_reject(message: &Message, reason: u8, advice: &str) -> Message {
     Message::new(kind::BUSINESS_MESSAGE_REJECT)
         .with_any(tag::REF_SEQ_NUM, message.get(tag::MSG_SEQ_NUM))
         .with(tag::REF_MSG_TYPE, &message.kind)

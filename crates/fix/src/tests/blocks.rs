@@ -3,7 +3,7 @@
 use qm_client::{Command, TraderOutcome};
 use qm_market::{Outcome, Price, Slot, Status};
 
-use super::conversations::{Caller, Desk, ME, brief, desk, halt, of_type};
+use super::conversations::{Caller, Desk, ME, brief, desk, halt, of_type, order};
 use super::*;
 use crate::engine::Habit;
 
@@ -135,4 +135,45 @@ fn a_mass_cancel_counts_a_block_as_one_order_though_it_has_no_slice_out() {
     caller.ask(&mut desk, &[&format!("{BLOCK}|847=3|59=6|126={}", timestamp(end))]);
     assert!(desk.keeper.working().is_empty());
     assert_eq!(brief(&caller.ask(&mut desk, &["q|11=m|530=7"])[..1], &[533]), ["r|533=1"]);
+}
+
+#[test]
+fn a_clordid_that_was_once_a_cancels_names_the_block_or_the_rejection_that_has_it_now() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+    caller.ask(&mut desk, &[&order("a", 1)]);
+    serve(&mut desk, 10..11);
+    caller.ask(&mut desk, &["F|11=b|41=a", "F|11=r|41=a"]);
+    caller.ask(&mut desk, &[BLOCK, &order("r", 1).replace("ACME", "NOPE")]);
+    let answers = caller.ask(&mut desk, &["H|11=b|55=ACME|54=1", "H|11=r|55=ACME|54=1", "F|11=c|41=b"]);
+    assert_eq!(brief(&answers[..3], &[11, 39]), ["8|11=b|39=0", "8|11=r|39=8", "8|11=c|39=6"]);
+}
+
+#[test]
+fn a_working_list_is_never_called_rejected() {
+    let mut desk = desk();
+    let leg = |symbol| serde_json::json!({"side": "buy", "size": 9, "symbol": symbol, "limit": "101"});
+    let list = serde_json::from_value(serde_json::json!({"id": "l", "legs": [leg("ACME"), leg("BOLT")]})).unwrap();
+    desk.keeper.take_parent(&mut desk.line, desk.now, list, Default::default()).unwrap();
+    desk.commit();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+    let answers = caller.ask(&mut desk, &["H|11=l|55=ACME|54=1", "F|11=c|41=l"]);
+    assert_eq!(brief(&answers, &[372, 39]), ["j|372=H", "j|372=F"]);
+}
+
+#[test]
+fn a_mass_cancel_that_was_queued_during_a_crash_stops_the_blocks_from_before_it() {
+    for (is_after_the_block, report, filled) in [(true, "r|531=7|533=1", 100), (false, "r|531=0", 250)] {
+        let (mut desk, mut caller) = working();
+        let sent =
+            if is_after_the_block { desk.now + Duration::from_secs(2) } else { desk.now - Duration::from_secs(5) };
+        serve(&mut desk, 10..11);
+        caller.hear(&mut desk);
+        let mut desk = desk.crash(20);
+        caller.log_on(&mut desk);
+        let answers = caller.ask(&mut desk, &[&format!("q|11=m|530=7|43=Y|122={}", timestamp(sent))]);
+        assert_eq!(brief(&answers[..1], &[531, 533]), [report]);
+        serve(&mut desk, 11..60);
+        assert_eq!(qm_desk::Blotter::block(&desk.line, "b").unwrap().unwrap().filled.0, filled);
+    }
 }
