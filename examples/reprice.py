@@ -35,7 +35,7 @@ def reprice(maker: Maker, symbol: str, target: int) -> None:
             except (Unreachable, InDoubt) as error:
                 news = str(error)
             except Refused as refusal:
-                news = refusal.message if refusal.code == "not_ready" else sys.exit(refusal.message)
+                news = refusal.message if refusal.code in ("not_ready", "too_late") else sys.exit(refusal.message)
             if news != shown:
                 print(shown := news, flush=True)
 

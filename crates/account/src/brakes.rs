@@ -12,7 +12,8 @@
 //! A pressed brake only makes packets cover. It ends no order and changes no record, so one that the office goes on to
 //! refuse has cost at most some tries.
 //!
-//! Doors that have stalled could not read a brake, so everything is then stopped as if they had.
+//! Doors that have stalled could not read a brake, so everything is then stopped as if they had. An earlier call that
+//! they read only after the brake is [refused](crate::doors).
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -24,9 +25,12 @@ use qm_client::Veto;
 use qm_market::{Asset, Book, Price, Side, Slot};
 
 /// What is to stop.
+#[derive(Clone)]
 pub enum Brake {
     /// The orders or the quotes in these assets, or in all, on this side of a trader's, or on both.
     Books(Option<Vec<Asset>>, Option<Side>),
+    /// The quotes in these assets, until a rule is streamed for them.
+    Rules(Vec<Asset>),
     /// The tries that go by this name.
     Named(Name),
 }
@@ -40,13 +44,32 @@ impl Brake {
     }
 
     fn covers(&self, asset: Asset, side: Side) -> bool {
-        let Self::Books(assets, sides) = self else { return false };
-        assets.as_ref().is_none_or(|assets| assets.contains(&asset)) && sides.is_none_or(|only| only == side)
+        match self {
+            Self::Books(assets, sides) => {
+                assets.as_ref().is_none_or(|assets| assets.contains(&asset)) && sides.is_none_or(|only| only == side)
+            }
+            Self::Rules(assets) => assets.contains(&asset),
+            Self::Named(_) => false,
+        }
+    }
+
+    /// Whether they are of one kind, and there is something that both stop.
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
+        let meet = |own: &[Asset], others: &[Asset]| own.iter().any(|asset| others.contains(asset));
+        match (self, other) {
+            (Self::Books(own, own_side), Self::Books(others, other_side)) => {
+                own.as_ref().zip(others.as_ref()).is_none_or(|(own, others)| meet(own, others))
+                    && own_side.zip(*other_side).is_none_or(|(own, other)| own == other)
+            }
+            (Self::Rules(own), Self::Rules(others)) => meet(own, others),
+            (Self::Named(own), Self::Named(other)) => own == other,
+            _ => false,
+        }
     }
 
     fn stops(&self, given: &Try) -> bool {
         match self {
-            Self::Books(..) => given.books.iter().any(|&(asset, side)| self.covers(asset, side)),
+            Self::Books(..) | Self::Rules(_) => given.books.iter().any(|&(asset, side)| self.covers(asset, side)),
             Self::Named(name) => given.names.contains(name) || given.forebears.contains(name),
         }
     }

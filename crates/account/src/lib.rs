@@ -6,6 +6,7 @@
 //! | [`line`](mod@line) | what is known of the venue, and what is waiting to go out |
 //! | [`mark`] | how far the records go |
 //! | [`brakes`] | halts, cancels and pulls, which go round the disk |
+//! | [`doors`] | which calls may be older than a brake |
 //! | [`Users`], [`Token`] | who may call |
 //!
 //! A daemon's client runs on a thread of its own, and sends the same at the same moments whatever the daemon is asked.
@@ -14,6 +15,7 @@
 
 pub mod brakes;
 pub mod caller;
+pub mod doors;
 pub mod editions;
 pub mod label;
 pub mod line;

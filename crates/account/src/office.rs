@@ -33,6 +33,7 @@ pub use self::aside::GoOn;
 pub use self::clerk::HUSH_PART;
 use self::clerk::{Call, Clerk, Counter};
 use crate::brakes::{Brake, Brakes, Pressed, Try};
+use crate::doors::Doors;
 use crate::line::{Hold, Line, unconfirmed};
 
 /// A call is refused if so many are waiting. Brakes have further room, and those that stop everything yet more.
@@ -120,6 +121,7 @@ pub struct Office<K> {
     listing: crate::listings::SharedListing,
     hold: Hold,
     brakes: Arc<Brakes>,
+    doors: Arc<Doors>,
     aside: Aside,
     /// A slot's length, within [`DOORS_SLOT`].
     slot: Duration,
@@ -133,6 +135,7 @@ impl<K> Clone for Office<K> {
             listing: self.listing.clone(),
             hold: self.hold.clone(),
             brakes: self.brakes.clone(),
+            doors: self.doors.clone(),
             aside: self.aside.clone(),
             slot: self.slot,
         }
@@ -194,6 +197,7 @@ impl<K: Keeper> Office<K> {
             listing: line.shared_listing.clone(),
             hold: line.hold.clone(),
             brakes,
+            doors: Arc::default(),
             aside: Aside::default(),
             slot: line.span(1).clamp(DOORS_SLOT.0, DOORS_SLOT.1),
         };
@@ -268,6 +272,7 @@ impl<K: Keeper> Office<K> {
             Box::new(move |keeper, line| _ = save.send(done.map(|done| view(keeper, line, done))))
         });
         self.enqueue(room, call)?;
+        _ = timeout_at(deadline, self.doors.looked_since(Instant::now())).await;
         let saved = timeout_at(deadline, saved).await.map_err(|_| Code::NotSaved.because(K::NOT_SAVED))?;
         let as_saved = saved.map_err(|_| stopped())??;
         Ok(timeout_at(deadline, echoed).await.ok().and_then(Result::ok).unwrap_or(as_saved))
@@ -302,6 +307,7 @@ impl<K: Keeper> Office<K> {
 
     /// For a door that makes its call later, and then [lets go](Self::let_go).
     pub fn press(&self, brake: Brake) -> Pressed {
+        self.doors.hear(&brake);
         self.brakes.press(brake)
     }
 
@@ -319,8 +325,13 @@ impl<K: Keeper> Office<K> {
     pub async fn attend(&self) -> Infallible {
         loop {
             self.brakes.attend_for(self.slot);
-            tokio::time::sleep(self.slot / 4).await;
+            self.doors.look().await;
         }
+    }
+
+    /// What the doors' sockets must be read through.
+    pub fn doors(&self) -> Arc<Doors> {
+        self.doors.clone()
     }
 
     /// Returns once the thread has stopped, which it does only if its client has.

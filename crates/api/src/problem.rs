@@ -32,7 +32,7 @@ pub enum Code {
     OverLimit,
     /// The desk is halted, and takes no orders.
     DeskHalted,
-    /// The order can no longer be replaced.
+    /// The order can no longer be replaced, or a brake has overtaken the call.
     TooLate,
     /// A file in the daemon's folder cannot be written. The message says what holds meanwhile.
     NotSaved,

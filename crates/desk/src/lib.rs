@@ -16,12 +16,13 @@ mod twins;
 pub mod unlisted;
 
 use qm_account::brakes::{Brake, Name};
+use qm_account::doors::check_not_overtaken;
 use qm_account::line::Line;
 use qm_account::{Office, Setup, SetupError, User};
 use qm_api::{
     Cancel, Cancellation, OrderRequest, Parent, ParentRequest, Preview, Problem, Selection, Status, Ticket, Waiver,
 };
-use qm_market::{Account, TraderId};
+use qm_market::{Account, Side, TraderId};
 use qm_primitives::Time;
 use qm_store::StoreError;
 use tokio::time::timeout_at;
@@ -61,9 +62,9 @@ pub impl Desk {
     /// gives that order as it now stands. The flag says whether the order is new.
     async fn submit(&self, request: OrderRequest, user: &User) -> Result<(Ticket, bool), Problem> {
         let origin = Origin { user: Some(user.name.clone()), ..Origin::default() };
-        let user = user.clone();
+        let gate = Gate::new(self, user, &request.id, [(&*request.symbol, request.side)]);
         self.call(move |blotter, line| {
-            user.check_not_revoked()?;
+            gate.pass(line, &request.id)?;
             blotter.take(line, Time::now(), request, origin)
         })
         .await
@@ -107,10 +108,10 @@ pub impl Desk {
 
     /// Cancels an order, and takes one that is sent only if that succeeds. Asking again is as safe as with [`Self::submit`].
     async fn replace(&self, id: String, request: OrderRequest, user: &User) -> Result<Cancellation, Problem> {
-        let user = user.clone();
+        let (gate, user) = (Gate::new(self, user, &request.id, [(&*request.symbol, request.side)]), user.name.clone());
         let replace = |blotter: &mut Blotter, line: &mut Line| {
-            user.check_not_revoked()?;
-            let origin = Origin { user: Some(user.name), replaces: Some(id.clone()), ..Origin::default() };
+            gate.pass(line, &request.id)?;
+            let origin = Origin { user: Some(user), replaces: Some(id.clone()), ..Origin::default() };
             blotter.take(line, Time::now(), request, origin).map(|(_, is_new)| (id, is_new))
         };
         let view = |blotter: &Blotter, line: &Line, (id, is_new): (String, bool)| {
@@ -131,6 +132,7 @@ pub impl Desk {
 
     /// Takes orders again.
     async fn unhalt(&self) -> Result<Status, Problem> {
+        check_not_overtaken([Brake::EVERYTHING])?;
         self.call(|blotter, line| blotter.unhalt(line).map(|()| line.status())).await
     }
 
@@ -160,10 +162,11 @@ pub impl Desk {
 
     /// Takes a block or a list, once every leg has passed its checks. Asking again is as safe as with [`Self::submit`].
     async fn submit_parent(&self, request: ParentRequest, user: &User) -> Result<(Parent, bool), Problem> {
-        let user = user.clone();
+        let gate = Gate::new(self, user, &request.id, request.legs.iter().map(|leg| (&*leg.symbol, leg.side)));
+        let origin = ParentOrigin { user: user.name.clone(), ..ParentOrigin::default() };
         self.call(move |blotter, line| {
-            user.check_not_revoked()?;
-            blotter.take_parent(line, Time::now(), request, ParentOrigin { user: user.name, ..ParentOrigin::default() })
+            gate.pass(line, &request.id)?;
+            blotter.take_parent(line, Time::now(), request, origin)
         })
         .await
     }
@@ -229,6 +232,28 @@ pub impl Desk {
             Ok(line.store.latest(before.unwrap_or(u64::MAX), most)?)
         })
         .await
+    }
+}
+
+/// Keeps an order or a parent from slipping in behind a revocation, or behind a cancel that was sent after it.
+struct Gate {
+    user: User,
+    in_order: Result<(), Problem>,
+}
+
+impl Gate {
+    /// Make it as the call is read.
+    fn new<'a>(desk: &Desk, user: &User, id: &str, legs: impl IntoIterator<Item = (&'a str, Side)>) -> Self {
+        let listing = desk.listing();
+        let books = legs.into_iter().filter_map(|(symbol, side)| Brake::books(&listing, Some(symbol), Some(side)).ok());
+        let names = [Name::order(id), Name::parent(id)].map(Brake::Named);
+        Self { user: user.clone(), in_order: check_not_overtaken(books.chain(names)) }
+    }
+
+    /// An id that the records have starts nothing, and is told how it stands.
+    fn pass(self, line: &Line, id: &str) -> Result<(), Problem> {
+        self.user.check_not_revoked()?;
+        self.in_order.or_else(|refusal| if Blotter::has_id(line, id)? { Ok(()) } else { Err(refusal) })
     }
 }
 

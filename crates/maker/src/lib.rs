@@ -17,9 +17,8 @@ mod protection;
 mod quoter;
 mod rule;
 
-use std::time::Instant;
-
 use qm_account::brakes::Brake;
+use qm_account::doors::{self, check_not_overtaken};
 use qm_account::line::Line;
 use qm_account::{Office, Setup, SetupError, User};
 use qm_api::{Fill, Problem, Quoting, RuleSet, Scope, Sides};
@@ -50,12 +49,17 @@ pub impl Maker {
     /// daemon's own rules then come back, unless either says to stop.
     /// The bounds of those hold all along, and a rule with no fills never lapses.
     async fn stream(&self, rules: RuleSet, user: &User) -> Result<Quoting, Problem> {
-        stream(self, rules, user, |quoter, line, _| quoter.view(line)).await
+        stream(self, rules, user, Ok(()), |quoter, line, _| quoter.view(line)).await
     }
 
     /// The same, but its answer has the rules of only these assets. So what it costs hardly grows with the others.
     async fn stream_briefly(&self, rules: RuleSet, user: &User) -> Result<Quoting, Problem> {
-        stream(self, rules, user, |quoter, line, assets| quoter.view_of(line, Some(&assets))).await
+        stream(self, rules, user, Ok(()), |quoter, line, assets| quoter.view_of(line, Some(&assets))).await
+    }
+
+    /// Takes the rules that have no fills. If there are others, the answer is their `refusal`.
+    async fn stream_only_stops(&self, rules: RuleSet, user: &User, refusal: Problem) -> Result<Quoting, Problem> {
+        stream(self, rules, user, Err(refusal), |quoter, line, _| quoter.view(line)).await
     }
 
     /// Quotes nothing from the next packet on, across restarts too, until it is [reset](Self::reset).
@@ -72,8 +76,7 @@ pub impl Maker {
         if scope == Scope::default() {
             return self.pull().await;
         }
-        let side = Side::BOTH.into_iter().find(|&side| scope.side == Some(Sides::facing(side)));
-        let brake = Brake::books(&self.listing(), scope.symbol.as_deref(), side)?;
+        let brake = pull_of(self, &scope)?;
         let pull =
             move |quoter: &mut Quoter, line: &mut Line| quoter.set_pulled(line, Time::now(), &scope, true).map(drop);
         self.confirmed(self.brake(brake, pull, view)).await
@@ -81,11 +84,13 @@ pub impl Maker {
 
     /// Ends the pulls by name of these quotes. A halt stays.
     async fn unpull(&self, scope: Scope) -> Result<Quoting, Problem> {
+        check_not_overtaken([pull_of(self, &scope)?])?;
         self.command(move |quoter, line| quoter.set_pulled(line, Time::now(), &scope, false).map(drop), view).await
     }
 
     /// Ends a halt, a cap's halt, or the stop after a jump. Pulls by name stay.
     async fn reset(&self, reset: Reset) -> Result<Quoting, Problem> {
+        check_not_overtaken(matches!(reset, Reset::Halts).then_some(Brake::EVERYTHING))?;
         self.command(move |quoter, line| quoter.reset(line, Time::now(), &reset).map(drop), view).await
     }
 
@@ -109,21 +114,51 @@ pub impl Maker {
     }
 }
 
+/// The stops among `rules` are taken, even if the others are not `admitted`, or the daemon cannot take them.
 async fn stream(
     maker: &Maker,
     rules: RuleSet,
     user: &User,
+    admitted: Result<(), Problem>,
     view: fn(&Quoter, &Line, Vec<Asset>) -> Quoting,
 ) -> Result<Quoting, Problem> {
-    let user = user.clone();
-    let (came, stops) = (Instant::now(), rules.only_stops().then(|| rules.checked(&maker.listing())).transpose()?);
-    let stream = move |quoter: &mut Quoter, line: &mut Line| {
-        quoter.stream_after(line, Time::now(), came.elapsed(), &rules, &user)
+    let (user, listing, came) = (user.clone(), maker.listing(), doors::came());
+    let assets = |has_fills: bool| {
+        let specs = rules.rule.iter().filter(|spec| spec.has_fills() == has_fills);
+        Vec::from_iter(specs.filter_map(|spec| listing.asset(&spec.symbol).ok()))
     };
-    match stops {
-        Some(stops) => maker.brake(Brake::Books(Some(stops.into_keys().collect()), None), stream, view).await,
-        None => maker.command(stream, view).await,
+    let (stopped, quoted) = (assets(false), assets(true));
+    let admitted = match rules.only_stops() {
+        true => Ok(()),
+        false => admitted.and_then(|()| check_not_overtaken([Brake::Rules(quoted)])),
+    };
+    if stopped.is_empty() {
+        admitted?;
+        let stream = move |quoter: &mut Quoter, line: &mut Line| {
+            quoter.stream_after(line, Time::now(), came.elapsed(), &rules, &user)
+        };
+        return maker.command(stream, view).await;
     }
+    rules.checked(&listing)?;
+    let stream = move |quoter: &mut Quoter, line: &mut Line| {
+        let mut take = |rules: &RuleSet| quoter.stream_after(line, Time::now(), came.elapsed(), rules, &user);
+        let refusal = match admitted.and_then(|()| take(&rules)) {
+            Ok(assets) => return Ok(assets),
+            Err(refusal) => refusal,
+        };
+        let mut stops = rules;
+        stops.rule.retain(|spec| !spec.has_fills());
+        take(&stops)?;
+        Err(refusal
+            .code
+            .because(format!("its rules with no fills have stopped their assets. As for the others, {refusal}")))
+    };
+    maker.brake(Brake::Rules(stopped), stream, view).await
+}
+
+fn pull_of(maker: &Maker, scope: &Scope) -> Result<Brake, Problem> {
+    let side = Side::BOTH.into_iter().find(|&side| scope.side == Some(Sides::facing(side)));
+    Brake::books(&maker.listing(), scope.symbol.as_deref(), side)
 }
 
 fn view(quoter: &Quoter, line: &Line, (): ()) -> Quoting {

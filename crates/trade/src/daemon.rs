@@ -4,9 +4,11 @@ use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use qm_account::doors::Doors;
 use qm_account::listings::{read_listing, write_listing};
 use qm_account::standing::{RELAYS_FILE, read_relays};
 use qm_account::{Keeper, Office, Setup, Token, Users};
@@ -222,7 +224,7 @@ impl Premises {
         let listener = self.listen("--listen", address).await?;
         let file = self.folder.join("token");
         let token = Token::read_or_make(&file).with_context(|| format!("cannot use {}", file.display()))?;
-        let file = self.folder.join("tokens.json");
+        let file = self.folder.join(qm_account::users::TOKENS_FILE);
         let users = Users::read(file.clone()).with_context(|| format!("cannot use {}", file.display()))?;
         let users = users.trusting(self.trusted_uids.clone());
         let (account, tenure) = crate::own_account::find(&folder, &venue, secrets.identity.public()).await?;
@@ -253,7 +255,7 @@ impl Premises {
     fn serve<K: Keeper>(
         &self,
         office: Office<K>,
-        (venue, meter): (&std::sync::Arc<Venue>, &Meter),
+        (venue, meter): (&Arc<Venue>, &Meter),
         (listener, access): (TcpListener, Access),
         routes: fn(Office<K>, Access) -> http::Router,
     ) -> Result<Serving> {
@@ -261,7 +263,7 @@ impl Premises {
         let monitor = self.monitor.clone().or(config.monitor);
         let gauges = Gauges::serve(venue, meter, monitor.as_deref())?;
         let pass = access.pass.clone();
-        let mut serving = start_serving(listener, routes(office.clone(), access))?;
+        let mut serving = start_serving(listener, routes(office.clone(), access), office.doors())?;
         std::fs::write(self.folder.join("address"), format!("{}\n", serving.address))?;
         serving.pass = Some(crate::pass::publish(&self.folder, &pass)?);
         serving.tasks.spawn(crate::lost_relays::seek(office.clone(), venue.clone(), config.via));
@@ -380,7 +382,7 @@ impl RunConsole {
         let relays = read_relays(&self.genesis.with_extension(RELAYS_FILE), venue.id);
         let (gauges, console) = (Gauges::serve(&venue, &meter, self.monitor.as_deref())?, Console::new(venue));
         let archives = self.archives.iter().map(|card| qm_home::card::read_archive(card)).collect::<Result<_>>()?;
-        let mut serving = start_serving(http::listen(&self.listen).await?, console.routes())?;
+        let mut serving = start_serving(http::listen(&self.listen).await?, console.routes(), Arc::default())?;
         serving.tasks.spawn(async move {
             Err(console.follow(archives, relays, meter, |height| gauges.set(height, None, &[])).await.into())
         });
@@ -394,9 +396,9 @@ impl RunConsole {
     }
 }
 
-fn start_serving(listener: TcpListener, routes: http::Router) -> Result<Serving> {
+fn start_serving(listener: TcpListener, routes: http::Router, doors: Arc<Doors>) -> Result<Serving> {
     let mut serving = Serving { address: listener.local_addr()?, pass: None, tasks: JoinSet::new() };
-    serving.tasks.spawn(async { match http::serve(listener, routes).await {} });
+    serving.tasks.spawn(async { match http::serve_doors(listener, routes, doors).await {} });
     Ok(serving)
 }
 

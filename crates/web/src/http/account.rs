@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::ws::{WebSocketUpgrade, rejection::WebSocketUpgradeRejection};
 use axum::extract::{Extension, State};
 use axum::{Json, Router, response::Response, routing::delete, routing::get, routing::post};
+use qm_account::doors::Inlet;
 use qm_account::{Keeper, Office, Trade, User};
 use qm_api::{Code, Event, Holdings, Problem, Quotes, Status, Traffic};
 use utoipa::OpenApi;
@@ -138,8 +139,13 @@ async fn stream<K: Streamed>(
     // Subscribing before the answer means that nothing is missed which happens after the caller sees the stream open.
     let (place, events) = (guard.admit_stream(&user)?, office.subscribe());
     let upgrade = upgrade.protocols(["bearer"]).max_message_size(LARGEST_BODY).max_frame_size(LARGEST_BODY);
+    let inlet = Inlet::served();
     Ok(upgrade.on_upgrade(async move |socket| {
-        stream::run(socket, office, events, guard, user).await;
+        let stream = stream::run(socket, office, events, guard, user);
+        match inlet {
+            Some(inlet) => inlet.serve(stream).await,
+            None => stream.await,
+        }
         drop(place);
     }))
 }

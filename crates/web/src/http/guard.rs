@@ -9,6 +9,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, header, uri::Authority};
 use axum::{middleware::Next, response::Response};
 use qm_account::caller::Caller;
+use qm_account::doors;
 use qm_account::{Role, Token, User, Users};
 use qm_api::{Code, Problem, RuleSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -49,16 +50,17 @@ impl Guard {
         &self.access.users
     }
 
-    /// Counts one call against a user's rate.
+    /// Counts one call against a user's rate, from when it may have come. So a pause of the daemon is no flood of its callers.
     pub fn pace(&self, user: &User) -> Result<(), Problem> {
         let (mut all, now) = (self.paid_until.lock().unwrap_or_else(PoisonError::into_inner), Instant::now());
-        let paid_until = all.entry(user.name.clone()).or_insert(now);
+        let came = doors::came();
+        let paid_until = all.entry(user.name.clone()).or_insert(came);
         if *paid_until >= now + Duration::from_secs(1) {
             let advice =
                 format!("over {CALLS_A_SECOND} calls a second: nothing was done, so slow down, or use /v1/stream");
             return Err(Code::TooMany.because(advice));
         }
-        *paid_until = now.max(*paid_until) + Duration::from_secs(1) / CALLS_A_SECOND;
+        *paid_until = came.max(*paid_until) + Duration::from_secs(1) / CALLS_A_SECOND;
         Ok(())
     }
 
@@ -71,15 +73,22 @@ impl Guard {
     }
 }
 
+/// Marks rules that have been let past a bound for the sake of their stops. The others get this refusal.
+#[derive(Clone)]
+pub(super) struct OnlyStops(pub Problem);
+
 /// Lets a pull, a halt, a cancel, a revocation, or a look at what there is to stop past a `bound`. Those are needed when the owner's own program has
 /// run away, so no bound that such a program can reach applies to them.
 pub(super) async fn spare_brakes(request: Request, bound: Result<(), Problem>) -> Result<Request, Problem> {
     let Err(refusal) = bound else { return Ok(request) };
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
     let Ok(body) = axum::body::to_bytes(body, LARGEST_BODY).await else { return Err(refusal) };
     let is_spared = match (&head.method, head.uri.path()) {
         (&Method::GET, "/v1/working" | "/v1/parents") => true,
-        (&Method::POST, "/v1/rules") => only_stops(&body),
+        (&Method::POST, "/v1/rules") => {
+            head.extensions.insert(OnlyStops(refusal.clone()));
+            parse(&body).is_ok_and(|rules: RuleSet| rules.rule.iter().any(|rule| !rule.has_fills()))
+        }
         (method, path) => is_brake(method, path),
     };
     if is_spared { Ok(Request::from_parts(head, body.into())) } else { Err(refusal) }
@@ -93,11 +102,6 @@ fn is_brake(method: &Method, path: &str) -> bool {
                 | ["", "v1", "orders" | "parents", _, "stop" | "cancel"]
                 | ["", "v1", "tokens", _, "revoke"]
         )
-}
-
-/// Whether a body, or a message on a stream, stops some of a maker's assets and does nothing else.
-pub(super) fn only_stops(message: &[u8]) -> bool {
-    parse(message).is_ok_and(|rules: RuleSet| rules.only_stops())
 }
 
 /// Who may make a call, besides the owner.

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
 
 use futures_util::task::AtomicWaker;
+use qm_account::doors::Inlet;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 
@@ -25,14 +26,19 @@ impl Posting {
 }
 
 /// Keeps the end of its input back meanwhile.
-pub struct Reader(pub OwnedReadHalf, pub Arc<Posting>);
+pub struct Reader {
+    pub socket: OwnedReadHalf,
+    pub posting: Arc<Posting>,
+    pub inlet: Arc<Inlet>,
+}
 
 impl AsyncRead for Reader {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { socket, posting, inlet } = self.get_mut();
         let before = buffer.filled().len();
-        let read = ready!(Pin::new(&mut self.0).poll_read(context, buffer));
-        if buffer.filled().len() == before && self.1.0.load(SeqCst) {
-            self.1.1.register(context.waker());
+        let read = ready!(inlet.poll(|| Pin::new(socket).poll_read(context, buffer)));
+        if buffer.filled().len() == before && posting.0.load(SeqCst) {
+            posting.1.register(context.waker());
             return Poll::Pending;
         }
         Poll::Ready(read)

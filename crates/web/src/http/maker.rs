@@ -10,6 +10,7 @@ use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, Options, Page, parse};
+use super::guard::OnlyStops;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -42,7 +43,8 @@ async fn quoting(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
 
 /// Replaces the rules for some assets, from the next packet. They lapse after `life_slots`, and the file's come back unless `on_lapse` is `stop`.
 ///
-/// The file's floor, ceiling, guards and cap hold all along. A rule with no fills stops its asset until another is sent.
+/// The file's floor, ceiling, guards and cap hold all along. A rule with no fills stops its asset until another is sent,
+/// even if the message's other rules are refused as `not_ready`, `too_many` or `too_late`.
 #[utoipa::path(post, path = "/v1/rules", request_body = RuleSet, responses(
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
@@ -50,9 +52,13 @@ async fn quoting(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
 async fn replace(
     State(maker): State<Maker>,
     Extension(user): Extension<User>,
+    bound: Option<Extension<OnlyStops>>,
     Body(rules): Body<RuleSet>,
 ) -> Result<Json<Quoting>, Problem> {
-    maker.stream(rules, &user).await.map(Json)
+    match bound {
+        Some(Extension(OnlyStops(refusal))) => maker.stream_only_stops(rules, &user, refusal).await.map(Json),
+        None => maker.stream(rules, &user).await.map(Json),
+    }
 }
 
 /// Pulls quotes from the next packet on, across restarts too.

@@ -39,7 +39,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, Secur
 pub use axum::Router;
 pub use extract::parse;
 pub use guard::Access;
-pub use serve::{listen, listen_as, serve};
+pub use serve::{listen, listen_as, serve, serve_doors};
 
 /// A trader's interface and page.
 pub fn trader(desk: Desk, access: Access) -> Router {

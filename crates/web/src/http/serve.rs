@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use qm_account::caller::Caller;
+use qm_account::doors::{Doors, Inlet};
 use qm_account::sockets::is_one_too_many;
 use qm_api::{Code, Problem};
 use tokio::net::{TcpListener, TcpStream};
@@ -54,26 +56,38 @@ pub async fn listen_as(option: &str, address: &str) -> io::Result<TcpListener> {
 
 /// Serves until it is dropped.
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
-    serve_up_to(MAX_CONNECTIONS, listener, routes).await
+    serve_doors(listener, routes, Arc::default()).await
 }
 
-pub(super) async fn serve_up_to(connections: usize, listener: TcpListener, routes: Router) -> Infallible {
+/// The same for a daemon, whose `doors` then know which calls may be older than a brake.
+pub async fn serve_doors(listener: TcpListener, routes: Router, doors: Arc<Doors>) -> Infallible {
+    serve_up_to(MAX_CONNECTIONS, listener, routes, doors).await
+}
+
+pub(super) async fn serve_up_to(
+    connections: usize,
+    listener: TcpListener,
+    routes: Router,
+    doors: Arc<Doors>,
+) -> Infallible {
     let crowded = routes.clone().layer(from_fn(only_brakes)).layer(from_fn(read_first));
     let (routes, room) = (routes.layer(from_fn(read_first)), Arc::new(Semaphore::new(connections)));
     let mut turning_away = VecDeque::<JoinHandle<()>>::new();
+    let queue = doors.inlet();
     loop {
-        match listener.accept().await {
-            Ok((socket, _)) => match room.clone().try_acquire_owned() {
+        let accepted = poll_fn(|context| queue.poll(|| listener.poll_accept(context))).await;
+        match accepted.map(|(socket, _)| (queue.accepted(&socket), socket)) {
+            Ok((inlet, socket)) => match room.clone().try_acquire_owned() {
                 Ok(place) if !is_one_too_many(&socket) => {
                     let routes = routes.clone();
                     tokio::spawn(async move {
-                        converse(socket, routes, true).await;
+                        converse(socket, inlet, routes, true).await;
                         drop(place);
                     });
                 }
                 _ => {
                     turning_away.retain(|task| !task.is_finished());
-                    turning_away.push_back(tokio::spawn(converse(socket, crowded.clone(), false)));
+                    turning_away.push_back(tokio::spawn(converse(socket, inlet, crowded.clone(), false)));
                     if turning_away.len() > TURNING_AWAY {
                         turning_away.pop_front().inspect(JoinHandle::abort);
                     }
@@ -97,18 +111,18 @@ async fn only_brakes(request: Request, next: Next) -> Result<Response, Problem> 
 }
 
 /// A connection that breaks harms only its caller, so how it ended is not looked at.
-async fn converse(socket: TcpStream, routes: Router, keep_alive: bool) {
+async fn converse(socket: TcpStream, inlet: Arc<Inlet>, routes: Router, keep_alive: bool) {
     _ = socket.set_nodelay(true);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10).keep_alive(keep_alive);
     let (caller, routes) = (Caller::of(&socket), TowerToHyperService::new(routes));
     let ((reader, writer), posting) = (socket.into_split(), Arc::<Posting>::default());
-    let socket = tokio::io::join(Reader(reader, posting.clone()), writer);
+    let socket = tokio::io::join(Reader { socket: reader, posting: posting.clone(), inlet: inlet.clone() }, writer);
     let routes = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(caller.clone());
         let posting = posting.clone();
         posting.set(request.method() == hyper::Method::POST);
-        routes.call(request).inspect(move |_| posting.set(false))
+        inlet.clone().serve(routes.call(request)).inspect(move |_| posting.set(false))
     });
     let mut connection = pin!(http.serve_connection(TokioIo::new(socket), routes).with_upgrades());
     if timeout(LIFE, connection.as_mut()).await.is_err() {

@@ -15,7 +15,7 @@ use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::{SplitSink, SplitStream, poll_fn, unfold};
 use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
 use qm_account::{Keeper, Office, Role, User};
-use qm_api::{Code, Event, OrderRequest, ParentRequest, Problem, Selection};
+use qm_api::{Code, Event, OrderRequest, ParentRequest, Problem, RuleSet, Selection};
 use qm_desk::{Blotter, DeskCalls};
 use qm_maker::{MakerCalls, Quoter};
 use serde::Deserialize;
@@ -24,7 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::extract::{LARGEST_BODY, parse};
-use super::guard::{Guard, only_stops};
+use super::guard::Guard;
 use super::revisions::Revisions;
 use super::serve::PATIENCE;
 
@@ -48,6 +48,11 @@ pub trait Streamed: Keeper + Sized {
         message: &[u8],
         user: &User,
     ) -> impl Future<Output = Result<Option<Event>, Problem>> + Send;
+
+    /// Refuses one that is past a bound, but for what it has of a brake.
+    fn refuse(_: &Office<Self>, _: &[u8], _: &User, refusal: Problem) -> impl Future<Output = Problem> + Send {
+        ready(refusal)
+    }
 }
 
 /// What a trader may send besides an order, which has no `type`.
@@ -106,7 +111,7 @@ enum MakerInstruction {
 
 impl Streamed for Quoter {
     fn is_brake(message: &[u8]) -> bool {
-        only_stops(message) || Self::is_lasting_brake(message)
+        parse(message).is_ok_and(|rules: RuleSet| rules.only_stops()) || Self::is_lasting_brake(message)
     }
 
     fn is_lasting_brake(message: &[u8]) -> bool {
@@ -119,6 +124,11 @@ impl Streamed for Quoter {
         }
         let MakerInstruction::Pull(scope) = parse(message)?;
         Ok(Some(Event::Rules(maker.pull_only(scope).await?)))
+    }
+
+    async fn refuse(maker: &Office<Self>, message: &[u8], user: &User, refusal: Problem) -> Problem {
+        let Ok(rules) = parse(message) else { return refusal };
+        maker.stream_only_stops(rules, user, refusal.clone()).await.err().unwrap_or(refusal)
     }
 }
 
@@ -244,11 +254,12 @@ impl<K: Streamed> Subscriber<K> {
     /// Queues a message's call before it returns.
     fn begin(&self, message: axum::body::Bytes, paced: Result<(), Problem>) -> Answer {
         let (office, user) = (self.office.clone(), self.user.clone());
-        let allowed = self.guard.users().check(&user).and(user.check(&[Role::Trade])).and(paced);
+        let allowed = self.guard.users().check(&user).and(user.check(&[Role::Trade]));
         let answer = async move {
-            let obeyed = match allowed {
-                Ok(()) => K::obey(&office, &message, &user).await,
-                Err(refusal) => Err(refusal),
+            let obeyed = match (allowed, paced) {
+                (Ok(()), Ok(())) => K::obey(&office, &message, &user).await,
+                (Ok(()), Err(refusal)) => Err(K::refuse(&office, &message, &user, refusal).await),
+                (Err(refusal), _) => Err(refusal),
             };
             obeyed.unwrap_or_else(|problem| {
                 Some(Event::Error { id: parse(&message).ok().map(|Named { id }| id), problem })

@@ -61,7 +61,7 @@ impl Daemon {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(listen("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
-        runtime.spawn(serve::serve_up_to(CONNECTIONS, listener, routes(setup, access)));
+        runtime.spawn(serve::serve_up_to(CONNECTIONS, listener, routes(setup, access), Default::default()));
         Self { address, token: token.expose().into(), runtime, _folder: folder }
     }
 

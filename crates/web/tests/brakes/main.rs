@@ -1,6 +1,7 @@
 //! Real doors and a real office, whose thread a test holds up as a slow disk would. The client is a stand-in.
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
+mod pauses;
 mod revocations;
 
 use std::io::{Read, Write};
@@ -123,6 +124,12 @@ fn connect(address: SocketAddr) -> TcpStream {
     socket
 }
 
+fn open_stream(address: SocketAddr, token: &Token) -> WebSocket<TcpStream> {
+    let request = ClientRequestBuilder::new(format!("ws://{address}/v1/stream").parse().unwrap());
+    let request = request.with_header("Authorization", format!("Bearer {}", token.expose()));
+    tungstenite::client(request, connect(address)).unwrap().0
+}
+
 type Routes<K> = fn(Office<K>, Access) -> http::Router;
 
 impl<K: Keeper> Daemon<K> {
@@ -184,10 +191,7 @@ impl<K: Keeper> Daemon<K> {
 
     /// Sends a brake behind a backlog, whose messages the office refuses.
     fn stream(&self, routes: Routes<K>, backlog: &str, brake: &str) -> WebSocket<TcpStream> {
-        let address = self.http(routes);
-        let request = ClientRequestBuilder::new(format!("ws://{address}/v1/stream").parse().unwrap());
-        let request = request.with_header("Authorization", format!("Bearer {}", self.token.expose()));
-        let mut stream = tungstenite::client(request, connect(address)).unwrap().0;
+        let mut stream = open_stream(self.http(routes), &self.token);
         [backlog; 50].into_iter().chain([brake]).for_each(|message| stream.write(message.into()).unwrap());
         stream.flush().unwrap();
         stream

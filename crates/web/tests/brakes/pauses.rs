@@ -1,0 +1,183 @@
+//! Calls that wait in their sockets while the doors' thread is paused, and stops that share a message with other rules.
+
+use serde_json::Value;
+
+use super::*;
+
+const LIVE: &str = r#"{"life_slots": 3600, "rule": [{"symbol": "ACME", "spread_bps": 1, "fills": [3, 0, 0, 0]}]}"#;
+const MIXED: &str = r#"{"rule": [{"symbol": "ACME", "fills": [0, 0, 0, 0]},
+    {"symbol": "BOLT", "spread_bps": 1, "fills": [3, 0, 0, 0]}]}"#;
+const ORDER: &str = r#"{"id": "x", "side": "buy", "size": 1, "symbol": "ACME", "limit": "1"}"#;
+const BLOCK: &str = r#"{"id": "x", "legs": [{"side": "buy", "size": 1, "symbol": "ACME", "limit": "1"}]}"#;
+
+/// A daemon that attends to its doors, and an open stream.
+struct Attended<K> {
+    daemon: Daemon<K>,
+    address: SocketAddr,
+    stream: WebSocket<TcpStream>,
+}
+
+impl<K: Keeper> Attended<K> {
+    fn new(daemon: Daemon<K>, routes: Routes<K>) -> Self {
+        let listener = daemon.runtime.block_on(http::listen("127.0.0.1:0")).unwrap();
+        let (address, office) = (listener.local_addr().unwrap(), daemon.office.clone());
+        let access =
+            Access { token: daemon.token.clone(), pass: Token::random(), users: Users::default(), names: vec![] };
+        daemon.runtime.spawn(http::serve_doors(listener, routes(office.clone(), access), office.doors()));
+        daemon.runtime.spawn(async move { office.attend().await });
+        // The doors have had a look by the time that this stream is open, and a brake has been answered.
+        let stream = open_stream(address, &daemon.token);
+        daemon.runtime.block_on(daemon.office.brake(Brake::Rules(Vec::new()), |_, _| Ok(()), |_, _, ()| ())).unwrap();
+        Self { daemon, address, stream }
+    }
+
+    /// Stops the doors' thread until what it gives is dropped.
+    fn pause(&self) -> mpsc::Sender<()> {
+        let ((paused, woken), (begin, begun)) = (mpsc::channel(), mpsc::channel());
+        self.daemon.runtime.spawn(async move { (begin.send(()), woken.recv()) });
+        begun.recv().unwrap();
+        paused
+    }
+
+    fn post(&self, path: &str, body: &str) -> TcpStream {
+        let (mut socket, token) = (connect(self.address), self.daemon.token.expose());
+        let headers = format!("Host: localhost\r\nAuthorization: Bearer {token}\r\nConnection: close");
+        let request = format!("POST /v1/{path} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        socket.write_all(request.as_bytes()).unwrap();
+        socket
+    }
+
+    fn hear(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Value {
+        let next = || serde_json::from_slice(&self.stream.read().unwrap().into_data()).unwrap();
+        std::iter::repeat_with(next).find(is_wanted).unwrap()
+    }
+
+    /// The answer to a call that was sent before a brake, both during a pause.
+    fn overtaken(&mut self, [path, body, brake]: [&str; 3]) -> Value {
+        let paused = self.pause();
+        let earlier = self.post(path, body);
+        self.stream.send(brake.into()).unwrap();
+        drop(paused);
+        answer(earlier)
+    }
+}
+
+fn answer(mut socket: TcpStream) -> Value {
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).unwrap();
+    serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+fn is_acme_stopped(daemon: &Daemon<Quoter>) -> bool {
+    daemon.runtime.block_on(daemon.office.quoting()).unwrap().rules[0].stopped
+}
+
+#[test]
+fn a_call_that_waited_out_a_pause_undoes_no_later_brake_of_a_maker() {
+    for case in [
+        ["rules", LIVE, STOP],
+        ["unpull?symbol=ACME", "", r#"{"type": "pull", "side": "ask"}"#],
+        ["reset", "", r#"{"type": "pull"}"#],
+    ] {
+        let mut maker = Attended::new(maker(), http::maker);
+        assert_eq!(maker.overtaken(case)["error"], "too_late", "{case:?}");
+        until(case[0], || maker.daemon.is_empty.load(SeqCst));
+    }
+}
+
+#[test]
+fn a_call_that_waited_out_a_pause_undoes_no_later_brake_of_a_trader() {
+    for case in [
+        ["unhalt", "", r#"{"type": "halt"}"#],
+        ["orders", ORDER, r#"{"type": "cancel_all", "side": "buy"}"#],
+        ["orders", ORDER, r#"{"type": "cancel", "id": "x"}"#],
+        ["parents", BLOCK, r#"{"type": "cancel_parent", "id": "x"}"#],
+        ["parents", BLOCK, r#"{"type": "cancel_all", "symbol": "ACME"}"#],
+    ] {
+        assert_eq!(Attended::new(desk(false), http::trader).overtaken(case)["error"], "too_late", "{case:?}");
+    }
+}
+
+#[test]
+fn a_call_that_undoes_nothing_is_not_overtaken() {
+    for case in [
+        ["rules", LIVE, r#"{"type": "pull"}"#],
+        ["rules", LIVE, &STOP.replace("ACME", "BOLT")],
+        ["unpull?side=bid", "", r#"{"type": "pull", "side": "ask"}"#],
+    ] {
+        assert_eq!(Attended::new(maker(), http::maker).overtaken(case)["error"], Value::Null, "{case:?}");
+    }
+    let repeat = r#"{"id": "a", "side": "buy", "size": 9, "symbol": "ACME", "limit": "101"}"#;
+    let case = ["orders", repeat, r#"{"type": "cancel_all"}"#];
+    assert_eq!(Attended::new(desk(false), http::trader).overtaken(case)["id"], "a");
+}
+
+#[test]
+fn a_rule_that_follows_a_stop_on_its_stream_or_follows_its_answer_is_taken() {
+    let mut maker = Attended::new(maker(), http::maker);
+    for _ in 0..20 {
+        assert_eq!(answer(maker.post("rules", STOP))["rules"][0]["stopped"], true);
+        assert_eq!(answer(maker.post("rules", LIVE))["rules"][0]["stopped"], false);
+    }
+    let paused = maker.pause();
+    [STOP, &LIVE.replace("[3,", "[5,")].into_iter().for_each(|message| maker.stream.send(message.into()).unwrap());
+    drop(paused);
+    let told = maker.hear(|event| event["type"] == "error" || event["rules"][0]["rule"]["fills"][0] == 5);
+    assert_eq!(told["type"], "rules");
+}
+
+#[test]
+fn a_rules_life_runs_while_it_waits_out_a_pause_and_the_wait_is_no_flood() {
+    let mut maker = Attended::new(maker(), http::maker);
+    let paused = maker.pause();
+    let stale = maker.post("rules", &LIVE.replace("3600", "1"));
+    let (price, newest) = (LIVE.replace("ACME", "BOLT"), LIVE.replace("ACME", "BOLT").replace("[3,", "[5,"));
+    [&*price; 399].into_iter().chain([&*newest]).for_each(|message| maker.stream.send(message.into()).unwrap());
+    std::thread::sleep(Duration::from_millis(2200));
+    drop(paused);
+    let standing = &answer(stale)["rules"][0];
+    assert_eq!((&standing["lapses"], &standing["rule"]["fills"][0]), (&Value::Null, &8.into()));
+    let is_newest =
+        |event: &Value| event["rules"].as_array().is_some_and(|all| all.iter().any(|it| it["rule"]["fills"][0] == 5));
+    assert_eq!(maker.hear(|event| event["type"] == "error" || is_newest(event))["type"], "rules");
+}
+
+#[test]
+fn a_stop_is_taken_though_the_relays_are_away_for_the_other_rules_of_its_message() {
+    let mut rig = quoting_rig();
+    rig.hear(Report::Link(qm_protocol::RelayId(0), false));
+    let daemon = Daemon::of(rig);
+    let answer = daemon.post(http::maker, "rules", MIXED, false);
+    assert!(answer.contains("not_ready") && answer.contains("have stopped their assets"), "{answer}");
+    assert!(is_acme_stopped(&daemon) && daemon.runtime.block_on(daemon.office.quoting()).unwrap().rules.len() == 1);
+}
+
+#[test]
+fn a_stop_is_taken_though_its_message_is_over_the_rate() {
+    for is_streamed in [false, true] {
+        let mut maker = Attended::new(maker(), http::maker);
+        // On a clock that stands still, so that the rate stays used up.
+        let still = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+        let listener = still.block_on(http::listen("127.0.0.1:0")).unwrap();
+        maker.address = listener.local_addr().unwrap();
+        let access =
+            Access { token: maker.daemon.token.clone(), pass: Token::random(), users: Users::default(), names: vec![] };
+        still.spawn(http::serve(listener, http::maker(maker.daemon.office.clone(), access)));
+        // Such a clock does not move on by itself while a blocking task runs.
+        let calls = still.spawn_blocking(move || {
+            maker.stream = open_stream(maker.address, &maker.daemon.token);
+            while answer(maker.post("rules", "{}"))["error"] != "too_many" {}
+            let refusal = if is_streamed {
+                maker.stream.send(MIXED.into()).unwrap();
+                maker.hear(|event| event["type"] == "error")
+            } else {
+                answer(maker.post("rules", MIXED))
+            };
+            (refusal, maker)
+        });
+        let (refusal, maker) = still.block_on(calls).unwrap();
+        assert_eq!(refusal["error"], "too_many");
+        let quoting = maker.daemon.runtime.block_on(maker.daemon.office.quoting()).unwrap();
+        assert!(is_acme_stopped(&maker.daemon) && quoting.rules.len() == 1);
+    }
+}
