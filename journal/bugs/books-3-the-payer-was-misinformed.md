@@ -10,6 +10,7 @@
 | A voucher from `serve` "has not been printed here" | the note was never written | it is written before the reply | `a_voucher_that_the_service_hands_out_is_in_the_books_on_disk` |
 | `transfers --json` gave `2500` of `?` for 2.5 of an asset that was listed later | it read the genesis file's assets | it reads the ledger's | `an_asset_that_was_listed_later_has_its_symbol_and_its_lot` |
 | A batch of refused deposits kept a freeze out, ignored SIGTERM, and left its references in the books | only requests that were sent counted towards a round | a round looks at 2,048 at most, and then yields. A reference is noted when its deposit is signed | `a_long_batch_of_refusals_gives_up_the_turn_before_its_end_and_leaves_nothing_in_the_books` |
+| Dust paid into a vault kept every withdrawal of `serve` waiting | strangers' deposits counted against the batch's share of the queue | only instructions do | `strangers_deposits_through_a_vault_leave_a_batch_its_room` |
 
 `voucher --offline` cannot check an asset that was listed later, and now says just that. A voucher could carry the asset's place and lot, but no signature ties those to its symbol, so whoever passed it on could change what is paid.
 

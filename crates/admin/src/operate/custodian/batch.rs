@@ -15,7 +15,7 @@ use qm_home::output::{self, remark};
 use qm_home::status_line::StatusLine;
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Account, Direction, MakerId, TraderId, Transfer};
-use qm_protocol::{Command, Deposit, Instruction, MOST_IN_A_BATCH, Memo, NamingKey, Payout, Transaction};
+use qm_protocol::{Arrival, Command, Deposit, Instruction, MOST_IN_A_BATCH, Memo, NamingKey, Payout, Transaction};
 use serde::Deserialize;
 
 use super::answers::State;
@@ -24,7 +24,7 @@ use crate::operate::address::read_address;
 use crate::operate::consent::{Amount, Consent, gather, read_account};
 use crate::operate::{books, wording};
 
-/// No more transfers than this are left in the ledger's queue, so that another command's does not wait long.
+/// No more instructions than this are left in the ledger's queue, so that another command's does not wait long.
 const QUEUED: usize = 512;
 /// Other commands look for the folder's turn ten times a second.
 const YIELD_EVERY: Duration = Duration::from_secs(3);
@@ -226,7 +226,7 @@ impl Session {
             };
             let instruction = Instruction::new(rehearsal.next_instruction(), command);
             let instructed = instruction.instructed();
-            if instructed.is_some() && rehearsal.queued_transfers().len() >= QUEUED && rehearsal.halt().is_none() {
+            if instructed.is_some() && is_full(rehearsal.queued_transfers()) && rehearsal.halt().is_none() {
                 later.push(at);
                 break;
             }
@@ -352,6 +352,11 @@ impl Session {
             }
         })
     }
+}
+
+/// Anybody can deposit through a vault, so those do not count. The ledger leaves half of its queue to instructions.
+pub(super) fn is_full(queue: &[Instructed]) -> bool {
+    queue.iter().filter(|it| Arrival::number(it.sequence).is_none()).count() >= QUEUED
 }
 
 /// For terms that cannot be read now. They may have been once, before a new key or a stricter reader.

@@ -315,6 +315,18 @@ async fn the_answer_to_a_transaction_that_was_not_waited_out_is_not_taken_for_th
     assert_eq!(session.books.next_instruction(), 4);
 }
 
+#[test]
+fn strangers_deposits_through_a_vault_leave_a_batch_its_room() {
+    let queue = |first| {
+        Vec::from_iter((first..first + 2048).map(|sequence| qm_ledger::Instructed {
+            sequence,
+            transfer: DEPOSIT,
+            reference: 0,
+        }))
+    };
+    assert_eq!([0, qm_protocol::Arrival::sequence(0)].map(|first| batch::is_full(&queue(first))), [true, false]);
+}
+
 /// A signal is seen, and another command gets its turn, only where the batch yields.
 #[tokio::test]
 async fn a_long_batch_of_refusals_gives_up_the_turn_before_its_end_and_leaves_nothing_in_the_books() {
