@@ -8,6 +8,7 @@ mod assets;
 mod calendar;
 mod company;
 mod days;
+mod gate;
 mod hearing;
 mod hold;
 mod lists;
@@ -33,6 +34,7 @@ use qm_store::{Change, Entry, StoreError, disk};
 pub use absence::AWAY_SLOTS;
 pub use calendar::Calendar;
 pub use days::DAY_US;
+pub use gate::{Closed, Obstacle, Purpose};
 pub use hold::{Edition, Hold};
 pub use owed::{OWED, Owed};
 pub use versions::draw;
@@ -311,7 +313,9 @@ impl Line {
 
     /// Takes a person's word that nothing in those slots matters.
     pub fn waive_doubts(&mut self) {
-        self.keep_doubt_of_brakes();
+        if self.may_lack_a_brake() {
+            self.mark.waived_before = self.first_slot;
+        }
         (self.mark.doubts, self.has_waiver) = (Gaps::default(), true);
     }
 
@@ -323,13 +327,6 @@ impl Line {
     /// Whether only an earlier life can have sent for a slot.
     pub fn precedes_this_life(&self, slot: Slot) -> bool {
         self.first_sent.is_none_or(|first| slot < first)
-    }
-
-    /// Why the client will put no order and no quotes in a slot, if it is too soon after its start.
-    pub fn too_soon(&self, slot: Slot) -> Option<&'static str> {
-        let why =
-            "the daemon has only just started, and sends cover until a few slots after the nodes have signed for that";
-        self.cleared_from.is_none_or(|from| slot < from).then_some(why)
     }
 
     /// Whether a slot has yet to be entered, and anything can have happened in it.

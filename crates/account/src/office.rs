@@ -11,6 +11,7 @@ mod aside;
 mod clerk;
 #[cfg(feature = "testing")]
 pub mod lent;
+mod turn;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -32,6 +33,7 @@ use self::aside::Aside;
 pub use self::aside::GoOn;
 pub use self::clerk::HUSH_PART;
 use self::clerk::{Call, Clerk, Counter};
+pub use self::turn::{Step, Turn};
 use crate::brakes::{Brake, Brakes, Pressed, Try};
 use crate::doors::Doors;
 use crate::line::{Hold, Line, unconfirmed};
@@ -46,8 +48,6 @@ const DOORS_SLOT: (Duration, Duration) = (Duration::from_secs(1), Duration::from
 const WAITING_EVENTS: usize = 1024;
 /// A daemon calls its relays this long after it began to open its records.
 const FIRST_CALL: Duration = Duration::from_millis(250);
-/// In the second the keeper acts on what the first has put on disk.
-pub const ROUNDS: usize = 2;
 
 /// What a daemon needs.
 pub struct Setup {

@@ -23,7 +23,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use crate::line::{Hold, Line};
-use crate::office::ROUNDS;
+use crate::office::{Step, Turn};
 use crate::{Keeper, Setup};
 
 const SCHEDULE: Schedule = Schedule::new(Time(1_000_000_000), 1000);
@@ -201,21 +201,25 @@ impl<K: Keeper> Rig<K> {
     }
 
     pub fn commit(&mut self) {
-        for _ in 0..ROUNDS {
-            self.keeper.tick(&mut self.line, self.now).unwrap();
-            for command in self.line.prompt_commands.drain(..) {
-                match command {
-                    Command::Word { brakes, .. } => self.unsealed = Some(brakes),
-                    Command::Retire(_, label) => self.retired.push(label),
-                    Command::Leave(has_left) => self.has_left = has_left,
-                    other => self.commands.push(other),
-                }
+        let mut turn = Turn::default();
+        while let Some(step) = turn.step(&mut self.keeper, &mut self.line, self.now).unwrap() {
+            match step {
+                Step::Command(commands) => commands.into_iter().for_each(|command| self.obey(command)),
+                Step::Tell(events) => self.events.extend(events),
             }
-            self.events.extend(self.line.commit().unwrap());
         }
         if let Some(brakes) = self.unsealed.take_if(|_| !self.ledger.is_down) {
             self.ledger.word.brakes = brakes;
             self.hear(Report::WordSealed { account: self.account, slot: Slot(0), brakes });
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Word { brakes, .. } => self.unsealed = Some(brakes),
+            Command::Retire(_, label) => self.retired.push(label),
+            Command::Leave(has_left) => self.has_left = has_left,
+            other => self.commands.push(other),
         }
     }
 

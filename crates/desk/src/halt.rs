@@ -13,17 +13,6 @@ use crate::Blotter;
 
 const FILE: &str = "halted";
 
-/// Fails while the desk is halted, or may have been.
-pub fn check(line: &Line) -> Result<(), Problem> {
-    if let Some(why) = line.hold.why() {
-        return Err(Code::DeskHalted.because(format!("{why}. Nothing was sent")));
-    }
-    match line.desk_halt() {
-        Some(halt) => Err(Code::DeskHalted.because(format!("{halt}. Nothing was sent: `quillmark unhalt` ends that"))),
-        None => Ok(()),
-    }
-}
-
 impl Blotter {
     pub(super) fn read_halt(&self, line: &mut Line) -> Result<(), Problem> {
         match qm_api::read_if_present(&self.home.join(FILE)) {

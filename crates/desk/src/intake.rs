@@ -1,7 +1,7 @@
 //! Looks an id up, and takes a new order. Every door's orders pass through here, and so through the halt and the limits.
 
 use qm_account::label;
-use qm_account::line::{IN_DOUBT, LOST_IDS, Line};
+use qm_account::line::{IN_DOUBT, LOST_IDS, Line, Purpose};
 use qm_account::mark::claim::{Claim, Fact, LAPSE_SLOTS, Strides};
 use qm_api::{Code, MAX_RETRY_SLOTS, OrderRequest, Problem, Ticket};
 use qm_market::{Order, Price, Slot};
@@ -117,7 +117,7 @@ impl Blotter {
         // A slice shares its label with its parent's others, of which one may have missed its slot.
         unlisted::Suspects { retired: suspects.retired.filter(|_| parent.is_none()), ..suspects }.check()?;
         check_no_fact(line, &request.id, Some(order))?;
-        super::halt::check(line)?;
+        line.gate(Purpose::Accept, line.first_open(now))?;
         let replaced = replaces.as_deref().map(|id| self.replaceable(line, id, order)).transpose()?;
         self.check_room(line, replaced.is_some())?;
         let (first, index) = (line.next_for_an_order(now)?, self.open.len());

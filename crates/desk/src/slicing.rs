@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qm_account::label;
-use qm_account::line::Line;
+use qm_account::line::{Line, Purpose};
 use qm_api::{
     Cancel, Code, Event, Leg, OrderRequest, OrderState, Parent, ParentRequest, ParentState, Preview, Problem, Reason,
     Ticket, WARNING,
@@ -440,7 +440,8 @@ impl Blotter {
         unlisted::check_not_rejected(line, id)?;
         let mut suspects = unlisted::parents_suspects(line, id, |found| Plan::leg_of(&request, found).is_some())?;
         suspects.retired = suspects.retired.or(retired::find(line, &resuming::stop_name(id))?);
-        suspects.check().and(check_no_fact(line, id, None)).and(super::halt::check(line))?;
+        suspects.check().and(check_no_fact(line, id, None))?;
+        line.gate(Purpose::Accept, line.first_open(now))?;
         if self.plans.iter().filter(|plan| plan.stop.is_none()).count() >= MAX_PARENTS {
             return Err(
                 Code::TooMany.because(format!("{MAX_PARENTS} blocks and lists are working: wait for one to end"))
@@ -533,7 +534,7 @@ impl Blotter {
     }
 
     /// Fails while a parent that has been cancelled could go on after a failover, or one that the records lack after a hand-back.
-    pub(crate) fn check_parents_stopped(&self, line: &Line) -> Result<(), Problem> {
+    pub fn check_parents_stopped(&self, line: &Line) -> Result<(), Problem> {
         let pending = Vec::from_iter(self.plans.iter().filter(|plan| plan.is_cancelled).map(|plan| &*plan.request.id));
         let why = if !pending.is_empty() {
             format!("the cancel of {} is pending", pending.join(", "))

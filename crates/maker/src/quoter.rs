@@ -393,7 +393,7 @@ impl Quoter {
              or for `quillmark rule reset`",
         )?;
         position.check_window_is_read(line, slot)?;
-        line.too_soon(slot).or(line.why_unread()).map_or(Ok(()), Err)?;
+        line.gate(qm_account::line::Purpose::Quote, slot).map_err(|closed| closed.why)?;
         let announced = self.announced.get(&slot).ok_or(UNANNOUNCED)?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
         let is_fresh = announced.ages[asset.index()] <= rule.max_age;

@@ -11,7 +11,7 @@ use qm_account::Keeper;
 use qm_account::editions::{Named, check_packet};
 use qm_account::line::Line;
 use qm_account::mark::{Earlier, Store, owner};
-use qm_account::office::ROUNDS;
+use qm_account::office::Turn;
 use qm_account::slot_log::SLOTS;
 use qm_api::Proof;
 use qm_client::{
@@ -277,10 +277,8 @@ fn take_in(
         }
         line.take_in(&mut keeper, now, &Report::Recovered(batch.into()));
         line.tally = tally.clone();
-        for _ in 0..ROUNDS {
-            keeper.tick(&mut line, now)?;
-            line.commit()?;
-        }
+        let mut turn = Turn::default();
+        while turn.step(&mut keeper, &mut line, now)?.is_some() {}
     }
     Ok(())
 }

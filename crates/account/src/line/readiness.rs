@@ -1,22 +1,16 @@
-//! What the line can do now, why not, and what it shows of itself.
+//! Which slot is next, and what the line shows of itself.
 
 use qm_api::{Code, Holdings, Problem, Quotes, Status};
-use qm_client::Declined;
 use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::CURRENT_SLOTS;
 
-use super::{IN_DOUBT, LOST_IDS, Line};
+use super::{IN_DOUBT, LOST_IDS, Line, Obstacle, Purpose};
 
 /// A clock that is more slots than this past the last packet is not believed.
 const MOST_UNSENT_SLOTS: u32 = 12;
 /// For this long after its start a trader does not call itself ready if it takes only some ids.
 const EXPECTANT_SLOTS: u32 = 20;
-const UNREAD_BRAKES: &str = "the daemon lacks slots of a predecessor, which may show a halt, a limit or a revocation that it has lost. \
-    It waits for `quillmark succeed --ledger`, or for its owner's `quillmark confirm-brakes`";
-const OUT_OF_TOUCH: &str = "the daemon has yet to hear of the last few slots, in which a standby may have traded: it has been \
-    paused or cut off, or the venue has stalled";
-const UNOPENED: &str = "the venue has not opened yet, or the daemon has only just started";
 
 impl Line {
     /// The first slot whose packets have yet to be frozen, once the client has begun to send.
@@ -26,21 +20,8 @@ impl Line {
 
     /// The same, if what is put in them can reach the venue.
     pub fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
-        let advice = match self.status.halted {
-            Some(_) => "ask the custodian for your final balances",
-            None => "try again in a moment",
-        };
-        let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: {advice}"));
-        self.why_cut_off().map_or(Ok(()), |why| Err(not_ready(&why)))?;
-        self.first_unfrozen(now).ok_or_else(|| not_ready(UNOPENED))
-    }
-
-    /// Why nothing that the daemon is given can reach the venue.
-    pub fn why_cut_off(&self) -> Option<String> {
-        let unlinked = self.links.is_empty().then(|| "the daemon can reach none of its relays".into());
-        let unopened = self.status.sent.is_none().then(|| UNOPENED.into());
-        let left = self.hold.why().filter(|_| self.hold.has_left());
-        self.status.halted.clone().or(left).or(unlinked).or(self.silence.map(|why| why.to_string())).or(unopened)
+        let slot = self.first_unfrozen(now).unwrap_or_default();
+        Ok(self.gate(Purpose::Send, slot).map(|()| slot)?)
     }
 
     /// The slot that a maker's quotes are for. If the clock shows one that is far beyond the client's, it may be wrong.
@@ -56,73 +37,8 @@ impl Line {
 
     /// The same, if a new order can be taken for it.
     pub fn next_for_an_order(&self, now: Time) -> Result<Slot, Problem> {
-        let slot = self.next_to_send(now)?.max(self.first_open(now));
-        // Until a result has shown this life it can neither send an order, nor have the ledger note its ending.
-        let refused = self
-            .status
-            .unserved
-            .as_ref()
-            .filter(|_| !self.is_shown)
-            .map(|why| format!("the venue refuses its slots, as {why}"));
-        match self.bars_orders(slot).map(str::to_owned).or(refused) {
-            Some(why) => Err(Code::NotReady.because(format!("{why}. Nothing was sent: try again later"))),
-            None => Ok(slot),
-        }
-    }
-
-    /// Why a trader that sends for this slot must not put an order in it.
-    fn bars_orders(&self, slot: Slot) -> Option<&'static str> {
-        let own_gap = self.mark.gaps.ranges().last().filter(|gap| self.earlier_venue(Slot(gap.end.0 - 1)).is_none());
-        let has_just_skipped = own_gap.is_some_and(|gap| Some(gap.end) == self.mark.next);
-        if self.is_behind || has_just_skipped {
-            Some("the daemon has earlier slots to hear of first")
-        } else if slot >= self.reach() {
-            Some("the daemon has heard of no recent slot: the venue has stalled, or this machine's clock is fast")
-        } else if self.journal_fails_until.is_some() {
-            Some("the disk failed, so only cover is sent until it works again: see whether it is full")
-        } else if let Some((_, Declined::Early(_))) = self.held_back {
-            Some("this machine's clock is seconds ahead of the ledger's, so only cover is sent: check the clock")
-        } else if self.held_back.is_some() {
-            Some("the disk is too slow, so only cover is sent until it has caught up")
-        } else if self.is_out_of_touch(slot) {
-            Some(OUT_OF_TOUCH)
-        } else if self.bar.stated.is_some() {
-            self.bar.stated
-        } else if !self.takes_part {
-            Some("the account cannot take part yet: a new one waits until the venue's stock has turned over")
-        } else if self.may_lack_a_brake() {
-            Some(UNREAD_BRAKES)
-        } else {
-            self.why_starting(slot)
-        }
-    }
-
-    /// As [`Self::too_soon`], and also while a slot may yet show an earlier life's order that the records lack.
-    fn why_starting(&self, slot: Slot) -> Option<&'static str> {
-        let unshown = "the daemon has only just started, and no result has held one of its packets yet";
-        // While slots are refused the fault is the venue's, and an order is told so.
-        let unshown = (!self.is_shown && self.status.unserved.is_none()).then_some(unshown);
-        let read_until = slot.min(self.mark.next.unwrap_or_default());
-        let unbounded = "the daemon has only just started, or slots have been refused ever since, so it cannot tell yet what \
-            it sent before its start";
-        let unbounded = self.bound.is_none_or(|bound| read_until < bound).then_some(unbounded);
-        self.too_soon(read_until).or(unshown).or(unbounded).or(self.why_unread())
-    }
-
-    /// Whether it lacks slots in which its key may have run at a venue that kept no word, and so cannot tell whether it must hold.
-    fn may_lack_a_brake(&self) -> bool {
-        let old = self.hold.old_editions().filter(|_| self.readable_from <= self.first_slot);
-        old.is_some_and(|old| {
-            let unconfirmed = old.unconfirmed(self.first_slot);
-            self.mark.doubts.meets(&unconfirmed) || old.lacks(self.mark.waived_before)
-        })
-    }
-
-    /// Has a waiver of the doubts leave that as it is.
-    pub(super) fn keep_doubt_of_brakes(&mut self) {
-        if self.may_lack_a_brake() {
-            self.mark.waived_before = self.first_slot;
-        }
+        let slot = self.first_open(now);
+        Ok(self.gate(Purpose::Order, slot).map(|()| slot)?)
     }
 
     /// Whether a trader has doubts, and an archive may be about to end them. A caller who waits until it is ready is then
@@ -140,16 +56,14 @@ impl Line {
     }
 
     pub fn status(&self) -> Status {
-        let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
-        let next = self.status.sent.filter(|_| matches!(self.account, Account::Trader(_))).map(|sent| Slot(sent + 1));
-        let bar = next.and_then(|slot| self.bars_orders(slot)).map(str::to_owned);
-        let why_not = self.hold.why().or(self.silence.map(|why| why.to_string())).or(bar);
+        let next = Slot(self.status.sent.map_or(0, |sent| sent + 1));
+        let (why_not, cut_off) = (self.gate(Purpose::Work, next).err().map(|closed| closed.why), self.why_cut_off());
         let lost_ids = self.mark.said.lost_ids_before.map(|_| LOST_IDS);
         let doubt = self.doubts_ids().then_some(IN_DOUBT).or(lost_ids).map(str::to_owned);
-        let ready = ready && !self.expects_an_archive();
+        let is_keeping_up = !self.is_behind && self.journal_fails_until.is_none() && !self.expects_an_archive();
         Status {
-            ready: ready && !self.is_behind && self.journal_fails_until.is_none() && why_not.is_none(),
-            trouble: why_not.or(doubt).or_else(|| self.status.trouble.clone()).or_else(|| self.why_cut_off()),
+            ready: is_keeping_up && why_not.is_none() && cut_off.is_none(),
+            trouble: why_not.or(doubt).or_else(|| self.status.trouble.clone()).or(cut_off),
             // A restarted client goes back for its proofs, and the records do not.
             settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),
             relays: self.links.len(),
@@ -157,11 +71,7 @@ impl Line {
             send_lead_ms: self.timetable.map(|timetable| timetable.lead.as_millis() as u64),
             missing_slots: self.lacked().count(),
             alarm: self.mark.alarm.clone(),
-            held: self
-                .hold
-                .why()
-                .or((matches!(self.account, Account::Trader(_)) && self.may_lack_a_brake())
-                    .then(|| UNREAD_BRAKES.into())),
+            held: self.hold.why().or_else(|| self.meets(Obstacle::UnreadBrakes, next)),
             brakes_kept: self.are_brakes_kept(),
             ..self.status.clone()
         }
@@ -198,9 +108,9 @@ impl Line {
     fn fresh_references(&self) -> Result<(Slot, &ReferencePrices), Problem> {
         let none_yet = || Code::NotReady.because("no reference prices have come yet: try again in a few slots");
         let &(Slot(slot), ref references) = self.references.as_ref().ok_or_else(none_yet)?;
-        // A FIX session has no other way to ask whether a daemon that has started takes orders yet.
         let next = Slot(self.status.sent.map_or(0, |sent| sent + 1));
-        let why = self.why_starting(next).or(self.expects_an_archive().then_some(IN_DOUBT));
+        let why = self.gate(Purpose::Indicate, next).err().map(|closed| closed.why);
+        let why = why.or_else(|| self.expects_an_archive().then(|| IN_DOUBT.into()));
         if let (Account::Trader(_), Some(why)) = (self.account, why) {
             return Err(Code::NotReady.because(format!("{why}: try again in a moment")));
         }

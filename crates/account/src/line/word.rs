@@ -24,7 +24,7 @@ use tracing::error;
 
 use super::Line;
 use super::hearing::verdicts;
-use super::hold::{TAG_BITS, UNREAD_WORD};
+use super::hold::TAG_BITS;
 use super::versions::Versions;
 use crate::mark::LastingStops;
 use crate::mark::Mark;
@@ -274,11 +274,6 @@ impl Line {
         self.hold.has_left() || turn < self.exchange.rival_until
     }
 
-    /// Why nothing may be sent yet, if that is for want of the word.
-    pub fn why_unread(&self) -> Option<&'static str> {
-        (!self.is_word_read()).then_some(UNREAD_WORD)
-    }
-
     pub(super) fn are_brakes_kept(&self) -> bool {
         self.hold.is_sealed()
             && (self.hold.on_disk().is_none() || self.hold.stops() == LastingStops::of(&self.mark.stops))
@@ -360,7 +355,7 @@ impl Line {
     pub fn insist(&mut self) -> Option<String> {
         self.exchange.insists |= self.hold.has_changed();
         let held = self.hold.why().filter(|_| !self.exchange.insists);
-        self.why_cut_off().or(held).or(self.why_unread().map(str::to_owned))
+        self.why_cut_off().or(held).or(self.why_unread())
     }
 }
 

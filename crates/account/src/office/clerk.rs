@@ -1,8 +1,7 @@
 //! The office's thread.
 //!
-//! In each **turn** it takes the calls that wait, and then the client's reports. Then it commands the client, writes to
-//! disk, tells the subscribers, and answers the callers, in that order. A new order waits for a second such round. So a slow
-//! disk makes larger turns and not a queue, and neither calls nor reports can keep the others out.
+//! In each **turn** it takes the calls that wait, and then the client's reports. Then it [acts on them](super::turn).
+//! So a slow disk makes larger turns and not a queue, and neither calls nor reports can keep the others out.
 //!
 //! A call may read the records, so a turn takes no call after one that has left rows to write.
 
@@ -21,7 +20,7 @@ use tokio::sync::{broadcast, mpsc};
 use tokio::task::unconstrained;
 use tracing::error;
 
-use super::{ROUNDS, stopped};
+use super::{Step, Turn, stopped};
 use crate::Keeper;
 use crate::brakes::Brakes;
 use crate::line::Line;
@@ -89,8 +88,8 @@ impl<K: Keeper> Clerk<K> {
                 break failure;
             }
         };
-        self.keeper.give_up(&mut self.line);
-        self.command().await;
+        let commands = Turn::give_up(&mut self.keeper, &mut self.line);
+        self.command(commands).await;
         let _for_good = self.brakes.press(crate::brakes::Brake::EVERYTHING);
         error!(%failure, "refusing all calls until restarted");
         self.unechoed.clear();
@@ -106,17 +105,22 @@ impl<K: Keeper> Clerk<K> {
         let began = Instant::now();
         let mut answers = self.take_calls(calls, began + self.line.span(1) / CALLS_PART);
         let echoed = self.take_reports(report);
-        for _ in 0..ROUNDS {
-            let ticked = self.keeper.tick(&mut self.line, Time::now());
-            if !self.sequels.is_empty() {
-                self.unechoed.push_back(std::mem::take(&mut self.sequels));
-                self.line.prompt_commands.push(Command::Echo);
+        let mut turn = Turn::default();
+        while let Some(step) = turn.step(&mut self.keeper, &mut self.line, Time::now())? {
+            match step {
+                Step::Command(mut commands) => {
+                    if !self.sequels.is_empty() {
+                        self.unechoed.push_back(std::mem::take(&mut self.sequels));
+                        commands.push(Command::Echo);
+                    }
+                    self.command(commands).await;
+                }
+                Step::Tell(events) => {
+                    events.into_iter().for_each(|event| _ = self.events.send(event));
+                    answers.drain(..).for_each(|answer| answer(&self.keeper, &self.line));
+                    self.line.uptime = self.started.elapsed();
+                }
             }
-            self.command().await;
-            ticked?;
-            self.line.commit()?.into_iter().for_each(|event| _ = self.events.send(event));
-            answers.drain(..).for_each(|answer| answer(&self.keeper, &self.line));
-            self.line.uptime = self.started.elapsed();
         }
         echoed.into_iter().for_each(|sequel| sequel(&self.keeper, &self.line));
         self.last_turn = began.elapsed();
@@ -163,9 +167,9 @@ impl<K: Keeper> Clerk<K> {
         (self.line.uptime, self.line.clock) = (self.started.elapsed(), Time::now());
     }
 
-    async fn command(&mut self) {
+    async fn command(&mut self, commands: Vec<Command>) {
         self.brakes.set_tries(self.keeper.tries());
-        for command in std::mem::take(&mut self.line.prompt_commands) {
+        for command in commands {
             // A client that has stopped says so in its next report.
             _ = self.shell.notes().send(Note::Command(command)).await;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qm_account::Keeper;
 use qm_account::line::Line;
-use qm_account::office::ROUNDS;
+use qm_account::office::{Step, Turn};
 use qm_account::testing::Snapshot;
 use qm_api::{Code, Event, OrderRequest, OrderState, Parent, ParentRequest, Ticket};
 use qm_client::{Command, Config, Report};
@@ -106,14 +106,14 @@ pub struct Office {
     pub is_frozen: bool,
     /// By SenderCompID.
     pub connections: BTreeMap<String, Connection>,
-    blotter: Blotter,
+    pub blotter: Blotter,
     /// Only once it has been questioned.
     door: Option<Door<Blotter>>,
     started: Time,
     /// Where this life begins in [`Words::given`].
     first_given: usize,
-    /// When the write under way ends, and how many rounds of this turn follow it.
-    writing: Option<(Time, usize)>,
+    /// When the write under way ends, and the turn that goes on then.
+    writing: Option<(Time, Turn)>,
     stop: Vec<Ticket>,
     idle_until: Time,
     /// The slot of each ending in the records, by the order's number.
@@ -241,64 +241,74 @@ impl Daemon {
         office.inputs.extend(reports.into_iter().flatten().map(Input::Report));
         (office.line.uptime, office.line.clock) = (now.since(office.started), clock);
         loop {
-            let rounds = match office.writing {
-                _ if office.is_frozen => return self.held_up.push(now),
-                Some((end, _)) if now < end => return self.held_up.push(now),
-                Some((_, rounds)) => {
-                    office.writing = None;
-                    for event in office.line.commit().unwrap() {
-                        if let Event::Parent(parent) = &event {
-                            self.words.parents.push(parent.clone());
-                        }
-                        if let (Event::Balances(held), Some(answers)) = (&event, &mut self.words.answers) {
-                            answers.extend(
-                                questions::of_holdings(held, &office.line.listing).map(|it| (office.first_given, it)),
-                            );
-                        }
-                        let Event::Order(ticket) = event else { continue };
-                        office.note_ending(&ticket, &mut self.words);
-                        self.words.tickets.push((now, ticket));
-                    }
-                    office.connections.values_mut().for_each(Connection::write);
-                    self.words.stops.append(&mut office.stop);
-                    rounds
-                }
+            if office.is_frozen || office.writing.as_ref().is_some_and(|&(end, _)| now < end) {
+                return self.held_up.push(now);
+            }
+            let mut turn = match office.writing.take() {
+                Some((_, turn)) => turn,
                 None if office.inputs.is_empty() && now < office.idle_until => return,
                 None => {
                     office.idle_until = now + office.line.span(1);
                     office.take_input(clock, self.resumes, &mut self.words);
-                    ROUNDS
+                    Turn::default()
                 }
             };
-            if rounds == 0 {
-                if let Some(answers) = &mut self.words.answers {
-                    let door = office.door.get_or_insert_with(|| Door::of_trader(&office.line));
-                    let given = questions::ask(door, &mut office.blotter, &mut office.line, clock, &self.words.unheard);
-                    answers.extend(given.into_iter().map(|answer| (office.first_given, answer)));
+            let end = match turn.step(&mut office.blotter, &mut office.line, clock).unwrap() {
+                Some(Step::Command(commands)) => {
+                    self.brakes.set_tries(office.blotter.tries());
+                    for command in commands {
+                        if let Command::Order { order, slot: Some(slot), .. } = command {
+                            self.words.given.push((slot, order, office.blotter.id_out_in(slot)));
+                            self.words
+                                .given_in_a_halt
+                                .extend(self.words.is_halted.then(|| office.blotter.id_out_in(slot)));
+                        }
+                        rig.tell(self.machine, command);
+                    }
+                    let delay = if office.line.has_rows_to_write() { self.write_time } else { Some(Duration::ZERO) };
+                    // An office whose disk has failed calls its orders back and does no more, and its client goes on.
+                    if delay.is_none() {
+                        let commands = Turn::give_up(&mut office.blotter, &mut office.line);
+                        commands.into_iter().for_each(|command| rig.tell(self.machine, command));
+                    }
+                    delay.map_or(Time(u64::MAX), |delay| now + delay)
                 }
-                continue;
-            }
-            office.blotter.tick(&mut office.line, clock).unwrap();
-            self.brakes.set_tries(office.blotter.tries());
-            for command in office.line.prompt_commands.drain(..) {
-                if let Command::Order { order, slot: Some(slot), .. } = command {
-                    self.words.given.push((slot, order, office.blotter.id_out_in(slot)));
-                    self.words.given_in_a_halt.extend(self.words.is_halted.then(|| office.blotter.id_out_in(slot)));
+                Some(Step::Tell(events)) => {
+                    events.into_iter().for_each(|event| office.tell(event, now, &mut self.words));
+                    office.connections.values_mut().for_each(Connection::write);
+                    self.words.stops.append(&mut office.stop);
+                    now
                 }
-                rig.tell(self.machine, command);
-            }
-            let delay = if office.line.has_rows_to_write() { self.write_time } else { Some(Duration::ZERO) };
-            // An office whose disk has failed calls its orders back and does no more, and its client goes on.
-            if delay.is_none() {
-                office.blotter.give_up(&mut office.line);
-                office.line.prompt_commands.drain(..).for_each(|command| rig.tell(self.machine, command));
-            }
-            office.writing = Some((delay.map_or(Time(u64::MAX), |delay| now + delay), rounds - 1));
+                None => {
+                    if let Some(answers) = &mut self.words.answers {
+                        let door = office.door.get_or_insert_with(|| Door::of_trader(&office.line));
+                        let given =
+                            questions::ask(door, &mut office.blotter, &mut office.line, clock, &self.words.unheard);
+                        answers.extend(given.into_iter().map(|answer| (office.first_given, answer)));
+                    }
+                    continue;
+                }
+            };
+            office.writing = Some((end, turn));
         }
     }
 }
 
 impl Office {
+    fn tell(&mut self, event: Event, now: Time, words: &mut Words) {
+        match (event, &mut words.answers) {
+            (Event::Parent(parent), _) => words.parents.push(parent),
+            (Event::Balances(held), Some(answers)) => {
+                answers.extend(questions::of_holdings(&held, &self.line.listing).map(|it| (self.first_given, it)));
+            }
+            (Event::Order(ticket), _) => {
+                self.note_ending(&ticket, words);
+                words.tickets.push((now, ticket));
+            }
+            _ => {}
+        }
+    }
+
     fn note_ending(&mut self, ticket: &Ticket, words: &mut Words) {
         let is_new = !ticket.state.is_working() && self.ended.insert(ticket.number, ticket.slot).is_none();
         let later = self.ended.values().copied().max().filter(|&latest| latest > ticket.slot);

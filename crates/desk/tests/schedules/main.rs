@@ -12,6 +12,7 @@ mod controls;
 mod cuts;
 mod daemon;
 mod fix;
+mod hand_backs;
 mod parents;
 mod questions;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
