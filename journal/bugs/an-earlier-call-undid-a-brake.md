@@ -15,7 +15,9 @@ The doors took calls in the order in which they read them, and counted a call's 
 | the kernel's time of arrival | TCP gives that of the latest segment in a read, which is the wrong bound |
 | answer `not_ready` | the first version did. Python repeats such a call, which undoes the brake 0.2 s later. It is `too_late` |
 
-**Cost.** An idle daemon's doors wake 25 times a second, where they woke 4 times. The bound errs towards safety: a rule that came late in a pause is aged by all of it, and a call that followed a brake without waiting for its answer, on another connection, may be refused.
+**Cost.** An idle daemon's doors wake 25 times a second, where they woke 4 times. A rule by HTTP took 1.07 ms before and 1.10 after, a stop 1.09 and 1.22, and both in one message 1.29 and 1.13 (medians of 200, one run each, two assets, a busy machine). The bound errs towards safety: a rule that came late in a pause is aged by all of it, and a call that followed a brake without waiting for its answer, on another connection, may be refused.
+
+**A wrong guess.** The first version had no bound until its first look, and a test that paused the doors at once failed now and then. The bound now starts when they are opened.
 
 **Not covered.** An order that comes by FIX is not compared with another connection's cancel of all. Past 1,024 unanswered messages, a stream's backlog still gets `too_many`.
 

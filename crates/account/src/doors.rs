@@ -34,10 +34,10 @@ tokio::task_local! {
     static SERVED: Arc<Inlet>;
 }
 
-/// See the module. Until their first look, every call counts as having just come.
+/// See the module. Until they are opened, every call counts as having just come.
 #[derive(Default)]
 pub struct Doors {
-    /// When the last whole look began.
+    /// When the last whole look began, or else when they were opened.
     looked: watch::Sender<Option<Instant>>,
     braked: Notify,
     heard: Mutex<Heard>,
@@ -63,6 +63,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Doors {
+    /// From now on somebody must [look](Self::look).
+    pub(crate) fn open(&self) {
+        self.looked.send_modify(|looked| _ = looked.get_or_insert_with(Instant::now));
+    }
+
     /// Has a look, and returns when the next is due. Call it on the doors' thread.
     pub(crate) async fn look(&self) {
         let began = Instant::now();

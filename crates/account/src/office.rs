@@ -329,8 +329,9 @@ impl<K: Keeper> Office<K> {
         }
     }
 
-    /// What the doors' sockets must be read through.
+    /// What the doors' sockets must be read through. Whoever takes it must [attend](Self::attend).
     pub fn doors(&self) -> Arc<Doors> {
+        self.doors.open();
         self.doors.clone()
     }
 

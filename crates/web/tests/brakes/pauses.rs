@@ -181,3 +181,13 @@ fn a_stop_is_taken_though_its_message_is_over_the_rate() {
         assert!(is_acme_stopped(&maker.daemon) && quoting.rules.len() == 1);
     }
 }
+
+#[test]
+fn a_pause_counts_though_the_doors_have_yet_to_have_a_look() {
+    let daemon = maker();
+    let (inlet, opened) = (Arc::new(daemon.office.doors().inlet()), tokio::time::Instant::now());
+    std::thread::sleep(Duration::from_millis(200));
+    assert!(inlet.poll(|| std::task::Poll::Ready(())).is_ready());
+    let came = daemon.runtime.block_on(inlet.serve(async { qm_account::doors::came() }));
+    assert!(came < opened + Duration::from_millis(200));
+}
