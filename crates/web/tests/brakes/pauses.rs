@@ -15,26 +15,33 @@ struct Attended<K> {
     daemon: Daemon<K>,
     address: SocketAddr,
     stream: WebSocket<TcpStream>,
+    doors: tokio::runtime::Handle,
+    _is_open: tokio::sync::oneshot::Sender<()>,
 }
 
 impl<K: Keeper> Attended<K> {
     fn new(daemon: Daemon<K>, routes: Routes<K>) -> Self {
-        let listener = daemon.runtime.block_on(http::listen("127.0.0.1:0")).unwrap();
+        // As in the program. A runtime with workers reads its sockets in no fixed order.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let listener = runtime.block_on(http::listen("127.0.0.1:0")).unwrap();
         let (address, office) = (listener.local_addr().unwrap(), daemon.office.clone());
         let access =
             Access { token: daemon.token.clone(), pass: Token::random(), users: Users::default(), names: vec![] };
-        daemon.runtime.spawn(http::serve_doors(listener, routes(office.clone(), access), office.doors()));
-        daemon.runtime.spawn(async move { office.attend().await });
-        // The doors have had a look by the time that this stream is open, and a brake has been answered.
-        let stream = open_stream(address, &daemon.token);
-        daemon.runtime.block_on(daemon.office.brake(Brake::Rules(Vec::new()), |_, _| Ok(()), |_, _, ()| ())).unwrap();
-        Self { daemon, address, stream }
+        runtime.spawn(http::serve_doors(listener, routes(office.clone(), access), office.doors()));
+        runtime.spawn(async move { office.attend().await });
+        let (doors, (_is_open, closed)) = (runtime.handle().clone(), tokio::sync::oneshot::channel());
+        std::thread::spawn(move || runtime.block_on(closed));
+        let mut attended = Self { stream: open_stream(address, &daemon.token), daemon, address, doors, _is_open };
+        // Its task is reading once this is answered.
+        attended.stream.send("not JSON".into()).unwrap();
+        attended.hear(|event| event["type"] == "error");
+        attended
     }
 
     /// Stops the doors' thread until what it gives is dropped.
     fn pause(&self) -> mpsc::Sender<()> {
         let ((paused, woken), (begin, begun)) = (mpsc::channel(), mpsc::channel());
-        self.daemon.runtime.spawn(async move { (begin.send(()), woken.recv()) });
+        self.doors.spawn(async move { (begin.send(()), woken.recv()) });
         begun.recv().unwrap();
         paused
     }
