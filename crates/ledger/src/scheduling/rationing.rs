@@ -5,6 +5,7 @@
 //! slot that is refused for want of traders saves a tape, and changes neither.
 //!
 //! It ends as soon as five nodes reach each other. Five honest nodes always do, so two corrupt ones cannot slow the venue.
+//! If they part before they have made up for it, the same outage goes on. Or a fifth node that flaps would use the stock up.
 
 use std::time::Duration;
 
@@ -26,10 +27,12 @@ pub(super) struct Budget {
     unrationed: u32,
     /// After those the venue trades in one slot of so many.
     every: u32,
+    /// The stock that the outage found.
+    found: Supply,
 }
 
 /// How many more slots a triple could serve.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct Supply {
     slots: u32,
     /// Those of them that cannot wait: a sheet lapses with its slot, and an epoch's stock when an announced one takes over.
@@ -38,8 +41,8 @@ struct Supply {
 
 impl Budget {
     /// There is none if the venue does not ration, or if that would gain nothing.
-    fn new(venue: &Venue, Supply { slots: stock, perishable }: Supply) -> Option<Self> {
-        let genesis = &venue.genesis;
+    fn new(venue: &Venue, found: Supply) -> Option<Self> {
+        let (genesis, Supply { slots: stock, perishable }) = (&venue.genesis, found);
         let outage = Duration::from_secs(genesis.pacing.outage_seconds?.into());
         // A deep reserve only ever adds to what the assured stock would serve.
         let terms = &genesis.terms;
@@ -48,7 +51,7 @@ impl Budget {
         // Each slot that trades takes two tapes, and an eighth are left for attempts that fail.
         let rest = stock.checked_sub(unrationed)?;
         let every = genesis.stride(outage.checked_div((rest - rest / 8) / 2)?);
-        (every > 1 && terms.span(stock) < outage).then_some(Self { unrationed, every })
+        (every > 1 && terms.span(stock) < outage).then_some(Self { unrationed, every, found })
     }
 
     /// For how many slots some stock lasts.
@@ -59,6 +62,17 @@ impl Budget {
 }
 
 impl View<'_> {
+    /// For an outage that begins now. What a recent one has used, and nobody has made again, comes off the unrationed part.
+    fn next_budget(self, supply: Supply) -> Option<Budget> {
+        let outage = Duration::from_secs(self.cx.venue.genesis.pacing.outage_seconds?.into());
+        let recent = self.own.last_budget.filter(|&(_, ended)| self.cx.since(ended) < outage);
+        let Some((last, _)) = recent.filter(|(last, _)| supply.slots < last.found.slots) else {
+            return Budget::new(self.cx.venue, supply);
+        };
+        let (whole, used) = (Budget::new(self.cx.venue, last.found)?, last.found.slots - supply.slots);
+        Some(Budget { unrationed: whole.unrationed.saturating_sub(used).max(supply.perishable).max(1), ..whole })
+    }
+
     fn supply(self, triple: NodeSet) -> Supply {
         let (cx, safety) = (self.cx, self.safety);
         let is_theirs = |item: &StockItem| item.makers().covers(triple);
@@ -95,7 +109,7 @@ impl Ledger {
         }
         let triples = view.own.links.cliques(view.present(view.sealing_epoch()), SMALL_CREW);
         let Some(supply) = triples.map(|triple| view.supply(triple)).max() else { return };
-        let Some(mut budget) = view.own.budget.or_else(|| Budget::new(&self.venue, supply)) else { return };
+        let Some(mut budget) = view.own.budget.or_else(|| view.next_budget(supply)) else { return };
         let next = self.next_seal();
         budget.unrationed -= u32::from(view.cx.service(next) != Service::Paused);
         if budget.unrationed <= NOTICE_SLOTS {
@@ -107,7 +121,10 @@ impl Ledger {
 
     /// Goes back to the usual pace, if five nodes reach each other.
     pub(crate) fn end_rationing(&mut self) {
-        if self.state.scheduler.budget.is_some() && !self.are_few_linked() {
+        if let Some(budget) = self.state.scheduler.budget
+            && !self.are_few_linked()
+        {
+            self.state.scheduler.last_budget = Some((budget, self.state.time));
             (self.state.scheduler.budget, self.state.registry.turns.ration) = (None, None);
         }
     }
@@ -121,9 +138,9 @@ impl Ledger {
         supply.slots = supply.slots.min(self.usable_stock().slots() as u32);
         let budget = match self.state.registry.turns.ration {
             Some(Ration { from, every }) => {
-                Some(Budget { unrationed: from.0.saturating_sub(self.next_seal().0) as u32, every })
+                Some(Budget { unrationed: from.0.saturating_sub(self.next_seal().0) as u32, every, found: supply })
             }
-            None => self.state.scheduler.budget.or_else(|| Budget::new(&self.venue, supply)),
+            None => self.state.scheduler.budget.or_else(|| view.next_budget(supply)),
         };
         let slots = budget.map_or(supply.slots.into(), |budget| budget.slots(supply.slots));
         Duration::from_millis(slots.saturating_mul(self.venue.genesis.terms.slot_ms.into()))

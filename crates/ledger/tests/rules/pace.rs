@@ -176,6 +176,37 @@ fn three_nodes_serve_every_slot_for_an_hour_and_one_in_19_for_a_day_and_five_go_
     assert!(traded_as_announced(&stage).ends_with(&Vec::from_iter(back + 3..back + 10)));
 }
 
+#[test]
+fn a_fifth_node_that_flaps_costs_only_the_slots_in_which_it_is_back() {
+    let mut stage = rationing(1_000_000);
+    hurry(&mut stage, 3);
+    stage.up = nodes([1, 3, 4, 5]);
+    hurry(&mut stage, 130);
+    // It is never back for long enough to finish a making.
+    stage.hold = |job| matches!(job.task, qm_protocol::Task::MakeTape(_));
+    for _ in 0..3 {
+        stage.up = nodes([0, 1, 3, 4, 5]);
+        hurry(&mut stage, 2);
+        assert_eq!(stage.ledger.pace().stride(stage.ledger.next_seal()), 1);
+        stage.up = nodes([1, 3, 4, 5]);
+        let gone = stage.ledger.next_seal().0;
+        hurry(&mut stage, 60);
+        let traded = traded_as_announced(&stage).into_iter().filter(|&slot| slot >= gone).count();
+        assert!(traded < 20, "{traded} of 60 slots traded");
+    }
+}
+
+#[test]
+fn an_outage_has_its_whole_unrationed_part_once_five_have_made_up_for_the_last() {
+    let mut stage = rationing(1_000_000);
+    hurry(&mut stage, 3);
+    stage.up = nodes([1, 3, 4]);
+    hurry(&mut stage, 130);
+    stage.up = nodes(0..7);
+    hurry(&mut stage, 400);
+    outlasts_a_day(stage, 120);
+}
+
 /// The first rotation is planned in slot 20, is announced in slot 380, and takes over in slot 500. The second follows.
 #[test]
 fn three_nodes_outlast_a_day_from_each_phase_of_a_routine_rotation() {
