@@ -11,11 +11,13 @@
 - If it could only save the bond, hand keys to other seats' standbys, or try to fetch, it gives the other machine half a vacancy more. That is 45 s in all, and the first fine comes at 52.
 - Otherwise it leaves the seat alone.
 
-A node that has no tape, has asked every peer for one in vain, and has under three others beside it signs late. So no triple is named with it, and the seat falls vacant again. Other seats' standbys count it all the same, as it has keys to hand over.
+A node that has no tape, has asked every peer for one in vain, and has under three others at work beside it signs late, unless five are heard. So no triple is named with it, and the seat falls vacant again. Other seats' standbys count it all the same, as it has keys to hand over.
 
 **Options.** To demand the whole stock always was simpler. But three seats with keys and no tapes can bring two standbys in, and five nodes make stock again. That rule would have locked them out for good.
 
 **Tests.** `a_machine_that_lacks_the_stock_leaves_a_triples_seat_to_the_one_that_has_it` and `a_machine_that_has_taken_a_triples_seat_without_the_stock_spends_none_and_loses_the_seat_again`.
+
+**A bug of the first fix.** It lacked "unless five are heard". Nodes that came back in turn from old backups then waited for each other for good, with all seven up. The review found that by reading, and `nodes_that_come_back_in_turn_without_the_stock_make_it_anew_once_they_are_five` showed it.
 
 **Cost.** Until it has asked its two peers, such a node is in the triple, so a few tapes can still be spent. A small venue's tapes are not sliced, and can be fetched from two: its takeover now comes 15 s later.
 

@@ -210,3 +210,15 @@ fn a_standby_whose_disk_hangs_is_unhealthy() {
     let record = simulate(&hasty(8, 12).with(2500..11_000, [standby], Harm::HungDisk(8000)));
     assert!(record.health[&standby].iter().any(|(_, shortfalls)| shortfalls == &[qm_node::Shortfall::Disk]));
 }
+
+/// Each comes back beside too few others to get a tape, and they must not wait for each other.
+#[test]
+fn nodes_that_come_back_in_turn_without_the_stock_make_it_anew_once_they_are_five() {
+    let mut plan =
+        Plan { sliced_tapes: true, stock_slots: 4, ..Plan::calm(9, 52) }.with(2500..9500, Role::nodes(0..4), KILL);
+    for index in 1..7 {
+        plan = plan.with(16_500..14_500 + 4000 * index as u64, Role::nodes([index]), Harm::Kill(Leftovers::Old));
+    }
+    let record = simulate(&plan);
+    assert!(record.runs.contains_key(&Slot(50)), "{}", record.timeline());
+}
