@@ -13,7 +13,7 @@ use object_store::UpdateVersion;
 use crate::store::Store;
 
 const WRITER: &str = "writer";
-/// No write begins later than this after a renewal did.
+/// No write begins later than this after a renewal did, and no retry later than twice this.
 pub(crate) const RENEW_EVERY: Duration = Duration::from_secs(2);
 /// An archive stores blocks every two seconds, so it renews more than once in so many of those.
 const WATCHED_RENEWALS: u32 = 4;
@@ -23,7 +23,7 @@ pub(crate) struct Lease {
     top: Store,
     /// Names this life of the writer.
     own: String,
-    renew_every: Duration,
+    pub renew_every: Duration,
     renewed: Mutex<Instant>,
 }
 

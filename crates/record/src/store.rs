@@ -1,6 +1,7 @@
 //! Blocking calls on an [`ObjectStore`]. Its callers are workers and auditors, which have threads of their own.
 
 use std::io;
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -112,8 +113,7 @@ impl Store {
 
     /// Once this returns the object survives a power cut.
     pub fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
-        self.check_lease()?;
-        self.run(name, |store, path| async move { store.put(&path, bytes.into()).await }).map(drop)
+        self.change(name, |store, path| async move { store.put(&path, bytes.into()).await }).map(drop)
     }
 
     /// An object, and what a [conditional write](Self::put_if) knows it by.
@@ -140,20 +140,14 @@ impl Store {
         written.map_err(advise_on_condition)
     }
 
-    fn check_lease(&self) -> io::Result<()> {
-        self.lease.as_deref().map_or(Ok(()), Lease::check)
-    }
-
     /// Does nothing if there is no such object.
     pub fn rename(&self, name: &str, to: &str) -> io::Result<()> {
-        self.check_lease()?;
         let to = Path::from(to);
-        if_found(self.run(name, |store, path| async move { store.rename(&path, &to).await })).map(drop)
+        if_found(self.change(name, |store, path| async move { store.rename(&path, &to).await })).map(drop)
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
-        self.check_lease()?;
-        if_found(self.run(name, |store, path| async move { store.delete(&path).await })).map(drop)
+        if_found(self.change(name, |store, path| async move { store.delete(&path).await })).map(drop)
     }
 
     /// The names of the objects and folders directly in `folder`, in order.
@@ -169,6 +163,34 @@ impl Store {
     /// The same, for a folder whose names are numbers of one width.
     pub fn numbers(&self, folder: &str) -> io::Result<Vec<u64>> {
         Ok(self.list(folder)?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// Runs a request that only the writer may make. In a bucket the library may retry it for minutes, so it runs in
+    /// stints, with the lease renewed between them. No try begins while that is in doubt, or once it is lost.
+    fn change<T, F>(&self, name: &str, request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F) -> io::Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let Some(lease) = &self.lease else { return self.run(name, request) };
+        lease.check()?;
+        if !matches!(self.medium, Medium::Bucket { .. }) {
+            return self.run(name, request);
+        }
+        let (mut request, stint) = (Box::pin(request(self.objects.clone(), Path::from(name))), lease.renew_every);
+        loop {
+            let run_for_a_stint = async move {
+                match tokio::time::timeout(stint, &mut request).await {
+                    Ok(answer) => answer.map(ControlFlow::Break),
+                    Err(_) => Ok(ControlFlow::Continue(request)),
+                }
+            };
+            match self.run(name, |_, _| run_for_a_stint)? {
+                ControlFlow::Break(answer) => return Ok(answer),
+                ControlFlow::Continue(unfinished) => request = unfinished,
+            }
+            lease.check()?;
+        }
     }
 
     fn run<T, F>(&self, name: &str, request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F) -> io::Result<T>

@@ -1,9 +1,12 @@
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::time::{Instant, SystemTime};
 use std::{fs, thread};
 
 use object_store::RetryConfig;
+
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 use super::*;
 
@@ -145,6 +148,26 @@ fn a_bucket_is_not_taken_from_a_writer_that_is_at_work() {
         thread::sleep(Duration::from_millis(1));
     }
     assert_says(second.join().unwrap(), "another archive");
+}
+
+/// Its deletes take ten minutes, as one does that the library retries.
+#[test]
+fn a_slow_write_keeps_the_lease_and_is_dropped_once_that_is_lost() {
+    let slow = ThrottleConfig { wait_delete_per_call: Duration::from_mins(10), ..ThrottleConfig::default() };
+    let objects = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+    let store = Store { objects, medium: Medium::Bucket { has_conditions: true }, lease: None };
+    let first = store.clone().claim(Duration::from_millis(10)).unwrap();
+    first.put("object", b"kept".into()).unwrap();
+    let removal = thread::spawn(move || first.remove("object"));
+    let (mut renewals, give_up) = (BTreeSet::new(), Instant::now() + Duration::from_secs(60));
+    while renewals.len() < 5 {
+        assert!(Instant::now() < give_up, "the lease is not renewed");
+        renewals.insert(store.get("writer").unwrap());
+        thread::sleep(Duration::from_millis(10));
+    }
+    store.put("writer", b"a rival".into()).unwrap();
+    assert_says(removal.join().unwrap(), "another archive");
+    assert_eq!(store.get("object").unwrap().unwrap(), b"kept");
 }
 
 #[test]
