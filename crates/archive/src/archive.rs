@@ -16,8 +16,9 @@ use crate::earlier::Earlier;
 use crate::expiry::Expiry;
 use crate::fetching::{Need, WRITERS};
 use crate::proofs::Proofs;
+use crate::queues::{Queues, SERVERS};
 use crate::recall::Cache;
-use crate::serving::{Reader, SERVERS, Serving};
+use crate::serving::Reader;
 use crate::states::{Chore, KEEPER, Keeper, States};
 use crate::stock::Change;
 use crate::stocktaking::{Findings, Stocktaking, Tip};
@@ -66,7 +67,7 @@ pub struct Archive {
     copier: Copier,
     proofs: Proofs,
     states: States,
-    serving: Serving,
+    queues: Queues,
     cache: Cache,
     /// Whom it knows as the holder of each seat.
     seats: [Option<VerifyingKey>; NODES],
@@ -89,7 +90,7 @@ impl Archive {
         Ok(Self {
             proofs: Proofs::open(record.clone(), config.keep_proofs)?,
             states: States::default(),
-            serving: Serving::default(),
+            queues: Queues::default(),
             cache: Cache::default(),
             relays_known: 0,
             seats: [None; NODES],
@@ -128,7 +129,7 @@ impl Archive {
         }
         out.push(Action::Spawn(KEEPER, Urgency::Background, Box::new(Keeper(record.clone()))));
         out.extend(WRITERS.map(|id| Action::Spawn(id, Urgency::Now, Box::new(ProofWriter(self.record.clone())))));
-        for id in SERVERS {
+        for id in SERVERS.into_iter().flatten() {
             let reader = Reader { id, venue: self.venue.clone(), record: self.record.clone(), cache: cache.clone() };
             out.push(Action::Spawn(id, Urgency::Background, Box::new(reader)));
         }
@@ -236,7 +237,7 @@ impl Archive {
             Event::Disconnected(peer) => {
                 self.proofs.fetching.disconnected(*peer);
                 self.states.disconnected(*peer);
-                self.serving.forget(*peer);
+                self.queues.forget(*peer);
             }
             _ => {}
         }
@@ -250,7 +251,7 @@ impl Archive {
                     Message::FromArchive(FromArchive::Holdings(self.holdings.clone().into())),
                 ));
             }
-            Event::Message(peer, message) if Serving::is_request(&message) => self.serving.ask(peer, message, out),
+            Event::Message(peer, message) if Queues::is_request(&message) => self.queues.ask(peer, message, out),
             Event::Message(peer, Message::Fetched(digest, bytes)) if self.states.seeks(&digest) => {
                 self.states.fetched(now, peer, bytes, out)
             }
@@ -259,7 +260,7 @@ impl Archive {
                 self.proofs.fetching.fetched(peer, digest, bytes, out)
             }
             Event::Note(Note::Internal(Errand::Stored(digest))) => self.proofs.stored(digest)?,
-            Event::Note(Note::Internal(Errand::Served(worker))) => self.serving.served(worker, out),
+            Event::Note(Note::Internal(Errand::Served(worker))) => self.queues.served(worker, out),
             Event::Note(Note::Internal(Errand::Walked(step))) => self.take_walk(now, *step)?,
             Event::Note(Note::Internal(Errand::Found(findings))) => self.take_findings(findings),
             Event::Note(Note::Internal(Errand::FoundEarlier(loss))) => self.earlier_loss = Some(loss),

@@ -51,6 +51,8 @@ pub(crate) struct Sought {
     pub rounds: u32,
     /// The nodes that have answered without it.
     pub denied: NodeSet,
+    /// Whether its last round ended with no answer from an archive that is linked, which may only be slow.
+    pub lacks_an_archives_word: bool,
     due: Time,
 }
 
@@ -58,6 +60,7 @@ struct Round {
     digest: Digest,
     need: Need,
     asked: BTreeSet<Peer>,
+    denied: BTreeSet<Peer>,
     /// Who is being waited for, and until when.
     open: Option<(Peer, Time)>,
     is_being_stored: bool,
@@ -79,7 +82,7 @@ impl Fetching {
     /// Starts to seek a proof, or goes on for another reason.
     pub fn seek(&mut self, now: Time, digest: Digest, need: Need) {
         let earlier = self.dequeue(&digest).filter(|_| need == Need::Missing);
-        let fresh = Sought { need, rounds: 0, denied: NodeSet::EMPTY, due: now };
+        let fresh = Sought { need, rounds: 0, denied: NodeSet::EMPTY, lacks_an_archives_word: false, due: now };
         let sought = earlier.map_or(fresh, |earlier| Sought { need, ..earlier });
         self.sought.insert(digest, sought);
         match self.active.iter_mut().find(|round| round.digest == digest) {
@@ -130,7 +133,10 @@ impl Fetching {
             (round.is_being_stored, round.open) = (true, None);
             let writer = WRITERS[usize::from(digest.0[0]) % WRITERS.len()];
             out.push(Action::Tell(writer, Note::Internal(Errand::Store(digest, bytes))));
-        } else if let Peer::Node(node) = peer {
+            return;
+        }
+        round.denied.insert(peer);
+        if let Peer::Node(node) = peer {
             self.sought.entry(digest).and_modify(|sought| sought.denied.insert(node));
         }
     }
@@ -144,7 +150,8 @@ impl Fetching {
     pub fn begin_round(&mut self, now: Time) -> Option<Digest> {
         let (_, digest, need) = self.next_round().filter(|&(due, ..)| due <= now)?;
         self.queues[need as usize].pop_first();
-        self.active.push(Round { digest, need, asked: BTreeSet::new(), open: None, is_being_stored: false });
+        let (asked, denied) = Default::default();
+        self.active.push(Round { digest, need, asked, denied, open: None, is_being_stored: false });
         Some(digest)
     }
 
@@ -169,14 +176,16 @@ impl Fetching {
         }
 
         let is_over = |round: &mut Round| round.is_idle() && round.next_sources(&sources).is_empty();
-        let in_vain = Vec::from_iter(self.active.extract_if(.., is_over).map(|round| round.digest));
-        for digest in &in_vain {
+        let in_vain = Vec::from_iter(self.active.extract_if(.., is_over));
+        for Round { digest, denied, .. } in &in_vain {
             let sought = self.sought.get_mut(digest).expect("a round ends with the search for its proof");
             sought.due = now + (FIRST_WAIT * 2u32.saturating_pow(sought.rounds)).min(LONGEST_WAIT);
             sought.rounds += 1;
+            sought.lacks_an_archives_word =
+                self.sources.keys().any(|peer| matches!(peer, Peer::Archive(_)) && !denied.contains(peer));
             self.queues[sought.need as usize].insert((sought.due, *digest));
         }
-        in_vain
+        in_vain.into_iter().map(|round| round.digest).collect()
     }
 
     fn lanes_taken(&self, need: Need) -> usize {

@@ -12,7 +12,7 @@
 //! | `stocktaking` | has all history checked again and again by a `walk`, which mends what it can and reports the rest |
 //! | `earlier` | does the same for the venue's predecessors, and copies what they lack from other archives |
 //! | [`Borrower`] | makes such a copy for an auditor |
-//! | `serving` | answers guests, and `recall` works out what a relay would have sent a client |
+//! | `serving` | answers what waits in `queues`, and `recall` works out what a relay would have sent a client |
 //!
 //! **It may be killed at any moment.** It keeps nothing but the record, and writes each thing before whatever would stop
 //! it from being written again: evidence and the list of proofs to fetch before their blocks, and a proof before that list
@@ -28,6 +28,7 @@ mod expiry;
 mod fetching;
 mod filler;
 mod proofs;
+mod queues;
 mod recall;
 mod serving;
 mod states;

@@ -20,8 +20,8 @@ use crate::fetching::{Fetching, Need};
 use crate::stock::{Change, Fate};
 use crate::walk::Step;
 
-/// A proof is missing after this many rounds, if the nodes have said that they lack it. Otherwise it has the most, which
-/// take over an hour.
+/// A proof is missing after this many rounds, if the nodes and the other archives have said that they lack it. Otherwise
+/// it has the most, which take over an hour.
 const DENIED_ROUNDS: u32 = 4;
 const MOST_ROUNDS: u32 = 24;
 /// How many stored lists are taken up at a time, and how often it looks for more.
@@ -162,7 +162,9 @@ impl Proofs {
         let denials = if self.backlog.is_some() { FULL_CREW } else { NODES };
         for proof in self.fetching.advance(now, out) {
             if let Some(sought) = self.fetching.get(&proof).filter(|sought| sought.need == Need::Awaited)
-                && sought.rounds >= if sought.denied.len() >= denials { DENIED_ROUNDS } else { MOST_ROUNDS }
+                && let is_denied = sought.denied.len() >= denials
+                && !sought.lacks_an_archives_word
+                && sought.rounds >= if is_denied { DENIED_ROUNDS } else { MOST_ROUNDS }
             {
                 tracing::warn!(%proof, "nobody supplies this proof");
                 self.fetching.seek(now, proof, Need::Missing);

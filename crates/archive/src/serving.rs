@@ -1,73 +1,23 @@
 //! Answering guests: clients, auditors, consoles and other archives.
 //!
-//! Requests wait in one queue, in which each link may have a few, and every answer is bounded. So a greedy guest slows the
-//! others' answers, and never the copying, which has threads of its own.
+//! Every answer is bounded, and is read on a thread that does none of the copying. Requests wait in `queues`.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
 use qm_primitives::Time;
-use qm_protocol::{Action, Core, Event, FromArchive, LedgerMessage, Message, Peer, ToArchive, Venue, WorkerId};
+use qm_protocol::{Action, Core, Event, FromArchive, LedgerMessage, Message, ToArchive, Venue, WorkerId};
 use qm_record::{Record, if_sound};
 
 use crate::archive::Errand;
 use crate::recall::{Cache, recall};
 use crate::{Note, Out, earlier};
 
-pub(crate) const SERVERS: [WorkerId; 4] = [WorkerId(5), WorkerId(6), WorkerId(7), WorkerId(8)];
-const WAITING_PER_LINK: usize = 8;
-const WAITING_BYTES: usize = 64 << 20;
 /// A follower gets this much for each request, and asks again when the blocks stop.
 const BATCH_BYTES: usize = 16 << 20;
 /// None is sent until all are read, and a small venue has a segment in every few dozen.
 const BATCH_BLOCKS: usize = 512;
 const EVIDENCE_FILES: usize = 32;
-
-#[derive(Default)]
-pub(crate) struct Serving {
-    /// Each with its length.
-    waiting: VecDeque<(Peer, Message, usize)>,
-    busy: Vec<WorkerId>,
-}
-
-impl Serving {
-    pub fn is_request(message: &Message) -> bool {
-        matches!(message, Message::ToArchive(_) | Message::Fetch(_) | Message::Ledger(LedgerMessage::Follow(_)))
-    }
-
-    /// A request that there is no room for gets no answer, and will be made again.
-    pub fn ask(&mut self, peer: Peer, request: Message, out: &mut Out) {
-        let is_follow = |message: &Message| matches!(message, Message::Ledger(_));
-        if is_follow(&request) {
-            self.waiting.retain(|(other, earlier, _)| *other != peer || !is_follow(earlier));
-        }
-        let own = self.waiting.iter().filter(|(other, ..)| *other == peer).count();
-        if own < WAITING_PER_LINK && self.waiting.iter().map(|(.., bytes)| bytes).sum::<usize>() < WAITING_BYTES {
-            let bytes = borsh::object_length(&request).unwrap_or_default();
-            self.waiting.push_back((peer, request, bytes));
-        }
-        self.dispatch(out);
-    }
-
-    pub fn served(&mut self, worker: WorkerId, out: &mut Out) {
-        self.busy.retain(|other| *other != worker);
-        self.dispatch(out);
-    }
-
-    pub fn forget(&mut self, peer: Peer) {
-        self.waiting.retain(|(other, ..)| *other != peer);
-    }
-
-    fn dispatch(&mut self, out: &mut Out) {
-        while let Some(worker) = SERVERS.into_iter().find(|worker| !self.busy.contains(worker))
-            && let Some((peer, request, _)) = self.waiting.pop_front()
-        {
-            self.busy.push(worker);
-            out.push(Action::Tell(worker, Note::Internal(Errand::Serve(peer, Box::new(request)))));
-        }
-    }
-}
 
 /// A worker that answers from the record.
 pub(crate) struct Reader {

@@ -5,6 +5,9 @@
 //! are asked of the relays in turn, then of the nodes, and then of the validators, which keep a triple's. Archives come
 //! last, or first if the auditor is far behind. Only the relays need be reachable, until there is a false proof
 //! to bring to the validators. If none is, it also reads the newest headers, which say where the relays have gone.
+//!
+//! An archive may be the last to have something, and may be slow or restarting. So the others are asked meanwhile, but
+//! nothing counts as lost until the archive has said so, or has had [`ARCHIVE_PATIENCE`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -33,6 +36,8 @@ const FULL_TURN_BLOCKS: u64 = 256;
 const FAR_BEHIND: Duration = Duration::from_secs(60);
 /// A server has this long to answer before the next is asked as well.
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// An archive's silence is taken for a denial after this long, so that it cannot stop the audit.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(20);
 /// A relay answers a guest sixteen times in a slot.
 const FETCHES_PER_SLOT: usize = 12;
 /// A proof that the auditor has not asked about for this long is dropped.
@@ -56,6 +61,10 @@ struct Feed {
     archives: Vec<Endpoint>,
     now: Time,
     connected: BTreeSet<Peer>,
+    /// The archives whose links have gone down, and when.
+    unlinked: BTreeMap<Peer, Time>,
+    /// Those that have outlasted its patience for a proof, and have sent nothing since.
+    given_up: BTreeSet<Peer>,
     /// The latest epoch whose nodes it dials.
     epoch: Option<Epoch>,
     /// The edition of the relays that it knows.
@@ -93,7 +102,7 @@ struct Stream {
 struct Offer {
     checkpoint: Arc<Snapshot>,
     since: Time,
-    /// The servers that have had a turn since, and sent no block.
+    /// The servers that have had a turn since and sent no block, and the archives that have offered a checkpoint too.
     tried: BTreeSet<Peer>,
 }
 
@@ -101,6 +110,9 @@ struct Offer {
 struct Fetch {
     body: Option<Arc<Vec<u8>>>,
     asked: BTreeSet<Peer>,
+    /// When it first asked.
+    began: Option<Time>,
+    answered: BTreeSet<Peer>,
     /// Who was asked last, and until when it is waited for.
     awaited: Option<(Peer, Time)>,
     is_missing: bool,
@@ -117,6 +129,8 @@ impl Live {
             venue,
             now: Time::default(),
             connected: BTreeSet::new(),
+            unlinked: BTreeMap::new(),
+            given_up: BTreeSet::new(),
             relays_known: 0,
             epoch: None,
             wanted: None,
@@ -158,7 +172,10 @@ impl Source for Live {
         }
         // Links may still be coming up when the first offer is made.
         let is_best = |offer: &&Offer| {
-            feed.now.since(offer.since) >= TURN && feed.streamers().all(|peer| offer.tried.contains(&peer))
+            let is_tried = |peer| offer.tried.contains(&peer);
+            feed.now.since(offer.since) >= TURN
+                && feed.streamers().filter(|peer| !is_archive(peer)).all(is_tried)
+                && (feed.now.since(offer.since) >= ARCHIVE_PATIENCE || feed.hoped_for().all(is_tried))
         };
         Ok(feed.offer.as_ref().filter(is_best).map_or(Next::Wait, |offer| Next::Checkpoint(offer.checkpoint.clone())))
     }
@@ -197,11 +214,21 @@ impl Core for Live {
         let mut feed = self.feed();
         feed.now = now;
         feed.accuser.handle(now, &event, out);
+        if let Event::Message(peer, _) = &event {
+            feed.given_up.remove(peer);
+        }
         match event {
             Event::Start => feed.start(out),
             Event::ClockSet(step) => feed.clock_set(step),
-            Event::Connected { peer, .. } => _ = feed.connected.insert(peer),
-            Event::Disconnected(peer) => _ = feed.connected.remove(&peer),
+            Event::Connected { peer, .. } => {
+                feed.connected.insert(peer);
+                feed.unlinked.remove(&peer);
+            }
+            Event::Disconnected(peer) => {
+                if feed.connected.remove(&peer) && is_archive(&peer) {
+                    feed.unlinked.insert(peer, now);
+                }
+            }
             Event::Message(peer, Message::Ledger(LedgerMessage::Block(block))) => feed.take_block(peer, block, out),
             Event::Message(peer, Message::Ledger(LedgerMessage::Snapshot(it))) => feed.take_checkpoint(peer, it),
             Event::Message(peer, Message::Fetched(digest, body)) => feed.take_proof(peer, digest, body),
@@ -235,8 +262,9 @@ impl Feed {
         step.shift(self.stream.iter_mut().flat_map(|stream| [&mut stream.began, &mut stream.heard]));
         step.shift(self.scout.as_mut().map(|(_, since)| since));
         step.shift(self.offer.as_mut().map(|offer| &mut offer.since));
-        for Fetch { awaited, polled, .. } in self.fetches.values_mut() {
-            step.shift(awaited.iter_mut().map(|(_, until)| until).chain([polled]));
+        step.shift(self.unlinked.values_mut());
+        for Fetch { began, awaited, polled, .. } in self.fetches.values_mut() {
+            step.shift(awaited.iter_mut().map(|(_, until)| until).chain(began).chain([polled]));
         }
     }
 
@@ -264,6 +292,13 @@ impl Feed {
             .rev()
             .copied()
             .filter(move |peer| !matches!(peer, Peer::Node(_)) && (is_behind || !is_archive(peer)))
+    }
+
+    /// The archives that may yet answer: those that are linked, or were a moment ago.
+    fn hoped_for(&self) -> impl Iterator<Item = Peer> {
+        let lately = self.unlinked.iter().filter(|(_, at)| self.now.since(**at) < ARCHIVE_PATIENCE);
+        let archives = self.connected.iter().copied().filter(is_archive).chain(lately.map(|(&peer, _)| peer));
+        archives.filter(|peer| !self.given_up.contains(peer))
     }
 
     /// The first height that it does not hold.
@@ -325,8 +360,11 @@ impl Feed {
         };
         if let Some(Stream { peer, blocks, .. }) = self.stream.take_if(is_over) {
             self.keeps_turn = is_archive(&peer) && blocks >= FULL_TURN_BLOCKS;
-            out.push(follow(peer, PAUSE));
-            self.offer.iter_mut().for_each(|offer| _ = offer.tried.insert(peer));
+            // An archive has no stream to stop, and its batch is as good when it comes late.
+            if !is_archive(&peer) {
+                out.push(follow(peer, PAUSE));
+                self.offer.iter_mut().for_each(|offer| _ = offer.tried.insert(peer));
+            }
         }
         let is_paused = buffered > BUFFERED_BLOCKS / 2;
         let is_lost = is_paused && !self.connected.iter().any(|peer| matches!(peer, Peer::Relay(_)));
@@ -354,6 +392,7 @@ impl Feed {
     fn take_proof(&mut self, peer: Peer, digest: Digest, body: Option<Arc<Vec<u8>>>) {
         let Some(fetch) = self.fetches.get_mut(&digest).filter(|it| it.body.is_none()) else { return };
         fetch.body = body.filter(|body| proof_digest(body) == digest);
+        fetch.answered.insert(peer);
         fetch.awaited.take_if(|(awaited, _)| *awaited == peer);
     }
 
@@ -361,6 +400,7 @@ impl Feed {
         let (now, slot) = (self.now, self.venue.genesis.terms.span(1));
         self.sent.retain(|(at, _)| now.since(*at) < slot);
         self.fetches.retain(|_, fetch| now.since(fetch.polled) < KEPT);
+        let archives = Vec::from_iter(self.hoped_for());
         let rank = |peer| match peer {
             Peer::Archive(_) if now.since(self.latest) > FAR_BEHIND => 0,
             Peer::Relay(_) => 1,
@@ -372,11 +412,23 @@ impl Feed {
         for (digest, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| is_due(fetch)) {
             let unasked = self.connected.iter().copied().filter(|peer| !fetch.asked.contains(peer));
             fetch.is_missing = !fetch.asked.is_empty() && unasked.clone().next().is_none();
+            let silent = archives.iter().find(|archive| fetch.is_missing && !fetch.answered.contains(archive));
+            if let Some(&silent) = silent {
+                if fetch.began.is_some_and(|began| now.since(began) >= ARCHIVE_PATIENCE) {
+                    self.given_up.insert(silent);
+                } else {
+                    // All are asked again: a request may have been dropped, and a server may have the proof by then.
+                    (fetch.is_missing, fetch.awaited) = (false, Some((silent, now + PATIENCE)));
+                    fetch.asked.clear();
+                    continue;
+                }
+            }
             let load = |peer: Peer| self.sent.iter().filter(|(_, to)| *to == peer).count();
             let free = unasked.filter(|&peer| load(peer) < FETCHES_PER_SLOT);
             if let Some(peer) = free.min_by_key(|&peer| (rank(peer), load(peer))) {
                 out.push(Action::Send(vec![peer], Message::Fetch(*digest)));
                 fetch.asked.insert(peer);
+                fetch.began.get_or_insert(now);
                 fetch.awaited = Some((peer, now + PATIENCE));
                 self.sent.push_back((now, peer));
             }

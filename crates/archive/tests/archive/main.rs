@@ -476,6 +476,26 @@ fn a_hole_is_filled_from_an_archive_that_is_slow_to_answer() {
     assert_eq!(record.blocks_from(1).unwrap().count() as u64, last);
 }
 
+/// Every node denies the proof at once, and the other archive is too slow for any round.
+#[test]
+fn a_proof_is_not_missing_while_another_archive_has_yet_to_answer() {
+    let mut scene = Scene::new();
+    let ((slow, endpoint), whole) = (scene.machine(), scene.record());
+    scene.start(slow, &whole, &scene.config());
+    scene.run_past_the_end();
+    scene.held.lock().unwrap().proofs.remove(&scene.results[&Slot(10)].1[0]).unwrap();
+    scene.held.lock().unwrap().node_1_answers = true;
+    scene.world.set_lag(slow, Duration::from_secs(60));
+
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &Config { peers: vec![endpoint], ..scene.config() });
+    scene.run_for(90_000);
+    scene.world.set_lag(slow, Duration::ZERO);
+    scene.run_for(600_000);
+    assert!(!scene.notes.iter().any(|note| matches!(note, Note::Status(status) if status.proofs_missing > 0)));
+    scene.assert_whole(&record);
+}
+
 /// The filler wants no proofs that have expired, so an audit fails for as long as the manifest promises them.
 #[test]
 fn the_proofs_of_a_hole_expire_once_it_is_filled_and_not_only_after_a_restart() {
