@@ -137,6 +137,7 @@
 | While nodes that were long away join the stock, a node's memory can be 11% and a validator's disk 18% above their level, where the check allows a tenth. [They go back](P86-a-burst-of-joins.md) within minutes (P86). The test shows only the disk | not tried | `a_validators_disk_stays_within_a_tenth_while_nodes_that_were_away_join_the_stock` |
 | Strangers at a guest's own address, or at as many addresses as there are places, can keep a trader, the custodian or an auditor out. From any address they can use up the rates that a server's guests share. Named archives are safe from both (N4) | left | `strangers_who_say_nothing_cannot_take_every_guests_place` |
 | By reading, an archive has no rate for its guests, and a node or relay that keeps calling again can draw 100 MB/s from a validator. A faulty validator can have each of the others hold over 256 MB of its proposals | open | none |
+| An archive that is silent for over 20 s while an auditor catches up from it can leave `proof_missing` findings for a person to accept | left: a silent archive must not stop an audit | none |
 
 ### Checks
 | what happens | state | test |
