@@ -10,7 +10,7 @@ A parent stopped only for its own retired name, which records that lack it canno
 
 ## Fix
 A parent stops in any hold, for a rejection of its id, and when a result shows a later life that is not known to have had it. The file `brakes` lists the parents that each of the folder's last 64 lives began with, so crashes and restores of `data/` still go on. A daemon that is handed back to shows no new life, so it retires a fixed name instead.
-`cancel --all` answers `not_saved` while a parent's cancel is pending, or no result has shown this life. A FIX mass cancel counts a block as one order.
+`cancel --all` answers `not_saved` while a parent's cancel is pending, no result has shown this life, or a standby may have run since. The first fix lacked that last, and the new seeded test found it in its venue 12: a daemon that had just woken confirmed the cancel. A FIX mass cancel counts a block as one order.
 
 ## Options
 - Retiring a name for "cancel all" covers that command, but not `not_found` or an empty list, on which callers act too.

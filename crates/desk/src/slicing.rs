@@ -539,7 +539,7 @@ impl Blotter {
         let why = if !pending.is_empty() {
             format!("the cancel of {} is pending", pending.join(", "))
         } else if !self.others.will_stop(line) {
-            "the ledger has yet to show that this daemon has taken over".into()
+            "the ledger has yet to show that no other daemon has run since this one".into()
         } else {
             return Ok(());
         };

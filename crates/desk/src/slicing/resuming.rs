@@ -59,9 +59,9 @@ impl Others {
         }
     }
 
-    /// Whether the ledger shows this life, so that the parents which its records lack will stop.
+    /// Whether the ledger shows this life as the last, so that the parents which its records lack will stop.
     pub(super) fn will_stop(&self, line: &Line) -> bool {
-        let is_shown = line.is_shown && !line.hold.has_left() && line.has_confirmed_ids(self.own_return);
+        let is_shown = line.is_shown && !line.may_have_company() && line.has_confirmed_ids(self.own_return);
         is_shown || line.mark.void_from.is_some()
     }
 

@@ -86,3 +86,13 @@ fn a_cancel_of_all_is_not_confirmed_while_a_block_could_go_on_elsewhere() {
     rig.line.is_shown = false;
     assert_eq!(check(&rig), Err(Code::NotSaved), "the daemon that it took over from would go on");
 }
+
+#[test]
+fn nor_is_it_by_a_daemon_that_has_yet_to_read_a_pause_in_which_a_standby_may_have_taken_a_block() {
+    let mut rig = at_home();
+    rig.idles(9..10);
+    rig.line.clock = rig.now + rig.line.span(20);
+    assert!(rig.keeper.check_parents_stopped(&rig.line).is_err());
+    rig.idles(10..30);
+    assert!(rig.keeper.check_parents_stopped(&rig.line).is_ok());
+}
