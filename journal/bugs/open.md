@@ -14,6 +14,13 @@
 ## Open bugs
 **Left** is what remains of a bug after a fix. **Cannot** means that no fix is possible, as the row or its file in the journal argues.
 
+### The vault
+| what happens | state | test |
+| --- | --- | --- |
+| A changed final block that moves a deposit past the last one taken has it credited twice, at the custodian's cost | [left](vault-2-a-false-arrival-locked-it.md): it looks the same as a second deposit | none |
+| A `--reference` or a `pay-in` that is repeated from another copy of the wallet's folder pays again | [left](vault-5-a-repeat-paid-again.md): the contract keeps no reference | none |
+| Once a large payment has taken the daily cap, others wait up to a day, and longer if its owner brings each part first | [left](vault-7-smaller-faults.md): it takes another contract | none |
+
 ### Restores and standbys
 | what happens | state | test |
 | --- | --- | --- |

@@ -22,3 +22,5 @@
 **Tests.** `neither_the_custodian_nor_two_witnesses_can_mint_or_fill_the_ledger`, `after_a_false_credit_the_true_deposit_goes_back_and_payments_wait_only_for_the_custodian`, `arrivals_that_a_reorganisation_has_only_renumbered_cost_nobody_anything`, `false_arrivals_past_the_chains_last_do_not_keep_a_vault_from_being_wound_up`, and `vault/tests/crashes.py`.
 
 **Cost.** Deposits and bonds wait while two signers are down. Each auditor's folder grows by about 200 bytes an arrival. A false arrival that was refused stays among the ledger's debts. One that a venue of format 4 took is in no file, so its line must be written by hand, from the witnesses' chain nodes.
+
+**What is left,** by a second reading. A renumbering is free only if the ledger had taken all that moved. If a changed final block turns [A] into [X, A] after it took A, it takes A again. X goes back, and the custodian bears A's second credit. If A is a bond, that goes back, and its operator must be replaced before a succession.
