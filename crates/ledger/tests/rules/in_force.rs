@@ -82,13 +82,17 @@ fn lived_in() -> Stage {
 
 /// Founded on what the estate says, as `quillmark genesis` demands.
 fn successor(old: &Stage, slot_ms: u32) -> Ledger {
+    changed_successor(old, |genesis| genesis.terms.slot_ms = slot_ms)
+}
+
+fn changed_successor(old: &Stage, change: impl FnOnce(&mut Genesis)) -> Ledger {
     let estate = Estate::from_json(&old.ledger.estate().unwrap().to_json()).unwrap();
     let (mut genesis, in_force) = (old.venue.genesis.clone(), estate.in_force.clone().unwrap());
     (genesis.trustee, genesis.audits.as_mut().unwrap().auditors) = (in_force.trustee, in_force.auditors);
     (genesis.custodian, genesis.price_source) = (estate.venue.custodian, estate.venue.price_source);
     (genesis.relays, genesis.symbols) = (estate.venue.relays.clone(), estate.venue.symbols.clone());
     (genesis.panels, genesis.terms.floor_traders) = (estate.panels().clone(), estate.end.floor);
-    genesis.terms.slot_ms = slot_ms;
+    change(&mut genesis);
     genesis.conclusion.accepted = estate.unfinished.iter().map(|result| result.slot).collect();
     Ledger::new(Venue::new(Genesis::from_json(&genesis.succeeding(estate).to_json()).unwrap()).unwrap().into())
 }
@@ -144,6 +148,24 @@ fn a_new_custodian_and_its_auditor_carry_over() {
     let decree = old.decree(Appointment::of_custodian(&old.keyring.auditor(1)));
     accept(&mut old, decree);
     assert_eq!(terms(&successor(&old, 1000), 0), terms(&old.ledger, 0));
+}
+
+/// Where there is no trustee, that is how a stolen key is replaced.
+#[test]
+fn a_successor_that_names_another_custodian_ends_the_old_ones_notices_as_a_decree_does() {
+    let mut old = lived_in();
+    old.senders = 0;
+    old.until(|ledger| ledger.backlog() == 0);
+    let new = changed_successor(&old, |it| it.custodian = old.keyring.auditor(9).identity.public());
+    let standing = |ledger: &Ledger, slot: Slot| {
+        let (genesis, catalog) = (&ledger.venue().genesis, ledger.catalog());
+        let open = [0, 1, 2, 3].map(|asset| catalog.is_open(Asset(asset), slot));
+        (open, catalog.panels_in(genesis, slot), ledger.floor_of(slot))
+    };
+    let (first, later) = (new.next_seal(), Slot(new.next_seal().0 + u64::from(NOTICE)));
+    assert_ne!(standing(&old.ledger, later), standing(&old.ledger, first), "notices are running");
+    assert_eq!(standing(&new, later), standing(&old.ledger, first));
+    assert_eq!(*new.measures(), Measures { notices: [].into(), ..old.ledger.measures().clone() });
 }
 
 #[test]
