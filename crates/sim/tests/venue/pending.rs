@@ -54,28 +54,38 @@ fn flood(seed: u64, slots: u64) -> Plan {
     Plan { demand: Demand::Flood, ..Plan::calm(seed, slots) }
 }
 
+#[track_caller]
+fn tells_both_sides_alike(plan: &Plan) -> Record {
+    let record = keeps_its_promises(plan);
+    assert_eq!(told_to_makers(&record), told_to_traders(&record));
+    record
+}
+
 #[test]
 fn fills_that_are_pending_when_slots_are_refused_reach_their_makers_with_the_next_result() {
-    let record = keeps_its_promises(&flood(1, 16).with(3800..11_000, Role::nodes(0..5), KILL));
-    assert_arose(&record, tellings(&record).iter().any(|(made, told)| told.0 > made.0 + 1), "fills before a refusal");
-    assert_eq!(told_to_makers(&record), told_to_traders(&record));
+    let run = |seed| tells_both_sides_alike(&flood(seed, 16).with(3800..11_000, Role::nodes(0..5), KILL));
+    first_in_which("fills before a refusal", 1, run, |it| tellings(it).iter().any(|(made, told)| told.0 > made.0 + 1));
 }
 
 #[test]
 fn fills_that_are_pending_at_a_handover_are_cleared_under_the_new_keys() {
-    let record = keeps_its_promises(&Plan { new_epoch: Some((0, seats(&[2]))), ..flood(2, 24) });
-    let epoch = |slot| record.runs[slot].0.epoch;
-    let crossing = tellings(&record);
-    assert_arose(&record, crossing.iter().any(|(made, told)| epoch(made) < epoch(told)), "fills before a handover");
-    assert_eq!(told_to_makers(&record), told_to_traders(&record));
+    let run = |seed| tells_both_sides_alike(&Plan { new_epoch: Some((0, seats(&[2]))), ..flood(seed, 24) });
+    first_in_which("fills before a handover", 2, run, |record| {
+        let epoch = |slot: &Slot| record.runs[slot].0.epoch;
+        tellings(record).iter().any(|(made, told)| epoch(made) < epoch(told))
+    });
 }
 
 #[test]
 fn the_last_resort_and_a_successor_give_a_dead_venues_last_fills_to_the_same_makers() {
     let is_drained = |ledger: &Ledger| ledger.next_verdict() > Slot(5) && ledger.backlog() == 0;
-    let [old, new] = simulate_succession(&flood(3, 12), is_drained, |first| flood(0, first + 4));
-    assert_arose(&old, old.untold.iter().any(|lines| !lines.is_empty()), "fills in the last result");
-    new.assert_promises_kept();
+    let run = |seed| {
+        let both = simulate_succession(&flood(seed, 12), is_drained, |first| flood(0, first + 4));
+        both[1].assert_promises_kept();
+        both
+    };
+    let has_untold = |[old, _]: &[Record; 2]| old.untold.iter().any(|lines| !lines.is_empty());
+    let [old, new] = first_in_which("fills in the last result", 3, run, has_untold);
 
     for holding in Holding::all(old.ledger.venue().genesis.limits.assets) {
         let queued = old.ledger.queued_transfers().iter().map(|it| it.transfer);
