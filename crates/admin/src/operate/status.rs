@@ -105,7 +105,7 @@ struct Status {
 struct Seat {
     seat: usize,
     address: String,
-    /// `answering`, `silent`, `joining` or `ejected`.
+    /// `answering`, `unready`, `silent`, `joining` or `ejected`.
     state: &'static str,
     bond: u64,
     absences: usize,
