@@ -17,9 +17,11 @@
 ### The vault
 | what happens | state | test |
 | --- | --- | --- |
-| A changed final block that moves a deposit past the last one taken has it credited twice, at the custodian's cost | [left](vault-2-a-false-arrival-locked-it.md): it looks the same as a second deposit | none |
-| A `--reference` or a `pay-in` that is repeated from another copy of the wallet's folder pays again | [left](vault-5-a-repeat-paid-again.md): the contract keeps no reference | none |
-| Once a large payment has taken the daily cap, others wait up to a day, and longer if its owner brings each part first | [left](vault-7-smaller-faults.md): it takes another contract | none |
+| A changed final block that removes a deposit leaves it credited, and one that moves it past the last one taken has it credited twice. The custodian bears both | [left](vault-2-a-false-arrival-locked-it.md): a credit is never taken back, and a moved deposit looks the same as a second one | `a_deposit_that_a_changed_final_block_has_replaced_costs_the_custodian_nothing`, `a_deposit_that_a_changed_final_block_has_moved_back_is_credited_once`, `a_deposit_that_a_changed_final_block_has_moved_back_costs_the_custodian_nothing` |
+| A `--reference` or a `pay-in` that is repeated from another copy of the wallet's folder pays again | [left](vault-5-a-repeat-paid-again.md): the contract keeps no reference | `a_pay_in_that_is_repeated_from_another_copy_of_the_folder_is_made_once`, `a_deposit_whose_reference_is_repeated_from_another_copy_of_the_folder_is_made_once` |
+| Once a large payment has taken the daily cap, others wait up to a day, and longer if its owner brings each part first | [left](vault-7-smaller-faults.md): it takes another contract | `a_small_payment_does_not_wait_for_a_cap_that_a_large_one_has_taken`, `a_small_payment_waits_a_day_at_most_though_each_part_of_a_large_one_is_brought_first` |
+| `bond` pays into the vault that its genesis file names, though that serves another venue. The bond goes back when that venue lets it lapse, or is wound up | [left](vault-7-smaller-faults.md): the vault's program cannot hash a genesis file | `no_bond_is_paid_into_a_vault_that_serves_another_venue` |
+| Sustained dust for one balance delays its owner's transfers by 64 slots, and sends its deposits back | [left](vault-8-dust-held-everybody-up.md): a run may already have a queued transfer, so none is added to | `sustained_dust_delays_an_owners_withdrawal_by_only_a_few_slots`, `an_owners_deposit_is_credited_under_sustained_dust` |
 
 ### Restores and standbys
 | what happens | state | test |

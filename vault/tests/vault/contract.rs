@@ -95,6 +95,35 @@ fn a_payment_over_the_cap_goes_in_parts_and_refunds_do_not_wait_for_it() {
     assert_eq!(bench.read(Vault::sentCall { ids: vec![refund_id(1)] }), [40]);
 }
 
+/// How long a payment of one cent waits, if it comes just after a large one and is tried each hour.
+fn hours_behind_a_large_payment(does_the_large_one_go_first: bool) -> usize {
+    let (mut bench, large) = (Bench::holding(5 * CAP), pay(1, 3 * CAP));
+    bench.bring(&large).unwrap();
+    let waits = |_: &usize| {
+        if does_the_large_one_go_first {
+            _ = bench.bring(&large);
+        }
+        let done = bench.bring(&pay(2, 1));
+        bench.now += DAY / 24;
+        done.map_err(|error| refused!(Err::<(), _>(error), CapReached)).is_err()
+    };
+    (0..7 * 24).take_while(waits).count()
+}
+
+#[test]
+#[should_panic(expected = "a cent has waited 24 hours")]
+fn a_small_payment_does_not_wait_for_a_cap_that_a_large_one_has_taken() {
+    let hours = hours_behind_a_large_payment(false);
+    assert!(hours == 0, "a cent has waited {hours} hours");
+}
+
+#[test]
+#[should_panic(expected = "a cent has waited 72 hours")]
+fn a_small_payment_waits_a_day_at_most_though_each_part_of_a_large_one_is_brought_first() {
+    let hours = hours_behind_a_large_payment(true);
+    assert!(hours <= 24, "a cent has waited {hours} hours");
+}
+
 #[test]
 fn a_blocked_address_holds_up_only_its_own_payment() {
     let mut bench = Bench::holding(900);

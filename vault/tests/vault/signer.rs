@@ -157,6 +157,34 @@ fn arrivals_that_a_reorganisation_has_only_renumbered_cost_nobody_anything() {
 }
 
 #[test]
+#[should_panic(expected = "the custodian must make it good: [Shortfall { holding: 0, held: 930, owed: 1000 }]")]
+fn a_deposit_that_a_changed_final_block_has_replaced_costs_the_custodian_nothing() {
+    let (mut bench, mut ledger) = venue();
+    bench.deposit(USERS[2], 0, 30).unwrap();
+    let mut taken = bench.view(&ledger).arrivals;
+    taken[2] = Arrival { amount: 70, ..taken[0].clone() };
+    ledger.totals[0] += 70;
+    let ledger = corrected(&mut bench, &ledger, &taken);
+    let holds = bench.decide(&ledger).holds;
+    assert!(holds.is_empty(), "the custodian must make it good: {holds:?}");
+}
+
+#[test]
+#[should_panic(expected = "the custodian must make it good: [Shortfall { holding: 0, held: 1000, owed: 1070 }]")]
+fn a_deposit_that_a_changed_final_block_has_moved_back_costs_the_custodian_nothing() {
+    let (mut bench, mut ledger) = venue();
+    bench.deposit(USERS[2], 0, 30).unwrap();
+    bench.deposit(USERS[0], 0, 70).unwrap();
+    // The ledger took the last one as arrival 2, before the other was put ahead of it.
+    let mut taken = bench.view(&ledger).arrivals;
+    taken[2] = taken[3].clone();
+    ledger.totals[0] += 2 * 70;
+    let ledger = corrected(&mut bench, &ledger, &taken);
+    let holds = bench.decide(&ledger).holds;
+    assert!(holds.is_empty(), "the custodian must make it good: {holds:?}");
+}
+
+#[test]
 fn false_arrivals_past_the_chains_last_do_not_keep_a_vault_from_being_wound_up() {
     let (mut bench, mut ledger) = venue();
     let mut taken = bench.view(&ledger).arrivals;

@@ -339,6 +339,49 @@ fn dust_for_one_balance_is_added_up_or_goes_back_and_holds_up_no_other() {
     assert_eq!(queued(&stage)[64..], [7]);
 }
 
+/// Slots run as usual, while a stranger pays in a cent for trader 0 twice in each.
+fn under_dust() -> Stage {
+    let mut stage = opened();
+    for _ in 0..100 {
+        stage.slots(1);
+        (0..2).for_each(|_| witness(&mut stage, &[Arrival { payer: Address([2; 20]), ..deposit(TRADER, 1) }], &[]));
+    }
+    stage
+}
+
+#[test]
+#[should_panic(expected = "its deposit goes back")]
+fn an_owners_deposit_is_credited_under_sustained_dust() {
+    let mut stage = under_dust();
+    let key = Arrival::sequence(book(&stage).taken);
+    witness(&mut stage, &[deposit(TRADER, 5000)], &[]);
+    assert_eq!(book(&stage).debts.get(&key), None, "its deposit goes back");
+}
+
+#[test]
+#[should_panic(expected = "it has waited 65 slots")]
+fn sustained_dust_delays_an_owners_withdrawal_by_only_a_few_slots() {
+    let mut stage = under_dust();
+    give(&mut stage, |it| withdraw(it, withdrawal(5, 0)));
+    let is_debited = |stage: &Stage| debts(stage).iter().any(|it| matches!(it, Debt::Withdrawal { .. }));
+    let slots = (1..200).find(|_| {
+        stage.slots(1);
+        is_debited(&stage)
+    });
+    let slots = slots.expect("it is debited in the end");
+    assert!(slots <= 8, "it has waited {slots} slots");
+}
+
+#[test]
+#[should_panic(expected = "it is credited twice")]
+fn a_deposit_that_a_changed_final_block_has_moved_back_is_credited_once() {
+    let (mut stage, moved) = (opened(), deposit(TRADER, 70));
+    witness(&mut stage, &[moved], &[]);
+    let chain = [Arrival { holding: 1, ..deposit(TRADER, 30) }, moved];
+    [0, 1, 3].into_iter().for_each(|witness| give(&mut stage, |it| sighting(it, witness, 7, &chain, &[])));
+    assert_eq!(stage.ledger.total(Holding::Cash), CASH + 70, "it is credited twice");
+}
+
 #[test]
 fn deposits_of_one_block_do_not_together_pass_the_venues_bound() {
     let mut stage = opened();

@@ -70,3 +70,46 @@ async fn a_deposit_that_was_undone_or_refunded_can_be_made_again() {
     trial.deposit(id(9), 40);
     assert_eq!(trial.balance(trial.vault.address).await, 40);
 }
+
+/// Pays one dollar in, and repeats that from a copy of the folder that was made beforehand.
+async fn repeat_from_a_copy(member: u8, command: &[&str]) {
+    const COPY: u8 = 9;
+    let trial = Trial::start().await;
+    let mint = TrialToken::mintCall { to: key(member).address(), value: U256::from(1_000 * UNITS[0]) };
+    trial.node.send(&key(CARRIER), trial.to_cash(mint)).await.unwrap();
+    let [original, copy] = [member, COPY].map(|it| trial.folder.path().join(it.to_string()));
+    std::fs::create_dir(&copy).unwrap();
+    for file in std::fs::read_dir(original).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+    }
+    trial.run(member, command);
+    trial.finalize().await;
+    assert_eq!(trial.balance(trial.vault.address).await, 100);
+    // It may fail, or say that it was done before.
+    trial.output(COPY, command);
+    assert_eq!(trial.balance(trial.vault.address).await, 100, "it has paid again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has paid again")]
+async fn a_pay_in_that_is_repeated_from_another_copy_of_the_folder_is_made_once() {
+    repeat_from_a_copy(CUSTODIAN, &["pay-in", "1", "USD"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has paid again")]
+async fn a_deposit_whose_reference_is_repeated_from_another_copy_of_the_folder_is_made_once() {
+    repeat_from_a_copy(CUSTOMER, &["deposit", "1", "USD", "--to", NAME, "--reference", "March"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "another venue's vault has the bond")]
+async fn no_bond_is_paid_into_a_vault_that_serves_another_venue() {
+    let trial = Trial::start().await;
+    // The vault serves a venue already, and this genesis file is of one that does not succeed it.
+    let other = json!({ "symbols": ["BOLT"], "cash_decimals": 2, "terms": { "bond": 700 }, "vault": trial.vault });
+    trial.write("genesis.json", &[other]);
+    trial.write("node.json", &[json!({ "node": { "endpoint": { "key": format!("{:x}", id(8)) } } })]);
+    trial.output(CUSTOMER, &["bond", "node.json"]);
+    assert_eq!(trial.balance(trial.vault.address).await, 0, "another venue's vault has the bond");
+}
