@@ -1,6 +1,6 @@
 # A review of format 5
 
-A model that had written none of them read the changes since 671bc2d0, as merged, up to 07afc235. It built and ran only the ledger's tests. All else is by reading.
+A model that had written none of them read the changes since 671bc2d0, as merged, up to 2da03449. It built and ran only the ledger's tests. All else is by reading.
 
 **Read:** the changes to `ledger`, `protocol`, `mpc`, `market`, `node`, `validator`, `consensus`, `audit` and `custody`; the client's standby relay; the vault's signer, correction, undoing, payments, outbox and tokens; how a successor is compared with its estate, and how an auditor reads a predecessor. `matching`, `proof` and the contract have not changed.
 
@@ -35,6 +35,7 @@ A model that had written none of them read the changes since 671bc2d0, as merged
 | --- | --- |
 | the ledger's vault tests, the doubled wait, the reserve | as strict. The silent seat that the doubling no longer covers has its own test |
 | trap 9 | as strict. It keeps seed 45 and every assertion, and now also demands that a run with no such fill breaks no promise. The six draws of the lottery that outdated it were not run again |
+| three tests of pending fills | as strict. The old seed runs first, and another follows only if the lottery gave no such fill. Every run must keep every promise |
 | a predecessor's proofs, deposits from before references, notices at a successor, prices with an exponent, a start below the floor | each stated a rule that was changed on purpose, and now asserts the new one |
 | a bond's release at a winding up | as strict: the same statements, with the release after the closing |
 | three outside scripts that were restated | as strict. Two of them demand more |
