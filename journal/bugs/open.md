@@ -22,14 +22,19 @@
 | Once a large payment has taken the daily cap, others wait up to a day, and longer if its owner brings each part first | [left](vault-7-smaller-faults.md): it takes another contract | `a_small_payment_does_not_wait_for_a_cap_that_a_large_one_has_taken`, `a_small_payment_waits_a_day_at_most_though_each_part_of_a_large_one_is_brought_first` |
 | `bond` pays into the vault that its genesis file names, though that serves another venue. The bond goes back when that venue lets it lapse, or is wound up | [left](vault-7-smaller-faults.md): the vault's program cannot hash a genesis file | `no_bond_is_paid_into_a_vault_that_serves_another_venue` |
 | Sustained dust for one balance delays its owner's transfers by 64 slots, and sends its deposits back | [left](vault-8-dust-held-everybody-up.md): a run may already have a queued transfer, so none is added to | `sustained_dust_delays_an_owners_withdrawal_by_only_a_few_slots`, `an_owners_deposit_is_credited_under_sustained_dust` |
+| Balances that 671bc2d0 credited as another token's asset are not moved | [left](vault-3-a-token-tied-by-its-place.md) | none |
+| A false arrival that a venue of format 4 took stops the vault until its line is written in `arrivals.jsonl` by hand | [left](vault-2-a-false-arrival-locked-it.md): that format's auditors noted none | none |
+| By reading, once a successor has moved to a vault, `status` may not show the bonds that the bank still holds | open: the ledger keeps one bond for each operator | none |
 
 ### Restores and standbys
 | what happens | state | test |
 | --- | --- | --- |
 | A trader that is carried to a successor from format 1 or 2 is not held for a standby that ran in the slots which it lacks (KN2) | left: those formats' packets name no folder. With `--latest-records` it holds | none |
+| An order misses its slot, a standby fills its id, and after the hand-back the first daemon ends the id as `unfilled` or `cancelled` (P23, P100). Seen 3 times of 3 | open: [an ending that waits for the ledger](endings-told-before-the-ledger.md) has dropped its claim, so it cannot adopt the fill | none |
 | A snapshot of the file system, or a declared standby, undoes a brake whose answer was `not_saved` | cannot: nothing outside that disk has it | `a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot` |
 | A maker that lacks no confirmed brake quotes again by itself after a snapshot is rolled back, and after any restore if it has `standby = true`. A backup that is copied over a folder whose `brakes` has not been written since counts as a snapshot (P155) | cannot: they look just like a crash or a failover | `a_maker_that_lacks_no_confirmed_brake_is_held_after_a_snapshot_or_a_restore_beside_a_declared_standby` |
 | A standby that holds, and whose packets always reach the relays first, keeps the running daemon from trading until one is stopped. That one says so in `trouble` | left: it never sees the other's packets | none |
+| A block stops at a hand-back, at a failover to a copy from before the last restart, and after a restore that makes the daemon hold, though nobody cancelled it (P281) | [left](a-block-came-back-with-the-hand-back.md): the other daemon may have said that it had ended | none |
 | A tool that opens `records` anew for each part can make a copy that is refused as damaged | left | none |
 | After a sequence reset or a restore a FIX report can come again, with PossResend (P39) | cannot: the daemon does not know what the engine has read | none |
 | An order that never reached the market can lose its `reason` in a restore (O7) | cannot | `a_backup_gives_an_order_that_was_not_served_the_reason_that_it_was_told` |
@@ -39,6 +44,13 @@
 | what happens | state | test |
 | --- | --- | --- |
 | A FIX cancel acts at once, but its answer waits if the disk first stalls on that session's own messages | one fix failed: it repeated reports after a plain crash | `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions` |
+| A FIX order that waits in its socket, or for the disk, can trade after another connection's later cancel of all (P131). Seen 2 times of 2, after a pause of 1.4 s | [left](an-earlier-call-undid-a-brake.md): that door does not date its calls | none |
+| Cancelling a slice whose ending waits for the ledger answers `cancelled`, and its block goes on. Seen 2 times of 2 | open: the block looks for a slice's cancel only among open orders | none |
+| A FIX order that is to be rejected gets no answer until the link heals, if it comes within three slots of a cut | open: no pending status follows once a seal was expected | none |
+| A block can trade between a restart and the Logon that brings a queued mass cancel | [left](fix-cancels-that-missed-a-block.md): nothing has told the daemon yet | none |
+| The blocks of a token that was revoked under format 4 go on, if the records lack their cancel (P134) | [cannot](a-revoked-tokens-block-resumed.md): that format's file does not say whether its work was to be kept | none |
+| A size such as `1.125` is taken as a fraction, though thousands may be meant (P115) | [left](books-2-thousands-at-the-default-decimals.md): it is an everyday size of a coin | none |
+| A block that ended before any slice is gone from the page after a reload | [left](pages-five-untruths.md): the daemon lists only working parents | none |
 | A token that may trade can be first to use a SenderCompID that no token is named after. The engine that it was meant for is then refused (KN18) | left: that looks just like a desk that has changed its token | `an_engine_gets_its_sender_comp_id_though_its_token_has_another_name_and_came_second` |
 | Two nodes and the relays can keep a placed order out of its slot. It ends as `expired`, on certified evidence, and nobody pays (N7) | cannot | `a_placed_order_is_not_missed_unless_a_node_pays_for_it` |
 | An order in slots that only an archive has is `unknown` until after later results (D2) | cannot | `a_fill_that_only_an_archive_has_is_told_before_later_results` |
@@ -47,12 +59,20 @@
 | A spreadsheet that opens the export may read an id such as `0012` as a number | cannot, without changing the id for programs | `the_csv_has_no_id_that_a_spreadsheet_takes_for_a_number` |
 | A fill that f41fdff8 misdated after a set-back of the ledger's time keeps that time. One that `succeed --ledger` reads is misdated if its proof came after a set-back (machines 1) | left | none |
 | A relay and the price source pass over `archives`, and any role but a node or validator passes over `keep_minutes = 12`. The custodian's and auditors' commands do not check their settings against their role | left: the manual of f41fdff8 allowed the first, and its `up` wrote the second | `a_relay_refuses_every_setting_that_it_has_no_use_for` |
+| By reading, the thresholds of `BondAtRisk`, a reference's usual age and the jump guard's window count slots, and so last a quarter as long in slots of 250 ms. A validator that stands aside still reports that it votes | open | none |
+| The genesis file fixes the zone's rule and the holidays, and nothing compares them with a later database | open: only a succession changes them | none |
 
 ### Money
 | what happens | state | test |
 | --- | --- | --- |
 | With `--no-other-share`, or with three old backups given as validators' data, the last resort can lack results that no copy, archive, book or share's node has (M4, Q1) | cannot | none |
 | With `--no-other-copy` or `--lost-validators`, a result that was only pledged is still refused until `seen-*` is moved aside | cannot | none |
+| Books that 671bc2d0 left with a false `taken` are refused until a backup is put back | [left](books-6-an-answer-to-another-request.md): they look just like those of a ledger that was rolled back | none |
+| A voucher that the ledger has forgotten cannot get a newer second auditor's signature, so it is paid by hand, under its id | [left](books-7-a-forgotten-voucher-failed-its-check.md): auditors sign only what the ledger keeps | none |
+| `voucher --offline` cannot check an asset that was listed later | [left](books-3-the-payer-was-misinformed.md): no signature ties its place to its symbol | none |
+| A thief's listing stays, and so does a delisting whose notice has run out | [left](books-4-a-thiefs-delisting.md): a listing can have deposits at once, and daemons keep its symbol | none |
+| Over 512 deposits for one balance delay the rest of a batch | left: a slot applies one transfer to each balance | none |
+| A deposit's reference has no limit on its length | open | none |
 | By reading, a custodian's auditor that has lost `audit/` can need longer to catch up at full size than the venue waits for it, so slots are refused meanwhile, unless a second auditor runs | left: it must verify every slot again, unless a person accepts them | none |
 | A state that a halt could go back to is lost if all seven nodes' disks are changed within `backlog_slots` of its result, or if two archives that every node names both lose or withhold it | left: to copy each state at once would cost 8.7 MB a slot for each archive | none |
 | Lost books cannot get back a predecessor's verdict that was given and forgotten within one of the archive's segments, which takes over 1,000 verdicts in one. They are then refused as lacking it | left: an earlier format's program reads only whole segments | `lost_books_get_a_predecessors_verdict_that_was_given_and_forgotten_within_one_segment` |
@@ -91,6 +111,7 @@
 | A fill names a trader to its maker if, by the public deposits, nobody else could afford it (C8) | not tried. It would take hidden deposits | `a_fill_does_not_name_the_only_trader_that_could_afford_it` |
 | A maker names a trader who keeps asking by the slots that it happens to miss, with no relay's help: one of 40,000 in about 2,000 slots, if each misses one in 1,000 (C9) | cannot, as with C7 | `a_trader_that_keeps_asking_is_not_named_by_the_slots_that_it_happens_to_miss` |
 | A relay sees that a daemon's records were over eight slots behind at a crash (C10), or took over 250 ms to open (stress 6) | left | none |
+| If the validators take over 5 s to answer, a daemon whose settings name a newly listed asset calls its relays later than others (P6) | [left](a-start-showed-a-limit.md) | none |
 | While two daemons run with one key, relays can tell whether one lacks a brake of the other's, as it then hangs up. A maker's reached cap is such a brake. An order is none | left: a held daemon that stayed would keep the other from trading | `relays_cannot_tell_whether_one_of_two_daemons_lacks_a_brake` |
 | An owner with as many accounts as the peak can tell whether anybody else asked, though not who (C2) | cannot | `as_many_accounts_as_the_peak_cannot_tell_whether_anybody_else_asked` |
 | By reckoning, a maker's balances show one bit about an order's lane in one fill of 8,000. [No use of that is known](../attack-review.md) | left: not tried | none |
@@ -103,7 +124,7 @@
 | what happens | state | test |
 | --- | --- | --- |
 | A node that reaches no validator and no peer is fined, with only `LedgerStalled` | cannot | `an_honest_node_that_reaches_nobody_keeps_its_bond` |
-| By reading, a node that restarts while it reaches no validator is fined if it reaches no peer that the genesis file names, or if it joined later and its clock is behind its last notices (K2d) | left | none |
+| By reading, a node or standby that restarts while it reaches no validator is fined if no peer is at the address that the genesis file lists, or if it joined later and its clock is behind its last notices (K2d) | [left](outages-3-and-4-a-standby-was-only-a-guest.md) | none |
 | A faulty release that differs only in work which the self-test does not reach can cost an honest node its bond (K25) | left: a test shows only what it runs | none |
 | A false proof is too long to bring to the ledger in a successor that keeps room for over about 250,000 traders, by a reckoning that predates today's larger circuit. The custodian's auditor still refuses it | left: it needs [longer blocks and frames](../what-a-word-costs.md#larger-venues) | `a_successor_that_keeps_room_for_280_000_traders_can_be_brought_a_false_proof` |
 | A node that sends only away notices, or only late receipts, pays nothing. An honest one with short gaps looks the same (O6a) | cannot | `a_node_that_sends_only_away_notices_pays_in_the_end`, `a_node_that_sends_only_late_receipts_pays_in_the_end` |
@@ -121,6 +142,9 @@
 | --- | --- | --- |
 | One 32-core machine of family 25 has almost no time to spare for all of a venue of 40,000 traders and 500 orders, so on a busy host it refuses about 25 slots in a row, again and again. It [also refused some](../the-cost-of-format-4.md) on a quiet one, beside its auditor (KN14) | left: it [needs a cheaper slot](../riding-out-overload.md#what-needs-a-cheaper-slot) | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
 | One-second slots [can be refused](../../docs/performance.md) on busy hosts, and at 100,000 traders on 8-core nodes, where `genesis` names 1,350 ms (C1b). The test shows only one cause, a larger run | left | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
+| At 40,000 traders on separate machines 20 ms apart, three nodes that were alone refused 7 slots of 23, in one run of 671bc2d0 (P14, P55) | open: a triple needs 1.29 s for a slot, nearly all of it on the wire | none |
+| In that run a new epoch cost three slots, and about 1,100 later orders were not served (P76) | open: the simulated traders, 2,500 on each machine, all made their keys at once | none |
+| In another, 487 of 500 orders were not served 33 slots after all servers were started again, and 23 results came to lack proofs (P56). Outside a small venue's hours a relay took 14 to 24 s to restart | open: a relay reads its history before it serves, and the nodes have little room to catch up | none |
 | On hosts that withhold much of several nodes' cores, makings go from crew to crew, and the stock can [still fall](../a-stock-that-holds.md) until slots are refused | left: one or two slow hosts are got round | none |
 | A node whose writes take one to three slots is healthy (P60). With two nodes down, a third whose disk cannot write a slot's files in a slot leaves four, who make no stock | left: [late writes](../waiting-out-a-stall.md#a-slow-disk-among-five) no longer stop the makings | none |
 | No node has all of a tape. So if four nodes fail while one of the other three is still fetching the stock, that triple may lose a tape which the node had yet to get | open: the price of [short corrections](../short-corrections.md) | `a_wiped_node_gets_every_tape_though_four_peers_fail_while_it_is_fetching` |
