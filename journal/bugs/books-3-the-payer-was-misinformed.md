@@ -14,6 +14,6 @@
 
 `voucher --offline` cannot check an asset that was listed later, and now says just that. A voucher could carry the asset's place and lot, but no signature ties those to its symbol, so whoever passed it on could change what is paid.
 
-**The order of transfers** is a change to the ledger's rules. A vault's deposit had its own number twice, as `sequence` and as `reference`. The second now holds the number of the ledger's next instruction when it was taken, which orders the two series for good, in the books too. A second cursor would have left every existing caller skipping. No rule reads that field of a vault's deposit but the set of names, which only a bank's deposit is checked against, and a venue with a vault takes none. A halt now puts void transfers back in that order. It had put a deposit behind the withdrawal that it covered (`a_halt_keeps_a_deposit_ahead_of_the_withdrawal_that_it_covered`). Every validator computes the same from public state, and no node's duty changes.
+**The order of transfers** is a change to the ledger's rules. A vault's deposit had its own number twice, as `sequence` and as `reference`. The second now holds the number of the ledger's next instruction when it was taken, which orders the two series for good, in the books too. A second cursor would have left every existing caller skipping. No rule reads that field of a vault's deposit but the set of names, which only a bank's deposit is checked against, and a venue with a vault takes none. A halt now puts void transfers back in that order. It had put a deposit behind the withdrawal that it covered (`a_halt_keeps_a_deposit_ahead_of_the_withdrawal_that_it_covered`, seen to fail with the old order). Every validator computes the same from public state, and no node's duty changes.
 
 **Cost.** `serve` writes the books, and then reads them again, once for each call that hands out a new voucher.

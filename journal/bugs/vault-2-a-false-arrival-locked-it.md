@@ -19,7 +19,7 @@
 | a reorganisation that only renumbers | match by number; by value | by value. By number, each later deposit would have been both credited and refunded |
 | who bears a false credit | all customers in proportion; the custodian | the custodian, as for any shortfall. The final list then never depends on the vault's balance |
 
-**Tests.** `neither_the_custodian_nor_two_witnesses_can_mint_or_fill_the_ledger`, `after_a_false_credit_the_true_deposit_goes_back_and_payments_wait_only_for_the_custodian`, `arrivals_that_a_reorganisation_has_only_renumbered_cost_nobody_anything`, `false_arrivals_past_the_chains_last_do_not_keep_a_vault_from_being_wound_up`, and `vault/tests/crashes.py`.
+**Tests.** `neither_the_custodian_nor_two_witnesses_can_mint_or_fill_the_ledger`, `after_a_false_credit_the_true_deposit_goes_back_and_payments_wait_only_for_the_custodian`, `arrivals_that_a_reorganisation_has_only_renumbered_cost_nobody_anything`, `false_arrivals_past_the_chains_last_do_not_keep_a_vault_from_being_wound_up`, and `vault/tests/crashes.py`. The first fails if two witnesses are believed, or if each has only one word. With two, `a_debit_is_owed_through_a_succession_until_three_witnesses_have_seen_it_paid` loses its debt early. Both were seen with the setup cut to two witnesses, as it otherwise fails first.
 
 **Cost.** Deposits and bonds wait while two signers are down. Each auditor's folder grows by about 200 bytes an arrival. A false arrival that was refused stays among the ledger's debts. One that a venue of format 4 took is in no file, so its line must be written by hand, from the witnesses' chain nodes.
 

@@ -10,6 +10,6 @@
 
 **Not chosen:** mapping places by name, so that any order works. Payments would then depend on `symbol()`, which tokens do change, or on a new table in the estate. As it is, a wrong name can stop deposits, and never a payment.
 
-**Tests.** `a_witness_has_a_token_credited_only_as_the_asset_with_its_name_and_unit`, `an_asset_is_listed_only_over_its_own_token`, `a_token_that_is_not_the_holding_in_its_place_goes_back_though_witnesses_first_disagree`.
+**Tests.** `a_witness_has_a_token_credited_only_as_the_asset_with_its_name_and_unit`, `an_asset_is_listed_only_over_its_own_token`, `a_token_that_is_not_the_holding_in_its_place_goes_back_though_witnesses_first_disagree`. The last was seen to fail with a ledger that ignores the mark, and with one that gives each witness only one word.
 
 **Cost.** Two more calls to the chain node for each token every five seconds, and every second while an arrival waits. Balances that 671bc2d0 has already credited as another asset are not moved.
