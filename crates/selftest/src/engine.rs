@@ -97,6 +97,7 @@ fn answer_for_keys(dealer: &Dealer, answers: &mut Answers) -> Option<()> {
     let (secrets, [first, second]) = (Keyring::new(&[0; 32]).trader(0), [NodeId::new(0)?, NodeId::new(1)?]);
     let (exchange, own) = (&secrets.exchange, secrets.exchange.public());
     answers.add("keys", &(&dealer.keys, secrets.account_keys(), ViewingKey::new(&dealer.keys, exchange).ok()?));
+    answers.add("keys", &dealer.parties[0].lock(JobId(1), &dealer.parties[1]));
     answers.add("keys", &Handover::new(dealer.node(first), second, &own, &[0; 32]).ok()?);
     answers.add("keys", &Ciphertext::new(&own, b"a share", &[0; 32]).ok()?);
 
