@@ -166,21 +166,43 @@ pub fn came() -> Instant {
     since.map_or(now, |since| now.min(since + LOOK_PAUSE))
 }
 
-/// Fails if the call that this task has just read may be older than a brake which it would undo. `undone` are the brakes that
-/// would stop just what it starts.
+/// [Checks](Bound::check_not_overtaken) the call that this task has just read.
 pub fn check_not_overtaken(undone: impl IntoIterator<Item = Brake>) -> Result<(), Problem> {
-    let Some(inlet) = Inlet::served() else { return Ok(()) };
-    let Some(since) = lock(&inlet.backlog).since else { return Ok(()) };
-    let heard = lock(&inlet.doors.heard);
-    let later = heard.brakes.iter().rev().take_while(|heard| heard.read > since);
-    let others = later.filter(|heard| heard.inlet != Some(inlet.number));
-    let is_overtaken = |own: Brake| others.clone().any(|heard| heard.brake.overlaps(&own));
-    if heard.forgotten > Some(since) || undone.into_iter().any(is_overtaken) {
-        // Clients repeat a call that is `not_ready`, which would undo the brake all the same.
-        return Err(Code::TooLate.because(
-            "a halt, a cancel, a pull or a stop came by another connection, perhaps after this call, which would undo it. \
-             Nothing was changed: send it again only if you still mean it",
-        ));
+    Bound::of_last_read().check_not_overtaken(undone)
+}
+
+/// Which socket gave some bytes, and a time before which they cannot have come. A door keeps it while they wait their turn.
+#[derive(Clone, Default)]
+pub struct Bound(Option<(Arc<Inlet>, Instant)>);
+
+impl PartialEq for Bound {
+    fn eq(&self, other: &Self) -> bool {
+        let key = |bound: &Self| bound.0.as_ref().map(|(inlet, since)| (inlet.number, *since));
+        key(self) == key(other)
     }
-    Ok(())
+}
+
+impl Bound {
+    /// That of what this task has just read.
+    pub fn of_last_read() -> Self {
+        Self(Inlet::served().and_then(|inlet| Some((inlet.clone(), lock(&inlet.backlog).since?))))
+    }
+
+    /// Fails if a call in those bytes may be older than a brake which it would undo. `undone` are the brakes that would stop
+    /// just what it starts.
+    pub fn check_not_overtaken(&self, undone: impl IntoIterator<Item = Brake>) -> Result<(), Problem> {
+        let Some((inlet, since)) = &self.0 else { return Ok(()) };
+        let heard = lock(&inlet.doors.heard);
+        let later = heard.brakes.iter().rev().take_while(|heard| heard.read > *since);
+        let others = later.filter(|heard| heard.inlet != Some(inlet.number));
+        let is_overtaken = |own: Brake| others.clone().any(|heard| heard.brake.overlaps(&own));
+        if heard.forgotten > Some(*since) || undone.into_iter().any(is_overtaken) {
+            // Clients repeat a call that is `not_ready`, which would undo the brake all the same.
+            return Err(Code::TooLate.because(
+                "a halt, a cancel, a pull or a stop came by another connection, perhaps after this call, which would undo it. \
+                 Nothing was changed: send it again only if you still mean it",
+            ));
+        }
+        Ok(())
+    }
 }

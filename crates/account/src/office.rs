@@ -35,7 +35,7 @@ pub use self::clerk::HUSH_PART;
 use self::clerk::{Call, Clerk, Counter};
 pub use self::turn::{Step, Turn};
 use crate::brakes::{Brake, Brakes, Pressed, Try};
-use crate::doors::Doors;
+use crate::doors::{Doors, Inlet};
 use crate::line::{Hold, Line, unconfirmed};
 
 /// A call is refused if so many are waiting. Brakes have further room, and those that stop everything yet more.
@@ -333,6 +333,16 @@ impl<K: Keeper> Office<K> {
     pub fn doors(&self) -> Arc<Doors> {
         self.doors.open();
         self.doors.clone()
+    }
+
+    /// For a further listener of those [doors](Self::doors), on their thread.
+    pub fn inlet(&self) -> Inlet {
+        self.doors.inlet()
+    }
+
+    /// A brake that was [pressed](Self::press) by then may be answered once this returns.
+    pub async fn looked_since(&self, time: Instant) {
+        self.doors.looked_since(time).await;
     }
 
     /// Returns once the thread has stopped, which it does only if its client has.

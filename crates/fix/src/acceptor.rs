@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use qm_account::User;
 use qm_account::caller::Caller;
+use qm_account::doors::{Bound, Inlet};
 use qm_api::Problem;
 use qm_desk::Desk;
 use qm_primitives::Time;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, tcp::ReadHalf, tcp::WriteHalf};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -55,14 +57,15 @@ impl Acceptor {
         Self { desk, settings, logged_on: Mutex::default() }
     }
 
-    /// Serves until it is dropped.
+    /// Serves until it is dropped. Run it on the thread of the desk's other doors.
     pub async fn serve(self, listener: TcpListener) -> Infallible {
         let (acceptor, mut connections) = (Arc::new(self), JoinSet::new());
         let mut latest = VecDeque::<oneshot::Receiver<()>>::new();
+        let queue = acceptor.desk.inlet();
         loop {
             tokio::select! {
                 Some(_) = connections.join_next() => {}
-                accepted = listener.accept() => match accepted {
+                accepted = poll_fn(|context| queue.poll(|| listener.poll_accept(context))) => match accepted {
                     Ok((socket, _)) if qm_account::sockets::is_one_too_many(&socket) => {
                         warn!("a FIX connection is refused: close others, or raise the limit on open files");
                     }
@@ -71,7 +74,7 @@ impl Acceptor {
                         latest.truncate(MAX_CONNECTIONS - 1);
                         let (place, kept) = oneshot::channel();
                         latest.push_front(kept);
-                        connections.spawn(acceptor.clone().attend(socket, place));
+                        connections.spawn(queue.accepted(&socket).serve(acceptor.clone().attend(socket, place)));
                     }
                     Err(error) => {
                         warn!(%error, "cannot take a FIX connection");
@@ -87,7 +90,8 @@ impl Acceptor {
         let admitted = self.admit(&mut socket, &mut place).await;
         let has_logged_on = admitted.is_ok();
         match admitted {
-            Ok((_seat, user, conversation)) => {
+            Ok((_seat, user, mut conversation)) => {
+                conversation.note_bound(Bound::of_last_read());
                 let mut lookout = Lookout::new(&self.desk, &self.settings, &user, conversation.unread());
                 let ended = self.hold(&mut socket, &user, conversation, &mut lookout).await;
                 lookout.finish(ended.is_err());
@@ -159,10 +163,10 @@ impl Acceptor {
             let overdue = if is_slow { began } else { began + self.desk.long_turn() };
             let (written, next) = self.turn(&shared, user, (&mut inward, &mut writer), overdue).await?;
             is_slow = began.elapsed() >= self.desk.long_turn();
-            match inward.read_during(timeout(PATIENCE, writer.write_all(&written))).await {
-                Ok(Err(_)) if !inward.lookout.is_pressing() => return Ok(()),
-                Ok(_) => {}
-                Err(_) => return self.desk.call(move |_, line| lock(&shared).conversation.cut_off(line)).await,
+            match inward.write(&mut writer, &written).await {
+                Some(Err(_)) if !inward.lookout.is_pressing() => return Ok(()),
+                Some(_) => {}
+                None => return self.desk.call(move |_, line| lock(&shared).conversation.cut_off(line)).await,
             }
             match next {
                 Next::Turn => continue,
@@ -185,7 +189,11 @@ impl Acceptor {
                 if inward.has_ended && inward.lookout.is_empty() {
                     return Ok(());
                 }
-                lock(&shared).conversation.feed(&inward.lookout.take(READ_BYTES));
+                if let Some((bytes, bound)) = inward.lookout.take(READ_BYTES) {
+                    let conversation = &mut lock(&shared).conversation;
+                    conversation.note_bound(bound);
+                    conversation.feed(&bytes);
+                }
             }
         }
     }
@@ -214,7 +222,7 @@ impl Acceptor {
                 _ => Vec::new(),
             };
             // A client that has not taken all of it would misread what follows.
-            if inward.read_during(timeout(PATIENCE, writer.write_all(&news))).await.is_err() {
+            if inward.write(writer, &news).await.is_none() {
                 _ = writer.shutdown().await;
             }
             if let Ok(done) = inward.read_during(timeout(TICK, &mut turn)).await {
@@ -254,10 +262,18 @@ impl Inward<'_, '_> {
             return std::future::pending().await;
         }
         let mut bytes = [0; READ_BYTES];
-        match self.reader.read(&mut bytes).await {
+        match read(&mut self.reader, &mut bytes).await {
             Ok(0) | Err(_) => self.has_ended = true,
             Ok(count) => self.lookout.feed(&bytes[..count]),
         }
+    }
+
+    /// Reads on meanwhile. It gives nothing if the client is too slow to take the bytes.
+    async fn write(&mut self, writer: &mut WriteHalf<'_>, bytes: &[u8]) -> Option<std::io::Result<()>> {
+        if !bytes.is_empty() {
+            self.read_during(self.lookout.may_answer()).await;
+        }
+        self.read_during(timeout(PATIENCE, writer.write_all(bytes))).await.ok()
     }
 
     async fn read_during<T>(&mut self, wait: impl Future<Output = T>) -> T {
@@ -272,13 +288,20 @@ impl Inward<'_, '_> {
     }
 }
 
+/// Reads through the [`Inlet`] that this task serves.
+async fn read(socket: &mut (impl AsyncRead + Unpin), bytes: &mut [u8]) -> std::io::Result<usize> {
+    let inlet = Inlet::served().expect("each connection's task serves its inlet");
+    let mut read = std::pin::pin!(socket.read(bytes));
+    poll_fn(|context| inlet.poll(|| read.as_mut().poll(context))).await
+}
+
 async fn first_message(socket: &mut TcpStream, decoder: &mut Decoder) -> Result<Message, String> {
     let mut bytes = [0; READ_BYTES];
     loop {
         if let Some(found) = decoder.next() {
             return found.map_err(|garbled| garbled.to_string());
         }
-        match socket.read(&mut bytes).await {
+        match read(socket, &mut bytes).await {
             Ok(0) | Err(_) => return Err("the connection ended before a whole Logon (35=A) had come".into()),
             Ok(count) => decoder.feed(&bytes[..count]),
         }

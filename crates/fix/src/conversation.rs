@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_account::doors::Bound;
 use qm_account::line::Line;
 use qm_account::{Role, Token, Users};
 use qm_api::{Code, Problem, Ticket};
@@ -142,6 +143,11 @@ impl Conversation {
     /// Takes what has arrived.
     pub fn feed(&mut self, bytes: &[u8]) {
         self.decoder.feed(bytes);
+    }
+
+    /// Says how long what it reads from now on may have waited. Call it only before its first turn, or after [`Next::Read`].
+    pub fn note_bound(&mut self, bound: Bound) {
+        self.dealer.bound = bound;
     }
 
     /// Keeps a client whose messages wait for the disk from being taken for silent.

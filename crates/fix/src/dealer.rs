@@ -9,6 +9,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_account::brakes::{Brake, Name};
+use qm_account::doors::Bound;
 use qm_account::line::Line;
 use qm_account::{Role, User, Users};
 use qm_api::{Code, OrderRequest, OrderState, Problem, Selection, Ticket};
@@ -108,6 +110,8 @@ impl Visitor {
 /// See the module.
 pub struct Dealer {
     pub visitor: Visitor,
+    /// That of the messages which it is answering.
+    pub bound: Bound,
     /// The desk's own halt, as this connection was last told.
     desk_halt: Option<String>,
     owed: Owed,
@@ -132,6 +136,7 @@ impl Dealer {
         Self {
             needs_news: true,
             visitor,
+            bound: Bound::default(),
             desk_halt: None,
             owed,
             put_off_from: 0,
@@ -384,6 +389,14 @@ impl Dealer {
                 && self.may_precede_this_life(message, first_sent)
                 && opened.since(first_sent) <= CLOCK_TOLERANCE;
             return refuse(turn, PutOff { may_have_ended, ..row });
+        }
+        // A brake that is read after this check has its turn after this one, and so finds the order.
+        let book = Brake::books(&turn.line.listing, Some(&request.symbol), Some(request.side)).ok();
+        let names = [Name::order(&id), Name::parent(&id)].map(Brake::Named);
+        if let Err(problem) = self.bound.check_not_overtaken(book.into_iter().chain(names))
+            && !Blotter::has_id(turn.line, &id)?
+        {
+            return refuse_order(turn, message, (&id, terms), known, problem);
         }
         // A repeat means the day that the order has.
         let day = known.as_ref().and_then(|ticket| Some(Time(1000 * ticket.expires_ms?)));

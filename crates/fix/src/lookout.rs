@@ -10,10 +10,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use futures_util::FutureExt;
 use qm_account::brakes::{Brake, Name, Pressed};
+use qm_account::doors::Bound;
 use qm_account::{Role, User};
 use qm_api::Selection;
 use qm_desk::{Desk, DeskCalls};
 use qm_primitives::Time;
+use tokio::time::Instant;
 
 use super::FixSettings;
 use super::request::Request;
@@ -31,9 +33,12 @@ pub struct Lookout<'a> {
     decoder: Decoder,
     /// What the conversation has not been given.
     bytes: VecDeque<u8>,
+    /// Those in runs, each with its length.
+    runs: VecDeque<(usize, Bound)>,
     /// How many it has been given.
     given: usize,
     pressed: VecDeque<Cancel>,
+    last_press: Option<Instant>,
     /// By the ClOrdID of each replacement that the desk may not have yet, that of the first order in its chain.
     replaced: BTreeMap<String, String>,
     /// When the last whole message came, until that is taken.
@@ -59,9 +64,10 @@ enum Target {
 impl<'a> Lookout<'a> {
     /// `decoder` is a copy of the conversation's.
     pub fn new(desk: &'a Desk, settings: &'a FixSettings, user: &'a User, decoder: Decoder) -> Self {
-        let (bytes, given, pressed, replaced, arrival) = Default::default();
-        let mut lookout = Self { desk, settings, user, decoder, bytes, given, pressed, replaced, arrival };
-        lookout.feed(&[]);
+        let (bytes, runs, given, pressed, last_press, replaced, arrival) = Default::default();
+        let mut lookout =
+            Self { desk, settings, user, decoder, bytes, runs, given, pressed, last_press, replaced, arrival };
+        lookout.look();
         lookout
     }
 
@@ -77,10 +83,29 @@ impl<'a> Lookout<'a> {
         !self.pressed.is_empty()
     }
 
-    /// Takes what has arrived.
+    /// Once this returns the client may be answered, and nothing that it then sends by another connection counts as overtaken.
+    pub fn may_answer(&self) -> impl Future<Output = ()> + use<'a> {
+        let (desk, last_press) = (self.desk, self.last_press);
+        async move {
+            if let Some(time) = last_press {
+                desk.looked_since(time).await;
+            }
+        }
+    }
+
+    /// Takes what this task has just read.
     pub fn feed(&mut self, bytes: &[u8]) {
         self.bytes.extend(bytes);
+        let bound = Bound::of_last_read();
+        match self.runs.back_mut() {
+            Some((length, last)) if *last == bound => *length += bytes.len(),
+            _ => self.runs.push_back((bytes.len(), bound)),
+        }
         self.decoder.feed(bytes);
+        self.look();
+    }
+
+    fn look(&mut self) {
         for message in Vec::from_iter(self.decoder.by_ref().flatten()) {
             self.arrival = Some(Time::now());
             let cancel = self.press(&message);
@@ -112,6 +137,7 @@ impl<'a> Lookout<'a> {
                 _ => return None,
             };
         let brakes = brakes.into_iter().map(|brake| self.desk.press(brake)).collect();
+        self.last_press = Some(Instant::now());
         Some(Cancel { end: self.given + self.bytes.len(), unnoticed: Some(id), target, brakes })
     }
 
@@ -131,11 +157,15 @@ impl<'a> Lookout<'a> {
         })
     }
 
-    /// The conversation's next bytes.
-    pub fn take(&mut self, most: usize) -> Vec<u8> {
-        let count = most.min(self.bytes.len());
+    /// The conversation's next bytes, which share a bound.
+    pub fn take(&mut self, most: usize) -> Option<(Vec<u8>, Bound)> {
+        let (length, bound) = self.runs.pop_front()?;
+        let count = most.min(length);
+        if count < length {
+            self.runs.push_front((length - count, bound.clone()));
+        }
         self.given += count;
-        self.bytes.drain(..count).collect()
+        Some((self.bytes.drain(..count).collect(), bound))
     }
 
     /// The conversation has acted on all that it has been given.

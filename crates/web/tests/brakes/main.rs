@@ -72,6 +72,10 @@ struct Daemon<K> {
 }
 
 fn desk(is_a_block: bool) -> Daemon<Blotter> {
+    Daemon::of(trading_rig(is_a_block))
+}
+
+fn trading_rig(is_a_block: bool) -> Rig<Blotter> {
     let mut rig = Rig::new(Account::Trader(TraderId(0)), |line| Blotter::load(TraderId(0), line).unwrap());
     rig.settle(9, |_| {});
     let mut terms = json!({"side": "buy", "size": 9, "symbol": "ACME", "limit": "101"});
@@ -90,7 +94,7 @@ fn desk(is_a_block: bool) -> Daemon<Blotter> {
         rig.keeper.submit(&mut rig.line, rig.now, serde_json::from_value(terms).unwrap()).unwrap();
     }
     rig.commit();
-    Daemon::of(rig)
+    rig
 }
 
 fn quoting_rig() -> Rig<Quoter> {
@@ -275,11 +279,15 @@ struct Session(TcpStream, Engine);
 
 impl Session {
     fn at(daemon: &Daemon<Blotter>) -> Self {
-        let listener = daemon.runtime.block_on(http::listen("127.0.0.1:0")).unwrap();
-        let mut session = Self(connect(listener.local_addr().unwrap()), Engine::new("ANN", Habit::Asks));
+        Self::on(daemon.runtime.handle(), daemon, "ANN")
+    }
+
+    fn on(doors: &tokio::runtime::Handle, daemon: &Daemon<Blotter>, name: &str) -> Self {
+        let listener = doors.block_on(http::listen("127.0.0.1:0")).unwrap();
+        let mut session = Self(connect(listener.local_addr().unwrap()), Engine::new(name, Habit::Asks));
         let (users, profile) = Default::default();
         let settings = FixSettings { name: "QUILLMARK".into(), token: daemon.token.clone(), users, profile };
-        daemon.runtime.spawn(Acceptor::new(daemon.office.clone(), settings).serve(listener));
+        doors.spawn(Acceptor::new(daemon.office.clone(), settings).serve(listener));
         let logon = session.1.log_on(&format!("108=300|554={}", daemon.token.expose()), Time::now());
         session.0.write_all(&logon.encode()).unwrap();
         while !session.1.is_on {
@@ -295,13 +303,27 @@ impl Session {
         count > 0
     }
 
+    fn send(&mut self, requests: &[impl AsRef<str>]) {
+        for request in requests.iter().map(AsRef::as_ref) {
+            let time = format!("|60={}", qm_fix::timestamp(Time::now()));
+            self.1.send(&format!("{request}{}", if request == LOGOUT { "" } else { &time }), Time::now());
+        }
+        self.0.write_all(&std::mem::take(&mut self.1.outbox)).unwrap();
+    }
+
+    /// The first answer that has this ClOrdID.
+    fn answer_to(&mut self, id: &str) -> Message {
+        loop {
+            if let Some(answer) = self.1.told.iter().find(|message| message.get(11) == Some(id)) {
+                return answer.clone();
+            }
+            assert!(self.read(), "{id} has no answer");
+        }
+    }
+
     /// Sends these, closes its half, and sees the order stopped.
     fn cancel(&mut self, daemon: &Daemon<Blotter>, requests: &[&str]) {
-        for request in requests {
-            let time = format!("|60={}", qm_fix::timestamp(Time::now()));
-            self.1.send(&format!("{request}{}", if *request == LOGOUT { "" } else { &time }), Time::now());
-        }
-        self.0.write_all(&self.1.outbox).unwrap();
+        self.send(requests);
         self.0.shutdown(Shutdown::Write).unwrap();
         until(requests[0], || daemon.is_stopped());
     }

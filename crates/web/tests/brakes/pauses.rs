@@ -105,6 +105,72 @@ fn a_call_that_waited_out_a_pause_undoes_no_later_brake_of_a_trader() {
     }
 }
 
+fn fix_order(id: &str, side: u8) -> String {
+    format!("D|11={id}|55=ACME|54={side}|38=1|40=2|44=101|59=4")
+}
+
+impl Attended<Blotter> {
+    /// One that takes orders, as slot 10 is next by the real clock too.
+    fn desk() -> Self {
+        let mut rig = trading_rig(false);
+        let schedule = qm_protocol::Schedule::new(Time(Time::now().0 - 9 * 600_000_000), 600_000);
+        rig.line.timetable = Some(qm_client::Timetable::new(schedule, None));
+        let daemon = Daemon::of(rig);
+        Self::new(Daemon { office: daemon.office.clone().with_a_stand_in_ledger(), ..daemon }, http::trader)
+    }
+
+    /// One whose first order has been taken.
+    fn session(&self, name: &str) -> Session {
+        let mut session = Session::on(&self.doors, &self.daemon, name);
+        session.send(&[fix_order(name, 2)]);
+        let answer = session.answer_to(name);
+        assert_eq!(answer.get(150), Some("A"), "{:?}", answer.get(58));
+        session
+    }
+}
+
+#[test]
+fn a_fix_order_that_waited_for_the_doors_or_the_disk_outlasts_no_later_cancel_of_all() {
+    for (is_paused, is_by_fix) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut desk = Attended::desk();
+        let (mut session, mut other) = (desk.session("ANN"), desk.session("BOB"));
+        let (disk, paused) = (desk.daemon.hold_up(FOR_EVER), is_paused.then(|| desk.pause()));
+        session.send(&[fix_order("x", 1), fix_order("y", 1), fix_order("z", 1), fix_order("sale", 2)]);
+        match is_by_fix {
+            true => other.send(&["q|11=all|530=7|54=1"]),
+            false => desk.stream.send(r#"{"type": "cancel_all", "side": "buy"}"#.into()).unwrap(),
+        }
+        drop(paused);
+        until("the brake is read", || desk.daemon.brakes.stops_orders(Slot(10)));
+        drop(disk);
+        for id in ["x", "y", "z"] {
+            let answer = qm_fix::engine::show(&session.answer_to(id), &[150, 103]);
+            assert_eq!(answer, "8|150=8|103=4", "{id}, {is_paused}, {is_by_fix}");
+        }
+        assert_eq!(session.answer_to("sale").get(150), Some("A"));
+    }
+}
+
+#[test]
+fn a_fix_order_that_follows_a_cancel_of_all_in_its_session_or_follows_its_answer_is_taken() {
+    let desk = Attended::desk();
+    let (mut session, mut other) = (desk.session("ANN"), desk.session("BOB"));
+    for round in 0..5 {
+        let [own, by_fix, by_http] = ["own", "fix", "http"].map(|name| format!("{name}-{round}"));
+        let paused = desk.pause();
+        session.send(&[format!("q|11=all-{round}|530=7"), fix_order(&own, 1)]);
+        drop(paused);
+        assert_eq!(session.answer_to(&own).get(150), Some("A"));
+        other.send(&[format!("q|11=all-{round}|530=7")]);
+        other.answer_to(&format!("all-{round}"));
+        session.send(&[fix_order(&by_fix, 1)]);
+        assert_eq!(session.answer_to(&by_fix).get(150), Some("A"));
+        answer(desk.post("cancel", "{}"));
+        session.send(&[fix_order(&by_http, 1)]);
+        assert_eq!(session.answer_to(&by_http).get(150), Some("A"));
+    }
+}
+
 #[test]
 fn a_call_that_undoes_nothing_is_not_overtaken() {
     for case in [
