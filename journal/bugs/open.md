@@ -44,7 +44,7 @@
 | what happens | state | test |
 | --- | --- | --- |
 | A FIX cancel acts at once, but its answer waits if the disk first stalls on that session's own messages | one fix failed: it repeated reports after a plain crash | `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions` |
-| A FIX order that waits in its socket, or for the disk, can trade after another connection's later cancel of all (P131). Seen 2 times of 2, after a pause of 1.4 s | [left](an-earlier-call-undid-a-brake.md): that door does not date its calls | none |
+| By reading, a FIX order that is resent, or held behind a gap in the numbers, can outlast another connection's cancel of all from before the gap was filled (P131) | [left](an-earlier-call-undid-a-brake.md): it is dated by the bytes that fill the gap | none |
 | Cancelling a slice whose ending waits for the ledger answers `cancelled`, and its block goes on. Seen 2 times of 2 | open: the block looks for a slice's cancel only among open orders | none |
 | A FIX order that is to be rejected gets no answer until the link heals, if it comes within three slots of a cut | open: no pending status follows once a seal was expected | none |
 | A block can trade between a restart and the Logon that brings a queued mass cancel | [left](fix-cancels-that-missed-a-block.md): nothing has told the daemon yet | none |
