@@ -441,6 +441,10 @@ impl Keeper for Blotter {
 
     fn tick(&mut self, line: &mut Line, now: Time) -> Result<(), StoreError> {
         let latest = Slot(line.mark.next.unwrap_or_default().0.saturating_sub(1));
+        for open in self.endings.reopen(line, |open| self.facts.values().any(|fact| open.may_adopt(fact))) {
+            let at = self.open.partition_point(|older| older.claim.number < open.claim.number);
+            self.open.insert(at, open);
+        }
         for index in 0..self.open.len() {
             self.follow_replaced(line, index);
             let open = &mut self.open[index];
@@ -487,16 +491,12 @@ impl Keeper for Blotter {
         line.mark.orders.facts = self.facts.values().copied().collect();
         self.call_back_barred(line, now);
         self.work_parents(line, now)?;
-        for Open { claim, ticket, told, retired, .. } in
-            self.open.extract_if(.., |open| open.ticket.done || open.retired.is_some())
-        {
-            self.twins.add(&claim);
-            if let Some(((retired, deadline), told)) = retired.zip(told) {
-                self.endings.withhold(line, ticket, told, retired, deadline);
-            }
+        for open in self.open.extract_if(.., |open| open.ticket.done || open.retired.is_some()) {
+            self.twins.add(&open.claim);
+            self.endings.withhold(line, open);
         }
         self.twins.pass(line.mark.next.unwrap_or_default());
-        self.endings.tick(line);
+        self.endings.tick(line, now, |line, ticket| self.plans.iter().any(|plan| plan.holds_up(line, ticket)));
         let claims = self.open.iter().map(|open| open.claim.clone()).collect();
         (line.mark.orders.claims, line.mark.orders.void_from) = (claims, void_from);
         Ok(())

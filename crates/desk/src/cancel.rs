@@ -121,7 +121,8 @@ impl Blotter {
         names.extend(open.ticket.user.as_deref().map(Name::user));
         if let Some(parent) = &open.ticket.parent {
             let slices = self.open.iter().filter(|it| it.sending.is_some() && it.ticket.parent == open.ticket.parent);
-            names.extend(slices.map(|slice| Name::order(&slice.ticket.id)).chain([Name::parent(parent)]));
+            let slices = slices.map(|slice| &slice.ticket).chain(self.endings.slices(parent));
+            names.extend(slices.map(|slice| Name::order(&slice.id)).chain([Name::parent(parent)]));
             orders.extend(self.legs_left(parent));
         }
         Some(Try { names, forebears, ceiling, books: orders.iter().map(|order| (order.asset, order.side)).collect() })
@@ -192,6 +193,7 @@ impl Delegated for Blotter {
 
     fn cancel_for(&mut self, line: &mut Line, _: Time, user: &str) -> Result<(), Problem> {
         let owner = User::owner().name;
+        self.endings.cancel(line, &owner, |ticket| ticket.user.as_deref() == Some(user));
         for open in &mut self.open {
             if open.ticket.state.is_working() && open.ticket.user.as_deref() == Some(user) {
                 open.cancel(line, self.trader, Some(&owner));

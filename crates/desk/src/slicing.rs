@@ -231,6 +231,15 @@ impl Plan {
         self.stop.get_or_insert_with(|| why.into());
     }
 
+    fn is_stopped_by(&self, ticket: &Ticket) -> bool {
+        ticket.cancel.is_some() && ticket.parent.as_ref() == Some(&self.request.id)
+    }
+
+    /// Whether this is a slice of it that cannot be told `cancelled` yet, as other records would go on with the parent.
+    pub(super) fn holds_up(&self, line: &Line, ticket: &Ticket) -> bool {
+        self.is_stopped_by(ticket) && self.retired.is_some_and(|end| !line.has_confirmed_ids(end))
+    }
+
     /// Whether it can have no slice in this slot, or in any later one.
     fn is_over(&self, line: &Line, slot: Slot) -> bool {
         slot > *self.slots.end() || line.close(slot).zip(self.ends_us).is_some_and(|(close, ends)| close.0 > ends)
@@ -566,12 +575,13 @@ impl Blotter {
         for index in 0..self.plans.len() {
             let mut plan = self.plans[index].clone();
             plan.heed_other_records(line, &self.others);
+            let tickets = self.open.iter().map(|open| &open.ticket);
+            if tickets.chain(self.endings.working()).any(|ticket| plan.is_stopped_by(ticket)) {
+                plan.stop("a slice of it was cancelled");
+            }
             for at in 0..plan.legs.len() {
                 let out = plan.legs[at].out.map(|(number, _)| number);
                 let Some(slice) = self.open.iter().find(|open| Some(open.claim.number) == out) else { continue };
-                if slice.ticket.cancel.is_some() {
-                    plan.stop("a slice of it was cancelled");
-                }
                 if !slice.ticket.state.is_working() {
                     plan.take_in(line, now, at, &slice.ticket);
                 }
