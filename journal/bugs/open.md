@@ -30,7 +30,6 @@
 | what happens | state | test |
 | --- | --- | --- |
 | A trader that is carried to a successor from format 1 or 2 is not held for a standby that ran in the slots which it lacks (KN2) | left: those formats' packets name no folder. With `--latest-records` it holds | none |
-| An order misses its slot, a standby fills its id, and after the hand-back the first daemon ends the id as `unfilled` or `cancelled` (P23, P100). Seen 3 times of 3 | open: [an ending that waits for the ledger](endings-told-before-the-ledger.md) has dropped its claim, so it cannot adopt the fill | none |
 | A snapshot of the file system, or a declared standby, undoes a brake whose answer was `not_saved` | cannot: nothing outside that disk has it | `a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot` |
 | A maker that lacks no confirmed brake quotes again by itself after a snapshot is rolled back, and after any restore if it has `standby = true`. A backup that is copied over a folder whose `brakes` has not been written since counts as a snapshot (P155) | cannot: they look just like a crash or a failover | `a_maker_that_lacks_no_confirmed_brake_is_held_after_a_snapshot_or_a_restore_beside_a_declared_standby` |
 | A standby that holds, and whose packets always reach the relays first, keeps the running daemon from trading until one is stopped. That one says so in `trouble` | left: it never sees the other's packets | none |
@@ -45,7 +44,6 @@
 | --- | --- | --- |
 | A FIX cancel acts at once, but its answer waits if the disk first stalls on that session's own messages | one fix failed: it repeated reports after a plain crash | `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions` |
 | By reading, a FIX order that is resent, or held behind a gap in the numbers, can outlast another connection's cancel of all from before the gap was filled (P131) | [left](an-earlier-call-undid-a-brake.md): it is dated by the bytes that fill the gap | none |
-| Cancelling a slice whose ending waits for the ledger answers `cancelled`, and its block goes on. Seen 2 times of 2 | open: the block looks for a slice's cancel only among open orders | none |
 | A FIX order that is to be rejected gets no answer until the link heals, if it comes within three slots of a cut | open: no pending status follows once a seal was expected | none |
 | A block can trade between a restart and the Logon that brings a queued mass cancel | [left](fix-cancels-that-missed-a-block.md): nothing has told the daemon yet | none |
 | The blocks of a token that was revoked under format 4 go on, if the records lack their cancel (P134) | [cannot](a-revoked-tokens-block-resumed.md): that format's file does not say whether its work was to be kept | none |
