@@ -262,7 +262,14 @@ impl Dealer {
                         turn.send(amend::in_kind(turn, reports::perhaps_again(answer))?)
                     }
                     Denial::Final(answer) => turn.send(amend::in_kind(turn, answer)?),
-                    Denial::Pending(_) | Denial::Unsealed(_) => continue,
+                    Denial::Pending(answer) | Denial::Unsealed(answer) => {
+                        if row.is_unanswered && !turn.line.expects_a_seal() {
+                            let row = PutOff { is_unanswered: false, ..row };
+                            turn.changes.push(PUT_OFF.put(turn.session.name(), PutOff::key(&row.id), &row));
+                            turn.send(answer);
+                        }
+                        continue;
+                    }
                 },
             }
             turn.stop_waiting(&row.id);
@@ -443,10 +450,15 @@ impl Dealer {
 
     fn cancel(&mut self, turn: &mut Turn, id: String, order: &str) -> Result<(), Problem> {
         let order = &orders_id(turn, order)?;
-        let found = Blotter::in_place_of(turn.line, order).and_then(|ticket| {
-            // To cancel a replacement that is pending stops both orders.
-            let pending = ticket.replaced_by.as_deref().map(|new| Blotter::find(turn.line, new)).transpose()?;
-            Ok(pending.filter(|new| new.state.is_working() && ticket.state.is_working()).unwrap_or(ticket))
+        let found = Blotter::in_place_of(turn.line, order).and_then(|mut ticket| {
+            // To cancel the last replacement that is pending stops all before it.
+            while let Some(new) = ticket.replaced_by.as_deref().filter(|_| ticket.state.is_working())
+                && let new = Blotter::in_place_of(turn.line, new)?
+                && new.state.is_working()
+            {
+                ticket = new;
+            }
+            Ok(ticket)
         });
         turn.changes.extend(found.iter().map(|ticket| CANCELS.put(turn.session.name(), PutOff::key(&id), &ticket.id)));
         let answer = match found {

@@ -33,6 +33,7 @@ pub fn refuse(turn: &mut Turn, row: PutOff) -> Result<(), Problem> {
         Denial::Final(answer) => amend::in_kind(turn, answer)?,
         // The rejection follows with the next seal, so an order needs no other answer.
         Denial::Unsealed(_) if !is_status && turn.line.expects_a_seal() => {
+            let row = PutOff { is_unanswered: true, ..row };
             turn.changes.push(PUT_OFF.put(turn.session.name(), PutOff::key(&row.id), &row));
             return Ok(());
         }

@@ -90,11 +90,14 @@ pub struct PutOff {
     /// The last slot that had been frozen when it was put off.
     #[serde(default)]
     pub slot: Slot,
+    /// The client has heard nothing of it, as a seal was expected to bring the rejection at once.
+    #[serde(default)]
+    pub is_unanswered: bool,
 }
 
 impl PutOff {
     pub fn new(id: &str, terms: Option<Order>, rejection: Message) -> Self {
-        Self { id: id.into(), terms, rejection, may_have_ended: false, slot: Slot(0) }
+        Self { id: id.into(), terms, rejection, may_have_ended: false, slot: Slot(0), is_unanswered: false }
     }
 
     pub fn key(id: &str) -> u64 {

@@ -107,3 +107,31 @@ fn a_cancel_by_the_first_id_stops_an_order_and_its_pending_replacement() {
         assert_eq!(story("a", fills).last().unwrap(), last);
     }
 }
+
+/// The first two have ended unserved, and show as working until the ledger has that.
+#[test]
+fn a_cancel_by_the_first_id_stops_the_last_of_two_replacements_that_came_before_any_seal() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    desk.ledger.is_down = true;
+    caller.ask(&mut desk, &[&order("a", 1).replace("59=4", "59=0")]);
+    for (new, old) in [("b", "a"), ("c", "b")] {
+        caller.ask(&mut desk, &[&replace(new, old, 2)]);
+        desk.hear(Report::Cancelled(ME, Slot(10)));
+    }
+    let told = caller.ask(&mut desk, &["F|11=x|41=a"]);
+    assert_eq!(brief(&told, &[11, 41, 150]), ["8|11=x|41=c|150=6"]);
+    assert!(qm_desk::Blotter::find(&desk.line, "c").unwrap().cancel.is_some());
+}
+
+#[test]
+fn an_order_whose_rejection_waits_for_a_seal_is_told_once_that_it_is_pending_when_none_is_expected() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    settle(&mut desk, 9, None);
+    desk.ledger.is_down = true;
+    assert!(caller.ask(&mut desk, &[&order("a", 1).replace("ACME", "NOPE")]).is_empty());
+    desk.send_on_a_dead_link(10..17);
+    let told = [caller.hear(&mut desk), caller.hear(&mut desk)].concat();
+    assert_eq!(brief(&told, &[11, 150, 39]), ["8|11=a|150=I|39=A"]);
+}
