@@ -44,7 +44,13 @@
 | --- | --- | --- |
 | A FIX cancel acts at once, but its answer waits if the disk first stalls on that session's own messages | one fix failed: it repeated reports after a plain crash | `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions` |
 | By reading, a FIX order that is resent, or held behind a gap in the numbers, can outlast another connection's cancel of all from before the gap was filled (P131) | [left](an-earlier-call-undid-a-brake.md): it is dated by the bytes that fill the gap | none |
-| A FIX order that is to be rejected gets no answer until the link heals, if it comes within three slots of a cut | open: no pending status follows once a seal was expected | none |
+| By reading, a mass cancel over FIX or a stream is answered before the ledger has a block's cancel, so a standby can go on with that block (P281) | open: only HTTP [waits for it](a-block-came-back-with-the-hand-back.md) | none |
+| A FIX cancel of an id whose rejection still waits for the ledger is answered Rejected at once. By reading, that rejection may stand though a standby has filled the id (P39, P144) | [left](fix-and-endings-that-wait.md) | none |
+| A FIX day order that 671bc2d0 took, at a venue with `hours`, is refused as having other terms if it is resent after the upgrade. Nothing trades. By reading, so is a day block or an ExpireDate | open: its stored expiry is midnight UTC | none |
+| An order that no slot served stays `unknown` while its daemon is held or cut off, or no seal has noted its ending (P5, P26) | [cannot](endings-told-before-the-ledger.md): until then a standby could take its id | none |
+| A halt acts at once, but is saved and answered only after earlier calls | [left](cancelled-orders-written-again-and-again.md) | none |
+| `fills --date` has days of UTC, and not the venue's trading days | [left](the-desk-ignored-the-venues-hours.md): its callers' books rest on them | none |
+| After damage to `records.index`, later calls say that the disk failed. A restart mends it | [left](a-damaged-index-hid-an-id.md) | none |
 | A block can trade between a restart and the Logon that brings a queued mass cancel | [left](fix-cancels-that-missed-a-block.md): nothing has told the daemon yet | none |
 | The blocks of a token that was revoked under format 4 go on, if the records lack their cancel (P134) | [cannot](a-revoked-tokens-block-resumed.md): that format's file does not say whether its work was to be kept | none |
 | A size such as `1.125` is taken as a fraction, though thousands may be meant (P115) | [left](books-2-thousands-at-the-default-decimals.md): it is an everyday size of a coin | none |
