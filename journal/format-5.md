@@ -43,3 +43,11 @@ A new field in a verdict changed every block's hash, and with it the simulator's
 
 ## Scripts that a right fix outdated
 Three of the finds' scripts took the new refusal, or their own harness's fault, for "cannot tell": money 3, emergencies 7 and core 3. Each has a successor that passes, which the review read. One variant of desk 7's, `--exec-id`, still exits with 1: a slice's fill has its block's status in the session and Filled in a drop copy, and only `docs/fix.md` was corrected.
+
+## Checks of 62570bb2
+- `.ci/run` passed whole in 2,042 s on a quiet 32-core machine, with warm dependencies: 2,894 tests, and the vault's. An earlier run, of 54568ba8, was stopped as it reached the venues. It had the four failures above, and no other.
+- 59 of the finds' scripts, or their successors, ran again on the tests' build, nine at a time. 57 exited with 0, one of them once it was told where the Python client is. `f_small.py` exited with 1, for `--exec-id` alone. `first_machine_halts_on_its_return.py` ran out of the 420 s that it was given. It had passed on 844821e4.
+- The capture test ran for 1,000 slots, half its usual length, beside those scripts. None of its 2,850 tests fired, and both planted leaks were caught. It would have seen 14 to 40 µs.
+- `check.py --same-traffic` passed, with 4,000 traders for 60 slots at 0 and 50 orders a second.
+
+Of the newer passes' 25 scripts, only the flapping node's ran on this commit. The others ran on the builds that fixed them.
