@@ -46,7 +46,7 @@ Three of the finds' scripts took the new refusal, or their own harness's fault, 
 
 ## Checks of 62570bb2
 - `.ci/run` passed whole in 2,042 s on a quiet 32-core machine, with warm dependencies: 2,894 tests, and the vault's. An earlier run, of 54568ba8, was stopped as it reached the venues. It had the four failures above, and no other.
-- 59 of the finds' scripts, or their successors, ran again on the tests' build, nine at a time. 57 exited with 0, one of them once it was told where the Python client is. `f_small.py` exited with 1, for `--exec-id` alone. `first_machine_halts_on_its_return.py` ran out of the 420 s that it was given. It had passed on 844821e4.
+- 59 of the finds' scripts, or their successors, ran again on the tests' build, nine at a time. 57 exited with 0, one of them once it was told where the Python client is. `f_small.py` exited with 1, for `--exec-id` alone. `first_machine_halts_on_its_return.py` ran out of the 420 s that it was given. With longer it exited with 0, after 425 s.
 - The capture test ran for 1,000 slots, half its usual length, beside those scripts. None of its 2,850 tests fired, and both planted leaks were caught. It would have seen 14 to 40 µs.
 - `check.py --same-traffic` passed, with 4,000 traders for 60 slots at 0 and 50 orders a second.
 
