@@ -12,3 +12,5 @@
 
 ## Standing aside believed two colleagues (X3)
 By reading. Among seven validators two may lie, and they could show progress to one that stands aside while the rest lacked a quorum. It now believes one more than may be faulty. `as_many_liars_as_simplex_bears_cannot_show_progress_to_one_that_stands_aside` tests that count. No test runs seven validators.
+
+**Cost.** Not measured. The mailbox of four has not run at full size.

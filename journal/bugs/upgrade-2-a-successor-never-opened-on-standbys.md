@@ -11,3 +11,5 @@
 **Why it is safe.** It only lets a seat fall vacant. A takeover still needs the operator's key, and fines nobody.
 
 **Test.** `before_the_opening_only_a_machine_that_has_claimed_the_seat_serves_it`.
+
+**Cost.** None is known. Nothing was timed.
