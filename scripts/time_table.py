@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""scripts/time_table.py OUT...: where a replay's time went, as Markdown, from every machine's `--out` folder of `machines.py`.
+"""scripts/time_table.py [--slots FIRST LAST] OUT...: where a replay's time went, as Markdown, from every machine's `--out` folder of `machines.py`.
 
 For each phase of a slot it gives when half, nine tenths and all of its servers had finished, what their machines did
 until nine tenths had, and which server was last most often. Times are from the slot's close, and are the median slot's.
 """
 
+import argparse
 import csv
 import gzip
 import json
@@ -48,11 +49,6 @@ def role_of(process: str) -> str:
     return process.rstrip("0123456789")
 
 
-def rows(path: Path) -> list[dict[str, str]]:
-    with gzip.open(path, "rt", newline="") as file:
-        return list(csv.DictReader(file))
-
-
 @dataclass
 class Machine:
     processes: list[str]
@@ -89,15 +85,20 @@ def table(heads: list[str], body: list[list[str]]) -> str:
 
 
 class Replay:
-    def __init__(self, folders: list[Path]) -> None:
+    def __init__(self, folders: list[Path], slots: range) -> None:
+        self.slots = slots
         self.folder = next(folder for folder in folders if (folder / "verdict.txt").exists())
         self.machines = [Machine((it / "processes.txt").read_text().split(), gauges.read(it / "gauges.csv.gz")) for it in folders]
         self.run = json.loads(gzip.decompress((self.folder / "run.json.gz").read_bytes()))
         self.first_close = float(re.findall(r"slot 0 closed at (\S+)", (self.folder / "verdict.txt").read_text())[0])
         self.trace: dict[tuple[str, str], BySlot] = defaultdict(lambda: defaultdict(dict))
-        for row in rows(self.folder / "trace.csv.gz"):
+        for row in self.rows("trace.csv.gz"):
             servers = self.trace[role_of(row["process"]), row["step"]][int(row["slot"])]
             servers[row["process"]] = max(float(row["ms"]), servers.get(row["process"], -math.inf))
+
+    def rows(self, name: str) -> list[dict[str, str]]:
+        with gzip.open(self.folder / name, "rt", newline="") as file:
+            return [row for row in csv.DictReader(file) if int(row["slot"]) in self.slots]
 
     def moment(self, slot: int, ms: float) -> float:
         return float(self.first_close + (slot * self.run["slot_ms"] + ms) / 1000)
@@ -130,7 +131,7 @@ class Replay:
         return table(heads, body)
 
     def orders(self) -> str:
-        outcomes = rows(self.folder / "outcomes.csv.gz")
+        outcomes = self.rows("outcomes.csv.gz")
         waits = [float(row["wait_ms"]) if row["status"] in ANSWERED else math.inf for row in outcomes]
         lead, slot = self.run["send_lead_ms"], self.run["slot_ms"]
         cells = [f"{rank(waits, share):.0f}" for share in (0.5, 0.9, 0.99)]
@@ -151,7 +152,7 @@ class Replay:
         return table(["the mean run, ms", "computing", "waiting for peers", "a peer's wait that it ended"], body)
 
     def whole(self) -> str:
-        span = [(self.moment(0, 0), self.moment(max(self.trace["node", "sealed"]), 0))]
+        span = [(self.moment(self.slots.start, 0), self.moment(max(self.trace["node", "sealed"]), 0))]
         body = []
         for machine in sorted(self.machines, key=lambda it: (role_of(it.processes[0]), len(it.processes[0]), it.processes)):
             total = used([machine], span)
@@ -160,10 +161,14 @@ class Replay:
 
 
 def main() -> None:
-    folders = [Path(word) for word in sys.argv[1:]]
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--slots", type=int, nargs=2, metavar=("FIRST", "LAST"), default=(0, sys.maxsize - 1), help="only these")
+    parser.add_argument("folders", type=Path, nargs="+", metavar="OUT")
+    args = parser.parse_args()
+    folders = args.folders
     if not any((folder / "verdict.txt").exists() for folder in folders):
-        sys.exit(f"{__doc__}\nNone of these folders has verdict.txt, which is in the last machine's.")
-    replay = Replay(folders)
+        sys.exit("None of these folders has verdict.txt, which is in the last machine's.")
+    replay = Replay(folders, range(args.slots[0], args.slots[1] + 1))
     print(replay.orders(), replay.phases(), replay.runs(), replay.whole(), sep="\n", end="")
 
 
