@@ -135,3 +135,12 @@ Row t passes all three checkers. The others fail `check.py` and `check_faults.py
 
 The smallest set that answers them has seven nodes of eight cores, four validators, sixteen relays, and sixteen machines for the traders, as fewer dropped their packets.
 [The tables](where-the-time-goes.md) have the answers.
+
+## Fewer bytes, and faults at full size
+**The questions, written before the machines were borrowed.** One 32-core machine cannot hold the full venue with own links, and its loopback has no narrow wire.
+
+1. With a trace that is right, where does a healthy slot's time go at format 5, and what makes its slowest 1%? Did the fixes since 671bc2d0 cost anything at this size?
+2. What does each change to tables, copies, overtime and runs gain by itself, switched by slot within one run?
+3. Do the plans `peak` and `dark` pass the checkers? Are the stock, proofs, memory and disks level?
+
+The smallest set that answers them is that of the last runs: seven nodes of 8 cores, four validators of 4, 16 relays of 5, 16 machines of 4 for the traders, and one of 8 for the makers and the record. They are given back between rounds of building.
