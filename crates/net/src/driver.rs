@@ -82,6 +82,7 @@ impl<Note: Send + 'static> Driver<Note> {
         started: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
         let mut seat = Seat::main(self, core);
+        self.links.meter.traces.begin(seat.clock.now());
         let run = move || {
             seat.step((Event::Start, None));
             started();

@@ -10,7 +10,7 @@ use qm_primitives::{ClockStep, Time};
 use qm_protocol::{Step, Timing};
 
 const KEPT_SLOTS: usize = 600;
-/// A slot that is run many times has its steps many times.
+/// A slot that is run many times has its steps many times. The earliest are kept, and the last.
 const MAX_REPEATS: usize = 16;
 /// A server that is reading old blocks has nothing to say about their slots.
 const STALE_MS: f64 = 60_000.0;
@@ -25,6 +25,8 @@ struct Kept {
     slots: BTreeMap<Slot, BTreeMap<Step, Vec<f64>>>,
     /// The traces before this slot are complete.
     open_from: Slot,
+    /// A slot that closed before this was another life's to trace.
+    began: Option<Time>,
 }
 
 fn flatten(steps: &BTreeMap<Step, Vec<f64>>) -> impl Iterator<Item = (Step, f64)> {
@@ -39,17 +41,26 @@ impl Traces {
         complete.flat_map(|(&slot, steps)| flatten(steps).map(move |(step, ms)| (slot, step, ms))).collect()
     }
 
+    pub(crate) fn begin(&self, now: Time) {
+        self.0.lock().began = Some(now);
+    }
+
     pub(crate) fn record(&self, now: Time, slot: Slot, step: Step, timing: Timing) {
         let micros = match timing {
             Timing::Since(close) => ClockStep::between(close, now).0,
             Timing::Lasted(length) => length.as_micros() as i64,
         };
         let (ms, mut kept) = ((micros / 100) as f64 / 10.0, self.0.lock());
+        if matches!(timing, Timing::Since(close) if Some(close) < kept.began) {
+            kept.open_from = kept.open_from.max(slot.next());
+            kept.slots = kept.slots.split_off(&slot.next());
+        }
         if matches!(timing, Timing::Since(_)) && ms.abs() > STALE_MS || slot < kept.open_from {
             return;
         }
         let times = kept.slots.entry(slot).or_default().entry(step).or_default();
-        if times.len() < if step.is_condition() { 1 } else { MAX_REPEATS } {
+        if times.is_empty() || !step.is_condition() {
+            times.truncate(MAX_REPEATS - 1);
             times.push(ms);
         }
         if step == Step::Verdict {
@@ -86,6 +97,28 @@ mod tests {
         assert_eq!(traces.since(Slot(0)), wanted.map(|(step, ms)| (Slot(0), step, ms)));
         (2..2000).for_each(|slot| record(&traces, slot, Step::Verdict, 5));
         assert_eq!(traces.since(Slot(0)).len(), KEPT_SLOTS - 1);
+    }
+
+    #[test]
+    fn the_last_of_many_repeats_is_kept() {
+        let traces = Traces::default();
+        (1..=220).for_each(|ms| record(&traces, 0, Step::PacketsSent, ms));
+        record(&traces, 1, Step::Verdict, 5);
+        let times = Vec::from_iter(traces.since(Slot(0)).into_iter().map(|(.., ms)| ms));
+        assert_eq!((times.len(), times[0], times[MAX_REPEATS - 1]), (MAX_REPEATS, 1.0, 220.0));
+    }
+
+    #[test]
+    fn slots_that_closed_before_a_restart_are_not_traced_again() {
+        let (traces, restart) = (Traces::default(), Time(CLOSE.0 + 500_000));
+        traces.begin(restart);
+        traces.record(restart, Slot(0), Step::Stock, Timing::Lasted(std::time::Duration::from_secs(120)));
+        record(&traces, 0, Step::Verdict, 600);
+        for slot in [1, 2] {
+            let close = Time(CLOSE.0 + slot * 1_000_000);
+            traces.record(Time(close.0 + 7000), Slot(slot), Step::Verdict, Timing::Since(close));
+        }
+        assert_eq!(traces.since(Slot(0)), [(Slot(1), Step::Verdict, 7.0)]);
     }
 
     #[test]
