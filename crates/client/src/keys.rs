@@ -1,6 +1,8 @@
 //! The client's accounts, and their keys in each epoch.
 //!
 //! An account costs 28 Diffie-Hellmans an epoch, so a worker makes them while the old epoch's keys are still in use.
+//! Every client hears of a committee at the same moment, and thousands may share a machine. So each small wallet waits for its
+//! **turn**, a slot in the first half of the notice that follows from its first account's number.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,7 +14,7 @@ use qm_primitives::{NODES, Time};
 use qm_protocol::{Action, Committee, Core, Epoch, Event, MAX_NAMED, Secrets, Subject, Urgency, Venue, WorkerId};
 use rayon::prelude::*;
 
-use crate::{Note, Out, SetupError};
+use crate::{Client, Note, Out, SetupError};
 
 /// Rayon splits work on accounts no finer than this, so a client with a few accounts stays on its own thread.
 pub(crate) const GRAIN: usize = 64;
@@ -59,6 +61,21 @@ impl Wallet {
 
     pub fn index_of(&self, account: Account) -> Option<usize> {
         self.accounts.binary_search(&account).ok()
+    }
+
+    /// Whether all its work stays on one thread.
+    fn is_small(&self) -> bool {
+        self.accounts.len() < GRAIN
+    }
+
+    /// In which of so many slots it makes new keys. Fibonacci hashing spreads any arithmetic series of numbers evenly.
+    fn turn_among(&self, slots: u64) -> u64 {
+        let number = match self.accounts.first() {
+            Some(Account::Trader(trader)) if self.is_small() => trader.0,
+            // A large wallet may need all the notice, and makers are few.
+            _ => 0,
+        };
+        u64::from(number.wrapping_mul(0x9e37_79b9)).saturating_mul(slots) >> u32::BITS
     }
 }
 
@@ -134,6 +151,8 @@ pub(crate) struct Epochs(BTreeMap<Epoch, Known>);
 
 struct Known {
     committee: Arc<Committee>,
+    /// The slot with whose draft its keys are to be made, once that is settled.
+    turn: Option<Slot>,
     /// A worker has been started for it.
     asked: bool,
     keys: Option<Arc<EpochKeys>>,
@@ -166,26 +185,10 @@ impl Epochs {
     }
 
     pub fn learn(&mut self, committee: &Arc<Committee>) {
-        self.0.entry(committee.epoch).or_insert(Known { committee: committee.clone(), asked: false, keys: None });
+        let known = Known { committee: committee.clone(), turn: None, asked: false, keys: None };
+        self.0.entry(committee.epoch).or_insert(known);
         if self.0.len() > MAX_NAMED {
             self.0.pop_first();
-        }
-    }
-
-    /// Has keys made for each committee that serves a slot from `next` on, and drops the others'.
-    pub fn provide(&mut self, next: Slot, venue: &Arc<Venue>, wallet: &Arc<Wallet>, out: &mut Out) {
-        let urgency =
-            if self.0.values().any(|known| known.keys.is_some()) { Urgency::Background } else { Urgency::Now };
-        let mut superseded = false;
-        for (epoch, known) in self.0.iter_mut().rev() {
-            if superseded {
-                (known.keys, known.asked) = (None, false);
-            } else if !std::mem::replace(&mut known.asked, true) {
-                let maker =
-                    KeyMaker { venue: venue.clone(), wallet: wallet.clone(), committee: known.committee.clone() };
-                out.push(Action::Spawn(WorkerId(epoch.0.into()), urgency, Box::new(maker)));
-            }
-            superseded |= known.committee.first_slot <= next;
         }
     }
 
@@ -193,6 +196,32 @@ impl Epochs {
         out.push(Action::Stop(WorkerId(keys.committee.epoch.0.into())));
         if let Some(known) = self.0.get_mut(&keys.committee.epoch) {
             known.keys = Some(keys);
+        }
+    }
+}
+
+impl Client {
+    /// Has keys made for each committee that serves a slot which is still to be reported, and drops the others'.
+    pub(crate) fn provide_keys(&mut self, out: &mut Out) {
+        let Self { epochs: Epochs(epochs), venue, wallet, outbox, next, .. } = self;
+        let (has_keys, oldest) = (epochs.values().any(|known| known.keys.is_some()), epochs.keys().next().copied());
+        // A background worker has a pool of threads, which would cost more than a small wallet's keys do.
+        let urgency = if has_keys && !wallet.is_small() { Urgency::Background } else { Urgency::Now };
+        let mut superseded = false;
+        for (&epoch, known) in epochs.iter_mut().rev() {
+            let (slot, first) = (outbox.slot(), known.committee.first_slot);
+            let wait = if Some(epoch) == oldest { 0 } else { wallet.turn_among(first.0.saturating_sub(slot.0) / 2) };
+            let turn = *known.turn.get_or_insert(Slot(slot.0 + wait));
+            // The draft is far from both the packets and the outcomes.
+            let is_due = wait == 0 || turn < slot || (turn == slot && outbox.is_drafted());
+            if superseded {
+                (known.keys, known.asked) = (None, false);
+            } else if is_due && !std::mem::replace(&mut known.asked, true) {
+                let maker =
+                    KeyMaker { venue: venue.clone(), wallet: wallet.clone(), committee: known.committee.clone() };
+                out.push(Action::Spawn(WorkerId(epoch.0.into()), urgency, Box::new(maker)));
+            }
+            superseded |= first <= *next;
         }
     }
 }

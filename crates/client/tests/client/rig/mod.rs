@@ -21,7 +21,7 @@ use qm_protocol::{
 };
 use qm_relay::Relay;
 use qm_sim::world::{Happening, MachineId, Weather, World};
-pub use wrappers::{Bare, Tampering};
+pub use wrappers::{Bare, Spawning, Tampering};
 
 pub const TRADERS: u32 = 12;
 /// The reference is 1,000, and the maker's spread is one percent.

@@ -1,7 +1,9 @@
-//! Cores that misbehave.
+//! Cores that misbehave, or are watched.
+
+use std::sync::{Arc, Mutex};
 
 use qm_primitives::Time;
-use qm_protocol::{Action, Core, Endpoint, Event, Message, Peer, RelayId, ToClient};
+use qm_protocol::{Action, Core, Endpoint, Event, Message, Peer, RelayId, ToClient, Urgency};
 
 /// An honest core, each of whose messages is replaced by what a function makes of it.
 pub struct Tampering<C, F>(pub C, pub F);
@@ -47,5 +49,26 @@ impl Core for Bare {
 
     fn wake_at(&self) -> Option<Time> {
         None
+    }
+}
+
+/// A core whose workers are listed as it starts them.
+pub struct Spawning<C>(pub C, pub Arc<Mutex<Vec<(Time, Urgency)>>>);
+
+impl<C: Core> Core for Spawning<C> {
+    type Note = C::Note;
+
+    fn handle(&mut self, now: Time, event: Event<C::Note>, out: &mut Vec<Action<C::Note>>) {
+        let before = out.len();
+        self.0.handle(now, event, out);
+        for action in &out[before..] {
+            if let Action::Spawn(_, urgency, _) = action {
+                self.1.lock().unwrap().push((now, *urgency));
+            }
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.0.wake_at()
     }
 }
