@@ -11,6 +11,7 @@ use qm_protocol::{
 };
 
 use crate::accountability::Accountability;
+use crate::checkpoints::Checkpoints;
 use crate::context::{Context, Effect};
 use crate::registry::Registry;
 use crate::rejection::{Checked, early_if, valid_if};
@@ -18,10 +19,6 @@ use crate::safety::{Proposal, Safety};
 use crate::scheduling::Scheduler;
 use crate::standbys::Standbys;
 use crate::{Lineage, Rejection};
-
-/// A checkpoint is due after this many slots, or this many blocks. It waits for a quiet moment, but not twice as long.
-pub const CHECKPOINT_SLOTS: u64 = 30;
-const CHECKPOINT_BLOCKS: u64 = 2048;
 
 /// The ledger after some block. A clone shares everything large.
 #[derive(Clone, Debug)]
@@ -43,8 +40,7 @@ pub(crate) struct State {
     /// Steady, as is every time in the state.
     pub time: Time,
     pub set_back: SetBack,
-    /// The height of the last checkpoint, and the next slot to be sealed at the time.
-    checkpoint: (u64, Slot),
+    checkpoints: Checkpoints,
     pub lineage: Lineage,
     pub registry: Registry,
     pub safety: Safety,
@@ -65,7 +61,7 @@ impl State {
             height: _,
             time: _,
             set_back: _,
-            checkpoint: _,
+            checkpoints: _,
             lineage: _,
             // It only makes proposals.
             scheduler: _,
@@ -105,7 +101,7 @@ impl Ledger {
             height: 0,
             time: Time::default(),
             set_back: SetBack::default(),
-            checkpoint: (0, venue.first_slot()),
+            checkpoints: Checkpoints::new(venue.first_slot()),
             lineage: Lineage::default(),
             registry: Registry::new(&venue),
             safety: Safety::new(&venue),
@@ -299,12 +295,10 @@ impl Ledger {
         }
     }
 
-    /// The slots that are skipped bring no checkpoint nearer. A relay that restarts from the last one must still read
-    /// the block that refuses them.
     fn skip_outage(&mut self) {
         let (cx, safety, _, out) = self.parts();
         let skipped = safety.skip_outage(cx, out);
-        self.state.checkpoint.1.0 += skipped;
+        self.state.checkpoints.skip(skipped);
         let State { registry, safety, .. } = &mut self.state;
         registry.end_moves(safety.next_seal(), skipped);
         let rekeyed = registry.end_notices(safety.next_seal(), skipped, |it, end| safety.has_told(it, end));
@@ -410,18 +404,15 @@ impl Ledger {
         self.state.scheduler = scheduler;
     }
 
-    fn checkpoint_is_due(&self) -> bool {
-        let (height, slot) = self.state.checkpoint;
-        let due =
-            ((self.state.height - height) / CHECKPOINT_BLOCKS).max((self.next_seal().0 - slot.0) / CHECKPOINT_SLOTS);
+    fn checkpoint_is_due(&mut self) -> bool {
         let closing = |it: Schedule| it.close(self.next_seal()) < self.state.time + self.cx().span(1) / 4;
         let trader_waits =
             self.next_verdict() < self.next_seal() || self.state.registry.schedule().is_some_and(closing);
-        due > u64::from(trader_waits || !self.bulletins.is_empty())
+        let (height, next_seal) = (self.state.height, self.next_seal());
+        self.state.checkpoints.pass(height, next_seal, &self.bulletins, trader_waits)
     }
 
     fn take_checkpoint(&mut self) -> EncodedState {
-        self.state.checkpoint = (self.state.height, self.next_seal());
         let (cx, safety, ..) = self.parts();
         safety.shed_failures(cx);
         let oldest = self.epochs_in_use().next().map(|record| record.epoch);

@@ -19,6 +19,7 @@
 
 mod accountability;
 mod batches;
+mod checkpoints;
 mod context;
 mod estate;
 mod follower;
@@ -39,9 +40,10 @@ pub mod testing;
 pub use accountability::{
     AwayMark, Bond, Charge, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, WINDOW_TOLERANCES,
 };
+pub use checkpoints::CHECKPOINT_SLOTS;
 pub use estate::ForgottenState;
 pub use follower::{Followed, Follower, TimeTeller};
-pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
+pub use ledger::{Applied, Ledger, RestoreError};
 pub use lineage::Lineage;
 pub use queries::ScarceState;
 pub use registry::{

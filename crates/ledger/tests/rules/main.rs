@@ -10,6 +10,7 @@ mod calls;
 mod catalog;
 mod ceiling;
 mod chain;
+mod checkpoints;
 mod decrees;
 mod depth;
 mod epochs;
