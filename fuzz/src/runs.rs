@@ -61,7 +61,7 @@ pub fn blocks(run: &Playback) -> Vec<FinalBlock> {
         _ => None,
     }));
     let certificates = BTreeMap::from_iter(messages(run).filter_map(|message| match message {
-        Message::Ledger(LedgerMessage::Block(it) | LedgerMessage::Abridged(Abridged(it))) => {
+        Message::Ledger(LedgerMessage::Block(it) | LedgerMessage::Abridged(Abridged(it, _))) => {
             Some((it.certificate.header.height, &it.certificate))
         }
         _ => None,

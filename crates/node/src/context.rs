@@ -10,7 +10,7 @@ use qm_ledger::{EpochRecord, Ledger, OpenCall};
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
 use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, Says, Secrets, Transaction};
-use qm_protocol::{Body, Step, Urgency, ValidatorId, Venue, WorkerId, bears, disk_trouble};
+use qm_protocol::{Step, Urgency, ValidatorId, Venue, WorkerId, bears, disk_trouble};
 use zeroize::Zeroizing;
 
 use crate::chore::{Chore, Later};
@@ -144,9 +144,9 @@ impl<'a> Context<'a> {
     }
 
     /// Sends a body to this node's share of the validators and relays.
-    pub fn bear(&mut self, among: NodeSet, slot: Slot, body: Body) {
+    pub fn bear(&mut self, among: NodeSet, body: Message) {
         let (seat, listeners) = (self.seat, self.validators().chain(self.relays()).enumerate());
-        self.send(listeners.filter(|&(nth, _)| bears(seat, among, nth)).map(|it| it.1), Message::Body(slot, body));
+        self.send(listeners.filter(|&(nth, _)| bears(seat, among, nth)).map(|it| it.1), body);
     }
 
     /// Whether its receipt or vote may go bare. An operator that is being replaced is only a guest of the validators,

@@ -133,9 +133,9 @@ impl Kind {
             [10, 17 | 18, ..] => Self::Forerunner,
             [11, ..] => Self::Fetch,
             [12, ..] => Self::Fetched,
-            [13, ..] => Self::Body,
+            [13 | 27, ..] => Self::Body,
             [14, ..] => Self::BareReceipt,
-            [15, ..] => Self::Wanted,
+            [15 | 28, ..] => Self::Wanted,
             [19, ..] => Self::Missed,
             [20, 0, ..] => Self::Recall,
             [20, 1..=4, ..] => Self::ShortToArchive,
@@ -221,9 +221,9 @@ impl Message {
             Self::Ledger(LedgerMessage::Pledge(_) | LedgerMessage::Signed(_)) => Kind::Forerunner,
             Self::Fetch(_) => Kind::Fetch,
             Self::Fetched(..) => Kind::Fetched,
-            Self::Body(..) => Kind::Body,
+            Self::Body(..) | Self::Changes(..) => Kind::Body,
             Self::BareReceipt(_) => Kind::BareReceipt,
-            Self::Wanted(_) => Kind::Wanted,
+            Self::Wanted(_) | Self::ChangesWanted(..) => Kind::Wanted,
             Self::Missed(_) => Kind::Missed,
             Self::ToArchive(ToArchive::Recall(_)) => Kind::Recall,
             Self::ToArchive(
@@ -315,6 +315,8 @@ struct Sizes {
     /// Every account's packet, with one tag.
     batch: usize,
     makers_packet: usize,
+    /// A bit for each account.
+    roll: usize,
     /// A list of all the accounts.
     accounts: usize,
     /// The openings of every account, in every subject.
@@ -366,6 +368,7 @@ impl Admission {
             outcomes,
             batch: table + parties * (8 + size_of::<Tag>()),
             makers_packet: 16 + usize::from(layout.maker_rows) * size_of::<PacketWords>() + NODES * size_of::<Tag>(),
+            roll: parties.div_ceil(8),
             accounts: ACCOUNT_BYTES * parties,
             openings: openings.iter().sum(),
             state: state_bytes(venue, parties, table + outcomes) + Subject::Words.paging(venue).total_bytes,
@@ -386,7 +389,7 @@ impl Admission {
         let growing_part = match kind {
             Submit if is_between_nodes => 0,
             Missed if is_between_nodes => crate::Certificate::SHORT_BYTES,
-            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Transit | NoRoom => 0,
+            Position | ShortToClient | BareReceipt | Release | ShortToNode | Fetch | Transit | NoRoom => 0,
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
             Kept => usize::from(u8::MAX) * (1 + size_of::<Signature>()),
@@ -395,6 +398,7 @@ impl Admission {
             Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),
             MakersPackets => MAKERS_PER_MESSAGE * sizes.makers_packet,
             Batch => sizes.batch,
+            Wanted => sizes.roll,
             Receipt => sizes.table,
             Body => sizes.table.max(sizes.outcomes),
             Vote => sizes.outcomes + SlotResult::OVERHEAD_BYTES,

@@ -1,21 +1,23 @@
 //! Sending a slot's two long strings, its table and its outcomes, no more often than need be.
 //!
 //! All the nodes nearly always have the same [`Body`], and what they sign is only its root. So each validator and relay
-//! is sent the body by two nodes, its [bearers](bears), before anything is signed. Receipts and votes then come
-//! **bare**, and a [`Shelf`] makes them whole again. If a bare one names a body that has not come, its signer is asked
-//! for the whole. So bearers that are dead, hostile or of another mind cost a short wait, and nothing else.
+//! is sent the body by its [bearers](bears), before anything is signed. A table that takes more packets after that is
+//! followed by its [`Changes`]. Receipts and votes then come **bare**, and a [`Shelf`] makes them whole again.
 //!
-//! Nodes and relays therefore hold the bodies of a block before it is final, and are sent it [`Abridged`].
+//! If a bare one names a body that has not come, its signer is asked: for the changes to a table that has, and failing
+//! that for the whole. So bearers that are dead, hostile or of another mind cost a short wait, and nothing else.
+//!
+//! Nodes and relays therefore hold the bodies of a block before it is final, and are sent it [abridged](crate::Abridged).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
 use qm_primitives::{ClockStep, Digest, NodeId, NodeSet, Time, Words};
 
-use crate::{Action, Bulletin, FinalBlock, FullReceipt, Message, PacketTable, Peer, SlotResult, Transaction};
-use crate::{Block, Seal, TableLayout, Venue};
+use crate::{Action, Changes, FullReceipt, Message, PacketTable, Peer, Rate, SlotResult, Venue};
 
 const BEARERS: usize = 2;
 /// How long a body may trail the first signature on it, before that signer is asked.
@@ -24,6 +26,8 @@ const PATIENCE: Duration = Duration::from_millis(25);
 const TURN: Duration = Duration::from_millis(50);
 /// How many bodies, and how many bare messages, are kept of each node: two slots' worth.
 const KEPT: usize = 4;
+/// A few bytes of changes cost the hashing of a table. So each node's are charged as tables.
+const CHANGED_TABLES: Rate = Rate::new(25, Duration::from_secs(1));
 
 /// What a receipt or a claim has the root of. A clone shares the contents.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,80 +69,181 @@ impl SlotResult {
 /// The latest bodies that a validator or a relay has been sent, and the bare messages that lack theirs.
 #[derive(Default)]
 pub struct Shelf {
-    /// Under the roots that they were found to have. Each node has its own room, so none can push out another's.
-    bodies: BTreeMap<NodeId, VecDeque<(Digest, Body)>>,
-    waiting: BTreeMap<NodeId, VecDeque<Waiting>>,
+    /// Each node has its own, so none can push out another's.
+    rooms: BTreeMap<NodeId, Room>,
+}
+
+struct Room {
+    bodies: VecDeque<Held>,
+    waiting: VecDeque<Waiting>,
+    /// The slot of its last receipt, which comes after all that it bears of that slot's table.
+    signed: Option<Slot>,
+    changes: Rate,
+}
+
+struct Held {
+    slot: Slot,
+    /// As it was found to be.
+    root: Digest,
+    body: Body,
 }
 
 struct Waiting {
     bare: Message,
+    slot: Slot,
     root: Digest,
-    ask_at: Option<Time>,
+    /// When its signer's turn begins.
+    turn: Time,
+    asked: Asked,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asked {
+    Not,
+    ForChanges,
+    /// They made another table, or none.
+    InVain,
+    ForWhole,
 }
 
 impl Shelf {
     /// Takes any message from a node, and gives those that are now whole, with their senders. No signature is checked.
     pub fn take(&mut self, now: Time, venue: &Venue, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
-        let (body, whole) = match message {
-            Message::BareReceipt(ref receipt) => return self.take_bare(now, from, receipt.body.root, message),
+        if let Message::BareReceipt(receipt) | Message::Receipt(FullReceipt { receipt, .. }) = &message {
+            self.room(from).signed = Some(receipt.body.slot);
+        }
+        let (slot, body, whole) = match message {
+            Message::BareReceipt(ref it) => return self.take_bare(now, from, it.body.slot, it.body.root, message),
             Message::Vote(ref vote) if vote.outcomes.is_empty() => {
-                return self.take_bare(now, from, vote.claim.outcomes, message);
+                return self.take_bare(now, from, vote.claim.slot, vote.claim.outcomes, message);
             }
-            Message::Body(_, body) => (body, None),
-            Message::Receipt(ref full) => (Body::Table(full.table.clone()), Some((from, message))),
-            Message::Vote(ref vote) => (Body::Outcomes(vote.outcomes.clone()), Some((from, message))),
+            Message::Changes(slot, changes) => return self.take_changes(now, venue, from, slot, &changes),
+            Message::Body(slot, body) => (slot, body, None),
+            Message::Receipt(ref it) => (it.receipt.body.slot, Body::Table(it.table.clone()), Some((from, message))),
+            Message::Vote(ref vote) => (vote.claim.slot, Body::Outcomes(vote.outcomes.clone()), Some((from, message))),
             _ => return vec![(from, message)],
         };
-        whole.into_iter().chain(self.take_body(venue, from, body)).collect()
+        whole.into_iter().chain(self.take_body(venue, from, slot, body)).collect()
     }
 
     /// The body with this root.
     pub fn get(&self, root: &Digest) -> Option<Body> {
-        self.bodies.values().flatten().find(|(held, _)| held == root).map(|(_, body)| body.clone())
+        self.held().find(|held| held.root == *root).map(|held| held.body.clone())
     }
 
     /// Takes [`Event::ClockSet`](crate::Event::ClockSet).
     pub fn clock_set(&mut self, step: ClockStep) {
-        step.shift(self.waiting.values_mut().flatten().flat_map(|waiting| &mut waiting.ask_at));
+        for room in self.rooms.values_mut() {
+            step.shift(room.waiting.iter_mut().map(|waiting| &mut waiting.turn));
+            room.changes.clock_set(step);
+        }
     }
 
     /// When it next wants to [`ask`](Self::ask).
     pub fn wake_at(&self) -> Option<Time> {
-        self.waiting.values().flatten().filter_map(|waiting| waiting.ask_at).min()
+        self.rooms.values().flat_map(|room| &room.waiting).filter_map(|waiting| self.ask_at(waiting)).min()
     }
 
     /// Asks for the bodies that are overdue.
     pub fn ask<N>(&mut self, now: Time, out: &mut Vec<Action<N>>) {
-        for (&node, queue) in &mut self.waiting {
-            for waiting in queue {
-                if waiting.ask_at.take_if(|at| *at <= now).is_some() {
-                    out.push(Action::Send(vec![Peer::Node(node)], Message::Wanted(waiting.root)));
-                }
-            }
+        while let Some((node, at)) = self.next_due(now) {
+            let waiting = &self.rooms[&node].waiting[at];
+            let (asked, request) = match self.base_for(waiting).filter(|_| waiting.asked == Asked::Not) {
+                Some(base) => (Asked::ForChanges, Message::ChangesWanted(waiting.root, base.outline())),
+                None => (Asked::ForWhole, Message::Wanted(waiting.root)),
+            };
+            self.room(node).waiting[at].asked = asked;
+            out.push(Action::Send(vec![Peer::Node(node)], request));
         }
     }
 
-    fn take_bare(&mut self, now: Time, from: NodeId, root: Digest, bare: Message) -> Vec<(NodeId, Message)> {
+    fn next_due(&self, now: Time) -> Option<(NodeId, usize)> {
+        let is_due = |waiting| self.ask_at(waiting).is_some_and(|at| at <= now);
+        self.rooms.iter().find_map(|(&node, room)| Some((node, room.waiting.iter().position(is_due)?)))
+    }
+
+    fn ask_at(&self, waiting: &Waiting) -> Option<Time> {
+        let may_send_more = |room: &Room| room.signed != Some(waiting.slot) && room.table_of(waiting.slot).is_some();
+        match waiting.asked {
+            Asked::Not if self.base_for(waiting).is_none() || self.rooms.values().any(may_send_more) => {
+                Some(waiting.turn + PATIENCE)
+            }
+            Asked::Not | Asked::InVain => Some(waiting.turn),
+            Asked::ForChanges | Asked::ForWhole => None,
+        }
+    }
+
+    /// A table of the slot, if it is a receipt that waits.
+    fn base_for(&self, waiting: &Waiting) -> Option<&PacketTable> {
+        let is_receipt = matches!(waiting.bare, Message::BareReceipt(_));
+        self.rooms.values().find_map(|room| room.table_of(waiting.slot)).filter(|_| is_receipt)
+    }
+
+    fn held(&self) -> impl Iterator<Item = &Held> {
+        self.rooms.values().flat_map(|room| &room.bodies)
+    }
+
+    fn room(&mut self, node: NodeId) -> &mut Room {
+        let (bodies, waiting, signed) = Default::default();
+        self.rooms.entry(node).or_insert(Room { bodies, waiting, signed, changes: CHANGED_TABLES })
+    }
+
+    fn take_bare(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        slot: Slot,
+        root: Digest,
+        bare: Message,
+    ) -> Vec<(NodeId, Message)> {
         if let Some(body) = self.get(&root) {
             return Vec::from_iter(make_whole(bare, body).map(|whole| (from, whole)));
         }
-        let earlier = self.waiting.values().filter(|queue| queue.iter().any(|it| it.root == root)).count();
-        let ask_at = Some(now + PATIENCE + TURN * earlier as u32);
-        keep(self.waiting.entry(from).or_default(), Waiting { bare, root, ask_at });
+        let earlier = self.rooms.values().filter(|room| room.waiting.iter().any(|it| it.root == root)).count();
+        let turn = now + TURN * earlier as u32;
+        keep(&mut self.room(from).waiting, Waiting { bare, slot, root, turn, asked: Asked::Not });
         Vec::new()
     }
 
-    fn take_body(&mut self, venue: &Venue, from: NodeId, body: Body) -> Vec<(NodeId, Message)> {
-        let twin = self.bodies.values().flatten().find(|(_, held)| *held == body).cloned();
+    fn take_changes(
+        &mut self,
+        now: Time,
+        venue: &Venue,
+        from: NodeId,
+        slot: Slot,
+        changes: &Changes,
+    ) -> Vec<(NodeId, Message)> {
+        let (base, room) = (self.get(&changes.base), self.room(from));
+        // If they are the right answer, these wait no longer.
+        for waiting in room.waiting.iter_mut().filter(|it| it.slot == slot && it.asked == Asked::ForChanges) {
+            waiting.asked = Asked::InVain;
+        }
+        let Some(Body::Table(base)) = base.filter(|_| room.changes.paid_at() <= now) else { return Vec::new() };
+        room.changes.charge(now, base.layout().paging().total_bytes);
+        base.changed(changes).map_or_else(Vec::new, |it| self.take_body(venue, from, slot, Body::Table(it.into())))
+    }
+
+    fn take_body(&mut self, venue: &Venue, from: NodeId, slot: Slot, body: Body) -> Vec<(NodeId, Message)> {
+        let twin = self.held().find(|held| held.body == body).map(|held| (held.root, held.body.clone()));
         let Some((root, body)) = twin.or_else(|| Some((body.root(venue)?, body))) else { return Vec::new() };
         let mut whole = Vec::new();
-        for (&node, queue) in &mut self.waiting {
-            let (served, rest) = queue.drain(..).partition::<VecDeque<_>, _>(|waiting| waiting.root == root);
-            *queue = rest;
+        for (&node, room) in &mut self.rooms {
+            let (served, rest) = room.waiting.drain(..).partition::<VecDeque<_>, _>(|waiting| waiting.root == root);
+            room.waiting = rest;
             whole.extend(served.into_iter().filter_map(|it| Some((node, make_whole(it.bare, body.clone())?))));
         }
-        keep(self.bodies.entry(from).or_default(), (root, body));
+        keep(&mut self.room(from).bodies, Held { slot, root, body });
         whole
+    }
+}
+
+impl Room {
+    /// The latest.
+    fn table_of(&self, slot: Slot) -> Option<&PacketTable> {
+        self.bodies.iter().rev().find_map(|held| match &held.body {
+            Body::Table(table) if held.slot == slot => Some(&**table),
+            _ => None,
+        })
     }
 }
 
@@ -153,103 +258,4 @@ fn make_whole(bare: Message, body: Body) -> Option<Message> {
         (Message::Vote(vote), Body::Outcomes(outcomes)) => Some(Message::Vote(SlotResult { outcomes, ..vote })),
         _ => None,
     }
-}
-
-/// A final block whose seals have a blank table, and whose results are bare.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Abridged(pub FinalBlock);
-
-impl Abridged {
-    /// The most bytes of one that every validator sends ahead of its certificate.
-    pub const SHORT_BYTES: usize = 128 << 10;
-
-    /// `None` if there is nothing to leave out.
-    pub fn of(whole: &FinalBlock) -> Option<Self> {
-        Some(Self(FinalBlock { block: whole.block.abridged()?, certificate: whole.certificate.clone() }))
-    }
-
-    /// Puts back the bodies, if `held` has them all. The block is still to be [verified](FinalBlock::verify).
-    pub fn restore(self, held: impl Fn(&Digest) -> Option<Body>) -> Option<FinalBlock> {
-        let FinalBlock { certificate, block } = self.0;
-        let table = |seal: &Seal| {
-            certificate
-                .header
-                .bulletins
-                .iter()
-                .find_map(|bulletin| match bulletin {
-                    Bulletin::Sealed { slot, packets, .. } if *slot == seal.slot => Some(packets),
-                    _ => None,
-                })
-                .and_then(&held)
-        };
-        Some(FinalBlock { block: restore(block, table, &held)?, certificate })
-    }
-}
-
-/// A validator's word to the nodes that it has voted to finalise a block. It is not signed, as it goes no further.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Pledge {
-    /// The view of the vote. Votes from different views do not add up, as each of those may be skipped.
-    pub view: u64,
-    /// The hash of the header before the block's.
-    pub parent: Digest,
-    /// The hash of the whole block.
-    pub digest: Digest,
-    /// The block, without its bodies.
-    pub abridged: Arc<Block>,
-}
-
-impl Pledge {
-    /// `None` unless the block has a seal or a result.
-    pub fn of(view: u64, parent: Digest, block: &Block) -> Option<Self> {
-        Some(Self { view, parent, abridged: block.abridged()?, digest: block.digest() })
-    }
-
-    /// The block that it names, if `held` has its bodies.
-    pub fn restore(&self, held: impl Fn(&Digest) -> Option<Body>) -> Option<Arc<Block>> {
-        let table = |seal: &Seal| seal.receipts.iter().find_map(|sealed| held(&sealed.receipt.body.root));
-        restore(self.abridged.clone(), table, &held).filter(|block| block.digest() == self.digest)
-    }
-}
-
-impl Block {
-    fn abridged(&self) -> Option<Arc<Self>> {
-        let has_body = |it: &Transaction| matches!(it, Transaction::Seal(_) | Transaction::Result(_));
-        let mut abridged = self.transactions.iter().any(has_body).then(|| self.clone())?;
-        for transaction in &mut abridged.transactions {
-            match transaction {
-                Transaction::Seal(seal) => seal.packets = Arc::new(PacketTable::new(TableLayout::default())),
-                Transaction::Result(result) => result.outcomes = Words::default(),
-                _ => {}
-            }
-        }
-        Some(abridged.into())
-    }
-}
-
-/// The block will be hashed. So it may have only one seal and one result, as a final block does, or a few bytes would cost
-/// gigabytes.
-fn restore(
-    mut block: Arc<Block>,
-    table: impl Fn(&Seal) -> Option<Body>,
-    held: impl Fn(&Digest) -> Option<Body>,
-) -> Option<Arc<Block>> {
-    let mut kinds = Vec::new();
-    for transaction in &mut Arc::make_mut(&mut block).transactions {
-        let kind = std::mem::discriminant(transaction);
-        match transaction {
-            _ if kinds.contains(&kind) => return None,
-            Transaction::Seal(seal) => {
-                let Body::Table(table) = table(seal)? else { return None };
-                seal.packets = table;
-            }
-            Transaction::Result(result) => {
-                let Body::Outcomes(outcomes) = held(&result.claim.outcomes)? else { return None };
-                result.outcomes = outcomes;
-            }
-            _ => continue,
-        }
-        kinds.push(kind);
-    }
-    Some(block)
 }

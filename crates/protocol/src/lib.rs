@@ -4,6 +4,7 @@
 //! [`Receipt`] for its [`PacketTable`]. The ledger records a [`Seal`] and opens a [`Job`] to run it. The crew signs a
 //! [`Claim`], which becomes the [`SlotResult`]. A [`Certificate`] carries the [`Verdict`] to the trader.
 
+mod abridged;
 mod admission;
 mod agreement;
 mod archive;
@@ -12,6 +13,7 @@ mod block;
 mod bodies;
 mod calendar;
 mod catalog;
+mod changes;
 mod checkpoint;
 mod depth;
 mod disk;
@@ -56,6 +58,7 @@ mod venue;
 mod viewing;
 mod vouchers;
 
+pub use abridged::*;
 pub use admission::*;
 pub use agreement::*;
 pub use archive::*;
@@ -64,6 +67,7 @@ pub use block::*;
 pub use bodies::*;
 pub use calendar::*;
 pub use catalog::{Catalog, Listed, NO_BLANK_PLACE, SHORT_NOTICE_SLOTS, check_symbol};
+pub use changes::*;
 pub use checkpoint::{EncodedPage, EncodedState};
 pub use depth::{deepen, stock_bytes};
 pub use disk::*;

@@ -70,6 +70,10 @@ pub enum Message {
     Agreeing(Slot, crate::Agreeing),
     /// From a relay to the nodes, once in each slot.
     Roll(Slot, crate::Roll),
+    /// From a node, in place of a table that is like one which the validator or relay holds.
+    Changes(Slot, crate::Changes),
+    /// Asks a node for the table that it signed for with this root, as changes to one that the sender holds.
+    ChangesWanted(Digest, crate::Outline),
 }
 
 /// A node's request for the keys that it was dealt.
@@ -180,7 +184,9 @@ impl Message {
             Self::Packets(batch) => Some((batch.slot, batch.packets.len() + batch.quotes.len())),
             Self::Receipt(full) => Some((full.receipt.body.slot, 1)),
             Self::BareReceipt(receipt) => Some((receipt.body.slot, 1)),
-            Self::Body(slot, _) | Self::Agreeing(slot, _) | Self::Roll(slot, _) => Some((*slot, 1)),
+            Self::Body(slot, _) | Self::Changes(slot, _) | Self::Agreeing(slot, _) | Self::Roll(slot, _) => {
+                Some((*slot, 1))
+            }
             Self::Lottery(slot, _) | Self::Work(slot, _) | Self::Release(slot, _) | Self::Proof(slot, _) => {
                 Some((*slot, 1))
             }
@@ -194,7 +200,8 @@ impl Message {
             | Self::Kept(..)
             | Self::Transit(_)
             | Self::NoRoom
-            | Self::Wanted(_) => None,
+            | Self::Wanted(_)
+            | Self::ChangesWanted(..) => None,
             Self::KeysWanted(_) | Self::Handover(..) => None,
             Self::ToArchive(_) | Self::FromArchive(_) => None,
         }

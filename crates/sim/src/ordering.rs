@@ -51,7 +51,7 @@ impl Ordering {
     }
 
     /// The final block at an abridged one's height.
-    pub fn whole(&self, Abridged(FinalBlock { certificate, .. }): &Abridged) -> Option<FinalBlock> {
+    pub fn whole(&self, Abridged(FinalBlock { certificate, .. }, _): &Abridged) -> Option<FinalBlock> {
         let block = self.chain.get(certificate.header.height.checked_sub(1)? as usize)?.clone();
         Some(FinalBlock { certificate: certificate.clone(), block })
     }

@@ -232,12 +232,17 @@ impl Bench {
 
     /// The receipt that the node sent at a slot's close.
     pub fn receipt(&self, slot: Slot) -> Option<FullReceipt> {
-        let table = |root| {
-            self.sent.iter().find_map(|(_, message)| match message {
-                Message::Body(at, Body::Table(table)) if *at == slot && table.root() == root => Some(table.clone()),
-                _ => None,
-            })
-        };
+        let table =
+            |root| {
+                let borne = self.sent.iter().fold(None, |last: Option<Arc<qm_protocol::PacketTable>>, (_, message)| {
+                    match message {
+                        Message::Body(at, Body::Table(table)) if *at == slot => Some(table.clone()),
+                        Message::Changes(at, changes) if *at == slot => last?.changed(changes).map(Into::into),
+                        _ => last,
+                    }
+                });
+                borne.filter(|table| table.root() == root)
+            };
         self.sent.iter().find_map(|(_, message)| match message {
             Message::Receipt(full) if full.receipt.body.slot == slot => Some(full.clone()),
             Message::BareReceipt(receipt) if receipt.body.slot == slot => {

@@ -183,3 +183,20 @@ fn a_listener_that_lacks_the_table_is_sent_the_whole_receipt_once() {
     }
     assert_eq!(Vec::from_iter(bench.sent[before..].iter().map(|it| &it.1)), [&Message::Receipt(full)]);
 }
+
+#[test]
+fn a_listener_that_holds_another_table_is_sent_the_changes_once_and_may_still_ask_for_the_whole() {
+    let mut bench = Bench::idle();
+    bench.run_to(bench.close(2) - Duration::from_millis(300));
+    let packet = tagged(&bench, 2, 0, [1, 2, 3]);
+    forward(&mut bench, 2, vec![packet]);
+    bench.run_to(bench.close(2));
+    bench.wake();
+    let (full, before) = (bench.receipt(Slot(2)).unwrap(), bench.sent.len());
+    let (root, base) = (full.receipt.body.root, qm_protocol::PacketTable::new(full.table.layout()).outline());
+    for request in [Message::ChangesWanted(root, base.clone()), Message::Wanted(root)] {
+        (0..3).for_each(|_| bench.give(Event::Message(Peer::Relay(RelayId(0)), request.clone())));
+    }
+    let changes = Message::Changes(Slot(2), full.table.changes_from(&base).unwrap());
+    assert_eq!(Vec::from_iter(bench.sent[before..].iter().map(|it| &it.1)), [&changes, &Message::Receipt(full)]);
+}

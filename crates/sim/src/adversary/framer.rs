@@ -122,7 +122,7 @@ impl Framer {
 impl Adversary for Framer {
     fn hear(&mut self, scene: &Scene<'_>, _: Peer, message: &Message) {
         self.keep_header(message);
-        if let Message::Ledger(LedgerMessage::Block(block) | LedgerMessage::Abridged(Abridged(block))) = message
+        if let Message::Ledger(LedgerMessage::Block(block) | LedgerMessage::Abridged(Abridged(block, _))) = message
             && block.certificate.header.height > self.height
         {
             (self.height, self.is_due) = (block.certificate.header.height, scene.is_on());

@@ -14,7 +14,7 @@ impl Adversary for Peeker {
     fn hear(&mut self, scene: &Scene<'_>, _: Peer, message: &Message) {
         match message {
             Message::Release(_, nonces) => scene.loot().nonces.push(nonces.clone()),
-            Message::Ledger(LedgerMessage::Block(it) | LedgerMessage::Abridged(Abridged(it))) => {
+            Message::Ledger(LedgerMessage::Block(it) | LedgerMessage::Abridged(Abridged(it, _))) => {
                 for transaction in &it.block.transactions {
                     if let Transaction::Notice(notice) = transaction
                         && let Says::Release(_, nonces) = &notice.body.says

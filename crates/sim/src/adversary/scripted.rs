@@ -80,7 +80,7 @@ impl<Note> Scripted<Note> {
 
     fn learn(&self, message: &Message) {
         let certificate = match message {
-            Message::Ledger(LedgerMessage::Block(block) | LedgerMessage::Abridged(Abridged(block))) => {
+            Message::Ledger(LedgerMessage::Block(block) | LedgerMessage::Abridged(Abridged(block, _))) => {
                 &block.certificate
             }
             Message::Ledger(LedgerMessage::Snapshot(snapshot)) => &snapshot.certificate,

@@ -11,7 +11,7 @@ impl Adversary for Shirker {
     fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
         let keeps_up_appearances = |message: &Message| match message {
             Message::Receipt(_) | Message::BareReceipt(_) | Message::Body(_, Body::Table(_)) => true,
-            Message::Heartbeat | Message::Fetch(_) => true,
+            Message::Changes(..) | Message::Heartbeat | Message::Fetch(_) => true,
             Message::Ledger(_) => said(message).is_none_or(|says| matches!(says, Says::Away(..))),
             _ => false,
         };
