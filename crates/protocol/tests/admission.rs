@@ -95,7 +95,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let masked_state = Message::Fetched(root, Some(masked_state.into()));
     let mut messages = vec![
         (Node, Peer::Node(node), Message::Fetched(root, Some(goods))),
-        (Node, Peer::Node(node), Message::Work(slot, qm_mpc::Message::Ahead(JobId(1), 0, shares.into()))),
+        (Node, Peer::Node(node), Message::Work(slot, qm_mpc::Message::Ahead(JobId(1), 0, 0, shares.into()))),
         (Node, VALIDATOR, Message::Ledger(LedgerMessage::Snapshot(snapshot.into()))),
         (Relay, GUEST, Message::ToRelay(carry)),
         (Relay, GUEST, Message::ToRelay(ToRelay::Packets(vec![packet; ACCOUNTS_PER_MESSAGE]))),

@@ -13,18 +13,14 @@
 //!
 //! A fold is a linear function of shares that any member may ask for, so it shows nothing more. It is not signed: the
 //! polynomial that four folds give must fit five headers, like any other. If none does, the node asks for whole shares.
-//!
-//! Shares that are known some rounds early are folded and sent ahead, a piece behind each round's own message, when the
-//! wire would otherwise be waiting for the hop and the arithmetic. They follow from words that were vouched for, as any
-//! share does.
 
 use p3_field::{PackedValue, PrimeCharacteristicRing};
 use qm_circuit::lanes::{Weight, vector_at, weight, weighted_sums};
 use qm_primitives::{NODES, NodeId, NodeSet, Word, Words};
 use rayon::prelude::*;
 
-use super::exchange::{EARLY_BYTES, Exchange, MAX_ROUNDS, Round};
-use super::{CHUNK_WORDS, Message, Mode, Payload, Setup};
+use super::exchange::Round;
+use super::{CHUNK_WORDS, Mode, Payload, Setup};
 use crate::shares::{GRAIN_WORDS, Packed};
 use crate::{lagrange, point};
 
@@ -33,38 +29,13 @@ pub(super) const FOLDS_NEEDED: usize = 4;
 
 /// Half a block is a whole number of vectors on every processor.
 const HALF: usize = 16;
-const BLOCK: usize = 2 * HALF;
+pub(super) const BLOCK: usize = 2 * HALF;
 type Half = [Word; HALF];
 
 /// A node's own two shares, and the folds.
 const TERMS: usize = 2 + FOLDS_NEEDED;
 /// Zero, and each node's.
 const POINTS: usize = 1 + NODES;
-
-/// The fold of fewer blocks is not worth a message of its own, and waits for its round's.
-const LEAST_PIECE: usize = 8;
-
-/// What has gone ahead of a round.
-#[derive(Default)]
-pub(super) struct Ahead {
-    /// How many of this node's first shares. They are whole blocks.
-    pub sent: usize,
-    /// The start of each peer's fold.
-    pub received: [Vec<Word>; NODES],
-}
-
-impl Ahead {
-    /// Puts what came ahead before the rest of a fold.
-    pub fn complete(&mut self, author: NodeId, payload: &mut Payload) {
-        let start = &mut self.received[author.index()];
-        if let Payload::Fold(fold) = payload
-            && !start.is_empty()
-        {
-            start.extend_from_slice(fold);
-            *fold = std::mem::take(start).into();
-        }
-    }
-}
 
 impl Setup {
     /// An inquiry does not, as some of its members may have nothing that they are allowed to send.
@@ -212,35 +183,6 @@ impl Unfolding {
             for list in below.iter_mut().rev() {
                 now = advance(now);
                 put(list, [now[0], now[1]]);
-            }
-        }
-    }
-}
-
-impl Exchange {
-    /// Sends the fold of more of `known`, the first shares of the round that is `rounds_on` from the current one.
-    pub fn send_ahead(&mut self, rounds_on: u32, known: &[Word]) {
-        if !self.setup.folds() || known.is_empty() {
-            return;
-        }
-        let round = self.next_round - 1 + rounds_on;
-        let sent = &mut self.rounds.entry(round).or_default().ahead.sent;
-        let unsent = (known.len() - *sent) / BLOCK;
-        let blocks = unsent.div_ceil(rounds_on as usize).max(LEAST_PIECE);
-        if blocks <= unsent {
-            let piece = fold(self.setup.me, &known[*sent..][..BLOCK * blocks]);
-            *sent += BLOCK * blocks;
-            self.broadcast(&Message::Ahead(self.setup.job, round, piece.into()));
-        }
-    }
-
-    pub fn file_ahead(&mut self, from: NodeId, round: u32, piece: &[Word]) {
-        let early = &mut self.peers[from.index()].early_bytes;
-        if self.setup.folds() && round < MAX_ROUNDS && *early + size_of_val(piece) <= EARLY_BYTES {
-            *early += size_of_val(piece);
-            let round = self.rounds.entry(round).or_default();
-            if !round.closed {
-                round.ahead.received[from.index()].extend_from_slice(piece);
             }
         }
     }

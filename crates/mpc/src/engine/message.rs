@@ -103,6 +103,8 @@ pub enum Payload {
     Bytes(Arc<Vec<u8>>),
     /// The [fold](super::fold) of the author's shares, less what was sent [ahead](Message::Ahead).
     Fold(#[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
+    /// In a triple, the author's shares after so many, which were sent [ahead](Message::Ahead).
+    Rest(u32, #[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
 }
 
 /// One node's part in one round.
@@ -134,8 +136,9 @@ pub enum Message {
     Ask(JobId, u32, Want),
     /// What others signed: for an inquiry, or to find who told two members different things.
     Record(JobId, Vec<Part>),
-    /// The next words of the sender's fold in a later round. That round's header will vouch for them.
-    Ahead(JobId, u32, #[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
+    /// For a later round, and after so many: more words of the sender's fold, or in a triple of its shares. That round's
+    /// header will vouch for them.
+    Ahead(JobId, u32, u32, #[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
 }
 
 impl Statement for Header {
@@ -190,7 +193,7 @@ impl Payload {
     pub(super) fn bytes(&self) -> usize {
         match self {
             Self::None => 0,
-            Self::Words(words) | Self::Fold(words) => 4 * words.len(),
+            Self::Words(words) | Self::Fold(words) | Self::Rest(_, words) => 4 * words.len(),
             Self::Bytes(bytes) => bytes.len(),
         }
     }

@@ -20,6 +20,7 @@
 //! signature is good. A vouched crew therefore checks a signature only when it needs the header as evidence. A whole
 //! crew checks each at once, because an inquiry will need them all.
 
+mod ahead;
 mod blame;
 mod chase;
 mod exchange;

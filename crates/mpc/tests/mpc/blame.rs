@@ -249,7 +249,10 @@ fn spoilt_run(world: &World, crew: Crew, at: u32, transcripts: &mut Transcripts)
     let (mut network, mut liar) = (world.start(crew), Liar::default());
     network.settle_with(|mut envelope| {
         transcripts.watch(&envelope, nodes(&[0]));
-        let Some(sent) = header(&envelope).cloned() else { return vec![] };
+        liar.watch(&envelope);
+        let Some(sent) = header(&envelope).cloned() else {
+            return Vec::from_iter(matches!(envelope.message, Message::Ahead(..)).then_some(envelope));
+        };
         if envelope.from == node(0) {
             if sent.round == at {
                 liar.lie(&world.dealer, &mut envelope, Word::ONE);

@@ -54,7 +54,7 @@ fn crew_opens_right(members: NodeSet, honest: NodeSet, mut carry: impl FnMut(Env
 
 fn folded(envelope: &mut Envelope) -> Option<&mut Words> {
     match &mut envelope.message {
-        Message::Part(_, Part { payload: Payload::Fold(words), .. }) | Message::Ahead(_, _, words) => Some(words),
+        Message::Part(_, Part { payload: Payload::Fold(words), .. }) | Message::Ahead(.., words) => Some(words),
         _ => None,
     }
 }
@@ -82,7 +82,7 @@ fn a_healthy_crew_sends_each_peer_half_a_word_for_each_word_and_asks_for_nothing
 fn any_two_that_send_wrong_shares_only_ahead_change_nothing() {
     for liars in NodeSet::ALL.subsets(2) {
         opens_right(NodeSet::ALL - liars, |mut envelope| {
-            if let (true, Message::Ahead(_, _, words)) = (liars.contains(envelope.from), &mut envelope.message) {
+            if let (true, Message::Ahead(.., words)) = (liars.contains(envelope.from), &mut envelope.message) {
                 *words = words.iter().map(|&word| word + Word::ONE).collect();
             }
             vec![envelope]

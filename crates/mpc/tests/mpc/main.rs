@@ -9,4 +9,5 @@ mod keys;
 mod runs;
 mod short;
 mod tapes;
+mod triples;
 mod world;

@@ -142,6 +142,7 @@ impl World {
 #[derive(Default)]
 pub struct Liar {
     honest: std::collections::BTreeMap<(NodeId, u32), Words>,
+    ahead: std::collections::BTreeMap<(NodeId, u32), Vec<Word>>,
 }
 
 impl Liar {
@@ -160,19 +161,29 @@ impl Liar {
         liar
     }
 
+    /// Notes what a member of a triple sends ahead, as the header that it signs later is for that too.
+    pub fn watch(&mut self, envelope: &Envelope) {
+        if let Message::Ahead(_, round, after, piece) = &envelope.message {
+            let start = self.ahead.entry((envelope.from, *round)).or_default();
+            start.splice(*after as usize.., piece.iter().copied());
+        }
+    }
+
     pub fn lie(&mut self, dealer: &Dealer, envelope: &mut Envelope, error: Word) {
         let from = envelope.from;
         let Some(part) = envelope.message.part_mut().filter(|part| !part.header.body.hashes.is_empty()) else { return };
         let place = (from, part.header.body.round);
-        if let Payload::Words(words) = &part.payload {
-            self.honest.insert(place, words.clone());
+        match &part.payload {
+            Payload::Words(words) => _ = self.honest.insert(place, words.clone()),
+            Payload::Rest(_, rest) => _ = self.honest.insert(place, [&self.ahead[&place][..], rest].concat().into()),
+            _ => {}
         }
         let mut words = self.honest[&place].to_vec();
         *words.last_mut().unwrap() += error;
         part.header.body.hashes = hash_chunks(&words);
         match &mut part.payload {
             Payload::Fold(rest) => *rest = fold(from, &words)[words.len().div_ceil(2) - rest.len()..].to_vec().into(),
-            Payload::Words(all) => *all = words.into(),
+            Payload::Words(_) | Payload::Rest(..) => part.payload = Payload::Words(words.into()),
             _ => {}
         }
         part.sign_again(&dealer.committee.venue, &dealer.identities[from.index()]);

@@ -75,15 +75,17 @@ impl Liar {
     }
 
     fn invent(&mut self, scene: &Scene<'_>, part: &Part) -> Option<()> {
-        let (honest, Payload::Words(words) | Payload::Fold(words)) = (&part.header.body, &part.payload) else {
+        let (honest, Payload::Words(words) | Payload::Fold(words) | Payload::Rest(_, words)) =
+            (&part.header.body, &part.payload)
+        else {
             return None;
         };
         if !self.aims_at(scene, honest) || self.told.contains(&(honest.job, honest.round)) {
             return None;
         }
-        // It does not see the shares behind a fold, so what it signs for then is no list that it could show.
+        // It does not see the shares behind a fold or those that went ahead, so what it signs for then is no list that it could show.
         let (sent, mut told) = (first_chunk(words)?, honest.clone());
-        let chunk = if matches!(part.payload, Payload::Fold(_)) { *honest.hashes.first()? } else { sent };
+        let chunk = if matches!(part.payload, Payload::Words(_)) { sent } else { *honest.hashes.first()? };
         *told.hashes.iter_mut().find(|hash| **hash == chunk)? = first_chunk(&self.target.falsify(words))?;
         let lie = Lie { honest: honest.clone(), told: scene.key.sign(scene.venue, told), chunk };
         self.lies.insert((honest.job, honest.round), lie);
@@ -103,7 +105,9 @@ impl Liar {
         let Some(chunk) = self.retell(&mut part.header).map(|lie| lie.chunk) else { return };
         match &mut part.payload {
             Payload::Words(words) if first_chunk(words) == Some(chunk) => *words = self.target.falsify(words).into(),
-            Payload::Fold(words) if !words.is_empty() => *words = self.target.falsify(words).into(),
+            Payload::Fold(words) | Payload::Rest(_, words) if !words.is_empty() => {
+                *words = self.target.falsify(words).into()
+            }
             _ => {}
         }
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Circuit;
 use qm_market::Slot;
-use qm_mpc::{JobId, Kind, Payload, Reveal, RunWords, interpolate};
+use qm_mpc::{Header, JobId, Kind, Payload, Reveal, RunWords, interpolate};
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Word, Words};
 use qm_protocol::{Job, Message};
 
@@ -27,16 +27,32 @@ pub struct Loot {
     /// Which of them drags each job, if they take turns.
     pub(super) strikers: BTreeMap<JobId, NodeId>,
     shares: BTreeMap<JobId, BTreeMap<u32, BTreeMap<NodeId, Words>>>,
+    /// What a member has sent ahead of a round of a job.
+    ahead: BTreeMap<(JobId, u32, NodeId), Vec<Word>>,
 }
 
 impl Loot {
-    /// Keeps the shares in a message, if it has all of its author's for a round.
-    pub(super) fn take_shares(&mut self, message: &Message) {
-        if let Message::Work(_, qm_mpc::Message::Part(_, part)) = message
-            && let (Kind::Shares, Payload::Words(words)) = (part.header.body.kind, &part.payload)
-        {
-            let (rounds, header) = (self.shares.entry(part.header.body.job).or_default(), &part.header.body);
-            rounds.entry(header.round).or_default().insert(header.author, words.clone());
+    /// Keeps the shares in a message. Those of a round count once they are all there.
+    pub(super) fn take_shares(&mut self, from: NodeId, message: &Message) {
+        match message {
+            &Message::Work(_, qm_mpc::Message::Ahead(job, round, after, ref piece)) => {
+                let start = self.ahead.entry((job, round, from)).or_default();
+                if start.len() == after as usize {
+                    start.extend_from_slice(piece);
+                }
+            }
+            Message::Work(_, qm_mpc::Message::Part(_, part)) if part.header.body.kind == Kind::Shares => {
+                let Header { job, round, .. } = part.header.body;
+                let words = match (&part.payload, self.ahead.get(&(job, round, from))) {
+                    (Payload::Words(words), _) => words.clone(),
+                    (Payload::Rest(after, rest), Some(start)) if start.len() == *after as usize => {
+                        [&start[..], rest].concat().into()
+                    }
+                    _ => return,
+                };
+                self.shares.entry(job).or_default().entry(round).or_default().insert(from, words);
+            }
+            _ => {}
         }
     }
 

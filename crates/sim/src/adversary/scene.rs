@@ -46,6 +46,19 @@ impl Scene<'_> {
         self.pool.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Adds any shares that a peer has sent to the loot.
+    pub fn keep_heard(&self, from: Peer, message: &Message) {
+        if let Peer::Node(from) = from {
+            self.loot().take_shares(from, message);
+        }
+    }
+
+    /// The same for its own.
+    pub fn keep_sent(&self, sent: &[Sent]) {
+        let Some(seat) = self.seat() else { return };
+        sent.iter().for_each(|(_, message)| self.loot().take_shares(seat, message));
+    }
+
     pub fn seat(&self) -> Option<NodeId> {
         let (nodes, key) = (&self.committee?.nodes, self.key.public());
         NodeId::all().find(|seat| nodes[seat.index()].endpoint.key == key)

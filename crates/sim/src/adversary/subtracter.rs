@@ -11,12 +11,12 @@ use super::{Adversary, Scene, Sent};
 pub struct Subtracter;
 
 impl Adversary for Subtracter {
-    fn hear(&mut self, scene: &Scene<'_>, _: Peer, message: &Message) {
-        scene.loot().take_shares(message);
+    fn hear(&mut self, scene: &Scene<'_>, from: Peer, message: &Message) {
+        scene.keep_heard(from, message);
     }
 
     fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
-        sent.iter().for_each(|(_, message)| scene.loot().take_shares(message));
+        scene.keep_sent(sent);
         sent.retain(|(_, message)| !(scene.is_on() && matches!(message, Message::Vote(_))));
     }
 }

@@ -38,11 +38,11 @@ pub(crate) fn tilted(venue: &Venue) -> Circuit {
 pub struct Tilter;
 
 impl Adversary for Tilter {
-    fn hear(&mut self, scene: &Scene<'_>, _: Peer, message: &Message) {
-        scene.loot().take_shares(message);
+    fn hear(&mut self, scene: &Scene<'_>, from: Peer, message: &Message) {
+        scene.keep_heard(from, message);
     }
 
     fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
-        sent.iter().for_each(|(_, message)| scene.loot().take_shares(message));
+        scene.keep_sent(sent);
     }
 }
