@@ -14,4 +14,4 @@ The first does not count while the other relay is late, or has offered slots tha
 
 **Tests.** `a_first_relay_that_withholds_what_a_packet_needs_while_verdicts_are_late_keeps_no_order_out`, and `a_first_relay_that_withholds_the_paths_of_paused_slots_keeps_no_word_unconfirmed`. Each also shows that a sound relay causes no call.
 
-**Cost.** When the ledger stalls, or seals come over a slot late, traders are served by both relays until four slots after that, and for longer if it recurs. In the report's venue, whose verdicts take 1.7 slots, that was so for over half of the time before any relay withheld anything. It doubles those traders' bytes. It was not measured at full size.
+**Cost.** When the ledger stalls, or seals come over a slot late, traders are served by both relays until four slots after that, and for longer if it recurs. In the report's venue, whose verdicts take 1.7 slots, that was so for over half of the time before any relay withheld anything. It doubles those traders' bytes. It was not measured at full size. [That has since been mended](slow-seals-called-on-both-relays.md).

@@ -3,8 +3,8 @@
 //! It rests on the order of the ledger's blocks alone.
 //!
 //! 1. An order or quotes go only in a slot that the ledger is known to have **announced**. That takes the seal of the slot
-//!    before last, or a block that is dated half a slot after its close. Verdicts show that, and so do three receipts, as a
-//!    node signs for a slot only once the one before is sealed.
+//!    before last, or a block that is dated half a slot after its close. Certified seals and verdicts show that, and so do
+//!    three receipts, as a node signs for a slot only once the one before is sealed.
 //! 2. A life sends only random words, until a certified result holds some of them. No replay can fake that, so every
 //!    earlier life had ended before that slot was sealed, and before the result was dated.
 //!

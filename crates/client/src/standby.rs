@@ -7,7 +7,7 @@
 //! - has not supplied a slot that another offers;
 //! - has supplied a slot without three receipts for a packet in it, or with a receipt that the slot belies, or a refused
 //!   slot without the seal and the path that show what became of the packet's last word. The slot then waits for the others; or
-//! - has not, shortly before a freeze, shown the seal, the receipts and the references without which that packet is idle.
+//! - has not, shortly before a freeze, shown the seal without which that packet is idle, though another offers it.
 //!
 //! Cover has receipts, a last word and an outcome as an order has, and is idle when an order would be. So none of these
 //! depends on an order or a brake. A false offer costs only
@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_primitives::{ClockStep, Time};
-use qm_protocol::{CATCH_UP_SLOTS, Mark, RelayId, Subject};
+use qm_protocol::{ANNOUNCED_AHEAD, CATCH_UP_SLOTS, Mark, RelayId, Subject};
 
 use crate::client::{RelayState, report};
 use crate::path::{coarse, tolerance};
@@ -116,6 +116,13 @@ impl Client {
         }
     }
 
+    pub(crate) fn take_seal_offer(&mut self, now: Time, relay: RelayId, slot: Slot) {
+        self.relays.entry(relay).and_modify(|state| state.offered_seal = Some(slot));
+        if self.last_call().is_some() {
+            self.on_next_beat(now);
+        }
+    }
+
     pub(crate) fn take_mark(&mut self, now: Time, relay: RelayId, mark: Mark) {
         let (stands_by, is_level) = (self.stands_by(relay), self.owed().is_none());
         let Some(RelayState { marks, .. }) = self.relays.get_mut(&relay) else { return };
@@ -161,13 +168,15 @@ impl Client {
             })
     }
 
-    /// When to call on the others, if they stand by and the next packets would be idle for want of what relays supply.
-    /// A client that is behind with the slots that they offer calls on them for that reason, and in its own time.
-    pub(crate) fn last_call(&self, now: Time) -> Option<Time> {
-        let (clock, slot) = (self.clock?, self.outbox.slot());
-        let is_lacking = self.can_spare() && self.owed().is_none() && self.awaits_announcement(clock.schedule, slot);
-        let freeze = clock.timetable.freeze_time(slot);
-        (is_lacking && now < freeze).then(|| freeze - clock.schedule.slot_length() / LAST_CALL_PART)
+    /// When to call on the others, if a packet is idle for want of a seal that one of them has offered. One that nobody has
+    /// is no reason, as a slow ledger would then double every relay's work. A client that is behind with the slots that
+    /// they offer calls on them for that reason, and in its own time.
+    pub(crate) fn last_call(&self) -> Option<Time> {
+        let (clock, unfrozen) = (self.clock?, self.outbox.slot());
+        let sealed = self.others_than(self.first()).filter_map(|(_, state)| state.offered_seal).max()?;
+        let slot = Slot(sealed.0.saturating_add(ANNOUNCED_AHEAD)).min(unfrozen);
+        let is_lacking = self.can_spare() && self.owed().is_none() && self.awaits_seal(slot);
+        is_lacking.then(|| clock.timetable.freeze_time(slot) - clock.schedule.slot_length() / LAST_CALL_PART)
     }
 
     /// Has all the relays serve for a few slots from this one, and on until the usual first keeps up and takes over.
@@ -206,7 +215,7 @@ impl Client {
         }
 
         // A relay that is late would be too late.
-        let is_starved = patience.is_none() && self.last_call(now).is_some_and(|call| call <= now);
+        let is_starved = patience.is_none() && self.last_call().is_some_and(|call| call <= now);
         let first = &self.relays[&self.first()];
         // What it has passed over is not on its way.
         let has_passed = first.served_until > self.next;
@@ -282,8 +291,7 @@ impl Client {
             }
         }
         self.deliver(now, out);
-        if (self.owed().is_some() && self.can_spare()) || self.outrun_by(now).is_some() || self.last_call(now).is_some()
-        {
+        if (self.owed().is_some() && self.can_spare()) || self.outrun_by(now).is_some() || self.last_call().is_some() {
             self.on_next_beat(now);
         }
     }

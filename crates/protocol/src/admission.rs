@@ -187,6 +187,7 @@ impl Message {
                 | ToClient::CarryAgain
                 | ToClient::Margin(..)
                 | ToClient::Offer(_)
+                | ToClient::SealOffer(_)
                 | ToClient::Mark(_)
                 | ToClient::Grievance(_),
             ) => Kind::ShortToClient,

@@ -94,6 +94,8 @@ pub enum ToClient {
     Offer(Slot),
     /// Opens a link, follows the end of each slot and each answer to a position, and goes before an offer.
     Mark(Mark),
+    /// From a relay that stands by: this slot's verdict is late, and it has had the seal for a moment.
+    SealOffer(Slot),
 }
 
 /// Why a relay did not take something.
@@ -147,6 +149,7 @@ impl ToClient {
             | Self::Grievance(_)
             | Self::Margin(..)
             | Self::Offer(_)
+            | Self::SealOffer(_)
             | Self::Mark(_) => None,
         }
     }

@@ -118,6 +118,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Node, RELAY, Message::Roll(slot, qm_protocol::Roll::new(layout, []))),
         (Relay, Peer::Node(node), Message::Transit(0)),
         (Client, RELAY, Message::ToClient(ToClient::Offer(slot))),
+        (Client, RELAY, Message::ToClient(ToClient::SealOffer(slot))),
         (Client, RELAY, Message::ToClient(ToClient::Mark(qm_protocol::Mark(1)))),
         (Client, RELAY, Message::ToClient(ToClient::Margin(slot, -1))),
         (Relay, Peer::Node(node), Message::Receipt(receipt)),

@@ -16,6 +16,7 @@ mod gathering;
 mod guests;
 mod intake;
 mod mandates;
+mod offers;
 mod overtime;
 mod passing;
 mod proofs;

@@ -10,9 +10,10 @@ use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Mark, Mess
 use qm_protocol::{Shelf, Urgency, ValidatorId, Venue};
 
 use crate::archive::{Archive, Item};
-use crate::guests::{Guest, Guests, tell};
+use crate::guests::{Guests, tell};
 use crate::intake::Intake;
 use crate::mandates::{CHECKER, Checker};
+use crate::offers::Offers;
 use crate::passing::Passing;
 use crate::proofs::Proofs;
 use crate::rounds::Rounds;
@@ -46,10 +47,7 @@ pub struct Relay {
     pub(crate) allowance: Allowance,
     pub(crate) held: Held,
     pub(crate) rounds: Rounds,
-    /// When to offer this slot to the links that stand by.
-    pub(crate) offer: Option<(Time, Slot)>,
-    /// The latest that has been offered.
-    pub(crate) offered: Slot,
+    pub(crate) offers: Offers,
     /// The certificate that sealed each slot with no verdict, and when to publish it.
     pub(crate) seals: BTreeMap<Slot, (Time, Item)>,
     /// The last verdict came after its seal was due.
@@ -102,8 +100,7 @@ impl Relay {
             allowance: Allowance::new(&venue),
             held: Held::default(),
             rounds: Rounds::default(),
-            offer: None,
-            offered: Slot(0),
+            offers: Offers::default(),
             seals: BTreeMap::new(),
             are_verdicts_late: false,
             quiet_at: Time(0),
@@ -166,7 +163,8 @@ impl Relay {
         self.archive.clock_set(step);
         self.rounds.clock_set(step);
         self.held.release(out);
-        step.shift(self.offer.iter_mut().map(|(at, _)| at).chain([&mut self.quiet_at, &mut self.started]));
+        self.offers.clock_set(step);
+        step.shift([&mut self.quiet_at, &mut self.started]);
         step.shift(self.seals.values_mut().map(|(at, _)| at));
     }
 
@@ -180,14 +178,7 @@ impl Relay {
         if self.held.until.is_some_and(|at| at <= now) {
             self.held.release(out);
         }
-        if let Some((_, slot)) = self.offer.take_if(|(at, _)| *at <= now) {
-            self.guests.tell_margins(Guest::stands_by, out);
-            let standing_by = self.guests.clients().filter(|(_, guest)| guest.stands_by() && guest.awaits(slot));
-            for message in [ToClient::Mark(self.mark(now)), ToClient::Offer(slot)] {
-                Item::Common(message).send(&self.venue, slot, standing_by.clone(), out);
-            }
-            self.offered = slot;
-        }
+        self.make_offers(now, out);
         self.publish_late_seals(now, out);
         self.go_round(now, out);
         self.shelf.ask(now, out);
@@ -261,7 +252,7 @@ impl Core for Relay {
 
     fn wake_at(&self) -> Option<Time> {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
-        let more = [self.shelf.wake_at(), self.held.until, self.offer.map(|(at, _)| at), Some(self.quiet_at)];
+        let more = [self.shelf.wake_at(), self.held.until, self.offers.wake_at(), Some(self.quiet_at)];
         let seals = self.seals.values().map(|&(at, _)| at);
         wakes.into_iter().chain(more).flatten().chain(self.rounds.wake_at()).chain(seals).min()
     }

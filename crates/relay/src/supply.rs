@@ -126,7 +126,7 @@ impl Relay {
             out.push(tell(link, ToClient::Mark(mark)));
         }
         if is_owed && position.stands_by {
-            out.push(tell(link, ToClient::Offer(self.offered.max(next))));
+            out.push(tell(link, ToClient::Offer(self.offers.latest.max(next))));
         }
         self.allowance.catching_up = left;
         self.guests.get_mut(link).into_iter().for_each(|guest| guest.window = window);

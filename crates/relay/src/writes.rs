@@ -6,6 +6,7 @@
 //! | | the outcome's path, the verdict, the nonces and a mark | with the last of them |
 //! | | the proof's certificate and the fingerprint | at the slot's quiet time |
 //! | to one that stands by | the margin, a mark and the offer | a moment after the nonces |
+//! | | an offer of the seal | only if those are [over a slot late](crate::offers) |
 //!
 //! With many links the first and the third are one write, in [a round](crate::rounds).
 

@@ -205,6 +205,36 @@ fn a_first_relay_that_withholds_what_a_packet_needs_while_verdicts_are_late_keep
 }
 
 #[test]
+fn seals_that_are_slow_at_both_relays_call_on_neither() {
+    for lag_ms in [400, 1300, 2600] {
+        let mut rig = Rig::new();
+        rig.has_secrets = true;
+        let alice = rig.alice(sending_early(), None);
+        rig.run_to(8, -500);
+        for validator in NODES..NODES + rig.venue.genesis.validators.len() {
+            rig.world.set_lag(MachineId(validator), Duration::from_millis(lag_ms));
+        }
+        rig.run_to(20, 0);
+        assert!(waits_ms(&mut rig, alice)[10..].iter().all(|&wait| wait > lag_ms.into()));
+        assert!(turns(&rig, alice).is_empty(), "validators are {lag_ms} ms late");
+    }
+}
+
+/// Nodes that are far away sign for the next slot long after the seal has come.
+#[test]
+fn a_certified_seal_shows_the_slot_after_next_announced_with_no_later_receipt() {
+    let mut rig = Rig::new();
+    rig.has_secrets = true;
+    (0..2).for_each(|relay| rig.corrupt_relay(relay, withholding(|it| matches!(it, ToClient::Receipts(Slot(9), _)))));
+    let alice = rig.alice(sending_early(), None);
+    rig.run_to(7, 500);
+    rig.backstage().nodes.conduct.stall = true;
+    rig.run_to(10, -400);
+    let held_back = rig.picked(alice, |it| if let Report::HeldBack(slot, _) = it { Some(slot.0) } else { None });
+    assert!(held_back.iter().all(|&slot| slot < 7) && turns(&rig, alice).is_empty(), "{held_back:?}");
+}
+
+#[test]
 fn a_first_relay_that_withholds_the_paths_of_paused_slots_keeps_no_word_unconfirmed() {
     let is_path =
         |it: &ToClient| matches!(it, ToClient::Openings(it) if it.slot >= Slot(20) && it.subject == Subject::Packets);
