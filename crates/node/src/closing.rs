@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Latecomers, PacketBatch, PacketTable, Peer, Roll, Schedule, is_crowd};
+use qm_protocol::{Latecomers, PacketBatch, PacketTable, Pad, Peer, Roll, Schedule, is_crowd};
 
 use crate::context::Context;
 
@@ -37,14 +37,21 @@ struct Rolls {
     checked: usize,
 }
 
+/// The accounts of the last table that the next one lacks. A table only grows while its pad stands, so this only shrinks.
+struct Missing {
+    table: (Slot, Pad),
+    accounts: Vec<Account>,
+    /// How many the last table had.
+    of: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Closing {
     rolls: BTreeMap<Slot, Rolls>,
     words: BTreeMap<(Slot, Peer), Word>,
     /// The last table that the node has signed for, and its slot.
     expected: Option<(Slot, Arc<PacketTable>)>,
-    /// Which of its accounts a slot's table lacks, and how many it has, until another batch comes.
-    missing: Option<(Slot, Arc<[Account]>, usize)>,
+    missing: Option<Missing>,
     latecomers: Latecomers,
     /// The slot that lacked a crowd at its close.
     prolonged: Option<Slot>,
@@ -61,7 +68,6 @@ impl Closing {
         self.words.insert((batch.slot, from), word);
         // Others are from before an outage, or from while the clock was ahead.
         self.words.retain(|(slot, _), _| slot.0.abs_diff(batch.slot.0) <= 3);
-        self.missing = None;
     }
 
     /// Takes each relay's first. The caller bounds the slot.
@@ -76,7 +82,7 @@ impl Closing {
     }
 
     /// Whether nobody is left who could send a packet for this table. A hostile relay cannot strike an account off another's roll.
-    pub fn has_everybody(&mut self, cx: &Context, slot: Slot, table: &PacketTable) -> bool {
+    fn has_everybody(&mut self, cx: &Context, slot: Slot, table: &PacketTable) -> bool {
         let Some(Rolls { from, joined, checked }) = self.rolls.get_mut(&slot) else { return false };
         if self.words.keys().any(|(of, relay)| of.next() == slot && !from.contains(relay)) {
             return false;
@@ -85,7 +91,7 @@ impl Closing {
         let lacks = |account| !table.has(account) && !barred.contains(&account);
         let lacked = (*checked..layout.accounts()).find(|&place| joined.has(place) && lacks(layout.account_at(place)));
         *checked = lacked.unwrap_or(layout.accounts());
-        lacked.is_none() && self.missing(slot, Some(table)).is_some_and(|(missing, of)| missing.is_empty() && of > 0)
+        lacked.is_none() && self.count_missing(cx, slot, Some(table)) == Some(0)
     }
 
     pub fn on_signed(&mut self, slot: Slot, table: &Arc<PacketTable>) {
@@ -102,16 +108,17 @@ impl Closing {
         if words.iter().all(|&word| word == Some(Word::Finished)) {
             return schedule.last_forward_time(slot);
         }
-        let missing = (table_time <= cx.now).then(|| self.missing(slot, table)).flatten();
-        if missing.as_ref().is_some_and(|(missing, of)| missing.is_empty() && *of > 0) {
+        let missing = (table_time <= cx.now).then(|| self.count_missing(cx, slot, table)).flatten();
+        if missing == Some(0) {
             return table_time;
         }
         if words.iter().flatten().all(|&word| word == Word::Finished) {
             return close;
         }
-        if let Some((missing, of)) = missing.filter(|_| close <= cx.now && self.prolonged != Some(slot)) {
-            let awaited = Vec::from_iter(missing.iter().copied().filter(|&it| self.latecomers.has_credit(it, slot)));
-            if is_crowd(awaited.len(), of) {
+        let may_prolong = missing.is_some() && close <= cx.now && self.prolonged != Some(slot);
+        if let Some(Missing { accounts, of, .. }) = self.missing.as_ref().filter(|_| may_prolong) {
+            let awaited = Vec::from_iter(accounts.iter().copied().filter(|&it| self.latecomers.has_credit(it, slot)));
+            if is_crowd(awaited.len(), *of) {
                 self.latecomers.charge(&awaited, slot);
                 self.prolonged = Some(slot);
             }
@@ -123,15 +130,16 @@ impl Closing {
         }
     }
 
-    fn missing(&mut self, slot: Slot, table: Option<&PacketTable>) -> Option<(Arc<[Account]>, usize)> {
+    /// `None` if the node signed for nobody in the slot before.
+    fn count_missing(&mut self, cx: &Context, slot: Slot, table: Option<&PacketTable>) -> Option<usize> {
         let (_, expected) = self.expected.as_ref().filter(|(signed, _)| signed.next() == slot)?;
-        self.missing.take_if(|(counted, ..)| *counted != slot);
-        let (_, missing, of) = self.missing.get_or_insert_with(|| {
-            let mut accounts = Vec::from_iter(expected.ends().map(|(account, _)| account));
-            let of = accounts.len();
-            accounts.retain(|&account| !table.is_some_and(|table| table.has(account)));
-            (slot, accounts.into(), of)
+        let this = (slot, cx.ledger.pad_of(slot));
+        self.missing.take_if(|missing| missing.table != this);
+        let missing = self.missing.get_or_insert_with(|| {
+            let accounts = Vec::from_iter(expected.ends().map(|(account, _)| account));
+            Missing { table: this, of: accounts.len(), accounts }
         });
-        Some((missing.clone(), *of))
+        missing.accounts.retain(|&account| !table.is_some_and(|table| table.has(account)));
+        (missing.of > 0).then_some(missing.accounts.len())
     }
 }

@@ -179,9 +179,14 @@ impl Bench {
             self.blocks_read += 1;
             self.give(Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::Block(block))));
         }
-        if self.node.wake_at().is_some_and(|at| at <= (self.clock)(self.stage.now)) {
+        if self.is_due() {
             self.give(Event::Tick);
         }
+    }
+
+    /// Whether the node wants a tick now.
+    pub fn is_due(&self) -> bool {
+        self.node.wake_at().is_some_and(|at| at <= (self.clock)(self.stage.now))
     }
 
     /// Gives the node the latest checkpoint, in place of the blocks before it.

@@ -200,3 +200,30 @@ fn a_listener_that_holds_another_table_is_sent_the_changes_once_and_may_still_as
     let changes = Message::Changes(Slot(2), full.table.changes_from(&base).unwrap());
     assert_eq!(Vec::from_iter(bench.sent[before..].iter().map(|it| &it.1)), [&changes, &Message::Receipt(full)]);
 }
+
+/// Sixteen relays send 1,600 batches a second in overtime, and a pass takes a millisecond.
+#[test]
+fn no_batch_of_overtime_costs_a_pass_but_the_one_that_ends_the_table() {
+    let mut bench = Bench::idle();
+    let in_overtime = |bench: &mut Bench, traders: &[u32]| {
+        let packets = traders.iter().map(|&trader| tagged(bench, 2, trader, [1, 2, 3])).collect();
+        let batch = PacketBatch { slot: Slot(2), point: PacketBatch::OVERTIME, packets, quotes: Vec::new() };
+        bench.give(Event::Message(Peer::Relay(RelayId(0)), Message::Packets(batch)));
+    };
+    bench.run_to(bench.close(1) - Duration::from_millis(300));
+    let packets = Vec::from_iter((0..3).map(|trader| tagged(&bench, 1, trader, [1, 2, 3])));
+    forward(&mut bench, 1, packets);
+    bench.run_to(bench.close(2) - Duration::from_millis(100));
+
+    // A pass would now send the table ahead.
+    bench.stage.now = bench.close(2) - Duration::from_millis(20);
+    let sent = bench.sent.len();
+    in_overtime(&mut bench, &[0]);
+    assert_eq!(bench.sent.len(), sent);
+    bench.wake();
+    in_overtime(&mut bench, &[1]);
+    assert!(!bench.is_due() && bench.receipt(Slot(2)).is_none());
+    in_overtime(&mut bench, &[2]);
+    bench.wake();
+    assert_eq!(listed(&bench, 2).len(), 3);
+}
