@@ -108,7 +108,7 @@ impl Kind {
             [0, 3, ..] => Self::Position,
             [1, 0, ..] => Self::Certificate,
             [1, 2, ..] => Self::Openings,
-            [1, 1 | 3..=9, ..] => Self::ShortToClient,
+            [1, 1 | 3..=10, ..] => Self::ShortToClient,
             [2 | 26, ..] => Self::Batch,
             [3, ..] => Self::Receipt,
             [4 | 8 | 16..=18 | 25, ..] => Self::ShortToNode,
