@@ -2,7 +2,7 @@
 //!
 //! A follower trusts nobody that it talks to. It checks each block's certificate, applies the block to its own ledger,
 //! and compares the header that it gets with the certified one. So a source can only withhold, and it asks several:
-//! two at a time, and the next in turn in place of one that falls silent or behind.
+//! two at a time, and the next in turn in place of one that falls silent or behind. That one is told to stop.
 //!
 //! A source that lacks the next block offers a checkpoint instead. A follower that needs only the state takes it. One
 //! that [keeps history](Follower::keeping_history) asks the others first, so that no one source can make a hole in it.
@@ -67,8 +67,10 @@ pub struct Follower {
     applied: Option<Time>,
     /// When it first asked, or last changed all its sources.
     asked: Option<Time>,
-    /// What it asks for while it has no block.
-    opening: LedgerMessage,
+    /// The height that it asks for while it has no block.
+    opening: u64,
+    /// If it [starts late](Self::starting_late) and has not yet caught up: how many more sources it asks for their checkpoints.
+    starting: Option<usize>,
     /// How many sources must have offered a checkpoint before it jumps to one.
     offers_needed: usize,
     /// How many sources it asks at once.
@@ -103,10 +105,24 @@ impl TimeTeller {
 struct Source {
     peer: Peer,
     connected: bool,
+    /// Whether it has been asked for blocks, and not told to stop.
+    is_sending: bool,
     /// If blocks are expected from it: when it was asked, or last sent a recent one.
     heard: Option<Time>,
     /// The checkpoint that it has sent in place of blocks that are still needed, and when.
     offer: Option<(Arc<Snapshot>, Time)>,
+}
+
+impl Source {
+    fn new(peer: Peer) -> Self {
+        Self { peer, connected: false, is_sending: false, heard: None, offer: None }
+    }
+
+    fn stop<N>(&mut self, out: &mut Vec<Action<N>>) {
+        if std::mem::take(&mut self.is_sending) {
+            send(vec![self.peer], LedgerMessage::Follow(u64::MAX), out);
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -137,14 +153,12 @@ impl Follower {
 
     /// Goes on from `ledger`, asking `sources`, which are validators or relays. The owner keeps links to them up.
     pub fn new(ledger: Ledger, sources: impl IntoIterator<Item = Peer>) -> Self {
-        let sources =
-            sources.into_iter().map(|peer| Source { peer, connected: false, heard: None, offer: None }).collect();
         Self {
             ledger,
             checkpoint: None,
             seen: None,
             has_watched: false,
-            sources,
+            sources: sources.into_iter().map(Source::new).collect(),
             turn: 0,
             silence: SILENCE,
             ahead: BTreeMap::new(),
@@ -153,7 +167,8 @@ impl Follower {
             pending: Vec::new(),
             applied: None,
             asked: None,
-            opening: LedgerMessage::Follow(1),
+            opening: 1,
+            starting: None,
             offers_needed: 1,
             streams: STREAMS,
             teller: TimeTeller::default(),
@@ -162,12 +177,13 @@ impl Follower {
 
     /// Asks to start from a checkpoint, where that saves reading blocks.
     pub fn skipping_history(self) -> Self {
-        Self { opening: LedgerMessage::Follow(0), ..self }
+        Self { opening: 0, ..self }
     }
 
-    /// Asks validators to start from a checkpoint that has this many results after it.
-    pub fn starting_back(self, results: u32) -> Self {
-        Self { opening: LedgerMessage::Rewind(results), ..self }
+    /// Takes the latest checkpoint that it is offered until it has caught up, and [keeps history](Self::keeping_history) from
+    /// then on. Two sources are asked for theirs, so that an old one from either costs nothing.
+    pub fn starting_late(self, dissent: usize) -> Self {
+        Self { starting: Some(STREAMS), silence: LONGEST_SILENCE, ..self.skipping_history().keeping_history(dissent) }
     }
 
     /// Jumps over blocks only once all but `dissent` of its sources have said that they lack them, or none supplies them
@@ -244,14 +260,14 @@ impl Follower {
     /// Takes this peer as a source too, unless it is one.
     pub fn add_source(&mut self, peer: Peer) {
         if self.sources.iter().all(|source| source.peer != peer) {
-            self.sources.push(Source { peer, connected: false, heard: None, offer: None });
+            self.sources.push(Source::new(peer));
         }
     }
 
     /// A link is up. It ignores peers that are not its sources.
     pub fn connected<N>(&mut self, now: Time, peer: Peer, out: &mut Vec<Action<N>>) {
         let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) else { return };
-        (source.connected, source.heard, source.offer) = (true, None, None);
+        *source = Source { connected: true, ..Source::new(peer) };
         self.teller.hurry();
         self.tell_time(now, out);
         if let (Peer::Validator(_), Some(seen)) = (peer, &self.seen) {
@@ -265,7 +281,7 @@ impl Follower {
     /// A link is down.
     pub fn disconnected<N>(&mut self, now: Time, peer: Peer, out: &mut Vec<Action<N>>) {
         let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) else { return };
-        (source.connected, source.heard) = (false, None);
+        (source.connected, source.is_sending, source.heard) = (false, false, None);
         self.ask(now, out);
     }
 
@@ -309,7 +325,7 @@ impl Follower {
                 snapshot.verify(self.ledger.venue()).ok()?;
                 let since = source.offer.as_ref().map_or(now, |&(_, since)| since);
                 source.offer = Some((snapshot, since));
-                if self.offers_needed == 1 { self.jump(now) } else { None }
+                if self.offers_needed == 1 || self.starting.is_some() { self.jump(now) } else { None }
             }
             // A source's word that a transaction is rejected is not taken: it may be hostile, or behind.
             _ => None,
@@ -325,10 +341,7 @@ impl Follower {
                 source.heard = source.heard.map(|_| now);
             }
         }
-        offers.sort_by_key(|snapshot| snapshot.certificate.header.height);
-        // One that chose where to start is made to read all that the validators have by no single offer.
-        let is_rewinding = self.ledger.height() == 0 && matches!(self.opening, LedgerMessage::Rewind(_));
-        let snapshot = offers.get(if is_rewinding { offers.len().saturating_sub(1) / 2 } else { 0 })?.clone();
+        let snapshot = offers.into_iter().min_by_key(|snapshot| snapshot.certificate.header.height)?;
         self.ledger = Ledger::restore(Arc::clone(self.ledger.venue()), &snapshot).ok()?;
         self.ahead = self.ahead.split_off(&(self.ledger.height() + 1));
         (self.applied, self.silence, self.is_overrun) = (Some(now), SILENCE, false);
@@ -374,6 +387,7 @@ impl Follower {
         let block = if is_lacking(self) { abridged.restore(held) } else { Some(abridged.0) };
         block.into_iter().for_each(|block| drop(self.receive(now, peer, LedgerMessage::Block(block))));
         if is_lacking(self) {
+            self.sources.iter_mut().filter(|source| source.peer == peer).for_each(|source| source.is_sending = true);
             send(vec![peer], LedgerMessage::Follow(height + 1), out);
         }
     }
@@ -422,9 +436,14 @@ impl Follower {
         out: &mut Vec<Action<N>>,
     ) -> Vec<Followed> {
         (self.applied, self.silence, self.is_overrun) = (Some(now), SILENCE, false);
+        self.starting = self.starting.filter(|_| !self.is_caught_up(now));
         self.tell_time(now, out);
         for source in &mut self.sources {
             source.offer.take_if(|(snapshot, _)| snapshot.certificate.header.height <= applied.header.height);
+            // While no block comes, one that has been replaced may be as good as any.
+            if source.heard.is_none() {
+                source.stop(out);
+            }
         }
         let mut followed = Vec::new();
         for (at, transaction) in block.transactions.iter().enumerate() {
@@ -450,7 +469,7 @@ impl Follower {
         for source in &mut self.sources {
             if source.offer.is_some() && source.heard.take().is_some() {
                 // It would go on with the blocks after its checkpoint.
-                send(vec![source.peer], LedgerMessage::Follow(u64::MAX), out);
+                source.stop(out);
             }
             source.heard.take_if(|heard| stuck || *heard + self.silence <= now);
         }
@@ -500,13 +519,12 @@ impl Follower {
             self.turn = (at + 1) % self.sources.len();
             let source = &mut self.sources[at];
             if source.connected && source.heard.is_none() && source.offer.is_none() {
-                source.heard = Some(now);
+                (source.is_sending, source.heard) = (true, Some(now));
                 self.asked.get_or_insert(now);
-                let request = match self.ledger.height() {
-                    0 => self.opening.clone(),
-                    height => LedgerMessage::Follow(height + 1),
-                };
-                send(vec![source.peer], request, out);
+                let is_opening = self.ledger.height() == 0 || self.starting.is_some_and(|left| left > 0);
+                self.starting = self.starting.map(|left| left.saturating_sub(1));
+                let from = if is_opening { self.opening } else { self.ledger.height() + 1 };
+                send(vec![source.peer], LedgerMessage::Follow(from), out);
             }
         }
     }

@@ -120,7 +120,7 @@ pub enum LedgerMessage {
     /// The transaction with this hash will never be applied, for this reason.
     Rejected(Digest, String),
     /// Asks for every block from this height on, and for new ones as they become final. Height 0 asks a
-    /// validator to start with its latest snapshot, if that saves many blocks.
+    /// validator to start with its latest snapshot, if that saves many blocks. The greatest height asks for no more.
     Follow(u64),
     /// The next block.
     Block(FinalBlock),
@@ -131,9 +131,8 @@ pub enum LedgerMessage {
     Attest(u64, Signature),
     /// The next block, from a validator to a node or a relay. One that cannot restore it asks to follow from there.
     Abridged(Abridged),
-    /// Asks a validator to start with the latest snapshot that has at least this many results after it, or else as far
-    /// back as it can, and to go on as after [`LedgerMessage::Follow`].
-    Rewind(u32),
+    /// Asks a validator for some of the blocks just before this height. It changes nothing of what the sender follows.
+    Rewind(u64),
     /// From anybody, straight to a validator. It answers [`LedgerMessage::Rejected`] once there is no more to be done.
     Accuse(Box<crate::FalseProof>),
     /// To a validator, while the ledger's time is old: the sender's own.
@@ -163,6 +162,8 @@ pub enum LedgerMessage {
     SameHistory(u64),
     /// In place of [`LedgerMessage::Seen`], from a node that has been up to date since it started. So it is from no backup.
     Watched(crate::Certificate),
+    /// The answer to [`LedgerMessage::Rewind`], newest first. It is empty if the validator lacks the newest.
+    Rewound(u64, Vec<FinalBlock>),
 }
 
 impl Message {

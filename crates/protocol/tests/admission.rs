@@ -74,7 +74,8 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let recalled = last_slot.chain([ToClient::Openings(earlier_slots)]).collect();
     let (false_proof, _) = finding(busy.clone(), FalseProof::MAX_BYTES - encode(&busy).len() - 32);
     let block = Block { time: Time(0), transactions: vec![finding(certificate(vec![]), Block::MAX_BYTES - 20_000).1] };
-    let block = Message::Ledger(LedgerMessage::Block(FinalBlock { certificate: busy.clone(), block: block.into() }));
+    let whole = FinalBlock { certificate: busy.clone(), block: block.into() };
+    let block = Message::Ledger(LedgerMessage::Block(whole.clone()));
     let carry = ToRelay::Carry(vec![(accounts[0], Signature([0; 64])); ACCOUNTS_PER_MESSAGE]);
     let (epochs, unproved) = (vec![Epoch(0); MAX_NAMED], vec![slot; MAX_NAMED]);
     let (circuit, cost) = (venue.circuit(), venue.circuit().cost());
@@ -140,6 +141,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Reader, RELAY, Message::Fetched(root, Some(false_proof.proof.clone()))),
         (Validator, GUEST, Message::Ledger(LedgerMessage::Accuse(false_proof.into()))),
         (Node, VALIDATOR, block.clone()),
+        (Relay, VALIDATOR, Message::Ledger(LedgerMessage::Rewound(1, vec![whole]))),
         (Node, VALIDATOR, past_notice.clone()),
         (Reader, VALIDATOR, past_notice),
         (Client, VALIDATOR, Message::Ledger(LedgerMessage::Seen(certificate(vec![])))),

@@ -50,7 +50,7 @@ pub(crate) struct Archive {
     records: BTreeMap<Slot, Record>,
     /// By first slot: where each outage ends, and the one certificate that refuses all its slots.
     outages: BTreeMap<Slot, (Slot, Chapter)>,
-    /// The first slot of which the relay has seen everything, and has forgotten nothing.
+    /// The first slot that the relay has, or may yet [read](crate::history).
     pub kept_from: Slot,
 }
 
@@ -96,8 +96,13 @@ impl Archive {
 
     pub fn forget_before(&mut self, slot: Slot) {
         self.kept_from = self.kept_from.max(slot);
-        self.records = self.records.split_off(&self.kept_from);
-        self.outages.retain(|_, (end, _)| *end > self.kept_from);
+        self.clear_before(self.kept_from);
+    }
+
+    /// Drops records that may be made again.
+    pub fn clear_before(&mut self, slot: Slot) {
+        self.records = self.records.split_off(&slot);
+        self.outages.retain(|_, (end, _)| *end > slot);
     }
 }
 

@@ -1,7 +1,7 @@
 //! A relay fans packets in, and receipts and outcomes out. It is trusted for nothing, and holds no secret.
 //!
-//! It keeps nothing on disk either: after a restart it reads the ledger again, from as far back as it keeps slots, and
-//! the ledger has every packet, outcome and nonce.
+//! It keeps nothing on disk either: the ledger has every packet, outcome and nonce. After a restart it serves from the
+//! latest checkpoint, while `history` and `past` get back the slots before that.
 //!
 //! - `guests`, `mandates`, `unchecked` and `serving` deal with clients, `supply` says which slots they are sent, and
 //!   `intake` takes their packets to the nodes, with `roll_call` for who is expected and `overtime` for late ones.
@@ -14,11 +14,13 @@
 mod archive;
 mod gathering;
 mod guests;
+mod history;
 mod intake;
 mod mandates;
 mod offers;
 mod overtime;
 mod passing;
+mod past;
 mod proofs;
 mod reading;
 mod relay;
@@ -32,6 +34,7 @@ mod unchecked;
 mod writes;
 
 pub use mandates::Mandates;
+pub use past::PastNote;
 pub use relay::Relay;
 
 type Out = Vec<qm_protocol::Action<Note>>;
@@ -57,6 +60,8 @@ pub enum Note {
     Status(Status),
     /// Between the relay and its worker.
     Internal(Mandates),
+    /// Between the relay and the worker that reads its history.
+    Past(PastNote),
 }
 
 /// A relay's gauges.

@@ -46,6 +46,8 @@ pub(crate) struct Passing {
     /// The latest blocks, and their sizes.
     blocks: VecDeque<(FinalBlock, usize)>,
     block_bytes: usize,
+    /// The height of the block before those, while that would be kept.
+    next_older: Option<u64>,
     /// The height that each following link needs next.
     followers: BTreeMap<u64, u64>,
     /// The same for those that wait for a place.
@@ -97,11 +99,37 @@ impl Passing {
     fn fill_places(&mut self) {
         let free = (MAX_FOLLOWERS - self.followers.len()).min(self.turns.len());
         self.followers.extend(self.turns.drain(..free).filter_map(|link| self.waiting.remove_entry(&link)));
+        self.feed_soon();
+    }
+
+    pub fn feed_soon(&mut self) {
         self.feed_at = Some(self.fed_until);
     }
 
-    pub fn forget_blocks(&mut self) {
-        (self.blocks, self.block_bytes, self.feed_at) = (VecDeque::new(), 0, Some(self.fed_until));
+    /// The ledger has jumped to this height.
+    pub fn forget_blocks(&mut self, height: u64) {
+        (self.blocks, self.block_bytes, self.next_older) = (VecDeque::new(), 0, Some(height));
+        self.feed_soon();
+    }
+
+    /// Keeps blocks from before its first, which come newest first, for as long as there is room.
+    pub fn keep_older(&mut self, blocks: Vec<FinalBlock>) {
+        for block in blocks {
+            let (height, bytes) = (block.certificate.header.height, borsh::object_length(&block).unwrap_or_default());
+            let fits = self.block_bytes + bytes <= KEPT_BLOCK_BYTES && self.blocks.len() < KEPT_BLOCKS;
+            self.next_older = self.next_older.filter(|&next| fits && next == height).map(|next| next - 1);
+            if self.next_older.is_some() {
+                self.blocks.push_front((block, bytes));
+                self.block_bytes += bytes;
+            }
+        }
+        self.feed_soon();
+    }
+
+    /// Whether there would be room for the blocks back to this one, if they were short.
+    fn may_keep(&self, height: u64) -> bool {
+        let more = self.next_older.and_then(|next| next.checked_sub(height));
+        more.is_some_and(|more| more < KEPT_BLOCKS.saturating_sub(self.blocks.len()) as u64)
     }
 
     fn block(&self, height: u64) -> Option<&(FinalBlock, usize)> {
@@ -261,10 +289,12 @@ impl Relay {
         passing.block_bytes += bytes;
         while passing.block_bytes > KEPT_BLOCK_BYTES || passing.blocks.len() > KEPT_BLOCKS {
             passing.block_bytes -= passing.blocks.pop_front().map_or(0, |(_, bytes)| bytes);
+            passing.next_older = None;
         }
     }
 
-    /// Feeds the followers that are behind, the least behind first. One whose blocks are gone gets a snapshot.
+    /// Feeds the followers that are behind, the least behind first. One whose blocks are gone gets a snapshot, and one
+    /// whose blocks are still to be read waits.
     pub(crate) fn feed_followers(&mut self, now: Time, out: &mut Out) {
         if self.passing.feed_at.take_if(|at| *at <= now).is_none() {
             return;
@@ -273,6 +303,10 @@ impl Relay {
         let mut behind = Vec::from_iter(passing.followers.iter().map(|(&link, &next)| (next, link)));
         behind.sort_unstable();
         for (mut next, link) in behind.into_iter().rev() {
+            if self.history.is_reading() && passing.may_keep(next) {
+                self.history.hurry();
+                continue;
+            }
             while sent < FEED_BYTES {
                 let snapshot = self.follower.checkpoint().filter(|it| it.certificate.header.height >= next);
                 let (height, bytes, message) = match (passing.block(next), snapshot) {

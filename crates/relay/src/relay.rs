@@ -1,6 +1,6 @@
 //! The relay's core: who may say what to it, and what it does once in every slot.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qm_ledger::Follower;
@@ -11,6 +11,7 @@ use qm_protocol::{Shelf, Urgency, ValidatorId, Venue};
 
 use crate::archive::{Archive, Item};
 use crate::guests::{Guests, tell};
+use crate::history::History;
 use crate::intake::Intake;
 use crate::mandates::{CHECKER, Checker};
 use crate::offers::Offers;
@@ -34,6 +35,7 @@ pub struct Relay {
     /// There is one once the venue has opened.
     pub(crate) intake: Option<Intake>,
     pub(crate) archive: Archive,
+    pub(crate) history: History,
     pub(crate) proofs: Proofs,
     pub(crate) passing: Passing,
     /// The first slot of each committee that serves a slot which is kept, and a certificate that announces it.
@@ -41,7 +43,7 @@ pub struct Relay {
     /// The certificate of the last block.
     pub(crate) latest: Option<Arc<Certificate>>,
     /// The slots that count towards the retention.
-    pub(crate) retained: VecDeque<Slot>,
+    pub(crate) retained: BTreeSet<Slot>,
     /// Whom the relay knows as the holder of each seat.
     pub(crate) seats: [Option<VerifyingKey>; NODES],
     pub(crate) allowance: Allowance,
@@ -80,10 +82,9 @@ impl Relay {
     /// A relay that knows only the genesis file.
     pub fn new(venue: Arc<Venue>, config: Config) -> Self {
         let config = Config { retention_slots: venue.genesis.terms.stretched(config.retention_slots) };
-        // It reads again all that it would have kept, so that its restart is no gap to a client that was away.
-        let follower = Follower::of_validators(venue.clone(), 0).starting_back(config.retention_slots);
+        let dissent = venue.genesis.validators.len() - venue.quorum();
         Self {
-            follower: follower.keeping_history(venue.genesis.validators.len() - venue.quorum()),
+            follower: Follower::of_validators(venue.clone(), 0).starting_late(dissent),
             shelf: Shelf::default(),
             signatures: Signatures::default(),
             guests: Guests::new(&venue.genesis.terms),
@@ -91,11 +92,12 @@ impl Relay {
             calls_rolls: venue.table_layout().has_rolls(),
             intake: None,
             archive: Archive::new(venue.first_slot()),
+            history: History::default(),
             proofs: Proofs::default(),
             passing: Passing::default(),
             committees: BTreeMap::new(),
             latest: None,
-            retained: VecDeque::new(),
+            retained: BTreeSet::new(),
             seats: [None; NODES],
             allowance: Allowance::new(&venue),
             held: Held::default(),
@@ -161,6 +163,7 @@ impl Relay {
         self.shelf.clock_set(step);
         self.passing.clock_set(step);
         self.archive.clock_set(step);
+        self.history.clock_set(step);
         self.rounds.clock_set(step);
         self.held.release(out);
         self.offers.clock_set(step);
@@ -183,6 +186,7 @@ impl Relay {
         self.go_round(now, out);
         self.shelf.ask(now, out);
         self.feed_followers(now, out);
+        self.ask_for_history(now, out);
         if self.quiet_at <= now {
             self.quiet(now, out);
         }
@@ -235,9 +239,15 @@ impl Core for Relay {
                 self.linked.remove(node);
                 self.intake.iter_mut().for_each(|intake| intake.transits.forget(node));
             }
-            Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
+            Event::Connected { peer, .. } => {
+                self.history.link(peer, true);
+                self.follower.connected(now, peer, out);
+            }
             Event::Disconnected(Peer::Guest(link)) => self.guests.disconnect(link),
-            Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),
+            Event::Disconnected(peer) => {
+                self.history.link(peer, false);
+                self.follower.disconnected(now, peer, out);
+            }
             Event::Message(Peer::Guest(link), message) => self.hear_guest(now, link, message, out),
             Event::Message(Peer::Node(node), message) => {
                 for (node, message) in self.shelf.take(now, &self.venue, node, message) {
@@ -246,6 +256,7 @@ impl Core for Relay {
             }
             Event::Message(peer, Message::Ledger(message)) => self.hear_validator(now, peer, message, out),
             Event::Note(Note::Internal(mandates)) => self.checked(now, mandates, out),
+            Event::Note(Note::Past(note)) => self.read_history(now, note, out),
             Event::Message(..) | Event::Note(Note::Status(_)) => {}
         }
     }
@@ -254,6 +265,7 @@ impl Core for Relay {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
         let more = [self.shelf.wake_at(), self.held.until, self.offers.wake_at(), Some(self.quiet_at)];
         let seals = self.seals.values().map(|&(at, _)| at);
-        wakes.into_iter().chain(more).flatten().chain(self.rounds.wake_at()).chain(seals).min()
+        let later = [self.rounds.wake_at(), self.history.wake_at()];
+        wakes.into_iter().chain(more).chain(later).flatten().chain(seals).min()
     }
 }

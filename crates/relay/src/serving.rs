@@ -5,7 +5,7 @@ use qm_primitives::Time;
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Grievance, MAX_NAMED, Packet, Position, ToClient, ToRelay};
 use qm_protocol::{MAKERS_PER_MESSAGE, QuotePacket};
 
-use crate::guests::tell;
+use crate::guests::{Guest, tell};
 use crate::intake::Intake;
 use crate::{Out, Relay};
 
@@ -92,6 +92,9 @@ impl Relay {
             self.supply(now, link, last.as_ref(), out);
         } else {
             self.sync(now, link, out);
+        }
+        if self.guests.get(link).and_then(Guest::first_lacked).is_some_and(|slot| self.history.lacks(slot)) {
+            self.history.hurry();
         }
         Ok(())
     }

@@ -14,9 +14,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use qm_ledger::CHECKPOINT_SLOTS;
 use qm_primitives::{Time, encode};
-use qm_protocol::{
-    Action, Archived, Bulletin, Core, Disk, Event, FinalBlock, Peer, Room, Snapshot, Verdict, disk_trouble,
-};
+use qm_protocol::{Action, Archived, Core, Disk, Event, FinalBlock, Peer, Room, Snapshot, disk_trouble};
 
 use crate::history::SNAPSHOT_SAVES_BLOCKS;
 use crate::ordering::UNSTORED_BLOCKS;
@@ -29,6 +27,9 @@ const SNAPSHOT: &str = "snapshot-";
 const LEAST_SNAPSHOTS: usize = 2;
 /// Writes wait while stretches are deleted, and after an archive's long absence there are many.
 const STRETCHES_AT_ONCE: usize = 16;
+/// An answer to a rewind ends with the file that takes it to either of these, or sooner if that is long.
+const REWOUND_BYTES: usize = 1 << 20;
+const REWOUND_BLOCKS: usize = 512;
 
 /// Passes between the core and its archive.
 #[derive(Debug)]
@@ -45,8 +46,9 @@ pub(crate) enum Errand {
     Read(Peer, u64),
     /// As a read, for a colleague that may jump. The last is the height of the ledger.
     Skip(Peer, u64, u64),
-    /// As a read of the first block, but it may start as late as leaves this many results.
-    Rewind(Peer, u32),
+    /// Reads some blocks from just before a height.
+    Rewind(Peer, u64),
+    Rewound(Peer, u64, Vec<FinalBlock>),
     /// The blocks from that height to the end of their file.
     Found(Peer, u64, Vec<FinalBlock>),
     /// The oldest snapshot that can stand in for the blocks from that height, which are gone or not needed.
@@ -75,8 +77,7 @@ pub(crate) struct Archive {
 #[derive(Clone, Copy, PartialEq)]
 struct File {
     bytes: u64,
-    /// Of blocks, how many results they have. Of a snapshot, the [slots since](slots_between) the one before, or 0 if those
-    /// are not known.
+    /// Of a snapshot, the [slots since](slots_between) the one before, or 0 if those are not known.
     count: u64,
 }
 
@@ -86,10 +87,6 @@ pub(crate) fn slots_between(earlier: &Snapshot, later: &Snapshot, slot_length: D
     let (earlier, later) = (&earlier.certificate.header, &later.certificate.header);
     let by_the_clock = later.steady_time().since(earlier.steady_time()).div_duration_f64(slot_length) as u64;
     if later.seals > earlier.seals { later.seals - earlier.seals } else { by_the_clock.min(CHECKPOINT_SLOTS) }
-}
-
-pub(crate) fn is_result(bulletin: &Bulletin) -> bool {
-    matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { .. }))
 }
 
 fn name(kind: &str, height: u64, File { bytes, count }: File) -> String {
@@ -187,14 +184,25 @@ impl Archive {
         Ok(())
     }
 
-    /// The height of the latest snapshot that has this many results after it.
-    fn snapshot_before(&self, results: u32) -> Option<u64> {
-        let (mut files, mut after) = (self.blocks.iter().rev().peekable(), 0);
-        self.snapshots.keys().rev().copied().find(|&height| {
-            after +=
-                std::iter::from_fn(|| files.next_if(|(first, _)| **first > height)).map(|it| it.1.count).sum::<u64>();
-            after >= u64::from(results)
-        })
+    /// Some of the blocks just before a height, newest first.
+    fn blocks_before(&self, height: u64) -> Vec<FinalBlock> {
+        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        for (&first, &file) in self.blocks.range(..height).rev() {
+            let filed: Vec<FinalBlock> = self.read(&name(BLOCKS, first, file)).unwrap_or_default();
+            let count = blocks.len();
+            for block in filed.into_iter().rev().skip_while(|block| block.certificate.header.height >= height) {
+                bytes += borsh::object_length(&block).unwrap_or_default();
+                let is_next = block.certificate.header.height + 1 == height - blocks.len() as u64;
+                if !is_next || (bytes > 4 * REWOUND_BYTES && !blocks.is_empty()) {
+                    return blocks;
+                }
+                blocks.push(block);
+            }
+            if blocks.len() == count || bytes >= REWOUND_BYTES || blocks.len() >= REWOUND_BLOCKS {
+                break;
+            }
+        }
+        blocks
     }
 
     fn read_for(&self, peer: Peer, height: u64) -> Errand {
@@ -225,10 +233,8 @@ impl Archive {
         Ok(match errand {
             Errand::WriteBlocks(blocks) => {
                 let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(None) };
-                let bulletins = blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
-                let results = bulletins.filter(|it| is_result(it)).count();
                 let height = first.certificate.header.height;
-                let file = self.write(BLOCKS, height, &encode(&blocks), results as u64)?;
+                let file = self.write(BLOCKS, height, &encode(&blocks), 0)?;
                 // Files from beyond a damaged one are kept until others take their place, which they would hide.
                 let last = last.certificate.header.height;
                 let mut replaced = Vec::from_iter(self.blocks.extract_if(height..=last, |_, _| true));
@@ -253,11 +259,10 @@ impl Archive {
             }
             Errand::Read(peer, height) => Some(self.read_for(peer, height)),
             Errand::Skip(peer, height, tip) => Some(self.skip_for(peer, height, tip)),
-            Errand::Rewind(peer, results) => Some(match self.snapshot_before(results) {
-                Some(height) => Errand::Instead(peer, 1, self.snapshots_from(height).next().map(Arc::new)),
-                None => self.read_for(peer, 1),
-            }),
-            Errand::Written(_) | Errand::Found(..) | Errand::Instead(..) | Errand::Offer(..) => None,
+            Errand::Rewind(peer, before) => Some(Errand::Rewound(peer, before, self.blocks_before(before))),
+            Errand::Written(_) | Errand::Found(..) | Errand::Rewound(..) | Errand::Instead(..) | Errand::Offer(..) => {
+                None
+            }
         })
     }
 }

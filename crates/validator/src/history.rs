@@ -18,9 +18,9 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use qm_primitives::{ClockStep, NodeSet, Time};
-use qm_protocol::{Abridged, Action, Bulletin, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
+use qm_protocol::{Abridged, Action, Bulletin, FinalBlock, LedgerMessage, Message, Peer, Snapshot, Verdict, WorkerId};
 
-use crate::archive::{Errand, is_result, slots_between};
+use crate::archive::{Errand, slots_between};
 use crate::feeds::Feeds;
 use crate::trail::Trail;
 use crate::{Note, Out, Reply};
@@ -57,6 +57,8 @@ pub(crate) struct History {
     write_at: Option<Time>,
     writes_waiting: usize,
     followers: BTreeMap<Peer, Follower>,
+    /// Those that have asked for the blocks before a height, and wait for their feeds.
+    rewinding: BTreeMap<Peer, u64>,
     /// The block that each colleague last asked for.
     asked_for: BTreeMap<Peer, u64>,
     /// The height of the last seal, and the nodes in it.
@@ -71,8 +73,8 @@ struct Follower {
     next: u64,
     /// It has no use for blocks that a snapshot can stand in for.
     wants_state: bool,
-    /// It needs only so many of the latest results, and has not been told where they start.
-    rewind: Option<u32>,
+    /// It has turned to other validators. What it has been sent is remembered, in case it turns back.
+    is_stopped: bool,
     /// The heights that it has been sent on this link, and the latest of those that it has had only abridged.
     sent: Range<u64>,
     abridged: BTreeSet<u64>,
@@ -86,10 +88,18 @@ impl Follower {
         (self.next, self.sent) = (height + 1, first..self.sent.end.max(height + 1));
     }
 
+    fn awaits(&self, height: u64) -> bool {
+        self.next == height && !self.is_stopped
+    }
+
     /// Whether a block is one that it has been sent whole, and those after it are still coming.
     fn is_on_its_way(&self, height: u64) -> bool {
         self.sent.contains(&height) && !self.abridged.contains(&height) && self.next <= self.sent.end
     }
+}
+
+fn is_result(bulletin: &Bulletin) -> bool {
+    matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { .. }))
 }
 
 fn length(value: &impl BorshSerialize) -> usize {
@@ -111,6 +121,7 @@ impl History {
             write_at: None,
             writes_waiting: 0,
             followers: BTreeMap::new(),
+            rewinding: BTreeMap::new(),
             asked_for: BTreeMap::new(),
             last_seal: (height + 1, NodeSet::ALL),
             feeds: Feeds::default(),
@@ -142,12 +153,11 @@ impl History {
             }
         }
         let bytes = length(&block);
-        let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.next == self.height);
+        let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.awaits(self.height));
         let mut at_tip: Vec<Peer> = at_tip
             .filter(|(peer, _)| self.feeds.afford_at_tip(now, **peer, bytes))
             .map(|(&peer, follower)| {
                 follower.note_sent(self.height);
-                follower.rewind = None;
                 peer
             })
             .collect();
@@ -212,25 +222,26 @@ impl History {
         // A node is given a checkpoint whether it asks for one or not.
         let from = if matches!(peer, Peer::Node(_)) { from.max(1) } else { from };
         let follower = self.followers.entry(peer).or_default();
-        if matches!(peer, Peer::Node(_) | Peer::Relay(_))
-            && follower.is_on_its_way(from)
-            && now < follower.repeats_until
-        {
-            return;
+        if matches!(peer, Peer::Node(_) | Peer::Relay(_)) {
+            follower.is_stopped = from == u64::MAX;
+            if follower.is_stopped || (follower.is_on_its_way(from) && now < follower.repeats_until) {
+                return;
+            }
         }
         // A guest asks again while it has no block. What it asked for is on its way, and a checkpoint can be long.
         if matches!(peer, Peer::Guest(_) | Peer::Archive(_)) && from == 0 && follower.wants_state {
             return;
         }
-        (follower.next, follower.rewind) = (from.max(1), None);
+        follower.next = from.max(1);
         // A colleague takes no snapshot on one word alone. If it asks again it has had no second, and needs the blocks.
         let is_new_to_colleague = matches!(peer, Peer::Validator(_)) && self.asked_for.insert(peer, from) != Some(from);
         follower.wants_state = from == 0 || matches!(peer, Peer::Node(_)) || is_new_to_colleague;
     }
 
-    pub fn rewind(&mut self, now: Time, peer: Peer, results: u32) {
-        self.follow(now, peer, 1);
-        self.followers.entry(peer).and_modify(|follower| follower.rewind = Some(results));
+    pub fn rewind(&mut self, peer: Peer, before: u64) {
+        if !self.trail.has_parted(peer) {
+            self.rewinding.insert(peer, before);
+        }
     }
 
     /// Sends the latest certificate that is short enough, of the last few. That is far longer than the question, so a link
@@ -243,6 +254,7 @@ impl History {
 
     pub fn forget(&mut self, peer: Peer) {
         self.followers.remove(&peer);
+        self.rewinding.remove(&peer);
         self.asked_for.remove(&peer);
         self.shown.remove(&peer);
     }
@@ -256,6 +268,11 @@ impl History {
             }
             Errand::Found(peer, height, blocks) if self.end_read(now, peer, height, &blocks) => {
                 blocks.into_iter().for_each(|block| self.send_block(now, peer, length(&block), block, out));
+            }
+            Errand::Rewound(peer, before, blocks) => {
+                self.feeds.end_read(peer);
+                self.feeds.charge(now, peer, length(&blocks));
+                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Rewound(before, blocks))));
             }
             Errand::Instead(peer, height, oldest) if self.end_read(now, peer, height, &oldest) => {
                 let wants_state = self.followers.get(&peer).is_some_and(|follower| follower.wants_state);
@@ -283,8 +300,7 @@ impl History {
     /// Says whether a follower still wants what was `found`. One that has left, or has asked for something else, pays all the same.
     fn end_read(&mut self, now: Time, peer: Peer, height: u64, found: &impl BorshSerialize) -> bool {
         self.feeds.end_read(peer);
-        let is_awaited =
-            self.followers.get(&peer).is_some_and(|follower| follower.next == height && follower.rewind.is_none());
+        let is_awaited = self.followers.get(&peer).is_some_and(|follower| follower.awaits(height));
         if !is_awaited {
             self.feeds.charge(now, peer, length(found));
         }
@@ -312,6 +328,13 @@ impl History {
         {
             self.feed(now, peer, follower.next, out);
         }
+        // Those that are behind come first.
+        let next_due = |history: &Self| history.rewinders().find(|&(.., at)| at <= now);
+        while let Some((peer, before, _)) = next_due(self) {
+            self.rewinding.remove(&peer);
+            self.feeds.begin_read(now, peer);
+            out.push(Action::Tell(ARCHIVE, Errand::Rewind(peer, before).into()));
+        }
         // A validator gets new blocks from consensus, so it is fed only up to the tip.
         self.followers.retain(|peer, follower| !matches!(peer, Peer::Validator(_)) || follower.next <= self.height);
     }
@@ -323,12 +346,17 @@ impl History {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.hungry().map(|(.., at)| at).chain(self.write_at).min()
+        self.hungry().map(|(.., at)| at).chain(self.rewinders().map(|(.., at)| at)).chain(self.write_at).min()
+    }
+
+    /// Who has asked for the blocks before a height, and when those may be read.
+    fn rewinders(&self) -> impl Iterator<Item = (Peer, u64, Time)> {
+        self.rewinding.iter().filter_map(|(&peer, &before)| Some((peer, before, self.feeds.next_turn(peer)?)))
     }
 
     /// The followers that are behind, and when each may be fed.
     fn hungry(&self) -> impl Iterator<Item = (Peer, &Follower, Time)> {
-        let behind = self.followers.iter().filter(|(_, follower)| follower.next <= self.height);
+        let behind = self.followers.iter().filter(|(_, follower)| follower.next <= self.height && !follower.is_stopped);
         behind.filter_map(|(&peer, follower)| Some((peer, follower, self.feeds.next_turn(peer)?)))
     }
 
@@ -345,17 +373,11 @@ impl History {
             return out.push(Action::Tell(ARCHIVE, Errand::Skip(peer, next, self.height).into()));
         }
         let index = self.recent.len().checked_sub((self.height - next) as usize + 1);
-        // Without a snapshot there is nowhere to start but the first block, which may not be on disk yet.
-        match (
-            follower.rewind.take().filter(|_| self.snapshot.is_some()),
-            index.and_then(|index| self.recent.get(index)).cloned(),
-        ) {
-            (None, Some((block, bytes))) => self.send_block(now, peer, bytes, block, out),
-            (rewind, _) => {
-                self.feeds.begin_read(now, peer);
-                let errand = rewind.map_or(Errand::Read(peer, next), |results| Errand::Rewind(peer, results));
-                out.push(Action::Tell(ARCHIVE, errand.into()));
-            }
+        if let Some((block, bytes)) = index.and_then(|index| self.recent.get(index)).cloned() {
+            self.send_block(now, peer, bytes, block, out);
+        } else {
+            self.feeds.begin_read(now, peer);
+            out.push(Action::Tell(ARCHIVE, Errand::Read(peer, next).into()));
         }
     }
 

@@ -5,6 +5,7 @@ mod alarms;
 mod archives;
 mod bad_input;
 mod clocks;
+mod history;
 mod hostile_relay;
 mod indications;
 mod last_words;

@@ -220,3 +220,29 @@ fn a_follower_that_keeps_history_jumps_only_when_nobody_supplies_the_blocks_and_
     let heights = [4, 5].map(|seconds| (follower.tick(after(seconds), &mut out), follower.ledger().height()).1);
     assert_eq!(heights, [1, late]);
 }
+
+#[test]
+fn sources_that_were_replaced_are_told_to_stop_once_blocks_come_again() {
+    let (stage, mut out) = (Stage::opened(), Vec::new());
+    let mut follower = follower(&stage, &mut out);
+    let later = follower.wake_at().unwrap();
+    follower.tick(later, &mut out);
+    out.clear();
+    stage.blocks[..2].iter().for_each(|block| drop(give(&mut follower, later, block, &mut out)));
+    assert_eq!(sent(&mut out), [0, 1].map(|id| (vec![validator(id)], LedgerMessage::Follow(u64::MAX))));
+}
+
+#[test]
+fn one_that_starts_late_is_not_held_to_the_old_checkpoint_of_the_first_to_answer() {
+    let (mut stage, mut out) = (Stage::opened(), Vec::new());
+    stage.slots(65);
+    let mut follower = Follower::of_validators(Arc::clone(&stage.venue), 0).starting_late(1);
+    for (id, snapshot) in (0..).zip(&stage.snapshots) {
+        follower.connected(stage.now, validator(id), &mut out);
+        assert!(sent(&mut out).contains(&(vec![validator(id)], LedgerMessage::Follow(0))));
+        follower.receive(stage.now, validator(id), LedgerMessage::Snapshot(Arc::new(snapshot.clone())));
+        let height = snapshot.certificate.header.height;
+        give(&mut follower, stage.now, &stage.blocks[height as usize], &mut out);
+        assert_eq!(follower.ledger().height(), height + 1);
+    }
+}

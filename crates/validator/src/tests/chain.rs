@@ -691,3 +691,42 @@ fn a_guest_is_told_whether_its_block_is_of_this_history_if_it_has_had_a_seat() {
         assert_eq!(told, is_told);
     }
 }
+
+#[test]
+fn a_relay_is_sent_the_blocks_before_its_checkpoint_a_few_at_a_time_while_it_follows() {
+    let (mut bench, relay) = (bench(None), Peer::Relay(RelayId(0)));
+    bench.run_until(|bench| !bench.seats[0].disk.list("snapshot").unwrap().is_empty());
+    follow(&mut bench, relay, 0, 0);
+    let (mut before, mut answers) = (2049, 0);
+    loop {
+        bench.send(relay, [0], Message::Ledger(LedgerMessage::Rewind(before)));
+        bench.run(100 * MS);
+        let mut rewound =
+            bench.received.get_mut(&relay).unwrap().extract_if(.., |it| matches!(it.1, LedgerMessage::Rewound(..)));
+        let Some((_, LedgerMessage::Rewound(height, blocks))) = rewound.next() else { panic!("no answer") };
+        let heights = blocks.iter().map(|block| block.verify(&bench.venue).unwrap().height);
+        assert!(height == before && heights.eq((1..before).rev().take(blocks.len())));
+        if blocks.is_empty() {
+            break;
+        }
+        (before, answers) = (before - blocks.len() as u64, answers + 1);
+    }
+    assert_eq!((before, answers), (1, 4));
+    assert!(heights(&bench, relay).into_iter().eq((2048..=bench.chain.len() as u64).map(|it| (it, it == 2048))));
+}
+
+#[test]
+fn a_node_that_has_said_stop_is_sent_nothing_and_gains_no_repeats_by_it() {
+    let (mut bench, node) = (bench(None), Peer::Node(NodeId::new(0).unwrap()));
+    bench.run(20 * SECOND);
+    for _ in 0..200 {
+        bench.send(node, [0], Message::Ledger(LedgerMessage::Follow(u64::MAX)));
+        bench.send(node, [0], Message::Ledger(LedgerMessage::Follow(1)));
+        bench.run(100 * MS);
+    }
+    let bytes: usize = bench.received[&node].iter().map(|(_, message)| borsh::object_length(message).unwrap()).sum();
+    assert!((2_000_000..7_000_000).contains(&bytes), "{bytes}");
+    follow(&mut bench, node, 0, u64::MAX);
+    bench.run(SECOND);
+    assert_eq!(heights(&bench, node), []);
+}

@@ -34,7 +34,7 @@ fn full_size() -> (History, Arc<Snapshot>, FinalBlock) {
 /// Whose reads have been given to the worker.
 fn take_reads(out: &mut Out) -> Vec<Peer> {
     let reader = |action| match action {
-        Action::Tell(_, Note::Archive(ArchiveNote(Errand::Rewind(peer, _)))) => Some(peer),
+        Action::Tell(_, Note::Archive(ArchiveNote(Errand::Read(peer, _) | Errand::Rewind(peer, _)))) => Some(peer),
         _ => None,
     };
     out.drain(..).filter_map(reader).collect()
@@ -46,7 +46,8 @@ fn callers_that_ask_for_history_and_hang_up_put_one_read_before_a_write_and_pay_
     for (caller, most_reads) in callers.into_iter().zip([8, 29]) {
         let ((mut history, snapshot, _), mut out) = (full_size(), Vec::new());
         let mut call = |history: &mut History, nth: u32| {
-            history.rewind(START + 3 * MS * nth, caller(nth), 0);
+            history.follow(START + 3 * MS * nth, caller(nth), 1);
+            history.rewind(caller(nth), 1);
             history.advance(START + 3 * MS * nth, &mut out);
             history.forget(caller(nth));
             take_reads(&mut out)
