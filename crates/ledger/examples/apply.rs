@@ -10,7 +10,7 @@ use qm_ledger::testing::Stage;
 use qm_market::{Balances, Ladder, Limits, Slot};
 use qm_matching::Shape;
 use qm_primitives::{NodeId, NodeSet, encode};
-use qm_protocol::{Block, FullReceipt, PacketTable, Row, Seal, Transaction};
+use qm_protocol::{Block, FullReceipt, PacketTable, Row, Seal, Task, Transaction};
 
 const TRADERS: usize = 40_000;
 const MAKERS: u16 = 120;
@@ -61,16 +61,20 @@ fn main() {
     time("a result", &stage, vec![Transaction::Result(stage.result(run, NodeSet::ALL))]);
 
     stage.until(|ledger| ledger.next_seal() > Slot(30));
+    time_checkpoint("a checkpoint", &stage);
+    stage.until(|ledger| ledger.next_seal() > Slot(40));
+    stage.hold = |job| matches!(job.task, Task::Prove(_));
+    stage.until(|ledger| ledger.next_seal() > Slot(60));
+    time_checkpoint("a checkpoint, with 20 results unproved", &stage);
+}
+
+fn time_checkpoint(name: &str, stage: &Stage) {
     let snapshot = stage.snapshots.last().unwrap();
     let mut ledger = Ledger::new(stage.venue.clone());
     let (last, earlier) = stage.blocks[..snapshot.certificate.header.height as usize].split_last().unwrap();
     earlier.iter().for_each(|block| drop(ledger.apply(&block.block)));
     let start = Instant::now();
     ledger.apply(&last.block);
-    println!(
-        "{:<44} {:>8} bytes  once   {:>6.2} ms",
-        "a checkpoint",
-        snapshot.state.bytes(),
-        start.elapsed().as_secs_f64() * 1e3
-    );
+    let (ms, hashed) = (start.elapsed().as_secs_f64() * 1e3, snapshot.state.main.len());
+    println!("{name:<44} {:>8} bytes  once   {ms:>6.2} ms, {hashed} bytes hashed", encode(snapshot).len());
 }

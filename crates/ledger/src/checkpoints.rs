@@ -1,11 +1,18 @@
-//! When a checkpoint is taken.
+//! When a checkpoint is taken, and how the state is put into one.
 //!
 //! Every validator and follower encodes the state on the thread that reads the blocks, so the next block waits. A checkpoint
 //! that is due therefore waits for a moment at which nobody needs that one, and asks for less the longer it has waited.
 
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_protocol::Bulletin;
+use qm_primitives::encode;
+use qm_protocol::{Body, Bulletin, EncodedState, PacketTable, RootedBody, TableLayout};
+
+use crate::ledger::State;
 
 /// A checkpoint is due after this many slots, or this many blocks.
 pub const CHECKPOINT_SLOTS: u64 = 30;
@@ -60,5 +67,42 @@ impl Checkpoints {
             (self.height, self.slot) = (height, next_seal);
         }
         is_due
+    }
+}
+
+impl State {
+    /// The main part has a blank in each body's place, and then says which body goes in each.
+    pub fn encode(&self) -> EncodedState {
+        let (mut blanked, blank) = (self.clone(), Arc::new(PacketTable::new(TableLayout::default())));
+        let (tables, results) = blanked.safety.bodies_mut();
+        let tables = tables.into_iter().map(|table| RootedBody::table(std::mem::replace(table, blank.clone())));
+        let outcomes =
+            results.into_iter().map(|it| RootedBody::outcomes(std::mem::take(&mut it.outcomes), it.claim.outcomes));
+        let (mut bodies, mut numbers) = (Vec::new(), BTreeMap::new());
+        let number = |body: RootedBody| {
+            *numbers.entry(body.name()).or_insert_with(|| {
+                bodies.push(body);
+                bodies.len() as u32 - 1
+            })
+        };
+        let places = Vec::from_iter(tables.chain(outcomes).map(number));
+        EncodedState { main: encode(&(blanked, places)), pages: self.safety.reserve().encode(), bodies }
+    }
+
+    pub fn decode(encoded: &EncodedState) -> io::Result<Self> {
+        let (mut state, places): (Self, Vec<u32>) = borsh::from_slice(&encoded.main)?;
+        let mut bodies = places.into_iter().map(|number| encoded.bodies.get(number as usize).map(RootedBody::body));
+        let lacking = || io::Error::other("a slot's table or outcomes are not in the checkpoint");
+        let (tables, results) = state.safety.bodies_mut();
+        for place in tables {
+            let Some(Some(Body::Table(table))) = bodies.next() else { return Err(lacking()) };
+            *place = table.clone();
+        }
+        for result in results {
+            let Some(Some(Body::Outcomes(outcomes))) = bodies.next() else { return Err(lacking()) };
+            result.outcomes = outcomes.clone();
+        }
+        state.safety.restore_reserve(&encoded.pages)?;
+        Ok(state)
     }
 }

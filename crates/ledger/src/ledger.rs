@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{Digest, Signed, Time, encode};
+use qm_primitives::{Digest, Signed, Time};
 use qm_protocol::{
     ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, EncodedState, Epoch, Header, Receipt, Schedule, Seal, SetBack,
     Snapshot, Transaction, Venue,
@@ -115,8 +115,7 @@ impl Ledger {
     /// The ledger at a certified checkpoint.
     pub fn restore(venue: Arc<Venue>, snapshot: &Snapshot) -> Result<Self, RestoreError> {
         let head = snapshot.verify(&venue)?.digest();
-        let mut state: State = borsh::from_slice(&snapshot.state.main)?;
-        state.safety.restore_reserve(&snapshot.state.pages)?;
+        let state = State::decode(&snapshot.state)?;
         Ok(Self { venue, state, head, effects: Vec::new(), bulletins: Vec::new() })
     }
 
@@ -418,7 +417,7 @@ impl Ledger {
         let oldest = self.epochs_in_use().next().map(|record| record.epoch);
         let committees = self.state.registry.epochs().iter().filter(|record| Some(record.epoch) >= oldest);
         self.bulletins.extend(committees.filter_map(|record| record.committee.clone()).map(Bulletin::Committee));
-        EncodedState { main: encode(&self.state), pages: self.reserve().encode() }
+        self.state.encode()
     }
 
     /// The venue that this is the ledger of.

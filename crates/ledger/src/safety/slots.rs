@@ -207,6 +207,24 @@ impl Safety {
         self.slots.entry(slot).and_modify(|record| record.receipts = NodeSet::ALL);
     }
 
+    /// Every place that holds a slot's table, and every one that holds its outcomes, always in one order.
+    pub fn bodies_mut(&mut self) -> (Vec<&mut Arc<PacketTable>>, Vec<&mut SlotResult>) {
+        let (mut tables, mut attempts, mut results) = (Vec::new(), Vec::new(), Vec::new());
+        let mut jobs = Vec::from_iter(self.jobs.values_mut().chain(self.failed.values_mut().map(|it| &mut it.work)));
+        for SlotRecord { packets, attempt, result, candidate_run, .. } in self.slots.values_mut() {
+            tables.push(packets);
+            attempts.extend(attempt);
+            results.extend(result);
+            jobs.extend(candidate_run);
+        }
+        for OpenJob { attempt, result, .. } in jobs {
+            attempts.extend(attempt);
+            results.extend(result);
+        }
+        tables.extend(attempts.into_iter().map(|attempt| &mut Arc::make_mut(attempt).packets));
+        (tables, results.into_iter().map(Arc::make_mut).collect())
+    }
+
     pub fn prune_slots(&mut self) {
         let (next, is_halted) = (self.next_verdict, self.halt.is_some());
         self.slots.retain(|slot, record| slot.0 + KEPT_SLOTS >= next.0 || (record.is_in_backlog() && !is_halted));
