@@ -4,6 +4,7 @@
 //! BBR paces a burst at the rate that it has seen, and a run is a train of bursts with a wait after each. So it would spread
 //! each round over a round trip, and every ten seconds all but stop for 200 ms to measure the path. While it is starting up it
 //! does neither. So on a connection that traders wait for it is started afresh on each beat, with the window that it has.
+//! Where such bursts overflow a queue, they get a [ceiling](crate::ceiling).
 
 use std::os::fd::AsFd;
 
@@ -42,6 +43,11 @@ impl Bursts {
         Self(has_bbr.then(|| SockRef::from(socket).try_clone().ok()).flatten())
     }
 
+    /// The kernel sends no more than so many bytes a second.
+    pub fn limit(&self, rate: u32) {
+        self.0.iter().for_each(|socket| set_rate(socket, rate));
+    }
+
     /// Call it a few times a second, while nothing is waiting to be sent.
     pub fn refresh(&self) {
         if let Some(socket) = &self.0 {
@@ -60,6 +66,17 @@ fn set(socket: &Socket, name: &str) -> bool {
 fn set(_: &Socket, _: &str) -> bool {
     false
 }
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither socket2 nor rustix has this option")]
+fn set_rate(socket: &Socket, rate: u32) {
+    let (socket, length) = (std::os::fd::AsRawFd::as_raw_fd(socket), size_of_val(&rate) as libc::socklen_t);
+    // SAFETY: the kernel only reads `length` bytes, which `rate` has.
+    unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, (&raw const rate).cast(), length) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_rate(_: &Socket, _: u32) {}
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {

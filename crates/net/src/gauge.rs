@@ -11,6 +11,7 @@ pub(crate) struct Reading {
     pub acked_bytes: u64,
     /// Sent for a second time, or dropped by this machine's own queue.
     pub wasted_bytes: u64,
+    pub resent_packets: u32,
     /// How often the peer has said that it got something twice.
     pub duplicates: u32,
     pub least_round_trip: Duration,
@@ -48,6 +49,7 @@ impl Gauge for TcpGauge {
         Some(Reading {
             acked_bytes: long(BYTES_ACKED)?,
             wasted_bytes: (long(BYTES_SENT)? + u64::from(short(NOTSENT_BYTES)?)).saturating_sub(self.written_bytes()),
+            resent_packets: short(TOTAL_RETRANS)?,
             duplicates: short(DSACK_DUPS)?,
             least_round_trip: Duration::from_micros(short(MIN_RTT)?.into()),
         })
@@ -55,6 +57,7 @@ impl Gauge for TcpGauge {
 }
 
 // Places in Linux's `struct tcp_info`, which has had them all since 4.19. The C libraries' copies of it are shorter.
+const TOTAL_RETRANS: usize = 100;
 const BYTES_ACKED: usize = 120;
 const NOTSENT_BYTES: usize = 144;
 const MIN_RTT: usize = 148;

@@ -21,9 +21,10 @@ use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
 use crate::budget::{Allowance, Holding};
+use crate::ceiling::Ceiling;
 use crate::congestion::{self, Bursts};
 use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PADDING, PREFIX, RECORD_BYTES};
-use crate::gauge::TcpGauge;
+use crate::gauge::{Gauge, TcpGauge};
 use crate::links::Links;
 use crate::meter::Share;
 use crate::outbox::{self, Outbox};
@@ -159,12 +160,14 @@ impl Link {
 
     /// Moves one lane's frames both ways until the link ends. The socket is from now on watched by the caller's runtime.
     pub async fn serve(self: Arc<Self>, links: Arc<Links>, lane: Lane, mut stream: Stream) {
-        let socket = &mut stream.get_mut().0.tcp;
-        if let Err(error) = adopt(socket, self.holding.is_some()) {
+        if let Err(error) = adopt(&mut stream.get_mut().0.tcp, self.holding.is_some()) {
             return links.end(&self, &error.into());
         }
+        let socket = &stream.get_ref().0.tcp;
+        let gauge = || TcpGauge::on(socket, &stream.get_ref().0.written);
         if lane == Lane::Urgent && self.bulk.is_some() && self.holding.is_none() {
-            tokio::spawn(self.ended.clone().run_until_cancelled_owned(self.clone().keep_fresh(Bursts::on(socket))));
+            let tending = self.clone().tend(Bursts::on(socket), gauge());
+            tokio::spawn(self.ended.clone().run_until_cancelled_owned(tending));
             if self.dialled_here {
                 self.pad(&links);
             }
@@ -175,7 +178,6 @@ impl Link {
             congestion::persist(socket);
         }
         let is_paced = self.holding.is_some() || !links.is_server;
-        let gauge = || TcpGauge::on(&stream.get_ref().0.tcp, &stream.get_ref().0.written);
         let flow = links.pace.as_ref().filter(|_| is_paced).map(|pace| pace.flow(gauge()));
         self.move_frames(&links, lane, stream, flow).await;
     }
@@ -191,10 +193,13 @@ impl Link {
     }
 
     /// A lane with a backlog carries a steady flow, which BBR is left to pace.
-    async fn keep_fresh(self: Arc<Self>, bursts: Bursts) {
-        let mut beat = self.beat();
+    async fn tend(self: Arc<Self>, bursts: Bursts, gauge: Arc<dyn Gauge>) {
+        let (mut beat, mut ceiling) = (self.beat(), Ceiling::default());
         loop {
-            beat.tick().await;
+            let now = beat.tick().await;
+            if let Some(rate) = gauge.read().and_then(|reading| ceiling.change(now, reading)) {
+                bursts.limit(rate);
+            }
             if self.urgent.is_empty() {
                 bursts.refresh();
             }
