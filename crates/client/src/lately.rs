@@ -13,17 +13,18 @@ use qm_matching::PriceList;
 use qm_mpc::{PairKeys, Purpose, Revealed, Reveals};
 use qm_primitives::Digest;
 use qm_proof::{FingerprintWeights, SlotCommitments};
-use qm_protocol::Venue;
+use qm_protocol::{CATCH_UP_SLOTS, Venue};
 
-/// More slots than are under way at once.
-const KEPT: usize = 8;
+/// Clients that catch up together each go through a whole window of slots, and await as many proofs. If those did not all fit,
+/// each would push out what the next client needs first.
+const KEPT: usize = 4 * CATCH_UP_SLOTS as usize;
 
 /// The latest first.
 type Lately<K, V> = RefCell<VecDeque<(K, V)>>;
 
 thread_local! {
     static PRICES: Lately<(Digest, ReferencePrices), Arc<PriceList>> = RefCell::default();
-    static NONCES: Lately<(PairKeys, Purpose, Reveals), Option<Revealed>> = RefCell::default();
+    static NONCES: Lately<(Purpose, PairKeys, Reveals), Option<Revealed>> = RefCell::default();
     static WEIGHTS: Lately<(SlotCommitments, usize), Arc<FingerprintWeights>> = RefCell::default();
 }
 
@@ -46,9 +47,24 @@ pub(crate) fn price_list(venue: &Venue, references: &ReferencePrices) -> Arc<Pri
 
 /// `None` if they are wrong.
 pub(crate) fn nonces(keys: &PairKeys, purpose: Purpose, offered: Reveals) -> Option<Revealed> {
-    recall(&NONCES, (keys.clone(), purpose, offered), |(.., offered)| offered.verify(keys, purpose).ok())
+    recall(&NONCES, (purpose, keys.clone(), offered), |(.., offered)| offered.verify(keys, purpose).ok())
 }
 
 pub(crate) fn weights(commitments: &SlotCommitments, words: usize) -> Arc<FingerprintWeights> {
     recall(&WEIGHTS, (*commitments, words), |_| FingerprintWeights::new(commitments, words).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_that_go_through_the_same_backlog_in_turn_work_each_slot_out_once() {
+        thread_local!(static SLOTS: Lately<u64, ()> = RefCell::default());
+        let mut made = 0;
+        for _client in 0..3 {
+            (0..2 * CATCH_UP_SLOTS).for_each(|slot| recall(&SLOTS, slot, |_| made += 1));
+        }
+        assert_eq!(made, 2 * CATCH_UP_SLOTS);
+    }
 }

@@ -48,6 +48,7 @@ mod reading;
 mod recall;
 mod reckoning;
 mod retiring;
+mod returning;
 mod sending;
 mod settling;
 mod standby;

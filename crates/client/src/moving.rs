@@ -78,6 +78,7 @@ impl Choice {
 impl Client {
     /// Links to the relays that it should now have, and leaves those that it can do without.
     pub(crate) fn move_relays(&mut self, out: &mut Out) {
+        let supplier = self.sole_supplier();
         let (Some(choice), false) = (&mut self.choice, self.has_left) else { return };
         let (genesis, listed) = (&self.venue.genesis, &self.config.new_relays);
         if choice.ranked.0 != listed.edition || listed.moves.values().any(|it| it.ends().is_some()) {
@@ -97,7 +98,12 @@ impl Client {
         let is_proven = |relay: &RelayId| self.relays.get(relay).is_some_and(|it| it.up && !it.conduct.is_on_trial());
         let can_leave = wanted.iter().filter(|relay| is_proven(relay)).count() >= OWN;
         let unwanted = self.config.relays.iter().copied().filter(|relay| !wanted.contains(relay));
-        let is_kept = |relay: &RelayId| !can_leave && self.relays[relay].up && listed.get(genesis, *relay).is_some();
+        // After an outage of all relays, stand-ins come up with those that they stood in for, and are no better proven.
+        let are_all_up = wanted.iter().all(|relay| self.relays.get(relay).is_some_and(|state| state.up));
+        let is_of_use = |relay: &RelayId| is_proven(relay) || !are_all_up || supplier == Some(*relay);
+        let is_kept = |relay: &RelayId| {
+            !can_leave && self.relays[relay].up && is_of_use(relay) && listed.get(genesis, *relay).is_some()
+        };
         let (kept, left): (Vec<_>, Vec<_>) = unwanted.partition(is_kept);
 
         for relay in left {

@@ -74,7 +74,7 @@ impl Client {
     fn first(&self) -> RelayId {
         let usual = self.config.relays[0];
         let holds = |&(relay, instead_of): &_| instead_of == usual && self.relays.contains_key(&relay);
-        self.standby.stand_in.filter(holds).map_or(usual, |(relay, _)| relay)
+        self.sole_supplier().or(self.standby.stand_in.filter(holds).map(|(relay, _)| relay)).unwrap_or(usual)
     }
 
     fn others_than(&self, relay: RelayId) -> impl Iterator<Item = (RelayId, &RelayState)> {
@@ -100,11 +100,11 @@ impl Client {
 
     /// Whether relays may stand by.
     fn can_spare(&self) -> bool {
-        self.standby.is_sparing || self.is_steady()
+        self.standby.is_sparing || self.sole_supplier().is_some() || self.is_steady()
     }
 
     /// What has been offered and is still lacking, and since when nothing has come.
-    fn owed(&self) -> Option<(Slot, Time)> {
+    pub(crate) fn owed(&self) -> Option<(Slot, Time)> {
         self.standby.offered.filter(|&(slot, _)| slot >= self.next)
     }
 
@@ -187,6 +187,13 @@ impl Client {
         self.set_called(true, out);
     }
 
+    /// No relay is to blame for a time in which none had a link.
+    pub(crate) fn forgive_outage(&mut self, out: &mut Out) {
+        self.set_called(false, out);
+        let standby = &mut self.standby;
+        (standby.until, standby.span, standby.offered) = (self.outbox.slot(), 0, None);
+    }
+
     fn set_called(&mut self, is_called: bool, out: &mut Out) {
         if std::mem::replace(&mut self.standby.is_called, is_called) != is_called {
             (self.standby.supplier, self.standby.offered) = (None, None);
@@ -196,6 +203,9 @@ impl Client {
 
     /// Decides, at a beat or a freeze, whether the other relays are to serve.
     pub(crate) fn review_relays(&mut self, now: Time, out: &mut Out) {
+        if self.sole_supplier().is_some() {
+            return;
+        }
         let terms = &self.venue.genesis.terms;
         let patience = self.others_than(self.first()).map(|(_, it)| it.marks.patience(now, terms)).min().flatten();
         let stand_by = self.others_than(self.first()).all(|(_, state)| state.stands_by);

@@ -129,6 +129,31 @@ fn a_third_relay_stands_in_for_one_that_stays_down_until_that_has_proved_itself(
 }
 
 #[test]
+fn after_an_outage_of_all_relays_a_trader_leaves_its_stand_ins_at_once_and_is_sent_its_backlog_once() {
+    let (mut moving, ranked) = Moving::grown(PLACES);
+    moving.relays.iter().for_each(|&relay| moving.rig.world.kill(relay));
+    moving.rig.run_to(64, 400);
+    moving.rig.world.set_side(moving.alice, 1);
+    for &relay in &moving.relays {
+        moving.rig.world.start(relay, Relay::new(moving.rig.venue.clone(), Default::default()));
+    }
+    moving.rig.run_to(66, 400);
+    moving.rig.world.set_side(moving.alice, 0);
+    moving.rig.world.tap();
+    moving.rig.run_to(69, 400);
+    assert_eq!(moving.links(), BTreeSet::from([ranked[0], ranked[1]]));
+    moving.trade(70..76);
+    moving.rig.assert_settled(moving.alice, 0..76);
+
+    let bytes = |relay| {
+        let sent = moving.rig.world.trace().iter().filter(|sent| (sent.from, sent.to) == (relay, moving.alice));
+        sent.map(|sent| sent.bytes as u64).sum::<u64>()
+    };
+    let sent = Vec::from_iter(moving.relays.iter().map(|&relay| bytes(relay)));
+    assert!(10 * sent.iter().sum::<u64>() < 11 * sent.iter().max().unwrap(), "{sent:?}");
+}
+
+#[test]
 fn a_trader_keeps_its_old_relay_while_the_new_one_brings_nothing_or_is_down() {
     let mut moving = Moving::new(PLACES);
     (2..PLACES).for_each(|place| moving.add(place));

@@ -1,7 +1,7 @@
 //! A trader gets its slots from its first relay, and what it costs when that one fails.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use qm_client::{Config, Report};
@@ -253,5 +253,32 @@ fn a_first_relay_that_withholds_the_paths_of_paused_slots_keeps_no_word_unconfir
             assert_eq!(sealed.last(), Some(&slot), "the relay is hostile: {is_hostile}");
         }
         assert_eq!(turns(&rig, alice).is_empty(), !is_hostile);
+    }
+}
+
+#[test]
+fn a_relay_that_is_first_back_and_withholds_or_drips_the_backlog_costs_two_slots() {
+    let harms: [fn(u64, u64) -> bool; 3] = [|_, _| false, |slot, _| slot >= 3, |slot, now| slot + 26 > 2 * (now - 15)];
+    for (case, is_withheld) in harms.into_iter().enumerate() {
+        let (mut rig, now) = (Rig::new(), Arc::new(AtomicU64::new(30)));
+        let knows = now.clone();
+        let is_late = move |slot: Slot| slot.0 >= 3 && is_withheld(slot.0, knows.load(Relaxed));
+        rig.corrupt_relay(1, withholding(move |it| matches!(it, ToClient::Nonces(slot, _) if is_late(*slot))));
+        let alice = rig.alice(Config::default(), None);
+        rig.run_to(2, 400);
+        rig.world.set_side(alice, 1);
+        rig.run_to(29, 400);
+        rig.world.set_side(rig.relays[1], 1);
+        while rig.picked(alice, |it| matches!(it, Report::Link(_, true)).then_some(())).len() < 3 {
+            rig.run_for(10);
+        }
+        [alice, rig.relays[1]].into_iter().for_each(|machine| rig.world.set_side(machine, 0));
+        let is_level = |rig: &mut Rig, slot| {
+            now.store(slot, Relaxed);
+            rig.run_to(slot, 400);
+            rig.settled(alice).len() as u64 == slot + 1
+        };
+        let level = (30..40).find(|&slot| is_level(&mut rig, slot));
+        assert_eq!(level, Some(if case == 0 { 31 } else { 33 }), "case {case}");
     }
 }
