@@ -9,8 +9,8 @@ use borsh::BorshSerialize;
 use qm_ledger::{EpochRecord, Ledger, OpenCall};
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
-use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, Says, Secrets, Transaction};
-use qm_protocol::{Step, Urgency, ValidatorId, Venue, WorkerId, bears, disk_trouble};
+use qm_protocol::{Action, Bearers, Core, Disk, Epoch, Evidence, Message, Notice, Peer, Says, Secrets, Transaction};
+use qm_protocol::{Step, Urgency, ValidatorId, Venue, WorkerId, borne_by, disk_trouble};
 use zeroize::Zeroizing;
 
 use crate::chore::{Chore, Later};
@@ -143,10 +143,9 @@ impl<'a> Context<'a> {
         Vec::from_iter(serving.map(|(id, _)| Peer::Relay(id))).into_iter()
     }
 
-    /// Sends a body to this node's share of the validators and relays.
-    pub fn bear(&mut self, among: NodeSet, body: Message) {
-        let (seat, listeners) = (self.seat, self.validators().chain(self.relays()).enumerate());
-        self.send(listeners.filter(|&(nth, _)| bears(seat, among, nth)).map(|it| it.1), body);
+    /// Sends something of a slot to this node's share of the validators and relays.
+    pub fn bear(&mut self, among: NodeSet, slot: Slot, bearers: Bearers, message: Message) {
+        self.send(borne_by(self.seat, among, slot, bearers, self.validators().chain(self.relays())), message);
     }
 
     /// Whether its receipt or vote may go bare. An operator that is being replaced is only a guest of the validators,

@@ -1,7 +1,7 @@
 //! Sending a slot's two long strings, its table and its outcomes, no more often than need be.
 //!
 //! All the nodes nearly always have the same [`Body`], and what they sign is only its root. So each validator and relay
-//! is sent the body by its [bearers](bears), before anything is signed. A table that takes more packets after that is
+//! is sent the body by its [bearers](borne_by), before anything is signed. A table that takes more packets after that is
 //! followed by its [`Changes`]. Receipts and votes then come **bare**, and a [`Shelf`] makes them whole again.
 //!
 //! If a bare one names a body that has not come, its signer is asked: for the changes to a table that has, and failing
@@ -15,11 +15,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{ClockStep, Digest, NodeId, NodeSet, Time, Words};
+use qm_primitives::{ClockStep, Digest, NodeId, NodeSet, SMALL_CREW, Time, Word, Words};
 
 use crate::{Action, Changes, FullReceipt, Message, PacketTable, Peer, Rate, SlotResult, Venue};
 
-const BEARERS: usize = 2;
 /// How long a body may trail the first signature on it, before that signer is asked.
 const PATIENCE: Duration = Duration::from_millis(25);
 /// How long each signer has to answer, before the next is asked.
@@ -50,9 +49,41 @@ impl Body {
     }
 }
 
-/// Whether `node`, of those `among` which the work is shared, sends bodies to the listener with this number.
-pub fn bears(node: NodeId, among: NodeSet, listener: usize) -> bool {
-    among.iter().collect::<Vec<_>>().iter().cycle().skip(BEARERS * listener).take(BEARERS).any(|&it| it == node)
+/// How many nodes send one thing to each validator, and to each relay. There are two where a trader would wait for a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Bearers {
+    validator: usize,
+    relay: usize,
+}
+
+impl Bearers {
+    /// A relay needs it only to show that packets were placed.
+    pub const OF_TABLE: Self = Self { validator: 2, relay: 1 };
+    /// They come a second or two after the outcomes in any case.
+    pub const OF_FINGERPRINTS: Self = Self { validator: 0, relay: 1 };
+
+    /// A triple's verdict waits for its proof, so relays have time to ask.
+    pub fn of_outcomes(crew: NodeSet) -> Self {
+        Self { validator: 2, relay: if crew.len() > SMALL_CREW { 2 } else { 1 } }
+    }
+}
+
+/// The `listeners` that `node` sends to, of those `among` which the work is shared. The shares move on with each slot, so a
+/// slow node is not always the same listener's.
+pub fn borne_by(
+    node: NodeId,
+    among: NodeSet,
+    slot: Slot,
+    bearers: Bearers,
+    listeners: impl Iterator<Item = Peer>,
+) -> Vec<Peer> {
+    let nodes = Vec::from_iter(among.iter());
+    let mut turns = nodes.iter().cycle().skip((slot.0 % nodes.len().max(1) as u64) as usize);
+    let is_its_turn = |listener: &Peer| {
+        let copies = if matches!(listener, Peer::Relay(_)) { bearers.relay } else { bearers.validator };
+        turns.by_ref().take(copies).filter(|&&bearer| bearer == node).count() > 0
+    };
+    listeners.filter(is_its_turn).collect()
 }
 
 impl SlotResult {
@@ -67,8 +98,10 @@ impl SlotResult {
 }
 
 /// The latest bodies that a validator or a relay has been sent, and the bare messages that lack theirs.
-#[derive(Default)]
 pub struct Shelf {
+    /// How fast a whole body is given time to come, in megabytes a second. Its bearer is sending others too, and asking for one
+    /// that is on its way would only have a single node send them all again.
+    slowest: u64,
     /// Each node has its own, so none can push out another's.
     rooms: BTreeMap<NodeId, Room>,
 }
@@ -94,6 +127,8 @@ struct Waiting {
     root: Digest,
     /// When its signer's turn begins.
     turn: Time,
+    /// How long the whole body may take.
+    travel: Duration,
     asked: Asked,
 }
 
@@ -107,15 +142,29 @@ enum Asked {
 }
 
 impl Shelf {
+    /// A validator's.
+    pub fn of_validator() -> Self {
+        Self { slowest: 50, rooms: BTreeMap::new() }
+    }
+
+    /// A relay's, which can wait until about the time of the block that has the body.
+    pub fn of_relay() -> Self {
+        Self { slowest: 12, rooms: BTreeMap::new() }
+    }
+
     /// Takes any message from a node, and gives those that are now whole, with their senders. No signature is checked.
     pub fn take(&mut self, now: Time, venue: &Venue, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
         if let Message::BareReceipt(receipt) | Message::Receipt(FullReceipt { receipt, .. }) = &message {
             self.room(from).signed = Some(receipt.body.slot);
         }
         let (slot, body, whole) = match message {
-            Message::BareReceipt(ref it) => return self.take_bare(now, from, it.body.slot, it.body.root, message),
+            Message::BareReceipt(ref receipt) => {
+                let bytes = venue.table_layout().paging().total_bytes;
+                return self.take_bare(now, from, (receipt.body.slot, receipt.body.root, bytes), message);
+            }
             Message::Vote(ref vote) if vote.outcomes.is_empty() => {
-                return self.take_bare(now, from, vote.claim.slot, vote.claim.outcomes, message);
+                let bytes = size_of::<Word>() * venue.matching.outcomes_len();
+                return self.take_bare(now, from, (vote.claim.slot, vote.claim.outcomes, bytes), message);
             }
             Message::Changes(slot, changes) => return self.take_changes(now, venue, from, slot, &changes),
             Message::Body(slot, body) => (slot, body, None),
@@ -165,9 +214,8 @@ impl Shelf {
     fn ask_at(&self, waiting: &Waiting) -> Option<Time> {
         let may_send_more = |room: &Room| room.signed != Some(waiting.slot) && room.table_of(waiting.slot).is_some();
         match waiting.asked {
-            Asked::Not if self.base_for(waiting).is_none() || self.rooms.values().any(may_send_more) => {
-                Some(waiting.turn + PATIENCE)
-            }
+            Asked::Not if self.base_for(waiting).is_none() => Some(waiting.turn + PATIENCE + waiting.travel),
+            Asked::Not if self.rooms.values().any(may_send_more) => Some(waiting.turn + PATIENCE),
             Asked::Not | Asked::InVain => Some(waiting.turn),
             Asked::ForChanges | Asked::ForWhole => None,
         }
@@ -192,16 +240,15 @@ impl Shelf {
         &mut self,
         now: Time,
         from: NodeId,
-        slot: Slot,
-        root: Digest,
+        (slot, root, bytes): (Slot, Digest, usize),
         bare: Message,
     ) -> Vec<(NodeId, Message)> {
         if let Some(body) = self.get(&root) {
             return Vec::from_iter(make_whole(bare, body).map(|whole| (from, whole)));
         }
         let earlier = self.rooms.values().filter(|room| room.waiting.iter().any(|it| it.root == root)).count();
-        let turn = now + TURN * earlier as u32;
-        keep(&mut self.room(from).waiting, Waiting { bare, slot, root, turn, asked: Asked::Not });
+        let (turn, travel) = (now + TURN * earlier as u32, Duration::from_micros(bytes as u64 / self.slowest));
+        keep(&mut self.room(from).waiting, Waiting { bare, slot, root, turn, travel, asked: Asked::Not });
         Vec::new()
     }
 

@@ -40,11 +40,12 @@ pub enum Message {
     Fetch(Digest),
     /// The answer to [`Message::Fetch`].
     Fetched(Digest, Option<Arc<Vec<u8>>>),
-    /// From a node to the validators and relays that it [bears](crate::bears) for, ahead of its receipt or its vote.
+    /// From a node to the validators and relays that it [bears for](crate::borne_by), ahead of its receipt or its vote.
     Body(Slot, Body),
     /// From a node to the validators and relays, at the close.
     BareReceipt(Signed<Receipt>),
-    /// Asks a node for the whole of the receipt or the vote in which it named this root.
+    /// Asks a node for the whole of the receipt or the vote in which it named this root, or for the fingerprints in a proof
+    /// that it has just made.
     Wanted(Digest),
     /// From a node that has lost an epoch's keys, to the other nodes.
     KeysWanted(Signed<KeysWanted>),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qm_market::{Limits, MakerId, Slot, TraderId};
 use qm_matching::Shape;
-use qm_primitives::{Digest, NodeId, SigningKey, Time, encode};
+use qm_primitives::{Digest, NodeId, NodeSet, SigningKey, Time, encode};
 use qm_proof::Params;
 use qm_protocol::*;
 
@@ -51,7 +51,7 @@ struct Listener {
 
 impl Listener {
     fn new() -> Self {
-        Self { venue: venue(), shelf: Shelf::default(), now: START }
+        Self { venue: venue(), shelf: Shelf::of_relay(), now: START }
     }
 
     fn table(&self, late: Range<u32>) -> Arc<PacketTable> {
@@ -187,5 +187,33 @@ fn a_sealed_table_that_is_no_nodes_is_made_out_of_any_one_that_is_near_it() {
     for false_row in [(Row(0), None), (Row(u32::MAX), Some([0; 3])), (Row(1), Some([1; 3]))] {
         let disputed = [&pledge.disputed[..], &[false_row]].concat();
         assert_eq!(restored(&Pledge { disputed, ..pledge.clone() }, &receipts[0]), None);
+    }
+}
+
+#[test]
+fn every_listener_has_its_bearers_in_every_slot_and_no_node_has_over_its_share() {
+    let validators = (0..4).map(|id| Peer::Validator(ValidatorId(id)));
+    let listeners = validators.chain((0..16).map(|id| Peer::Relay(RelayId(id))));
+    for (among, most) in [(NodeSet::ALL, 4), ([1, 4, 6].map(node).into_iter().collect(), 8)] {
+        let share = |node, slot| borne_by(node, among, Slot(slot), Bearers::OF_TABLE, listeners.clone());
+        for slot in (0..7).chain([u64::MAX]) {
+            let shares = Vec::from_iter(NodeId::all().map(|node| share(node, slot)));
+            assert!(shares.iter().all(|share| share.len() <= most));
+            for listener in listeners.clone() {
+                let copies = shares.iter().filter(|share| share.contains(&listener)).count();
+                assert_eq!(copies, if matches!(listener, Peer::Relay(_)) { 1 } else { 2 });
+            }
+        }
+        assert_ne!(share(node(1), 0), share(node(1), 1));
+    }
+}
+
+#[test]
+fn a_whole_table_is_asked_for_only_after_the_time_that_its_bearer_may_need() {
+    for (shelf, ms) in [(Shelf::of_validator(), 61), (Shelf::of_relay(), 175)] {
+        let mut listener = Listener { shelf, ..Listener::new() };
+        let table = listener.table(0..0);
+        listener.hear_receipt(3, &table);
+        assert_eq!(listener.next_request(), Some((ms, 3, Message::Wanted(table.root()))));
     }
 }

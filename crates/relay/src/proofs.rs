@@ -1,7 +1,8 @@
 //! Proofs: cutting each party's fingerprint out of them, and passing them on to whoever asks.
 //!
-//! Each of a slot's three provers, of whom one is honest, sends its fingerprints unasked. A whole proof is fetched from
-//! the nodes in turn, by the hash that the ledger has for it, if a guest asks for it or its fingerprints were missed.
+//! One of a slot's three provers sends its fingerprints unasked. If they are lacking or wrong all are asked, as one is honest.
+//! A whole proof is fetched from the nodes in turn, by the hash that the ledger has for it, if a guest asks for it or its
+//! fingerprints were missed.
 //! Nothing is fetched that the ledger does not name as a proof.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -43,6 +44,8 @@ struct Proved {
     certificate: Arc<Certificate>,
     /// A client is waiting for it.
     wanted: bool,
+    /// Its provers have been asked for the fingerprints.
+    asked: bool,
 }
 
 #[derive(Default)]
@@ -64,25 +67,24 @@ impl Proofs {
 
     pub fn proved(&mut self, slot: Slot, proof: Digest, commitments: SlotCommitments, certificate: Arc<Certificate>) {
         self.name(proof);
-        self.proved.insert(slot, Proved { proof, commitments, certificate, wanted: false });
+        self.proved.insert(slot, Proved { proof, commitments, certificate, wanted: false, asked: false });
     }
 
-    pub fn offer(&mut self, node: NodeId, slot: Slot, body: Body) {
+    /// Says whether they are overdue.
+    pub fn offer(&mut self, node: NodeId, slot: Slot, body: Body) -> bool {
         let offers = self.offers.entry(node).or_default();
         offers.push((slot, body));
         offers.drain(..offers.len().saturating_sub(OFFERS_PER_NODE));
+        self.proved.get(&slot).is_some_and(|proved| proved.asked)
     }
 
     pub fn want(&mut self, slot: Slot) {
         self.proved.entry(slot).and_modify(|proved| proved.wanted = true);
     }
 
-    /// The fingerprints that can now be published. This is slow, so it is done only at the slot's quiet time.
-    pub fn harvest(&mut self, kept_from: Slot, out: &mut Out) -> Vec<(Slot, Arc<Certificate>, Pages)> {
-        let stalled =
-            self.fetches.iter_mut().filter_map(|(&proof, it)| (!std::mem::take(&mut it.fresh)).then_some(proof));
-        Vec::from_iter(stalled).into_iter().for_each(|proof| self.ask_next(proof, out));
-
+    /// The fingerprints that can now be published. This is slow, so it is done only at the slot's quiet time, and for those
+    /// that are overdue.
+    pub fn harvest(&mut self, kept_from: Slot) -> Vec<(Slot, Arc<Certificate>, Pages)> {
         let mut ready = Vec::new();
         for (slot, proved) in std::mem::take(&mut self.proved).split_off(&kept_from) {
             let (whole, mut offered) = (self.body(proved.proof), Vec::new());
@@ -92,15 +94,26 @@ impl Proofs {
             match offered.iter().chain(&whole).find_map(|body| qm_proof::fingerprints(body, &proved.commitments).ok()) {
                 Some(pages) => ready.push((slot, proved.certificate, pages)),
                 None if whole.is_some() => {}
-                None => {
-                    if proved.wanted {
-                        self.start_fetch(proved.proof, out);
-                    }
-                    self.proved.insert(slot, Proved { wanted: false, ..proved });
-                }
+                None => _ = self.proved.insert(slot, proved),
             }
         }
         ready
+    }
+
+    /// Asks for what the quiet time's harvest has lacked.
+    pub fn chase(&mut self, out: &mut Out) {
+        let stalled =
+            self.fetches.iter_mut().filter_map(|(&proof, it)| (!std::mem::take(&mut it.fresh)).then_some(proof));
+        Vec::from_iter(stalled).into_iter().for_each(|proof| self.ask_next(proof, out));
+
+        let mut wanted = Vec::new();
+        for proved in self.proved.values_mut() {
+            if !std::mem::replace(&mut proved.asked, true) {
+                out.push(Action::Send(NodeId::all().map(Peer::Node).collect(), Message::Wanted(proved.proof)));
+            }
+            wanted.extend(std::mem::take(&mut proved.wanted).then_some(proved.proof));
+        }
+        wanted.into_iter().for_each(|proof| self.start_fetch(proof, out));
     }
 
     fn body(&self, proof: Digest) -> Option<Body> {

@@ -85,7 +85,7 @@ impl Relay {
         let dissent = venue.genesis.validators.len() - venue.quorum();
         Self {
             follower: Follower::of_validators(venue.clone(), 0).starting_late(dissent),
-            shelf: Shelf::default(),
+            shelf: Shelf::of_relay(),
             signatures: Signatures::default(),
             guests: Guests::new(&venue.genesis.terms),
             linked: NodeSet::EMPTY,
@@ -205,6 +205,7 @@ impl Relay {
         self.passing.rotate_followers(&self.guests);
 
         self.publish_proofs(now, out);
+        self.proofs.chase(out);
         // A margin goes by itself if the packets were late, or nothing has been sent for a slot.
         let open = self.follower.ledger().schedule().map_or(0, |schedule| schedule.open_slot(now).0);
         let is_due = |&(slot, micros): &(Slot, i32)| micros < 0 || slot.0 + 1 < open;

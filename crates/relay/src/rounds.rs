@@ -98,7 +98,7 @@ impl Relay {
 
     /// Publishes the fingerprints that are ready.
     pub(crate) fn publish_proofs(&mut self, now: Time, out: &mut Out) {
-        for (slot, certificate, pages) in self.proofs.harvest(self.archive.kept_from, out) {
+        for (slot, certificate, pages) in self.proofs.harvest(self.archive.kept_from) {
             let Some(record) = self.archive.entry(slot) else { continue };
             record.proof.items =
                 vec![Item::Common(ToClient::Certificate(certificate)), Item::Tree(Subject::Fingerprints, pages.into())];

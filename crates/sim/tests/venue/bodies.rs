@@ -1,11 +1,14 @@
-//! How often a slot's table crosses a link.
+//! How often a slot's table, outcomes and fingerprints cross a link, and what a bad bearer of them costs.
 
 use qm_market::Slot;
-use qm_protocol::{Body, LedgerMessage, Message, Transaction};
+use qm_primitives::Time;
+use qm_protocol::{Body, LedgerMessage, Message, Subject, ToClient, Transaction};
+use qm_sim::adversary::Misbehaviour::{BearFalsely, BearNothing};
 use qm_sim::world::Weather;
 use qm_sim::{Harm, Heard, Plan, Playback, Role};
 
-use crate::assert_arose;
+use crate::privacy::every_demand_looks_idle;
+use crate::{KILL, assert_arose};
 
 /// Leads have been learnt by then.
 const STRUCK: Slot = Slot(12);
@@ -57,4 +60,76 @@ fn tables_that_differ_send_no_table_again_and_no_block_whole() {
     let run = play(&plan.with(cut, Role::nodes([2, 3, 5]), Harm::CutFrom(Role::Relay(0))));
     assert_eq!(tables_asked_for(&run, STRUCK), 0);
     assert_arose(&run.record, count(&run, |it| matches!(it, Message::ChangesWanted(..))) > 0, "tables differ");
+}
+
+/// How many copies of a slot's table, outcomes and fingerprints a process was sent unasked.
+fn copies(run: &Playback, role: Role, slot: Slot) -> [usize; 3] {
+    let mut copies = [0; 3];
+    for (_, heard) in &run.heard[&role] {
+        match heard {
+            Heard::Message(_, Message::Body(of, Body::Table(_))) if *of == slot => copies[0] += 1,
+            Heard::Message(_, Message::Body(of, Body::Outcomes(_))) if *of == slot => copies[1] += 1,
+            Heard::Message(_, Message::Proof(of, _)) if *of == slot => copies[2] += 1,
+            _ => {}
+        }
+    }
+    copies
+}
+
+fn requests(run: &Playback) -> usize {
+    count(run, |it| matches!(it, Message::Wanted(_) | Message::ChangesWanted(..)))
+}
+
+#[test]
+fn a_relay_is_sent_one_copy_of_all_but_a_full_crews_outcomes_and_asks_for_nothing() {
+    let alone = Plan { stock_slots: 24, ..far_apart() }.with(1500..CLOSE_MS + 3000, Role::nodes(0..4), KILL);
+    let [healthy, alone] = [far_apart(), alone].map(|plan| play(&plan));
+    assert_eq!(requests(&healthy), 0);
+    for (run, outcomes) in [(healthy, 2), (alone, 1)] {
+        for slot in (4..STRUCK.0).map(Slot) {
+            (0..2).for_each(|relay| assert_eq!(copies(&run, Role::Relay(relay), slot), [1, outcomes, 1]));
+            (0..4).for_each(|validator| assert_eq!(copies(&run, Role::Validator(validator), slot), [2, 2, 0]));
+        }
+    }
+}
+
+/// When the makers' client was first shown something of each slot.
+fn shown(run: &Playback, subject: Subject) -> Vec<Time> {
+    let first = |slot| {
+        let is_it = |heard: &Heard| matches!(heard, Heard::Message(_, Message::ToClient(ToClient::Openings(it))) if (it.slot, it.subject) == (slot, subject));
+        let found = run.heard[&Role::Makers].iter().find(|(_, heard)| is_it(heard));
+        found.unwrap_or_else(|| panic!("{subject:?} of slot {slot} never came")).0
+    };
+    (1..run.record.plan.slots).map(Slot).map(first).collect()
+}
+
+/// Neighbours are the worst two, as both of a listener's bearers are then bad. Only one relay is up, so no other hides a delay.
+#[test]
+fn two_bearers_that_send_nothing_or_lie_cost_no_slot_and_only_a_short_wait() {
+    let plan = far_apart().with(0..CLOSE_MS + 9000, [Role::Relay(1)], KILL);
+    let honest = play(&plan);
+    for how in [BearNothing, BearFalsely] {
+        let run = play(&plan.clone().with(0..CLOSE_MS + 9000, Role::nodes([2, 3]), Harm::Misbehave(how)));
+        assert_arose(&run.record, requests(&run) > 0, "a listener asks");
+        assert_eq!(run.record.slashings, []);
+        for subject in [Subject::Packets, Subject::Outcomes, Subject::Fingerprints] {
+            let pairs = shown(&run, subject).into_iter().zip(shown(&honest, subject));
+            let delays = Vec::from_iter(pairs.map(|(late, usual)| late.since(usual).as_millis()));
+            // The patience, the turns of both, and two round trips.
+            assert!(delays.iter().all(|&ms| ms <= 170), "{how:?}, {subject:?}: {delays:?}");
+        }
+    }
+}
+
+#[test]
+fn every_link_carries_the_same_trace_with_orders_and_without_when_tables_change_and_differ_and_a_bearer_lies() {
+    let plan = Plan::calm(1, 5)
+        .with(0..5000, Role::nodes([1]), Harm::Misbehave(BearFalsely))
+        .with(1400..1975, [Role::Traders(1)], Harm::Pause)
+        .with(2500..4500, [Role::Traders(0)], Harm::CutFrom(Role::Relay(1)))
+        .with(2500..4500, Role::nodes([2, 3, 5]), Harm::CutFrom(Role::Relay(0)));
+    let run = play(&plan);
+    assert_arose(&run.record, count(&run, |it| matches!(it, Message::Changes(Slot(2), _))) > 0, "a table changes");
+    assert_arose(&run.record, count(&run, |it| matches!(it, Message::Changes(Slot(4), _))) > 0, "tables differ");
+    every_demand_looks_idle(&plan);
 }
