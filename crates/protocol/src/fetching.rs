@@ -43,6 +43,11 @@ impl Fetching {
         Self { patience: self.patience.max(patience), backs_off: true, ..self }
     }
 
+    /// How long a peer is given.
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
     /// Asks a peer if that is due, and says when it next will be. `sources` are groups of peers, the likeliest first.
     ///
     /// `turn` chooses within a group, and so spreads the load. It must not come from the hash, or the same faults would

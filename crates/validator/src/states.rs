@@ -3,6 +3,9 @@
 //! A candidate's state is fetched while it is being proved. Once it is on disk the triple is told, and an honest member
 //! lets the proof go on only when a quorum has said so. Validators pass on each other's signed word, so a member need reach only
 //! one of them. Blocks never wait for any of this.
+//!
+//! The triple's next run needs its links, so each member serves one validator. Any further validator has the state **second
+//! hand**, from a colleague that has said that it keeps it. That is done only while it is as quick as a member must be.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -27,6 +30,9 @@ pub(crate) const TELL_AGAIN: Duration = Duration::from_millis(200);
 const ANSWER_AGAIN: Duration = Duration::from_secs(1);
 /// A validator whose ledger is this old is catching up. It would have a triple send every state that it passes.
 pub(crate) const CATCHING_UP: Duration = Duration::from_secs(10);
+
+/// After a state has come late at second hand, so many slots' states are fetched from the triple.
+const FIRST_HAND_SLOTS: u64 = 60;
 
 /// A state's slot and tape. Its hash would order the same faults' traffic by the orders.
 type Key = (Slot, JobId);
@@ -74,6 +80,8 @@ pub(crate) struct States {
     wanted: BTreeMap<Key, Wanted>,
     /// Who sent the last one. It is asked first, so a member that never answers is waited for only once.
     supplier: Option<Peer>,
+    /// No state of an earlier slot is waited for at second hand.
+    second_hand_from: Slot,
     answered: BTreeMap<(Peer, Option<Key>), Time>,
     wake_at: Option<Time>,
 }
@@ -82,6 +90,8 @@ struct Wanted {
     digest: Digest,
     /// Until it is on disk.
     fetching: Option<Fetching>,
+    /// Until when it is to come from a colleague, if it is.
+    second_hand_by: Option<Time>,
     /// How many copies the worker has yet to check.
     checking: usize,
     /// Each validator's own word that it keeps this. The triple checks them.
@@ -96,7 +106,17 @@ impl States {
             Some((Slot(slot.parse().ok()?), JobId(tape.parse().ok()?)))
         };
         let (files, (wanted, answered)) = (disk.list(PREFIX)?.iter().filter_map(parse).collect(), Default::default());
-        Ok(Self { disk, me, identity, files, wanted, supplier: None, answered, wake_at: None })
+        Ok(Self {
+            disk,
+            me,
+            identity,
+            files,
+            wanted,
+            supplier: None,
+            second_hand_from: Slot(0),
+            answered,
+            wake_at: None,
+        })
     }
 
     pub fn start(&self, out: &mut Out) {
@@ -105,7 +125,7 @@ impl States {
 
     pub fn clock_set(&mut self, step: ClockStep) {
         for wanted in self.wanted.values_mut() {
-            step.shift([&mut wanted.tell_at]);
+            step.shift(wanted.second_hand_by.iter_mut().chain([&mut wanted.tell_at]));
             wanted.fetching.iter_mut().for_each(|fetching| fetching.clock_set(step));
         }
     }
@@ -166,21 +186,32 @@ impl States {
         self.wake_at = None;
         for state in ledger.scarce_states() {
             let (key, members) = ((state.slot, state.tape), Vec::from_iter(state.holders.iter().map(Peer::Node)));
+            let colleagues = Vec::from_iter(linked.clone().filter(|peer| matches!(peer, Peer::Validator(_))));
             let mut wanted = earlier.remove(&key).unwrap_or_else(|| self.begin(now, ledger, &state, out));
+            if wanted.fetching.is_some() && wanted.second_hand_by.is_some_and(|by| by <= now) {
+                self.second_hand_from = Slot(state.slot.0 + FIRST_HAND_SLOTS);
+            }
+            // With a colleague down, the quorum may need this validator's word.
+            let is_spare = colleagues.len() + 1 >= ledger.venue().genesis.validators.len();
+            // Colleagues say that they keep a state only until its verdict.
+            let first_slot = self.second_hand_from.max(ledger.next_verdict());
+            wanted.second_hand_by.take_if(|by| *by <= now || !is_spare || state.slot < first_slot);
+            let keepers = wanted.keepers.keys().map(|&keeper| Peer::Validator(keeper));
+            let keepers = Vec::from_iter(keepers.filter(|_| wanted.second_hand_by.is_some()));
             let again = match &mut wanted.fetching {
+                Some(_) if wanted.second_hand_by.is_some() && keepers.is_empty() => wanted.second_hand_by,
                 Some(fetching) if wanted.checking == 0 && now.since(ledger.time()) < CATCHING_UP => {
                     let others = linked.clone().filter(|peer| matches!(peer, Peer::Node(_) | Peer::Validator(_)));
                     let (holders, others): (Vec<_>, _) = others.partition(|peer| members.contains(peer));
                     let supplier = Vec::from_iter(self.supplier.filter(|peer| holders.contains(peer)));
                     // Each validator starts elsewhere in these lists.
-                    Some(fetching.ask(now, &[supplier, holders, others], self.me.0.into(), out))
+                    Some(fetching.ask(now, &[keepers, supplier, holders, others], self.me.0.into(), out))
                 }
                 None if state.slot >= ledger.next_verdict() => {
                     if wanted.tell_at <= now {
                         wanted.tell_at = now + TELL_AGAIN;
                         let sign = || self.identity.signature(&ledger.venue().id, &Keeping(state.digest));
                         wanted.keepers.entry(self.me).or_insert_with(sign);
-                        let colleagues = linked.clone().filter(|peer| matches!(peer, Peer::Validator(_)));
                         let kept = Message::Kept(state.digest, wanted.keepers.clone());
                         out.push(Action::Send(members.into_iter().chain(colleagues).collect(), kept));
                     }
@@ -199,7 +230,9 @@ impl States {
         let has_file = self.files.contains(&(slot, tape));
         out.extend(has_file.then(|| Action::Tell(KEEPER, Errand::Check((slot, tape), digest).into())));
         let fetching = Fetching::new(now, digest, ledger.venue().longest_state_len());
-        Wanted { digest, fetching: Some(fetching), checking: has_file.into(), keepers: BTreeMap::new(), tell_at: now }
+        let second_hand_by = (usize::from(self.me.0) >= state.holders.len()).then(|| now + fetching.patience());
+        let (checking, keepers) = (has_file.into(), BTreeMap::new());
+        Wanted { digest, fetching: Some(fetching), second_hand_by, checking, keepers, tell_at: now }
     }
 
     /// The last final state stays, and those that a halt can go back to. So do those of slots that have no verdict, as after

@@ -1,9 +1,11 @@
-//! How often a slot's table, outcomes and fingerprints cross a link, and what a bad bearer of them costs.
+//! How often a slot's table, outcomes and fingerprints cross a link, and a triple's state, and what a bad bearer of them costs.
+
+use std::collections::BTreeSet;
 
 use qm_market::Slot;
 use qm_primitives::Time;
-use qm_protocol::{Body, LedgerMessage, Message, Subject, ToClient, Transaction};
-use qm_sim::adversary::Misbehaviour::{BearFalsely, BearNothing};
+use qm_protocol::{Body, LedgerMessage, Message, Peer, Subject, ToClient, Transaction};
+use qm_sim::adversary::Misbehaviour::{BearFalsely, BearNothing, Hoard};
 use qm_sim::world::Weather;
 use qm_sim::{Harm, Heard, Plan, Playback, Role};
 
@@ -16,6 +18,10 @@ const CLOSE_MS: u64 = 1000 * STRUCK.0;
 
 fn far_apart() -> Plan {
     Plan { weather: Weather { delay_us: 10_000, jitter_us: 1, ..Weather::FAIR }, ..Plan::calm(1, STRUCK.0 + 3) }
+}
+
+fn three_alone() -> Plan {
+    Plan { stock_slots: 24, ..far_apart() }.with(1500..CLOSE_MS + 3000, Role::nodes(0..4), KILL)
 }
 
 fn play(plan: &Plan) -> Playback {
@@ -82,8 +88,7 @@ fn requests(run: &Playback) -> usize {
 
 #[test]
 fn a_relay_is_sent_one_copy_of_all_but_a_full_crews_outcomes_and_asks_for_nothing() {
-    let alone = Plan { stock_slots: 24, ..far_apart() }.with(1500..CLOSE_MS + 3000, Role::nodes(0..4), KILL);
-    let [healthy, alone] = [far_apart(), alone].map(|plan| play(&plan));
+    let [healthy, alone] = [far_apart(), three_alone()].map(|plan| play(&plan));
     assert_eq!(requests(&healthy), 0);
     for (run, outcomes) in [(healthy, 2), (alone, 1)] {
         for slot in (4..STRUCK.0).map(Slot) {
@@ -132,4 +137,35 @@ fn every_link_carries_the_same_trace_with_orders_and_without_when_tables_change_
     assert_arose(&run.record, count(&run, |it| matches!(it, Message::Changes(Slot(2), _))) > 0, "a table changes");
     assert_arose(&run.record, count(&run, |it| matches!(it, Message::Changes(Slot(4), _))) > 0, "tables differ");
     every_demand_looks_idle(&plan);
+}
+
+#[test]
+fn each_of_a_triple_sends_its_state_once_and_the_fourth_validator_has_it_from_a_colleague() {
+    let run = play(&three_alone());
+    let kept = |(_, heard): &(Time, Heard)| match heard {
+        Heard::Message(_, Message::Kept(state, _)) => Some(*state),
+        _ => None,
+    };
+    let states = BTreeSet::from_iter(run.heard[&Role::Validator(0)].iter().filter_map(kept));
+    assert_arose(&run.record, states.len() > 8, "a triple trades");
+    for state in states {
+        let supplier = |(_, heard): &(Time, Heard)| match heard {
+            Heard::Message(from, Message::Fetched(digest, Some(_))) if *digest == state => Some(*from),
+            _ => None,
+        };
+        let suppliers = Vec::from_iter((0..4).flat_map(|id| &run.heard[&Role::Validator(id)]).filter_map(supplier));
+        let [Peer::Node(a), Peer::Node(b), Peer::Node(c), Peer::Validator(_)] = suppliers[..] else {
+            panic!("it came from {suppliers:?}")
+        };
+        assert!(a != b && b != c && c != a);
+    }
+}
+
+#[test]
+fn a_validator_that_is_dead_slow_or_hoards_costs_a_triple_little_though_the_quorum_then_needs_the_fourth() {
+    let usual = play(&three_alone()).record.waits_ms();
+    for (validator, harm) in [(0, KILL), (1, Harm::Misbehave(Hoard)), (2, Harm::SlowDisk(900))] {
+        let waits = play(&three_alone().with(2500..CLOSE_MS, [Role::Validator(validator)], harm)).record.waits_ms();
+        assert!(waits.iter().zip(&usual).skip(4).all(|(&ms, &usual)| ms <= usual + 100), "{harm:?}: {waits:?}");
+    }
 }

@@ -185,3 +185,34 @@ fn a_validator_deletes_the_states_that_no_halt_can_go_back_to_and_fetches_none_o
         assert_eq!((bench.seats[0].disk.list("state-").unwrap().len(), bench.about_states.len()), (files, 0));
     }
 }
+
+#[test]
+fn a_colleague_that_says_that_it_keeps_a_state_and_never_sends_it_is_waited_for_only_once() {
+    let mut stage = stage_of_a_triple();
+    stage.slots(4);
+    let (disk, me, mut out) = (Arc::new(MemoryDisk::default()), ValidatorId(3), Vec::new());
+    let mut states = States::open(disk, me, stage.keyring.validator(3).identity).unwrap();
+    let linked = [0, 1, 6].map(|seat| Peer::Node(node(seat))).into_iter();
+    let linked = linked.chain((0..3).map(|id| Peer::Validator(ValidatorId(id))));
+    let (mut ledger, mut first_asked) = (Ledger::new(stage.venue.clone()), Vec::<(_, Peer)>::new());
+    for block in &stage.blocks {
+        ledger.apply(&block.block);
+        let now = ledger.time();
+        states.advance(now, &ledger, linked.clone(), &mut out);
+        for state in ledger.scarce_states() {
+            states.on_kept(ValidatorId(0), state.digest, &[(ValidatorId(0), qm_primitives::Signature([0; 64]))].into());
+        }
+        states.advance(now, &ledger, linked.clone(), &mut out);
+        // Nobody answers in time.
+        states.advance(now + 500 * MS, &ledger, linked.clone(), &mut out);
+        for action in out.drain(..) {
+            if let Action::Send(to, Message::Fetch(digest)) = action
+                && first_asked.iter().all(|&(asked_for, _)| asked_for != digest)
+            {
+                first_asked.push((digest, to[0]));
+            }
+        }
+    }
+    let of_colleagues = Vec::from_iter(first_asked.iter().map(|(_, peer)| matches!(peer, Peer::Validator(_))));
+    assert!(of_colleagues.len() > 3 && of_colleagues[0] && !of_colleagues[1..].contains(&true), "{first_asked:?}");
+}
