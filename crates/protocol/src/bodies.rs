@@ -6,6 +6,7 @@
 //!
 //! If a bare one names a body that has not come, its signer is asked: for the changes to a table that has, and failing
 //! that for the whole. So bearers that are dead, hostile or of another mind cost a short wait, and nothing else.
+//! Validators ask a node that is late before it has signed, so that the seal waits for no round trip.
 //!
 //! Nodes and relays therefore hold the bodies of a block before it is final, and are sent it [abridged](crate::Abridged).
 
@@ -23,6 +24,8 @@ use crate::{Action, Changes, FullReceipt, Message, PacketTable, Peer, Rate, Slot
 const PATIENCE: Duration = Duration::from_millis(25);
 /// How long each signer has to answer, before the next is asked.
 const TURN: Duration = Duration::from_millis(50);
+/// A node that has not signed this long after the first table is waiting for late packets. Tables then often differ.
+const LATE: Duration = Duration::from_millis(50);
 /// How many bodies, and how many bare messages, are kept of each node: two slots' worth.
 const KEPT: usize = 4;
 /// A few bytes of changes cost the hashing of a table. So each node's are charged as tables.
@@ -99,11 +102,21 @@ impl SlotResult {
 
 /// The latest bodies that a validator or a relay has been sent, and the bare messages that lack theirs.
 pub struct Shelf {
+    needs: Needs,
+    /// Each node has its own, so none can push out another's.
+    rooms: BTreeMap<NodeId, Room>,
+    /// The slot of the last table, and when to ask those who have yet to sign for it.
+    late_at: Option<(Slot, Option<Time>)>,
+}
+
+struct Needs {
     /// How fast a whole body is given time to come, in megabytes a second. Its bearer is sending others too, and asking for one
     /// that is on its way would only have a single node send them all again.
     slowest: u64,
-    /// Each node has its own, so none can push out another's.
-    rooms: BTreeMap<NodeId, Room>,
+    /// How many must have named a body before it is of any use.
+    signers: usize,
+    /// Whether a run may be waiting for it to have every node's table.
+    seals: bool,
 }
 
 struct Room {
@@ -125,8 +138,8 @@ struct Waiting {
     bare: Message,
     slot: Slot,
     root: Digest,
-    /// When its signer's turn begins.
-    turn: Time,
+    /// When its signer's turn begins, once enough have signed.
+    turn: Option<Time>,
     /// How long the whole body may take.
     travel: Duration,
     asked: Asked,
@@ -144,18 +157,24 @@ enum Asked {
 impl Shelf {
     /// A validator's.
     pub fn of_validator() -> Self {
-        Self { slowest: 50, rooms: BTreeMap::new() }
+        Self { needs: Needs { slowest: 50, signers: 1, seals: true }, rooms: BTreeMap::new(), late_at: None }
     }
 
-    /// A relay's, which can wait until about the time of the block that has the body.
+    /// A relay's, which shows clients only what three nodes agree on, and can wait until about the time of the block.
     pub fn of_relay() -> Self {
-        Self { slowest: 12, rooms: BTreeMap::new() }
+        Self { needs: Needs { slowest: 12, signers: SMALL_CREW, seals: false }, rooms: BTreeMap::new(), late_at: None }
     }
 
     /// Takes any message from a node, and gives those that are now whole, with their senders. No signature is checked.
     pub fn take(&mut self, now: Time, venue: &Venue, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
         if let Message::BareReceipt(receipt) | Message::Receipt(FullReceipt { receipt, .. }) = &message {
             self.room(from).signed = Some(receipt.body.slot);
+        }
+        if let Message::Body(slot, Body::Table(_)) = message
+            && self.needs.seals
+            && self.late_at.is_none_or(|(last, _)| last != slot)
+        {
+            self.late_at = Some((slot, Some(now + LATE)));
         }
         let (slot, body, whole) = match message {
             Message::BareReceipt(ref receipt) => {
@@ -183,22 +202,33 @@ impl Shelf {
     /// Takes [`Event::ClockSet`](crate::Event::ClockSet).
     pub fn clock_set(&mut self, step: ClockStep) {
         for room in self.rooms.values_mut() {
-            step.shift(room.waiting.iter_mut().map(|waiting| &mut waiting.turn));
+            step.shift(room.waiting.iter_mut().flat_map(|waiting| &mut waiting.turn));
             room.changes.clock_set(step);
         }
+        step.shift(self.late_at.iter_mut().flat_map(|(_, at)| at));
     }
 
     /// When it next wants to [`ask`](Self::ask).
     pub fn wake_at(&self) -> Option<Time> {
-        self.rooms.values().flat_map(|room| &room.waiting).filter_map(|waiting| self.ask_at(waiting)).min()
+        let asks = self.rooms.values().flat_map(|room| &room.waiting).filter_map(|waiting| self.ask_at(waiting));
+        asks.chain(self.late_at.and_then(|(_, at)| at)).min()
     }
 
     /// Asks for the bodies that are overdue.
     pub fn ask<N>(&mut self, now: Time, out: &mut Vec<Action<N>>) {
+        if let Some((slot, at)) = &mut self.late_at
+            && at.take_if(|at| *at <= now).is_some()
+        {
+            let slot = *slot;
+            let is_late = |node: &NodeId| self.rooms.get(node).is_none_or(|room| room.signed != Some(slot));
+            let late = Vec::from_iter(NodeId::all().filter(is_late).map(Peer::Node));
+            let base = self.table_of(slot).filter(|_| !late.is_empty());
+            out.extend(base.map(|base| Action::Send(late, Message::ChangesWanted(slot, base.outline()))));
+        }
         while let Some((node, at)) = self.next_due(now) {
             let waiting = &self.rooms[&node].waiting[at];
             let (asked, request) = match self.base_for(waiting).filter(|_| waiting.asked == Asked::Not) {
-                Some(base) => (Asked::ForChanges, Message::ChangesWanted(waiting.root, base.outline())),
+                Some(base) => (Asked::ForChanges, Message::ChangesWanted(waiting.slot, base.outline())),
                 None => (Asked::ForWhole, Message::Wanted(waiting.root)),
             };
             self.room(node).waiting[at].asked = asked;
@@ -214,9 +244,9 @@ impl Shelf {
     fn ask_at(&self, waiting: &Waiting) -> Option<Time> {
         let may_send_more = |room: &Room| room.signed != Some(waiting.slot) && room.table_of(waiting.slot).is_some();
         match waiting.asked {
-            Asked::Not if self.base_for(waiting).is_none() => Some(waiting.turn + PATIENCE + waiting.travel),
-            Asked::Not if self.rooms.values().any(may_send_more) => Some(waiting.turn + PATIENCE),
-            Asked::Not | Asked::InVain => Some(waiting.turn),
+            Asked::Not if self.base_for(waiting).is_none() => Some(waiting.turn? + PATIENCE + waiting.travel),
+            Asked::Not if self.rooms.values().any(may_send_more) => Some(waiting.turn? + PATIENCE),
+            Asked::Not | Asked::InVain => waiting.turn,
             Asked::ForChanges | Asked::ForWhole => None,
         }
     }
@@ -224,7 +254,11 @@ impl Shelf {
     /// A table of the slot, if it is a receipt that waits.
     fn base_for(&self, waiting: &Waiting) -> Option<&PacketTable> {
         let is_receipt = matches!(waiting.bare, Message::BareReceipt(_));
-        self.rooms.values().find_map(|room| room.table_of(waiting.slot)).filter(|_| is_receipt)
+        self.table_of(waiting.slot).filter(|_| is_receipt)
+    }
+
+    fn table_of(&self, slot: Slot) -> Option<&PacketTable> {
+        self.rooms.values().find_map(|room| room.table_of(slot))
     }
 
     fn held(&self) -> impl Iterator<Item = &Held> {
@@ -246,9 +280,15 @@ impl Shelf {
         if let Some(body) = self.get(&root) {
             return Vec::from_iter(make_whole(bare, body).map(|whole| (from, whole)));
         }
-        let earlier = self.rooms.values().filter(|room| room.waiting.iter().any(|it| it.root == root)).count();
-        let (turn, travel) = (now + TURN * earlier as u32, Duration::from_micros(bytes as u64 / self.slowest));
-        keep(&mut self.room(from).waiting, Waiting { bare, slot, root, turn, travel, asked: Asked::Not });
+        let travel = Duration::from_micros(bytes as u64 / self.needs.slowest);
+        keep(&mut self.room(from).waiting, Waiting { bare, slot, root, turn: None, travel, asked: Asked::Not });
+        let signers = self.rooms.values_mut().filter_map(|room| room.waiting.iter_mut().find(|it| it.root == root));
+        let (earlier, new): (Vec<_>, Vec<_>) = signers.partition(|waiting| waiting.turn.is_some());
+        if earlier.len() + new.len() >= self.needs.signers {
+            for (waiting, place) in new.into_iter().zip(earlier.len() as u32..) {
+                waiting.turn = Some(now + TURN * place);
+            }
+        }
         Vec::new()
     }
 

@@ -73,8 +73,8 @@ pub enum Message {
     Roll(Slot, crate::Roll),
     /// From a node, in place of a table that is like one which the validator or relay holds.
     Changes(Slot, crate::Changes),
-    /// Asks a node for the table that it signed for with this root, as changes to one that the sender holds.
-    ChangesWanted(Digest, crate::Outline),
+    /// Asks a node for the table that it has signed for, or is about to, as changes to one that the sender holds.
+    ChangesWanted(Slot, crate::Outline),
 }
 
 /// A node's request for the keys that it was dealt.

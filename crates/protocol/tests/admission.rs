@@ -123,7 +123,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Client, RELAY, Message::ToClient(ToClient::Mark(qm_protocol::Mark(1)))),
         (Client, RELAY, Message::ToClient(ToClient::Margin(slot, -1))),
         (Relay, Peer::Node(node), Message::Receipt(receipt)),
-        (Node, RELAY, Message::ChangesWanted(root, table.outline())),
+        (Node, RELAY, Message::ChangesWanted(slot, table.outline())),
         (Relay, Peer::Node(node), {
             let (senders, rows) = (table.outline().senders, vec![[0; 3]; 3 * layout.rows() / 4]);
             Message::Changes(slot, qm_protocol::Changes { base: root, senders, rows })

@@ -47,11 +47,12 @@ struct Listener {
     venue: Venue,
     shelf: Shelf,
     now: Time,
+    signers: Vec<Peer>,
 }
 
 impl Listener {
     fn new() -> Self {
-        Self { venue: venue(), shelf: Shelf::of_relay(), now: START }
+        Self { venue: venue(), shelf: Shelf::of_validator(), now: START, signers: Vec::new() }
     }
 
     fn table(&self, late: Range<u32>) -> Arc<PacketTable> {
@@ -68,14 +69,27 @@ impl Listener {
     }
 
     fn hear_receipt(&mut self, seat: usize, table: &Arc<PacketTable>) -> Vec<Message> {
+        self.signers.push(Peer::Node(node(seat)));
         self.hear(seat, Message::BareReceipt(receipt(seat, table).receipt))
     }
 
-    /// Waits until it asks, and gives the milliseconds since the start, whom it asks, and what.
+    /// Waits until it has asked something.
+    fn next_requests(&mut self) -> Option<Vec<Action<()>>> {
+        let mut out = Vec::new();
+        while out.is_empty() {
+            self.now = self.shelf.wake_at()?.max(self.now);
+            self.shelf.ask(self.now, &mut out);
+        }
+        Some(out)
+    }
+
+    /// Waits until it asks a signer, and gives the milliseconds since the start, whom it asks, and what.
     fn next_request(&mut self) -> Option<(u128, usize, Message)> {
-        let mut out = Vec::<Action<()>>::new();
-        self.now = self.shelf.wake_at()?.max(self.now);
-        self.shelf.ask(self.now, &mut out);
+        let mut out = Vec::new();
+        while out.is_empty() {
+            out = self.next_requests()?;
+            out.retain(|it| matches!(it, Action::Send(to, _) if to.iter().all(|to| self.signers.contains(to))));
+        }
         let [Action::Send(to, request)] = &out[..] else { panic!("it asked {} nodes", out.len()) };
         let [Peer::Node(to)] = to[..] else { panic!("it asked {to:?}") };
         Some((self.now.since(START).as_millis(), to.index(), request.clone()))
@@ -111,7 +125,7 @@ fn a_signer_of_another_table_is_asked_for_the_changes_as_soon_as_the_bearers_hav
     listener.hear_receipt(1, &other);
     assert!(listener.shelf.wake_at() > Some(START), "its bearer may have more");
     listener.hear_receipt(0, &bearers);
-    assert_eq!(listener.next_request(), Some((0, 1, Message::ChangesWanted(other.root(), bearers.outline()))));
+    assert_eq!(listener.next_request(), Some((0, 1, Message::ChangesWanted(SLOT, bearers.outline()))));
     assert_eq!(listener.hear(1, changes(&bearers, &other)), [Message::Receipt(receipt(1, &other))]);
     assert_eq!(listener.next_request(), None);
 }
@@ -122,7 +136,7 @@ fn a_bearer_that_sends_false_packets_costs_two_round_trips_and_spoils_no_receipt
     let (false_one, true_one) = (table(listener.venue.table_layout(), 1, 0..9), listener.table(0..0));
     listener.hear_table(0, &false_one);
     listener.hear_receipt(1, &true_one);
-    assert_eq!(listener.next_request(), Some((25, 1, Message::ChangesWanted(true_one.root(), false_one.outline()))));
+    assert_eq!(listener.next_request(), Some((25, 1, Message::ChangesWanted(SLOT, false_one.outline()))));
     assert_eq!(listener.hear(1, changes(&false_one, &true_one)), []);
     assert_eq!(listener.next_request(), Some((25, 1, Message::Wanted(true_one.root()))));
     let whole = Message::Receipt(receipt(1, &true_one));
@@ -213,7 +227,34 @@ fn a_whole_table_is_asked_for_only_after_the_time_that_its_bearer_may_need() {
     for (shelf, ms) in [(Shelf::of_validator(), 61), (Shelf::of_relay(), 175)] {
         let mut listener = Listener { shelf, ..Listener::new() };
         let table = listener.table(0..0);
-        listener.hear_receipt(3, &table);
+        (3..6).for_each(|seat| _ = listener.hear_receipt(seat, &table));
         assert_eq!(listener.next_request(), Some((ms, 3, Message::Wanted(table.root()))));
     }
+}
+
+#[test]
+fn a_relay_asks_only_for_a_table_that_three_have_signed_for_and_then_asks_each_of_those() {
+    let mut relay = Listener { shelf: Shelf::of_relay(), ..Listener::new() };
+    let (base, signed) = (relay.table(0..9), relay.table(0..0));
+    relay.hear_table(0, &base);
+    relay.hear_receipt(0, &base);
+    [5, 5, 2, 2].into_iter().for_each(|seat| _ = relay.hear_receipt(seat, &signed));
+    assert_eq!(relay.next_request(), None);
+    relay.hear_receipt(4, &signed);
+    let asked = std::iter::from_fn(|| relay.next_request()).map(|(ms, seat, _)| (ms, seat));
+    assert_eq!(Vec::from_iter(asked), [(0, 2), (50, 4), (100, 5)]);
+}
+
+#[test]
+fn a_validator_asks_those_that_are_late_before_they_sign_and_then_needs_no_round_trip() {
+    let mut validator = Listener::new();
+    let (base, signed) = (validator.table(0..900), validator.table(5..9));
+    validator.hear_table(0, &base);
+    (0..5).for_each(|seat| _ = validator.hear_receipt(seat, &base));
+    let [Action::Send(to, request)] = &validator.next_requests().unwrap()[..] else { panic!("it asked twice") };
+    assert_eq!(*to, [5, 6].map(|seat| Peer::Node(node(seat))));
+    assert_eq!(*request, Message::ChangesWanted(SLOT, base.outline()));
+    validator.hear(5, changes(&base, &signed));
+    assert_eq!(validator.hear_receipt(5, &signed), [Message::Receipt(receipt(5, &signed))]);
+    assert!(validator.next_requests().is_none());
 }

@@ -185,7 +185,7 @@ fn a_listener_that_lacks_the_table_is_sent_the_whole_receipt_once() {
 }
 
 #[test]
-fn a_listener_that_holds_another_table_is_sent_the_changes_once_and_may_still_ask_for_the_whole() {
+fn a_listener_that_holds_another_table_is_sent_the_changes_twice_at_most_and_then_the_whole_once() {
     let mut bench = Bench::idle();
     bench.run_to(bench.close(2) - Duration::from_millis(300));
     let packet = tagged(&bench, 2, 0, [1, 2, 3]);
@@ -194,11 +194,15 @@ fn a_listener_that_holds_another_table_is_sent_the_changes_once_and_may_still_as
     bench.wake();
     let (full, before) = (bench.receipt(Slot(2)).unwrap(), bench.sent.len());
     let (root, base) = (full.receipt.body.root, qm_protocol::PacketTable::new(full.table.layout()).outline());
-    for request in [Message::ChangesWanted(root, base.clone()), Message::Wanted(root)] {
-        (0..3).for_each(|_| bench.give(Event::Message(Peer::Relay(RelayId(0)), request.clone())));
+    for request in [Message::ChangesWanted(Slot(2), base.clone()), Message::Wanted(root)] {
+        (0..5).for_each(|_| bench.give(Event::Message(Peer::Relay(RelayId(0)), request.clone())));
+        assert_eq!(bench.sent.len(), before + 3);
     }
     let changes = Message::Changes(Slot(2), full.table.changes_from(&base).unwrap());
-    assert_eq!(Vec::from_iter(bench.sent[before..].iter().map(|it| &it.1)), [&changes, &Message::Receipt(full)]);
+    assert_eq!(
+        Vec::from_iter(bench.sent[before..].iter().map(|it| &it.1)),
+        [&changes, &changes, &Message::Receipt(full)]
+    );
 }
 
 /// Sixteen relays send 1,600 batches a second in overtime, and a pass takes a millisecond.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use qm_market::Slot;
 use qm_primitives::Time;
-use qm_protocol::{Body, LedgerMessage, Message, Peer, Subject, ToClient, Transaction};
+use qm_protocol::{Body, LedgerMessage, Message, Peer, Step, Subject, ToClient, Transaction};
 use qm_sim::adversary::Misbehaviour::{BearFalsely, BearNothing, Hoard};
 use qm_sim::world::Weather;
 use qm_sim::{Harm, Heard, Plan, Playback, Role};
@@ -18,6 +18,13 @@ const CLOSE_MS: u64 = 1000 * STRUCK.0;
 
 fn far_apart() -> Plan {
     Plan { weather: Weather { delay_us: 10_000, jitter_us: 1, ..Weather::FAIR }, ..Plan::calm(1, STRUCK.0 + 3) }
+}
+
+/// Three nodes lack some traders' packets.
+fn tables_differ() -> Plan {
+    let cut = CLOSE_MS - 2500..CLOSE_MS + 500;
+    let plan = far_apart().with(cut.clone(), [Role::Traders(0)], Harm::CutFrom(Role::Relay(1)));
+    plan.with(cut, Role::nodes([2, 3, 5]), Harm::CutFrom(Role::Relay(0)))
 }
 
 fn three_alone() -> Plan {
@@ -61,11 +68,21 @@ fn packets_that_come_after_the_tables_have_gone_send_no_table_again() {
 
 #[test]
 fn tables_that_differ_send_no_table_again_and_no_block_whole() {
-    let cut = CLOSE_MS - 2500..CLOSE_MS + 500;
-    let plan = far_apart().with(cut.clone(), [Role::Traders(0)], Harm::CutFrom(Role::Relay(1)));
-    let run = play(&plan.with(cut, Role::nodes([2, 3, 5]), Harm::CutFrom(Role::Relay(0))));
+    let run = play(&tables_differ());
     assert_eq!(tables_asked_for(&run, STRUCK), 0);
     assert_arose(&run.record, count(&run, |it| matches!(it, Message::ChangesWanted(..))) > 0, "tables differ");
+}
+
+#[test]
+fn a_run_starts_three_hops_after_late_receipts_that_differ() {
+    let late = [Role::Traders(1), Role::Traders(2), Role::Makers];
+    let run = play(&tables_differ().with(CLOSE_MS - 150..CLOSE_MS + 100, late, Harm::Pause));
+    let last = |step| *run.record.steps[&(STRUCK, step)].iter().max().unwrap();
+    let close = run.record.ledger.schedule().unwrap().close(STRUCK);
+    assert_arose(&run.record, last(Step::ReceiptSent).since(close).as_millis() > 100, "a slot has overtime");
+    assert_arose(&run.record, last(Step::RunStarted) > last(Step::SealPledged), "a run waits for its seal");
+    let ms = last(Step::RunStarted).since(last(Step::ReceiptSent)).as_millis();
+    assert!(ms < 40, "the receipts, the pledges and the lottery took {ms} ms");
 }
 
 /// How many copies of a slot's table, outcomes and fingerprints a process was sent unasked.
