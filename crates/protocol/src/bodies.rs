@@ -154,15 +154,17 @@ enum Asked {
     ForWhole,
 }
 
-impl Shelf {
-    /// A validator's.
-    pub fn of_validator() -> Self {
+/// A validator's.
+impl Default for Shelf {
+    fn default() -> Self {
         Self { needs: Needs { slowest: 50, signers: 1, seals: true }, rooms: BTreeMap::new(), late_at: None }
     }
+}
 
+impl Shelf {
     /// A relay's, which shows clients only what three nodes agree on, and can wait until about the time of the block.
     pub fn of_relay() -> Self {
-        Self { needs: Needs { slowest: 12, signers: SMALL_CREW, seals: false }, rooms: BTreeMap::new(), late_at: None }
+        Self { needs: Needs { slowest: 12, signers: SMALL_CREW, seals: false }, ..Self::default() }
     }
 
     /// Takes any message from a node, and gives those that are now whole, with their senders. No signature is checked.

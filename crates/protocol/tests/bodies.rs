@@ -52,7 +52,7 @@ struct Listener {
 
 impl Listener {
     fn new() -> Self {
-        Self { venue: venue(), shelf: Shelf::of_validator(), now: START, signers: Vec::new() }
+        Self { venue: venue(), shelf: Shelf::default(), now: START, signers: Vec::new() }
     }
 
     fn table(&self, late: Range<u32>) -> Arc<PacketTable> {
@@ -224,7 +224,7 @@ fn every_listener_has_its_bearers_in_every_slot_and_no_node_has_over_its_share()
 
 #[test]
 fn a_whole_table_is_asked_for_only_after_the_time_that_its_bearer_may_need() {
-    for (shelf, ms) in [(Shelf::of_validator(), 61), (Shelf::of_relay(), 175)] {
+    for (shelf, ms) in [(Shelf::default(), 61), (Shelf::of_relay(), 175)] {
         let mut listener = Listener { shelf, ..Listener::new() };
         let table = listener.table(0..0);
         (3..6).for_each(|seat| _ = listener.hear_receipt(seat, &table));
