@@ -19,7 +19,8 @@ use qm_primitives::{MAX_CORRUPT, NODES, NodeId, Time};
 use qm_protocol::{Epoch, Refusal, Task};
 
 use super::View;
-use super::background::{LEAST_MAKINGS, MAX_MAKING, MAX_PROVING};
+use super::background::{LEAST_MAKINGS, MAX_MAKING};
+use super::provers::MAX_PROVING;
 use crate::{Ledger, OpenJob};
 
 /// Every node must have room for so many jobs that work on a whole tape or run.

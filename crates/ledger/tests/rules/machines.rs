@@ -172,12 +172,11 @@ fn any_three_keep_their_stock_beside_a_host_that_only_just_keeps_up() {
     assert!(it.refused == 0 && it.least_for_three > 0.85, "{it:?}");
 }
 
-/// They have no time for joins. A five is then overdue, and is left for another that has as little.
+/// They have no time for joins, so all seven must soon be making again.
 #[test]
-#[should_panic(expected = "the stock for any three runs down")]
 fn any_three_keep_their_stock_though_hosts_that_stall_have_little_to_spare() {
     let it = play(1000, with_hiccups(1.3, 60, 8));
-    assert!(it.refused == 0 && it.least_stock > 0.7, "this is not the known failure: {it:?}");
+    assert!(it.refused == 0 && it.least_stock > 0.7, "{it:?}");
     assert!(it.least_for_three > 0.5, "the stock for any three runs down: {it:?}");
 }
 
