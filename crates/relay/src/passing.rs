@@ -48,6 +48,7 @@ pub(crate) struct Passing {
     block_bytes: usize,
     /// The height of the block before those, while that would be kept.
     next_older: Option<u64>,
+    jumped_to: u64,
     /// The height that each following link needs next.
     followers: BTreeMap<u64, u64>,
     /// The same for those that wait for a place.
@@ -109,6 +110,7 @@ impl Passing {
     /// The ledger has jumped to this height.
     pub fn forget_blocks(&mut self, height: u64) {
         (self.blocks, self.block_bytes, self.next_older) = (VecDeque::new(), 0, Some(height));
+        self.jumped_to = height;
         self.feed_soon();
     }
 
@@ -126,10 +128,9 @@ impl Passing {
         self.feed_soon();
     }
 
-    /// Whether there would be room for the blocks back to this one, if they were short.
-    fn may_keep(&self, height: u64) -> bool {
-        let more = self.next_older.and_then(|next| next.checked_sub(height));
-        more.is_some_and(|more| more < KEPT_BLOCKS.saturating_sub(self.blocks.len()) as u64)
+    /// Whether a block is from before the jump, and may be kept.
+    fn is_history(&self, height: u64) -> bool {
+        self.jumped_to.checked_sub(height).is_some_and(|back| back < KEPT_BLOCKS as u64)
     }
 
     fn block(&self, height: u64) -> Option<&(FinalBlock, usize)> {
@@ -294,7 +295,7 @@ impl Relay {
     }
 
     /// Feeds the followers that are behind, the least behind first. One whose blocks are gone gets a snapshot, and one
-    /// whose blocks are still to be read waits.
+    /// that needs history waits until all that is read, as the proofs that it will ask for are named in older blocks yet.
     pub(crate) fn feed_followers(&mut self, now: Time, out: &mut Out) {
         if self.passing.feed_at.take_if(|at| *at <= now).is_none() {
             return;
@@ -303,7 +304,7 @@ impl Relay {
         let mut behind = Vec::from_iter(passing.followers.iter().map(|(&link, &next)| (next, link)));
         behind.sort_unstable();
         for (mut next, link) in behind.into_iter().rev() {
-            if self.history.is_reading() && passing.may_keep(next) {
+            if self.history.is_reading() && passing.is_history(next) {
                 self.history.hurry();
                 continue;
             }

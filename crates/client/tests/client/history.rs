@@ -1,13 +1,14 @@
 //! Relays that restart serve from the latest checkpoint, and read the slots before it afterwards.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use qm_client::{Config, Report};
 use qm_market::{Slot, Status};
 use qm_protocol::{FinalBlock, LedgerMessage, Message, ToClient, ValidatorId};
 use qm_sim::world::MachineId;
 
-use crate::rig::{Rig, buy};
+use crate::rig::{Bare, Rig, buy};
 
 type Rewinds = fn(ValidatorId, Vec<FinalBlock>) -> Option<Vec<FinalBlock>>;
 
@@ -159,4 +160,21 @@ fn a_trader_is_told_of_troubled_slots_just_as_if_no_relay_had_restarted() {
         assert!(told.into_iter().flatten().eq(0..end) && missing(&rig, client).is_empty());
     }
     assert_eq!(rig.statuses(alice), [(1, Status::Filled)]);
+}
+
+#[test]
+fn an_auditor_that_was_behind_is_sent_its_blocks_once_their_proofs_can_be_fetched_and_no_checkpoint() {
+    let (mut rig, _) = away(|_, blocks| (blocks[0].certificate.header.seals > 20).then_some(blocks));
+    restart(&mut rig);
+    let (auditor, from) = (rig.machine(), rig.backstage().snapshots[0].certificate.header.height);
+    rig.world.start(auditor, Bare(rig.venue.genesis.relays[0].clone()));
+    rig.run_for(1000);
+    rig.world.tell(auditor, Some(Message::Ledger(LedgerMessage::Follow(from))), Duration::ZERO);
+    rig.run_for(3000);
+    assert!(!rig.heard.contains_key(&auditor));
+    rig.backstage().rewinds = |_, blocks| Some(blocks);
+    rig.run_for(10_000);
+    let blocks = rig.backstage().blocks[from as usize - 1..].to_vec();
+    let blocks = Vec::from_iter(blocks.into_iter().map(|it| Some(Message::Ledger(LedgerMessage::Block(it)))));
+    assert!(blocks.starts_with(&rig.heard[&auditor]) && rig.heard[&auditor].len() + 2 >= blocks.len());
 }
