@@ -16,6 +16,8 @@ const STEP_BYTES: usize = 2 << 20;
 /// What may be written to doubles, by at most this much. Each change waits for every thread that is being given a fresh
 /// page, and holds up all that map memory meanwhile.
 const MOST_GROWTH_BYTES: usize = 512 << 20;
+/// The most that is shed at once.
+const SHED_BYTES: usize = 32 << 20;
 
 pub(crate) struct Arena {
     /// Zero until its first block.
@@ -31,7 +33,7 @@ struct Pages {
     grown: usize,
     /// The end of the highest block that has been given out since the last release.
     reach: usize,
-    /// No page below this is given back.
+    /// No page below this is given back for being idle.
     warm: usize,
 }
 
@@ -61,7 +63,9 @@ impl Arena {
     pub fn keep_warm(&self, bytes: usize) {
         let Some(mut from) = self.open(&mut self.lock()) else { return };
         let end = from + bytes.next_multiple_of(STEP_BYTES);
-        self.lock().warm = end;
+        let mut pages = self.lock();
+        pages.warm = pages.warm.max(end);
+        drop(pages);
         while let Some(cold) = self.take_some_of(from..end) {
             // SAFETY: they are usable, in no block, and cannot be given out meanwhile.
             cold.clone().step_by(UNIT_BYTES).for_each(|page| unsafe { pointer(page).write_volatile(0) });
@@ -105,11 +109,39 @@ impl Arena {
     pub fn release_idle(&self) {
         let mut from = std::mem::take(&mut self.lock().reach);
         while let Some(idle) = self.take_idle(from) {
-            // SAFETY: they are in no block, and cannot be given out meanwhile.
-            unsafe { libc::madvise(pointer(idle.start).cast(), idle.len(), libc::MADV_DONTNEED) };
             from = idle.end;
-            self.lock().free.insert(idle);
+            self.give_back(idle);
         }
+    }
+
+    /// Gives back free pages, the highest first and warm ones too, for as long as `is_over`.
+    pub fn shed(&self, is_over: &mut impl FnMut() -> bool) {
+        let mut below = usize::MAX;
+        while is_over()
+            && let Some(idle) = self.take_highest(below)
+        {
+            below = idle.start;
+            self.give_back(idle);
+        }
+    }
+
+    /// They must have been taken out of the free pages.
+    fn give_back(&self, idle: Range<usize>) {
+        // SAFETY: they are in no block, and cannot be given out meanwhile.
+        unsafe { libc::madvise(pointer(idle.start).cast(), idle.len(), libc::MADV_DONTNEED) };
+        self.lock().free.insert(idle);
+    }
+
+    /// Some of the last free huge pages below an address.
+    fn take_highest(&self, below: usize) -> Option<Range<usize>> {
+        let mut pages = self.lock();
+        let whole = |free: &Range<usize>| {
+            let end = free.end.min(pages.usable).min(below) / STEP_BYTES * STEP_BYTES;
+            free.start.next_multiple_of(STEP_BYTES).max(end.saturating_sub(SHED_BYTES))..end
+        };
+        let idle = pages.free.iter().rev().map(whole).find(|idle| !idle.is_empty())?;
+        pages.free.remove(idle.clone());
+        Some(idle)
     }
 
     /// The first free huge pages from an address on. They are taken out, so that the lock is not held while the kernel works.

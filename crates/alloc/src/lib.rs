@@ -63,6 +63,12 @@ impl Reusing {
         self.arenas.iter().for_each(Arena::release_idle);
     }
 
+    /// Gives the kernel back free pages, those that are least likely to be needed first, for as long as `is_over`.
+    pub fn shed(&self, mut is_over: impl FnMut() -> bool) {
+        trim_system();
+        self.arenas.iter().rev().for_each(|arena| arena.shed(&mut is_over));
+    }
+
     /// Has the kernel supply so many bytes of each arena now, in the order of [`Self::used_bytes`], and keeps them for good.
     /// That can take seconds, in which other threads may allocate.
     pub fn keep_warm(&self, bytes: [usize; 2]) {
@@ -72,6 +78,16 @@ impl Reusing {
     fn home(&self, block: *mut u8) -> Option<&Arena> {
         self.arenas.iter().find(|arena| arena.holds(block))
     }
+}
+
+/// glibc has a heap for each thread, up to eight for a core, and a job's threads take over those of any earlier job. By itself
+/// it gives back only a heap's end, so each grows to the most that any job has needed.
+fn trim_system() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it touches only free pages, under glibc's own locks.
+    unsafe {
+        libc::malloc_trim(0)
+    };
 }
 
 // SAFETY: a block's address says whether it came from an arena or from the system, and it goes back there. An arena gives
@@ -206,6 +222,43 @@ mod tests {
         assert_eq!(Vec::from_iter((0..32).filter(is_in_memory)), Vec::from_iter(0..12));
         assert!(held.iter().all(|&byte| byte == 7));
         assert_eq!(arena.used_bytes(), held.len().next_multiple_of(UNIT_BYTES));
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn free_pages_are_shed_from_the_top_down_and_no_more_than_need_be() {
+        let arena = Arena::new();
+        let blocks = [2 * MB; 6].map(|bytes| arena.take(bytes).unwrap());
+        arena.keep_warm(12 * MB);
+        // SAFETY: the pages stay mapped. Those that have gone back read as zeros.
+        let marks = || blocks.map(|block| unsafe { block.read_volatile() });
+        // SAFETY: they are ours.
+        blocks.iter().for_each(|block| unsafe { block.write(1) });
+        blocks.iter().step_by(2).for_each(|&block| assert!(arena.resize(block, 2 * MB, 0)));
+        for (most, kept) in [(6, [1; 6]), (4, [1, 1, 0, 1, 0, 1]), (0, [0, 1, 0, 1, 0, 1])] {
+            arena.shed(&mut || marks().iter().sum::<u8>() > most);
+            assert_eq!(marks(), kept);
+        }
+    }
+
+    #[test]
+    #[cfg(target_env = "gnu")]
+    fn what_small_blocks_leave_below_one_that_lives_goes_back() {
+        let mut blocks = Vec::from_iter((0..4096).map(|_| vec![1_u8; 16 << 10]));
+        let lasting = Vec::from_iter(blocks.chunks_mut(64).map(|some| std::mem::take(&mut some[63])));
+        let pages = Vec::from_iter(
+            blocks.iter().filter(|it| !it.is_empty()).map(|it| it.as_ptr().addr().next_multiple_of(UNIT_BYTES)),
+        );
+        let is_in_memory = |&&page: &&usize| {
+            let mut state = 0;
+            // SAFETY: it reads no page, and the answer for one page is one byte.
+            unsafe { libc::mincore(ptr::without_provenance_mut(page), 1, &raw mut state) == 0 && state & 1 == 1 }
+        };
+        drop(blocks);
+        assert!(pages.iter().filter(is_in_memory).count() > 3000);
+        ALLOCATOR.shed(|| false);
+        assert!(pages.iter().filter(is_in_memory).count() < 400);
+        drop(lasting);
     }
 
     #[test]

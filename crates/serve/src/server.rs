@@ -151,7 +151,7 @@ impl Server {
         // Only then, as a node that is still exiting holds the monitor's port too.
         let gauges = self.start_monitor()?;
         let memory_bytes = crate::slack::bound(&venue, self.config.memory_gb, self.config.nodes_on_machine)?;
-        crate::slack::take_memory(&venue);
+        crate::slack::take_memory(&venue, memory_bytes, self.config.nodes_on_machine);
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let (keep_proofs_slots, watching) = self.keep(&gauges, None)?;
         let config = qm_node::Config {

@@ -3,8 +3,11 @@
 //! When a peer fails, the lost jobs are begun again beside the new ones, and a node's memory doubles within two slots. On a
 //! virtual machine a fresh gigabyte can take a core several seconds, so those jobs would be slow, and more would pile up
 //! behind them. A node that has just started would hold its crews up in the same way. See `journal/memory.md`.
+//!
+//! The node admits work by what it holds. But the allocators keep what it has freed, so near its bound that is given back.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use qm_alloc::Reusing;
@@ -17,6 +20,9 @@ const BYTES_A_WORD: [usize; 2] = [40, 280];
 const LEAST_BYTES: usize = 2 << 30;
 /// They work while the node agrees its keys, which takes the other half of eight cores.
 const THREADS: usize = 4;
+/// Free pages are given back once the process is within this part of its bound, until it is twice as far.
+const MARGIN_PART: u64 = 16;
+const WEIGH_EVERY: Duration = Duration::from_millis(500);
 
 pub static ALLOCATOR: OnceLock<&Reusing> = OnceLock::new();
 
@@ -39,16 +45,48 @@ fn choose_bound(least: u64, memory_gb: Option<u32>, total: u64, nodes: u64) -> R
     Ok(share.max(least_gb << 30))
 }
 
-/// Starts to take the slack, and returns at once.
-pub fn take_memory(venue: &Venue) {
+/// Starts to take the slack and to watch the bound, and returns at once. The machine has so many `nodes`.
+pub fn take_memory(venue: &Venue, bound: u64, nodes: u64) {
+    let Some(&allocator) = ALLOCATOR.get() else { return };
+    // Without these threads the node is only larger, or slower.
+    let _ = std::thread::Builder::new().name("bound".into()).spawn(move || {
+        loop {
+            std::thread::sleep(WEIGH_EVERY);
+            keep_within(allocator, bound);
+        }
+    });
     let cost = venue.circuit().cost();
     let words = words_a_second(cost.run_words + cost.tape_words, venue.genesis.terms.slot_ms);
-    if let Some((&allocator, bytes)) = ALLOCATOR.get().zip(bytes_to_take(words, || machine().spare)) {
-        for _ in 0..THREADS {
-            // Without them the node is only slower.
-            let _ = std::thread::Builder::new().name("slack".into()).spawn(move || allocator.keep_warm(bytes));
-        }
+    let Some(first) = bytes_to_take(words, || machine().spare) else { return };
+    let all = bytes_in_the_end(first, qm_node::least_memory(venue), bound, machine().spare / nodes.max(1));
+    for _ in 0..THREADS {
+        let _ = std::thread::Builder::new().name("slack".into()).spawn(move || {
+            allocator.keep_warm(first);
+            qm_net::lower_priority();
+            allocator.keep_warm(all);
+        });
     }
+}
+
+fn keep_within(allocator: &Reusing, bound: u64) {
+    let margin = bound / MARGIN_PART;
+    if resident_bytes() > bound - margin {
+        allocator.shed(|| resident_bytes() > bound - 2 * margin);
+    }
+}
+
+fn resident_bytes() -> u64 {
+    let (mut system, own) = (System::new(), Pid::from_u32(std::process::id()));
+    let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, memory);
+    system.process(own).map_or(0, Process::memory)
+}
+
+/// A node that is catching up after a fault has all the jobs that it can be given, and `needs` as much. It takes that in its
+/// spare time, but leaves half of its `room`, and a quarter of its `bound` for small blocks.
+fn bytes_in_the_end(first: [usize; 2], needs: u64, bound: u64, room: u64) -> [usize; 2] {
+    let words = needs.min(room / 2).min(bound / 4 * 3) as usize / BYTES_A_WORD.iter().sum::<usize>();
+    [0, 1].map(|arena| first[arena].max(BYTES_A_WORD[arena] * words))
 }
 
 /// A job waits for its peers as long in short slots, so more jobs are open at once. Long slots still need room for a burst.
@@ -89,6 +127,29 @@ mod tests {
         assert_eq!(mb(15_000_000, 4000), Some([250, 1750]));
         assert_eq!([2000, 1000, 500, 50].map(|slot_ms| words_a_second(600, slot_ms)), [600, 600, 1200, 2000]);
         assert!(machine().spare > 1 << 20);
+    }
+
+    #[test]
+    fn in_the_end_it_has_taken_what_it_needs_after_a_fault_as_far_as_its_bound_and_its_machine_allow() {
+        const GB: u64 = 1_000_000_000;
+        let first = [600_000_000, 4_200_000_000];
+        let mb = |bound, room| bytes_in_the_end(first, 12 * GB, bound * GB, room * GB).map(|bytes| bytes / 1_000_000);
+        assert_eq!(
+            [mb(24, 30), mb(12, 30), mb(24, 16), mb(24, 4)],
+            [[1500, 10_500], [1125, 7875], [1000, 7000], [600, 4200]]
+        );
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn free_memory_is_kept_until_the_process_nears_its_bound_and_then_only_as_much_goes_as_must() {
+        const MB: u64 = 1 << 20;
+        let allocator = Reusing::new();
+        allocator.keep_warm([128 << 20, 384 << 20]);
+        keep_within(&allocator, 1024 * MB);
+        assert!(resident_bytes() > 512 * MB);
+        keep_within(&allocator, 320 * MB);
+        assert!((200 * MB..300 * MB).contains(&resident_bytes()), "{} MB", resident_bytes() / MB);
     }
 
     #[test]
