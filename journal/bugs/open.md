@@ -148,7 +148,7 @@
 | One-second slots [can be refused](../../docs/performance.md) on busy hosts, and at 100,000 traders on 8-core nodes, where `genesis` names 1,350 ms (C1b). The test shows only one cause, a larger run | left | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
 | At 40,000 traders on separate machines 20 ms apart, three nodes that were alone refused 7 slots of 23, in one run of 671bc2d0 (P14, P55) | open: a triple needs 1.29 s for a slot, nearly all of it on the wire | none |
 | In that run a new epoch cost three slots, and about 1,100 later orders were not served (P76) | open: the simulated traders, 2,500 on each machine, all made their keys at once | none |
-| In another, 487 of 500 orders were not served 33 slots after all servers were started again, and 23 results came to lack proofs (P56). Outside a small venue's hours a relay took 14 to 24 s to restart | open: a relay reads its history before it serves, and the nodes have little room to catch up | none |
+| In another, 487 of 500 orders were not served 33 slots after all servers were started again, and 23 results came to lack proofs (P56). | open in part: [relays](limits-a-relay-read-before-it-served.md) and [checkpoints](limits-a-checkpoint-stalled-a-seal.md) are mended. The nodes have little room to catch up | none |
 | On hosts that withhold much of several nodes' cores, makings go from crew to crew, and the stock can [still fall](../a-stock-that-holds.md) until slots are refused | left: one or two slow hosts are got round | none |
 | A node whose writes take one to three slots is healthy (P60). With two nodes down, a third whose disk cannot write a slot's files in a slot leaves four, who make no stock | left: [late writes](../waiting-out-a-stall.md#a-slow-disk-among-five) no longer stop the makings | none |
 | No node has all of a tape. So if four nodes fail while one of the other three is still fetching the stock, that triple may lose a tape which the node had yet to get | open: the price of [short corrections](../short-corrections.md) | `a_wiped_node_gets_every_tape_though_four_peers_fail_while_it_is_fetching` |
@@ -170,7 +170,7 @@
 ### Memory, links and logs
 | what happens | state | test |
 | --- | --- | --- |
-| A node's bound is reckoned, not measured. After four minutes of overload a node took 8.5 of its 9 GiB, and was still growing slowly (KN14) | left: not looked into | none. `scripts/overload.py` measures it |
+| The memory that a node's work needs is reckoned, so a burst can pass the bound. No node of full size has been held at its bound (KN14) | left: [free memory](limits-a-node-kept-its-free-memory.md) is now measured, and given back | none. `scripts/overload.py` measures it |
 | While nodes that were long away join the stock, a node's memory can be 11% and a validator's disk 18% above their level, where the check allows a tenth. [They go back](P86-a-burst-of-joins.md) within minutes (P86). The test shows only the disk | not tried | `a_validators_disk_stays_within_a_tenth_while_nodes_that_were_away_join_the_stock` |
 | Strangers at a guest's own address, or at as many addresses as there are places, can keep a trader, the custodian or an auditor out. From any address they can use up the rates that a server's guests share. Named archives are safe from both (N4) | left | `strangers_who_say_nothing_cannot_take_every_guests_place` |
 | By reading, an archive has no rate for its guests, and a node or relay that keeps calling again can draw 100 MB/s from a validator. A faulty validator can have each of the others hold over 256 MB of its proposals | open | none |
