@@ -24,3 +24,5 @@
 **Cost.** Deposits and bonds wait while two signers are down. Each auditor's folder grows by about 200 bytes an arrival. A false arrival that was refused stays among the ledger's debts. One that a venue of format 4 took is in no file, so its line must be written by hand, from the witnesses' chain nodes.
 
 **What is left,** by a second reading. A renumbering is free only if the ledger had taken all that moved. If a changed final block turns [A] into [X, A] after it took A, it takes A again. X goes back, and the custodian bears A's second credit. If A is a bond, that goes back, and its operator must be replaced before a succession.
+
+**Later:** [what this left](vault-9-a-moved-deposit-and-another-folder.md) was mended.

@@ -9,3 +9,5 @@
 **Tests.** `a_payment_in_that_is_repeated_is_made_once`, `a_deposit_that_was_killed_in_doubt_is_made_once_whether_it_was_mined_or_dropped`, `a_deposit_that_was_undone_or_refunded_can_be_made_again`.
 
 **Cost.** With no reference, one call for each 512 arrivals that the vault has had.
+
+**Later:** [what this left](vault-9-a-moved-deposit-and-another-folder.md) was mended.

@@ -6,14 +6,22 @@
 //! - One that only the chain has was passed over, and goes back to its payer.
 //! - One that only the ledger has is **false**. If it was credited, the vault lacks that much, and pays nothing until the
 //!   custodian has made it good. If it was refused, nothing is owed for it.
+//! - A false one may only have **moved** past the last that the ledger took. Witnesses then give a [blank](BLANK) under its new
+//!   number, which the ledger refuses. So it is on both, once.
 //!
 //! The list of what the ledger took may come from anybody, as it must have the ledger's own hash. So every honest signer
 //! makes the same correction, and each still signs only while the vault holds all that it owes.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
+use alloy::primitives::{Address, B256};
+
 use crate::contract::Arrival;
-use crate::{Bond, LedgerView, digest};
+use crate::signer::shortfalls;
+use crate::{Bond, LedgerView, VaultView, digest};
+
+/// The contract takes nothing for nothing, so no chain has it.
+const BLANK: Arrival = Arrival { payer: Address::ZERO, holding: 0, isBond: false, amount: 0, beneficiary: B256::ZERO };
 
 /// How the ledger's arrivals differ from the chain's.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -47,6 +55,7 @@ impl LedgerView {
         for (number, arrival) in differing().filter_map(|it| Some((it, chain.get(it as usize)?))) {
             correction.on_the_ledger.insert(number, unmatched.get_mut(arrival).and_then(VecDeque::pop_front));
         }
+        unmatched.remove(&BLANK);
         for (arrival, numbers) in unmatched {
             correction.false_arrivals.extend(numbers.into_iter().map(|number| (number, arrival.clone())));
         }
@@ -70,6 +79,31 @@ impl LedgerView {
             }
         }
         self.correction = Some(correction);
+    }
+
+    /// The arrivals that it has yet to take, as a witness is to give them. There are none until it is known which it has.
+    ///
+    /// A deposit counts as moved only while the vault lacks its amount. Otherwise the false one was refused or made good, and its
+    /// payer is owed this one.
+    pub fn to_take<'a>(&self, vault: &'a VaultView) -> impl Iterator<Item = (u64, Arrival)> + use<'a> {
+        let is_known = self.correction.is_some() || self.has_taken(&vault.arrivals);
+        // An auditor of format 4 would note no blank, and the lists could not be compared again.
+        let Correction { mut false_arrivals, false_bonds, .. } =
+            self.correction.clone().filter(|_| self.assets.is_some()).unwrap_or_default();
+        false_arrivals.retain(|number, it| !it.isBond || false_bonds.contains(number));
+        let mut lacked = shortfalls(self, vault);
+        let untaken = vault.arrivals.get(self.taken as usize..).filter(|_| is_known).unwrap_or_default();
+        (self.taken..).zip(untaken).map(move |(number, arrival)| {
+            let lacked = lacked.entry(arrival.holding).or_default();
+            let left = lacked.checked_sub(if arrival.isBond { 0 } else { arrival.amount.into() });
+            match left.and_then(|left| false_arrivals.extract_if(.., |_, it| it == arrival).next().map(|_| left)) {
+                Some(left) => {
+                    *lacked = left;
+                    (number, BLANK)
+                }
+                None => (number, arrival.clone()),
+            }
+        })
     }
 
     /// The number under which the ledger took this arrival of the chain's, unless it passed it over.

@@ -78,6 +78,12 @@ pub fn final_list(ledger: &LedgerView, vault: &VaultView) -> Result<FinalList, H
     if vault.final_list.is_none_or(|root| root == list.root()) { Ok(list) } else { Err(Hold::OtherList) }
 }
 
+/// By holding, how much more the vault owes than it has.
+pub(crate) fn shortfalls(ledger: &LedgerView, vault: &VaultView) -> BTreeMap<u8, u128> {
+    let books = Books { ledger, vault };
+    sums(books.debts()).into_iter().map(|(holding, owed)| (holding, owed.saturating_sub(books.held(holding)))).collect()
+}
+
 struct Books<'a> {
     ledger: &'a LedgerView,
     vault: &'a VaultView,
@@ -156,15 +162,23 @@ impl Books<'_> {
     }
 
     fn check_solvent(&self) -> Result<(), Hold> {
+        self.check_held(self.debts())
+    }
+
+    fn debts(&self) -> impl Iterator<Item = (u8, u64)> {
         let totals = (0..=u8::MAX).zip(self.ledger.totals.iter().copied());
         let withdrawals = self.unpaid().map(|it| (it.holding, self.rest(it.id, it.amount)));
         let deposits = self.uncredited().map(|(_, it)| (it.holding, self.rest(it.id, it.amount)));
-        self.check_held(totals.chain(withdrawals).chain(deposits))
+        totals.chain(withdrawals).chain(deposits)
+    }
+
+    fn held(&self, holding: u8) -> u128 {
+        self.vault.held.get(usize::from(holding)).copied().unwrap_or(0)
     }
 
     fn check_held(&self, debts: impl Iterator<Item = (u8, u64)>) -> Result<(), Hold> {
         sums(debts).into_iter().try_for_each(|(holding, owed)| {
-            let held = self.vault.held.get(usize::from(holding)).copied().unwrap_or(0);
+            let held = self.held(holding);
             if owed <= held { Ok(()) } else { Err(self.not_final().unwrap_or(Hold::Shortfall { holding, held, owed })) }
         })
     }

@@ -161,7 +161,7 @@ impl ChainView {
         if vault.venue != ledger.venue && !ledger.succeeds(vault.venue) {
             return view;
         }
-        for (number, it) in (0..).zip(&vault.arrivals).skip(ledger.taken as usize).take(Self::ARRIVALS) {
+        for (number, it) in ledger.to_take(vault).take(Self::ARRIVALS) {
             let arrival = serde_json::json!({
                 "payer": it.payer, "holding": it.holding, "is_bond": it.isBond, "amount": it.amount,
                 "beneficiary": format!("{:x}", it.beneficiary),

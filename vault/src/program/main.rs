@@ -6,6 +6,7 @@ mod folder;
 mod outbox;
 mod paying;
 mod peers;
+mod search;
 mod status;
 mod tokens;
 mod trial;

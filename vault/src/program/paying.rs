@@ -1,8 +1,11 @@
 //! `deposit`, `bond` and `pay-in`, which pay once however often they are repeated.
 //!
 //! Each payment has a name: its reference, or else its terms. Its transaction's hash is in `payments.jsonl` before the chain
-//! node has it, so a repeat asks the node what became of that, and pays only if it failed or was dropped. A deposit or bond
-//! with no reference is also looked for among the vault's arrivals, which holds from any copy of the wallet.
+//! node has it, so a repeat asks the node what became of that, and pays only if it failed or was dropped.
+//!
+//! Another copy of the wallet has another file, so each is also looked for on the chain. A deposit or bond with no reference is any
+//! arrival with its terms. The rest are known by their transactions' data, in which a reference is a [mark](Party::mark) after the
+//! call's arguments. The contract passes over that.
 
 use std::fs::File;
 use std::io::{Read, Write};
@@ -20,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::folder::Folder;
+use crate::search::Search;
 use crate::tokens::{Catalog, Listed};
 use crate::{Party, print, receipt_as_told};
 
@@ -111,10 +115,12 @@ impl Party {
         let may_be_meant = reference.is_none() && !matches!(purpose, Purpose::Bond { .. });
         let (mut journal, mut attempts) = Journal::open(&self.folder)
             .with_context(|| format!("nothing was sent: cannot use {}", self.folder.0.join(FILE).display()))?;
-        let (standing, gone) = match arrival.filter(|_| reference.is_none()) {
-            Some(arrival) => self.arrivals_like(&arrival).await.context("nothing was sent")?,
+        let (standing, gone) = match arrival.as_ref().filter(|_| reference.is_none()) {
+            Some(arrival) => self.arrivals_like(arrival).await.context("nothing was sent")?,
             None => (None, 0),
         };
+        let data = Bytes::from_iter(call.iter().copied().chain(reference.iter().flat_map(|it| self.mark(it))));
+        let is_known_by_its_data = reference.is_some() || arrival.is_none();
         let name = reference.map_or(Name::Terms { call: call.clone(), after: gone }, Name::Reference);
         attempts.retain(|it| (it.vault, it.payer, &it.name) == (vault, payer, &name));
         ensure!(attempts.iter().all(|it| it.call == call), "nothing was sent: that reference had other terms");
@@ -133,6 +139,10 @@ impl Party {
             ensure!(!may_be_meant, "nothing was sent: arrival {number} paid that. {TO_PAY_AGAIN}");
             return print(&json!({ "arrival": number, "state": "done before" }));
         }
+        let mut search = is_known_by_its_data.then(|| Search::new(payer, data.clone(), arrival));
+        if self.tell_if_found(search.as_mut(), may_be_meant).await? {
+            return Ok(());
+        }
         // A node forgets old transactions, and one that a reorganisation has undone looks the same.
         if let Some(Attempt { transaction, .. }) = told.filter(|it| it.nonce < mined_nonces) {
             bail!(
@@ -147,11 +157,30 @@ impl Party {
         if let Some((attempt, receipt)) = fate(node, &attempts).await? {
             return journal.tell(attempt, &receipt, "done before");
         }
-        let signed = node.sign(&self.key, request(vault.address, call.clone()), nonce, 100).await?;
+        if self.tell_if_found(search.as_mut(), may_be_meant).await? {
+            return Ok(());
+        }
+        let signed = node.sign(&self.key, request(vault.address, data), nonce, 100).await?;
         let attempt = Attempt { vault, payer, name, call, nonce, transaction: *signed.tx_hash(), was_told: false };
         journal.add(&attempt).context("nothing was sent")?;
         let receipt = node.mined(node.hand_over(signed).await?, MINED_WITHIN).await?;
         journal.tell(&attempt, &receipt, "brought")
+    }
+
+    /// It takes the wallet's key, so nobody can try references against the chain.
+    fn mark(&self, reference: &str) -> [u8; 32] {
+        blake3::derive_key(
+            "the reference of a payment into a vault",
+            &[&self.key.to_bytes()[..], reference.as_bytes()].concat(),
+        )
+    }
+
+    /// Whether another copy of the wallet has made the payment. It fails then, if a second one `may_be_meant`.
+    async fn tell_if_found(&self, search: Option<&mut Search>, may_be_meant: bool) -> Result<bool> {
+        let Some(search) = search else { return Ok(false) };
+        let Some(hash) = search.find(&self.vault).await.context("nothing was sent")? else { return Ok(false) };
+        ensure!(!may_be_meant, "nothing was sent: transaction {hash} paid that. {TO_PAY_AGAIN}");
+        print(&json!({ "transaction": hash, "state": "done before" })).map(|()| true)
     }
 
     async fn check_means(&self, token: &Listed, amount: u64) -> Result<()> {

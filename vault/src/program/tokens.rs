@@ -140,7 +140,7 @@ impl Listed {
             || format!("{text:?} is not an amount that the venue can hold: give a multiple of {}", self.show(1));
         let units = self.units_in(text).filter(|&units| units > 0).with_context(advice)?;
         let is_grouped = |(whole, rest): (&str, &str)| whole.len() <= 3 && !whole.starts_with('0') && rest.len() == 3;
-        if (self.holding == 0 || text.ends_with('0')) && text.split_once('.').is_some_and(is_grouped) {
+        if text.split_once('.').is_some_and(is_grouped) {
             let plain = if text.ends_with('0') { self.coins(units.into()) } else { format!("{text}0") };
             bail!("the point in {text:?} may mark thousands: leave it out if it does, and otherwise write {plain}");
         }

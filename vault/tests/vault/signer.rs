@@ -169,19 +169,80 @@ fn a_deposit_that_a_changed_final_block_has_replaced_costs_the_custodian_nothing
     assert!(holds.is_empty(), "the custodian must make it good: {holds:?}");
 }
 
-#[test]
-#[should_panic(expected = "the custodian must make it good: [Shortfall { holding: 0, held: 1000, owed: 1070 }]")]
-fn a_deposit_that_a_changed_final_block_has_moved_back_costs_the_custodian_nothing() {
+/// The ledger, which has `taken` these, takes all that a witness gives it. It credits any deposit, and stakes no second bond.
+fn take_the_rest(bench: &mut Bench, ledger: &mut LedgerView, taken: &mut Vec<Arrival>) -> LedgerView {
+    ledger.assets = Some(Vec::new());
+    let seen = corrected(bench, ledger, taken);
+    let told = serde_json::json!(ChainView::new(bench.vault, &seen, &bench.view(&seen)));
+    while let Some(it) = told["arrivals"].get(taken.len().to_string()) {
+        let (number, amount, is_bond) = (taken.len() as u64, it["amount"].as_u64().unwrap(), it["is_bond"] == true);
+        match amount {
+            _ if is_bond => _ = ledger.bonds.insert(number, Bond { left: amount, is_released: true }),
+            0 => _ = ledger.refused.insert(number),
+            _ => ledger.totals[0] += amount,
+        }
+        let [payer, beneficiary] = ["payer", "beneficiary"].map(|key| it[key].as_str().unwrap());
+        let (payer, beneficiary) = (payer.parse().unwrap(), beneficiary.parse().unwrap());
+        taken.push(Arrival { payer, holding: 0, isBond: is_bond, amount, beneficiary });
+    }
+    corrected(bench, ledger, taken)
+}
+
+/// The ledger has taken the last one as arrival 2, before another was put ahead of it.
+fn moved_back() -> (Bench, LedgerView, Vec<Arrival>) {
     let (mut bench, mut ledger) = venue();
     bench.deposit(USERS[2], 0, 30).unwrap();
-    bench.deposit(USERS[0], 0, 70).unwrap();
-    // The ledger took the last one as arrival 2, before the other was put ahead of it.
+    bench.deposit(USERS[0], 0, 40).unwrap();
     let mut taken = bench.view(&ledger).arrivals;
-    taken[2] = taken[3].clone();
-    ledger.totals[0] += 2 * 70;
-    let ledger = corrected(&mut bench, &ledger, &taken);
+    taken.remove(2);
+    ledger.totals[0] += 40;
+    (bench, ledger, taken)
+}
+
+#[test]
+fn a_deposit_that_a_changed_final_block_has_moved_back_costs_the_custodian_nothing() {
+    let (mut bench, mut ledger, mut taken) = moved_back();
+    // This one is alike, and is a second deposit.
+    bench.deposit(USERS[0], 0, 40).unwrap();
+    let ledger = take_the_rest(&mut bench, &mut ledger, &mut taken);
     let holds = bench.decide(&ledger).holds;
     assert!(holds.is_empty(), "the custodian must make it good: {holds:?}");
+    assert_eq!((ledger.taken, ledger.totals[0]), (5, 800 + 2 * 40));
+    assert!(ledger.correction.as_ref().unwrap().false_arrivals.is_empty());
+    assert_eq!(bench.obey(&ledger), [pay(1, 100), Refund { venue: VENUE, arrival: 2 }]);
+    empty(&mut bench, ledger);
+    assert_eq!(USERS.map(|it| bench.balance(0, it)), [RICH - 980, RICH + 980, RICH]);
+}
+
+#[test]
+fn a_deposit_like_a_false_one_that_the_custodian_has_made_good_is_credited() {
+    let (mut bench, mut ledger, mut taken) = moved_back();
+    pay_in(&mut bench, 40);
+    let ledger = take_the_rest(&mut bench, &mut ledger, &mut taken);
+    assert_eq!((ledger.totals[0], bench.decide(&ledger).holds), (800 + 2 * 40, vec![]));
+}
+
+#[test]
+fn a_bond_that_a_changed_final_block_has_moved_back_stays_staked() {
+    let (mut bench, mut ledger) = venue();
+    bench.deposit(USERS[2], 0, 30).unwrap();
+    bench.bond(USERS[0], 9).unwrap();
+    let mut taken = bench.view(&ledger).arrivals;
+    taken.remove(2);
+    ledger.bonds.insert(2, Bond { left: 9, is_released: false });
+    let ledger = take_the_rest(&mut bench, &mut ledger, &mut taken);
+    let Decision { statements, holds } = bench.decide(&ledger);
+    assert_eq!((statements, holds), (vec![pay(1, 100), Refund { venue: VENUE, arrival: 2 }], vec![]));
+}
+
+#[test]
+fn a_witness_gives_no_arrival_while_it_cannot_tell_which_the_ledger_has() {
+    let (mut bench, ledger, taken) = moved_back();
+    let ledger = LedgerView { taken: 3, digest: digest(&taken), ..ledger };
+    assert_eq!(
+        serde_json::json!(ChainView::new(bench.vault, &ledger, &bench.view(&ledger)))["arrivals"],
+        serde_json::json!({})
+    );
 }
 
 #[test]

@@ -372,14 +372,16 @@ fn sustained_dust_delays_an_owners_withdrawal_by_only_a_few_slots() {
     assert!(slots <= 8, "it has waited {slots} slots");
 }
 
+/// Witnesses give a blank under its new number: see `vault/src/correction.rs`.
 #[test]
-#[should_panic(expected = "it is credited twice")]
 fn a_deposit_that_a_changed_final_block_has_moved_back_is_credited_once() {
     let (mut stage, moved) = (opened(), deposit(TRADER, 70));
     witness(&mut stage, &[moved], &[]);
-    let chain = [Arrival { holding: 1, ..deposit(TRADER, 30) }, moved];
+    let blank = Arrival { payer: Address([0; 20]), holding: 0, is_bond: false, amount: 0, beneficiary: [0; 32] };
+    let chain = [Arrival { holding: 1, ..deposit(TRADER, 30) }, blank];
     [0, 1, 3].into_iter().for_each(|witness| give(&mut stage, |it| sighting(it, witness, 7, &chain, &[])));
     assert_eq!(stage.ledger.total(Holding::Cash), CASH + 70, "it is credited twice");
+    assert_eq!((book(&stage).taken, debts(&stage)), (9, vec![Debt::Refund]));
 }
 
 #[test]

@@ -85,19 +85,23 @@ async fn repeat_from_a_copy(member: u8, command: &[&str]) {
     trial.run(member, command);
     trial.finalize().await;
     assert_eq!(trial.balance(trial.vault.address).await, 100);
+    // More than one read of the logs.
+    trial.ask("anvil_mine", json!([1_100])).await;
     // It may fail, or say that it was done before.
     trial.output(COPY, command);
     assert_eq!(trial.balance(trial.vault.address).await, 100, "it has paid again");
+    let terms = command.split(|&word| word == "--reference").next().unwrap();
+    let another = [terms, &["--reference", "April"]].concat();
+    let states = [COPY, member].map(|folder| trial.run(folder, &another)[0]["state"].clone());
+    assert_eq!((states, trial.balance(trial.vault.address).await), (["brought", "done before"].map(Into::into), 200));
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has paid again")]
 async fn a_pay_in_that_is_repeated_from_another_copy_of_the_folder_is_made_once() {
     repeat_from_a_copy(CUSTODIAN, &["pay-in", "1", "USD"]).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has paid again")]
 async fn a_deposit_whose_reference_is_repeated_from_another_copy_of_the_folder_is_made_once() {
     repeat_from_a_copy(CUSTOMER, &["deposit", "1", "USD", "--to", NAME, "--reference", "March"]).await;
 }
