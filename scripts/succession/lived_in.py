@@ -220,6 +220,10 @@ class Venue:
         for id in self.fix_fills:
             engine.ending(id)
         engine.buy(self.fix_fills[0], 2)
+        # Bob's records are a backup. No packet of format 2 shows that the later ones were this folder's, and not a standby's.
+        if json.loads(site.read("estate.json"))["format"] == 2:
+            until("bob's hold", lambda: "another folder" in site.attempt("order buy 1 ACME --limit 1 --id held --daemon bob").stderr)
+            site.run("confirm-brakes --daemon bob")
         self.lineage.check("bob-2")
         self.lineage.note(self.fill_over_fix("later"))
         assert sorted(terms[0] for terms in engine.booked.values()) == sorted(self.fix_fills), engine.booked

@@ -1,6 +1,7 @@
 //! Tells whether a folder of format 3 or earlier lacks a brake. Those venues kept no [word](crate::line), so only their packets can.
 //!
-//! A trader's cover named the **edition** of its folder's brakes, and a maker's packet that of its stops.
+//! A trader's cover named the **edition** of its folder's brakes, and a maker's packet that of its stops. A trader's cover of format 2
+//! named none, so any packet from after its folder's last is another's.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -33,6 +34,8 @@ pub struct OldEditions {
     confirmed_before: Slot,
     /// The first slot that any life sent for beside the file.
     first_sent: Option<Slot>,
+    /// The folder had no such file while these slots went by, and has no packet in those that are unconfirmed.
+    absent_until: Slot,
     /// What a trader's cover named.
     numbers: VecDeque<u16>,
     /// The first edition of each of a maker's runs.
@@ -46,8 +49,13 @@ impl OldEditions {
     /// were begun in a succession name a slot too, but have read none.
     pub fn beside(mark: &Mark, reach_slots: u64) -> Self {
         let are_blank = mark.entries == 0 && mark.doubts.contains(Slot(0));
-        let confirmed_before = mark.next.filter(|_| !are_blank).map_or(Slot(0), |next| Slot(next.0 + reach_slots));
-        Self { confirmed_before, ..Self::default() }
+        let next = mark.unseen.as_ref().map(|slots| slots.start).or(mark.next).filter(|_| !are_blank);
+        let confirmed_before = next.map_or(Slot(0), |next| Slot(next.0 + reach_slots));
+        Self {
+            confirmed_before,
+            absent_until: mark.unseen.as_ref().map_or(Slot(0), |slots| slots.end),
+            ..Self::default()
+        }
     }
 
     pub(crate) fn confirm_before(&mut self, slot: Slot) {
@@ -56,7 +64,7 @@ impl OldEditions {
 
     /// The slots before `first_slot` that may show a brake which the folder lacks.
     pub fn unconfirmed(&self, first_slot: Slot) -> Range<Slot> {
-        if self.first_sent.is_some() { self.confirmed_before..first_slot } else { Slot(0)..Slot(0) }
+        self.confirmed_before..if self.first_sent.is_some() { first_slot } else { self.absent_until }
     }
 
     /// Whether nobody has answered for some of the slots before this one.
@@ -92,7 +100,12 @@ impl OldStops {
 #[derive(Clone, Copy)]
 pub enum Named {
     Cover(u16),
-    Quotes { edition: u32, has_quotes: bool },
+    /// It is a trader's, and has no edition.
+    Nothing,
+    Quotes {
+        edition: u32,
+        has_quotes: bool,
+    },
 }
 
 /// Holds or halts the daemon if the packet is from a folder, or from records, that came after its own.
@@ -100,6 +113,8 @@ pub fn check_packet(line: &mut Line, slot: Slot, named: Named, strays: &mut u32)
     if let Some(old) = line.hold.old_editions().filter(|old| old.confirmed_before <= slot) {
         let is_own = match named {
             Named::Cover(number) => number == 0 || old.numbers.contains(&number),
+            Named::Nothing if slot >= old.absent_until => return,
+            Named::Nothing => false,
             Named::Quotes { edition, .. } => old.has_makers(edition),
         };
         if !is_own || old.first_sent.is_none_or(|first| slot < first) {

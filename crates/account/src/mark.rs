@@ -44,6 +44,10 @@ pub struct Mark {
     /// A person has waived doubts about a predecessor's slots before this one. That says nothing of the brakes.
     #[serde(default)]
     pub waived_before: Slot,
+    /// A predecessor's slots that a trader's records had yet to come to when they were first carried on, if its daemons had
+    /// brakes, and only their packets can show another folder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unseen: Option<std::ops::Range<Slot>>,
     /// The slots that are in them, and whose fingerprints must come from an archive.
     pub unchecked: qm_client::Gaps,
     /// The results whose fingerprints are awaited from a relay. Both are the same with orders and without.

@@ -21,6 +21,8 @@ use qm_store::StoreError;
 pub use self::missed::{Missed, MissedResult, take_in_missed, take_in_proofs};
 
 const ASSETS_BEFORE_FORMAT_4: u8 = 32;
+/// The formats in which a trader had brakes, and the ledger kept no word of them.
+const WITH_UNKEPT_BRAKES: std::ops::RangeInclusive<u32> = 2..=3;
 
 /// Why records cannot go to a successor.
 #[derive(Debug, thiserror::Error)]
@@ -66,8 +68,14 @@ pub fn carry_records(
         (made, mark.earlier, mark.calendar) = Default::default();
     }
     slot_log::take_over_file(&folder.join("slots"), &store, &mark)?;
+    // The ledger's word tells of the folder of blank records, if the last venue kept one.
+    let may_lack_brakes = mark.next.is_some() || WITH_UNKEPT_BRAKES.contains(&last.estate.format);
     for Succession { estate, successor } in &successions[made..] {
         check(&mark, estate)?;
+        if may_lack_brakes && matches!(account, Account::Trader(_)) && WITH_UNKEPT_BRAKES.contains(&estate.format) {
+            let first = mark.unseen.take().map(|slots| slots.start).or(mark.next).unwrap_or_default();
+            mark.unseen = Some(first..estate.end.next_seal);
+        }
         mark = Mark { owner: owner(account, *successor), ..carried(mark, estate) };
     }
     for slot in successions.iter().flat_map(|step| never_proved(&step.estate)) {

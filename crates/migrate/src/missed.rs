@@ -111,7 +111,10 @@ impl Missed {
 impl MissedResult {
     fn named(&self) -> Option<Named> {
         let quotes = |part: &MakersPart| Some(Named::Quotes { edition: part.edition?, has_quotes: part.has_quotes });
-        self.cover_edition.map(Named::Cover).or(self.maker.as_ref().and_then(quotes))
+        let has_packet = self.life.is_some()
+            || self.trader.is_some_and(|(order, _, outcome)| order.is_some() || outcome.status == Status::Cover);
+        let named = self.cover_edition.map(Named::Cover).or(self.maker.as_ref().and_then(quotes));
+        named.or(has_packet.then_some(Named::Nothing))
     }
 
     /// The reverse. It leaves blank what records never use of a slot that is past: roots, ages, quotes and statements.

@@ -657,3 +657,37 @@ fn a_revocation_can_be_repeated_after_a_restart_and_spares_the_work_of_the_names
     let [ending] = &qm_account::users::Ending::read(&file).unwrap()[..] else { panic!("a name has one") };
     assert!(ending.covers("dana", rig.now) && !ending.covers("dana", Time::now()));
 }
+
+/// Its records have read slot 9, and no file `brakes` lies beside them. The venue went on until slot 100.
+fn carried_from_format_2(are_latest: bool) -> Rig<Blotter> {
+    let mut rig = rig();
+    rig.idles(9..10);
+    (rig.make, rig.ledger.word.brakes) = (at_home().make, LastWord::FORGOTTEN);
+    rig.succeed(qm_protocol::estate::Estate { format: 2, ..qm_account::testing::estate(98, 100) }, are_latest)
+}
+
+#[test]
+fn a_desk_of_format_2_that_lacks_slots_takes_no_order_until_its_brakes_are_confirmed() {
+    for are_latest in [false, true] {
+        let mut rig = carried_from_format_2(are_latest);
+        rig.idles(100..103);
+        assert_eq!(rig.submit(request("after:102:a", 0)), Err(Code::NotReady), "it may lack a halt");
+        rig.line.confirm_brakes().unwrap();
+        assert_eq!(rig.submit(request("after:102:a", 0)), Ok(true));
+    }
+}
+
+/// Its own last packets were in slots that it never heard of.
+#[test]
+fn a_desk_of_format_2_is_held_just_if_the_slots_that_it_lacked_have_a_later_packet() {
+    for (status, is_held) in [(Status::Missed, false), (Status::Cover, true)] {
+        let packet = |slot, status| {
+            let own = serde_json::json!((None::<Order>, None::<Label>, Outcome::unfilled(status)));
+            qm_account::testing::missed(slot, "trader", own)
+        };
+        let slots = [packet(10, Status::Cover), refused(11..90), packet(90, status), refused(91..99)];
+        let mut rig = carried_from_format_2(false).take_in(&slots);
+        rig.idles(100..103);
+        assert_eq!((rig.line.status().held.is_some(), rig.submit(request("a", 0)).is_err()), (is_held, is_held));
+    }
+}
