@@ -23,3 +23,5 @@ A reference is rounded from any decimals and any exponent. Everything else takes
 **Tests.** `a_price_whose_point_may_mark_thousands_is_refused_whatever_its_decimals`, `a_price_whose_point_may_mark_thousands_is_refused_wherever_it_stands`, `at_the_usual_decimals_thousands_are_refused_and_more_decimals_are_rounded`, `amounts_are_read_exactly_or_not_at_all`, `a_negative_exponent_is_read_exactly` and `a_reference_is_rounded_from_any_decimals_or_exponent`.
 
 **Cost.** A program that writes cash with just three decimals must write two or four.
+
+**Later:** [what this left](three-faults-of-an-upgrade-and-a-point.md) was mended.

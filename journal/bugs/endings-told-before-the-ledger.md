@@ -25,3 +25,5 @@ Those endings and every FIX rejection come one seal later. A daemon that is held
 `an_order_that_no_slot_has_served_is_told_unfilled_only_once_no_snapshot_would_take_its_id`, `ids_that_were_canceled_or_rejected_are_not_taken_after_a_snapshot`, `each_waiver_lifts_only_its_own_bar`, `a_desk_that_is_carried_over_as_the_latest_takes_no_order_as_unread_slots_may_show_a_halt`.
 
 **Left:** a trader from format 1 or 2 that lacks slots, and gives no `--latest-records`, takes dated ids without a hold.
+
+**Later:** [what this left](three-faults-of-an-upgrade-and-a-point.md) was mended.

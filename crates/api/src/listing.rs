@@ -122,6 +122,14 @@ impl Listing {
         self.amount_back(holding, text)
     }
 
+    /// The same for one that a bank's systems have sent. They write a size such as `1.125` as the venue shows it.
+    pub fn read_sent_amount(&self, holding: Holding, text: &str) -> Result<u64, Problem> {
+        match holding {
+            Holding::Cash => self.read_amount(holding, text),
+            Holding::Lots(_) => crate::numeral::check_padded(text).and_then(|()| self.amount_back(holding, text)),
+        }
+    }
+
     /// Reads an amount of a holding whose point marks decimals, and gives it in lots or in cash units. It is never rounded.
     pub fn amount_back(&self, holding: Holding, text: &str) -> Result<u64, Problem> {
         let (units, form) = match holding {
@@ -213,6 +221,18 @@ mod tests {
         listing.ladder.steps[1] = [100; 4];
         let lines = listing.ladder_in_words();
         assert!(lines[1].starts_with("BOLT: by band, it ends 470/470/470/470") && lines[2].contains("100 at 1.00"));
+    }
+
+    #[test]
+    fn a_size_that_may_be_thousands_is_refused_of_a_person_and_taken_of_a_program() {
+        let (listing, coin) =
+            (Listing { lots: vec!["0.001".parse().unwrap()], ..Listing::example() }, Holding::Lots(Asset(0)));
+        assert!(listing.read_amount(coin, "1.125").unwrap_err().message.contains("may mark thousands"));
+        assert_eq!(
+            [listing.read_amount(coin, "1.1250"), listing.read_sent_amount(coin, "1.125")],
+            [Ok(1125), Ok(1125)]
+        );
+        assert!(listing.read_sent_amount(coin, "25.000").is_err());
     }
 
     #[test]

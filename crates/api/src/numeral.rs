@@ -105,10 +105,15 @@ pub fn check_typed_amount(text: &str, decimals: u8) -> Result<(), Problem> {
     check_point(text, decimals as i8, |_, _| decimals != 3)
 }
 
-/// The same for a size, which may have any decimals. One such as `1.125` is an everyday size of a coin, and is taken.
+/// The same for a size, which may have any decimals.
 pub fn check_typed_size(text: &str) -> Result<(), Problem> {
     let is_whole = Numeral::read(text).is_some_and(|it| it.fits(0));
-    check_point(text, if is_whole { 0 } else { i8::MAX }, |numeral, _| numeral.is_padded())
+    check_point(text, if is_whole { 0 } else { i8::MAX }, |_, _| true)
+}
+
+/// The same, but it takes one such as `1.125`, which has no zero to spare.
+pub(crate) fn check_padded(text: &str) -> Result<(), Problem> {
+    if Numeral::read(text).is_some_and(Numeral::is_padded) { check_typed_size(text) } else { Ok(()) }
 }
 
 /// The same for a price of an asset whose prices have these [`places`](crate::Units::places), unless thousands would be no price
@@ -158,6 +163,12 @@ mod tests {
         assert!(refused("1.000", 2) && refused("101.250", 2) && !refused("1.000", 3));
         assert!(refused("25.000", 4) && refused("1.500", 4) && refused("25.125", 4) && !refused("25.1250", 4));
         assert!(!["1000", "1.00", "1.0000", "0.500", "1000.000"].into_iter().any(|text| refused(text, 2)));
+    }
+
+    #[test]
+    fn a_size_whose_point_may_mark_thousands_is_refused_with_a_way_to_write_the_fraction() {
+        assert!(check_typed_size("1.125").unwrap_err().message.ends_with("otherwise write 1.1250"));
+        assert!(["1.1250", "0.125", "1125", "1.12", "1000.125"].into_iter().all(|text| check_typed_size(text).is_ok()));
     }
 
     #[test]

@@ -31,7 +31,7 @@ impl Units {
         cash_decimals: u8,
         steps: [u32; BANDS],
     ) -> Result<Self, String> {
-        crate::check_typed_size(typical_price).map_err(|problem| problem.message)?;
+        crate::numeral::check_padded(typical_price).map_err(|problem| problem.message)?;
         let typical = Numeral::read(typical_price).and_then(|it| it.units::<u128>(TYPICAL_PLACES as usize));
         let typical =
             typical.filter(|&price| price > 0).ok_or("write its typical price as a plain decimal, above 0")?;

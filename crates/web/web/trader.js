@@ -425,7 +425,8 @@ function sizeOf(symbol, name, text) {
   if (!Object.hasOwn(lotSizes, symbol)) return whole(name, text);
   const [, digits, fraction = ""] = /^(?=\.?\d)0*(\d*)(?:\.(\d*))?$/.exec(text.trim()) ?? [];
   if (digits === undefined) throw `${name} must be a plain decimal, such as 0.25, and “${text}” is not. Nothing was sent.`;
-  if (/^[1-9]\d{0,2}\.\d\d0$/.test(text.trim())) throw `${name}: the point in ${text} may mark thousands. Leave out the point, or the zeros at the end. Nothing was sent.`;
+  const plain = text.trim().endsWith("0") ? "the zeros at the end" : "add a zero at the end";
+  if (/^[1-9]\d{0,2}\.\d{3}$/.test(text.trim())) throw `${name}: the point in ${text} may mark thousands. Leave out the point, or ${plain}. Nothing was sent.`;
   return `${digits || 0}.${fraction}`.replace(/\.?0*$/, "");
 }
 

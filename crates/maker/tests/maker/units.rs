@@ -6,7 +6,7 @@ use super::*;
 fn a_rule_in_coins_quotes_what_the_same_rule_in_lots_does() {
     let in_lots = "floor = 100.1\ncap = { window_slots = 5, lots = 2500 }\ninventory = { target_lots = 1125, range_lots = 20, skew_bps = 3 }";
     let in_coins =
-        in_lots.replace("100.1", "100100").replace("2500", "2.5").replace("1125", "1.125").replace("20,", "0.02,");
+        in_lots.replace("100.1", "100100").replace("2500", "2.5").replace("1125", "1.1250").replace("20,", "0.02,");
     let (whole, mut listing) = (Listing::example(), Listing::example());
     listing.lots = vec!["0.001".parse().unwrap()];
     let [lots, coins] = [(in_lots, &whole), (&in_coins, &listing)]

@@ -30,9 +30,10 @@ impl Count {
     /// Only such a one has `most` asked for.
     pub fn meant(&self, most: impl FnOnce() -> Result<Size>, limit: Option<&str>) -> Result<Size> {
         let (Self { value, text }, padded) = (self, |text| Numeral::read(text).filter(|it| it.is_padded()));
-        match padded(text).and_then(Numeral::as_thousands).filter(|_| limit.and_then(padded).is_none()) {
+        match Numeral::read(text).and_then(Numeral::as_thousands).filter(|_| limit.and_then(padded).is_none()) {
             Some(thousands) if Size::from(thousands) <= most()? => {
-                bail!("the point in {text:?} may mark thousands: write {value} or {thousands}, in digits alone")
+                let plain = padded(text).map_or(format!("{text}0"), |_| value.to_string());
+                bail!("the point in {text:?} may mark thousands: write {plain} or {thousands}, in digits alone")
             }
             _ => Ok(*value),
         }
@@ -123,9 +124,20 @@ mod tests {
         }
         assert_eq!([meant("25.000", LARGEST_ORDER, "101.25"), meant("250.000", u32::MAX, "101")], [None; 2]);
         assert_eq!(meant("25.000", u32::MAX, "101.250"), Some(25.into()));
-        assert_eq!(
-            [meant("1.500", LARGEST_ORDER, "9"), meant("1.125", LARGEST_ORDER, "9")],
-            [None, "1.125".parse().ok()]
-        );
+        assert_eq!(meant("1.500", LARGEST_ORDER, "9"), None);
+    }
+
+    #[test]
+    fn a_size_with_three_decimals_is_refused_where_thousands_could_be_sent() {
+        let leg = |size: &str| {
+            let (size, symbol, limit) = (size.parse().unwrap(), "BTC".into(), Some("72000".into()));
+            let slice = "1.125".parse().ok();
+            let leg = TypedLeg { side: Side::Buy, size, symbol, limit, limit_bps: None, slice, min_slice: None };
+            // With a lot of 0.001, which is the largest that has such sizes, no order is of a thousand coins.
+            leg.meant(|_| Ok("65.535".parse().unwrap())).map_err(|error| error.to_string())
+        };
+        assert!(leg("2.125").is_err_and(|advice| advice.contains("write 2.1250 or 2125")));
+        let taken = leg("2.1250").unwrap();
+        assert_eq!([taken.size.to_string(), taken.slice.unwrap().to_string()], ["2.125", "1.125"]);
     }
 }

@@ -21,7 +21,7 @@ use serde::Deserialize;
 use super::answers::State;
 use super::{Session, read_up_to, take_turn};
 use crate::operate::address::read_address;
-use crate::operate::consent::{Amount, Consent, gather, read_account};
+use crate::operate::consent::{Consent, gather, read_account};
 use crate::operate::{books, wording};
 
 /// No more instructions than this are left in the ledger's queue, so that another command's does not wait long.
@@ -286,12 +286,16 @@ impl Session {
         rehearsal: &Ledger,
         index: &Index,
     ) -> Result<Plan<'a>> {
-        let transfer = |account: &str, amount: &String, holding: &String, direction| {
-            Amount { amount: amount.clone(), holding: holding.clone() }.transfer(
-                &self.reader.ledger,
-                index.account(account)?,
+        let transfer = |account: &str, amount: &str, holding: &str, direction| {
+            let (account, latest) = (index.account(account)?, &self.reader.ledger);
+            let listing = qm_api::Listing::now(&latest.venue().genesis, latest.catalog());
+            let holding = listing.read_holding(holding)?;
+            anyhow::Ok(qm_market::Transfer {
+                account,
+                holding,
+                amount: listing.read_sent_amount(holding, amount)?,
                 direction,
-            )
+            })
         };
         Ok(match request {
             Request::Admit(card) => {
