@@ -21,6 +21,6 @@ The doors took calls in the order in which they read them, and counted a call's 
 
 **FIX** was left out at first, and outside testing of the daemons' fixes showed it: six orders waited out a pause of 1.4 s, and filled after a confirmed cancel of all. That door now reads through the same bound. Its orders can also wait after they are read, for the disk or the rate, so the bytes keep their `Bound`, and an order is checked in its own turn at the desk. A brake that is read later has a later turn, and cancels it. An overtaken order is rejected with OrdRejReason 4, unless the records have its id. A session's own cancels overtake none of its orders, and a FIX cancel too is answered only after the next look. The cost was not timed.
 
-**Not covered.** A FIX order that is resent, or held behind a gap in the numbers, has the bound of the bytes that fill the gap. One that waits through more than 4,096 brakes is rejected, though they are its own session's. Past 1,024 unanswered messages, a stream's backlog still gets `too_many`.
+**Not covered.** A FIX order that is resent, or held behind a gap in the numbers, was [mended later](a-resent-order-outlasted-a-cancel-of-all.md). One that waits through more than 4,096 brakes is rejected, though they are its own session's. Past 1,024 unanswered messages, a stream's backlog still gets `too_many`.
 
 **Tests.** `web/tests/brakes/pauses.rs`.

@@ -6,6 +6,6 @@
 
 **A rejected order got no answer during a one-way cut,** for 41 s. Its rejection waits for the next seal, and nothing was sent meanwhile if one was expected. It now gets the pending status once the daemon no longer expects one. Test: `an_order_whose_rejection_waits_for_a_seal_is_told_once_that_it_is_pending_when_none_is_expected`.
 
-**Left.** The same check saw a cancel of such an id answered with OrdStatus 8, "no order has that id", while its rejection still waited.
+**Left.** The same check saw a cancel of such an id answered with OrdStatus 8, "no order has that id", while its rejection still waited. That was [mended later](a-rejection-stood-though-a-standby-had-filled-it.md).
 
 **Cost.** None is known. Nothing was timed.

@@ -188,6 +188,12 @@ impl Bound {
         Self(Inlet::served().and_then(|inlet| Some((inlet.clone(), lock(&inlet.backlog).since?))))
     }
 
+    /// That of a call which was first sent so long before those bytes.
+    #[must_use]
+    pub fn earlier_by(&self, span: Duration) -> Self {
+        Self(self.0.clone().map(|(inlet, since)| (inlet, since - span)))
+    }
+
     /// Fails if a call in those bytes may be older than a brake which it would undo. `undone` are the brakes that would stop
     /// just what it starts.
     pub fn check_not_overtaken(&self, undone: impl IntoIterator<Item = Brake>) -> Result<(), Problem> {

@@ -18,14 +18,15 @@ pub mod unlisted;
 use qm_account::brakes::{Brake, Name};
 use qm_account::doors::check_not_overtaken;
 use qm_account::line::Line;
-use qm_account::{Office, Setup, SetupError, User};
+use qm_account::{Keeper, Office, Setup, SetupError, User};
 use qm_api::{
-    Cancel, Cancellation, OrderRequest, Parent, ParentRequest, Preview, Problem, Selection, Status, Ticket, Waiver,
+    Cancel, Cancellation, Code, OrderRequest, Parent, ParentRequest, Preview, Problem, Selection, Status, Ticket,
+    Waiver,
 };
 use qm_market::{Account, Side, TraderId};
 use qm_primitives::Time;
 use qm_store::StoreError;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 pub use blotter::Blotter;
 pub use endings::withheld;
@@ -92,18 +93,18 @@ pub impl Desk {
     /// Makes that cancel, and [concludes](Self::conclude) it. The answer names only orders, so unless one of them is pending it
     /// is given only once no block or list that it was for can go on.
     async fn conclude_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
-        let (deadline, mut events) = (self.brakes_deadline(), self.subscribe());
+        let deadline = self.brakes_deadline();
         let orders = self.conclude(self.cancel_all(which, user)).await?;
         if orders.iter().any(|order| order.result == Cancel::Pending) {
             return Ok(orders);
         }
-        while let Err(problem) = self.call(|blotter, line| blotter.check_parents_stopped(line)).await {
-            if problem.code != qm_api::Code::NotSaved || timeout_at(deadline, events.recv()).await.is_err() {
-                return Err(problem);
-            }
-            events = events.resubscribe();
-        }
-        Ok(orders)
+        once_parents_have_stopped(self, deadline, orders).await
+    }
+
+    /// Makes that cancel for a caller who hears of each order's ending, and so waits only for the blocks and the lists.
+    async fn confirm_all(&self, which: Selection, user: &User) -> Result<Vec<Cancellation>, Problem> {
+        let deadline = self.brakes_deadline();
+        once_parents_have_stopped(self, deadline, self.cancel_all(which, user).await?).await
     }
 
     /// Cancels an order, and takes one that is sent only if that succeeds. Asking again is as safe as with [`Self::submit`].
@@ -208,7 +209,7 @@ pub impl Desk {
         self.confirmed(self.call(|blotter, line| {
             blotter.read_limits(line)?;
             let unsaved = |error| format!("they are in force, but a backup of the folder could undo that: {error}");
-            line.hold.follow_files().map_err(|error| qm_api::Code::NotSaved.because(unsaved(error)))?;
+            line.hold.follow_files().map_err(|error| Code::NotSaved.because(unsaved(error)))?;
             Ok(blotter.limits(line))
         }))
         .await
@@ -254,6 +255,31 @@ impl Gate {
     fn pass(self, line: &Line, id: &str) -> Result<(), Problem> {
         self.user.check_not_revoked()?;
         self.in_order.or_else(|refusal| if Blotter::has_id(line, id)? { Ok(()) } else { Err(refusal) })
+    }
+}
+
+/// Gives the orders of a cancel of all as they stand once no block or list that it was for can go on, or fails at the deadline.
+async fn once_parents_have_stopped(
+    desk: &Desk,
+    deadline: Instant,
+    orders: Vec<Cancellation>,
+) -> Result<Vec<Cancellation>, Problem> {
+    let ids = Vec::from_iter(orders.into_iter().map(|it| it.order.id));
+    let (mut cancelled, mut doubt) = (None::<Vec<String>>, Code::NotSaved.because(Blotter::NOT_SAVED));
+    loop {
+        let (mut events, ids) = (desk.subscribe(), ids.clone());
+        let look = desk.call(move |blotter, line| {
+            let cancelled = cancelled.unwrap_or_else(|| blotter.cancelled_parents());
+            Ok(match blotter.check_parents_stopped(line, &cancelled) {
+                Ok(()) => Ok(cancellations(blotter, line, ids)?),
+                Err(doubt) => Err((Some(cancelled), doubt)),
+            })
+        });
+        match timeout_at(deadline, look).await.map_err(|_| doubt)?? {
+            Ok(orders) => return Ok(orders),
+            Err(pending) => (cancelled, doubt) = pending,
+        }
+        _ = timeout_at(deadline, events.recv()).await.map_err(|_| doubt.clone())?;
     }
 }
 

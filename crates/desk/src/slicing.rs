@@ -542,9 +542,10 @@ impl Blotter {
         Ok(())
     }
 
-    /// Fails while a parent that has been cancelled could go on after a failover, or one that the records lack after a hand-back.
-    pub fn check_parents_stopped(&self, line: &Line) -> Result<(), Problem> {
-        let pending = Vec::from_iter(self.plans.iter().filter(|plan| plan.is_cancelled).map(|plan| &*plan.request.id));
+    /// Fails while one of these `cancelled` parents could go on after a failover, or one that the records lack after a hand-back.
+    pub fn check_parents_stopped(&self, line: &Line, cancelled: &[String]) -> Result<(), Problem> {
+        let mut pending = self.cancelled_parents();
+        pending.retain(|id| cancelled.contains(id));
         let why = if !pending.is_empty() {
             format!("the cancel of {} is pending", pending.join(", "))
         } else if !self.others.will_stop(line) {
@@ -558,9 +559,9 @@ impl Blotter {
         )))
     }
 
-    /// How many parents have been cancelled and have yet to end.
-    pub fn cancelled_parents(&self) -> usize {
-        self.plans.iter().filter(|plan| plan.is_cancelled).count()
+    /// The ids of the parents that have been cancelled and have yet to end.
+    pub fn cancelled_parents(&self) -> Vec<String> {
+        self.plans.iter().filter(|plan| plan.is_cancelled).map(|plan| plan.request.id.clone()).collect()
     }
 
     /// The legs that a working parent has yet to fill.

@@ -43,9 +43,21 @@ pub struct Rejection {
     /// A found order with its label and terms was killed in the market, or undone.
     #[serde(default)]
     pub was_canceled: bool,
-    /// It is told only once the ledger has [this number](Line::has_confirmed_ids).
+    /// It is told only once the ledger has [this number](Line::has_confirmed_ids), which is 0 from then on.
     #[serde(default)]
     pub retired: u64,
+}
+
+impl Rejection {
+    /// Fails while another life could take its id, or may have in slots that the relays have yet to supply.
+    pub fn check_sealed(&self, line: &Line) -> Result<(), Problem> {
+        let was_away = line.unread_absence(line.mark.next.unwrap_or_default(), line.clock) > 0 || line.has_a_rival();
+        if self.retired == 0 || (line.has_confirmed_ids(self.retired) && (!was_away || line.mark.void_from.is_some())) {
+            return Ok(());
+        }
+        Err(Code::NotReady
+            .because(format!("{}. It is not sent, and is rejected once the ledger has noted that", self.advice)))
+    }
 }
 
 /// Whether the records had lost this order.
@@ -192,10 +204,16 @@ impl Suspects {
     }
 }
 
-/// Fails if a door has told its client that the id is rejected. The client may have replaced the order.
+/// Fails if a door has rejected the id. Its client may have replaced the order.
 pub fn check_not_rejected(line: &Line, id: &str) -> Result<(), Problem> {
-    match REJECTIONS.get(&line.store, id, 0)? {
-        Some(_) => Err(Code::IdInUse.because("that id has been rejected over FIX: give this order a new one")),
-        None => Ok(()),
+    let Some(rejection) = REJECTIONS.get(&line.store, id, 0)? else { return Ok(()) };
+    rejection.check_sealed(line)?;
+    if rejection.retired > 0 {
+        // Another life may have taken it first.
+        crate::Blotter::look_for(line, id, None, true).map(drop).or_else(|problem| match problem.code {
+            Code::NotFound => Ok(()),
+            _ => Err(problem),
+        })?;
     }
+    Err(Code::IdInUse.because("that id has been rejected over FIX: give this order a new one"))
 }

@@ -57,14 +57,19 @@ pub fn about(turn: &Turn, reject: Message, ticket: &Ticket) -> Result<Message, P
 
 /// Has a reject say how its order stands. One that the records lack is called unknown only if it cannot have traded.
 fn with_standing(turn: &Turn, reject: Message, order: &str) -> Result<Message, Problem> {
-    match Blotter::find(turn.line, order) {
+    let rejection = REJECTIONS.get(&turn.line.store, order, 0)?;
+    let found = Blotter::find(turn.line, order).map_err(|problem| match &rejection {
+        Some(rejection) if problem.code == Code::NotFound => rejection.check_sealed(turn.line).err().unwrap_or(problem),
+        _ => problem,
+    });
+    match found {
         Ok(ticket) => about(turn, reject, &ticket),
         Err(problem) if problem.code == Code::Stopped => Err(problem),
         Err(problem) if matches!(problem.code, Code::NotFound | Code::Malformed) => Ok(reject),
         Err(problem)
             if problem.code == Code::IdInUse && unlisted::suspects(turn.line, order, None)?.did_not_trade() =>
         {
-            let was_canceled = REJECTIONS.get(&turn.line.store, order, 0)?.is_some_and(|ending| ending.was_canceled)
+            let was_canceled = rejection.is_some_and(|ending| ending.was_canceled)
                 || retired::find(turn.line, order)? == Some(Retirement::Cancelled);
             let canceled =
                 reject.clone().set(tag::ORD_STATUS, CANCELED).set(tag::CXL_REJ_REASON, Obstacle::TooLate as u8);
@@ -72,7 +77,8 @@ fn with_standing(turn: &Turn, reject: Message, order: &str) -> Result<Message, P
         }
         Err(problem) => Ok(reject
             .set(tag::ORD_STATUS, reports::standing_in_doubt(&problem))
-            .set(tag::CXL_REJ_REASON, Obstacle::Other as u8)),
+            .set(tag::CXL_REJ_REASON, Obstacle::Other as u8)
+            .set(tag::TEXT, problem.message)),
     }
 }
 

@@ -1,10 +1,13 @@
 //! An order that the desk works in slices. Its client sees one order, which fills in part.
 //!
-//! A fill has the ExecID that its slice has for a drop copy, and after any restore.
+//! A fill has the ExecID that its slice has for a drop copy, and after any restore. So its OrdStatus follows from the fills alone,
+//! and says nothing of a cancel that is pending.
 
 use std::collections::BTreeMap;
 
-use qm_api::{Cancel, Code, OrderRequest, ParentRequest, ParentState, Problem, Size, Ticket};
+use qm_account::line::Line;
+use qm_account::trades::ADOPTED;
+use qm_api::{Cancel, Code, OrderRequest, OrderState, ParentRequest, ParentState, Problem, Size, Ticket};
 use qm_desk::{Block, Blotter, unlisted};
 use qm_market::{Side, Slot};
 use qm_primitives::Time;
@@ -13,13 +16,14 @@ use serde::{Deserialize, Serialize};
 
 use super::amend::{Amendment, Obstacle};
 use super::notes::Notes;
-use super::reports::{self, CANCELED, EXPIRED, FILLED, NEW, ORDER_STATUS, PENDING_CANCEL, REJECTED, Refusal, TRADE};
+use super::reports::{
+    self, CANCELED, EXPIRED, FILLED, NEW, ORDER_STATUS, PARTLY_FILLED, PENDING_CANCEL, REJECTED, Refusal, TRADE,
+};
 use super::tables::{Fill, NOTES};
 use super::tag::{self, kind};
 use super::turn::Turn;
 use super::wire::{Message, timestamp};
 
-const PARTLY_FILLED: char = '1';
 /// How a block's OrderID begins.
 const BLOCK: &str = "block-";
 
@@ -215,11 +219,7 @@ impl Subject {
             }
             let value = u64::from(fill.lots.0) * u64::from(fill.price.0);
             told.total = Total { lots: told.total.lots + fill.lots.0, value: told.total.value + value };
-            let status = match told.cancel {
-                _ if self.left(told.total) == Size::ZERO => FILLED,
-                Some(_) => PENDING_CANCEL,
-                None => PARTLY_FILLED,
-            };
+            let status = if self.left(told.total) == Size::ZERO { FILLED } else { PARTLY_FILLED };
             let id = reports::fill_id(&turn.line.alias(fill.slot), fill.slot.0);
             let report = self
                 .report(turn, id, [TRADE, status], told.total, turn.line.close(fill.slot).unwrap_or(self.block.taken))?
@@ -269,14 +269,46 @@ pub fn catch_up(turn: &mut Turn, watched: &mut Watched) -> Result<(), StoreError
 /// Whether a fill that the records had lost is to be told as a slice of one of these.
 pub fn will_tell(turn: &Turn, watched: &Watched, found: &Ticket) -> Result<bool, StoreError> {
     for id in watched.keys() {
-        let Some(Subject { block, .. }) = Subject::named(turn, id)? else { continue };
-        let terms = &block.parent.legs[0].terms;
-        if (terms.side, &terms.symbol) == (found.side, &found.symbol)
-            && Slot(found.slot) >= block.first_slot
-            && unlisted::suspects(turn.line, id, None)?.tickets.iter().any(|it| it.number == found.number)
-        {
+        let Some(block) = Blotter::block(turn.line, id)? else { continue };
+        if found_slices(turn.line, &block)?.iter().any(|it| it.number == found.number) {
             return Ok(true);
         }
+    }
+    Ok(false)
+}
+
+/// Those that the records had lost, whether or not the block has counted them.
+fn found_slices(line: &Line, block: &Block) -> Result<Vec<Ticket>, StoreError> {
+    let (terms, mut all) = (&block.parent.legs[0].terms, unlisted::suspects(line, &block.parent.id, None)?.tickets);
+    all.retain(|it| (terms.side, &terms.symbol) == (it.side, &it.symbol) && Slot(it.slot) >= block.first_slot);
+    Ok(all)
+}
+
+/// Whether an order is a slice that has filled, and after which its block had more to fill.
+pub fn leaves_more(line: &Line, slice: &Ticket) -> Result<bool, StoreError> {
+    if slice.state != OrderState::Filled {
+        return Ok(false);
+    }
+    let adopter = |ticket: &Ticket| ADOPTED.get(&line.store, "", ticket.number).map(|row| row.map(|it| it.parent));
+    let is_found = unlisted::is_found(slice);
+    let parent = if is_found { adopter(slice)? } else { slice.parent.clone() };
+    // A block counts the slices that were found only once it has read every slot.
+    let working = line.stored().parents.iter().filter(|_| is_found && parent.is_none());
+    for id in parent.iter().chain(working) {
+        let Some(block) = Blotter::block(line, id)? else { continue };
+        let found = if is_found { found_slices(line, &block)? } else { Vec::new() };
+        if is_found && found.iter().all(|it| it.number != slice.number) {
+            continue;
+        }
+        let later = Blotter::block_fills(line, id, Slot(slice.try_slot))?;
+        let later: u32 = later.iter().filter(|fill| !line.is_void(fill.slot)).map(|fill| fill.lots.0).sum();
+        let mut filled = block.units.size(block.filled.0 - later) + slice.size;
+        for earlier in found.iter().filter(|it| it.state == OrderState::Filled && it.slot < slice.slot) {
+            if adopter(earlier)?.is_none() {
+                filled = filled + earlier.size;
+            }
+        }
+        return Ok(filled < block.parent.legs[0].terms.size);
     }
     Ok(false)
 }

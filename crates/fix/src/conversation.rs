@@ -11,7 +11,7 @@
 //! Nor do numbers keep a report from coming twice. The client's may have begun again at a reset that the records know
 //! nothing of, and it then takes any replay for news. So a replayed report has PossResend too.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,8 +82,12 @@ pub struct Conversation {
     session: Session,
     dealer: Dealer,
     decoder: Decoder,
+    /// That of the decoder's bytes.
+    bound: Bound,
+    /// By number, those of the messages that the session holds behind a gap.
+    early_bounds: BTreeMap<u64, Bound>,
     /// The message whose turn is next.
-    waiting: Option<Result<Message, Garbled>>,
+    waiting: Option<(Result<Message, Garbled>, Bound)>,
     /// What is in the records, and has yet to be written out.
     outbox: VecDeque<Output>,
     /// As it is in the records.
@@ -119,6 +123,8 @@ impl Conversation {
             session: Session::open(logon, stored.numbers, now),
             name,
             decoder,
+            bound: Bound::default(),
+            early_bounds: BTreeMap::new(),
             waiting: None,
             outbox: VecDeque::new(),
             changes,
@@ -147,7 +153,7 @@ impl Conversation {
 
     /// Says how long what it reads from now on may have waited. Call it only before its first turn, or after [`Next::Read`].
     pub fn note_bound(&mut self, bound: Bound) {
-        self.dealer.bound = bound;
+        self.bound = bound;
     }
 
     /// Keeps a client whose messages wait for the disk from being taken for silent.
@@ -219,9 +225,13 @@ impl Conversation {
         let mut turn = Turn::new(blotter, line, &mut self.session, &mut self.changes, &self.dealer.visitor, now);
         let (mut is_told, mut is_first) = (false, true);
         loop {
-            self.waiting =
-                self.waiting.take().or_else(|| turn.session.take_early(now).map(Ok)).or_else(|| self.decoder.next());
-            let coming = self.waiting.as_ref().and_then(|found| found.as_ref().ok());
+            self.waiting = self.waiting.take().or_else(|| {
+                let number = turn.session.numbers().next_in;
+                self.early_bounds = self.early_bounds.split_off(&number);
+                let early = turn.session.take_early(now).map(Ok).zip(self.early_bounds.remove(&number));
+                early.or_else(|| Some((self.decoder.next()?, self.bound.clone())))
+            });
+            let coming = self.waiting.as_ref().and_then(|(found, _)| found.as_ref().ok());
             coming.inspect(|message| turn.session.confirm(message));
             if !is_told && turn.session.is_confirmed() {
                 is_told = true;
@@ -259,8 +269,12 @@ impl Conversation {
                 return Ok(Next::Turn);
             }
             is_first = false;
-            if let Some(message) = self.waiting.take().and_then(|found| turn.session.hear(found, now)) {
-                self.dealer.answer(&mut turn, &message)?;
+            let number = coming.and_then(|message| message.number(tag::MSG_SEQ_NUM).ok());
+            let Some((found, bound)) = self.waiting.take() else { continue };
+            if let Some(message) = turn.session.hear(found, now) {
+                self.dealer.answer(&mut turn, &message, bound)?;
+            } else if let Some(number) = number.filter(|&number| turn.session.holds(number)) {
+                self.early_bounds.insert(number, bound);
             }
         }
     }
@@ -270,6 +284,7 @@ impl Conversation {
         self.say_again(line, now)?;
         self.changes.push(SENT.clear(&self.name, 0..u64::MAX));
         (self.unread_from, self.last_ending) = (0, 0);
+        self.early_bounds.clear();
         Ok(())
     }
 

@@ -24,6 +24,7 @@ use super::amend::{self, Amendment, Obstacle};
 use super::blocks::{self, Slicing};
 use super::denial::{Denial, deny, refuse};
 use super::market;
+use super::mass_reports;
 use super::notes::{Notes, way_back};
 use super::profile::Profile;
 use super::reports::{self, Refusal, Subject, Told};
@@ -110,8 +111,8 @@ impl Visitor {
 /// See the module.
 pub struct Dealer {
     pub visitor: Visitor,
-    /// That of the messages which it is answering.
-    pub bound: Bound,
+    /// That of the message which it is answering.
+    bound: Bound,
     /// The desk's own halt, as this connection was last told.
     desk_halt: Option<String>,
     owed: Owed,
@@ -181,6 +182,7 @@ impl Dealer {
 
     /// Sends every report that is due, in the order of their slots.
     pub fn catch_up(&mut self, turn: &mut Turn) -> Result<(), Problem> {
+        mass_reports::catch_up(turn, &mut self.owed.mass_reports)?;
         for void in Vec::from_iter(turn.line.voids()) {
             undo_known_fills(turn, void.start.0..=void.end.0 - 1)?;
         }
@@ -278,8 +280,8 @@ impl Dealer {
     }
 
     /// Call it only after [`Self::catch_up`], and if the turn has written nothing.
-    pub fn answer(&mut self, turn: &mut Turn, message: &Message) -> Result<(), Problem> {
-        turn.route = Some(way_back(message));
+    pub fn answer(&mut self, turn: &mut Turn, message: &Message, bound: Bound) -> Result<(), Problem> {
+        (turn.route, self.bound) = (Some(way_back(message)), bound);
         self.carry_out(turn, message)?;
         turn.route = None;
         Ok(())
@@ -361,7 +363,7 @@ impl Dealer {
                 block.reject(Amendment::Replace, id, Obstacle::Other, "a block cannot be replaced: cancel it")
             }
             Request::Order { request, expires, slicing: Some(slicing), .. } => {
-                let expires = expires.time(turn.line, block.expires().unwrap_or(turn.now));
+                let expires = repeated_expiry(turn, message, (id, *expires), block.expires().unwrap_or(turn.now))?;
                 let origin = ParentOrigin { expires, is_spread: slicing.is_spread, ..ParentOrigin::default() };
                 if turn.blotter.take_parent(turn.line, turn.now, slicing.of(request.clone()), origin).is_err() {
                     return Ok(Some(block.duplicate(turn, message)?));
@@ -400,14 +402,16 @@ impl Dealer {
         // A brake that is read after this check has its turn after this one, and so finds the order.
         let book = Brake::books(&turn.line.listing, Some(&request.symbol), Some(request.side)).ok();
         let names = [Name::order(&id), Name::parent(&id)].map(Brake::Named);
-        if let Err(problem) = self.bound.check_not_overtaken(book.into_iter().chain(names))
-            && !Blotter::has_id(turn.line, &id)?
+        if !Blotter::has_id(turn.line, &id)?
+            && let bound = self.bound.earlier_by(since_first_sent(message, first_sent))
+            && let Err(problem) = bound.check_not_overtaken(book.into_iter().chain(names))
         {
             return refuse_order(turn, message, (&id, terms), known, problem);
         }
-        // A repeat means the day that the order has.
-        let day = known.as_ref().and_then(|ticket| Some(Time(1000 * ticket.expires_ms?)));
-        let expires = expiry.time(turn.line, day.unwrap_or_else(|| self.by_own_clock(first_sent, message, now)));
+        let expires = match known.as_ref().and_then(|ticket| ticket.expires_ms) {
+            Some(kept_ms) => repeated_expiry(turn, message, (&id, expiry), Time(1000 * kept_ms))?,
+            None => expiry.time(turn.line, self.by_own_clock(first_sent, message, now)),
+        };
         if let Some(slicing) = slicing {
             let (user, session) = (self.visitor.user.name.clone(), Some(turn.session.name().into()));
             let origin = ParentOrigin { user, session, expires, is_spread: slicing.is_spread };
@@ -433,7 +437,8 @@ impl Dealer {
             // The order is on the line, so nothing after this may fail.
             (Ok((ticket, true)), _) => {
                 let notes = Notes::of(message);
-                let subject = Subject { ticket: &ticket, account: None, traded: now, notes, is_old: false };
+                let subject =
+                    Subject { ticket: &ticket, account: None, traded: now, notes, is_old: false, leaves_more: false };
                 turn.changes.push(NOTES.put(&id, 0, &subject.notes));
                 turn.send(match &old {
                     Some(old) => reports::pending_replace(old, &ticket),
@@ -508,18 +513,18 @@ impl Dealer {
         if resent_from.is_some()
             && let Some(answer) = MASS_CANCELS.get(&turn.line.store, &user, key)?
         {
-            turn.send(reports::perhaps_again(answer));
+            mass_reports::send(turn, &mut self.owed.mass_reports, reports::perhaps_again(answer));
             return Ok(());
         }
         // After a restore an engine resends all that it ever sent, and today's orders were never meant.
-        let parents_before = turn.blotter.cancelled_parents();
+        let parents_before = turn.blotter.cancelled_parents().len();
         let stopped = which.and_then(|which| {
             let Some(first_sent) = resent_from.filter(|&time| self.may_precede_this_life(message, time)) else {
                 return turn.blotter.cancel_all(turn.line, &which, &user);
             };
             let sent = self.by_own_clock(first_sent, message, turn.now) + COARSEST_TIME;
             turn.blotter.cancel_earlier_parents(turn.line, &which, &user, sent)?;
-            if turn.blotter.cancelled_parents() == parents_before {
+            if turn.blotter.cancelled_parents().len() == parents_before {
                 return Err(Code::Malformed.because(
                     "it was first sent before the daemon started or was handed back to, and nothing from then goes on. Send it afresh",
                 ));
@@ -527,7 +532,7 @@ impl Dealer {
             Ok(Vec::new())
         });
         // A block is one order, however many slices it has out.
-        let (working, parents) = (turn.blotter.working(), turn.blotter.cancelled_parents() - parents_before);
+        let (working, parents) = (turn.blotter.working(), turn.blotter.cancelled_parents().len() - parents_before);
         let count = |ids: Vec<String>| {
             parents + working.iter().filter(|it| it.parent.is_none() && ids.contains(&it.id)).count()
         };
@@ -538,8 +543,10 @@ impl Dealer {
             stopped.retain(|it| ids.contains(&it.id) && !it.parent.as_ref().is_some_and(is_told_as_a_block));
             stopped.iter().for_each(|ticket| self.watch(ticket));
             turn.changes.push(MASS_CANCELS.put(&user, key, &answer));
+            mass_reports::send(turn, &mut self.owed.mass_reports, answer);
+        } else {
+            turn.send(answer);
         }
-        turn.send(answer);
         Ok(())
     }
 
@@ -746,6 +753,26 @@ fn refuse_duplicate(turn: &mut Turn, message: &Message, other: &Ticket) -> Resul
 /// How long after a time, by the client's clock, a message was sent.
 fn waited(message: &Message, since: Time) -> Duration {
     message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(since))
+}
+
+/// At most how long before this message its order was first sent.
+fn since_first_sent(message: &Message, first_sent: Time) -> Duration {
+    let is_coarse = message.time(tag::SENDING_TIME).is_ok_and(|sent| sent.0.is_multiple_of(1_000_000));
+    let unseen = if is_coarse && super::request::is_resent(message) { COARSEST_TIME } else { Duration::ZERO };
+    waited(message, first_sent).saturating_add(unseen)
+}
+
+/// What a repeat of an order means by its expiry. A day or a date ends when it did for that order, which has `kept` that time,
+/// whatever the venue's hours are now.
+fn repeated_expiry(
+    turn: &Turn,
+    message: &Message,
+    (id, expiry): (&str, Expiry),
+    kept: Time,
+) -> Result<Option<Time>, StoreError> {
+    let is_same = matches!(expiry, Expiry::Day | Expiry::Date(_))
+        && NOTES.get(&turn.line.store, id, 0)?.is_some_and(|notes| notes.has_expiry_of(message));
+    Ok(if is_same { Some(kept) } else { expiry.time(turn.line, kept) })
 }
 
 /// It asks nothing of the desk, as a fill's being void follows from its slot.

@@ -1,6 +1,5 @@
 //! The answers for a ClOrdID that the records lack, and under which no order is taken.
 
-use qm_account::line::Line;
 use qm_api::{Code, OrderRequest, Problem};
 use qm_desk::Blotter;
 use qm_desk::retired::{self, Retirement};
@@ -66,25 +65,23 @@ pub fn deny(
     }
     let is_order = !reports::is_about_status(rejection);
     let size = terms.map(|order| turn.line.listing.units(order.asset).size(order.size.0));
-    let end = |line: &Line, ending: &Rejection| {
-        if !line.has_confirmed_ids(ending.retired) {
-            let why = format!("{}. It is not sent, and is rejected once the ledger has noted that", ending.advice);
-            return Ok(Denial::Unsealed(reports::doubt(rejection, size, &Code::NotReady.because(why))));
-        }
+    let end = |ending: &Rejection| {
         let answer = reports::final_rejection(rejection.clone(), ending);
         Ok(Denial::Final(if may_have_ended { reports::restate(answer) } else { answer }))
     };
-    if let Some(ending) = REJECTIONS.get(&turn.line.store, id, 0)? {
-        return end(turn.line, &ending);
+    // Until a rejection is final, a standby can fill its id.
+    let kept = REJECTIONS.get(&turn.line.store, id, 0)?;
+    if let Some(ending) = kept.as_ref().filter(|ending| ending.retired == 0) {
+        return end(ending);
     }
     let suspects = unlisted::suspects(turn.line, id, terms)?;
     // Whoever resumes a daemon vouches for the ids that are sent afresh. An engine resends old ones by itself.
     let reason = rejection.number(tag::ORD_REJ_REASON).map_or(Refusal::Other as u8, |reason| reason as u8);
     let is_fresh = is_order && reason != Refusal::Stale as u8;
-    let problem = match Blotter::look_for(turn.line, id, terms, is_fresh) {
+    let problem = match Blotter::look_for(turn.line, id, terms, is_fresh || kept.is_some()) {
         Err(problem) if problem.code == Code::Stopped => return Err(problem),
         Err(problem) if problem.code == Code::NotReady || suspects.may_have_filled() => problem,
-        _ if is_order || suspects.retired == Some(Retirement::Cancelled) => {
+        _ if is_order || kept.is_some() || suspects.retired == Some(Retirement::Cancelled) => {
             let was_canceled = match suspects.tickets.last() {
                 Some(found) => terms.is_some() && reports::is_canceled(found),
                 None => suspects.retired == Some(Retirement::Cancelled),
@@ -93,10 +90,23 @@ pub fn deny(
                 Err(found) if was_canceled => found.message,
                 _ => rejection.get(tag::TEXT).unwrap_or_default().to_owned(),
             };
-            let retired = (!suspects.did_not_trade()).then(|| retired::retire(turn.line, id, Retirement::Rejected));
-            let ending = Rejection { reason, advice, was_canceled, retired: retired.unwrap_or(0) };
+            let is_new = kept.is_none();
+            let mut ending = match kept {
+                Some(kept) if was_canceled => Rejection { advice, was_canceled, ..kept },
+                Some(kept) => kept,
+                None => {
+                    let retired =
+                        (!suspects.did_not_trade()).then(|| retired::retire(turn.line, id, Retirement::Rejected));
+                    Rejection { reason, advice, was_canceled, retired: retired.unwrap_or(0) }
+                }
+            };
+            if let Err(unsealed) = ending.check_sealed(turn.line) {
+                turn.changes.extend(is_new.then(|| REJECTIONS.put(id, 0, &ending)));
+                return Ok(Denial::Unsealed(reports::doubt(rejection, size, &unsealed)));
+            }
+            ending.retired = 0;
             turn.changes.push(REJECTIONS.put(id, 0, &ending));
-            return end(turn.line, &ending);
+            return end(&ending);
         }
         _ => return Ok(Denial::Final(rejection.clone())),
     };

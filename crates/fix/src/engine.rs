@@ -136,7 +136,7 @@ impl Engine {
         }
     }
 
-    fn resend(&mut self, mut next: u64, now: Time) {
+    pub fn resend(&mut self, mut next: u64, now: Time) {
         let kept = self.sent.range(next..).map(|(&number, sent)| (number, Some(sent.clone())));
         for (number, sent) in Vec::from_iter(kept.chain([(self.next_out, None)])) {
             if next < number {

@@ -7,7 +7,7 @@
 //! | `dictionary` | holds them against the standard |
 //! | `request`, `profile` | read what a client asks |
 //! | `reports`, `amend`, `market`, `notes` | word the answers |
-//! | `dealer`, `turn`, `denial`, `finds`, `blocks` | carry requests out at the desk, and work out which reports are due |
+//! | `dealer`, `turn`, `denial`, `finds`, `blocks`, `mass_reports` | carry requests out at the desk, and work out which reports are due |
 //! | `conversation` | joins those into turns, for one connection |
 //! | `tables` | what they keep, in the desk's own records |
 //! | `acceptor` | the only part with a socket or a clock |
@@ -32,6 +32,7 @@ mod finds;
 mod format1;
 mod lookout;
 mod market;
+mod mass_reports;
 mod notes;
 mod profile;
 mod reports;

@@ -29,6 +29,12 @@ impl Notes {
         Self { fields: order.fields.iter().filter_map(echo).collect(), route: way_back(order) }
     }
 
+    /// Whether another order names the same ExpireTime and ExpireDate, or none likewise.
+    pub fn has_expiry_of(&self, order: &Message) -> bool {
+        let own = |tag| self.fields.iter().find(|field| field.0 == tag).map(|field| &*field.1);
+        [tag::EXPIRE_TIME, tag::EXPIRE_DATE].into_iter().all(|tag| own(tag) == order.get(tag))
+    }
+
     pub fn add_to(&self, report: Message) -> Message {
         let report = self.fields.iter().fold(report, |report, (tag, _)| report.without(*tag));
         report.with_all(self.fields.iter().chain(&self.route).cloned())

@@ -18,6 +18,7 @@ use super::wire::{Message, timestamp};
 
 // OrdStatus (39) and ExecType (150) share most of their values.
 pub const NEW: char = '0';
+pub const PARTLY_FILLED: char = '1';
 pub const FILLED: char = '2';
 pub const CANCELED: char = '4';
 const REPLACED: char = '5';
@@ -98,6 +99,8 @@ pub struct Subject<'a> {
     pub notes: Notes,
     /// Another life may have had the order, and reported anything of it, whatever the records say.
     pub is_old: bool,
+    /// It is a slice that has filled, and has not filled its block.
+    pub leaves_more: bool,
 }
 
 impl<'a> Subject<'a> {
@@ -114,6 +117,7 @@ impl<'a> Subject<'a> {
             account,
             notes,
             is_old,
+            leaves_more: super::blocks::leaves_more(line, ticket)?,
             traded: line.close(Slot(ticket.slot)).unwrap_or(Time(1000 * ticket.taken_ms)),
         })
     }
@@ -184,7 +188,7 @@ pub fn due(told: Told, subject: &Subject, now: Time) -> Vec<Message> {
         reports.push(if ticket.cancel_came_first { placed.set(tag::ORD_STATUS, pending(ticket)) } else { placed });
     }
     if told < Told::Outcome && ticket.state == OrderState::Filled {
-        reports.push(fill(subject, ticket.slot));
+        reports.extend(of_a_fill(subject, now));
     } else if told < Told::Outcome && stage == Told::Void {
         reports.push(event("canceled", CANCELED));
     } else if told < Told::Outcome && stage == Told::Outcome {
@@ -200,10 +204,16 @@ pub fn due(told: Told, subject: &Subject, now: Time) -> Vec<Message> {
     reports
 }
 
+/// The reports of an order that has filled. A slice's Trade has its block's status, so its own follows if that is another.
+pub fn of_a_fill(subject: &Subject, now: Time) -> Vec<Message> {
+    [fill(subject, subject.ticket.slot)].into_iter().chain(subject.leaves_more.then(|| status(subject, now))).collect()
+}
+
 /// The report of an order's fill in a slot.
 pub fn fill(subject: &Subject, slot: u64) -> Message {
     let Subject { ticket, traded, .. } = *subject;
     let report = report(subject, subject.fill_id(slot), TRADE, FILLED, traded);
+    let report = if subject.leaves_more { report.set(tag::ORD_STATUS, PARTLY_FILLED) } else { report };
     report.with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, ticket.price.as_ref())
 }
 

@@ -368,6 +368,11 @@ impl Session {
         }
     }
 
+    /// Whether the message with this number has come early, and waits for its turn.
+    pub(super) fn holds(&self, number: u64) -> bool {
+        number >= self.numbers.next_in && self.early.get(&number).is_some_and(Option::is_some)
+    }
+
     /// A message that came early, and whose turn has come. It is to be heard before any other.
     pub fn take_early(&mut self, now: Time) -> Option<Message> {
         let message = self.early.remove(&self.numbers.next_in)??;

@@ -1,6 +1,7 @@
 //! What FIX keeps in the desk's records. A row's name is its session's, unless it says otherwise.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use qm_market::{Order, Slot};
 use qm_store::Shelf;
@@ -73,6 +74,9 @@ pub struct Owed {
     pub cancels: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub blocks: super::blocks::Watched,
+    /// The numbers of its [mass cancels' reports](super::mass_reports) that wait.
+    #[serde(default, skip_serializing_if = "Range::is_empty")]
+    pub mass_reports: Range<u64>,
     /// Only for a drop copy: the number of the first order that it has yet to watch. Older records have 0 until it has begun.
     pub copy_from: Option<u64>,
 }

@@ -114,9 +114,9 @@ impl<'a> Turn<'a> {
     pub fn tell_find(&mut self, ticket: &Ticket, is_named: bool) -> Result<(), StoreError> {
         let is_news = ticket.state == OrderState::Filled && self.fill(ticket.slot)?.is_none();
         if is_news && (self.is_copy || finds::claim(self, ticket, is_named)?) {
-            let report = reports::fill(&self.subject(ticket)?, ticket.slot);
-            self.send(report.clone());
-            self.note(ticket.slot, Fill::Stands(report));
+            let subject = self.subject(ticket)?;
+            reports::of_a_fill(&subject, self.now).into_iter().for_each(|report| self.send(report));
+            self.follow_fill(&subject)?;
         }
         Ok(())
     }

@@ -78,7 +78,9 @@ fn a_cancel_of_all_is_not_confirmed_while_a_block_could_go_on_elsewhere() {
     rig.ledger.is_down = true;
     assert!(rig.keeper.cancel_all(&mut rig.line, &Selection::default(), "ann").unwrap().is_empty());
     rig.commit();
-    let check = |rig: &Rig<Blotter>| rig.keeper.check_parents_stopped(&rig.line).map_err(|problem| problem.code);
+    let check = |rig: &Rig<Blotter>| {
+        rig.keeper.check_parents_stopped(&rig.line, &["block".into()]).map_err(|problem| problem.code)
+    };
     assert_eq!(check(&rig), Err(Code::NotSaved));
     rig.ledger.is_down = false;
     rig.commit();
@@ -92,9 +94,9 @@ fn nor_is_it_by_a_daemon_that_has_yet_to_read_a_pause_in_which_a_standby_may_hav
     let mut rig = at_home();
     rig.idles(9..10);
     rig.line.clock = rig.now + rig.line.span(20);
-    assert!(rig.keeper.check_parents_stopped(&rig.line).is_err());
+    assert!(rig.keeper.check_parents_stopped(&rig.line, &[]).is_err());
     rig.idles(10..30);
-    assert!(rig.keeper.check_parents_stopped(&rig.line).is_ok());
+    assert!(rig.keeper.check_parents_stopped(&rig.line, &[]).is_ok());
 }
 
 /// Its try has missed slot 10, and the ledger lacks its ending.

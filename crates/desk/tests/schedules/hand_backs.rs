@@ -138,7 +138,10 @@ impl Desk {
         }
         let office = daemon.office.as_ref().unwrap();
         let is_idle = office.inputs.is_empty() && office.blotter.working().iter().all(|it| it.parent.is_none());
-        if self.is_cancelling && is_idle && office.blotter.check_parents_stopped(&office.line).is_ok() {
+        if self.is_cancelling
+            && is_idle
+            && office.blotter.check_parents_stopped(&office.line, &office.blotter.cancelled_parents()).is_ok()
+        {
             // Those that it has are told of by themselves, and may have been taken since.
             let lacked = self.taken.extract_if(.., |id| qm_desk::Blotter::block(&office.line, id).unwrap().is_none());
             let lacked = Vec::from_iter(lacked.filter(|id| !self.ended.contains_key(id)));

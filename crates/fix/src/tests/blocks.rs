@@ -60,7 +60,7 @@ fn a_block_can_be_cancelled_and_not_replaced() {
     let answers = caller.ask(&mut desk, &["G|11=r|41=b|55=ACME|54=1|38=1|40=2|44=101", "F|11=c|41=b"]);
     assert_eq!(brief(&answers, &[11, 41, 150, 39]), ["9|11=r|41=b|39=0", "8|11=c|41=b|150=6|39=6"]);
     serve(&mut desk, 10..14);
-    let reports = ["8|11=b|150=F|39=6|14=100|151=150", "8|11=c|150=4|39=4|14=100|151=0"];
+    let reports = ["8|11=b|150=F|39=1|14=100|151=150", "8|11=c|150=4|39=4|14=100|151=0"];
     assert_eq!(brief(&caller.hear(&mut desk), &[11, 150, 39, 14, 151]), reports);
 }
 
@@ -134,7 +134,7 @@ fn a_mass_cancel_counts_a_block_as_one_order_though_it_has_no_slice_out() {
     let (mut caller, end) = (Caller::logged_on(&mut desk, "FUND", Habit::Asks), desk.now + Duration::from_secs(80_000));
     caller.ask(&mut desk, &[&format!("{BLOCK}|847=3|59=6|126={}", timestamp(end))]);
     assert!(desk.keeper.working().is_empty());
-    assert_eq!(brief(&caller.ask(&mut desk, &["q|11=m|530=7"])[..1], &[533]), ["r|533=1"]);
+    assert_eq!(brief(&caller.ask(&mut desk, &["q|11=m|530=7"]), &[533, 150]), ["B", "r|533=1", "8|150=4"]);
 }
 
 #[test]
@@ -171,9 +171,116 @@ fn a_mass_cancel_that_was_queued_during_a_crash_stops_the_blocks_from_before_it(
         caller.hear(&mut desk);
         let mut desk = desk.crash(20);
         caller.log_on(&mut desk);
-        let answers = caller.ask(&mut desk, &[&format!("q|11=m|530=7|43=Y|122={}", timestamp(sent))]);
-        assert_eq!(brief(&answers[..1], &[531, 533]), [report]);
+        let mut answers = caller.ask(&mut desk, &[&format!("q|11=m|530=7|43=Y|122={}", timestamp(sent))]);
         serve(&mut desk, 11..60);
+        answers.extend(caller.hear(&mut desk));
+        answers.retain(|answer| answer.kind == "r");
+        assert_eq!(brief(&answers, &[531, 533]), [report]);
         assert_eq!(qm_desk::Blotter::block(&desk.line, "b").unwrap().unwrap().filled.0, filled);
     }
+}
+
+#[test]
+fn a_mass_cancel_has_its_report_only_once_no_snapshot_would_go_on_with_a_block() {
+    for crashes in [false, true] {
+        let mut desk = super::restores::at_home();
+        let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+        let end = timestamp(desk.now + Duration::from_secs(80_000));
+        caller.ask(&mut desk, &[&format!("{BLOCK}|847=3|59=6|126={end}")]);
+        let snapshot = desk.snapshot();
+        desk.ledger.is_down = true;
+        let request = format!("q|11=m|530=7|50=desk|60={}", timestamp(desk.now));
+        let told = caller.ask(&mut desk, &[&request, &format!("{request}|97=Y")]);
+        assert_eq!(brief(&told, &[]), ["B", "B"]);
+        desk.ledger.is_down = false;
+        if crashes {
+            desk = desk.crash(10);
+            caller.log_on(&mut desk);
+        }
+        serve(&mut desk, 10..12);
+        caller.hear(&mut desk);
+        let reports = Vec::from_iter(caller.engine.told.iter().filter(|it| it.kind == "r").cloned());
+        assert_eq!(brief(&reports, &[11, 533, 57]), ["r|11=m|533=1|57=desk"; 2]);
+        assert!(reports[1].flag(97) && reports[0].flag(97) == crashes);
+
+        let mut desk = desk.roll_back(&snapshot, 12);
+        serve(&mut desk, 10..14);
+        assert_eq!(
+            qm_desk::Blotter::block(&desk.line, "b").unwrap().unwrap().parent.state,
+            qm_api::ParentState::Stopped
+        );
+    }
+}
+
+/// The OrdStatus of each Trade, once all who had its ExecID are seen to agree on that and on its time.
+fn statuses(callers: &[&Caller]) -> Vec<String> {
+    let mut all = std::collections::BTreeMap::new();
+    for fill in callers.iter().flat_map(|caller| of_type(&caller.engine.told, "F")) {
+        let first = all.entry(fill.get(17).unwrap().to_owned()).or_insert(fill.clone());
+        assert_eq!(show(first, &[17, 39, 60]), show(&fill, &[17, 39, 60]), "one ExecID has two statuses");
+    }
+    all.values().map(|fill| fill.get(39).unwrap().into()).collect()
+}
+
+fn drop_copy(desk: &mut Desk, name: &str) -> Caller {
+    super::management::call(desk, name, || super::management::visitor(qm_account::Role::Read))
+}
+
+#[test]
+fn a_slices_fill_has_its_blocks_status_in_a_drop_copy_too_and_the_slice_then_ends() {
+    for (is_cancelled, expected) in [(false, &["1", "1", "2"][..]), (true, &["1"])] {
+        let (mut desk, mut caller) = working();
+        let [mut present, mut away] = ["HERE", "AWAY"].map(|name| drop_copy(&mut desk, name));
+        if is_cancelled {
+            caller.ask(&mut desk, &["F|11=c|41=b"]);
+        }
+        for slot in 10..14 {
+            serve(&mut desk, slot..slot + 1);
+            _ = [&mut caller, &mut present].map(|it| it.hear(&mut desk));
+        }
+        _ = [0, 1].map(|_| away.hear(&mut desk));
+        assert_eq!(statuses(&[&caller, &present, &away]), expected);
+        for told in [present.engine.told, away.engine.told] {
+            let fills = of_type(&told, "F");
+            let last_word = |fill: &Message| told.iter().rfind(|it| it.get(11) == fill.get(11)).unwrap().clone();
+            assert_eq!(
+                brief(&Vec::from_iter(fills.iter().map(last_word)), &[39, 151]),
+                vec!["8|39=2|151=0"; expected.len()]
+            );
+        }
+    }
+}
+
+fn find_slices(has_the_block: bool) {
+    let mut desk = desk();
+    let (mut caller, older) = (Caller::logged_on(&mut desk, "FUND", Habit::Resets), desk.backup());
+    caller.ask(&mut desk, &[BLOCK]);
+    let backup = if has_the_block { desk.backup() } else { older };
+    let held = serve(&mut desk, 10..13);
+    caller.hear(&mut desk);
+    let mut desk = desk.restore(&backup, 16);
+    let mut copy = drop_copy(&mut desk, "COPY");
+    caller.log_on(&mut desk);
+    for (slot, own) in (10..).zip(held) {
+        desk.settle(slot, |it| it.traders.push(own));
+        _ = [&mut caller, &mut copy].map(|it| it.hear(&mut desk));
+    }
+    serve(&mut desk, 13..20);
+    _ = [&mut caller, &mut copy].map(|it| it.hear(&mut desk));
+    assert_eq!(
+        (statuses(&[&caller, &copy]), of_type(&copy.engine.told, "F").len()),
+        (["1", "1", "2"].map(Into::into).into(), 3)
+    );
+}
+
+#[test]
+fn a_slice_that_a_backup_lacked_is_found_with_the_status_that_its_fill_had() {
+    find_slices(true);
+}
+
+/// A known bug: no packet says that its order is a slice.
+#[test]
+#[should_panic(expected = "one ExecID has two statuses")]
+fn a_slice_is_found_with_the_status_that_its_fill_had_though_the_backup_lacks_its_block() {
+    find_slices(false);
 }

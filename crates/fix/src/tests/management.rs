@@ -375,3 +375,31 @@ fn a_day_order_and_one_with_a_date_expire_at_the_venues_close() {
         assert_eq!(qm_desk::Blotter::find(&desk.line, id).unwrap().expires_ms, Some(hours * 3_600_000 - 1));
     }
 }
+
+/// Format 4 ended each at midnight UTC, whatever the venue's hours.
+#[test]
+fn a_day_order_or_block_that_was_given_another_close_is_the_same_when_it_is_resent() {
+    let (account, make) = (qm_market::Account::Trader(conversations::ME), desk().make);
+    let mut desk = conversations::Desk::with_hours(account, make, "AEDT-11", "Mon-Sun 10:00-16:00");
+    settle(&mut desk, 9, None);
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    let all = [("", 1), ("59=0", 1), ("59=6|432=19700102", 2), ("59=0|111=1", 1), ("59=6|432=19700102|111=1", 2)];
+    for (nth, (terms, days)) in all.into_iter().enumerate() {
+        let (id, expires) = (nth.to_string(), Some(Time(days * qm_account::line::DAY_US - 1)));
+        let sent = order(&id, 2).replace("59=4", terms);
+        let (request, line, now) = (request(&id, 2), &mut desk.line, desk.now);
+        if terms.contains("111") {
+            let block =
+                crate::blocks::Slicing { largest: Some(1.into()), smallest: None, is_spread: false }.of(request);
+            desk.keeper.take_parent(line, now, block, qm_desk::ParentOrigin { expires, ..Default::default() }).unwrap();
+        } else {
+            desk.keeper.take(line, now, request, qm_desk::Origin { expires, ..Default::default() }).unwrap();
+        }
+        desk.line.changes.push(crate::tables::NOTES.put(&id, 0, &crate::notes::Notes::of(&message(&sent))));
+        desk.commit();
+        let others = [terms.replace("0102", "0103").replace("59=0", "59=6|432=19700103"), "59=4".into()];
+        let others = others.iter().filter(|it| !it.is_empty()).map(|terms| order(&id, 2).replace("59=4", terms));
+        assert_eq!(brief(&caller.ask(&mut desk, &[&sent]), &[150, 103]), ["8|150=I"], "{terms}");
+        others.for_each(|other| assert_eq!(brief(&caller.ask(&mut desk, &[&other]), &[150, 103]), ["8|150=8|103=6"]));
+    }
+}

@@ -398,7 +398,14 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
 }
 
 fn subject(ticket: &Ticket) -> Subject<'_> {
-    Subject { ticket, account: Some("me".into()), traded: START, notes: Default::default(), is_old: false }
+    Subject {
+        ticket,
+        account: Some("me".into()),
+        traded: START,
+        notes: Default::default(),
+        is_old: false,
+        leaves_more: false,
+    }
 }
 
 fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {

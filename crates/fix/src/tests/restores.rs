@@ -233,9 +233,9 @@ fn an_order_that_is_resent_to_a_desk_on_a_dead_link_is_not_rejected_as_a_standby
     desk.send_on_a_dead_link(10..17);
     let resent = format!("{}|97=Y|60={}", order("a", 1), crate::wire::timestamp(desk.now));
     let told = caller.ask(&mut desk, &[&resent, &order("new", 2)]);
-    assert_eq!(brief(&told, &[11, 150, 39]), ["8|11=a|150=I|39=A", "8|11=new|150=I|39=A", "8|11=new|150=8|39=8"]);
+    assert_eq!(brief(&told, &[11, 150, 39]), ["8|11=a|150=I|39=A", "8|11=new|150=I|39=A"]);
     (10..17).for_each(|slot| settle(&mut desk, slot, (slot == 16).then_some(("a", 1))));
-    caller.hear(&mut desk);
+    assert_eq!(brief(&of_type(&caller.hear(&mut desk), "8"), &[11, 39]), ["8|11=new|39=8"]);
     assert_eq!((of_type(&booked(&caller), "F").len(), last_status(&caller, "a")), (1, "9".into()));
 }
 
@@ -257,18 +257,67 @@ fn an_order_that_waited_in_a_paused_desks_socket_is_not_rejected_as_a_standby_ma
     }
 }
 
+/// One whose folder has its brakes, so that the ledger's word names the ids that it has retired.
+pub fn at_home() -> Desk {
+    let mut desk = desk();
+    desk.make = |line| {
+        line.check_folder(&line.folder.clone()).unwrap();
+        qm_desk::Blotter::load(conversations::ME, line).unwrap()
+    };
+    desk.ledger.word.brakes = qm_client::LastWord::NO_BRAKES;
+    let mut desk = desk.crash(9);
+    desk.line.uptime = desk.line.span(10);
+    desk
+}
+
+#[test]
+fn a_cancel_of_an_id_whose_rejection_waits_for_the_ledger_does_not_call_it_rejected() {
+    let mut desk = at_home();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    desk.ledger.is_down = true;
+    let amendments = ["F|11=x|41=a", "G|11=y|41=a|55=ACME|54=1|38=1|40=2|44=101"];
+    let told = caller.ask(&mut desk, &[&order("a", 0), amendments[0]]);
+    assert_eq!(brief(&told, &[11, 39, 102]), ["9|11=x|39=A|102=99"]);
+    let over_http =
+        |desk: &mut Desk| desk.keeper.submit(&mut desk.line, desk.now, conversations::request("a", 1)).err();
+    assert_eq!(over_http(&mut desk).unwrap().code, qm_api::Code::NotReady);
+    desk.ledger.is_down = false;
+    desk.commit();
+    let told = caller.ask(&mut desk, &amendments);
+    assert_eq!(brief(&told, &[11, 39]), ["8|11=a|39=8", "9|11=x|39=8", "9|11=y|39=8"]);
+    assert_eq!(over_http(&mut desk).unwrap().code, qm_api::Code::IdInUse);
+}
+
+/// The engine had no answer, and gave the order to the standby. The seal may come before that one's slots are read, or after.
+#[test]
+fn a_rejection_that_waits_for_the_ledger_is_never_told_once_a_standby_has_filled_its_id() {
+    for read_until in [10, 19] {
+        let mut desk = at_home();
+        let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+        settle(&mut desk, 9, None);
+        desk.ledger.is_down = true;
+        assert!(caller.ask(&mut desk, &[&order("a", 0), &order("b", 0)]).is_empty());
+        desk.now = desk.now + desk.line.span(9);
+        desk.line.clock = desk.now;
+        let read = |desk: &mut Desk, slot| settle(desk, slot, (slot == 16).then_some(("a", 1)));
+        (10..read_until).for_each(|slot| read(&mut desk, slot));
+        desk.ledger.is_down = false;
+        desk.commit();
+        caller.ask(&mut desk, &["F|11=x|41=a"]);
+        (read_until..19).for_each(|slot| read(&mut desk, slot));
+        caller.ask(&mut desk, &["F|11=x|41=a", "H|11=a|55=ACME|54=1"]);
+        let is_about_a = |it: &&Message| [11, 41].iter().any(|&tag| it.get(tag) == Some("a"));
+        assert!(caller.engine.told.iter().filter(is_about_a).all(|it| it.get(39) != Some("8")), "{read_until}");
+        assert_eq!(["a", "b"].map(|id| last_status(&caller, id)), ["9", "8"]);
+        assert_eq!(of_type(&booked(&caller), "F").len(), 1);
+    }
+}
+
 /// The engine begins its numbers again.
 #[test]
 fn ids_that_were_canceled_or_rejected_are_not_taken_after_a_snapshot() {
     for is_sealed in [false, true] {
-        let mut desk = desk();
-        desk.make = |line| {
-            line.check_folder(&line.folder.clone()).unwrap();
-            qm_desk::Blotter::load(conversations::ME, line).unwrap()
-        };
-        desk.ledger.word.brakes = qm_client::LastWord::NO_BRAKES;
-        let mut desk = desk.crash(9);
-        desk.line.uptime = desk.line.span(10);
+        let mut desk = at_home();
         let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
         let snapshot = desk.snapshot();
         desk.ledger.is_down = true;

@@ -89,7 +89,7 @@ impl Streamed for Blotter {
         }
         let orders = match parse(message)? {
             Instruction::Cancel { id } => vec![desk.cancel(id, user).await?],
-            Instruction::CancelAll(which) => desk.cancel_all(which, user).await?,
+            Instruction::CancelAll(which) => desk.confirm_all(which, user).await?,
             Instruction::Replace { id, order } => vec![desk.replace(id, order, user).await?],
             Instruction::Parent(request) => {
                 let (parent, is_new) = desk.submit_parent(request, user).await?;

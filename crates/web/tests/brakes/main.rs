@@ -75,6 +75,15 @@ fn desk(is_a_block: bool) -> Daemon<Blotter> {
     Daemon::of(trading_rig(is_a_block))
 }
 
+/// One that takes orders and has a ledger, as slot 10 is next by the real clock too.
+fn desk_in_touch() -> Daemon<Blotter> {
+    let mut rig = trading_rig(false);
+    let schedule = qm_protocol::Schedule::new(Time(Time::now().0 - 9 * 600_000_000), 600_000);
+    rig.line.timetable = Some(qm_client::Timetable::new(schedule, None));
+    let daemon = Daemon::of(rig);
+    Daemon { office: daemon.office.clone().with_a_stand_in_ledger(), ..daemon }
+}
+
 fn trading_rig(is_a_block: bool) -> Rig<Blotter> {
     let mut rig = Rig::new(Account::Trader(TraderId(0)), |line| Blotter::load(TraderId(0), line).unwrap());
     rig.settle(9, |_| {});
@@ -347,13 +356,28 @@ const LOGOUT: &str = "5|58=bye";
 fn a_cancel_over_fix_acts_on_any_disk() {
     for requests in [&["F|11=x|41=a|54=1|55=ACME"], &[MASS_CANCEL]] {
         for sync in SYNCS {
-            let daemon = desk(false);
+            let daemon = desk_in_touch();
             let mut session = Session::at(&daemon);
             let disk = daemon.hold_up(sync);
             session.cancel(&daemon, requests);
             drop(disk);
             assert!(session.told(PATIENCE).iter().any(|message| message.get(11) == Some("x")), "{requests:?}");
         }
+    }
+}
+
+/// A standby may be working a block.
+#[test]
+fn a_mass_cancel_over_fix_acts_and_has_only_a_news_while_the_daemon_is_out_of_touch() {
+    for sync in SYNCS {
+        let daemon = desk(false);
+        let mut session = Session::at(&daemon);
+        let disk = daemon.hold_up(sync);
+        session.cancel(&daemon, &[MASS_CANCEL]);
+        drop(disk);
+        let told = session.told(PATIENCE);
+        assert!(told.iter().any(|message| message.get(58).is_some_and(|text| text.contains("Its report follows"))));
+        assert!(told.iter().all(|message| message.kind != "r"));
     }
 }
 

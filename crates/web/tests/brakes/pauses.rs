@@ -110,13 +110,8 @@ fn fix_order(id: &str, side: u8) -> String {
 }
 
 impl Attended<Blotter> {
-    /// One that takes orders, as slot 10 is next by the real clock too.
     fn desk() -> Self {
-        let mut rig = trading_rig(false);
-        let schedule = qm_protocol::Schedule::new(Time(Time::now().0 - 9 * 600_000_000), 600_000);
-        rig.line.timetable = Some(qm_client::Timetable::new(schedule, None));
-        let daemon = Daemon::of(rig);
-        Self::new(Daemon { office: daemon.office.clone().with_a_stand_in_ledger(), ..daemon }, http::trader)
+        Self::new(desk_in_touch(), http::trader)
     }
 
     /// One whose first order has been taken.
@@ -263,4 +258,63 @@ fn a_pause_counts_though_the_doors_have_yet_to_have_a_look() {
     assert!(inlet.poll(|| std::task::Poll::Ready(())).is_ready());
     let came = daemon.runtime.block_on(inlet.serve(async { qm_account::doors::came() }));
     assert!(came < opened + Duration::from_millis(200));
+}
+
+impl Session {
+    /// Gives a request its number, and keeps it from the line.
+    fn lose(&mut self, request: &str) {
+        self.1.send(request, Time::now());
+        self.1.outbox.clear();
+    }
+
+    /// Reads until the daemon asks for a gap. The resend is left in the engine's outbox.
+    fn hear_of_a_gap(&mut self) {
+        while !self.1.outbox.windows(5).any(|field| field == b"\x0143=Y") {
+            assert!(self.read());
+        }
+    }
+}
+
+#[test]
+fn a_fix_order_that_is_resent_or_held_behind_a_gap_outlasts_no_cancel_of_all_from_after_it_was_first_sent() {
+    let desk = Attended::desk();
+    let mut session = desk.session("ANN");
+    session.lose(&fix_order("lost", 1));
+    session.lose(&fix_order("sale", 2));
+    session.send(&[fix_order("held", 1)]);
+    session.hear_of_a_gap();
+    session.1.outbox.clear();
+    answer(desk.post("cancel", r#"{"side": "buy"}"#));
+    session.send(&[fix_order("later", 1)]);
+    session.1.resend(session.1.next_out - 4, Time::now());
+    session.send(&[""; 0]);
+    let answers = ["lost", "held", "sale", "later"].map(|id| qm_fix::engine::show(&session.answer_to(id), &[150, 103]));
+    assert_eq!(answers, ["8|150=8|103=4", "8|150=8|103=4", "8|150=A", "8|150=A"]);
+}
+
+#[test]
+fn a_fix_order_that_its_application_sends_again_outlasts_no_cancel_of_all_in_between() {
+    let desk = Attended::desk();
+    let mut session = desk.session("ANN");
+    let earlier = format!("{}|97=Y|60={}", fix_order("earlier", 1), qm_fix::timestamp(Time::now()));
+    answer(desk.post("cancel", "{}"));
+    session.1.send(&earlier, Time::now());
+    session.send(&[""; 0]);
+    assert_eq!(qm_fix::engine::show(&session.answer_to("earlier"), &[150, 103]), "8|150=8|103=4");
+}
+
+#[test]
+fn a_cancel_of_all_on_a_stream_is_not_confirmed_while_the_ledger_lacks_a_blocks_cancel() {
+    // Its office has no ledger.
+    let mut desk = Attended::new(desk(true), http::trader);
+    desk.stream.send(r#"{"type": "cancel_all"}"#.into()).unwrap();
+    let answer = desk.hear(|event| event["type"] == "cancel" || event["type"] == "error");
+    assert!(answer["error"] == "not_saved" && answer.to_string().contains("the cancel of b is pending"), "{answer}");
+
+    let mut desk = Attended::desk();
+    desk.stream.send(r#"{"type": "cancel_all"}"#.into()).unwrap();
+    assert_eq!(
+        desk.hear(|event| event["type"] == "cancel" || event["type"] == "error")["orders"][0]["order"]["id"],
+        "a"
+    );
 }
