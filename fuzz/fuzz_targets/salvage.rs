@@ -25,13 +25,15 @@ fn abandon(world: &World, start: Start, forged: Option<&Part>) -> Option<Inquiry
     let (crew, [liar, honest]) = (Crew::whole(nodes(0..3)), [0, 1].map(|seat| NodeId::new(seat).unwrap()));
     let member = |me| (me, start(world.dealer.setup(me, PROOF, crew)));
     let mut sessions = BTreeMap::from_iter(crew.members.iter().map(member));
-    let round_of = |part: &Part| part.header.body.round;
+    let (round_of, mut taps) = (|part: &Part| part.header.body.round, BTreeMap::<_, qm_mpc::local::Wiretap>::new());
     while sessions[&honest].wants_permit().is_none() {
         let mut sent = Vec::new();
         for (&from, session) in &mut sessions {
-            sent.extend(session.poll(Default::default()).into_iter().map(|(to, message)| (from, to, message)));
+            for (to, message) in session.poll(Default::default()) {
+                sent.extend(taps.entry((from, to)).or_default().pass(message).into_iter().map(|it| (from, to, it)));
+            }
         }
-        if sent.is_empty() && sessions[&honest].wants_permit().is_none() {
+        if sent.is_empty() && sessions.values().all(|it| it.wake_at() != Some(Default::default())) && sessions[&honest].wants_permit().is_none() {
             return None;
         }
         for (from, to, mut message) in sent {

@@ -35,12 +35,15 @@ fn job<T: PartialEq + Debug + 'static>(
 fn prepare() -> impl FnMut(&mut Choices) {
     let (world, play, words) = second_slot();
     let (whole, played) = (|members| Crew { members, mode: Mode::Whole }, play.clone());
+    let prove = move |it: &World| {
+        let program = |link| it.clone().slot_program(link, played.clone(), words.clone(), Conduct::Honest);
+        it.dealer.start(JOB, whole(nodes(0..3)), program)
+    };
     let jobs = [
         job(&world, false, move |it| it.dealer.start(JOB, whole(nodes(0..5)), |link| it.clone().tape_program(link))),
-        job(&world, false, move |it| {
-            let program = |link| it.clone().slot_program(link, played.clone(), words.clone(), Conduct::Honest);
-            it.dealer.start(JOB, whole(nodes(0..3)), program)
-        }),
+        job(&world, false, prove.clone()),
+        // The liar sends its parts in the clear, so that changes reach into them.
+        job(&world, false, move |it| prove(it).tapping(nodes([0]))),
         job(&world, true, move |world| {
             world.dealer.start(JOB, Crew { members: NodeSet::ALL, mode: Mode::Vouched }, |mut link| {
                 let (world, play, me) = (world.clone(), play.clone(), link.me());

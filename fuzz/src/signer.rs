@@ -157,7 +157,7 @@ pub fn parts(message: &mut qm_mpc::Message) -> &mut [Part] {
     match message {
         qm_mpc::Message::Part(_, part) => std::slice::from_mut(part),
         qm_mpc::Message::Record(_, parts) => parts,
-        qm_mpc::Message::Ask(..) | qm_mpc::Message::Ahead(..) => &mut [],
+        qm_mpc::Message::Ask(..) | qm_mpc::Message::Ahead(..) | qm_mpc::Message::Lock(..) => &mut [],
     }
 }
 

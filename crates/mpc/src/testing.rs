@@ -1,6 +1,6 @@
 //! For tests: ways to make a node of a [local](crate::local) committee lie.
 
-pub use crate::local::{Dealer, Envelope, Network};
+pub use crate::local::{Dealer, Envelope, Network, Wiretap};
 pub use crate::random::Tweak;
 use crate::{ExchangeSecret, PairSecret, PartyKeys};
 

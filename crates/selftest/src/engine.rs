@@ -98,6 +98,9 @@ fn answer_for_keys(dealer: &Dealer, answers: &mut Answers) -> Option<()> {
     let (exchange, own) = (&secrets.exchange, secrets.exchange.public());
     answers.add("keys", &(&dealer.keys, secrets.account_keys(), ViewingKey::new(&dealer.keys, exchange).ok()?));
     answers.add("keys", &dealer.parties[0].lock(JobId(1), &dealer.parties[1]));
+    let (lock, subject) = (Lock::new(first, &[0; 32]), lock_subject(JobId(1), 2, dealer.committee.venue));
+    let piece = qm_mpc::Message::Ahead(JobId(1), 3, 4, vec![Word::default(); 9].into());
+    answers.add("keys", &Shut::new(&lock.opener(&subject, seats(1..3)), 1, &piece));
     answers.add("keys", &Handover::new(dealer.node(first), second, &own, &[0; 32]).ok()?);
     answers.add("keys", &Ciphertext::new(&own, b"a share", &[0; 32]).ok()?);
 

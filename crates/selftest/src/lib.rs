@@ -11,7 +11,7 @@
 //! | lottery | the draws and the other public inputs of each slot of that run | `ledger` |
 //! | messages | the encoding of some messages, and the labels that only links and consensus use | `ledger` |
 //! | pace | when the venue's own calendar, and another, are open in two years | `pace` |
-//! | keys | a key ceremony's dealings, a complaint, a handover, a viewing key and a packet's tag | `engine` |
+//! | keys | a key ceremony's dealings, a complaint, a handover, a viewing key, a lock and a packet's tag | `engine` |
 //! | pads | each party's pads and outcome masks, and a node's shares of them | `engine` |
 //! | shares | all that is signed in making a tape and a sheet, in a join, and in two runs | `engine` |
 //! | proof | the proofs of those, which must also verify | `engine` |

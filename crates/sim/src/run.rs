@@ -16,6 +16,7 @@ use qm_node::Shortfall;
 use qm_primitives::{Time, remembering_checks};
 use qm_protocol::{LedgerMessage, Message, Schedule, Venue};
 
+use crate::adversary::Taps;
 use crate::adversary::{Misbehaviour, tilted};
 use crate::cast::Cast;
 use crate::emergencies::signed_anew;
@@ -55,6 +56,7 @@ pub(crate) struct Run {
     ordering: Ordering,
     flow: Flow,
     wire: Wire,
+    taps: Taps<usize>,
     cues: BTreeMap<(Time, usize), Cue>,
     record: Record,
 }
@@ -124,6 +126,7 @@ impl Run {
             ordering: Ordering::new(std::array::from_fn(|index| cast.machine(Role::Validator(index))), start),
             flow: Flow::new(plan.seed),
             wire: Wire::default(),
+            taps: Taps::default(),
             cues: BTreeMap::new(),
             record: Record::new(plan.clone(), Ledger::new(cast.venue.clone()), cast.keyring.clone()),
             world,
@@ -409,6 +412,10 @@ impl Run {
                     let is_tampered = self.cast.tampered.contains_key(&from);
                     self.record.overhear(from, is_tampered, whole.as_ref().unwrap_or(&message));
                     self.wire.see(&self.record, from, &message);
+                    for opened in self.taps.pass(machine.0, &message).unwrap_or_default() {
+                        self.record.overhear(from, is_tampered, &opened);
+                        self.wire.see(&self.record, from, &opened);
+                    }
                 }
                 Happening::Halt(machine, why) => self.on_halt(self.cast.roles()[machine.0], why),
                 Happening::Report(machine, note) => match (self.cast.roles()[machine.0], note) {

@@ -2,8 +2,8 @@
 //! be waiting for the hop and the arithmetic.
 //!
 //! A piece follows from the transcript of the round that it travels behind, so it may go wherever that round's shares may.
-//! In a vouched crew those follow from words that were vouched for. In a triple all three have signed for them. A piece is
-//! not signed: its own round's header has the hashes of all the shares, whenever they went.
+//! In a vouched crew those follow from words that were vouched for. In a triple it is [shut](super::locks) as they are.
+//! A piece is not signed: its own round's header has the hashes of all the shares, whenever they went.
 
 use qm_primitives::{NODES, NodeId, SMALL_CREW, Word, Words};
 
@@ -27,10 +27,6 @@ impl Setup {
     /// Whether three nodes do the job by themselves. Each then needs all the shares of both others.
     pub(super) fn is_triple(&self) -> bool {
         self.crew.mode == Mode::Whole && self.crew.members.len() == SMALL_CREW
-    }
-
-    fn sends_ahead(&self) -> bool {
-        self.folds() || self.is_triple()
     }
 }
 
@@ -71,12 +67,13 @@ impl Exchange {
     /// Sends more of `known`, the first shares of the opening that is `openings_on` from the one just offered.
     pub fn send_ahead(&mut self, openings_on: u32, known: &[Word]) {
         let setup = self.setup.clone();
-        // Once the round is over, the transcript is one that nobody has signed for yet.
-        if !setup.sends_ahead() || self.chase.is_none() || known.is_empty() {
-            return;
-        }
-        // A triple has a round of readiness before each opening.
-        let round = self.next_round - 1 + openings_on * if setup.is_triple() { 2 } else { 1 };
+        let round = match self.locks.shut_round() {
+            _ if known.is_empty() => return,
+            // Each opening has a round of readiness before it.
+            Some(offered) => offered + 2 * openings_on,
+            None if setup.folds() => self.next_round - 1 + openings_on,
+            None => return,
+        };
         let sent = &mut self.rounds.entry(round).or_default().ahead.sent;
         let unsent = (known.len() - *sent) / BLOCK;
         let blocks = unsent.div_ceil(openings_on as usize).max(LEAST_PIECE);
@@ -85,14 +82,16 @@ impl Exchange {
             let (after, piece) =
                 if setup.folds() { (*sent / 2, fold(setup.me, shares)) } else { (*sent, shares.to_vec()) };
             *sent += shares.len();
-            self.broadcast(&Message::Ahead(setup.job, round, after as u32, piece.into()));
+            let piece = Message::Ahead(setup.job, round, after as u32, piece.into());
+            if setup.folds() { self.broadcast(&piece) } else { self.broadcast_shut(&piece) }
         }
     }
 
     /// Takes a piece that comes `after` so many words, if just those have come.
     pub fn file_ahead(&mut self, from: NodeId, round: u32, after: u32, piece: &[Word]) {
+        let is_used = self.setup.folds() || self.setup.is_triple();
         let early = &mut self.peers[from.index()].early_bytes;
-        if self.setup.sends_ahead() && round < MAX_ROUNDS && *early + size_of_val(piece) <= EARLY_BYTES {
+        if is_used && round < MAX_ROUNDS && *early + size_of_val(piece) <= EARLY_BYTES {
             *early += size_of_val(piece);
             let round = self.rounds.entry(round).or_default();
             let start = &mut round.ahead.received[from.index()];

@@ -175,7 +175,8 @@ impl Exchange {
         let Some(chase) = self.chase.as_mut().filter(|_| self.setup.inquiry.is_none()) else { return };
         let heard_in = |round| self.rounds.get(&round).map_or(NodeSet::EMPTY, |round| round.those(|_| true));
         let round = chase.round;
-        let overtaken = (needed & heard_in(round + 1)) - heard_in(round) - chase.overtaken;
+        let gone_on = heard_in(round + 1) | self.locks.gone_on_from(round);
+        let overtaken = (needed & gone_on) - heard_in(round) - chase.overtaken;
         chase.overtaken = chase.overtaken | overtaken;
         self.ask(overtaken, round, Want::Shares);
     }

@@ -9,6 +9,7 @@ use qm_primitives::{Word, Words};
 use rayon::prelude::*;
 
 use super::exchange::{MAX_CHUNKS, MAX_ROUNDS};
+use super::locks::Locking;
 use super::packing::{pack, unpack};
 
 /// Shares are hashed this many at a time, so that evidence needs only a small part of a round.
@@ -139,6 +140,8 @@ pub enum Message {
     /// For a later round, and after so many: more words of the sender's fold, or in a triple of its shares. That round's
     /// header will vouch for them.
     Ahead(JobId, u32, u32, #[borsh(serialize_with = "pack", deserialize_with = "unpack")] Words),
+    /// In a triple, what goes with the sender's readiness in a round, or follows it.
+    Lock(JobId, u32, Locking),
 }
 
 impl Statement for Header {
@@ -179,7 +182,17 @@ impl Message {
     /// The job whose session it is for.
     pub fn job(&self) -> JobId {
         match *self {
-            Self::Part(job, _) | Self::Ask(job, ..) | Self::Record(job, _) | Self::Ahead(job, ..) => job,
+            Self::Part(job, _) | Self::Ask(job, ..) | Self::Record(job, _) => job,
+            Self::Ahead(job, ..) | Self::Lock(job, ..) => job,
+        }
+    }
+
+    /// The most that the lists in a part or a piece take, encoded.
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::Part(_, part) => size_of_val(&*part.header.body.hashes) + part.payload.bytes(),
+            Self::Ahead(.., piece) => 4 * piece.len(),
+            _ => 0,
         }
     }
 

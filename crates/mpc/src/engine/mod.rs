@@ -11,7 +11,8 @@
 //! next shares would give away a secret.
 //! - A [`Mode::Vouched`] crew uses a word only when five headers fit. Three of those are honest, so it is right.
 //!   Three members' having gone on from the word can stand for the fifth.
-//! - A [`Mode::Whole`] crew sends nothing until every member has signed that it is ready on the same transcript.
+//! - A [`Mode::Whole`] crew sends nothing until every member has signed that it is ready on the same transcript. A triple
+//!   does not wait for that, but what it sends stays [`Shut`] until then.
 //! - An [`Inquiry`] into a whole crew sends a share only if all of it signed for the transcript that the share follows
 //!   from, or to [salvage](Link::salvage) an opening of columns that the ledger has counted. One into a vouched crew
 //!   needs no such rule, as both use only right words.
@@ -26,6 +27,7 @@ mod chase;
 mod exchange;
 mod folds;
 mod link;
+mod locks;
 mod message;
 mod packing;
 mod polynomial;
@@ -38,6 +40,7 @@ pub(crate) use exchange::MAX_CHUNKS;
 pub use exchange::{after_gathering, after_terms};
 pub use folds::fold;
 pub use link::{Announcement, Link};
+pub use locks::{Locking, Shut, lock_subject};
 pub use message::*;
 pub use polynomial::Opening;
 pub(crate) use products::Audience;

@@ -9,7 +9,7 @@ use qm_primitives::{Digest, NodeId, NodeSet, Signed, SigningKey, Time, Words};
 
 use super::exchange::{Exchange, Shared};
 use super::{Committee, Crew, Fault, Header, JobId, Link, Message, Part, hash_words};
-use crate::{Demand, Evidence};
+use crate::{Demand, Evidence, Lock};
 
 /// A running program.
 pub type Program<T> = Pin<Box<dyn Future<Output = Result<T, Fault>> + Send>>;
@@ -23,6 +23,8 @@ pub struct Setup {
     pub me: NodeId,
     /// This node's identity key.
     pub key: SigningKey,
+    /// What it shuts its parts under, in a triple.
+    pub lock: Lock,
     /// The job.
     pub job: JobId,
     /// Its crew.
@@ -41,9 +43,17 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// An ordinary job, with the usual patience.
-    pub fn new(committee: Arc<Committee>, me: NodeId, key: SigningKey, job: JobId, crew: Crew) -> Self {
+    /// An ordinary job, with the usual patience. The `seed` must be fresh, and known to nobody else.
+    pub fn new(
+        committee: Arc<Committee>,
+        me: NodeId,
+        key: SigningKey,
+        seed: &[u8; 32],
+        job: JobId,
+        crew: Crew,
+    ) -> Self {
         Self {
+            lock: Lock::new(me, seed),
             committee,
             me,
             key,

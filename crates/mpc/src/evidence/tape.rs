@@ -57,7 +57,7 @@ impl Replay {
         let (committee, crew, key) = (Arc::new(committee.clone()), tape.crew, SigningKey::from_seed(&[0; 32]));
         let start = |(rank, me)| {
             let prss = Prss::from_seeds(me, &tape.keys, &seeds).ok_or(Unproven::Seeds)?;
-            let setup = Setup::new(committee.clone(), me, key.clone(), job, crew);
+            let setup = Setup::new(committee.clone(), me, key.clone(), &[0; 32], job, crew);
             let own = announced.iter().skip(rank).step_by(crew.members.len()).cloned().collect();
             Ok((me, Session::replay(setup, own, |link| making(link, prss))))
         };

@@ -31,7 +31,7 @@ pub use curve::Point;
 pub use dealing::{Complaint, Dealing, DealingPlace, PairSecret};
 pub use exchange::{ExchangeSecret, MacKey, MacTable, Possession, Tag};
 pub use handover::Handover;
-pub use lock::{Lock, LockKey, Locked, Token};
+pub use lock::{Lock, LockKey, Locked, Opener, Token};
 pub use node::{NodeKeys, PairKeys, Scope};
 pub use pair::{PAIRS, Pair, PairSet};
 pub use party::{BLINDER_WORDS, LockedLeaves, NarrowKey, OutcomeMasks, PairTables, PartyKeys, ViewingKey};

@@ -98,7 +98,8 @@ impl Dealer {
 
     /// A node's setup for a job.
     pub fn setup(&self, me: NodeId, job: JobId, crew: Crew) -> Setup {
-        Setup::new(self.committee.clone(), me, self.identities[me.index()].clone(), job, crew)
+        let seed = Digest::of("quillmark test secret", &(self.committee.venue, "lock", me, job)).0;
+        Setup::new(self.committee.clone(), me, self.identities[me.index()].clone(), &seed, job, crew)
     }
 
     /// Starts `program` at every member of a crew.

@@ -3,6 +3,8 @@
 
 mod dealer;
 mod network;
+mod wiretap;
 
 pub use dealer::Dealer;
 pub use network::{Envelope, Network};
+pub use wiretap::Wiretap;

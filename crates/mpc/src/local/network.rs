@@ -1,8 +1,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qm_primitives::{NodeId, Time};
+use qm_primitives::{NodeId, NodeSet, Time};
 
+use super::Wiretap;
 use crate::{Evidence, Fault, Message, Session};
 
 /// A stalled network gives up after this much virtual time.
@@ -29,12 +30,21 @@ pub struct Network<T> {
     /// The virtual time.
     pub now: Time,
     in_flight: BTreeMap<Time, Vec<Envelope>>,
+    /// By sender and receiver.
+    taps: BTreeMap<(NodeId, NodeId), Wiretap>,
 }
 
 impl<T> Network<T> {
     /// Connects some sessions.
     pub fn new(sessions: impl IntoIterator<Item = (NodeId, Session<T>)>) -> Self {
-        Self { sessions: sessions.into_iter().collect(), now: Time::default(), in_flight: BTreeMap::new() }
+        let (in_flight, taps) = Default::default();
+        Self { sessions: sessions.into_iter().collect(), now: Time::default(), in_flight, taps }
+    }
+
+    /// Puts a [`Wiretap`] on all that these nodes send, so that their parts can be read and changed on the way.
+    pub fn tapping(mut self, nodes: NodeSet) -> Self {
+        self.taps.extend(nodes.iter().flat_map(|from| NodeId::all().map(move |to| ((from, to), Wiretap::default()))));
+        self
     }
 
     /// Runs until nothing more happens, or for ten virtual minutes.
@@ -58,10 +68,16 @@ impl<T> Network<T> {
                     sent.extend(session.poll(self.now));
                 }
                 let arrives = self.now + Duration::from_millis(1);
-                for envelope in
-                    sent.into_iter().flat_map(|(to, message)| carry(Envelope { from, to, message, arrives }))
-                {
-                    self.in_flight.entry(envelope.arrives.max(self.now)).or_default().push(envelope);
+                for (to, message) in sent {
+                    let messages = match self.taps.get_mut(&(from, to)) {
+                        Some(tap) => tap.pass(message),
+                        None => vec![message],
+                    };
+                    for envelope in
+                        messages.into_iter().flat_map(|message| carry(Envelope { from, to, message, arrives }))
+                    {
+                        self.in_flight.entry(envelope.arrives.max(self.now)).or_default().push(envelope);
+                    }
                 }
             }
             let wakes = self.sessions.values().filter_map(Session::wake_at);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use p3_field::PrimeCharacteristicRing;
-use qm_mpc::testing::{Envelope, Network};
+use qm_mpc::testing::{Envelope, Network, Wiretap};
 use qm_mpc::*;
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time, Word, encode};
 
@@ -12,11 +12,15 @@ use crate::world::*;
 
 /// The transcripts on which honest nodes signed shares, by round. Two in one round would give away a secret.
 #[derive(Default)]
-struct Transcripts(BTreeMap<u32, BTreeSet<Digest>>);
+struct Transcripts(BTreeMap<u32, BTreeSet<Digest>>, BTreeMap<(NodeId, NodeId), Wiretap>);
 
 impl Transcripts {
     fn watch(&mut self, envelope: &Envelope, liars: NodeSet) {
-        if let Some(header) = header(envelope).filter(|h| h.kind == Kind::Shares && !liars.contains(h.author)) {
+        for message in self.1.entry((envelope.from, envelope.to)).or_default().pass(envelope.message.clone()) {
+            let Message::Part(_, Part { header: Signed { body: header, .. }, .. }) = message else { continue };
+            if header.kind != Kind::Shares || liars.contains(header.author) {
+                continue;
+            }
             let seen = self.0.entry(header.round).or_default();
             seen.insert(header.transcript);
             assert_eq!(seen.len(), 1, "two transcripts in round {}", header.round);
@@ -114,7 +118,7 @@ fn hostile_sizes_and_places_stop_nobody() {
         |part| part.payload = Payload::Fold(Vec::new().into()),
     ];
     for (change, crew) in changes.iter().flat_map(|change| [(change, ALL), (change, Crew::whole(nodes(&[0, 1, 2])))]) {
-        let mut network = world.start(crew);
+        let mut network = world.start(crew).tapping(liars);
         network.settle_with(|mut envelope| {
             let from = envelope.from;
             let Some(part) = envelope.message.part_mut().filter(|_| liars.contains(from)) else {
@@ -210,7 +214,7 @@ fn framing_fails() {
 fn a_liar_in_a_triple_cannot_split_it_onto_two_transcripts() {
     let (world, triple) = (World::new(3), nodes(&[0, 1, 2]));
     let (mut network, mut liar, mut transcripts) =
-        (world.start(Crew::whole(triple)), Liar::default(), Transcripts::default());
+        (world.start(Crew::whole(triple)).tapping(nodes(&[0])), Liar::default(), Transcripts::default());
     let mut readies = BTreeMap::new();
     network.settle_with(|mut envelope| {
         transcripts.watch(&envelope, nodes(&[0]));
@@ -246,12 +250,14 @@ fn inquiry(world: &World, failed: Crew, records: &BTreeMap<NodeId, Vec<Part>>, m
 
 /// Node 0 tells both others the same lie in round `at`, and then signs whatever they sign.
 fn spoilt_run(world: &World, crew: Crew, at: u32, transcripts: &mut Transcripts) -> BTreeMap<NodeId, Vec<Part>> {
-    let (mut network, mut liar) = (world.start(crew), Liar::default());
+    let (mut network, mut liar) = (world.start(crew).tapping(nodes(&[0])), Liar::default());
     network.settle_with(|mut envelope| {
         transcripts.watch(&envelope, nodes(&[0]));
         liar.watch(&envelope);
         let Some(sent) = header(&envelope).cloned() else {
-            return Vec::from_iter(matches!(envelope.message, Message::Ahead(..)).then_some(envelope));
+            return Vec::from_iter(
+                matches!(envelope.message, Message::Ahead(..) | Message::Lock(..)).then_some(envelope),
+            );
         };
         if envelope.from == node(0) {
             if sent.round == at {
@@ -335,7 +341,7 @@ fn a_withheld_header_can_be_demanded_and_a_wrong_answer_convicts() {
     let world = World::new(3);
     let committee = &world.dealer.committee;
     for (crew, silent_from) in [(ALL, 2), (Crew::whole(nodes(&[0, 1, 2])), 3)] {
-        let mut network = world.start(crew);
+        let mut network = world.start(crew).tapping(nodes(&[0]));
         let is_withheld =
             |e: &Envelope| e.from == node(0) && header(e).is_some_and(|header| header.round >= silent_from);
         network.settle_with(|envelope| if is_withheld(&envelope) { vec![] } else { vec![envelope] });

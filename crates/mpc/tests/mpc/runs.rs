@@ -240,12 +240,16 @@ fn a_rerun_gives_the_same_words_or_stops_at_the_first_difference() {
 
     // A lie that both honest members are told alike would pass their confirmation.
     let (mut liar, mut last_rounds) = (Liar::default(), BTreeMap::new());
-    let mut network = world.dealer.start(JobId(10), Crew::whole(triple), |link| world.program(link));
+    let mut network =
+        world.dealer.start(JobId(10), Crew::whole(triple), |link| world.program(link)).tapping(nodes(&[0]));
     network.settle_with(|mut envelope| {
         if envelope.from == node(0) && is_round(&envelope, 3) {
             liar.lie(&world.dealer, &mut envelope, Word::ONE);
         }
         last_rounds.extend(header(&envelope).map(|header| (header.author, header.round)));
+        if let Message::Lock(_, ready, Locking::Shut(_)) = envelope.message {
+            last_rounds.insert(envelope.from, ready + 1);
+        }
         vec![envelope]
     });
     let results = network.results();

@@ -293,7 +293,7 @@ fn patience(slot: Duration, urgency: Urgency, mode: Mode) -> Patience {
 }
 
 fn member(
-    cx: &Context,
+    cx: &mut Context,
     work: &OpenJob,
     (urgency, allowance): (Urgency, Duration),
     (played, inquiry): (&OpenJob, Option<Inquiry>),
@@ -311,7 +311,7 @@ fn member(
         inquiry,
         successors,
         departed: played.job.crew.members - cx.ledger.credible(played.job.epoch),
-        ..Setup::new(Arc::new(committee), cx.seat, key, job.id, job.crew)
+        ..Setup::new(Arc::new(committee), cx.seat, key, &cx.random(), job.id, job.crew)
     };
     let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations, midway };

@@ -1,6 +1,9 @@
 //! A proof is good for one statement, and for one string of bytes.
 
-use qm_mpc::{Crew, JobId, Kind, Message, Mode, Session};
+use std::collections::BTreeMap;
+
+use qm_mpc::testing::Wiretap;
+use qm_mpc::{Crew, JobId, Kind, Locking, Message, Mode, Session};
 use qm_primitives::{Digest, Time, Words};
 use rayon::prelude::*;
 
@@ -221,17 +224,21 @@ fn asks_for_a_permit(world: &World, play: &Play, run: &RunWords) -> bool {
         .dealer
         .start(job, crew, |link| world.clone().slot_program(link, play.clone(), run.clone(), Conduct::Honest))
         .sessions;
-    let mut announcements = 0;
+    let (mut announcements, mut still_shut, mut taps) = (0, 0, BTreeMap::<_, Wiretap>::new());
     for _ in 0..200 {
         for from in crew.members.iter() {
             for (to, message) in sessions.get_mut(&from).unwrap().poll(Time(0)) {
-                announcements +=
-                    usize::from(matches!(&message, Message::Part(_, part) if part.header.body.kind == Kind::Announce));
+                still_shut += i32::from(matches!(message, Message::Lock(.., Locking::Shut(_))));
+                for opened in taps.entry((from, to)).or_default().pass(message.clone()) {
+                    let Message::Part(_, part) = opened else { continue };
+                    announcements += usize::from(part.header.body.kind == Kind::Announce);
+                    still_shut -= i32::from(!matches!(part.header.body.kind, Kind::Ready | Kind::Confirm));
+                }
                 sessions.get_mut(&to).unwrap().receive(from, message);
             }
         }
     }
-    assert_eq!(announcements, 3 * 2);
+    assert_eq!((announcements, still_shut), (3 * 2, 0));
     sessions.values().filter_map(Session::wants_permit).count() > 0
 }
 

@@ -33,7 +33,8 @@ fn a_prover_that_changes_its_columns_in_any_way_is_convicted_and_the_same_charge
     // Gives the announcements of the honest members. The liar's last is the one that is changed.
     let prove = |last_round: u32, change: &Change| {
         let program = |link| world.clone().slot_program(link, play.clone(), run.clone(), Conduct::Honest);
-        let (mut network, mut honest) = (world.dealer.start(world.next_job(), crew, program), Vec::new());
+        let (mut network, mut honest) =
+            (world.dealer.start(world.next_job(), crew, program).tapping(crew.members), Vec::new());
         network.settle_with(|mut envelope| {
             match envelope.message.part_mut().filter(|part| part.header.body.kind == Kind::Announce) {
                 Some(part) if envelope.from != liar => honest.push(part.clone()),

@@ -7,16 +7,19 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use qm_market::{Account, Slot};
 use qm_primitives::{Digest, SigningKey, Time};
 use qm_protocol::{
-    Abridged, Action, Bulletin, Committee, Core, Event, LedgerMessage, Message, Schedule, Secrets, ToClient, Urgency,
+    Abridged, Action, Bulletin, Committee, Core, Event, LedgerMessage, Message, Peer, Schedule, Secrets, ToClient,
+    Urgency,
 };
 use qm_validator::Reply;
 
-use super::{Adversary, Loot, Misbehaviour, Scene};
+use super::{Adversary, Loot, Misbehaviour, Scene, Taps};
 
 /// An honest core that misbehaves in some slots.
 pub struct Scripted<Note> {
     honest: Box<dyn Core<Note = Note>>,
     worker: Option<Urgency>,
+    /// Adversaries read a triple's parts in the clear, and send their own so: by sender, and by receivers.
+    taps: (Taps<Peer>, Taps<Vec<Peer>>),
     plot: Arc<Mutex<Plot>>,
 }
 
@@ -49,7 +52,7 @@ impl<Note> Scripted<Note> {
             committee: None,
             script,
         }));
-        Self { honest: Box::new(honest), worker: None, plot }
+        Self { honest: Box::new(honest), worker: None, taps: Default::default(), plot }
     }
 
     /// Gives the adversaries the keys of a client's accounts, a pool for what they learn, and the schedule once there
@@ -111,7 +114,9 @@ impl<Note: Send + 'static> Core for Scripted<Note> {
     fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
         if let Event::Message(from, message) = &event {
             self.learn(message);
-            self.each(now, |adversary, scene| adversary.hear(scene, *from, message));
+            for message in self.taps.0.pass(*from, message).as_deref().unwrap_or(std::slice::from_ref(message)) {
+                self.each(now, |adversary, scene| adversary.hear(scene, *from, message));
+            }
         }
         if let Event::Note(note) = &event
             && let Some(qm_client::Note::Command(command)) = (note as &dyn Any).downcast_ref()
@@ -122,9 +127,13 @@ impl<Note: Send + 'static> Core for Scripted<Note> {
         self.honest.handle(now, event, &mut actions);
         for action in actions {
             match action {
-                Action::Send(peers, message) => sent.push((peers, message)),
+                Action::Send(peers, message) => {
+                    let messages = self.taps.1.pass(peers.clone(), &message).unwrap_or_else(|| vec![message]);
+                    sent.extend(messages.into_iter().map(|message| (peers.clone(), message)));
+                }
                 Action::Spawn(id, urgency, honest) => {
-                    let worker = Self { honest, worker: Some(urgency), plot: self.plot.clone() };
+                    let worker =
+                        Self { honest, worker: Some(urgency), taps: Default::default(), plot: self.plot.clone() };
                     out.push(Action::Spawn(id, urgency, Box::new(worker)));
                 }
                 Action::Report(mut note) => {

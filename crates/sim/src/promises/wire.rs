@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qm_market::{MakerId, Slot, TraderId};
-use qm_mpc::{JobId, Kind, Purpose, Reveal};
+use qm_mpc::{JobId, Kind, Locking, Purpose, Reveal};
 use qm_primitives::{Digest, NodeId};
 use qm_protocol::{Agreeing, LedgerMessage, Message, Peer, Says, ToRelay, Transaction};
 
@@ -22,6 +22,10 @@ enum Place {
     Header(Role, JobId, u32),
     /// Shared by all honest nodes: shares that follow from two transcripts give a secret away.
     Transcript(JobId, u32),
+    /// The one text that is encrypted under the opener with this check, and this number.
+    Text(Digest, u32),
+    /// The one job, of one node's, that has the lock key with this hash.
+    LockKey(Digest),
     /// The one attempt that a tape serves.
     Tape(JobId),
     /// A tape is either assigned or void.
@@ -80,6 +84,12 @@ impl Wire {
                 if header.kind == Kind::Shares {
                     self.once(Place::Transcript(header.job, header.round), &header.transcript);
                 }
+            }
+            Message::Work(_, qm_mpc::Message::Lock(.., Locking::Shut(shut))) => {
+                self.once(Place::Text(shut.check, shut.number), &shut.bytes)
+            }
+            Message::Work(_, qm_mpc::Message::Lock(job, _, Locking::Token(key, _))) => {
+                self.once(Place::LockKey(hash(key)), &(format!("{from:?}"), job))
             }
             Message::Lottery(slot, _) => {
                 let is_sealed = *slot < record.ledger.next_seal();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qm_mpc::{JobId, Kind};
+use qm_mpc::{JobId, Kind, Locking};
 use qm_primitives::Time;
 use qm_protocol::{Message, Urgency, WorkerId};
 
@@ -69,11 +69,18 @@ impl Load {
     }
 
     fn new_round(&mut self, machine: MachineId, effect: &Effect) -> Option<Duration> {
-        let Effect::Send(_, Message::Work(_, qm_mpc::Message::Part(job, part))) = effect else { return None };
-        let (header, &(cost, rounds)) = (&part.header.body, self.jobs.get(job)?);
-        let paid = self.paid.entry((machine, *job)).or_default();
-        let is_work = !matches!(header.kind, Kind::Ready | Kind::Confirm);
-        (is_work && paid.len() < rounds as usize && paid.insert(header.round)).then_some(cost)
+        let Effect::Send(_, Message::Work(_, message)) = effect else { return None };
+        let round = match message {
+            qm_mpc::Message::Part(_, part) if !matches!(part.header.body.kind, Kind::Ready | Kind::Confirm) => {
+                part.header.body.round
+            }
+            // A member of a triple has done a round's work by the time that it gives its tokens.
+            qm_mpc::Message::Lock(_, ready, Locking::Token(..)) => ready.saturating_add(1),
+            _ => return None,
+        };
+        let &(cost, rounds) = self.jobs.get(&message.job())?;
+        let paid = self.paid.entry((machine, message.job())).or_default();
+        (paid.len() < rounds as usize && paid.insert(round)).then_some(cost)
     }
 
     pub(super) fn forget(&mut self, machine: MachineId) {
