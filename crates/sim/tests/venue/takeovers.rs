@@ -8,7 +8,7 @@ use qm_sim::adversary::Tactic::{Ambush, InRuns, LastLook};
 use qm_sim::world::Weather;
 use qm_sim::{Costs, Harm, Leftovers, Plan, Record, Role};
 
-use crate::{KILL, assert_arose, keeps_its_promises, offences, seats};
+use crate::{KILL, assert_arose, first_in_which, keeps_its_promises, offences, seats};
 
 fn stocked(seed: u64, stock_slots: u32, slots: u64) -> Plan {
     Plan { stock_slots, ..Plan::calm(seed, slots) }
@@ -203,8 +203,11 @@ fn a_late_triple_is_not_slowed_by_the_next_epochs_tapes() {
 /// The pause comes after slot 3's result, and the lie is in the triple's second proof.
 #[test]
 fn a_triple_that_fails_behind_its_own_candidate_leaves_that_slot_to_another() {
-    let record = pause_beside_a_liar(4200, 6, 4000);
-    let (first, tried) = (triples_of(&record, 4), triples_of(&record, 5));
-    assert_arose(&record, tried.len() > 1 && first[0].0 == tried[0].0, "the triple of slot 4 fails slot 5");
+    let arose = |record: &Record| {
+        let (first, tried) = (triples_of(record, 4), triples_of(record, 5));
+        tried.len() > 1 && first[0].0 == tried[0].0
+    };
+    let paused_later = |steps| pause_beside_a_liar(4200 + 25 * steps, 6, 4000);
+    let tried = triples_of(&first_in_which("the triple of slot 4 fails slot 5", 0, paused_later, arose), 5);
     assert_ne!(tried[0].0, tried[1].0);
 }
