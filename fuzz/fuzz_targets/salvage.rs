@@ -33,7 +33,10 @@ fn abandon(world: &World, start: Start, forged: Option<&Part>) -> Option<Inquiry
                 sent.extend(taps.entry((from, to)).or_default().pass(message).into_iter().map(|it| (from, to, it)));
             }
         }
-        if sent.is_empty() && sessions.values().all(|it| it.wake_at() != Some(Default::default())) && sessions[&honest].wants_permit().is_none() {
+        if sent.is_empty()
+            && sessions.values().all(|it| it.wake_at() != Some(Default::default()))
+            && sessions[&honest].wants_permit().is_none()
+        {
             return None;
         }
         for (from, to, mut message) in sent {
