@@ -10,4 +10,4 @@
 
 **Cost.** On busy machines, a young job whose member has really gone keeps its room for one more slot.
 
-**Tests.** That one, unchanged, fails without the fix.
+**Tests.** That one, unchanged, fails without the fix. So does `a_young_making_outlasts_a_node_that_misses_one_seal_if_three_nodes_are_busy_and_not_if_two_say_so`, which needs no luck.

@@ -107,3 +107,25 @@ fn a_job_lives_longer_if_three_nodes_are_busy_and_not_if_two_say_so() {
         assert_eq!(stage.ledger.steady_time().since(job.opened).as_secs(), life);
     }
 }
+
+#[test]
+fn a_young_making_outlasts_a_node_that_misses_one_seal_if_three_nodes_are_busy_and_not_if_two_say_so() {
+    for (seats, outlasts) in [(2, false), (3, true)] {
+        let mut stage = with_peak(8, 60);
+        stage.slots(1);
+        stage.hold = |job| is_tape(&job.task);
+        let old = next_job(&mut stage, is_tape).job.id;
+        stage.block(nodes(0..seats).iter().map(|it| stage.says(FIRST, it, Says::Busy(old))).collect());
+        let said = stage.ledger.steady_time();
+        let young = |ledger: &qm_ledger::Ledger| {
+            ledger.jobs().find(|work| is_tape(&work.job.task) && work.job.opened > said).map(|work| work.job.id)
+        };
+        stage.until(|ledger| young(ledger).is_some());
+        let (young, seal) = (young(&stage.ledger).unwrap(), stage.ledger.next_seal());
+        stage.up = nodes(0..6);
+        stage.until(|ledger| ledger.next_seal() > seal);
+        assert_eq!(stage.ledger.job(young).is_some(), outlasts);
+        stage.until(|ledger| ledger.next_seal() > seal.next());
+        assert!(stage.ledger.job(young).is_none(), "it outlasts a second");
+    }
+}
