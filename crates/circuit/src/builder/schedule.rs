@@ -1,49 +1,60 @@
 //! Giving each gate its round.
 //!
 //! A run takes as many rounds as its longest chain of gates, and the wire is idle for much of each. A large gate that
-//! is not on that chain is put off for some rounds, so that its shares can travel in those idle moments.
+//! is not on that chain is put off for some rounds, so that its shares can travel in those idle moments. The gates of
+//! one chain share its slack, and each round of it goes to the one that has most words to send in it.
 //!
 //! The carry is first read as late as that chain allows, so the rounds before need not wait for the previous run.
 
 use super::Entry;
-use crate::Source;
+use crate::{Source, TensorId};
 
 /// The share of an average round's words that fits in its idle time.
 const IDLE_SHARE: usize = 3;
+/// A gate that would fill less than this share of that time is not worth putting off.
+const LEAST_SHARE: usize = 16;
 
 /// Sets every gate's round and every tensor's `ready`, and gives the number of rounds.
 pub(super) fn schedule(entries: &mut [Entry]) -> usize {
-    let rounds = place(entries, |_, _| 0);
-    // By tensor, the first round that could not do without it.
-    let mut due = vec![rounds; entries.len()];
-    for (t, entry) in entries.iter().enumerate().rev() {
-        due[t] = rounds.min(due[t] + usize::from(entry.is_relayed()));
-        let own = due[t] - usize::from(entry.is_gate());
-        entry.reads.iter().for_each(|read| due[read.0] = due[read.0].min(own));
+    let mut delays = vec![0; entries.len()];
+    let rounds = place(entries, &delays);
+    if let Some(carry) = entries.iter().position(|entry| matches!(entry.tensor.source, Source::Carry)) {
+        entries[carry].tensor.ready = latest(entries, &delays, rounds)[carry].min(rounds.saturating_sub(1));
+        place(entries, &delays);
     }
-    for (entry, &due) in entries.iter_mut().zip(&due).filter(|(entry, _)| matches!(entry.tensor.source, Source::Carry))
-    {
-        entry.tensor.ready = due.min(rounds.saturating_sub(1));
+    let gates = entries.iter().enumerate().filter(|(_, entry)| entry.is_gate()).map(|(t, it)| (t, it.tensor.len));
+    let idle_words = gates.clone().map(|(_, len)| len).sum::<usize>().div_ceil(rounds.max(1) * IDLE_SHARE).max(1);
+    let wanted = |len: usize| (len / idle_words).max((LEAST_SHARE * len >= idle_words).into());
+    // A gate bids for each round that it wants, with the length that its pieces would then have.
+    let mut bids = Vec::from_iter(gates.flat_map(|(t, len)| (1..=wanted(len)).map(move |pieces| (len / pieces, t))));
+    bids.sort_unstable();
+    for (_, t) in bids.into_iter().rev() {
+        if entries[t].tensor.ready + delays[t] < latest(entries, &delays, rounds)[t] {
+            delays[t] += 1;
+            place(entries, &delays);
+        }
     }
-    place(entries, |_, _| 0);
-    let words: usize = entries.iter().filter(|entry| entry.is_gate()).map(|entry| entry.tensor.len).sum();
-    let idle_words = words.div_ceil(rounds.max(1) * IDLE_SHARE).max(1);
-    let to_travel = |words: usize| (words / idle_words).max((4 * words >= idle_words).into());
-    let wanted =
-        entries.iter().zip(&due).map(|(it, due)| to_travel(it.tensor.len).min(due.saturating_sub(it.tensor.ready + 1)));
-    let wanted = Vec::from_iter(wanted);
-    // By tensor, the most that a gate which reads it wants. The two share their slack, or the first could take it all.
-    let mut behind = vec![0; entries.len()];
-    for (t, entry) in entries.iter().enumerate().rev() {
-        let own = if entry.is_gate() { wanted[t] } else { behind[t] };
-        entry.reads.iter().for_each(|read| behind[read.0] = behind[read.0].max(own));
-    }
-    let share = |t: usize, slack: usize| (slack * wanted[t]).div_ceil((wanted[t] + behind[t]).max(1));
-    place(entries, |t, ready| wanted[t].min(share(t, due[t] - 1 - ready)))
+    rounds
 }
 
-/// Opens each gate `delay(tensor, ready)` rounds after it is ready.
-fn place(entries: &mut [Entry], delay: impl Fn(usize, usize) -> usize) -> usize {
+/// By tensor, in a run of so many rounds: the last that could open it, or if it is no gate, by which it must be ready.
+fn latest(entries: &[Entry], delays: &[usize], rounds: usize) -> Vec<usize> {
+    // By tensor, the first round whose shares read it, and the first that opens a gate which does.
+    let (mut read_in, mut opened_in) = (vec![rounds; entries.len()], vec![rounds.saturating_sub(1); entries.len()]);
+    for (t, entry) in entries.iter().enumerate().rev() {
+        if entry.is_gate() {
+            opened_in[t] = if entry.is_relayed() { opened_in[t] } else { read_in[t] - 1 };
+            read_in[t] = opened_in[t] - delays[t];
+        }
+        for &TensorId(read) in &entry.reads {
+            (read_in[read], opened_in[read]) = (read_in[read].min(read_in[t]), opened_in[read].min(opened_in[t]));
+        }
+    }
+    read_in.into_iter().zip(delays).map(|(round, delay)| round + delay).collect()
+}
+
+/// Opens each gate its delay after it is ready.
+fn place(entries: &mut [Entry], delays: &[usize]) -> usize {
     // By tensor, the first round whose shares may read it, and the last that opens a relayed wire in it.
     let (mut readable, mut relayed_in, mut rounds) = (Vec::new(), Vec::new(), 0);
     for (t, Entry { tensor, reads, .. }) in entries.iter_mut().enumerate() {
@@ -51,7 +62,7 @@ fn place(entries: &mut [Entry], delay: impl Fn(usize, usize) -> usize) -> usize 
         let earliest = reads.iter().map(|read| relayed_in[read.0]).max().unwrap_or(0);
         let (from, until) = match &mut tensor.source {
             Source::Gate(gate) => {
-                gate.round = earliest.max(tensor.ready + delay(t, tensor.ready));
+                gate.round = earliest.max(tensor.ready + delays[t]);
                 rounds = rounds.max(gate.round + 1);
                 if gate.relayed { (0, gate.round) } else { (gate.round + 1, 0) }
             }
