@@ -4,7 +4,7 @@
 //! kept whenever a full crew could run. Two corrupt nodes can then make a run wait for the seal, and cannot waste a tape.
 
 use qm_market::Slot;
-use qm_primitives::NodeSet;
+use qm_primitives::{NODES, NodeSet};
 use qm_protocol::{Epoch, Service};
 
 use super::View;
@@ -21,8 +21,10 @@ impl<'a> View<'a> {
             && self.can_be_robust(NodeSet::ALL)
             && self.reason_to_catch_up(epoch).is_none();
         let tape = is_healthy.then(|| self.tape_to_book(epoch, slot))??;
-        // If some could not prove with it, a better one may be made by the seal.
-        (tape.makers() == NodeSet::ALL && safety.check_booking(cx, tape.id).is_ok()).then_some(Proposal::Book(tape.id))
+        // If some could not prove with it, a better one may be made by the seal, unless the makings leave as many out.
+        let most_makers = self.makings(epoch, false).map(|job| job.crew.members.len()).max().unwrap_or(NODES);
+        (tape.makers().len() >= most_makers && safety.check_booking(cx, tape.id).is_ok())
+            .then_some(Proposal::Book(tape.id))
     }
 
     /// With a booking the venue has one tape more than it has sheets. That one is passed over, and so wasted, if it alone would

@@ -197,3 +197,19 @@ fn a_slot_is_booked_just_if_it_trades_and_no_booking_is_wasted_on_a_pause() {
     assert_eq!(Vec::from_iter(booked.iter().map(|it| it.0)), Vec::from_iter(traded));
     assert!(booked.is_subset(&ran));
 }
+
+/// A slow host is left out of the makings, and still signs for every slot.
+#[test]
+fn a_tape_that_not_all_have_made_is_booked_while_no_better_one_is_being_made() {
+    let mut stage = Stage::new(|_| {});
+    stage.up = nodes(0..6);
+    let mut stage = stage.open();
+    stage.hold = |job| Task::commits_to_stock(job.id);
+    stage.slots(2);
+    stage.up = NodeSet::ALL;
+    stage.until(|ledger| ledger.next_seal() == Slot(3));
+    let tape = stage.ledger.booking().expect("the next slot is booked").attempt.tape;
+    assert_eq!(stage.ledger.stock_item(tape).unwrap().makers(), nodes(0..6));
+    let run = seal(&mut stage, NodeSet::ALL);
+    assert_eq!(attempt(&run).tape, tape);
+}
