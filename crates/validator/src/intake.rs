@@ -34,7 +34,10 @@ impl Validator {
             self.parked.retain(|parked| parked.peer != peer || parked.message != bare);
         }
         let parked = self.parked.iter().filter(|parked| parked.peer == peer).count();
-        if matches!(peer, Peer::Node(_)) && parked < PARKED_MESSAGES {
+        // A colleague gives its word for a proof as soon as it has seen the provers' reports.
+        let is_word = matches!(message, Message::Ledger(LedgerMessage::Submit(Transaction::KeptProof(_))));
+        if (matches!(peer, Peer::Node(_)) || is_word && matches!(peer, Peer::Validator(_))) && parked < PARKED_MESSAGES
+        {
             self.parked.push(Parked { peer, message, since_height: self.ledger.height() });
         }
     }
@@ -108,7 +111,10 @@ impl Validator {
             _ => self.ledger.check(&transaction),
         };
         match checked {
-            Ok(()) => self.pool.add(peer, id, transaction),
+            Ok(()) => {
+                self.proofs.note_report(&self.ledger, &transaction);
+                self.pool.add(peer, id, transaction);
+            }
             Err(Rejection::Early(_)) => return Some(transaction),
             // As a rule it has just been applied, on its way through another validator.
             Err(Rejection::Obsolete(_)) => show_past_notice(peer, self.outdated_by(&transaction), out),

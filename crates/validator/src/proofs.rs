@@ -2,8 +2,10 @@
 //!
 //! The ledger names the proof once all three provers have reported it, and records it only when a quorum of validators has
 //! signed that it is on their disks. One prover is honest and serves it, so the others gain nothing by withholding it.
+//!
+//! Traders wait for a candidate's, so that is fetched as soon as the three reports are here, while they are put in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +15,8 @@ use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::{ClockStep, Digest, NodeId, Time};
 use qm_protocol::{
-    Action, Archived, Core, Disk, Event, Fetching, KeptProof, Message, Peer, Urgency, ValidatorId, WorkerId,
-    disk_trouble, proof_digest,
+    Action, Archived, Core, Disk, Event, Fetching, KeptProof, Message, Peer, Product, Says, Transaction, Urgency,
+    ValidatorId, WorkerId, disk_trouble, proof_digest,
 };
 
 use crate::paces::Paces;
@@ -101,6 +103,8 @@ pub(crate) struct Proofs {
     files: BTreeMap<Digest, File>,
     /// Those that the ledger waits for.
     wanted: BTreeMap<JobId, Wanted>,
+    /// The hash that each prover has reported of a candidate's proof.
+    reports: BTreeMap<JobId, BTreeMap<NodeId, Digest>>,
     paces: Paces,
     askers: VecDeque<(Peer, Label)>,
     serve_at: Time,
@@ -112,8 +116,8 @@ pub(crate) struct Proofs {
 impl Proofs {
     pub fn open(disk: &dyn Disk, me: ValidatorId, no_archive: bool) -> io::Result<Self> {
         let files = disk.list(PREFIX)?.iter().filter_map(|name| Label::parse(name)).map(File::of).collect();
-        let (wanted, paces, askers, serve_at) = Default::default();
-        Ok(Self { me, no_archive, files, wanted, paces, askers, serve_at, is_serving: false, wake_at: None })
+        let (wanted, reports, paces, askers, serve_at) = Default::default();
+        Ok(Self { me, no_archive, files, wanted, reports, paces, askers, serve_at, is_serving: false, wake_at: None })
     }
 
     pub fn start(disk: Arc<dyn Disk>, out: &mut Out) {
@@ -132,6 +136,28 @@ impl Proofs {
     pub fn wake_at(&self) -> Option<Time> {
         let serve_at = (!self.is_serving && !self.askers.is_empty()).then_some(self.serve_at);
         self.wake_at.into_iter().chain(serve_at).min()
+    }
+
+    /// Takes note of a transaction that has passed the ledger's check, if it reports a candidate's proof.
+    pub fn note_report(&mut self, ledger: &Ledger, transaction: &Transaction) {
+        if let Transaction::Notice(notice) = transaction
+            && let Says::Done(job, Product::Proof { proof, .. }) = notice.body.says
+            && ledger.job(job).is_some_and(|work| ledger.is_urgent(work))
+        {
+            self.reports.entry(job).or_default().entry(notice.body.node).or_insert(proof);
+        }
+    }
+
+    /// The proofs that the ledger is about to name. One of the three that report each is honest, so it is a true one.
+    fn coming<'a>(&mut self, ledger: &Ledger, keepers: &'a BTreeSet<ValidatorId>) -> Vec<ScarceProof<'a>> {
+        self.reports.retain(|&job, _| ledger.job(job).is_some_and(|work| work.scarce_proof().is_none()));
+        let agreed = |(&job, reports): (&JobId, &BTreeMap<NodeId, Digest>)| {
+            let (work, &digest) = ledger.job(job).zip(reports.values().next())?;
+            let (slot, provers) = (work.job.slot, work.job.crew.members);
+            let is_agreed = provers.iter().all(|node| reports.get(&node) == Some(&digest));
+            is_agreed.then_some(ScarceProof { job, slot, digest, provers, keepers })
+        };
+        self.reports.iter().filter_map(agreed).collect()
     }
 
     /// Whether this is a proof that the ledger waits for, and that is here.
@@ -215,9 +241,11 @@ impl Proofs {
         self.wake_at = None;
         // They come one at a time, or on a slow link each would hold up the others.
         let mut may_ask = now.since(ledger.time()) < CATCHING_UP;
-        for proof in ledger.scarce_proofs() {
+        let nobody = BTreeSet::new();
+        let coming = self.coming(ledger, &nobody).into_iter().map(|proof| (proof, false));
+        for (proof, is_named) in ledger.scarce_proofs().map(|proof| (proof, true)).chain(coming) {
             let mut wanted = earlier.remove(&proof.job).unwrap_or_else(|| self.begin(now, &proof, out));
-            let again = if wanted.is_kept && !proof.keepers.contains(&self.me) {
+            let again = if is_named && wanted.is_kept && !proof.keepers.contains(&self.me) {
                 if wanted.tell_at <= now {
                     wanted.tell_at = now + TELL_AGAIN;
                     words.push(KeptProof { validator: self.me, job: proof.job, proof: proof.digest });

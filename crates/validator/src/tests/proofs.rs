@@ -6,7 +6,7 @@ use std::time::Duration;
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
 use qm_primitives::{Digest, NODES, NodeSet, Time, encode};
-use qm_protocol::{Archived, Disk, Holdings, Message, Peer, Watermark};
+use qm_protocol::{Archived, Disk, Holdings, LedgerMessage, Message, Peer, Product, Says, Watermark};
 
 use super::bench::{Bench, MS};
 use crate::Config;
@@ -78,4 +78,25 @@ fn a_validator_that_wants_no_archive_gives_no_empty_word_and_deletes_the_proof_l
     bench.now = bench.now + Duration::from_secs(3600);
     bench.run(300 * MS);
     assert_eq!(files(&bench), 0);
+}
+
+#[test]
+fn a_candidates_proof_is_fetched_before_its_reports_are_in_a_block_and_only_if_all_three_agree() {
+    let mut stage = Stage::opened();
+    stage.up = nodes([0, 1, 6]);
+    stage.until(|ledger| ledger.jobs().any(|work| ledger.is_urgent(work) && work.permit.is_some()));
+    let work = stage.ledger.jobs().find(|work| stage.ledger.is_urgent(work)).unwrap();
+    let product @ Product::Proof { claim, commitments, proof } = stage.product(work) else { panic!("it is a proof") };
+    let another = Product::Proof { claim, commitments, proof: Digest([1; 32]) };
+    for (last, fetches) in [(product.clone(), vec![proof]), (another, vec![])] {
+        let mut bench = Bench::new(&stage, Config::default());
+        bench.run(MS);
+        for (seat, product) in [(0, product.clone()), (1, product.clone()), (6, last)] {
+            let report = stage.says(work.job.epoch, node(seat), Says::Done(work.job.id, product));
+            bench.send(Peer::Node(node(seat)), [0], Message::Ledger(LedgerMessage::Submit(report)));
+        }
+        let is_fetched = |digest| bench.about_states.iter().any(|it| it.2 == Message::Fetch(digest));
+        assert_eq!(Vec::from_iter([proof, Digest([1; 32])].into_iter().filter(|&it| is_fetched(it))), fetches);
+        assert!(bench.core(0).ledger().scarce_proofs().next().is_none());
+    }
 }
