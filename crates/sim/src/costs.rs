@@ -21,6 +21,8 @@ const PAYING_ROUNDS: u32 = 3;
 pub struct Costs {
     /// A run.
     pub run_ms: u64,
+    /// A triple's, if that takes longer. Its members send each other whole shares, over just two links.
+    pub triple_run_ms: Option<u64>,
     /// One slot whose run takes another time.
     pub slow_run: Option<(Slot, u64)>,
     /// A slot proof.
@@ -41,6 +43,7 @@ impl Costs {
     /// About what 40,000 traders cost on eight cores, when a healthy run took 700 to 1,000 ms beside the other work.
     pub const FULL_SIZE: Self = Self {
         run_ms: 600,
+        triple_run_ms: None,
         slow_run: None,
         proof_ms: 800,
         tape_ms: 1400,
@@ -57,6 +60,7 @@ impl Costs {
     /// The same with less to spare, for tests of faults.
     pub const MAIN_JOB: Self = Self {
         run_ms: 200,
+        triple_run_ms: None,
         slow_run: None,
         proof_ms: 820,
         tape_ms: 850,
@@ -66,12 +70,22 @@ impl Costs {
         hop_ms: 10,
     };
 
+    /// 40,000 traders on separate machines, whose links are narrow. With hops of 10 ms a full crew's run then takes 500 ms, and
+    /// a proof 1.7 s. A triple's run takes 360 ms of hops and about a fifth more than `triple_run_ms`.
+    pub const fn on_narrow_links(triple_run_ms: u64) -> Self {
+        Self { run_ms: 270, triple_run_ms: Some(triple_run_ms), proof_ms: 750, hop_ms: 20, ..Self::MEASURED }
+    }
+
+    fn run_by(&self, nodes: usize) -> u64 {
+        self.triple_run_ms.filter(|_| nodes < FULL_CREW).unwrap_or(self.run_ms)
+    }
+
     /// Machines whose runs take this long, and whose makings are cheap enough to keep up beside them.
     pub const fn with_runs_of(run_ms: u64) -> Self {
         Self { run_ms, tape_ms: 400, sheet_ms: 50, ..Self::FULL_SIZE }
     }
 
-    /// The least mean time from one run to the next in which this many `nodes` can serve every slot for good, under any
+    /// The least mean time from one run to the next in which this many `nodes` can serve every slot of a second for good, under any
     /// scheduler. It counts no wasted work, and no lost or overtaken message.
     ///
     /// Beside its run each slot needs its share of a proof, and a tape and a sheet: made if five can, or else expanded.
@@ -87,7 +101,7 @@ impl Costs {
         };
         let work_ms = making_ms + self.proof_ms * SMALL_CREW as u64 / provers as u64;
         let (slots, by) = (|ms: u64| ms as f64 / SLOT_MS as f64, |of, on| f64::from(drag(of, on)) / 100.0);
-        let run = |workers: f64| slots(self.run_ms) * (1.0 + by(Background, Now) * workers);
+        let run = |workers: f64| slots(self.run_by(nodes)) * (1.0 + by(Background, Now) * workers);
         let workers = (0..100).fold(0.0, |workers: f64, _| {
             let others = by(Background, Background) * (workers - 1.0).max(0.0);
             slots(work_ms) * (1.0 + others + by(Now, Background) * run(workers).min(1.0))
@@ -105,7 +119,10 @@ impl Costs {
         for job in ledger.jobs().map(|work| &work.job).chain(&booked) {
             let is_sheet = |item| ledger.stock_item(item).is_some_and(|item| item.is_sheet());
             let (cost_ms, rounds) = match job.task {
-                Task::Run(slot) => (self.slow_run.filter(|it| it.0 == slot).map_or(self.run_ms, |it| it.1), run_rounds),
+                Task::Run(slot) => {
+                    let slow = self.slow_run.filter(|it| it.0 == slot);
+                    (slow.map_or(self.run_by(job.crew.members.len()), |it| it.1), run_rounds)
+                }
                 Task::Rerun(_) | Task::Inquire(_) => (self.run_ms, run_rounds),
                 Task::Prove(_) => (self.proof_ms, 3 * PAYING_ROUNDS),
                 Task::MakeTape(_) => (self.tape_ms, 3 * PAYING_ROUNDS),

@@ -14,7 +14,7 @@ use crate::cast::{RELAYS, TRADER_CLIENTS, VALIDATORS};
 use crate::world::Weather;
 use crate::{Costs, Demand, Pricing, Role};
 
-/// The length of a slot.
+/// The length of a slot, in every plan that is drawn.
 pub(crate) const SLOT_MS: u64 = 1000;
 
 /// The making, and the reserve of a tape that five nodes have made.
@@ -32,6 +32,8 @@ pub struct Plan {
     pub seed: u64,
     /// How many slots have orders. The run goes on until the venue has recovered.
     pub slots: u64,
+    /// The length of a slot.
+    pub slot_ms: u64,
     /// The tapes and sheets that the nodes keep.
     pub stock_slots: u32,
     /// How many more they make once the venue has opened.
@@ -186,8 +188,8 @@ pub enum Leftovers {
 
 impl Fault {
     /// The slots that take packets while it lasts. An adversary acts in these.
-    pub(crate) fn slots(&self) -> Range<Slot> {
-        Slot(self.ms.start / SLOT_MS + 1)..Slot(self.ms.end / SLOT_MS + 1)
+    pub(crate) fn slots(&self, slot_ms: u64) -> Range<Slot> {
+        Slot(self.ms.start / slot_ms + 1)..Slot(self.ms.end / slot_ms + 1)
     }
 }
 
@@ -211,6 +213,7 @@ impl Plan {
         Self {
             seed,
             slots,
+            slot_ms: SLOT_MS,
             stock_slots: 4,
             later_slots: 0,
             filling_up: NodeSet::EMPTY,

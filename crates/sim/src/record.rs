@@ -16,7 +16,6 @@ use qm_protocol::{
 };
 
 use crate::adversary::{Loot, Misbehaviour};
-use crate::plan::SLOT_MS;
 use crate::timeline::news;
 use crate::world::Transmission;
 use crate::{Broken, Fault, Harm, JobHistory, Plan, Role};
@@ -344,7 +343,7 @@ impl Record {
             let awaited =
                 honest.filter_map(|(_, it)| if let Failure::Stalled(by) = it { Some(by.iter()) } else { None });
             let (crew, took) = (work.job.crew.members, self.ledger.time().since(work.job.opened));
-            let has_dragged = crew.len() == SMALL_CREW && took >= Duration::from_millis(2 * SLOT_MS);
+            let has_dragged = crew.len() == SMALL_CREW && took >= Duration::from_millis(2 * self.plan.slot_ms);
             self.stalls
                 .entry(work.job.id)
                 .or_insert((now, if has_dragged { crew } else { awaited.flatten().collect() }));

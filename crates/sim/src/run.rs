@@ -22,7 +22,6 @@ use crate::cast::Cast;
 use crate::emergencies::signed_anew;
 use crate::flow::Flow;
 use crate::ordering::Ordering;
-use crate::plan::SLOT_MS;
 use crate::promises::Wire;
 use crate::world::{Happening, World};
 use crate::{Broken, Fault, Harm, Leftovers, Plan, Record, Role};
@@ -194,26 +193,26 @@ impl Run {
         let (plan, Slot(first)) = (self.record.plan.clone(), self.record.first_slot());
         let at = |ms| schedule.first_close + Duration::from_millis(ms);
         let mut cue = |at: Time, cue| self.cues.insert((at, self.cues.len()), cue);
-        cue(at(first * SLOT_MS), Cue::BackUp);
+        cue(at(first * plan.slot_ms), Cue::BackUp);
         for seat in plan.latecomers.iter() {
-            cue(at((first + 1) * SLOT_MS), Cue::Start(Role::Node(seat)));
+            cue(at((first + 1) * plan.slot_ms), Cue::Start(Role::Node(seat)));
         }
         for slot in first..plan.slots {
-            cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS), Cue::Feed(Slot(slot)));
-            cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS * 3 / 4), Cue::Orders(Slot(slot)));
+            cue(at(slot * plan.slot_ms) - Duration::from_millis(plan.slot_ms), Cue::Feed(Slot(slot)));
+            cue(at(slot * plan.slot_ms) - Duration::from_millis(plan.slot_ms * 3 / 4), Cue::Orders(Slot(slot)));
         }
         for fault in &plan.faults {
             cue(at(fault.ms.start), Cue::Strike(fault.clone()));
             cue(at(fault.ms.end), Cue::Heal(fault.clone()));
         }
-        let quiet = plan.slots.max(plan.healed_ms() / SLOT_MS + 2);
+        let quiet = plan.slots.max(plan.healed_ms() / plan.slot_ms + 2);
         for slot in quiet..quiet + RECOVERY_LIMIT_SLOTS {
-            cue(at(slot * SLOT_MS + SLOT_MS * 9 / 10), Cue::Look);
+            cue(at(slot * plan.slot_ms + plan.slot_ms * 9 / 10), Cue::Look);
         }
         for slot in (first..quiet + RECOVERY_LIMIT_SLOTS).filter(|_| plan.emergencies.is_some()) {
-            cue(at(slot * SLOT_MS + SLOT_MS / 4), Cue::Attend(Slot(slot)));
+            cue(at(slot * plan.slot_ms + plan.slot_ms / 4), Cue::Attend(Slot(slot)));
         }
-        cue(at((quiet + REMINDER_SLOTS) * SLOT_MS), Cue::Remind);
+        cue(at((quiet + REMINDER_SLOTS) * plan.slot_ms), Cue::Remind);
     }
 
     fn take(&mut self, cue: Cue) {

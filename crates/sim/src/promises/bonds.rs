@@ -11,7 +11,6 @@ use qm_protocol::{Bulletin, Epoch, Evidence, Ground, Job, Offence, Says, Slashin
 
 use super::promise;
 use crate::adversary::Misbehaviour;
-use crate::plan::SLOT_MS;
 use crate::{Broken, Fault, Harm, Record, Role};
 
 /// A gap costs a tenth of the bond, and at most another for each of these.
@@ -66,7 +65,7 @@ fn gaps(record: &Record, role: Role) -> Vec<Range<u64>> {
 }
 
 fn longest_gap_slots(record: &Record, role: Role) -> u64 {
-    gaps(record, role).iter().map(|gap| (gap.end - gap.start) / SLOT_MS).max().unwrap_or(0)
+    gaps(record, role).iter().map(|gap| (gap.end - gap.start) / record.plan.slot_ms).max().unwrap_or(0)
 }
 
 fn tolerance(record: &Record) -> u64 {
@@ -83,7 +82,7 @@ fn free_slots(record: &Record) -> u64 {
 fn beats(record: &Record, slots: Range<u64>) -> Vec<u64> {
     let heard = record.slots.values().filter(|it| it.receipts.len() >= SMALL_CREW);
     let mut seals = Vec::from_iter(heard.map(|it| (it.slot.0, record.ms(it.sealed))));
-    seals.dedup_by_key(|(_, ms)| *ms / SLOT_MS);
+    seals.dedup_by_key(|(_, ms)| *ms / record.plan.slot_ms);
     seals.into_iter().filter(|(slot, _)| slots.contains(slot)).map(|(_, ms)| ms).collect()
 }
 
@@ -113,10 +112,10 @@ fn runs_quit(record: &Record, fault: &Fault) -> BTreeSet<u64> {
     let (Harm::Misbehave(Misbehaviour::Quit), Role::Node(seat)) = (fault.harm, fault.role) else {
         return BTreeSet::new();
     };
-    let runs = record.runs.range(Slot(fault.ms.start / SLOT_MS + 1)..);
+    let runs = record.runs.range(Slot(fault.ms.start / record.plan.slot_ms + 1)..);
     let own = runs.filter(|(_, (run, _))| run.crew.mode == Mode::Vouched && run.crew.members.contains(seat));
     let finished = own.map(|(slot, _)| record.finished_in[slot].0);
-    finished.filter(|slot| slot + ANSWERED_SLOTS + 1 < fault.ms.end / SLOT_MS).collect()
+    finished.filter(|slot| slot + ANSWERED_SLOTS + 1 < fault.ms.end / record.plan.slot_ms).collect()
 }
 
 /// A node that gives its receipts is silent from the end of the first job that it has left to others: one that failed
@@ -124,7 +123,7 @@ fn runs_quit(record: &Record, fault: &Fault) -> BTreeSet<u64> {
 /// answers every call is only absent, and pays once that is so of more than half of a window's slots, and it has not rested.
 /// A debt counts once it is two beats older than `free_slots`.
 fn is_plain_silence(record: &Record, fault: &Fault, free_slots: u64) -> bool {
-    let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
+    let (first, end) = (fault.ms.start / record.plan.slot_ms, fault.ms.end / record.plan.slot_ms);
     let is_overdue = |owed_from: u64| {
         between_outages(record, owed_from..end).into_iter().any(|slots| {
             beats(record, slots).into_iter().filter(|ms| *ms < fault.ms.end).count() as u64 >= free_slots + 2
@@ -158,15 +157,17 @@ fn is_plain_silence(record: &Record, fault: &Fault, free_slots: u64) -> bool {
 }
 
 /// Whether the message that an adversary falsifies left it at all.
-fn sent(messages: &BTreeSet<(Role, Slot)>, fault: &Fault) -> bool {
-    messages.iter().any(|(from, slot)| *from == fault.role && fault.slots().contains(slot))
+fn sent(record: &Record, messages: &BTreeSet<(Role, Slot)>, fault: &Fault) -> bool {
+    messages.iter().any(|(from, slot)| *from == fault.role && fault.slots(record.plan.slot_ms).contains(slot))
 }
 
 /// Whether it voted on an attempt beside four honest nodes.
 fn is_outvoted(record: &Record, fault: &Fault) -> bool {
     record.voters.iter().any(|((slot, _), voters)| {
         let honest = voters.iter().filter(|&&role| !record.plan.is_corrupt(role)).count();
-        fault.slots().contains(slot) && voters.contains(&fault.role) && honest >= WrongResult::WITNESSES
+        fault.slots(record.plan.slot_ms).contains(slot)
+            && voters.contains(&fault.role)
+            && honest >= WrongResult::WITNESSES
     })
 }
 
@@ -174,7 +175,10 @@ fn is_outvoted(record: &Record, fault: &Fault) -> bool {
 fn has_sneaked(record: &Record, fault: &Fault) -> bool {
     let is_sound = |role| role == fault.role || record.plan.faults_of(role).next().is_none();
     let is_witnessed = |crew: Crew| crew.mode == Mode::Whole && crew.members.iter().map(Role::Node).all(is_sound);
-    let mut runs = record.attempts.values().filter(|run| is_witnessed(run.crew) && fault.slots().contains(&run.slot));
+    let mut runs = record
+        .attempts
+        .values()
+        .filter(|run| is_witnessed(run.crew) && fault.slots(record.plan.slot_ms).contains(&run.slot));
     fault.harm == Harm::Misbehave(Misbehaviour::Sneak)
         && runs.any(|run| record.shared.contains_key(&(fault.role, run.job)))
 }
@@ -191,8 +195,7 @@ fn has_run_tampered(record: &Record, fault: &Fault) -> bool {
 }
 
 /// Those who took part in the round in which `liar` signed something false, and that nothing befell from that job on, if
-/// they are enough to convict it: four of a full crew, five if its booking was dropped, or all of a whole one. A triple's run that follows one which is
-/// lost has no parent on the ledger, and cannot be played again.
+/// they are enough to convict it: four of a full crew, five if its booking was dropped, or all of a whole one.
 fn witnesses(record: &Record, liar: NodeId, job: JobId, round: u32) -> Option<NodeSet> {
     let work = record.jobs.get(&job).map(|history| &history.work);
     let Job { opened, crew, .. } =
@@ -204,7 +207,7 @@ fn witnesses(record: &Record, liar: NodeId, job: JobId, round: u32) -> Option<No
     };
     let sound: NodeSet = (*record.signers.get(&(job, round))? - replaced).iter().filter(is_sound).collect();
     let are_enough = match work {
-        Some(work) if crew.mode == Mode::Whole => sound.covers(crew.members - liar.into()) && !work.follows(),
+        Some(_) if crew.mode == Mode::Whole => sound.covers(crew.members - liar.into()),
         Some(_) => sound.len() >= FULL_CREW - 1,
         None => sound.len() >= FULL_CREW,
     };
@@ -239,9 +242,9 @@ fn has_lied_openly(record: &Record, fault: &Fault, ledger_stalls: bool) -> bool 
 fn has_misled_validators(record: &Record, fault: &Fault) -> bool {
     match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::Equivocate), Role::Node(seat)) => {
-            record.slots.range(fault.slots()).any(|(_, sealed)| sealed.receipts.contains(seat))
+            record.slots.range(fault.slots(record.plan.slot_ms)).any(|(_, sealed)| sealed.receipts.contains(seat))
         }
-        (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(&record.voted, fault),
+        (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(record, &record.voted, fault),
         (Harm::Misbehave(Misbehaviour::VoteWrongly), _) => is_outvoted(record, fault),
         _ => false,
     }
@@ -306,7 +309,7 @@ pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
         let gaps = gaps(record, Role::Node(seat)).into_iter();
         if let Some((slot, _)) = plan.new_epoch.filter(|(_, replaced)| replaced.contains(seat)) {
             // One that is silent until it is replaced loses the rest.
-            let stayed_silent = gaps.clone().any(|gap| gap.end + 2 * SLOT_MS >= slot * SLOT_MS);
+            let stayed_silent = gaps.clone().any(|gap| gap.end + 2 * record.plan.slot_ms >= slot * record.plan.slot_ms);
             fines.pop_if(|last| stayed_silent && last.amount >= bond / 2);
         } else {
             let has_seat = record.ledger.latest_epoch().members().contains(seat);
@@ -318,7 +321,8 @@ pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
             );
         }
         let is_counted = |gap: &Range<u64>| {
-            beats(record, gap.start / SLOT_MS..gap.end / SLOT_MS + 1).len() as u64 + 1 >= free_slots(record)
+            beats(record, gap.start / record.plan.slot_ms..gap.end / record.plan.slot_ms + 1).len() as u64 + 1
+                >= free_slots(record)
         };
         let cost = |gap: Range<u64>| if is_counted(&gap) { 1 + (gap.end - gap.start) / ANOTHER_TENTH_MS } else { 0 };
         // A call may or may not have got through between two faults that are close together.
@@ -347,22 +351,22 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
     // Three slots of lying are enough while few are down, whatever is known of each lie.
     let had_the_chance = |fault: &Fault| match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::LieInProof), Role::Node(seat)) => {
-            record.provers.range(fault.slots()).any(|(_, provers)| provers.contains(seat))
+            record.provers.range(fault.slots(record.plan.slot_ms)).any(|(_, provers)| provers.contains(seat))
         }
-        (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(&record.voted, fault),
+        (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(record, &record.voted, fault),
         (Harm::Misbehave(Misbehaviour::VoteWrongly), _) => is_outvoted(record, fault),
         // One that is honest again before its first demand has made nothing up.
         (Harm::Misbehave(Misbehaviour::Procrastinate(_)), Role::Node(seat)) => {
-            let Range { start, end } = fault.slots();
+            let Range { start, end } = fault.slots(record.plan.slot_ms);
             end.0 - start.0 >= ANSWERED_SLOTS || record.lies.iter().any(|&(liar, ..)| liar == seat)
         }
         (Harm::Misbehave(Misbehaviour::Sneak), _) => false,
-        (Harm::Misbehave(Misbehaviour::LieOnTape), _) => sent(&record.multiplied, fault),
+        (Harm::Misbehave(Misbehaviour::LieOnTape), _) => sent(record, &record.multiplied, fault),
         _ => true,
     };
     let is_plain_offence = |fault: &Fault| {
         matches!(fault.harm, Harm::Misbehave(how) if !how.offences().is_empty())
-            && fault.ms.end - fault.ms.start >= 3 * SLOT_MS
+            && fault.ms.end - fault.ms.start >= 3 * record.plan.slot_ms
             && had_the_chance(fault)
     };
     let struck = NodeId::all().filter(|&seat| record.plan.faults_of(Role::Node(seat)).next().is_some()).count();

@@ -23,7 +23,6 @@ use qm_protocol::{Refusal, Service, Verdict};
 
 use super::{promise, service};
 use crate::cast::TRADER_CLIENTS;
-use crate::plan::SLOT_MS;
 use crate::{Broken, Harm, Record, Role};
 
 const RECOVERY_MS: u64 = 30_000;
@@ -51,34 +50,36 @@ impl Strikes {
         for fault in &plan.faults {
             // An adversary starts with a slot, and an offender stays struck, as it is ejected.
             let (start, end) = match fault.harm {
-                Harm::Misbehave(how) if !how.offences().is_empty() => (fault.ms.start / SLOT_MS * SLOT_MS, u64::MAX),
-                Harm::Misbehave(_) => (fault.ms.start / SLOT_MS * SLOT_MS, fault.ms.end),
+                Harm::Misbehave(how) if !how.offences().is_empty() => {
+                    (fault.ms.start / plan.slot_ms * plan.slot_ms, u64::MAX)
+                }
+                Harm::Misbehave(_) => (fault.ms.start / plan.slot_ms * plan.slot_ms, fault.ms.end),
                 Harm::Tamper(_) => (fault.ms.start, u64::MAX),
                 _ => (fault.ms.start, fault.ms.end),
             };
             strikes.push((fault.role, start..end));
         }
-        let keyless = 0..Self(strikes.clone()).keys_are_to_be_had(plan.latecomers);
+        let keyless = 0..Self(strikes.clone()).keys_are_to_be_had(plan.latecomers, plan.slot_ms);
         strikes.extend(plan.latecomers.iter().map(|seat| (Role::Node(seat), keyless.clone())));
         // An operator that is being replaced owes nothing more, and its seat is empty until the new epoch has traded.
         if let Some((slot, seats)) = plan.new_epoch {
             let newcomers = &record.ledger.latest_epoch().nodes;
             let is_theirs = |slot: &&Slot| record.ledger.epoch_of(**slot).nodes == *newcomers;
-            let end = record.runs.keys().find(is_theirs).map_or(u64::MAX, |slot| slot.0 * SLOT_MS);
-            strikes.extend(seats.iter().map(|seat| (Role::Node(seat), slot * SLOT_MS..end)));
+            let end = record.runs.keys().find(is_theirs).map_or(u64::MAX, |slot| slot.0 * plan.slot_ms);
+            strikes.extend(seats.iter().map(|seat| (Role::Node(seat), slot * plan.slot_ms..end)));
         }
         Self(strikes)
     }
 
     /// When the nodes that start late can first be given their keys. Any two of the others lack a key, or two could read
     /// every order. So it takes three, who stay for long enough to be asked.
-    fn keys_are_to_be_had(&self, latecomers: NodeSet) -> u64 {
-        let returns = self.0.iter().map(|(_, when)| when.end).filter(|&end| end > SLOT_MS);
+    fn keys_are_to_be_had(&self, latecomers: NodeSet, slot_ms: u64) -> u64 {
+        let returns = self.0.iter().map(|(_, when)| when.end).filter(|&end| end > slot_ms);
         let three_stay = |&from: &u64| {
             let stays = |&seat: &_| !self.touch(&(from..from.saturating_add(HANDOVER_MS)), |it| it == Role::Node(seat));
             (NodeSet::ALL - latecomers).iter().filter(stays).count() >= SMALL_CREW
         };
-        returns.chain([SLOT_MS]).filter(three_stay).min().unwrap_or(u64::MAX)
+        returns.chain([slot_ms]).filter(three_stay).min().unwrap_or(u64::MAX)
     }
 
     fn count(&self, ms: u64, is_kind: fn(&Role) -> bool) -> usize {
@@ -115,9 +116,9 @@ impl Strikes {
     }
 
     /// The slot of the last fault before `ms` that left fewer than five nodes.
-    fn takeover_before(&self, ms: u64) -> Option<u64> {
+    fn takeover_before(&self, ms: u64, slot_ms: u64) -> Option<u64> {
         let onsets = self.0.iter().filter(|(role, _)| role.is_node()).map(|(_, when)| when.start);
-        onsets.filter(|&onset| onset < ms && self.at(onset) > Hardship::Tolerated).max().map(|onset| onset / SLOT_MS)
+        onsets.filter(|&onset| onset < ms && self.at(onset) > Hardship::Tolerated).max().map(|onset| onset / slot_ms)
     }
 }
 
@@ -130,16 +131,18 @@ fn overpriced(record: &Record, strikes: &Strikes, deadline_ms: u64) -> BTreeSet<
     let (rounds, mut behind_ms) = (record.ledger.venue().circuit().rounds, 0);
     let (mut late, mut best_behind_ms, mut unavoidable) = (Vec::new(), 0, 0);
     for (slot, verdict) in &record.verdicts {
-        let run_ms = costs.least_run_ms(strikes.sound_nodes(slot.0 * SLOT_MS), record.plan.weather, rounds);
+        let run_ms = costs.least_run_ms(strikes.sound_nodes(slot.0 * record.plan.slot_ms), record.plan.weather, rounds);
         match *verdict {
-            Verdict::Refused(Refusal::Deadline) if behind_ms + run_ms > deadline_ms - SLOT_MS => late.push(*slot),
+            Verdict::Refused(Refusal::Deadline) if behind_ms + run_ms > deadline_ms - record.plan.slot_ms => {
+                late.push(*slot)
+            }
             Verdict::Refused(_) => {}
             Verdict::Result { .. } => behind_ms += run_ms,
         }
-        behind_ms = behind_ms.saturating_sub(SLOT_MS);
+        behind_ms = behind_ms.saturating_sub(record.plan.slot_ms);
         let fits = best_behind_ms + run_ms <= deadline_ms;
         unavoidable += usize::from(!fits);
-        best_behind_ms = (best_behind_ms + if fits { run_ms } else { 0 }).saturating_sub(SLOT_MS);
+        best_behind_ms = (best_behind_ms + if fits { run_ms } else { 0 }).saturating_sub(record.plan.slot_ms);
     }
     slots.extend(late.into_iter().take(unavoidable));
     slots
@@ -148,16 +151,18 @@ fn overpriced(record: &Record, strikes: &Strikes, deadline_ms: u64) -> BTreeSet<
 /// Whether the slot went without a tape or sheet, in a plan whose stock was too small to promise one. Such a stock is
 /// also soon all made without a node that is away, and three that are left may then be unable to use it.
 fn is_understocked(record: &Record, strikes: &Strikes, slot: Slot, why: Refusal) -> bool {
-    let without_makings = (0..=slot.0).filter(|slot| strikes.at(slot * SLOT_MS) == Hardship::ThreeLeft).count();
+    let without_makings =
+        (0..=slot.0).filter(|slot| strikes.at(slot * record.plan.slot_ms) == Hardship::ThreeLeft).count();
     let is_small = record.plan.stock_slots < record.plan.least_stock() + without_makings as u32;
     let was_tried = record.attempts.values().any(|attempt| attempt.slot == slot);
-    let close = slot.0 * SLOT_MS;
+    let close = slot.0 * record.plan.slot_ms;
     is_small
         && match why {
             Refusal::NoStock => record.unstocked.contains(&slot),
             Refusal::Deadline => record.unstocked.contains(&slot) && !was_tried,
             Refusal::Unprovable => {
-                strikes.worst(&(close.saturating_sub(SLOT_MS)..close + 5 * SLOT_MS)) > Hardship::Tolerated
+                strikes.worst(&(close.saturating_sub(record.plan.slot_ms)..close + 5 * record.plan.slot_ms))
+                    > Hardship::Tolerated
             }
             _ => false,
         }
@@ -166,7 +171,7 @@ fn is_understocked(record: &Record, strikes: &Strikes, slot: Slot, why: Refusal)
 pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) {
     const TRADES: &str = "no slot is refused needlessly";
     let strikes = Strikes::of(record);
-    let deadline_ms = u64::from(record.ledger.venue().genesis.terms.deadline_slots) * SLOT_MS;
+    let deadline_ms = u64::from(record.ledger.venue().genesis.terms.deadline_slots) * record.plan.slot_ms;
     let overpriced = overpriced(record, &strikes, deadline_ms);
     let mut lost_at_takeover = BTreeMap::<_, Vec<_>>::new();
     for (slot, verdict) in &record.verdicts {
@@ -177,7 +182,7 @@ pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) 
             Verdict::Result { below_floor: true, .. } => Refusal::BelowFloor,
             Verdict::Result { .. } => continue,
         };
-        let close = slot.0 * SLOT_MS;
+        let close = slot.0 * record.plan.slot_ms;
         let around = close.saturating_sub(RECOVERY_MS)..close + deadline_ms;
         if overpriced.contains(slot)
             || strikes.touch(&around, Role::is_node) && is_understocked(record, &strikes, *slot, why)
@@ -186,9 +191,10 @@ pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) 
         }
         match strikes.worst(&around) {
             Hardship::Tolerated => promise!(broken, TRADES, false, "slot {slot}, though five nodes were sound: {why}"),
-            Hardship::ThreeLeft => {
-                lost_at_takeover.entry(strikes.takeover_before(around.end)).or_default().push(slot.0)
-            }
+            Hardship::ThreeLeft => lost_at_takeover
+                .entry(strikes.takeover_before(around.end, record.plan.slot_ms))
+                .or_default()
+                .push(slot.0),
             Hardship::Outage => {}
         }
     }
@@ -202,7 +208,7 @@ pub fn the_pace_has_a_cause(record: &Record, broken: &mut Vec<Broken>) {
     let Some(schedule) = record.ledger.schedule() else { return };
     let (strikes, by_calendar) = (Strikes::of(record), record.ledger.venue().pace(schedule, None));
     for (&slot, turn) in record.turns.iter().filter(|(_, turn)| turn.service != Service::Trading) {
-        let lately = (slot.0 * SLOT_MS).saturating_sub(RECOVERY_MS)..slot.0 * SLOT_MS;
+        let lately = (slot.0 * record.plan.slot_ms).saturating_sub(RECOVERY_MS)..slot.0 * record.plan.slot_ms;
         let is_rationed = turn.ration.is_some() && strikes.worst(&lately) > Hardship::Tolerated;
         promise!(broken, "the pace has a cause", is_rationed || !by_calendar.trades(slot), "slot {slot}: {turn:?}");
     }
@@ -222,7 +228,7 @@ pub fn trading_resumes(record: &Record, broken: &mut Vec<Broken>) {
             let mut results = record
                 .settled(client)
                 .filter(|(_, settled)| matches!(settled.verdict, Verdict::Result { below_floor: false, .. }));
-            let first = results.find(|(_, settled)| settled.slot.0 * SLOT_MS >= back).map(|(at, _)| at);
+            let first = results.find(|(_, settled)| settled.slot.0 * record.plan.slot_ms >= back).map(|(at, _)| at);
             let took = first.map(|at| at.since(time(back)));
             let is_in_time = first.is_some_and(|at| at <= time(after.end));
             promise!(broken, "trading resumes", is_in_time, "{client:?} waited {took:?} after the return at {back} ms");

@@ -9,7 +9,6 @@ use qm_protocol::Epoch;
 use super::liveness::Strikes;
 use super::promise;
 use crate::cast::TRADER_CLIENTS;
-use crate::plan::SLOT_MS;
 use crate::{Broken, Harm, Record, Role};
 
 /// A node has heard of a final block, and released its nonces, this soon after the block's own time.
@@ -39,7 +38,7 @@ pub fn one_result_in_order(record: &Record, broken: &mut Vec<Broken>) {
 fn awaits_release(record: &Record, slot: Slot, bound_ms: u64) -> bool {
     let strikes = Strikes::of(record);
     record.results_ms().any(|(result, final_ms)| {
-        let mut since = (final_ms + HEARD_WITHIN_MS..bound_ms - SLOT_MS).peekable();
+        let mut since = (final_ms + HEARD_WITHIN_MS..bound_ms - record.plan.slot_ms).peekable();
         result <= slot && since.peek().is_some() && since.all(|ms| strikes.sound_nodes(ms) < SMALL_CREW)
     })
 }
@@ -93,7 +92,7 @@ pub fn the_venue_recovers(record: &Record, broken: &mut Vec<Broken>) {
     const RECOVERS: &str = "the venue recovers";
     let (plan, ledger) = (&record.plan, &record.ledger);
     let last = Slot(ledger.next_verdict().0.saturating_sub(1));
-    let Some((attempt, _)) = record.runs.get(&last).filter(|_| last.0 * SLOT_MS > plan.healed_ms()) else {
+    let Some((attempt, _)) = record.runs.get(&last).filter(|_| last.0 * record.plan.slot_ms > plan.healed_ms()) else {
         return promise!(broken, RECOVERS, false, "the last verdict is {:?}", record.verdicts.last());
     };
     // The ledger starts epochs of its own too, so the custodian's is known by its operators.

@@ -174,7 +174,17 @@ fn an_early_start_is_at_least_three_hops_sooner_and_its_outcome_two() {
     for round_trip_ms in [20, 40, 80] {
         let (run_ms, proof_ms, tape_ms, sheet_ms, expansion_ms, disk_ms) = Default::default();
         let hop_ms = round_trip_ms / 2;
-        let costs = Costs { run_ms, slow_run: None, proof_ms, tape_ms, sheet_ms, expansion_ms, disk_ms, hop_ms };
+        let costs = Costs {
+            run_ms,
+            triple_run_ms: None,
+            slow_run: None,
+            proof_ms,
+            tape_ms,
+            sheet_ms,
+            expansion_ms,
+            disk_ms,
+            hop_ms,
+        };
         let plan = Plan { costs: Some(costs), coins: false, ..apart(round_trip_ms, SLOTS) };
         let records = [plan.clone(), plan.by_seals()].map(|plan| costs_no_slot(&plan));
         let mean = |of: &dyn Fn(&Record, u64) -> u64| {
