@@ -35,7 +35,7 @@ On separate machines at 20 ms, the median fell from 1,985 to 868 and stayed leve
 
 ## Options not taken
 - **A longer chain.** The third run is opened when the first's result is recorded, while the second has most of its rounds to go. Opening it sooner would gain nothing, and a failure would burn one more tape.
-- **Triples too.** Their words may be wrong, and a run whose parent is not on the ledger cannot be played again, so a liar in it would go free. They still follow only a recorded candidate. No rule of the scheduler became needless.
+- **Triples too.** Their words may be wrong, and a run whose parent is not on the ledger cannot be played again, so a liar in it would go free. They then followed only a recorded candidate, and [now hold at the state](three-nodes-keep-pace.md#a-run-behind-an-open-run). No rule of the scheduler became needless.
 
 ## A slip that a test caught
 A member that has four headers may go on if three others have, which it sees from their next transcript. With the state in that transcript, it no longer matched in one round, so two liars could hold a member there while another was down.

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use qm_ledger::Attempt;
 use qm_market::Slot;
 use qm_mpc::{Collector, PairSet, Purpose, Reveal};
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
@@ -66,17 +65,21 @@ impl Lotteries {
         self.0.get(&slot).filter(|lottery| lottery.purpose == Some(purpose))
     }
 
-    /// An attempt's lottery, once all its values are in.
-    pub fn drawn(&self, attempt: &Attempt) -> Option<Drawn> {
-        let collector = self.of(attempt.slot, attempt.lottery)?.collector.as_ref()?;
+    /// A lottery, once all its values are in.
+    pub fn drawn(&self, slot: Slot, purpose: Purpose) -> Option<Drawn> {
+        let collector = self.of(slot, purpose)?.collector.as_ref()?;
         Some(Drawn { digest: collector.revealed()?.digest(), reveals: collector.reveals().to_vec() })
     }
 
     pub fn pass(&mut self, cx: &mut Context, keys: &Keys) {
         let ledger = cx.ledger;
         let inquired = ledger.jobs().filter_map(|work| match work.job.task {
-            Task::Inquire(failed) => ledger.failed_job(failed)?.work.attempt.as_ref().map(|it| (it.slot, it.lottery)),
+            Task::Inquire(failed) => Some(&ledger.failed_job(failed)?.work),
             _ => None,
+        });
+        let inquired = inquired.flat_map(|work| {
+            let own = work.attempt.iter().map(|it| (it.slot, it.lottery));
+            own.chain(work.dealing.iter().map(|it| (it.slot, it.lottery)))
         });
         let undecided = (ledger.next_verdict().0..=ledger.next_seal().0).map(Slot);
         let wanted = BTreeMap::from_iter(undecided.map(|slot| (slot, ledger.lottery_of(slot))).chain(inquired));

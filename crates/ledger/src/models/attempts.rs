@@ -9,11 +9,13 @@ use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_matching::Seating;
 use qm_mpc::{JobId, Mode};
 use qm_primitives::{Digest, NodeSet, Words, encode};
-use qm_protocol::{Bulletin, Claim, Failure, KeptProof, Seal, SlotResult, Task, Transaction, ValidatorId, Verdict};
+use qm_protocol::{
+    Bulletin, Claim, Failure, Job, KeptProof, Seal, SlotResult, Task, Transaction, ValidatorId, Verdict,
+};
 use stateright::{Checker, Model, Property};
 
 use crate::testing::{Stage, nodes};
-use crate::{Attempt, Ledger, OpenJob};
+use crate::{Attempt, HiddenState, Ledger, OpenJob};
 
 const SLOTS: u64 = 2;
 const DEADLINE_SLOTS: u32 = 2;
@@ -32,6 +34,8 @@ struct World {
     attempts: BTreeMap<JobId, Arc<Attempt>>,
     /// The tape of each booking, whether or not it was kept.
     booked: BTreeMap<JobId, JobId>,
+    /// The runs that were opened before the last had its result.
+    followers: BTreeSet<JobId>,
     /// Each verdict, and for a result the attempt that it settles, and whether that was proved by then.
     verdicts: Vec<(Slot, Option<(JobId, bool)>)>,
     told_too_soon: bool,
@@ -120,6 +124,10 @@ pub(super) fn result_of(attempt: &Attempt) -> SlotResult {
     SlotResult { claim, signatures: Vec::new(), outcomes: Words::default(), lottery: Vec::new() }
 }
 
+fn left_by(world: &World, attempt: &Attempt) -> HiddenState {
+    attempt.state(&world.ledger.venue, &result_of(attempt).claim)
+}
+
 fn state_of(attempt: JobId) -> Digest {
     Digest::of("modelled state", &attempt)
 }
@@ -132,6 +140,7 @@ impl World {
     fn observe(&mut self) {
         let opened = self.ledger.jobs().filter_map(|work| work.attempt.clone());
         self.attempts.extend(opened.map(|attempt| (attempt.job, attempt)));
+        self.followers.extend(self.ledger.jobs().filter(|work| work.follows()).map(|work| work.job.id));
         self.booked.extend(self.ledger.booking().map(|it| (it.attempt.job, it.attempt.tape)));
         for bulletin in std::mem::take(&mut self.ledger.bulletins) {
             if let Bulletin::Proved { slot, .. } = bulletin {
@@ -150,7 +159,15 @@ impl World {
     fn identity(&self) -> Vec<u8> {
         let state = &self.ledger.state;
         let moving = (state.height, state.time, &state.safety, &state.scheduler);
-        encode(&(moving, self.faults, &self.attempts, &self.booked, &self.verdicts, self.told_too_soon))
+        encode(&(
+            moving,
+            self.faults,
+            &self.attempts,
+            &self.booked,
+            &self.followers,
+            &self.verdicts,
+            self.told_too_soon,
+        ))
     }
 }
 
@@ -164,6 +181,7 @@ impl Model for Attempts {
             faults: 0,
             attempts: BTreeMap::new(),
             booked: BTreeMap::new(),
+            followers: BTreeSet::new(),
             verdicts: Vec::new(),
             told_too_soon: false,
         }]
@@ -239,9 +257,48 @@ impl Model for Attempts {
             Property::always("only the triple that made it works on a state that is not proved", |_, world: &World| {
                 let mut pairs = world.ledger.chain().zip(world.ledger.chain().skip(1));
                 pairs.all(|((record, first), (_, next))| match first.crew.mode {
-                    Mode::Whole => record.result.is_some() && next.crew == first.crew && next.follows.is_none(),
+                    Mode::Whole => {
+                        next.crew == first.crew && next.follows == record.result.is_none().then_some(first.job)
+                    }
                     Mode::Vouched => next.crew.mode == Mode::Vouched && next.follows == Some(first.job),
                 })
+            }),
+            Property::always(
+                "a run names a state only once the ledger has it, and else how that is dealt",
+                |_, world: &World| {
+                    let failed = world.ledger.failed_jobs().map(|failed| &failed.work);
+                    world.ledger.jobs().chain(failed).filter_map(|work| Some((work, work.attempt.as_ref()?))).all(
+                        |(work, it)| {
+                            let last =
+                                world.attempts.values().find(|last| Some((last.epoch, last.tape)) == it.parent.tape);
+                            match (it.follows, last) {
+                                (None, None) => work.dealing.is_none(),
+                                (None, Some(last)) => work.dealing.is_none() && it.parent == left_by(world, last),
+                                (Some(run), last) => last.zip(work.dealing.as_ref()).is_some_and(|(last, dealing)| {
+                                    let dealt =
+                                        dealing.deal(&world.ledger.venue, &result_of(last).claim.lottery, &it.parent);
+                                    (run, dealing.slot, dealing.lottery) == (last.job, last.slot, last.lottery)
+                                        && dealt == HiddenState { digest: Digest::default(), ..left_by(world, last) }
+                                }),
+                            }
+                        },
+                    )
+                },
+            ),
+            Property::always("every run of a triple that has failed awaits an inquiry", |_, world: &World| {
+                let is_of_triple = |job: &Job| matches!(job.task, Task::Run(_)) && job.crew.mode == Mode::Whole;
+                let mut failed = world.ledger.failed_jobs().filter(|failed| is_of_triple(&failed.work.job));
+                failed
+                    .all(|it| it.last_inquiry.is_some() || it.inquiries_left > 0 && (!it.is_spoilt() || !it.abandoned))
+            }),
+            Property::sometimes("a triple's run is spoilt before it has its state", |_, world: &World| {
+                world
+                    .ledger
+                    .failed_jobs()
+                    .any(|it| it.work.follows() && it.is_spoilt() && it.work.job.crew.mode == Mode::Whole)
+            }),
+            Property::sometimes("a triple's run settles that was opened behind another", |_, world: &World| {
+                world.settled().any(|(it, _)| it.crew.mode == Mode::Whole && world.followers.contains(&it.job))
             }),
             Property::always("a transfer is applied once, and in its turn", |_, world: &World| {
                 let applied = world.settled().flat_map(|(it, _)| &it.transfers).map(|it| it.sequence);

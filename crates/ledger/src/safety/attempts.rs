@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Account, Direction, MakerId, Panels, ReferencePrices, Slot};
+use qm_market::{Account, Direction, MakerId, Panels, ReferencePrices, Slot, Transfer};
 use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode, Purpose};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
@@ -116,6 +116,23 @@ pub struct Attempt {
     pub set_aside: Vec<Instructed>,
 }
 
+/// What a run must know of the one that it [follows](Attempt::follows) to work out its seating, and so to play its first rounds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dealing {
+    /// That run's slot.
+    pub slot: Slot,
+    /// What draws its lottery.
+    pub lottery: Purpose,
+    transfers: Vec<Transfer>,
+}
+
+impl Dealing {
+    /// That run's state, with the seating that this hash of its lottery deals.
+    pub fn deal(&self, venue: &Venue, lottery: &Digest, to_come: &HiddenState) -> HiddenState {
+        HiddenState { seating: to_come.seating.next(&venue.genesis.shape, lottery, &self.transfers), ..to_come.clone() }
+    }
+}
+
 impl Attempt {
     /// The commitments that its proof opens: its tape, its sheet, and its parent's tape.
     pub fn stock(&self) -> impl Iterator<Item = JobId> + use<> {
@@ -130,14 +147,12 @@ impl Attempt {
 
     /// The balances that it leaves, if this is its claim.
     pub fn state(&self, venue: &Venue, claim: &Claim) -> HiddenState {
-        HiddenState { digest: claim.state, ..self.state_dealt(venue, &claim.lottery) }
+        HiddenState { digest: claim.state, ..self.dealing().deal(venue, &claim.lottery, &self.state_to_come()) }
     }
 
-    /// All of that but the hash, which is as much as the next run needs for its first rounds.
-    pub fn state_dealt(&self, venue: &Venue, lottery: &Digest) -> HiddenState {
-        let transfers = Vec::from_iter(self.transfers.iter().chain(&self.set_aside).map(|it| it.transfer));
-        let seating = self.parent.seating.next(&venue.genesis.shape, lottery, &transfers);
-        HiddenState { seating, ..self.state_to_come() }
+    fn dealing(&self) -> Dealing {
+        let transfers = self.transfers.iter().chain(&self.set_aside).map(|it| it.transfer).collect();
+        Dealing { slot: self.slot, lottery: self.lottery, transfers }
     }
 
     fn makers_to_clear(&self) -> u16 {
@@ -191,12 +206,16 @@ impl Safety {
 
     /// Whether `crew` may start from whatever the chain's last attempt leaves.
     ///
-    /// A robust crew may follow one robust run that is still open. A candidate's state may be spoilt, so only the three
-    /// that made it may work on it: a failure anywhere in their chain is then the fault of the same three.
+    /// Either kind of crew may follow one run of its kind that is still open. A candidate's state may be spoilt, so only the three
+    /// that made it may work on it: a failure anywhere in their chain is then the fault of the same three. They read it only once
+    /// it is on the ledger, so an inquiry has all that their run has read.
     pub fn may_follow(&self, crew: Crew) -> bool {
-        self.chain().next_back().is_none_or(|(record, last)| match last.crew.mode {
-            Mode::Vouched => crew.mode == Mode::Vouched && last.follows.is_none(),
-            Mode::Whole => crew == last.crew && record.result.is_some() && self.chain().count() <= MAX_CANDIDATES,
+        self.chain().next_back().is_none_or(|(_, last)| {
+            last.follows.is_none()
+                && match last.crew.mode {
+                    Mode::Vouched => crew.mode == Mode::Vouched,
+                    Mode::Whole => crew == last.crew && self.chain().count() <= MAX_CANDIDATES,
+                }
         })
     }
 
@@ -269,6 +288,7 @@ impl Safety {
             Some((_, last)) => (last.state_to_come(), Some(last.job)),
             None => (self.hidden.clone(), None),
         };
+        let dealing = self.chain().next_back().filter(|_| follows.is_some()).map(|(_, last)| last.dealing());
         let (set_aside, transfers) = transfers.into_iter().partition(|it| parent.must_set_aside(it));
 
         let attempt = Attempt {
@@ -293,7 +313,7 @@ impl Safety {
             transfers,
             set_aside,
         };
-        Ok(Booking { attempt, height: cx.height, floor: cx.registry.floor_of(slot), origin })
+        Ok(Booking { attempt, dealing, height: cx.height, floor: cx.registry.floor_of(slot), origin })
     }
 
     /// Uses up a draft's tape, and its job's name.
@@ -314,20 +334,23 @@ impl Safety {
         self.stock.entry(tape).and_modify(|tape| tape.used_in = Some(slot));
     }
 
-    /// Tells the attempt that follows a `run`, if there is one, what that has just left.
-    pub fn hand_on(&mut self, cx: Context, run: JobId) {
+    /// Tells the attempt that follows a `run`, if there is one, what that has just `left`.
+    pub fn hand_on(&mut self, cx: Context, run: JobId, left: impl Fn(&Self) -> HiddenState) {
         let next = self.chain().find(|(_, attempt)| attempt.follows == Some(run));
-        if let Some(attempt) = next.map(|(_, attempt)| attempt.after(self.hidden.clone())) {
+        if let Some(attempt) = next.map(|(_, attempt)| attempt.after(left(self))) {
             self.set_attempt(Attempt { opened: cx.time, ..attempt });
         }
-        if let Some(booking) = self.booking.as_mut().filter(|it| it.attempt.follows == Some(run)).map(Arc::make_mut) {
-            booking.attempt = booking.attempt.after(self.hidden.clone());
+        if let Some(booking) = self.booking().filter(|it| it.attempt.follows == Some(run)) {
+            let attempt = booking.attempt.after(left(self));
+            self.booking = Some(Arc::new(Booking { attempt, dealing: None, ..*booking }));
         }
     }
 
     fn set_attempt(&mut self, attempt: Attempt) {
         let attempt = Arc::new(attempt);
-        self.jobs.entry(attempt.job).and_modify(|work| work.attempt = Some(Arc::clone(&attempt)));
+        self.jobs
+            .entry(attempt.job)
+            .and_modify(|work| (work.attempt, work.dealing) = (Some(Arc::clone(&attempt)), None));
         self.slots.entry(attempt.slot).and_modify(|record| record.attempt = Some(attempt));
     }
 
@@ -341,6 +364,8 @@ impl Safety {
             open.map(|work| work.job.id).into_iter().for_each(|id| self.fail(cx, id, out));
             let record = self.slots.get_mut(&attempt.slot).expect("a slot is kept until its verdict");
             (record.attempt, record.result) = (None, None);
+            // A triple that never had the slot's state has not had its try.
+            record.tried.pop_if(|crew| crew.mode == Mode::Whole && attempt.follows.is_some() && attempt.slot > from);
             let (proof, run) = (record.proof.take(), record.candidate_run.take());
             // Its sheet has that proof to serve all over again.
             for item in attempt.stock().filter(|_| proof.is_some()) {

@@ -16,6 +16,7 @@ use qm_primitives::{Digest, NodeSet};
 use qm_protocol::{FULL_SEAL, PacketTable, PacketWords, Service, Venue, is_idle};
 
 use super::Safety;
+use super::attempts::Dealing;
 use crate::context::Context;
 use crate::rejection::{Checked, valid_if};
 use crate::{Attempt, OpenJob, Rejection};
@@ -28,6 +29,7 @@ const ALL: Crew = Crew { members: NodeSet::ALL, mode: Mode::Vouched };
 pub struct Booking {
     /// Its `packets` are blank, and so is `check_seed`, which follows from them. They may yet put it `below_floor`.
     pub attempt: Attempt,
+    pub(super) dealing: Option<Dealing>,
     /// The block that made it. A life that began later takes no part, as an earlier one may have.
     pub(super) height: u64,
     pub(super) floor: u32,
@@ -46,7 +48,7 @@ impl Booking {
         let below_floor =
             is_below_floor(taking_part.map(|(_, words)| words), self.floor as usize) || self.attempt.below_floor;
         let attempt = Some(Arc::new(Attempt { packets, check_seed, below_floor, ..self.attempt.clone() }));
-        OpenJob { attempt, ..OpenJob::new(self.attempt.as_job(), self.height) }
+        OpenJob { attempt, dealing: self.dealing.clone(), ..OpenJob::new(self.attempt.as_job(), self.height) }
     }
 }
 

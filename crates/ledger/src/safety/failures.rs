@@ -92,10 +92,11 @@ impl FailedJob {
     }
 
     /// Whether a search for its liar has yet to begin, and can. A salvage is an inquiry too, and one that is over must not be
-    /// made again. A run that was still following another has no parent on the ledger to start from.
+    /// made again. A run that was still following another has no parent on the ledger. A triple's has then not read it, and is
+    /// played as far as it went. A full crew's may have.
     pub fn is_unsearched(&self) -> bool {
         self.can_be_searched()
-            && !self.work.follows()
+            && (!self.work.follows() || self.work.job.crew.mode == Mode::Whole)
             && self.work.guarded_permit().is_none()
             && self.last_inquiry.is_none()
     }

@@ -11,6 +11,7 @@ use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task, ValidatorId};
 
+use super::attempts::Dealing;
 use super::permits::opens_columns;
 use super::{Safety, Signers};
 use crate::context::{Context, Effect};
@@ -26,6 +27,8 @@ pub struct OpenJob {
     pub height: u64,
     /// For a run, a rerun or a proof: the attempt.
     pub attempt: Option<Arc<Attempt>>,
+    /// For a run that follows another, until that has its result.
+    pub dealing: Option<Dealing>,
     /// For a rerun or a proof, and for a run that has been signed: what came of the attempt.
     pub result: Option<Arc<SlotResult>>,
     /// For a proof: the commitments as they stood when it was opened.
@@ -56,6 +59,7 @@ impl OpenJob {
             job,
             height,
             attempt: None,
+            dealing: None,
             result: None,
             roots: None,
             guarded: false,

@@ -81,8 +81,9 @@ impl Safety {
         match run.job.crew.mode {
             Mode::Vouched => self.settle_in_order(cx, out),
             Mode::Whole => {
-                let triple = run.job.crew.members;
+                let (triple, attempt) = (run.job.crew.members, run.attempt.clone().expect("the result was checked"));
                 record.candidate_run = Some(run);
+                self.hand_on(cx, attempt.job, |_| attempt.state(cx.venue, &result.claim));
                 self.open_proof(cx, result.claim.slot, triple);
             }
         }
@@ -118,7 +119,7 @@ impl Safety {
         self.hidden = attempt.state(cx.venue, claim);
         self.await_audit(attempt);
         out.push(Effect::Settled(Arc::clone(attempt)));
-        self.hand_on(cx, attempt.job);
+        self.hand_on(cx, attempt.job, |it| it.hidden.clone());
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
         let (prices, ages) = (attempt.references.clone(), self.slots[&slot].ages.clone());
         let announced = Announced { slot, prices, ages, turn: cx.turn(slot) };

@@ -170,3 +170,130 @@ fn a_venue_that_cannot_keep_up_refuses_only_what_it_has_no_time_for_and_wastes_n
     assert!(stage.refusals().len() <= 6, "{:?}", stage.refusals());
     assert_eq!(stage.ledger.failed_jobs().count(), 0);
 }
+
+/// Three nodes, whose run of slot 0 is still open when the next is sealed.
+fn with_a_slow_run() -> Stage {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..3);
+    stage.hold = |job| is_run(&job.task);
+    stage.until(|ledger| ledger.next_seal() == Slot(2));
+    stage
+}
+
+fn runs(stage: &Stage) -> Vec<qm_ledger::OpenJob> {
+    stage.ledger.jobs().filter(|work| is_run(&work.job.task)).cloned().collect()
+}
+
+#[test]
+fn a_triples_next_run_is_opened_early_and_is_told_its_state_by_the_result() {
+    let mut stage = with_a_slow_run();
+    let [first, second] = runs(&stage).try_into().unwrap();
+    assert!(is_early(&stage, &Transaction::Result(stage.result(&second, stage.up))));
+    let result = stage.result(&first, stage.up);
+    let left = first.attempt.unwrap().state(&stage.venue, &result.claim);
+    accept(&mut stage, Transaction::Result(result));
+    let second = stage.ledger.job(second.job.id).unwrap();
+    assert_eq!((second.follows(), &second.attempt.as_ref().unwrap().parent), (false, &left));
+}
+
+#[test]
+fn a_triples_run_that_is_spoilt_before_it_has_its_state_is_looked_into_though_it_never_gets_one() {
+    let mut stage = with_a_slow_run();
+    let [first, second] = [0, 1].map(|at| runs(&stage)[at].job.id);
+    for (seat, run, failure) in [(0, first, Failure::Unable), (1, second, Failure::Spoilt(nodes([0, 2])))] {
+        let failed = stage.says(FIRST, node(seat), Says::Failed(run, failure));
+        accept(&mut stage, failed);
+    }
+    let failed = stage.ledger.failed_job(second).unwrap();
+    assert!(failed.work.follows() && failed.work.dealing.is_some() && failed.is_spoilt());
+    assert!(runs(&stage).iter().all(|work| !work.follows()), "a triple that has just failed risks no second tape");
+
+    stage.up = NodeSet::ALL;
+    stage.hold = |_| false;
+    stage.until(|ledger| ledger.jobs().any(|work| work.job.task == Task::Inquire(second)));
+}
+
+/// The others die, and still claim to hear each other. The ledger hears of it from two that are left, and later from the third.
+#[test]
+fn the_triple_that_takes_over_is_that_of_the_first_two_who_notice_the_loss() {
+    for left in NodeSet::ALL.subsets(3) {
+        let mut stage = Stage::opened();
+        stage.hold = |job| is_run(&job.task);
+        let ejected = (NodeSet::ALL - left).iter().next().unwrap();
+        stage.up = NodeSet::ALL - ejected.into();
+        stage.slots(1);
+        let says = |node| stage.says(FIRST, node, Says::Hears(Slot(0), left));
+        stage.block(left.iter().take(2).map(says).collect());
+        assert_eq!(Vec::from_iter(runs(&stage).iter().map(|work| work.job.crew.members)), [left]);
+    }
+}
+
+/// Has a triple's runs take this long from when they have their state, and their proofs that long, until this slot's verdict.
+fn run_and_prove_at(stage: &mut Stage, end: u64, run_ms: impl Fn(Slot) -> u64, proof_ms: u64) {
+    while stage.ledger.next_verdict() < Slot(end) {
+        let is_due = |since, ms| stage.now.since(since) >= Duration::from_millis(ms);
+        let urgent = || stage.ledger.jobs().filter(|work| stage.ledger.is_urgent(work) && !work.follows());
+        let run = urgent()
+            .find(|it| is_run(&it.job.task) && is_due(it.attempt.as_ref().unwrap().opened, run_ms(it.job.slot)));
+        let result = run.map(|run| Transaction::Result(stage.result(run, stage.up)));
+        let proof = urgent().find(|it| is_proof(&it.job.task) && is_due(it.job.opened, proof_ms)).map(|it| it.job.id);
+        PROVING.set(proof);
+        stage.hold =
+            |job| is_run(&job.task) || is_proof(&job.task) && job.slot > Slot(0) && Some(job.id) != PROVING.get();
+        result.into_iter().for_each(|result| _ = stage.block(vec![result]));
+        stage.step();
+    }
+}
+
+thread_local! {
+    static PROVING: std::cell::Cell<Option<qm_mpc::JobId>> = const { std::cell::Cell::new(None) };
+}
+
+/// Slot 0 is the full crew's, and its proof is under way as the others go.
+fn left_alone() -> Stage {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (40, 40)).open();
+    stage.hold = |job| is_proof(&job.task);
+    stage.slots(1);
+    let provers = stage.ledger.jobs().find(|work| is_proof(&work.job.task)).unwrap().job.crew.members;
+    stage.up = (NodeSet::ALL - provers).iter().take(3).collect();
+    stage
+}
+
+#[test]
+fn a_triple_that_is_always_behind_still_proves_an_older_result() {
+    let mut stage = left_alone();
+    stage.hold = |job| job.task == Task::Prove(Slot(0));
+    stage.slots(1);
+    run_and_prove_at(&mut stage, 20, |_| 1100, 2100);
+    assert!(stage.bulletins().any(|it| matches!(it, Bulletin::Proved { slot: Slot(0), .. })));
+}
+
+/// Proofs become slower by a fifth of an attempt's time when the queue is at its longest.
+#[test]
+fn a_triples_queue_leaves_room_for_slower_proofs() {
+    for slower_from in 8..14 {
+        let mut stage = left_alone();
+        run_and_prove_at(&mut stage, slower_from, |_| 1100, 1400);
+        run_and_prove_at(&mut stage, 24, |_| 1100, 1900);
+        let refused = Vec::from_iter(stage.refusals().iter().map(|&(slot, _)| slot));
+        assert!(refused.windows(2).all(|it| it[0] + 1 < it[1]), "a chain is lost: {refused:?}");
+    }
+}
+
+/// The run of slot 8 is slow and its proof is quick, so slot 9 has under two seconds when it is given its state.
+#[test]
+fn a_triples_run_that_gets_its_state_too_late_is_given_up_at_once() {
+    let mut stage = left_alone();
+    run_and_prove_at(&mut stage, 8, |slot| if slot == Slot(8) { 60_000 } else { 900 }, 1500);
+    stage.hold = |job| is_run(&job.task);
+    let late = stage.ledger.schedule().unwrap().close(Slot(9)) + Duration::from_millis(3100);
+    stage.until(|ledger| ledger.time() >= late);
+    let [first, second] = runs(&stage).try_into().unwrap();
+    let result = Transaction::Result(stage.result(&first, stage.up));
+    accept(&mut stage, result);
+    assert!(stage.ledger.failed_job(second.job.id).is_some());
+    stage.hold = |_| false;
+    stage.slots(4);
+    assert!(stage.ledger.slot(Slot(8)).is_none_or(|it| it.is_settled()));
+    assert!(stage.refusals().iter().map(|it| it.0).eq([9, 10]), "{:?}", stage.refusals());
+}

@@ -179,7 +179,7 @@ fn a_hostile_scheduler_that_draws_on_the_reserve_puts_no_two_slots_under_one_pad
 /// Says how many results had spare sheets.
 fn hostile_schedules(uses_reserve: bool) -> usize {
     let (mut results, mut by_triples, mut guarded, mut on_spares) = (0, 0, 0, 0);
-    for seed in 0..12 {
+    for seed in 0..16 {
         let mut stage = Stage::new(|it| it.terms.deadline_slots = 1000).open();
         let (mut dice, mut witness) = (Dice(seed, 0), Witness::default());
         (stage.is_scheduled, stage.spoilers) = (false, nodes((0..seed as usize % 3).map(|nth| 2 * nth + 1)));

@@ -106,11 +106,20 @@ fn a_robust_crew_runs_one_slot_ahead_and_only_behind_another() {
 }
 
 #[test]
+fn a_triple_runs_one_slot_ahead_and_only_behind_itself() {
+    let (mut stage, triple) = (unscheduled(ALL, 3), Crew::whole(nodes(0..3)));
+    stage.propose(Attempt(Slot(0), triple, tape(&stage))).unwrap();
+    let [good, other, larger] =
+        [triple, Crew::whole(nodes(1..4)), robust(ALL)].map(|it| Attempt(Slot(1), it, tape(&stage)));
+    admits_only(&mut stage, good, &[other, larger]);
+    assert!(stage.propose(Attempt(Slot(2), triple, tape(&stage))).is_err());
+}
+
+#[test]
 fn only_the_triple_that_made_a_candidate_runs_on_it_and_three_ahead_at_most() {
     let (mut stage, triple) = (unscheduled(ALL, 5), Crew::whole(nodes(0..3)));
     stage.hold = |job| is_proof(&job.task);
     stage.propose(Attempt(Slot(0), triple, tape(&stage))).unwrap();
-    assert!(stage.propose(Attempt(Slot(1), triple, tape(&stage))).is_err(), "there is no candidate yet");
     for slot in (1..4).map(Slot) {
         stage.step();
         let [good, other, larger] =

@@ -72,19 +72,24 @@ impl Supplies<'_, '_> {
         }
         let lottery = match &work.result {
             Some(result) => Drawn { digest: result.claim.lottery, reveals: result.lottery.clone() },
-            None => self.lotteries.drawn(attempt)?,
+            None => self.lotteries.drawn(attempt.slot, attempt.lottery)?,
         };
         let rerun = work.result.as_ref().filter(|_| matches!(work.job.task, Task::Rerun(_)));
         let (tape, pads, parent, rerun) = (tape?, pads?, parent?, rerun.map(|result| result.claim.rounds.clone()));
-        let attempt = attempt.follows.map_or(Some(attempt.clone()), |last| self.dealt_after(last, attempt))?;
+        let attempt = self.dealt(work)?;
         Some(RunPlan { tape: self.prepared.take_tape(self.cx, &tape)?, attempt, pads, parent, lottery, rerun })
     }
 
-    /// An attempt with the seating that the `last` run will leave, which follows from that one's lottery.
-    fn dealt_after(&self, last: JobId, attempt: &Attempt) -> Option<Arc<Attempt>> {
-        let last = self.cx.ledger.job(last)?.attempt.as_ref()?;
-        let lottery = self.lotteries.drawn(last)?.digest;
-        Some(Arc::new(Attempt { parent: last.state_dealt(&self.cx.own.venue, &lottery), ..attempt.clone() }))
+    /// A run's attempt, with its seating. Behind another run, that follows from the other's lottery.
+    fn dealt(&self, work: &OpenJob) -> Option<Arc<Attempt>> {
+        let Some((attempt, dealing)) = work.attempt.as_deref().zip(work.dealing.as_ref()) else {
+            return work.attempt.clone();
+        };
+        let lottery = self.lotteries.drawn(dealing.slot, dealing.lottery)?.digest;
+        Some(Arc::new(Attempt {
+            parent: dealing.deal(&self.cx.own.venue, &lottery, &attempt.parent),
+            ..attempt.clone()
+        }))
     }
 
     fn prove(&mut self, work: &OpenJob) -> Option<ProvePlan> {

@@ -204,11 +204,12 @@ impl Jobs {
     }
 
     /// A full crew's words are right, so a node that has finished a run knows the only result that the ledger can take,
-    /// and the next run need not wait for it to. Any other node takes the ledger's word.
+    /// and the next run need not wait for it to. Any other node takes the ledger's word. So does a triple, whose run could
+    /// not be played again if it had read a state that the ledger lacks.
     fn hand_on_states(&mut self, cx: &mut Context, store: &mut Store) {
         let booked = cx.ledger.booking().map(|booking| &booking.attempt);
         for attempt in cx.ledger.slots().filter_map(|record| record.attempt.as_deref()).chain(booked) {
-            let own = |last| Some(self.posts.get(&last)?.claim()?.state);
+            let own = |last| Some(self.posts.get(&last).filter(|it| it.job.crew.mode == Mode::Vouched)?.claim()?.state);
             let digest = attempt.follows.map_or(Some(attempt.parent.digest), own);
             if let Some(post) = self.posts.get_mut(&attempt.job).filter(|post| post.lacks_state && post.is_working())
                 && let Some((label, digest)) = Label::of_state(&attempt.parent).zip(digest)

@@ -195,9 +195,9 @@ fn triples_of(record: &Record, slot: u64) -> Vec<(NodeSet, u64)> {
 /// The next epoch has five nodes, three of which are the triple's.
 #[test]
 fn a_late_triple_is_not_slowed_by_the_next_epochs_tapes() {
-    let record = pause_beside_a_liar(4079, 6, 1939);
-    let is_late = triples_of(&record, 3).last().is_some_and(|&(_, ms)| ms > 2000);
-    assert_arose(&record, is_late, "a triple begins slot 3 over two seconds late");
+    let paused_sooner = |steps| pause_beside_a_liar(4079 - 50 * steps, 6, 1939);
+    let is_late = |record: &Record| triples_of(record, 3).last().is_some_and(|&(_, ms)| ms > 2000);
+    first_in_which("a triple begins slot 3 over two seconds late", 0, paused_sooner, is_late);
 }
 
 /// The pause comes after slot 3's result, and the lie is in the triple's second proof.
