@@ -17,8 +17,8 @@
 ### The vault
 | what happens | state | test |
 | --- | --- | --- |
-| A changed final block that removes a deposit leaves it credited, and one that moves it past the last one taken has it credited twice. The custodian bears both | [left](vault-2-a-false-arrival-locked-it.md): a credit is never taken back, and a moved deposit looks the same as a second one | `a_deposit_that_a_changed_final_block_has_replaced_costs_the_custodian_nothing`, `a_deposit_that_a_changed_final_block_has_moved_back_is_credited_once`, `a_deposit_that_a_changed_final_block_has_moved_back_costs_the_custodian_nothing` |
-| A `--reference` or a `pay-in` that is repeated from another copy of the wallet's folder pays again | [left](vault-5-a-repeat-paid-again.md): the contract keeps no reference | `a_pay_in_that_is_repeated_from_another_copy_of_the_folder_is_made_once`, `a_deposit_whose_reference_is_repeated_from_another_copy_of_the_folder_is_made_once` |
+| A changed final block that removes a deposit leaves it credited. The custodian bears that | [cannot](vault-9-a-moved-deposit-and-another-folder.md): the credit may have been traded or withdrawn | `a_deposit_that_a_changed_final_block_has_replaced_costs_the_custodian_nothing` |
+| By reading, a deposit that a changed final block has moved is credited twice if three witnesses speak from views that lack its first credit | [left](vault-9-a-moved-deposit-and-another-folder.md): a sighting would have to name the arrivals before it | none |
 | Once a large payment has taken the daily cap, others wait up to a day, and longer if its owner brings each part first | [left](vault-7-smaller-faults.md): it takes another contract | `a_small_payment_does_not_wait_for_a_cap_that_a_large_one_has_taken`, `a_small_payment_waits_a_day_at_most_though_each_part_of_a_large_one_is_brought_first` |
 | `bond` pays into the vault that its genesis file names, though that serves another venue. The bond goes back when that venue lets it lapse, or is wound up | [left](vault-7-smaller-faults.md): the vault's program cannot hash a genesis file | `no_bond_is_paid_into_a_vault_that_serves_another_venue` |
 | Sustained dust for one balance delays its owner's transfers by 64 slots, and sends its deposits back | [left](vault-8-dust-held-everybody-up.md): a run may already have a queued transfer, so none is added to | `sustained_dust_delays_an_owners_withdrawal_by_only_a_few_slots`, `an_owners_deposit_is_credited_under_sustained_dust` |
@@ -29,7 +29,6 @@
 ### Restores and standbys
 | what happens | state | test |
 | --- | --- | --- |
-| A trader that is carried to a successor from format 1 or 2 is not held for a standby that ran in the slots which it lacks (KN2) | left: those formats' packets name no folder. With `--latest-records` it holds | none |
 | A snapshot of the file system, or a declared standby, undoes a brake whose answer was `not_saved` | cannot: nothing outside that disk has it | `a_halt_that_the_ledger_has_yet_to_confirm_outlasts_a_snapshot` |
 | A maker that lacks no confirmed brake quotes again by itself after a snapshot is rolled back, and after any restore if it has `standby = true`. A backup that is copied over a folder whose `brakes` has not been written since counts as a snapshot (P155) | cannot: they look just like a crash or a failover | `a_maker_that_lacks_no_confirmed_brake_is_held_after_a_snapshot_or_a_restore_beside_a_declared_standby` |
 | A standby that holds, and whose packets always reach the relays first, keeps the running daemon from trading until one is stopped. That one says so in `trouble` | left: it never sees the other's packets | none |
@@ -43,17 +42,13 @@
 | what happens | state | test |
 | --- | --- | --- |
 | A FIX cancel acts at once, but its answer waits if the disk first stalls on that session's own messages | one fix failed: it repeated reports after a plain crash | `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions` |
-| By reading, a FIX order that is resent, or held behind a gap in the numbers, can outlast another connection's cancel of all from before the gap was filled (P131) | [left](an-earlier-call-undid-a-brake.md): it is dated by the bytes that fill the gap | none |
-| By reading, a mass cancel over FIX or a stream is answered before the ledger has a block's cancel, so a standby can go on with that block (P281) | open: only HTTP [waits for it](a-block-came-back-with-the-hand-back.md) | none |
-| A FIX cancel of an id whose rejection still waits for the ledger is answered Rejected at once. By reading, that rejection may stand though a standby has filled the id (P39, P144) | [left](fix-and-endings-that-wait.md) | none |
-| A FIX day order that 671bc2d0 took, at a venue with `hours`, is refused as having other terms if it is resent after the upgrade. Nothing trades. By reading, so is a day block or an ExpireDate | open: its stored expiry is midnight UTC | none |
 | An order that no slot served stays `unknown` while its daemon is held or cut off, or no seal has noted its ending (P5, P26) | [cannot](endings-told-before-the-ledger.md): until then a standby could take its id | none |
 | A halt acts at once, but is saved and answered only after earlier calls | [left](cancelled-orders-written-again-and-again.md) | none |
 | `fills --date` has days of UTC, and not the venue's trading days | [left](the-desk-ignored-the-venues-hours.md): its callers' books rest on them | none |
 | After damage to `records.index`, later calls say that the disk failed. A restart mends it | [left](a-damaged-index-hid-an-id.md) | none |
 | A block can trade between a restart and the Logon that brings a queued mass cancel | [left](fix-cancels-that-missed-a-block.md): nothing has told the daemon yet | none |
 | The blocks of a token that was revoked under format 4 go on, if the records lack their cancel (P134) | [cannot](a-revoked-tokens-block-resumed.md): that format's file does not say whether its work was to be kept | none |
-| A size such as `1.125` is taken as a fraction, though thousands may be meant (P115) | [left](books-2-thousands-at-the-default-decimals.md): it is an everyday size of a coin | none |
+| A slice that is found after a restore has OrdStatus 2 if the records lack its block, and may have 1 if they have yet to read an earlier slice's slot, whatever its ExecID had (P376) | [left](a-slices-fill-had-two-statuses.md): no packet says that it is a slice, or the last | `a_slice_is_found_with_the_status_that_its_fill_had_though_the_backup_lacks_its_block` |
 | A block that ended before any slice is gone from the page after a reload | [left](pages-five-untruths.md): the daemon lists only working parents | none |
 | A token that may trade can be first to use a SenderCompID that no token is named after. The engine that it was meant for is then refused (KN18) | left: that looks just like a desk that has changed its token | `an_engine_gets_its_sender_comp_id_though_its_token_has_another_name_and_came_second` |
 | Two nodes and the relays can keep a placed order out of its slot. It ends as `expired`, on certified evidence, and nobody pays (N7) | cannot | `a_placed_order_is_not_missed_unless_a_node_pays_for_it` |
