@@ -213,6 +213,12 @@ class Venue:
             assert again.stdout == self.payment, (again, self.payment)
         say("accounts, the floor, bonds and transfers are as they were, and what was paid is not paid again")
 
+    def confirm_backup(self) -> None:
+        """Bob's records were a backup. No packet of format 2 shows that the later ones were this folder's, and not a standby's."""
+        site = self.site
+        until("bob's hold", lambda: "another folder" in site.attempt("order buy 1 ACME --limit 1 --id held --daemon bob").stderr)
+        site.run("confirm-brakes --daemon bob")
+
     def check_desks(self) -> None:
         site, engine = self.site, self.engine
         assert all(row in self.exports() for row in self.exported), (self.exported, self.exports())
@@ -220,10 +226,6 @@ class Venue:
         for id in self.fix_fills:
             engine.ending(id)
         engine.buy(self.fix_fills[0], 2)
-        # Bob's records are a backup. No packet of format 2 shows that the later ones were this folder's, and not a standby's.
-        if json.loads(site.read("estate.json"))["format"] == 2:
-            until("bob's hold", lambda: "another folder" in site.attempt("order buy 1 ACME --limit 1 --id held --daemon bob").stderr)
-            site.run("confirm-brakes --daemon bob")
         self.lineage.check("bob-2")
         self.lineage.note(self.fill_over_fix("later"))
         assert sorted(terms[0] for terms in engine.booked.values()) == sorted(self.fix_fills), engine.booked
@@ -328,7 +330,7 @@ def main() -> None:
         shutil.copytree(site.root / "custodian", site.root / "custodians-backup")
         restore(site, "bob")
         shutil.copytree(site.root / "maker/data", site.root / "makers-backup")
-        history = venue.history()
+        history, is_straight_from_2 = venue.history(), venue.format() == 2 and len(args.later) == 1
         for nth, program in enumerate(args.later):
             if nth and not args.mishaps:
                 venue.open()
@@ -338,6 +340,8 @@ def main() -> None:
         if args.archive_away:
             venue.mend_archive()
         venue.check_ledger()
+        if is_straight_from_2:
+            venue.confirm_backup()
         venue.check_desks()
         venue.check_backups()
         venue.lineage.pay()
