@@ -40,6 +40,7 @@ pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store, shelves: &mut She
     missing.extend(shelves.wanted(cx));
     missing.extend(store.lacking_unaudited().take(AT_ONCE));
     missing.retain(|label| !store.has(&label.digest));
+    store.complete_tapes(cx, missing.is_empty() && !shelves.is_disk_filling_up);
     let (tapes, proofs): (Vec<_>, Vec<_>) = missing.into_iter().partition(|label| label.kind != Kind::Proof);
     let is_clear = |schedule: Schedule| schedule.open_slot(cx.now + cx.slots(1) / 4) <= ledger.next_verdict();
     let now = ledger.steady_time();

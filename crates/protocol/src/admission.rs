@@ -111,7 +111,7 @@ impl Kind {
             [1, 1 | 3..=10, ..] => Self::ShortToClient,
             [2 | 26, ..] => Self::Batch,
             [3, ..] => Self::Receipt,
-            [4 | 8 | 16..=18 | 25, ..] => Self::ShortToNode,
+            [4 | 8 | 16..=18 | 25 | 29, ..] => Self::ShortToNode,
             [5, ..] => Self::Work,
             [6, ..] => Self::Vote,
             [7, ..] => Self::Release,
@@ -196,7 +196,7 @@ impl Message {
             Self::Lottery(..) | Self::Seeds(..) | Self::KeysWanted(_) | Self::Handover(..) | Self::Heartbeat => {
                 Kind::ShortToNode
             }
-            Self::Agreeing(..) => Kind::ShortToNode,
+            Self::Agreeing(..) | Self::FetchSpared(_) => Kind::ShortToNode,
             Self::Work(..) => Kind::Work,
             Self::Vote(_) => Kind::Vote,
             Self::Release(..) => Kind::Release,

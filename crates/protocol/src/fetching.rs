@@ -18,6 +18,7 @@ const MOST_DOUBLINGS: usize = 3;
 #[derive(Debug)]
 pub struct Fetching {
     digest: Digest,
+    request: fn(Digest) -> Message,
     /// Who has been asked, and has not answered.
     awaited: BTreeSet<Peer>,
     /// Who has been asked in this round of asking.
@@ -34,7 +35,24 @@ impl Fetching {
     pub fn new(now: Time, digest: Digest, words: usize) -> Self {
         let patience = PATIENCE + WORD_TIME * words.try_into().unwrap_or(u32::MAX);
         let (awaited, asked, first_asked) = Default::default();
-        Self { digest, awaited, asked, first_asked, patience, backs_off: false, ask_at: now, has_asked_all: false }
+        let request = Message::Fetch;
+        Self {
+            digest,
+            request,
+            awaited,
+            asked,
+            first_asked,
+            patience,
+            backs_off: false,
+            ask_at: now,
+            has_asked_all: false,
+        }
+    }
+
+    /// For the slices of a tape that its making [spared](Message::FetchSpared) this node.
+    #[must_use]
+    pub fn of_spared_slices(self) -> Self {
+        Self { request: Message::FetchSpared, ..self }
     }
 
     /// For a link that may be slow: it waits at least this long, and twice as long for each answer that is owed already.
@@ -64,7 +82,7 @@ impl Fetching {
                     self.asked.insert(peer);
                     self.awaited.insert(peer);
                     self.first_asked.entry(peer).or_insert(now);
-                    out.push(Action::Send(vec![peer], Message::Fetch(self.digest)));
+                    out.push(Action::Send(vec![peer], (self.request)(self.digest)));
                 }
                 None => (self.asked, self.has_asked_all) = (BTreeSet::new(), true),
             }

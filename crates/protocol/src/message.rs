@@ -75,6 +75,8 @@ pub enum Message {
     Changes(Slot, crate::Changes),
     /// Asks a node for the table that it has signed for, or is about to, as changes to one that the sender holds.
     ChangesWanted(Slot, crate::Outline),
+    /// Between nodes: like [`Message::Fetch`], for the slices of a tape that its making spared the sender.
+    FetchSpared(Digest),
 }
 
 /// A node's request for the keys that it was dealt.
@@ -198,6 +200,7 @@ impl Message {
             | Self::Seeds(..)
             | Self::Ledger(_)
             | Self::Fetch(_)
+            | Self::FetchSpared(_)
             | Self::Fetched(..)
             | Self::Kept(..)
             | Self::Transit(_)

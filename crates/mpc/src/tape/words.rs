@@ -30,6 +30,18 @@ impl TapeWords {
         self
     }
 
+    /// Whether they include every slice that a node does not need.
+    pub fn have_all_spared(&self, node: NodeId) -> bool {
+        self.0.iter().flat_map(|list| &list.0).all(|slice| slice.words.is_some() || !slice.spared.contains(node))
+    }
+
+    /// Leaves out what a node needs.
+    #[must_use]
+    pub fn only_spared(mut self, node: NodeId) -> Self {
+        self.slices_mut().filter(|slice| !slice.spared.contains(node)).for_each(|slice| slice.words = None);
+        self
+    }
+
     /// Adds the slices that `other` holds of the same tape.
     #[must_use]
     pub fn pooled_with(mut self, mut other: Self) -> Self {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qm_market::Slot;
 use qm_protocol::Urgency;
 
-use super::{Kind, Label, Store};
+use super::{Kind, Label, Portion, Store};
 use crate::chore::Later;
 use crate::context::Context;
 
@@ -15,8 +15,8 @@ pub(super) struct Checkup {
     /// Those of a deep reserve, which come last. They would keep a disk busy for an hour, so one is read in each slot.
     deep: Vec<Label>,
     deep_from: Slot,
-    /// With whether its file is sound.
-    reading: Option<(Label, Later<bool>)>,
+    /// With whether its file is whole, if it is sound.
+    reading: Option<(Label, Later<Option<bool>>)>,
 }
 
 impl Store {
@@ -34,9 +34,12 @@ impl Store {
     /// Starts to read the next that is `in_stock`, or in the reserve. Says whether the last was damaged, and so counts as absent from now on.
     pub fn check_up(&mut self, cx: &mut Context, in_stock: impl Fn(&Label) -> bool) -> bool {
         let mut is_damaged = false;
-        if let Some((label, is_sound)) = &self.checkup.reading {
-            let Some(is_sound) = is_sound.get() else { return false };
-            is_damaged = !is_sound && self.filed(&label.digest) == Some(label);
+        if let Some((label, is_whole)) = &self.checkup.reading {
+            let Some(&is_whole) = is_whole.get() else { return false };
+            is_damaged = is_whole.is_none() && self.filed(&label.digest) == Some(label);
+            if is_whole == Some(false) {
+                self.completion.note(cx, *label);
+            }
             if is_damaged {
                 tracing::warn!(file = label.file_name(), "a file is damaged, and will be fetched again");
                 self.on_disk.remove(&label.digest);
@@ -59,7 +62,8 @@ impl Store {
             let (own, seat) = (cx.own.clone(), cx.seat);
             let read = move || {
                 let bytes = own.disk.read(&label.file_name())?;
-                Ok(bytes.and_then(|bytes| label.check(&own.venue, Arc::new(bytes))).is_some_and(|it| it.serve(seat)))
+                let goods = bytes.and_then(|bytes| label.check(&own.venue, Arc::new(bytes)));
+                Ok(goods.filter(|it| it.have(Portion::Needed(seat))).map(|it| it.have(Portion::Spared(seat))))
             };
             (label, cx.disk_chore(Urgency::Background, read))
         });

@@ -34,6 +34,15 @@ pub(crate) struct Label {
     pub digest: Digest,
 }
 
+/// Which slices of a tape are meant. Other goods have no slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Portion {
+    /// Those that the node in this seat needs.
+    Needed(NodeId),
+    /// The rest, which it keeps only [for its peers](super::whole).
+    Spared(NodeId),
+}
+
 /// A clone shares the contents.
 #[derive(Clone)]
 pub(crate) enum Goods {
@@ -105,7 +114,7 @@ impl Label {
         Some(Self { kind, number: number.parse().ok()?, digest: Digest(hex::FromHex::from_hex(digest).ok()?) })
     }
 
-    /// Decodes bytes from a disk or a peer, if they are what this label names. Of a tape they may be [only a part](Goods::serve).
+    /// Decodes bytes from a disk or a peer, if they are what this label names. Of a tape they may be [only a part](Goods::have).
     pub fn check(&self, venue: &Venue, bytes: Arc<Vec<u8>>) -> Option<Goods> {
         let goods = match self.kind {
             Kind::State => Goods::State(borsh::from_slice(&bytes).ok()?),
@@ -122,14 +131,22 @@ impl Label {
 }
 
 impl Goods {
-    /// Whether they are all that the node in this seat needs.
-    pub fn serve(&self, seat: NodeId) -> bool {
-        if let Self::Tape(words) = self { words.are_enough_for(seat) } else { true }
+    /// Whether they have all of a portion.
+    pub fn have(&self, portion: Portion) -> bool {
+        match (self, portion) {
+            (Self::Tape(words), Portion::Needed(seat)) => words.are_enough_for(seat),
+            (Self::Tape(words), Portion::Spared(seat)) => words.have_all_spared(seat),
+            _ => true,
+        }
     }
 
-    /// Leaves out what the node in this seat does not need.
-    pub fn only_for(self, seat: NodeId) -> Self {
-        if let Self::Tape(words) = self { Self::Tape(words.only_for(seat)) } else { self }
+    /// Leaves out all else.
+    pub fn only(self, portion: Portion) -> Self {
+        match (self, portion) {
+            (Self::Tape(words), Portion::Needed(seat)) => Self::Tape(words.only_for(seat)),
+            (Self::Tape(words), Portion::Spared(seat)) => Self::Tape(words.only_spared(seat)),
+            (whole, _) => whole,
+        }
     }
 
     /// Adds what another copy has, and this one lacks.

@@ -11,12 +11,13 @@ mod search;
 mod serve;
 mod shelf;
 mod unaudited;
+mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-pub(crate) use goods::{Goods, Kind, Label};
+pub(crate) use goods::{Goods, Kind, Label, Portion};
 use proofs::KeptProofs;
 use qm_mpc::{JobId, Part, RunWords};
 use qm_primitives::{ClockStep, Digest, NodeId, Signature};
@@ -56,11 +57,13 @@ pub(crate) struct Store {
     serving: serve::Serving,
     checkup: checkup::Checkup,
     shelf: shelf::Shelf,
+    completion: whole::Completion,
 }
 
 impl Store {
     pub fn clock_set(&mut self, step: ClockStep) {
-        self.searches.values_mut().for_each(|search| search.fetching.clock_set(step));
+        let searches = self.searches.values_mut().chain(self.completion.search());
+        searches.for_each(|search| search.fetching.clock_set(step));
         self.serving.clock_set(step);
     }
 
@@ -132,6 +135,9 @@ impl Store {
         }
         let digest = label.digest;
         if label.kind.is_durable() && self.filed(&digest).is_none() && !self.writing.contains_key(&digest) {
+            if !goods.have(Portion::Spared(cx.seat)) {
+                self.completion.note(cx, label);
+            }
             let (disk, goods) = (cx.own.disk.clone(), goods.clone());
             let write = move || disk.write(&label.file_name(), &goods.encode());
             self.writing.insert(digest, (label, cx.disk_chore(urgency, write)));
@@ -196,8 +202,8 @@ impl Store {
 
     /// Takes a peer's answer to a fetch. One that was not asked for is dropped.
     pub fn on_fetched(&mut self, cx: &mut Context, from: Peer, digest: Digest, bytes: Option<Arc<Vec<u8>>>) {
-        if let Some(search) = self.searches.get_mut(&digest) {
-            search.on_answer(cx, from, bytes);
+        for search in self.searches.get_mut(&digest).into_iter().chain(self.completion.search_for(&digest)) {
+            search.on_answer(cx, from, bytes.clone());
         }
     }
 

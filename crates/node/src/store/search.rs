@@ -8,12 +8,13 @@ use qm_mpc::JobId;
 use qm_primitives::NodeSet;
 use qm_protocol::{Fetching, Peer, Task, Urgency};
 
-use super::{Goods, Kind, Label};
+use super::{Goods, Kind, Label, Portion};
 use crate::chore::Later;
 use crate::context::Context;
 
 pub(super) struct Search {
     label: Label,
+    portion: Portion,
     reading: Option<Later<Option<Goods>>>,
     /// The answers that are being checked, at most one from each peer.
     checking: Vec<(Peer, Later<Option<Goods>>)>,
@@ -28,11 +29,18 @@ impl Search {
         let read = move || Ok(own.disk.read(&label.file_name())?.and_then(|it| label.check(&own.venue, Arc::new(it))));
         Self {
             label,
+            portion: Portion::Needed(cx.seat),
             reading: on_disk.then(|| cx.disk_chore(Urgency::Now, read)),
             checking: Vec::new(),
             found: None,
             fetching: Fetching::new(cx.now, label.digest, label.kind.words(&cx.own.scale) as usize),
         }
+    }
+
+    /// For the slices that this node's copy of a tape lacks.
+    pub fn of_spared_slices(cx: &mut Context, label: Label) -> Self {
+        let search = Self::new(cx, label, false);
+        Self { portion: Portion::Spared(cx.seat), fetching: search.fetching.of_spared_slices(), ..search }
     }
 
     /// False once the disk has turned out to have no good copy.
@@ -43,7 +51,7 @@ impl Search {
     /// Takes the next step, or gives the goods.
     pub fn advance(&mut self, cx: &mut Context, archives: &BTreeSet<Peer>) -> Option<Goods> {
         if let Some(reading) = &self.reading {
-            if let Some(goods) = reading.get()?.as_ref().filter(|goods| goods.serve(cx.seat)) {
+            if let Some(goods) = reading.get()?.as_ref().filter(|goods| goods.have(self.portion)) {
                 return Some(goods.clone());
             }
             tracing::warn!(file = self.label.file_name(), "a file is damaged, and will be fetched again");
@@ -52,8 +60,8 @@ impl Search {
         let checked = self.checking.extract_if(.., |(_, check)| check.get().is_some());
         let right = checked.filter_map(|(_, check)| check.get()?.clone());
         self.found = self.found.take().into_iter().chain(right).reduce(Goods::pooled_with);
-        if let Some(goods) = self.found.take_if(|goods| goods.serve(cx.seat)) {
-            return Some(goods.only_for(cx.seat));
+        if let Some(goods) = self.found.take_if(|goods| goods.have(self.portion)) {
+            return Some(goods.only(self.portion));
         }
         if self.checking.is_empty() {
             let turn = usize::from(Task::serial(JobId(self.label.number)) as u8) + cx.seat.index();

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_primitives::{ClockStep, Digest};
+use qm_primitives::{ClockStep, Digest, NodeId};
 use qm_protocol::{Message, Peer, Rate, Urgency};
 
-use super::{Kind, Label, Store};
+use super::{Kind, Label, Portion, Store};
 use crate::chore::Later;
 use crate::context::Context;
 
@@ -46,7 +46,7 @@ impl Serving {
 
 impl Store {
     /// Starts to answer a fetch. A peer that has too many under way gets no answer, and will ask again.
-    pub fn on_fetch(&mut self, cx: &mut Context, from: Peer, digest: Digest) {
+    pub fn on_fetch(&mut self, cx: &mut Context, from: Peer, digest: Digest, portion: fn(NodeId) -> Portion) {
         let held = self.in_memory.get(&digest);
         let label = held.map(|(label, _)| label).or(self.filed(&digest));
         let may_have = |label: &&Label| {
@@ -69,7 +69,7 @@ impl Store {
                 Ok(match (from, label.kind) {
                     // One that was not a maker needs under a third of it.
                     (Peer::Node(seat), Kind::Tape) => {
-                        goods.or_else(|| label.check(&own.venue, read()?)).map(|tape| tape.only_for(seat).encode())
+                        goods.or_else(|| label.check(&own.venue, read()?)).map(|tape| tape.only(portion(seat)).encode())
                     }
                     _ => goods.map(|goods| goods.encode()).or_else(read),
                 })

@@ -10,7 +10,10 @@ impl Adversary for Hoarder {
     fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
         if scene.is_on() {
             sent.retain(|(_, message)| {
-                !matches!(message, Message::Fetch(_) | Message::Fetched(..) | Message::Kept(..))
+                !matches!(
+                    message,
+                    Message::Fetch(_) | Message::FetchSpared(_) | Message::Fetched(..) | Message::Kept(..)
+                )
             });
         }
     }

@@ -59,7 +59,6 @@ fn a_node_that_keeps_none_of_the_reserve_trades_on_it_with_two_that_have_every_s
 }
 
 #[test]
-#[should_panic(expected = "they stop short of the reserve")]
 fn a_node_that_keeps_none_of_the_reserve_trades_on_it_with_two_that_were_spared_the_same_slice() {
     assert_trades_on_the_reserve_beside([1, 2]);
 }

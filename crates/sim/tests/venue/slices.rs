@@ -46,7 +46,6 @@ fn a_wiped_node_gets_the_tapes_of_seven_from_three_peers_and_trades_on_them() {
 }
 
 #[test]
-#[should_panic(expected = "a tape is lost")]
 fn a_wiped_node_gets_every_tape_though_four_peers_fail_while_it_is_fetching() {
     wiped_beside_three_hoarders(5000);
 }
