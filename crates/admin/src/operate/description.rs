@@ -320,9 +320,9 @@ impl Description {
         let traders = estate.as_ref().map_or(self.traders.len(), |estate| estate.traders.len());
         let unaudited_slots = self.terms.remove("unaudited_slots").map(toml::Value::try_into::<u32>).transpose();
         let unaudited_slots = unaudited_slots.context("in [terms]: unaudited_slots")?;
-        let is_deep = self.pace.deep_reserve;
+        let (is_deep, names_stock) = (self.pace.deep_reserve, self.terms.contains_key("stock_slots"));
         ensure!(
-            !is_deep || !self.terms.contains_key("stock_slots"),
+            is_deep != Some(true) || !names_stock,
             "pace.deep_reserve chooses terms.stock_slots: give only one of them"
         );
         let mut terms = terms(self.terms, traders as u32).context("in [terms]")?;
@@ -331,8 +331,11 @@ impl Description {
         let shape =
             self.capacity.shape(&limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Workload::of(&it.venue)))?;
         let matching = Matching::new(shape, limits.clone(), ladder.clone())?;
-        if is_deep {
-            qm_protocol::deepen(&mut terms, &mut pacing, matching.circuit().cost().tape_words);
+        let tape_words = matching.circuit().cost().tape_words;
+        match is_deep {
+            Some(true) => qm_protocol::deepen(&mut terms, &mut pacing, tape_words),
+            None if !names_stock => qm_protocol::usual_reserve(&mut terms, &mut pacing, tape_words),
+            _ => {}
         }
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         // A description may be older than the custodian's last changes, so it need name only those that are to differ.
