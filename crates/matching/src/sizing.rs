@@ -21,16 +21,38 @@ const STRETCH: u8 = 4;
 const SMALL_GROUP: u32 = 256;
 const MOST_GROUPS: u32 = 16;
 /// The most [work](qm_circuit::Cost::work), in microseconds, that each of a node's cores is given for each millisecond of
-/// a slot. `journal/a-ceiling-on-jobs.md` has the measurements, which are of eight cores.
-const WORK_PER_MS: u128 = 250;
+/// a slot. This and the next are the most that has been seen to keep up with two nodes down: see `journal/catching-up.md`.
+const WORK_PER_MS: u128 = 230;
+/// The most bytes of runs and makings that a node sends in a second, for each Mbit/s of its link. That is 42% of it.
+const BYTES_PER_MBIT: u128 = 52_000;
+/// What it sends for ten words of a run, and for ten of a tape.
+const RUN_BYTES: u128 = 116;
+const TAPE_BYTES: u128 = 47;
 /// Slots' lengths are named in steps of so many milliseconds.
 const SLOT_STEP_MS: u128 = 50;
 
+/// The smallest of a venue's nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    /// Its cores, which it shares with nothing else.
+    pub cores: u8,
+    /// What it can send to the other nodes in all, in Mbit/s.
+    pub mbit: u32,
+}
+
+impl Machine {
+    /// What the manual asks for. Only this has been measured, so others go by proportion.
+    pub const USUAL: Self = Self { cores: 8, mbit: 2500 };
+}
+
 impl Matching {
-    /// The shortest slot in which nodes with so many cores keep up with this market.
-    pub fn shortest_slot_ms(&self, cores: u8) -> u32 {
-        let ms = self.circuit().cost().work().as_micros().div_ceil(WORK_PER_MS * u128::from(cores.max(1)));
-        ms.next_multiple_of(SLOT_STEP_MS).try_into().unwrap_or(u32::MAX)
+    /// The shortest slot in which such machines keep up with this market.
+    pub fn shortest_slot_ms(&self, Machine { cores, mbit }: Machine) -> u32 {
+        let cost = self.circuit().cost();
+        let to_compute = cost.work().as_micros().div_ceil(WORK_PER_MS * u128::from(cores.max(1)));
+        let bytes = (RUN_BYTES * cost.run_words as u128 + TAPE_BYTES * cost.tape_words as u128) / 10;
+        let to_send = (bytes * 1000).div_ceil(BYTES_PER_MBIT * u128::from(mbit.max(1)));
+        to_compute.max(to_send).next_multiple_of(SLOT_STEP_MS).try_into().unwrap_or(u32::MAX)
     }
 }
 
@@ -81,12 +103,12 @@ impl Shape {
         (traders, makers): (u32, u16),
         (limits, ladder): (&Limits, &Ladder),
         most: u32,
-        (slot_ms, cores): (u32, u8),
+        (slot_ms, machine): (u32, Machine),
     ) -> Option<u32> {
         let fits = |&peak: &u32| {
             Self::for_limits(traders, makers, limits, peak)
                 .and_then(|shape| Matching::new(shape, limits.clone(), ladder.clone()))
-                .is_ok_and(|matching| matching.shortest_slot_ms(cores) <= slot_ms)
+                .is_ok_and(|matching| matching.shortest_slot_ms(machine) <= slot_ms)
         };
         let peaks = Vec::from_iter(1..=most.min(traders).min(MAX_LANES));
         peaks[..peaks.partition_point(fits)].last().copied()

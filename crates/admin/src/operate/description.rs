@@ -12,7 +12,7 @@ use qm_home::folder::{read_text, read_venue};
 use qm_home::output::tell;
 use qm_home::status_line::with_progress;
 use qm_market::{Asset, BANDS, Balances, Ladder, Limits, Lots, MakerId, Panels, Slot};
-use qm_matching::{Matching, Shape};
+use qm_matching::{Machine, Matching, Shape};
 use qm_primitives::{NODES, Word};
 use qm_proof::Params;
 use qm_protocol::{ADVISED_TRADERS_A_RELAY, TRADERS_A_RELAY, least_relays};
@@ -123,13 +123,14 @@ struct Capacity {
     panel: Option<u16>,
     /// The cores of the smallest node.
     node_cores: Option<u8>,
+    /// The Mbit/s that it can send to the other nodes in all.
+    node_mbit: Option<u32>,
     /// Room for so many, if that is more than there are symbols.
     assets: Option<usize>,
 }
 
 /// Only eight have been measured, so the rest go by proportion, and no further than this.
 const NODE_CORES: std::ops::RangeInclusive<u8> = 2..=32;
-const USUAL_NODE_CORES: u8 = 8;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -422,8 +423,10 @@ impl Workload {
 impl Capacity {
     /// A successor may keep its `predecessor`'s workload, which its operators have seen their own machines hold.
     fn shape(&self, limits: &Limits, ladder: &Ladder, slot_ms: u32, predecessor: Option<Workload>) -> Result<Shape> {
-        let Self { traders, makers, peak, node_cores, .. } = *self;
-        let cores = node_cores.unwrap_or(USUAL_NODE_CORES);
+        let Self { traders, makers, peak, node_cores, node_mbit, .. } = *self;
+        let cores = node_cores.unwrap_or(Machine::USUAL.cores);
+        let mbit = node_mbit.unwrap_or(Machine::USUAL.mbit);
+        ensure!(mbit > 0, "capacity.node_mbit: at least 1");
         ensure!(
             NODE_CORES.contains(&cores),
             "capacity.node_cores: from {} to {}",
@@ -431,16 +434,19 @@ impl Capacity {
             NODE_CORES.end()
         );
         let shape = Shape::for_limits(traders, makers, limits, peak)?;
-        let needed_ms = Matching::new(shape, limits.clone(), ladder.clone())?.shortest_slot_ms(cores);
+        let needed_ms = Matching::new(shape, limits.clone(), ladder.clone())?.shortest_slot_ms(Machine { cores, mbit });
         if needed_ms > slot_ms
             && !predecessor
                 .is_some_and(|it| it.covers(Workload { shape, assets: limits.assets, panel: limits.panel, slot_ms }))
         {
-            let smaller = Shape::highest_peak((traders, makers), (limits, ladder), peak, (slot_ms, cores))
-                .map_or("make room for fewer traders or makers".into(), |it| format!("lower capacity.peak to {it}"));
+            let smaller =
+                Shape::highest_peak((traders, makers), (limits, ladder), peak, (slot_ms, Machine { cores, mbit }))
+                    .map_or("make room for fewer traders or makers".into(), |it| {
+                        format!("lower capacity.peak to {it}")
+                    });
             bail!(
-                "capacity: nodes of {cores} cores (node_cores) cannot keep up with {traders} traders, {makers} makers and {peak} \
-                 orders in slots of {slot_ms} ms. Raise terms.slot_ms to {needed_ms}, or {smaller}"
+                "capacity: nodes of {cores} cores (node_cores) and {mbit} Mbit/s (node_mbit) cannot keep up with {traders} \
+                 traders, {makers} makers and {peak} orders in slots of {slot_ms} ms. Raise terms.slot_ms to {needed_ms}, or {smaller}"
             );
         }
         Ok(shape)
@@ -573,24 +579,25 @@ mod tests {
     fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
         let (limits, ladder) = (Limits::default(), Ladder::usual(32));
         let shape = |traders, peak, slot_ms| {
-            Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None }
+            Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None, node_mbit: None }
                 .shape(&limits, &ladder, slot_ms, None)
         };
-        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_050, 876);
+        let (complaint, slot_ms, peak) = (shape(40_000, 4_096, 1000).unwrap_err().to_string(), 3_350, 692);
         let advice = format!("Raise terms.slot_ms to {slot_ms}, or lower capacity.peak to {peak}");
         assert!(complaint.ends_with(&advice), "{complaint}");
         assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
         assert_eq!(shape(40_000, peak, 1000).unwrap().admits, peak);
         assert!(shape(40_000, 4_096, slot_ms - 1).is_err() && shape(40_000, peak + 1, 1000).is_err());
-        assert!(shape(40_000, 822, 1000).is_ok(), "format 1 allowed it");
-        assert!(shape(40_000, 1_500, 1400).is_ok() && shape(100_000, 500, 1350).is_ok());
+        assert!(shape(40_000, 500, 1000).is_ok(), "it has kept up with two nodes down");
+        assert!(shape(40_000, 822, 1000).is_err(), "nothing that large has");
+        assert!(shape(40_000, 1_500, 1500).is_ok() && shape(100_000, 500, 1500).is_ok());
         assert!(shape(100_000, 8, 100).unwrap_err().to_string().ends_with("fewer traders or makers"));
         assert_eq!(shape(8, 2_000, 250).unwrap().admits, 8, "nobody sends two orders");
     }
 
     #[test]
     fn larger_nodes_are_allowed_shorter_slots_and_smaller_ones_are_not() {
-        let shape = |cores, slot_ms| {
+        let shape = |(cores, mbit), slot_ms| {
             let capacity = Capacity {
                 traders: 40_000,
                 makers: 120,
@@ -598,12 +605,14 @@ mod tests {
                 panel: None,
                 assets: None,
                 node_cores: Some(cores),
+                node_mbit: Some(mbit),
             };
             capacity.shape(&Limits::default(), &Ladder::usual(32), slot_ms, None).map_err(|error| error.to_string())
         };
-        assert!(shape(16, 500).is_ok() && shape(8, 1000).is_ok());
-        assert!(shape(8, 500).is_err() && shape(4, 1000).unwrap_err().contains("nodes of 4 cores"));
-        assert_eq!(shape(0, 1000).unwrap_err(), "capacity.node_cores: from 2 to 32");
+        assert!(shape((16, 5000), 500).is_ok() && shape((8, 2500), 1000).is_ok());
+        assert!(shape((8, 5000), 500).is_err() && shape((4, 2500), 1000).unwrap_err().contains("nodes of 4 cores"));
+        assert!(shape((32, 2500), 500).is_err() && shape((8, 1000), 1000).unwrap_err().contains("1000 Mbit/s"));
+        assert_eq!(shape((0, 2500), 1000).unwrap_err(), "capacity.node_cores: from 2 to 32");
     }
 
     #[test]
@@ -612,7 +621,7 @@ mod tests {
         let before =
             Workload { shape: Shape::for_peak(160_000, 120, 32, 822).unwrap(), assets: 32, panel: None, slot_ms: 1000 };
         let is_allowed = |(traders, peak, slot_ms), before| {
-            Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None }
+            Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None, node_mbit: None }
                 .shape(&limits, &ladder, slot_ms, before)
                 .is_ok()
         };
@@ -639,7 +648,10 @@ mod tests {
     #[test]
     fn too_few_relays_are_turned_down_and_both_cures_are_named() {
         let refusal = |relays, traders| {
-            refusal_with(relays, Capacity { traders, makers: 2, peak: 8, panel: None, assets: None, node_cores: None })
+            refusal_with(
+                relays,
+                Capacity { traders, makers: 2, peak: 8, panel: None, assets: None, node_cores: None, node_mbit: None },
+            )
         };
         let complaint = refusal(2, 40_000);
         assert!(complaint.contains("List at least 5") && complaint.ends_with("traders to 16384"), "{complaint}");
@@ -668,8 +680,15 @@ mod tests {
 
     #[test]
     fn a_venue_whose_false_proofs_nobody_could_bring_is_turned_down() {
-        let capacity =
-            |traders, peak| Capacity { traders, makers: 120, peak, panel: None, assets: None, node_cores: None };
+        let capacity = |traders, peak| Capacity {
+            traders,
+            makers: 120,
+            peak,
+            panel: None,
+            assets: None,
+            node_cores: None,
+            node_mbit: None,
+        };
         assert!(is_turned_down(capacity(280_000, 500), "a false proof"));
         assert!(
             is_turned_down(capacity(200_000, 500), "/nowhere") && is_turned_down(capacity(40_000, 4_096), "/nowhere")
@@ -697,8 +716,15 @@ mod tests {
 
     #[test]
     fn a_venue_whose_tapes_no_crew_could_make_is_turned_down() {
-        let capacity =
-            |traders| Capacity { traders, makers: 120, peak: 500, panel: None, assets: None, node_cores: None };
+        let capacity = |traders| Capacity {
+            traders,
+            makers: 120,
+            peak: 500,
+            panel: None,
+            assets: None,
+            node_cores: None,
+            node_mbit: None,
+        };
         assert!(is_turned_down(capacity(450_000), "too many words at once"));
         assert!(is_turned_down(capacity(400_000), "a false proof"));
     }
@@ -707,7 +733,7 @@ mod tests {
     fn a_venue_whose_tapes_no_node_could_fetch_is_turned_down() {
         let is_too_large = |traders, makers, peak| {
             is_turned_down(
-                Capacity { traders, makers, peak, panel: None, assets: None, node_cores: None },
+                Capacity { traders, makers, peak, panel: None, assets: None, node_cores: None, node_mbit: None },
                 "cannot send more than 255",
             )
         };
