@@ -231,3 +231,17 @@ fn kept_by_all() -> Message {
     let signature = borsh::from_slice(&[0; 64]).unwrap();
     Message::Kept(Digest::default(), (0..u8::MAX).map(|id| (ValidatorId(id), signature)).collect())
 }
+
+/// A link that carries a message of no kind is ended.
+#[test]
+fn whatever_decodes_from_two_tags_and_zeros_has_a_kind() {
+    let mut decoded = 0;
+    for tags in (0..=u8::MAX).flat_map(|first| (0..=u8::MAX).map(move |second| [first, second])) {
+        let bytes = [&tags[..], &[0; 1024]].concat();
+        if <Message as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).is_ok() {
+            assert!(Kind::of(&tags).is_some(), "{tags:?}");
+            decoded += 1;
+        }
+    }
+    assert!(decoded > 40);
+}
