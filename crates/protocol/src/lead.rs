@@ -33,10 +33,10 @@ const FORWARDING_POINTS: [Cushion; 9] = [
     Cushion(50, 50),
 ];
 const MOMENT: Cushion = Cushion(30, 30);
-/// It outlasts TCP's wait before it sends a lost packet again.
 const LONGEST_OVERTIME: Duration = Duration::from_millis(250);
-/// With each lower delay, a [`Peak`] falls by this part of the difference. It halves in 22 slots.
-const FADING: u32 = 32;
+/// With any lead, it outlasts TCP's wait before it sends a lost packet again. And it leaves every relay's last batch the time to
+/// reach every node, as nodes that sign different tables cannot start early.
+const RELAYS_OVERTIME: Duration = Duration::from_millis(170);
 
 impl Schedule {
     /// When a trader or a maker sends, by its own clock, until it has learnt its lead.
@@ -71,7 +71,8 @@ impl Schedule {
 
     /// From then no relay passes on a packet for the slot.
     pub fn last_overtime(&self, slot: Slot) -> Time {
-        self.overtime_end(slot) - self.moment().min(self.longest_overtime() / 2)
+        let longest = self.longest_overtime();
+        self.close(slot) + RELAYS_OVERTIME.min(longest - self.moment().min(longest / 2))
     }
 
     /// From then no node waits for one.
@@ -111,16 +112,5 @@ impl PacketBatch {
     /// Whether its relay had more to wait for at its last point.
     pub fn is_in_overtime(&self) -> bool {
         self.point >= Self::OVERTIME
-    }
-}
-
-/// The longest that something has lately taken. It rises at once, and falls slowly.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Peak(pub Duration);
-
-impl Peak {
-    /// Takes one slot's delay.
-    pub fn note(&mut self, delay: Duration) {
-        self.0 = delay.max(self.0 - self.0.saturating_sub(delay) / FADING);
     }
 }

@@ -80,7 +80,6 @@ pub use indications::*;
 pub use job::*;
 pub use last_words::*;
 pub use latecomers::*;
-pub use lead::*;
 pub use measures::*;
 pub use message::*;
 pub use openings::*;

@@ -88,3 +88,18 @@ fn orders_change_neither_the_lead_nor_anything_else_that_a_trader_sends() {
     });
     assert!(!idle.0.is_empty() && idle == busy);
 }
+
+#[test]
+fn a_stall_lengthens_one_slots_lead_and_stalls_that_keep_coming_lengthen_all() {
+    for (every, usual_ms) in [(16, 65), (4, 95)] {
+        let mut rig = Rig::new();
+        let alice = rig.alice(Config::default(), None);
+        let leads = Vec::from_iter((0..48).map(|slot| {
+            rig.run_to(slot, -600);
+            rig.world.set_lag(alice, Duration::from_millis(if slot % every == 3 { 30 } else { 0 }));
+            leads_ms(&rig, alice).pop().unwrap_or(500)
+        }));
+        assert!(leads[16..].iter().filter(|&&lead| lead != usual_ms).count() <= 2, "{leads:?}");
+        assert!(missed(&rig, alice).is_empty());
+    }
+}

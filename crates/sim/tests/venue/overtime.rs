@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use qm_market::Slot;
+use qm_primitives::{NODES, NodeId};
 use qm_protocol::Step;
 use qm_sim::world::Weather;
 use qm_sim::{Harm, Plan, Record, Role};
@@ -75,10 +76,23 @@ fn a_few_traders_are_waited_for_but_cannot_hold_a_slot_past_its_close() {
 }
 
 #[test]
-fn a_crowd_that_does_not_come_is_waited_for_once_and_for_a_quarter_of_a_second() {
+fn a_crowd_that_does_not_come_is_waited_for_once_and_for_under_a_fifth_of_a_second() {
     let record = keeps_its_promises(&pausing(&CLIENTS, -150..1500));
     let signed = [STRUCK, STRUCK + 1].map(|slot| signed_ms(&record, slot));
-    assert!((220..=250).contains(&signed[0]) && signed[1] < -30, "{signed:?}");
+    assert!((170..=200).contains(&signed[0]) && signed[1] < -30, "{signed:?}");
+}
+
+#[test]
+fn the_relays_end_overtime_for_all_nodes_at_once_though_one_nodes_time_runs_out_60_ms_sooner() {
+    let plan = pausing(&CLIENTS, -600..200).with(
+        0..1000 * (STRUCK + 3),
+        [Role::Node(NodeId::new(0).unwrap())],
+        Harm::Skew(60),
+    );
+    let record = keeps_its_promises(&plan);
+    let signed = &record.steps[&(Slot(STRUCK), Step::ReceiptSent)];
+    let spread = signed.iter().max().unwrap().since(*signed.iter().min().unwrap());
+    assert!(signed.len() == NODES && spread.as_millis() < 5, "{signed:?}");
 }
 
 #[test]
