@@ -74,15 +74,23 @@ fn tables_that_differ_send_no_table_again_and_no_block_whole() {
 }
 
 #[test]
-fn a_run_starts_three_hops_after_late_receipts_that_differ() {
-    let late = [Role::Traders(1), Role::Traders(2), Role::Makers];
-    let run = play(&tables_differ().with(CLOSE_MS - 150..CLOSE_MS + 100, late, Harm::Pause));
+fn every_validator_has_late_receipts_that_differ_after_one_hop_and_the_run_starts_after_three() {
+    // Three nodes hear only the relay that some of those who are late cannot reach.
+    let cut = CLOSE_MS - 400..CLOSE_MS + 500;
+    let plan = far_apart()
+        .with(CLOSE_MS - 150..CLOSE_MS + 100, (0..3).map(Role::Traders), Harm::Pause)
+        .with(cut.clone(), [Role::Relay(1)], Harm::CutFrom(Role::Traders(0)))
+        .with(cut, Role::nodes([2, 3, 5]), Harm::CutFrom(Role::Relay(0)));
+    let run = play(&plan);
     let last = |step| *run.record.steps[&(STRUCK, step)].iter().max().unwrap();
     let close = run.record.ledger.schedule().unwrap().close(STRUCK);
     assert_arose(&run.record, last(Step::ReceiptSent).since(close).as_millis() > 100, "a slot has overtime");
     assert_arose(&run.record, last(Step::RunStarted) > last(Step::SealPledged), "a run waits for its seal");
-    let ms = last(Step::RunStarted).since(last(Step::ReceiptSent)).as_millis();
-    assert!(ms < 40, "the receipts, the pledges and the lottery took {ms} ms");
+    let hops = |at: Time| at.since(last(Step::ReceiptSent)).as_millis() / 10;
+    let heard = (0..4).flat_map(|validator| &run.heard[&Role::Validator(validator)]);
+    let changes = heard.filter(|(_, heard)| matches!(heard, Heard::Message(_, Message::Changes(STRUCK, _))));
+    assert_eq!((changes.map(|&(at, _)| hops(at)).max(), tables_asked_for(&run, STRUCK)), (Some(1), 0));
+    assert_eq!(hops(last(Step::RunStarted)), 3, "the receipts, the pledges and the lottery");
 }
 
 /// How many copies of a slot's table, outcomes and fingerprints a process was sent unasked.
