@@ -59,6 +59,10 @@ Capping a lag at 32 or 8 slots when its job delivered gained nothing, and a slow
 
 **What is left.** A host that cannot make a tape a slot is left out, and three that include it have no stock. Nodes that were away while the stock was made anew still need time to join it.
 
+**One failed crew still costs the worst three their stock, where hosts are uneven.** The full venue showed it before these changes: a host that took three times as long over a run was left out of makings, and the triple that it was later in refused all 21 slots. With such hosts on the staged ledger the worst three still keep only 0 to 0.39, and nothing after a stall of 25 s.
+Once a crew has failed, members wait three seconds and not six. Makings there wait longer than that, so each crew is overdue in turn, though all deliver, and for 50 slots five make everything. Patience for every crew needs a working stock of about 180 for its bound.
+[Three switches](patience-after-a-failure.patch) were tried on eight such plans. Patience for a chance that is paid for gained nothing alone, nor with patience for any laggard. No lag for a job that delivers in its life gave 0.43 to 0.49 in three plans. None saved the plans with a stall, so none was kept.
+
 ## Whole tapes
 A making spares two nodes each slice, so two peers could both lack one that a third had lost or never kept.
 

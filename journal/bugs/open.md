@@ -6,7 +6,7 @@
 | required | what happens | why | test |
 | --- | --- | --- | --- |
 | a result within a bound, or a refusal | `unknown`, while the ledger or both relays are out of reach (O9) | the slot may have been decided, so a refusal could be a wrong answer | `a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down` |
-| any three can finish | only while the stock lasts: two minutes by default. With `deep_reserve`, every slot for an hour and then one in 19 for a day | a product of shares takes five nodes. Three would need another kind of preprocessing: possible, and not tried | `any_three_nodes_finish_every_slot_however_long_they_are_alone` |
+| any three can finish | only while the stock lasts: by default every slot for 15 minutes and then one in 74 for a day, but less for hours after each rotation. With `deep_reserve`, every slot for an hour and then one in 19 for a day | a product of shares takes five nodes. Three would need another kind of preprocessing: possible, and not tried | `any_three_nodes_finish_every_slot_however_long_they_are_alone` |
 | nothing confirmed is lost | the balances are, if five nodes lose their keys at once | whatever could rebuild the keys could read everything | none |
 | nobody learns that a trader asked | relays that drop chosen traders, with a maker, name one of 40,000 who keeps asking in 16 slots (C7) | whoever can cut a trader off can watch its fills stop | `relays_that_drop_chosen_traders_cannot_name_one_that_keeps_asking` |
 | a node that computes wrongly is caught | not if it does only what an honest node can be made to seem to do | [no protocol could punish these](../../docs/security.md#what-costs-no-bond-and-why) | `a_node_that_keeps_its_part_in_every_job_from_a_peer_pays` |
@@ -146,9 +146,9 @@
 | In another, 487 of 500 orders were not served 33 slots after all servers were started again, and 23 results came to lack proofs (P56). | open in part: [relays](limits-a-relay-read-before-it-served.md) and [checkpoints](limits-a-checkpoint-stalled-a-seal.md) are mended. The nodes have little room to catch up | none |
 | On hosts that withhold much of several nodes' cores, makings go from crew to crew, and the stock can [still fall](../a-stock-that-holds.md) until slots are refused | left: one or two slow hosts are got round | none |
 | A node whose writes take one to three slots is healthy (P60). With two nodes down, a third whose disk cannot write a slot's files in a slot leaves four, who make no stock | left: [late writes](../waiting-out-a-stall.md#a-slow-disk-among-five) no longer stop the makings | none |
-| No node has all of a tape. So if four nodes fail while one of the other three is still fetching the stock, that triple may lose a tape which the node had yet to get | open: the price of [short corrections](../short-corrections.md) | `a_wiped_node_gets_every_tape_though_four_peers_fail_while_it_is_fetching` |
+| A tape that was made in the last eight slots is not yet whole anywhere. If one of three nodes has just lost its disk, that triple may lose it | left: [older tapes are whole](../catching-up.md#whole-tapes) | none |
 | Nodes that were away join the stock gradually, once it is full. If four others fail meanwhile, three can use only what `status` shows (O4, K12) | two more fixes failed | `three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away` |
-| On hosts with under about half to spare, or with a stock under 118 s, makings can leave out nodes that were never away, until some three have no stock at all. `StockLow` fires, and if four nodes then fail every slot can be refused (P55, P67) | left: hosts with time for joins now [wait a stall out](../waiting-out-a-stall.md#the-stock-for-any-three) | `any_three_keep_their_stock_though_hosts_that_stall_have_little_to_spare` |
+| Makings leave out a slow host. On uneven hosts once a crew has failed, or with a stock under 118 s, they can leave out others too, until some three have no stock at all. `StockLow` fires, and if four nodes then fail every slot can be refused, as 21 were at full size (P55, P67) | left: [stalls on even hosts are got over](../catching-up.md#the-stock-for-any-three), and three more cures failed | `any_three_keep_their_stock_on_uneven_hosts_though_a_crew_has_failed` |
 | Three nodes that are alone answer late, and refuse some slots, while the validators' links cannot carry a state and a proof in each slot | cannot, if a result is to outlast the three's disks | `three_nodes_trade_on_once_links_that_were_too_slow_for_their_proofs_have_healed`, which passes, shows it |
 | Three nodes that are alone lose slots if the validators' disks are slow, as each slot waits for two writes there. When it waited for one, at 60 ms a sync, 2 of 15 orders filled (R1) | one fix failed. It is the price of a result that outlasts the three's disks | `three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_write_each_state` |
 | On machines far slower than those measured, a triple's saboteur can cost three slots. On any, two saboteurs among five can cost over two, and one that gives up can have another node suspected (H2) | left | `a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too`, `a_saboteur_among_four_cannot_pass_its_blame_by_giving_up`, `the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others` |
@@ -157,7 +157,6 @@
 | Machines that need about a slot for each run refuse more slots than they must (K5) | left. Not seen at [measured speeds](../turning-rules-off.md#prices) | `five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must`, and the listed seeds of `schedules_of_mixed_faults_keep_every_promise_when_slots_overlap`, which [expects their refusals](../../docs/testing.md#schedules-that-refuse-slots) |
 | A new maker's fills can stop three or four nodes, until five are back, if every spare sheet that covers it lapses in a refused slot. There are at least eight (P108) | left: only the next result tells that maker of its fills | none |
 | An order that was taken before a ration was announced still gives up after 48 slots with no try, and says why. A daemon that starts needs three slots that trade, which is a minute at the usual ration, and hours if the reserve was shallow | left | none |
-| A node whose disk is three quarters full keeps no more of the reserve's tapes, and two peers may both lack a slice that it needs. Those three then stop when the working stock is spent (P254). That node fails `/health` beforehand | open: its peers would have to keep whole tapes | `a_node_that_keeps_none_of_the_reserve_trades_on_it_with_two_that_were_spared_the_same_slice` |
 | A rotation that is not routine discards the reserve. Three nodes that are left just as one of its epochs is announced have too little to last a day, at any pace | left: keys that may be stolen matter more | `three_nodes_outlast_a_day_from_just_after_such_an_epoch_is_announced` |
 | If an outage reaches into a new epoch that was announced before it, three or four nodes have only that epoch's stock (P55) | left: not tried | `three_nodes_use_the_whole_stock_after_an_outage_that_began_in_a_rotation` |
 | A run that would end just before its deadline loses its slot, and a result that five nodes stop before releasing is `unknown`. [Their checks](K28-loose-checks.md), and a few others, are still looser than they were (K28) | left, and cannot | `a_run_that_would_end_just_before_its_deadline_keeps_its_slot`, `a_result_or_a_refusal_comes_within_the_bound_though_five_nodes_stop_at_the_verdict` |

@@ -215,6 +215,15 @@ fn makings_seldom_give_way_while_hosts_stall_so_any_three_keep_their_stock() {
     assert!(it.refused == 0 && it.least_stock > 0.7 && it.least_for_three > 0.5 && it.gave_way < 2.0, "{it:?}");
 }
 
+/// Members then wait only half as long, so each crew is overdue in turn, and five make the stock.
+#[test]
+#[should_panic(expected = "the stock for any three runs down")]
+fn any_three_keep_their_stock_on_uneven_hosts_though_a_crew_has_failed() {
+    let it = play(1000, |second| [1.15, 1.7, 0.9, 1.2, 1.45, if second < 25 { 0.1 } else { 1.35 }, 1.55]);
+    assert!(it.refused == 0 && it.least_stock > 0.7, "this is not the known failure: {it:?}");
+    assert!(it.least_for_three > 0.5, "the stock for any three runs down: {it:?}");
+}
+
 #[test]
 fn in_short_slots_makings_yield_to_a_queue_of_two_runs() {
     let mut stage = with_slots_of(400);
