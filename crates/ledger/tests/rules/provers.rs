@@ -30,12 +30,13 @@ fn seats_of(node: NodeId, triples: &[NodeSet]) -> usize {
 
 #[test]
 fn a_backlog_is_spread_over_all_nodes_though_an_old_dispute_makes_one_triple_the_best() {
-    let mut stage = usual();
+    // With this stock no tape clears a mark.
+    let mut stage = Stage::opened();
     for _ in 0..2 {
         stage.hold = |job| is_proof(&job.task);
         let failed = next_job(&mut stage, is_proof).job;
-        let stalled = |it| stage.says(FIRST, it, Says::Failed(failed.id, Failure::Stalled(failed.crew.members)));
-        stage.block(failed.crew.members.iter().map(stalled).collect());
+        let spoilt = |it| stage.says(FIRST, it, Says::Failed(failed.id, Failure::Spoilt(failed.crew.members)));
+        stage.block(failed.crew.members.iter().map(spoilt).collect());
         stage.hold = |_| false;
         stage.slots(30);
     }
@@ -43,8 +44,9 @@ fn a_backlog_is_spread_over_all_nodes_though_an_old_dispute_makes_one_triple_the
     stage.slots(6);
     assert!(stage.ledger.backlog() > 4);
     stage.hold = |job| is_proof(&job.task);
-    let triples = provers_in(&mut stage, 3);
-    assert!(triples.len() >= 2 && NodeId::all().all(|node| seats_of(node, &triples) < triples.len()), "{triples:?}");
+    let triples = provers_in(&mut stage, 8);
+    let seats = Vec::from_iter(NodeId::all().map(|node| seats_of(node, &triples)));
+    assert!(triples.len() >= 7 && seats.iter().all(|seats| (2..=4).contains(seats)), "{triples:?}");
 }
 
 #[test]
