@@ -154,7 +154,7 @@ fn run_at(stage: &mut Stage, slots: u64, ms: impl Fn(Slot) -> u64) {
 #[test]
 fn one_slow_run_costs_at_most_its_own_slot() {
     for (slow_ms, refusals) in
-        [(4500, vec![]), (4800, vec![(4, Refusal::Deadline)]), (60_000, vec![(4, Refusal::Deadline)])]
+        [(4500, vec![]), (4800, vec![]), (5100, vec![(4, Refusal::Deadline)]), (60_000, vec![(4, Refusal::Deadline)])]
     {
         let mut stage = Stage::opened();
         run_at(&mut stage, 12, |slot| if slot == Slot(4) { slow_ms } else { 900 });

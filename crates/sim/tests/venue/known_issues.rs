@@ -64,17 +64,6 @@ fn five_slow_nodes_on_a_lossy_network_lose_no_more_slots_than_they_must() {
     }
 }
 
-/// The run would end just before its deadline, 5 s after the close. It is cut short at 4.6, for the sake of the next
-/// slot.
-#[test]
-#[should_panic(expected = "slot 4, though five nodes were sound: there was no result by the deadline")]
-fn a_run_that_would_end_just_before_its_deadline_keeps_its_slot() {
-    for run_ms in [3600, 3700, 3800] {
-        let costs = Some(Costs { slow_run: Some((Slot(4), run_ms)), ..Costs::FULL_SIZE });
-        may_refuse(&Plan { stock_slots: 24, costs, ..Plan::calm(34, 16) }, 4..5, 1).assert_promises_kept();
-    }
-}
-
 /// Five nodes stop just as slot 1's result becomes final, and two must not be able to release it.
 #[test]
 #[should_panic(expected = "slot 1 has neither a result nor a refusal")]
