@@ -268,15 +268,22 @@ fn a_triple_that_is_always_behind_still_proves_an_older_result() {
     assert!(stage.bulletins().any(|it| matches!(it, Bulletin::Proved { slot: Slot(0), .. })));
 }
 
-/// Proofs become slower by a fifth of an attempt's time when the queue is at its longest.
+/// Proofs become slower by a fifth of an attempt's time, at each length of the queue in turn.
 #[test]
 fn a_triples_queue_leaves_room_for_slower_proofs() {
     for slower_from in 8..14 {
         let mut stage = left_alone();
-        run_and_prove_at(&mut stage, slower_from, |_| 1100, 1400);
-        run_and_prove_at(&mut stage, 24, |_| 1100, 1900);
+        run_and_prove_at(&mut stage, slower_from, |_| 1200, 1400);
+        run_and_prove_at(&mut stage, 24, |_| 1200, 1900);
         let refused = Vec::from_iter(stage.refusals().iter().map(|&(slot, _)| slot));
         assert!(refused.windows(2).all(|it| it[0] + 1 < it[1]), "a chain is lost: {refused:?}");
+        let schedule = stage.ledger.schedule().unwrap();
+        for header in stage.blocks.iter().map(|block| &block.certificate.header) {
+            for (slots, _) in header.bulletins.iter().filter_map(Bulletin::verdicts) {
+                let wait = header.time.since(schedule.close(slots.start));
+                assert!(wait < Duration::from_millis(4800), "the queue grows to the deadline: {wait:?}");
+            }
+        }
     }
 }
 
