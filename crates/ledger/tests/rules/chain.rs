@@ -229,6 +229,7 @@ fn the_triple_that_takes_over_is_that_of_the_first_two_who_notice_the_loss() {
 }
 
 /// Has a triple's runs take this long from when they have their state, and their proofs that long, until this slot's verdict.
+/// Other proofs never end.
 fn run_and_prove_at(stage: &mut Stage, end: u64, run_ms: impl Fn(Slot) -> u64, proof_ms: u64) {
     while stage.ledger.next_verdict() < Slot(end) {
         let is_due = |since, ms| stage.now.since(since) >= Duration::from_millis(ms);
@@ -238,8 +239,7 @@ fn run_and_prove_at(stage: &mut Stage, end: u64, run_ms: impl Fn(Slot) -> u64, p
         let result = run.map(|run| Transaction::Result(stage.result(run, stage.up)));
         let proof = urgent().find(|it| is_proof(&it.job.task) && is_due(it.job.opened, proof_ms)).map(|it| it.job.id);
         PROVING.set(proof);
-        stage.hold =
-            |job| is_run(&job.task) || is_proof(&job.task) && job.slot > Slot(0) && Some(job.id) != PROVING.get();
+        stage.hold = |job| is_run(&job.task) || is_proof(&job.task) && Some(job.id) != PROVING.get();
         result.into_iter().for_each(|result| _ = stage.block(vec![result]));
         stage.step();
     }
@@ -259,13 +259,18 @@ fn left_alone() -> Stage {
     stage
 }
 
+/// The first is slow, and begins its slots on time. The second is always over a slot behind.
 #[test]
-fn a_triple_that_is_always_behind_still_proves_an_older_result() {
-    let mut stage = left_alone();
-    stage.hold = |job| job.task == Task::Prove(Slot(0));
-    stage.slots(1);
-    run_and_prove_at(&mut stage, 20, |_| 1100, 2100);
-    assert!(stage.bulletins().any(|it| matches!(it, Bulletin::Proved { slot: Slot(0), .. })));
+fn a_slow_triple_is_still_given_the_proof_of_an_older_result() {
+    for (third_ms, run_ms, proof_ms, end) in [(900, 900, 2600, 10), (2150, 1000, 1500, 34)] {
+        let (mut stage, run_ms) = (left_alone(), |slot| if slot == Slot(3) { third_ms } else { run_ms });
+        let older =
+            |stage: &Stage| stage.ledger.jobs().find(|it| it.job.task == Task::Prove(Slot(0))).map(|it| it.job.id);
+        run_and_prove_at(&mut stage, 7, run_ms, proof_ms);
+        older(&stage).into_iter().for_each(|job| stage.propose(qm_ledger::Proposal::End(job)).unwrap());
+        run_and_prove_at(&mut stage, end, run_ms, proof_ms);
+        assert!(older(&stage).is_some() && stage.refusals().is_empty(), "{end}: {:?}", stage.refusals());
+    }
 }
 
 /// Proofs become slower by a fifth of an attempt's time, at each length of the queue in turn.
