@@ -19,14 +19,15 @@ A candidate that misses its deadline takes the three behind it down, and none ha
 | --- | --- |
 | Until an attempt has been timed, the guess uses the runs of the candidates that are being proved | a first verdict comes three seconds after the takeover. Four slots were admitted meanwhile on a full crew's run, which is half as long |
 | Behind a candidate, a slot needs four thirds of the usual time, and not nine eighths | proofs that become a fifth of an attempt slower lose no chain. Waits stay near 4.2 s at most, beyond which the chain is full and no run can follow another |
-| If runs take under two thirds of a slot and two proofs are being worked on, a slot with ample time waits | a queue of quick runs became four proofs at once, of which the first had the least time. Plan 730039 met its deadline by 29 ms before, and by about 800 now |
+| If runs take under two thirds of a slot and two proofs are being worked on, of which the first began late, a slot with ample time waits | a queue of quick runs became four proofs at once, of which the first had the least time. Plan 730039 met its deadline by 29 ms before, and by about 800 with the rule |
 
 **Refusing before the queue is a slot long** was not built as such. A takeover may cost two slots, however long the three are alone, and each second of queue that is given up is one more refusal. With runs of 1.1 s, a late start and twenty slots it would need three.
 Five quarters in place of four thirds let waits reach 4,670 ms.
 
 **A takeover's lost slot** counted as a sign of overload. On slow machines that were then short of tapes, it had the full crew refuse twenty more to catch up (plan 27 of `takeovers.rs`). It no longer counts.
 
-**Older proofs.** A triple that needs two thirds of the deadline always counted as late, so no earlier result was proved until others were back. Once such a result is two deadlines old, a triple that is alone now proves it, one at a time.
+**Older proofs.** A triple that needs two thirds of the deadline always counted as late, so no earlier result was proved until others were back. Now a slot that began within a fifth of the deadline is never late for that purpose. And once such a result is six deadlines old, a triple that is alone proves it in any case, one at a time.
+Our first rule was only the second, after two deadlines. It let makings in too, and cost plan 411 five slots.
 
 ## A run behind an open run
 A triple's next attempt is opened at its seal, as a full crew's is. It plays the three rounds that read no state, and **holds there until the parent's result is on the ledger.** It never takes its own member's word for the state.
@@ -47,14 +48,16 @@ In `a_lie_in_a_triples_first_rounds_is_punished_though_the_run_before_has_no_res
 ### What it gains
 Four nodes stop in mid-run, and three are alone for 21 slots.
 
-| one run after another, ms | refused before | now | longest wait before, s | now | last waits before, s | now |
+| `triple_run_ms` | 671bc2d0: a run, ms | slots refused | longest wait, s | now, with quicker runs too: a run | slots refused | longest wait |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
-| 940 | 0 | 0 | 3.5 | 3.5 | 2.6 | 2.6 |
-| 1,060 | 0 | 0 | 4.6 | 3.9 | 4.5 | 2.8 |
-| 1,230 | 4 | 2 | 4.6 | under 4.6 | | |
+| 400 | 910 | 0 | 3.5 | 887 | 0 | 3.3 |
+| 550 | 1,056 | 0 | 4.6 | 907 | 0 | 3.4 |
+| 700 | 1,224 | 4 | 4.6 | 962 | 0 | 3.8 |
+| 750 | 1,270 | 4 | 4.6 | 1,019 | 1 | 4.2 |
+| 900 | 1,441 | 6 | 5.2 | 1,167 | 4 | 4.5 |
 
-By itself it takes about 140 ms off each run that is behind: 1,270 to 1,125, and 1,070 to 965. A run that is not behind gains nothing. **It costs** a tape when a parent fails, and the parent's proof shares the machines for longer, about 100 ms.
-At 1,270 ms a takeover can still cost three slots, so the run itself must be quicker than it was.
+A run is counted from when it has its state until its result is on the ledger. **By itself** following takes about 120 ms off a run that is behind: with it switched off, the last two rows have 1,132 and 1,292 ms, and refuse 2 and 5.
+A run that is not behind gains nothing. **It costs** a tape when a parent fails, and the parent's proof shares the machines for longer, about 130 ms. None of this has been measured on separate machines.
 
 ## From the vote to the verdict
 There are four trips through the ledger.

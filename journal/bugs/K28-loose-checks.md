@@ -12,7 +12,7 @@
 | 6 | an offender must have had the chance | wrong before, and **strict**, given witnesses | A plan to lie is no lie if no job ran. The record now has each false header, and [one is enough](#one-lie-is-enough), however many nodes are down. `a_single_lie_that_goes_unpunished` plants four |
 | 7 | a node that quits every job | wrong before, and open | An honest node with short gaps misses 15 runs too, and must lose nothing. What is left has `a_node_that_quits_every_run_pays_in_the_end_though_it_rests` |
 | 8 | a gap of just twelve beats | **strict** | Ending the gap at the very close was tried, and failed once the schedules were redrawn: the receipt races with the seal, and the gap is 11.5 s against a tolerance of 10. The test now has both ends, and at the close allows a fine only in a seal that lacks the receipt |
-| 9 | a run of 4.8 s | open | It is given up at 4.6 s, to save the next slot. Until a run ends, nothing tells it from one that never will, so wherever that moment lies before the deadline, some run just misses it. `a_run_that_would_end_just_before_its_deadline_keeps_its_slot` is expected to fail |
+| 9 | a run of 4.8 s | [mended since](K66-a-run-cut-short.md) | It is given up at 4.6 s, to save the next slot. Until a run ends, nothing tells it from one that never will, so wherever that moment lies before the deadline, some run just misses it. `a_run_that_would_end_just_before_its_deadline_keeps_its_slot` was expected to fail |
 | 10 | an overloaded venue | wrong before, and **strict** | 24 runs of 1.3 s do not fit in 28 s, so it cannot refuse nothing. It must now serve as many as `least_run_ms` leaves time for: 15, and not 12 |
 | 11 | a squanderer among three | wrong before | Asked for slot 31 again, it fails: the first result is in 34. The stock of 24 has run out when five are back in slot 29, and a corrupt member may hold up a making for five slots. So 31 is the luck of the first crew. The promise is 30 s, which `trading_resumes` asks of this run |
 | 12 | the limit on openings | **strict** | `the_worst_that_two_nodes_can_do_takes_just_nine_openings` reaches the ninth, asks that there be no tenth, and that every result be proved. A spoilt guarded proof still needs five nodes, by the rule |

@@ -141,7 +141,7 @@
 | --- | --- | --- |
 | One 32-core machine of family 25 has almost no time to spare for all of a venue of 40,000 traders and 500 orders, so on a busy host it refuses about 25 slots in a row, again and again. It [also refused some](../the-cost-of-format-4.md) on a quiet one, beside its auditor (KN14) | left: it [needs a cheaper slot](../riding-out-overload.md#what-needs-a-cheaper-slot) | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
 | One-second slots [can be refused](../../docs/performance.md) on busy hosts, and at 100,000 traders on 8-core nodes, where `genesis` names 1,350 ms (C1b). The test shows only one cause, a larger run | left | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
-| At 40,000 traders on separate machines 20 ms apart, three nodes that were alone refused 7 slots of 23, in one run of 671bc2d0 (P14, P55) | open: a triple needs 1.29 s for a slot, nearly all of it on the wire | none |
+| At 40,000 traders on separate machines 20 ms apart, three nodes that were alone refused 7 slots of 23, in one run of 671bc2d0 (P14, P55) | [mended in the simulator](../three-nodes-keep-pace.md), and not yet shown on those machines | `three_alone.rs` passes |
 | In that run a new epoch cost three slots, and about 1,100 later orders were not served (P76) | open: the simulated traders, 2,500 on each machine, all made their keys at once | none |
 | In another, 487 of 500 orders were not served 33 slots after all servers were started again, and 23 results came to lack proofs (P56). | open in part: [relays](limits-a-relay-read-before-it-served.md) and [checkpoints](limits-a-checkpoint-stalled-a-seal.md) are mended. The nodes have little room to catch up | none |
 | On hosts that withhold much of several nodes' cores, makings go from crew to crew, and the stock can [still fall](../a-stock-that-holds.md) until slots are refused | left: one or two slow hosts are got round | none |
@@ -159,7 +159,7 @@
 | An order that was taken before a ration was announced still gives up after 48 slots with no try, and says why. A daemon that starts needs three slots that trade, which is a minute at the usual ration, and hours if the reserve was shallow | left | none |
 | A rotation that is not routine discards the reserve. Three nodes that are left just as one of its epochs is announced have too little to last a day, at any pace | left: keys that may be stolen matter more | `three_nodes_outlast_a_day_from_just_after_such_an_epoch_is_announced` |
 | If an outage reaches into a new epoch that was announced before it, three or four nodes have only that epoch's stock (P55) | left: not tried | `three_nodes_use_the_whole_stock_after_an_outage_that_began_in_a_rotation` |
-| A run that would end just before its deadline loses its slot, and a result that five nodes stop before releasing is `unknown`. [Their checks](K28-loose-checks.md), and a few others, are still looser than they were (K28) | left, and cannot | `a_run_that_would_end_just_before_its_deadline_keeps_its_slot`, `a_result_or_a_refusal_comes_within_the_bound_though_five_nodes_stop_at_the_verdict` |
+| A result that five nodes stop before releasing is `unknown`. [Its check](K28-loose-checks.md), and a few others, are still looser than they were (K28) | cannot | `a_result_or_a_refusal_comes_within_the_bound_though_five_nodes_stop_at_the_verdict` |
 
 ### Memory, links and logs
 | what happens | state | test |
