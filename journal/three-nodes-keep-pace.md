@@ -48,7 +48,7 @@ In `a_lie_in_a_triples_first_rounds_is_punished_though_the_run_before_has_no_res
 ### What it gains
 Four nodes stop in mid-run, and three are alone for 21 slots.
 
-| `triple_run_ms` | 671bc2d0: a run, ms | slots refused | longest wait, s | now, with quicker runs too: a run | slots refused | longest wait |
+| `triple_run_ms` | before: a run, ms | slots refused | longest wait, s | now, with quicker runs too: a run | slots refused | longest wait |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | 400 | 910 | 0 | 3.5 | 887 | 0 | 3.3 |
 | 550 | 1,056 | 0 | 4.6 | 907 | 0 | 3.4 |

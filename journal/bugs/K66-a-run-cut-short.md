@@ -26,7 +26,7 @@ The simulator now has short slots. `short_slots.rs` strikes two nodes and a rela
 | 200 | 700 | 0 | 1.5, and rising | 24 |
 | 280 | 700 | 1 | 2.2, and rising | 35 |
 
-Where the machines can do a slot's work in a slot, the faults cost nothing. In the last two rows they cannot, even in health. The scheduler then spends half the stock to spare the runs, and after that makes a tape a slot again, so the queue grows.
+Where the machines can do a slot's work in a slot, the faults cost nothing. In the last two rows they cannot: waits go on rising after the faults have ended. The scheduler then spends half the stock to spare the runs, and after that makes a tape a slot again, so the queue grows.
 That fits the real runs, which refused slots beside CI with tapes in stock, and none with idle cores. We found no rule that is wrong for short slots. To spend the other half too would put the refusals off, and leave three nodes nothing.
 
 **Not looked into:** whether the program became worse between the two releases, and why relays twice forwarded nothing. Both need real processes on a quiet machine.

@@ -17,18 +17,18 @@ fn left_alone(triple_run_ms: u64) -> Record {
     record
 }
 
-/// One run after another, with its trip through the ledger, would take 1,070 ms.
+/// One run after another, with its trip through the ledger, would take about 1,070 ms.
 #[test]
 fn a_triple_whose_runs_just_outlast_their_slots_makes_up_for_its_late_start() {
-    let record = left_alone(550);
+    let record = left_alone(700);
     assert_eq!(record.refused(), []);
-    assert!(record.longest_wait_ms() < 4000 && record.waits_ms()[16..22].iter().all(|&ms| ms < 3200));
+    assert!(record.longest_wait_ms() < 4000 && record.waits_ms()[16..22].iter().all(|&ms| ms < 3500));
 }
 
-/// They would take 1,230 ms.
+/// Even behind each other, its runs take over a slot.
 #[test]
 fn a_triple_that_cannot_keep_up_loses_two_slots_of_twenty_at_most_and_no_wait_nears_the_deadline() {
-    let record = left_alone(700);
+    let record = left_alone(750);
     assert!(record.refused().len() <= 2 && record.longest_wait_ms() < 4600);
 }
 
