@@ -15,8 +15,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::JobId;
-use qm_primitives::{MAX_CORRUPT, NODES, NodeId, NodeSet, Time};
-use qm_protocol::{Epoch, Job, Refusal, Task};
+use qm_primitives::{MAX_CORRUPT, NODES, NodeId, Time};
+use qm_protocol::{Epoch, Refusal, Task};
 
 use super::View;
 use super::background::{LEAST_MAKINGS, MAX_MAKING};
@@ -145,18 +145,6 @@ impl View<'_> {
 }
 
 impl Ledger {
-    /// Whether a making may wait for a run that starts now: all seven are at it, the stock is full, nobody has lately
-    /// been late, and over half of its life is left.
-    pub fn may_give_way(&self, job: &Job) -> bool {
-        let view = self.view();
-        job.crew.members == NodeSet::ALL
-            && view.cx.since(job.opened) < view.life() * 4 / 9
-            && !view.is_behind()
-            && view.own.marks.slowest().is_empty()
-            && view.can_spare_patience(job.crew.members)
-            && view.could_search_again(job.epoch)
-    }
-
     pub(super) fn review_catching_up(&mut self) {
         let (view, now) = (self.view(), self.state.time);
         let epoch = view.sealing_epoch();

@@ -44,8 +44,6 @@ struct Outcome {
     most_unproved: Duration,
     /// The makings of tapes that did not deliver, for each slot.
     wasted: f64,
-    /// How many times in each slot a making gave way.
-    gave_way: f64,
 }
 
 fn allowance_of(stage: &Stage, work: &OpenJob) -> f64 {
@@ -62,24 +60,17 @@ struct Progress {
     computing: [f64; NODES],
     told_of_labour: NodeSet,
     allowance: f64,
-    /// The age until which it gives way.
-    resumes: f64,
 }
 
 /// Plays three minutes. Each node's speed, by the second, is the work that it can do in a slot, which the jobs that are computing share
 /// evenly. Every round waits for the slowest member, and members report their waits and their labour as nodes do.
 fn play(slot_ms: u32, speeds_at: impl Fn(u64) -> [f64; NODES]) -> Outcome {
-    play_giving_way(slot_ms, 0.0, speeds_at)
-}
-
-/// The same, where a making that gives way to a run stands quite still for `way` seconds.
-fn play_giving_way(slot_ms: u32, way: f64, speeds_at: impl Fn(u64) -> [f64; NODES]) -> Outcome {
     let mut stage = with_slots_of(slot_ms);
     stage.hold = |job| FINISHED.with_borrow(|finished| !finished.contains(&job.id));
     let (full, end) = (stage.ledger.tapes(FIRST).count() as f64, stage.now + Duration::from_secs(180));
     let (mut jobs, mut makings) = (BTreeMap::<JobId, Progress>::new(), BTreeSet::new());
     let (mut least, mut most_unproved, step) = (full, 0, BLOCK_TIME.as_secs_f64());
-    let (start, mut least_for_three, mut gave_way, mut is_run_new) = (stage.now, full, 0.0, false);
+    let (start, mut least_for_three) = (stage.now, full);
     while stage.now < end {
         let (speeds, unsealed) = (speeds_at(stage.now.since(start).as_secs()), stage.ledger.next_seal());
         jobs.retain(|&id, it| stage.ledger.job(id).is_some() && it.share_done < 1.0);
@@ -90,13 +81,6 @@ fn play_giving_way(slot_ms: u32, way: f64, speeds_at: impl Fn(u64) -> [f64; NODE
             let it = jobs
                 .entry(*id)
                 .or_insert_with(|| Progress { allowance: allowance_of(&stage, work), ..Default::default() });
-            if is_run_new && is_tape(&work.job.task) && stage.ledger.may_give_way(&work.job) {
-                (it.resumes, gave_way) = (age + way, gave_way + 1.0);
-            }
-            if age < it.resumes {
-                it.computing = Default::default();
-                continue;
-            }
             let own_time = |node: NodeId| {
                 let sharing = 1.0 + load[node.index()] - it.computing[node.index()];
                 work_of(&work.job) * sharing / speeds[node.index()] * f64::from(slot_ms) / 1000.0
@@ -129,8 +113,7 @@ fn play_giving_way(slot_ms: u32, way: f64, speeds_at: impl Fn(u64) -> [f64; NODE
         }
         stage.step();
         least = least.min(stage.ledger.tapes(FIRST).count() as f64);
-        is_run_new = stage.ledger.next_seal() > unsealed;
-        if is_run_new {
+        if stage.ledger.next_seal() > unsealed {
             least_for_three = least_for_three.min(stage.ledger.usable_stock().slots() as f64);
         }
         most_unproved = most_unproved.max(stage.ledger.backlog() as u32);
@@ -142,7 +125,6 @@ fn play_giving_way(slot_ms: u32, way: f64, speeds_at: impl Fn(u64) -> [f64; NODE
         least_for_three: least_for_three / full,
         most_unproved: stage.venue.genesis.terms.span(most_unproved),
         wasted: makings.iter().filter(is_wasted).count() as f64 / stage.ledger.next_seal().0 as f64,
-        gave_way: gave_way / stage.ledger.next_seal().0 as f64,
     };
     FINISHED.take();
     outcome
@@ -196,23 +178,6 @@ fn any_three_keep_their_stock_though_hosts_that_stall_have_little_to_spare() {
     let it = play(1000, with_hiccups(1.3, 60, 8));
     assert!(it.refused == 0 && it.least_stock > 0.7, "{it:?}");
     assert!(it.least_for_three > 0.5, "the stock for any three runs down: {it:?}");
-}
-
-/// The longest that a making gives way to one run.
-const WAY_SECONDS: f64 = 0.67;
-
-#[test]
-fn makings_give_way_to_four_runs_each_and_keep_the_stock() {
-    let it = play_giving_way(1000, WAY_SECONDS, |_| [1.3; NODES]);
-    assert!(it.refused == 0 && it.least_for_three > 0.9 && it.wasted == 0.0, "{it:?}");
-    assert!((3.9..=4.0).contains(&it.gave_way), "{it:?}");
-}
-
-/// A making that has given way has less time left for a stall.
-#[test]
-fn makings_seldom_give_way_while_hosts_stall_so_any_three_keep_their_stock() {
-    let it = play_giving_way(1000, WAY_SECONDS, with_hiccups(1.3, 60, 8));
-    assert!(it.refused == 0 && it.least_stock > 0.7 && it.least_for_three > 0.5 && it.gave_way < 2.0, "{it:?}");
 }
 
 /// Members then wait only half as long, so each crew is overdue in turn, and five make the stock.

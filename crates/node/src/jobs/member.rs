@@ -12,7 +12,6 @@ use qm_protocol::{Action, Core, Event, Evidence, Peer, Shortcut, Step, Task, Tim
 use super::Made;
 use super::stopwatch::Stopwatch;
 use super::waits::Waits;
-use super::way::Held;
 use crate::memory::Scale;
 use crate::note::{Inner, Note, Private};
 
@@ -29,10 +28,6 @@ pub(crate) enum Order {
     Opened,
     /// The ledger has counted an opening for this transcript.
     Grant(Digest),
-    /// A run has the wire, for so long at most.
-    GiveWay(Duration),
-    /// It is free again after so long.
-    GoOn(Duration),
     /// Another member has spent its allowance: say whom this one has waited for.
     ReportWaits,
     /// The job has failed: give up on the program, and report the record.
@@ -72,7 +67,6 @@ pub(crate) struct Member {
     midway: Receiver<RunWords>,
     asked_permit: Option<Digest>,
     waits: Waits,
-    held: Held,
     /// Until it has the state, no trader would be served sooner if its peers were quicker, so its waits do not count.
     follows: bool,
     /// Nor do they before the seal, which its peers may have to wait for.
@@ -104,7 +98,6 @@ impl Member {
             midway,
             asked_permit: None,
             waits,
-            held: Held::default(),
             follows,
             is_early: false,
             stopwatch,
@@ -121,7 +114,7 @@ impl Member {
         of_engine.chain(self.accusations.try_iter().map(|it| Evidence::Proof(Box::new(it))))
     }
 
-    fn obey(&mut self, now: Time, order: Order) -> Option<Progress> {
+    fn obey(&mut self, order: Order) -> Option<Progress> {
         match order {
             Order::Receive(from, message) => self.session.receive(from, message),
             Order::State(state) => {
@@ -138,9 +131,6 @@ impl Member {
                     .for_each(|it| *it = Stopwatch::default());
             }
             Order::Grant(transcript) => self.session.grant(transcript),
-            Order::GiveWay(wait) if self.waits.can_spare(wait) => self.held.begin(now + wait),
-            Order::GiveWay(_) => {}
-            Order::GoOn(wait) => self.held.end_by(now + wait),
             Order::Overhear(header) => self.session.overhear(header),
             Order::FindDemand => return self.session.demand().map(Progress::Demand),
             Order::Answer(demand) => return Some(Progress::Answer(demand.owed()?, self.session.answer(&demand))),
@@ -149,7 +139,6 @@ impl Member {
             }
             Order::Stop => {
                 self.session.stop();
-                self.held.end_by(now);
                 return Some(Progress::Record(self.session.record()));
             }
         }
@@ -174,16 +163,15 @@ impl Core for Member {
             _ => None,
         };
         let from = if let Some(Order::Receive(from, _)) = order { Some(from) } else { None };
-        let reply = order.and_then(|order| self.obey(now, order));
-        for (peers, message) in by_message(self.held.pass(now, self.session.poll(now))) {
+        let reply = order.and_then(|order| self.obey(order));
+        for (peers, message) in by_message(self.session.poll(now)) {
             let send = |piece| Action::Send(peers.clone(), qm_protocol::Message::Work(self.slot, piece));
             out.extend(super::in_pieces(message).into_iter().map(send));
         }
         // A poll that did any work has something to send, and so wants another at once.
         let is_idle = !self.session.is_finished() && self.session.wake_at().is_none_or(|at| at > now);
         if is_idle && !self.follows && !self.is_early {
-            let awaited = self.held.until().is_none().then(|| self.session.waiting_for());
-            self.waits.begin(now, awaited, self.session.is_deadlocked());
+            self.waits.begin(now, self.session.waiting_for(), self.session.is_deadlocked());
         }
         self.stopwatch.iter_mut().for_each(|it| it.note(now, from, self.session.rounds(), is_idle));
         let waited = self.stopwatch.take_if(|_| self.session.is_finished()).map(|stopwatch| {
@@ -201,7 +189,7 @@ impl Core for Member {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        [self.session.wake_at(), self.waits.wake_at(), self.held.until()].into_iter().flatten().min()
+        self.session.wake_at().into_iter().chain(self.waits.wake_at()).min()
     }
 
     fn threads(&self) -> usize {

@@ -15,7 +15,6 @@ mod program;
 mod shares;
 mod stopwatch;
 mod waits;
-mod way;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
@@ -32,7 +31,6 @@ use qm_primitives::{ClockStep, Digest, NodeId, NodeSet};
 use qm_protocol::{Body, Peer, Says, Step, Task, Urgency};
 use shares::Prepared;
 use waits::{Distance, Waits};
-use way::Way;
 
 use crate::agreement::Agreements;
 use crate::context::Context;
@@ -58,7 +56,6 @@ pub(crate) struct Jobs {
     /// The latest job that has been seen open.
     newest: JobId,
     distance: Distance,
-    way: Option<Way>,
 }
 
 impl Jobs {
@@ -189,7 +186,6 @@ impl Jobs {
                 self.gathering.extend(started.is_none().then_some(work.job.id));
             }
         }
-        self.way = self.way.take().and_then(|way| way.pass(cx, &self.posts));
         // Once a slot waits behind another, runs follow each other with no pause to wait for.
         self.prepared.look_ahead(cx, keys, store, !is_hushed || ledger.is_behind());
         self.prepared.sweep(cx);
@@ -272,7 +268,6 @@ impl Jobs {
         }
         if let Task::Run(slot) = work.job.task {
             cx.trace(slot, Step::RunStarted);
-            self.way = Way::new(cx, slot);
         }
         tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
         Some(())

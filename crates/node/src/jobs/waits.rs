@@ -43,13 +43,11 @@ pub(super) struct Waits {
     worked: Duration,
     has_told_of_labour: bool,
     is_spent: bool,
-    /// Since when the session has been idle, and for want of whom, unless the crew is [giving way](super::way).
-    idle: Option<(Time, Option<NodeSet>)>,
+    /// Since when the session has been idle, and for want of whom.
+    idle: Option<(Time, NodeSet)>,
     /// Since when it has had all that it could be sent, and still could not go on.
     deadlocked: Option<Time>,
     total: Duration,
-    /// The part of that in which it gave way.
-    given: Duration,
     by_peer: [Duration; NODES],
 }
 
@@ -65,12 +63,11 @@ impl Waits {
             idle: None,
             deadlocked: None,
             total: Duration::ZERO,
-            given: Duration::ZERO,
             by_peer: Default::default(),
         }
     }
 
-    pub fn begin(&mut self, now: Time, awaited: Option<NodeSet>, is_deadlocked: bool) {
+    pub fn begin(&mut self, now: Time, awaited: NodeSet, is_deadlocked: bool) {
         self.deadlocked = is_deadlocked.then(|| self.deadlocked.unwrap_or(now));
         self.idle = (!self.is_spent).then_some((now, awaited));
         self.working = None;
@@ -90,19 +87,11 @@ impl Waits {
         let (since, awaited) = self.idle.take()?;
         let waited = now.since(since).min(self.allowance / STEPS);
         self.total += waited;
-        match awaited {
-            Some(peers) => peers.iter().for_each(|peer| self.by_peer[peer.index()] += waited),
-            None => self.given += waited,
-        }
+        awaited.iter().for_each(|peer| self.by_peer[peer.index()] += waited);
         // Others that were told the truth would have gone on by now.
         self.is_spent = self.deadlocked.is_some_and(|since| now.since(since) >= self.allowance / STEPS)
             || self.total >= self.stretched();
         self.is_spent.then(|| self.awaited())
-    }
-
-    /// Whether two fifths of the allowance would be left after such a wait.
-    pub fn can_spare(&self, wait: Duration) -> bool {
-        self.total + wait <= self.allowance * 3 / 5
     }
 
     fn stretched(&self) -> Duration {
@@ -111,7 +100,7 @@ impl Waits {
 
     /// The peers that have taken a good part of the allowance.
     pub fn awaited(&self) -> NodeSet {
-        NodeId::all().filter(|peer| self.by_peer[peer.index()] >= (self.stretched() - self.given) / 3).collect()
+        NodeId::all().filter(|peer| self.by_peer[peer.index()] >= self.stretched() / 3).collect()
     }
 
     pub fn wake_at(&self) -> Option<Time> {
