@@ -43,6 +43,8 @@ The one comparison on a single machine showed nothing: both programs were starve
 - How many batches a slot takes now depends on when packets came. Their framing is left out of a slot's count in `traffic.csv`, or two replays would differ by chance.
 
 ## The lead and overtime, in figures
+[A later entry](when-to-stop-waiting.md) changes the lead's rule and the longest wait.
+
 A client sends half a slot before the close for its first eight slots, and then as late as it can: about 65 ms before, if it is beside its relays.
 Each relay says what its packets had to spare. The client allows the most that either has lately needed, and 10 ms. A delay counts at once, and its effect halves in 22 slots.
 So the lead covers the trader's distance, a slow clock and the relays' load, up to half a slot. A relay or node that lies can only lengthen it.

@@ -30,6 +30,8 @@ We replayed those delays under each rule, and added that run's times from a run'
 | the median | 170, ten slots | 155 | 0.55% | 2,444 |
 | the median | 170, three slots | 155 | 0.92% | 2,562 |
 
+On 88 later slots of that run, which we had not looked at and which were calmer, the chosen rules gave 2,318 ms against 2,357, and missed 0.20% against 0.06%. The lead's rule alone gained nothing there.
+
 ## What we chose
 - **Relays stop at 170 ms, and nodes still at 250.** A last batch then has 80 ms, and not 30. By itself that gains 23 ms in the model, and 110 or more in each slot whose tables would have differed. Slots of 400 ms or less are as before.
 - **A crowd must be greater the longer it is waited for:** 0.5% of a relay's accounts at 50 ms, and 1% at 100. Or else 0.1% must come in each 10 ms. By itself that gains 57 ms in the model, which lacks the second rule and the slowest of 16 relays, so expect less. With slots of a second, that changes nothing at a relay of 500 accounts or fewer.

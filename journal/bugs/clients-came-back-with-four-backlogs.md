@@ -18,6 +18,8 @@
 | before | 4 | 248,665 |
 | after | 2 | 76,642 |
 
+On real processes the extra links were gone seven slots after the restart, and not 19. The machine was too starved to show anything of service, with the fix or without.
+
 **Tests.** `after_an_outage_of_all_relays_a_trader_leaves_its_stand_ins_at_once_and_is_sent_its_backlog_once`, `clients_that_go_through_the_same_backlog_in_turn_work_each_slot_out_once`, and for the cost, `a_relay_that_is_first_back_and_withholds_or_drips_the_backlog_costs_two_slots`.
 
 **Cost.** A hostile relay that is first back can keep a client behind for two more slots, and can leave the receipts out of that backlog. It cannot bring that about, as every other link must have been down. The stand-ins' handshakes are still made.

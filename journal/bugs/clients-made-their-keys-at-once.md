@@ -12,3 +12,5 @@ A larger wallet may need the whole notice, so it starts at once, in the backgrou
 **Test.** `lone_traders_make_a_new_epochs_keys_in_turn_with_no_pool_and_miss_no_slot`.
 
 **Cost.** With the shortest notice a small wallet has four seconds for its 28 multiplications, and not eight. A daemon reports `Ready` for a new committee up to half the notice later.
+
+**At full size,** in one run of the same plan, the new epoch cost no slot. Three orders of 16,500 were missed in the 33 slots from the lie, as in other slots.

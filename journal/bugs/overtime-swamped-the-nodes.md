@@ -14,6 +14,8 @@ Nodes also told the relays of those delays, which then lengthened every trader's
 
 **Fix.** The list of the missing is made once in a slot, and only shrinks. A batch causes no pass. It asks for one at the table's end, and only if it has moved that. The rule for when a table ends is the same.
 
+**What it gains.** In the next full-size run a node read a relay's last batch of overtime after 4 to 15 ms in the median, and 12 to 23 at 90%. That is as without overtime. In a slot that was signed at 245 ms, the run then usually began at 265, and not at 450 to 730.
+
 **Test.** `no_batch_of_overtime_costs_a_pass_but_the_one_that_ends_the_table`.
 
 **Cost.** None that we know of.

@@ -12,4 +12,8 @@
 
 **Tests.** `seals_that_are_slow_at_both_relays_call_on_neither`, and `a_certified_seal_shows_the_slot_after_next_announced_with_no_later_receipt`. The tests of the earlier fix are unchanged.
 
+**That half was probably a miscount.** The script counts from the daemon's start, when all relays serve anyway. In its control, once the daemon is steady, the second relay stands by in 41 slots of 41, before this fix and after it. The tests show the calls, with validators that are slower. At full size 2 to 5% of traders are served by both relays, for other reasons.
+
+**A slip.** The new message's tag was at first left out of the kinds that a client admits, which ends the link. The client's rig checks no admission, and the protocol's test had not been run. It spoilt one full-size run. `whatever_decodes_from_two_tags_and_zeros_has_a_kind` now covers messages that nobody has listed.
+
 **Cost.** One short write to each link that stands by, in slots whose verdict takes longer than a slot. A first relay can hold a seal back unnoticed for as long as an offer waits, which is 62 ms. That costs a packet only where seals already come within that of the freeze.
