@@ -18,10 +18,10 @@ So witnesses give a blank under that number, which the ledger refuses as it woul
 
 **Why it is safe.** A blank moves no tokens, and needs three witnesses as any arrival does. Signers match by value as before, so an arrival that got a wrong blank matches nothing, and goes back to its payer. A deposit gets one only while the vault lacks its amount, as the false one may have been refunded in a block that was undone too, or made good. A witness that cannot rebuild the ledger's list now gives no arrival at all.
 
-**Tests.** `a_deposit_that_a_changed_final_block_has_moved_back_costs_the_custodian_nothing` began from a ledger that had credited it twice, which no fix could mend. It now has the ledger take what a witness gives. The ledger's `..._is_credited_once` was given the deposit itself again, and is now given the blank. Neither runs real witnesses.
+**Tests.** `a_deposit_that_a_changed_final_block_has_moved_back_costs_the_custodian_nothing` began from a ledger that had credited it twice, which no fix could mend. It now has the ledger take what a witness gives. The ledger's `..._is_credited_once` was given the deposit itself again, and is now given the blank. Neither runs real witnesses. One run of `vault/tests/crashes.py` did, with its changed block made to move a deposit: the ledger took a blank, nothing was paid in, and the vault was wound up exactly. That variant is not in the tests.
 
 **Cost.** A blank stays among the ledger's debts. Deposits wait while signers lack `arrivals.jsonl`.
 
-**Left.** Three witnesses whose auditors have yet to see the first credit give A itself. Their daemons stop at a changed final block until a person restarts them, so the auditors would have to lag by that long.
+**Left.** Three witnesses whose auditors have yet to see the first credit give A itself. A daemon stops at a changed final block until it is restarted, so their auditors would have to lag by that long, or have just gone back to their checkpoints.
 
 **Cannot.** A deposit that is removed for good stays credited. It may have been traded or withdrawn, so to take it back would only move the loss to a customer who did nothing.
