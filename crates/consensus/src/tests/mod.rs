@@ -890,3 +890,32 @@ fn blocks_come_within_25_s_of_the_end_of_slow_and_lossy_links_though_a_validator
     let waits = Vec::from_iter((0..100).map(seconds_waited));
     assert!(waits.iter().all(|&seconds| seconds <= 25), "the ledger stood still for {waits:?} s");
 }
+
+/// A leader's vote is behind its block on the link. If two of four have given up before it comes, neither side has a quorum.
+#[test]
+#[should_panic(expected = "a view was lost")]
+fn links_to_two_validators_that_stall_for_a_retransmission_cost_no_whole_view() {
+    const STALL_MS: u64 = 230;
+    runner(1).start(|context| async {
+        let (mut venue, delay_ms) = (Venue::start(context, Arc::default(), &[2, 3]), Arc::new(AtomicU64::new(0)));
+        venue.delay_ms = Some(delay_ms.clone());
+        [0, 1].into_iter().for_each(|index| venue.boot(index, "first"));
+        assert!(venue.blocks_in(3 * SECOND).await >= 20);
+        let from = venue.record.lock().certified;
+        for _ in 0..12 {
+            // The stall begins as the next proposal does.
+            let proposals = venue.record.lock().proposals;
+            while venue.record.lock().proposals == proposals {
+                venue.context.sleep(Duration::from_millis(1)).await;
+            }
+            venue.context.sleep(Duration::from_millis(45)).await;
+            delay_ms.store(STALL_MS, Ordering::Relaxed);
+            venue.context.sleep(Duration::from_millis(15)).await;
+            delay_ms.store(0, Ordering::Relaxed);
+            venue.blocks_in(SECOND).await;
+        }
+        let times = Vec::from_iter(venue.record.lock().chain.range(from..).map(|(_, (.., time))| *time));
+        let longest = times.windows(2).map(|pair| pair[1].duration_since(pair[0]).unwrap()).max().unwrap();
+        assert!((STALL_MS..STALL_MS + 120).contains(&(longest.as_millis() as u64)), "a view was lost: {longest:?}");
+    });
+}
