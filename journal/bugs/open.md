@@ -79,6 +79,7 @@
 ### The ledger
 | what happens | state | test |
 | --- | --- | --- |
+| A seal is 500 ms late if two of its leader's links stall | [a patch](two-stalled-links-lose-a-view.md) awaits a second reader of one changed test | `links_to_two_validators_that_stall_for_a_retransmission_cost_no_whole_view` |
 | Validators with old disks start a second history if three operators vouch for backups, or all four are put back, and no node that they hear has a later block (V5) | cannot | `a_quorum_with_old_disks_waits_though_it_is_vouched_for_and_five_nodes_know_no_better`, `the_ledger_is_not_founded_again_if_every_validators_backup_is_from_before_the_first_block` |
 | A node takes a long second history for the true one if running copies of all the nodes, or their receipts played again, have signed for it, and no two validators that it reaches still know their own block at the height where it stopped: they have since lost their disks too, or lie, or some 160 million blocks have passed (V5) | cannot, as a node with an old disk must go on by itself on just that evidence | `a_node_takes_no_part_in_a_fork_that_all_have_signed_though_the_validators_have_since_lost_their_disks` |
 | A validator with an old journal can vote twice, beside a corrupt colleague and a partition (KN5) | cannot among four | none |
