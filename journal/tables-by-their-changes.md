@@ -44,6 +44,7 @@ MB that a node sends in a slot, **counted** from the sizes and from the copies t
 | until the first proposal, and until every validator had it | 123, 154 | 43, 80 |
 | until the median node had the seal, and the last | 229, 307 | 106, 111 |
 
+With the whole design, in a third run, a relay took 4.2, 4.3 and 5.2 MB. No triple has been measured.
 In the simulator, asking ahead gives every validator differing tables after one hop, and without it after three.
 
 ## What it costs
