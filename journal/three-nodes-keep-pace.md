@@ -18,11 +18,11 @@ A candidate that misses its deadline takes the three behind it down, and none ha
 | rule | why |
 | --- | --- |
 | Until an attempt has been timed, the guess uses the runs of the candidates that are being proved | a first verdict comes three seconds after the takeover. Four slots were admitted meanwhile on a full crew's run, which is half as long |
-| Behind a candidate, a slot needs four thirds of the usual time, and not nine eighths | proofs that become a fifth of an attempt slower lose no chain. Waits stay near 4.2 s at most, beyond which the chain is full and no run can follow another |
+| Behind candidates whose runs take seven eighths of a slot or more, a slot needs four thirds of the usual time, and not nine eighths | proofs that become a fifth of an attempt slower lose no chain. Waits stay near 4.2 s at most, beyond which the chain is full and no run can follow another |
 | If runs take under two thirds of a slot and two proofs are being worked on, of which the first began late, a slot with ample time waits | a queue of quick runs became four proofs at once, of which the first had the least time. Plan 730039 met its deadline by 29 ms before, and by about 800 with the rule |
 
 **Refusing before the queue is a slot long** was not built as such. A takeover may cost two slots, however long the three are alone, and each second of queue that is given up is one more refusal. With runs of 1.1 s, a late start and twenty slots it would need three.
-Five quarters in place of four thirds let waits reach 4,670 ms.
+Five quarters in place of four thirds let waits reach 4,670 ms. Four thirds behind quicker runs too, whose queue is getting shorter, made a saboteur among four cost a third slot.
 
 **A takeover's lost slot** counted as a sign of overload. On slow machines that were then short of tapes, it had the full crew refuse twenty more to catch up (plan 27 of `takeovers.rs`). It no longer counts.
 
