@@ -31,6 +31,8 @@ It now goes on warming at low priority, up to the least bound that its venue nee
 
 **Tests.** `free_memory_is_kept_until_the_process_nears_its_bound_and_then_only_as_much_goes_as_must`, `what_small_blocks_leave_below_one_that_lives_goes_back`, `free_pages_are_shed_from_the_top_down_and_no_more_than_need_be` and `in_the_end_it_has_taken_what_it_needs_after_a_fault_as_far_as_its_bound_and_its_machine_allow`.
 
+The first of those at first weighed real pages, with a few megabytes to spare, and failed in CI. It now takes its weights from the test, and `the_process_is_weighed_in_bytes` has the real scale.
+
 **What it costs.** A healthy node of full size on 32 GB holds about 12 GB, and not 6 to 8. A node at its bound takes pages again after each shedding. Memory in use is still only reckoned, and a burst can pass the bound for half a second.
 
 **Not shown.** The gain of the warming has not been timed, and no node of full size has been held at its bound.

@@ -24,6 +24,9 @@ A validator that it had replaced went on sending for good.
 
 **Counted, at full size:** before it serves, a relay draws two checkpoints and at most 38 slots twice. That is about 100 MB on average, and 1.6 GB for sixteen, whatever the venue's age. The history follows once, at 4 MB/s.
 
+**Measured, on one machine.** Outside a small venue's hours, at blocks 1,900, 7,300, 14,000, 18,000 and 22,500, relays were healthy again after 1.2 s each time. Those of 671bc2d0, run beside them, took 1.2, 5.2, 7.0, 9.1 and 10.9.
+`dark` with 200 traders and 16 relays passed both checkers, once. Every order was served from one slot after the relays returned, and two after all servers did, but for four that were missed in slots 255 and 256. **It has not been run at full size.**
+
 **Tests.** `history::` in the client's tests, `sources_that_were_replaced_are_told_to_stop_once_blocks_come_again`, `one_that_starts_late_is_not_held_to_the_old_checkpoint_of_the_first_to_answer`, and the last two of the validator's `chain::`.
 
 ## What it costs

@@ -52,7 +52,7 @@ pub fn take_memory(venue: &Venue, bound: u64, nodes: u64) {
     let _ = std::thread::Builder::new().name("bound".into()).spawn(move || {
         loop {
             std::thread::sleep(WEIGH_EVERY);
-            keep_within(allocator, bound);
+            keep_within(bound, resident_bytes, |is_over| allocator.shed(is_over));
         }
     });
     let cost = venue.circuit().cost();
@@ -68,10 +68,10 @@ pub fn take_memory(venue: &Venue, bound: u64, nodes: u64) {
     }
 }
 
-fn keep_within(allocator: &Reusing, bound: u64) {
+fn keep_within(bound: u64, resident: impl Fn() -> u64, shed: impl FnOnce(&dyn Fn() -> bool)) {
     let margin = bound / MARGIN_PART;
-    if resident_bytes() > bound - margin {
-        allocator.shed(|| resident_bytes() > bound - 2 * margin);
+    if resident() > bound - margin {
+        shed(&|| resident() > bound - 2 * margin);
     }
 }
 
@@ -141,15 +141,25 @@ mod tests {
     }
 
     #[test]
-    #[cfg(target_os = "linux")]
     fn free_memory_is_kept_until_the_process_nears_its_bound_and_then_only_as_much_goes_as_must() {
-        const MB: u64 = 1 << 20;
-        let allocator = Reusing::new();
-        allocator.keep_warm([128 << 20, 384 << 20]);
-        keep_within(&allocator, 1024 * MB);
-        assert!(resident_bytes() > 512 * MB);
-        keep_within(&allocator, 320 * MB);
-        assert!((200 * MB..300 * MB).contains(&resident_bytes()), "{} MB", resident_bytes() / MB);
+        let left_of = |bytes| {
+            let resident = std::cell::Cell::new(bytes);
+            let shed = |is_over: &dyn Fn() -> bool| {
+                while is_over() {
+                    resident.set(resident.get() - 1);
+                }
+            };
+            keep_within(1600, || resident.get(), shed);
+            resident.get()
+        };
+        assert_eq!([1450, 1500, 1501, 2000].map(left_of), [1450, 1500, 1400, 1400]);
+    }
+
+    /// The kernel's count is some megabytes out, and it may take back pages of zeros.
+    #[test]
+    fn the_process_is_weighed_in_bytes() {
+        let held = std::hint::black_box(vec![1_u8; 256 << 20]);
+        assert!((held.len() / 2..64 * held.len()).contains(&(resident_bytes() as usize)));
     }
 
     #[test]
