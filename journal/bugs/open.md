@@ -134,7 +134,8 @@
 | A lie in a making that is cut short keeps the bond, if the stock then stays low, or the nodes busy, for a minute (K9d) | left | `a_liar_in_a_making_that_is_cut_short_is_named_though_the_stock_then_stays_low_for_a_minute` |
 | A lie keeps the bond if its evidence is brought only after a witness has left. The same bytes could frame an honest node (K9f) | cannot, while nodes sign with their identity keys | `evidence_stands_though_one_of_its_witnesses_has_left_since` |
 | A header for another transcript keeps the bond, and so does a wrong commitment to a sheet that is never opened (K9) | cannot | `a_header_for_another_transcript_costs_the_bond`, `a_wrong_commitment_to_a_sheet_costs_the_bond_though_it_is_never_opened` |
-| A liar among three is not looked into if it first makes more runs fail than the stock holds (about 65 at full size), or 16 proofs. With four honest nodes it can go on for ever, and the ledger's state is finite (L6b) | left | `every_run_of_a_triple_is_played_again_though_its_liar_has_the_stock_filled_meanwhile` |
+| A liar among three is not looked into if it first makes 64 MB of runs fail (about 65 at full size), more runs than the stock holds, or 16 proofs. With four honest nodes it can go on for ever, and the ledger's state is finite (L6b) | left | `every_run_of_a_triple_is_played_again_though_its_liar_has_the_stock_filled_meanwhile` |
+| A liar among three that stalls its run before anybody sees the lie is not looked into, unless five nodes are back and the working stock is full in about ten minutes. With the usual reserve three trade for far longer | [open](../review-of-the-faster-triples.md#finds) | `runs_of_triples_that_only_stalled_are_played_again_twice_at_most_and_wait_for_ten_minutes_and_their_turn` pins the limit |
 | A liar is not looked into once about a hundred jobs of full size await inquiries (128 MB), unless a node that has no alarm waiting reports it (L6e) | left. It is the price of a checkpoint that fits in a message | `a_second_alarm_gets_its_inquiry_however_long_the_failed_jobs_are` |
 
 ### Refused slots
