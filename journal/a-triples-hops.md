@@ -45,7 +45,7 @@ Rounds, all that is signed, records, demands, evidence and the ledger are as the
 - A wrong token fails the opener's check, so it cannot turn an honest part into noise. It costs a hop, as the owner's opener comes when its part used to. Without that message a liar could keep one honest member waiting for the other, and nobody for itself.
 - Others may now hold a header for a round that its author never entered. It is the one that a demand would get from it.
 
-Another helper read this argument before it was built, and did not break it.
+A second reader read this argument before it was built, and did not break it.
 
 ## Tests
 `mpc/tests/mpc/triples.rs` has a liar that splits the transcript in each round, and tries every key, token and text on every transcript. It fails if the subject leaves out the transcript, or if the opener goes early. Another fails if a number is used twice.
