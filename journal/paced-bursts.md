@@ -1,6 +1,6 @@
 # Bursts that overflow a queue
 
-**The problem.** A triple's run moved 24 MB on each link at about 50 MB/s, on machines whose wire carries 290. The limits' report had ruled out TCP's windows, and guessed at the tunnels or the links' threads.
+**The problem.** A triple's run moved 24 MB on each link at about 50 MB/s, on machines whose wire carries 290. Outside testing had ruled out TCP's windows, and guessed at the tunnels or the links' threads.
 In a healthy full venue `ss` showed the urgent lanes sending 2.3 to 3.5% of their bytes again, nearly none of them needlessly, with round trips of 46 to 59 ms on a path of 19. [BBR is kept in its start-up](sockets.md) there, so a round leaves unpaced.
 
 ## Bare sockets

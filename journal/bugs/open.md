@@ -42,6 +42,7 @@
 | what happens | state | test |
 | --- | --- | --- |
 | A FIX cancel acts at once, but its answer waits if the disk first stalls on that session's own messages | one fix failed: it repeated reports after a plain crash | `a_cancel_over_fix_is_answered_though_the_write_that_hangs_is_its_own_sessions` |
+| A FIX mass cancel acts at once, but has only a News while the ledger is out of reach, even with no block here (P131) | [cannot](a-resent-order-outlasted-a-cancel-of-all.md): a standby may be working one | `a_mass_cancel_over_fix_acts_and_has_only_a_news_while_the_daemon_is_out_of_touch`, which passes, shows it |
 | An order that no slot served stays `unknown` while its daemon is held or cut off, or no seal has noted its ending (P5, P26) | [cannot](endings-told-before-the-ledger.md): until then a standby could take its id | none |
 | A halt acts at once, but is saved and answered only after earlier calls | [left](cancelled-orders-written-again-and-again.md) | none |
 | `fills --date` has days of UTC, and not the venue's trading days | [left](the-desk-ignored-the-venues-hours.md): its callers' books rest on them | none |
@@ -79,7 +80,7 @@
 ### The ledger
 | what happens | state | test |
 | --- | --- | --- |
-| A seal is 500 ms late if two of its leader's links stall | [a patch](two-stalled-links-lose-a-view.md) awaits a second reader of one changed test | `links_to_two_validators_that_stall_for_a_retransmission_cost_no_whole_view` |
+| A seal is 500 ms late if two of its leader's links stall | [a patch](two-stalled-links-lose-a-view.md) has not run on real processes | `links_to_two_validators_that_stall_for_a_retransmission_cost_no_whole_view` |
 | Validators with old disks start a second history if three operators vouch for backups, or all four are put back, and no node that they hear has a later block (V5) | cannot | `a_quorum_with_old_disks_waits_though_it_is_vouched_for_and_five_nodes_know_no_better`, `the_ledger_is_not_founded_again_if_every_validators_backup_is_from_before_the_first_block` |
 | A node takes a long second history for the true one if running copies of all the nodes, or their receipts played again, have signed for it, and no two validators that it reaches still know their own block at the height where it stopped: they have since lost their disks too, or lie, or some 160 million blocks have passed (V5) | cannot, as a node with an old disk must go on by itself on just that evidence | `a_node_takes_no_part_in_a_fork_that_all_have_signed_though_the_validators_have_since_lost_their_disks` |
 | A validator with an old journal can vote twice, beside a corrupt colleague and a partition (KN5) | cannot among four | none |
@@ -142,9 +143,9 @@
 | what happens | state | test |
 | --- | --- | --- |
 | One 32-core machine of family 25 has almost no time to spare for all of a venue of 40,000 traders and 500 orders, so on a busy host it refuses about 25 slots in a row, again and again. It [also refused some](../the-cost-of-format-4.md) on a quiet one, beside its auditor (KN14) | left: it [needs a cheaper slot](../riding-out-overload.md#what-needs-a-cheaper-slot) | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
-| One-second slots [can be refused](../../docs/performance.md) on busy hosts, and at 100,000 traders on 8-core nodes, where `genesis` names 1,350 ms (C1b). The test shows only one cause, a larger run | left | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
+| One-second slots [can be refused](../../docs/performance.md) on busy hosts, and at 100,000 traders on 8-core nodes, where `genesis` names 1,500 ms (C1b). The test shows only one cause, a larger run | left | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
 | At 40,000 traders on separate machines 20 ms apart, three nodes that were alone refused 7 slots of 23, in one run of 671bc2d0 (P14, P55) | [mended in the simulator](../three-nodes-keep-pace.md), and not yet shown on those machines | `three_alone.rs` passes |
-| In another, 487 of 500 orders were not served 33 slots after all servers were started again, and 23 results came to lack proofs (P56). | open in part: [relays](limits-a-relay-read-before-it-served.md) and [checkpoints](limits-a-checkpoint-stalled-a-seal.md) are mended. The nodes have little room to catch up | none |
+| In another, 487 of 500 orders were not served 33 slots after all servers were started again, and 23 results came to lack proofs (P56) | open in part: [relays](limits-a-relay-read-before-it-served.md) and [checkpoints](limits-a-checkpoint-stalled-a-seal.md) are mended. The nodes have little room to catch up | none |
 | On hosts that withhold much of several nodes' cores, makings go from crew to crew, and the stock can [still fall](../a-stock-that-holds.md) until slots are refused | left: one or two slow hosts are got round | none |
 | A node whose writes take one to three slots is healthy (P60). With two nodes down, a third whose disk cannot write a slot's files in a slot leaves four, who make no stock | left: [late writes](../waiting-out-a-stall.md#a-slow-disk-among-five) no longer stop the makings | none |
 | A tape that was made in the last eight slots is not yet whole anywhere. If one of three nodes has just lost its disk, that triple may lose it | left: [older tapes are whole](../catching-up.md#whole-tapes) | none |

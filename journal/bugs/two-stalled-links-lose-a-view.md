@@ -13,7 +13,7 @@ Why links stall was not measured. Consensus's sockets have neither the pacing no
 
 **The fix** is [a patch](../a-longer-wait-for-leaders.patch), which is not applied. It waits 300 ms for a leader, and that test then passes. So do all the others of consensus but one:
 `timeouts_grow_until_blocks_are_final_over_slow_links_and_shrink_again` demands that timeouts grow at 200 ms each way, where they no longer need to. The patch keeps that case's count of blocks, and demands growth at 300.
-That is a change to a fault test, so it awaits a second reader. It has not run on real processes, and its gain at full size is unmeasured.
+That is a change to a fault test, which [a second reader](../review-of-the-tests-changed-for-speed.md) has found as strict. It has not run on real processes, and its gain at full size is unmeasured.
 
 **What it would cost.** 100 ms more in a dead leader's turns until it is skipped, and in each turn of one that votes and never proposes. A validator that stands aside is back 100 ms later.
 A leader that has held its block for the full 140 ms still leaves links only 160.
