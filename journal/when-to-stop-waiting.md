@@ -39,10 +39,18 @@ On 88 later slots of that run, which we had not looked at and which were calmer,
 
 All three follow from when packets came, which is the same for cover as for an order.
 
+## At full size
+One run before and one after, of the same plan's slots 12 to 58. The machines and much other code differed, so this shows no change by itself.
+
+| | median lead | runs that began 300 ms or more after the close | orders missed, of 23,500 |
+| --- | ---: | ---: | ---: |
+| before | 245 | 5 | 8 |
+| after | 232 | 1 | 10 |
+
 ## What did not help
 **A shorter lead.** We had expected 100 ms from it. But a slot waits for its stragglers either way, so what the lead loses, overtime gains, until it is cut off and packets are missed. Only the sum of the two counts, and it is set by the traders' machines.
 
 **A cheaper client.** Its profile is flat: the core is 28%, the links' tasks 45%, of which the kernel's send is 12, and no function of ours has over 4%. From the verdict, nodes release at 9 ms, relays queue answers at 30, and a tenth of the orders have theirs at 51. The median's 88 and the last's 290 are again the queue of 625 clients on each thread.
 
 ## What it costs
-About 0.2% of packets are missed where 0.06% were, and more on worse hosts. A stall that ends between 160 and 210 ms after the close now loses its packets. A trader's lead changes more often.
+In the model 0.2% of packets are missed where 0.06% were, and more on worse hosts. A stall that ends between 160 and 210 ms after the close now loses its packets. A trader's lead changes more often.
