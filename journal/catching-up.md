@@ -18,8 +18,8 @@ Figures are from the simulator (`crates/sim/tests/venue/catching_up.rs`) or the 
 
 | unproved, and tapes, 60 slots after the return | before | spread | and the wider window |
 | --- | --- | --- | --- |
-| three nodes were alone, and two come back slow | 11 to 15, and level at 78 | 6 to 9, and 77 to 84 | 4, and 80 to 90 |
-| every server restarts, and one host stays slow | 7 to 12 | 3 or 4 | 3 or 4 |
+| three nodes were alone, and two come back slow | 11 to 15, and level at 78 | 6 to 9, and 77 to 84 | 4, and 78 to 84 |
+| every server restarts, and one host stays slow | 7 to 12 | 3 or 4 | 3 to 5 |
 
 Before, one triple made all of the last 65 proofs in the first plan. Two nodes that are down for five minutes cost no slot, and leave 108 tapes or more.
 
@@ -28,6 +28,7 @@ Before, one triple made all of the last 65 proofs in the first plan. Two nodes t
 ### What did not work
 - **Leaving out every node that had just started.** With four of them all proofs went to three, whose makings slowed from 5 to 7 s, and `slow_machines_lose_no_slot_to_one_nodes_pause_half_a_minute_after_their_stock_ran_out` failed. So they are left out only while five others remain.
 - **The wider window whatever the complaints.** Hosts with little to spare then failed their makings: the worst three kept 0.36 of the stock, and not 0.78.
+- **Keeping the window narrow for nine seconds after any proof had failed.** Once other changes had moved the timing, the first plan's backlog was still 10 after 53 slots.
 - **Heeding a slow node's mark only for its rest.** It has no makings, so it looked idle, and drew proofs: the backlog beside it rose from 9 to 20.
 
 ## The stock for any three
@@ -62,6 +63,21 @@ Capping a lag at 32 or 8 slots when its job delivered gained nothing, and a slow
 **One failed crew still costs the worst three their stock, where hosts are uneven.** The full venue showed it before these changes: a host that took three times as long over a run was left out of makings, and the triple that it was later in refused all 21 slots. With such hosts on the staged ledger the worst three still keep only 0 to 0.39, and nothing after a stall of 25 s.
 Once a crew has failed, members wait three seconds and not six. Makings there wait longer than that, so each crew is overdue in turn, though all deliver, and for 50 slots five make everything. Patience for every crew needs a working stock of about 180 for its bound.
 [Three switches](patience-after-a-failure.patch) were tried on eight such plans. Patience for a chance that is paid for gained nothing alone, nor with patience for any laggard. No lag for a job that delivers in its life gave 0.43 to 0.49 in three plans. None saved the plans with a stall, so none was kept.
+
+## Jobs that linger
+**The problem.** On hosts that withheld a fifth of three nodes' cores, the full venue ran out of stock with no fault. Makings took over nine seconds, and were ended with 20 to 50 of their 56 rounds done. Each such end also ended that crew's younger jobs, and those that took their places were as slow.
+
+Once a crew has failed, a tape's making or a proof now lives twice as long, and is not ended for another's failure (`may_linger`). That needs the usual stock, and room for ten makings.
+
+| on the staged ledger, after a stall of 25 s: slots refused, and the least stock | before | tapes alone, with no ceiling | tapes and proofs, under a ceiling of 11 |
+| --- | --- | --- | --- |
+| hosts of 0.9 to 1.5 | 8, 0.17 | 30, 0.75 | 0, 0.80 |
+| 1.0 to 1.7 | 0, 0.72 | 1, 0.84 | 0, 0.83 |
+| the same, with 3 s of hops in each job | 8, 0 | 21, 0.79 | 0, 0.81 |
+
+With tapes alone the proofs starved. To end lingering jobs when the ceiling was reached gave most of the gain back: 9 refused, and 0.03, in the first row.
+
+**Why the bound stands.** Such a job is not counted on, and its crew gets no more work. No crew is patient by then. Ten places for 18 s turn over as fast as five for nine, which the largest venue has. The staged attack under a ceiling of ten leaves 28 tapes of 120. **It costs** memory, as the ceiling is full for longer, and a proof that a corrupt node holds up waits 18 s for its next try, and not nine. It has not run at full size.
 
 ## Whole tapes
 A making spares two nodes each slice, so two peers could both lack one that a third had lost or never kept.

@@ -128,10 +128,8 @@ impl<'a> View<'a> {
 
     /// Whether the runs keep up, and no member of any job has had to wait or work for long.
     fn is_at_ease(self) -> bool {
-        !self.is_behind()
-            && !self.is_busy()
-            && self.safety.jobs().all(|work| work.gave_up.is_empty())
-            && !self.are_proofs_failing()
+        let is_on_time = |work: &OpenJob| work.gave_up.is_empty() && !self.is_overdue(work);
+        !self.is_behind() && !self.is_busy() && self.safety.jobs().all(is_on_time)
     }
 
     /// The nodes that have just been started again.

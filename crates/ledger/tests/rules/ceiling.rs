@@ -61,6 +61,21 @@ fn a_stock_of_112_outlasts_two_nodes_that_fill_a_large_venues_ceiling() {
     assert!(least < 40, "the attack is too weak to test the bound: {least} tapes were always left");
 }
 
+/// Its ceiling is ten, which is the least under which jobs linger.
+#[test]
+fn the_usual_stock_outlasts_two_nodes_whose_makings_and_proofs_linger() {
+    let least = |hold: fn(&qm_protocol::Job) -> bool| {
+        let mut stage = with_peak(1_050, 120);
+        stage.hold = hold;
+        let least = hold_up_and_frame(&mut stage, 200);
+        assert_eq!(stage.refusals(), []);
+        least
+    };
+    least(|job| !is_run(&job.task) && !(job.crew.members & nodes([0, 1])).is_empty());
+    let least = least(|job| Task::commits_to_stock(job.id) && !(job.crew.members & nodes([0, 1])).is_empty());
+    assert!(least < 80, "the attack is too weak to test the bound: {least} tapes were always left");
+}
+
 #[test]
 fn two_nodes_that_hold_up_a_large_venues_proofs_cost_it_no_slot() {
     let mut stage = with_peak(4_096, 8);

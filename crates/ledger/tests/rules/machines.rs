@@ -189,6 +189,13 @@ fn any_three_keep_their_stock_on_uneven_hosts_though_a_crew_has_failed() {
     assert!(it.least_for_three > 0.5, "the stock for any three runs down: {it:?}");
 }
 
+/// Their makings and proofs then outlast the usual life. To end those, and begin again, would leave no time for any.
+#[test]
+fn hosts_with_nothing_to_spare_keep_their_stock_though_a_crew_has_failed() {
+    let it = play(1000, |second| [0.95, 0.85, 1.4, 1.1, 0.9, if second < 25 { 0.1 } else { 1.45 }, 1.4]);
+    assert!(it.refused == 0 && it.least_stock > 0.6 && it.wasted < 0.09, "{it:?}");
+}
+
 #[test]
 fn in_short_slots_makings_yield_to_a_queue_of_two_runs() {
     let mut stage = with_slots_of(400);
