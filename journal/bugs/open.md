@@ -18,7 +18,7 @@
 | what happens | state | test |
 | --- | --- | --- |
 | A changed final block that removes a deposit leaves it credited. The custodian bears that | [cannot](vault-9-a-moved-deposit-and-another-folder.md): the credit may have been traded or withdrawn | `a_deposit_that_a_changed_final_block_has_replaced_costs_the_custodian_nothing` |
-| By reading, a deposit that a changed final block has moved is credited twice if three witnesses speak from views that lack its first credit | [left](vault-9-a-moved-deposit-and-another-folder.md): a sighting would have to name the arrivals before it | none |
+| By reading, a deposit that a changed final block has moved is credited twice if three witnesses speak from views that lack its first credit | [left](vault-9-a-moved-deposit-and-another-folder.md): a sighting would have to name the arrivals before it | `a_moved_deposit_is_credited_once_though_three_witnesses_lag` |
 | Once a large payment has taken the daily cap, others wait up to a day, and longer if its owner brings each part first | [left](vault-7-smaller-faults.md): it takes another contract | `a_small_payment_does_not_wait_for_a_cap_that_a_large_one_has_taken`, `a_small_payment_waits_a_day_at_most_though_each_part_of_a_large_one_is_brought_first` |
 | `bond` pays into the vault that its genesis file names, though that serves another venue. The bond goes back when that venue lets it lapse, or is wound up | [left](vault-7-smaller-faults.md): the vault's program cannot hash a genesis file | `no_bond_is_paid_into_a_vault_that_serves_another_venue` |
 | Sustained dust for one balance delays its owner's transfers by 64 slots, and sends its deposits back | [left](vault-8-dust-held-everybody-up.md): a run may already have a queued transfer, so none is added to | `sustained_dust_delays_an_owners_withdrawal_by_only_a_few_slots`, `an_owners_deposit_is_credited_under_sustained_dust` |

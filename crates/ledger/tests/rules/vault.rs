@@ -412,3 +412,14 @@ proptest! {
         prop_assert_eq!((stage.ledger.total(Holding::Cash), debts(&stage).len()), (CASH + 120 - 45, 5));
     }
 }
+
+/// A known bug: witnesses whose views lack its first credit give no blank.
+#[test]
+#[should_panic(expected = "it is credited twice")]
+fn a_moved_deposit_is_credited_once_though_three_witnesses_lag() {
+    let (mut stage, moved) = (opened(), deposit(TRADER, 70));
+    witness(&mut stage, &[moved], &[]);
+    let chain = [Arrival { holding: 1, ..deposit(TRADER, 30) }, moved];
+    [0, 1, 3].into_iter().for_each(|witness| give(&mut stage, |it| sighting(it, witness, 7, &chain, &[])));
+    assert_eq!(stage.ledger.total(Holding::Cash), CASH + 70, "it is credited twice");
+}
