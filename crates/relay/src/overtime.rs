@@ -2,8 +2,6 @@
 //!
 //! It waits a moment for any. It waits on while a crowd of them is missing, and then while the last of those keep coming, as when a
 //! machine or a path that many share has stalled. Only those [with credit](Latecomers) count then. Cover is waited for as an order is.
-//!
-//! Past the close every trader pays for the wait. So the longer it has lasted, the greater the crowd must be.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,8 +12,6 @@ use qm_protocol::{Latecomers, Schedule, is_crowd};
 
 /// A crowd's lateness is usual if most of so many slots had it.
 const KEPT_SLOTS: usize = 9;
-/// A packet that is missed is reckoned as bad as a wait of so many slots. `journal/when-to-stop-waiting.md` has the figures.
-const MISS_SLOTS: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct Overtime {
@@ -50,14 +46,8 @@ impl Overtime {
             self.crowd_late = now.since(schedule.last_forward_time(slot)) + step;
         }
         let lacked = std::mem::replace(&mut self.lacked, missing.len());
-        let are_worth = |packets: usize, wait: Duration| {
-            schedule.slot_length() * MISS_SLOTS * packets as u32 >= wait * expected as u32
-        };
-        let awaits_crowd = lacks_crowd && are_worth(missing.len(), now.since(schedule.close(slot)));
-        let is_crowd_coming = !self.crowd_late.is_zero()
-            && (1..lacked).contains(&missing.len())
-            && are_worth(lacked - missing.len(), step);
-        let goes_on = now < latest && (waits_for_any || awaits_crowd || is_crowd_coming);
+        let is_crowd_coming = !self.crowd_late.is_zero() && (1..lacked).contains(&missing.len());
+        let goes_on = now < latest && (waits_for_any || lacks_crowd || is_crowd_coming);
         if goes_on && !waits_for_any {
             self.latecomers.charge(&missing, slot);
         }
@@ -85,28 +75,5 @@ impl Overtime {
         lately.sort_unstable();
         let usual = lately.get(lately.len() / 2).filter(|usual| !usual.is_zero())?;
         Some(margin_us.max(-i32::try_from(usual.as_micros()).ok()?))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use qm_market::TraderId;
-
-    use super::*;
-
-    /// When a relay of 5,000 accounts stops, in ms from the close, if so many are missing and so many come in each step.
-    fn end_ms(mut missing: u32, coming: u32) -> i64 {
-        let (schedule, slot, mut overtime) = (Schedule::new(Time(10_000_000), 1000), Slot(0), Overtime::default());
-        let mut now = schedule.last_forward_time(slot);
-        while overtime.step(now, &schedule, slot, (0..missing).map(TraderId).map(Account::Trader).collect(), 5000) {
-            (now, missing) = (overtime.step_at.unwrap(), missing.saturating_sub(coming));
-        }
-        (now.0 as i64 - schedule.close(slot).0 as i64) / 1000
-    }
-
-    #[test]
-    fn the_greater_a_crowd_the_longer_it_is_waited_for_and_a_trickle_prolongs_nothing() {
-        assert_eq!([10, 11, 50, 2500].map(|missing| end_ms(missing, 0)), [-20, 30, 110, 170]);
-        assert_eq!([1, 5].map(|coming| end_ms(60, coming)), [100, 70]);
     }
 }
