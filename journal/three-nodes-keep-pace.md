@@ -24,6 +24,8 @@ A candidate that misses its deadline takes the three behind it down, and none ha
 **Refusing before the queue is a slot long** was not built as such. A takeover may cost two slots, however long the three are alone, and each second of queue that is given up is one more refusal. With runs of 1.1 s, a late start and twenty slots it would need three.
 Five quarters in place of four thirds let waits reach 4,670 ms. Four thirds behind quicker runs too, whose queue is getting shorter, made a saboteur among four cost a third slot.
 
+**Left.** A triple whose proofs outlast its slots, though its runs are quick, can still lose a chain. In `catching_up.rs`, where a proof has 1.5 s of work, it loses four slots in a row. Its proofs slow each other more with each slot, so the last three attempts say too little of the next. No cure was tried.
+
 **A takeover's lost slot** counted as a sign of overload. On slow machines that were then short of tapes, it had the full crew refuse twenty more to catch up (plan 27 of `takeovers.rs`). It no longer counts.
 
 **Older proofs.** A triple that needs two thirds of the deadline always counted as late, so no earlier result was proved until others were back. Now a slot that began within a fifth of the deadline is never late for that purpose. And once such a result is six deadlines old, a triple that is alone proves it in any case, one at a time.
