@@ -14,7 +14,7 @@ No test was dropped without a successor, and none that passed is now expected to
 | `only_the_triple_that_made_a_candidate_runs_on_it…` | a run behind an open run is no longer refused | The rule [changed](three-nodes-keep-pace.md#a-run-behind-an-open-run). `a_triple_runs_one_slot_ahead_and_only_behind_itself` bounds the new one |
 | six expected failures: two of paying twice, two of slices, a run just before its deadline, and hosts that stall | they now must pass | The same plans, and as much or more is asked. Uneven hosts have a new expected failure |
 | `a_deposit_that_…_has_moved_back_costs_the_custodian_nothing` | it takes what a witness gives, and must pass | Stricter: it adds a second deposit that is alike, and empties the vault |
-| `a_deposit_that_…_has_moved_back_is_credited_once` | it hands the ledger the blank itself | **Weaker.** No rule of the ledger's changed, so it would have passed before. Its old body shows [what is left of the bug](bugs/vault-9-a-moved-deposit-and-another-folder.md), and should stay as an expected failure |
+| `a_deposit_that_…_has_moved_back_is_credited_once` | it hands the ledger the blank itself | **Weaker.** No rule of the ledger's changed, so it would have passed before. Its old body shows [what is left of the bug](bugs/vault-9-a-moved-deposit-and-another-folder.md), and is back as an expected failure: `a_moved_deposit_is_credited_once_though_three_witnesses_lag` |
 | `a_cancel_over_fix_acts_on_any_disk` | its daemon has a ledger | As strict on disks, and the old daemon has a test of its own. But that one's mass cancel gets only a News, though it has no block. P131 now says so |
 | the dead link, and three of blocks, over FIX | a rejection or a report comes later, or a fill has another status | Each had pinned the bug, and each still asks for the whole answer. The queued mass cancel's report may now come at any time in 50 slots. `a_mass_cancel_has_its_report_only_once_…` allows two |
 | `bare_receipts_are_sealed_once_…` | the second signer is asked sooner | As strict. It pins both turns |
@@ -29,8 +29,8 @@ No test was dropped without a successor, and none that passed is now expected to
 **A patch.** [The longer wait for leaders](bugs/two-stalled-links-lose-a-view.md) changes a fault test, which stays as strict. It asks for as many blocks, for growth wherever the delay reaches the timeout, and for none below.
 
 ## Missed packets
-[The shorter wait](when-to-stop-waiting.md) misses 0.20% of packets in its model, where 0.06% were. That entry counts it only as lost service. But a trader who keeps asking is named by the slots that it misses (C9), so by reckoning that takes a third as long.
-Three full-size runs under the old rule missed 0.12 to 0.18% of orders. This reading had no run under the new one.
+[The shorter wait](when-to-stop-waiting.md) missed 0.20% of packets in its model, where 0.06% were, and that was counted only as lost service. But a trader who keeps asking is named by the slots that it misses (C9), so by reckoning that would take a third as long.
+Its rule for small crowds was then taken out. What stays misses 0.10% in the model, which still helps that guess.
 
 ## What users have
 | change | what was found |
@@ -38,11 +38,11 @@ Three full-size runs under the old rule missed 0.12 to 0.18% of orders. This rea
 | checkpoints' encoding | `succeed` deletes an auditor's `place` unread, and sets a validator's data aside. The old program reads old records. We found no path on which the new one decodes an old checkpoint |
 | `renews_reserve` | It takes no bytes unless it is set, so old genesis files keep their hashes. A test pins that |
 | new fields in daemons' records | Each has a default |
-| the usual reserve | A successor that names no stock gets it. That is no weaker term, and it opens on 120 slots as before. The changelog lacked the ration, and that new accounts miss slots in an outage |
+| a reserve by default, as it stood at 3342933a | A successor that named no stock got it. That was no weaker term, and it opened on 120 slots as before. The changelog lacked the ration, and that new accounts miss slots in an outage |
 | whole tapes | A named or deep stock takes up to a third more disk than it did. The changelog lacked that |
 | `genesis`'s bounds | A successor of the same size and slots is exempt, whatever its cores or links |
 | `1.125` | Only files and typed text are checked, and no stored record. But such a `limits.toml` or rule file stops its daemon, and `succeed --check` gives no warning. The changelog now says so, and names a description's balances too |
 | mass cancels | They can wait with no block working. The changelog now says so |
 
 ## Documents
-`docs/circuit.md` had the old shortest slots. The new ones are worked out from the counts that `costs` gives, by `shortest_slot_ms`'s formula. P129 was still marked as broken, by a bug that is mended.
+`docs/circuit.md` had the old shortest slots. The new ones are worked out from the counts that `costs` gives, by `shortest_slot_ms`'s formula. P129 was still marked as broken, by a bug that is mended. The lists of open bugs lacked a mass cancel's wait, and a triple's loss of a chain to slow proofs.

@@ -151,6 +151,7 @@
 | A tape that was made in the last eight slots is not yet whole anywhere. If one of three nodes has just lost its disk, that triple may lose it | left: [older tapes are whole](../catching-up.md#whole-tapes) | none |
 | Nodes that were away join the stock gradually, once it is full. If four others fail meanwhile, three can use only what `status` shows (O4, K12) | two more fixes failed | `three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away` |
 | Makings leave out a slow host. On uneven hosts once a crew has failed, or with a stock under 118 s, they can leave out others too, until some three have no stock at all. `StockLow` fires, and if four nodes then fail every slot can be refused, as 21 were at full size (P55, P67) | left: [stalls on even hosts are got over](../catching-up.md#the-stock-for-any-three), and three more cures failed | `any_three_keep_their_stock_on_uneven_hosts_though_a_crew_has_failed` |
+| A triple whose proofs outlast its slots can lose a chain of four (P55) | [left](../three-nodes-keep-pace.md#the-queue): not tried | `sixty_slots_after_three_nodes_were_alone_the_backlog_is_gone_and_the_stock_is_rising`, which passes, allows those refusals |
 | Three nodes that are alone answer late, and refuse some slots, while the validators' links cannot carry a state and a proof in each slot | cannot, if a result is to outlast the three's disks | `three_nodes_trade_on_once_links_that_were_too_slow_for_their_proofs_have_healed`, which passes, shows it |
 | Three nodes that are alone lose slots if the validators' disks are slow, as each slot waits for two writes there. When it waited for one, at 60 ms a sync, 2 of 15 orders filled (R1) | one fix failed. It is the price of a result that outlasts the three's disks | `three_nodes_serve_some_slots_though_the_validators_take_over_two_slots_to_write_each_state` |
 | On machines far slower than those measured, a triple's saboteur can cost three slots. On any, two saboteurs among five can cost over two, and one that gives up can have another node suspected (H2) | left | `a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too`, `a_saboteur_among_four_cannot_pass_its_blame_by_giving_up`, `the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others` |
