@@ -39,7 +39,7 @@ On the staged ledger, with the usual terms for slots of 30 s, three nodes lasted
 ## It is not the default after all
 We first kept it as the default, as the stated bound on stolen seats is unchanged. The review then reckoned what the longer rotation does to "two seats today and two tomorrow": with thefts at random times that fails about three times in four, where it failed once in 60. Privacy decides, so it is now `deep_reserve = true`, and a description that names no stock means what it did.
 
-Any reserve that survives a rotation is made under the new keys while the old ones serve, so the overlap is at least the time that it takes to make. The other way to keep both is a quick rotation that throws the reserve away each day, and leaves it shallow for the next four to eight hours. That is now [the default](catching-up.md#a-reserve-by-default).
+Any reserve that survives a rotation is made under the new keys while the old ones serve, so the overlap is at least the time that it takes to make. The other way to keep both is a quick rotation that throws the reserve away each day, and leaves it shallow for the next four to eight hours. That is not built.
 
 ## Half an hour without four nodes
 `scripts/durability/outage.py` was run three times, with two traders.

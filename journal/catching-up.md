@@ -91,6 +91,8 @@ A making spares two nodes each slice, so two peers could both lack one that a th
 It costs, by counting, a quarter of a tape on the wire, a file read at one or two peers, and one read and written again: at full size 12 MB, for each tape that lies. That is every tape while new accounts or an epoch turn the stock over. A tape on disk is a third larger, which is what `genesis` always reckoned. A tape of the last eight slots can still be lost.
 
 ## A reserve by default
+**This was built, and taken out again.** [A review](review-of-the-faster-triples.md#finds) showed that a liar among three goes free once the three have been alone for ten minutes, which it would have made the usual case. It also adds makings to machines that could not carry today's. [The patch](a-reserve-by-default.patch) can go back once inquiries outlast an outage.
+
 [The deep reserve](a-deep-reserve.md) is off because a routine rotation waits for it to be used up. The usual one has 3,600 slots, in at most 200 GB, and the rotation discards it (`Pacing::renews_reserve`). On the staged ledger the rotation takes just as many slots as with no reserve.
 Three nodes then serve every slot for 15 minutes, and one in 74 for a day. It grows once in eight slots, and only while proofs keep up and disks have room.
 

@@ -6,7 +6,7 @@
 | required | what happens | why | test |
 | --- | --- | --- | --- |
 | a result within a bound, or a refusal | `unknown`, while the ledger or both relays are out of reach (O9) | the slot may have been decided, so a refusal could be a wrong answer | `a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down` |
-| any three can finish | only while the stock lasts: by default every slot for 15 minutes and then one in 74 for a day, but less for hours after each rotation. With `deep_reserve`, every slot for an hour and then one in 19 for a day | a product of shares takes five nodes. Three would need another kind of preprocessing: possible, and not tried | `any_three_nodes_finish_every_slot_however_long_they_are_alone` |
+| any three can finish | only while the stock lasts: two minutes by default. With `deep_reserve`, every slot for an hour and then one in 19 for a day | a product of shares takes five nodes. Three would need another kind of preprocessing: possible, and not tried | `any_three_nodes_finish_every_slot_however_long_they_are_alone` |
 | nothing confirmed is lost | the balances are, if five nodes lose their keys at once | whatever could rebuild the keys could read everything | none |
 | nobody learns that a trader asked | relays that drop chosen traders, with a maker, name one of 40,000 who keeps asking in 16 slots (C7) | whoever can cut a trader off can watch its fills stop | `relays_that_drop_chosen_traders_cannot_name_one_that_keeps_asking` |
 | a node that computes wrongly is caught | not if it does only what an honest node can be made to seem to do | [no protocol could punish these](../../docs/security.md#what-costs-no-bond-and-why) | `a_node_that_keeps_its_part_in_every_job_from_a_peer_pays` |
@@ -136,7 +136,7 @@
 | A lie keeps the bond if its evidence is brought only after a witness has left. The same bytes could frame an honest node (K9f) | cannot, while nodes sign with their identity keys | `evidence_stands_though_one_of_its_witnesses_has_left_since` |
 | A header for another transcript keeps the bond, and so does a wrong commitment to a sheet that is never opened (K9) | cannot | `a_header_for_another_transcript_costs_the_bond`, `a_wrong_commitment_to_a_sheet_costs_the_bond_though_it_is_never_opened` |
 | A liar among three is not looked into if it first makes 64 MB of runs fail (about 65 at full size), more runs than the stock holds, or 16 proofs. With four honest nodes it can go on for ever, and the ledger's state is finite (L6b) | left | `every_run_of_a_triple_is_played_again_though_its_liar_has_the_stock_filled_meanwhile` |
-| A liar among three that stalls its run before anybody sees the lie is not looked into, unless five nodes are back and the working stock is full in about ten minutes. With the usual reserve three trade for far longer | [open](../review-of-the-faster-triples.md#finds) | `runs_of_triples_that_only_stalled_are_played_again_twice_at_most_and_wait_for_ten_minutes_and_their_turn` pins the limit |
+| A liar among three that stalls its run before anybody sees the lie is not looked into, unless five nodes are back and the working stock is full in about ten minutes. With a deep reserve three trade for far longer | [open](../review-of-the-faster-triples.md#finds) | `runs_of_triples_that_only_stalled_are_played_again_twice_at_most_and_wait_for_ten_minutes_and_their_turn` pins the limit |
 | A liar is not looked into once about a hundred jobs of full size await inquiries (128 MB), unless a node that has no alarm waiting reports it (L6e) | left. It is the price of a checkpoint that fits in a message | `a_second_alarm_gets_its_inquiry_however_long_the_failed_jobs_are` |
 
 ### Refused slots

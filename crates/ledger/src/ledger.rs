@@ -323,11 +323,10 @@ impl Ledger {
             let (are_few, served) = (self.are_few_linked(), self.cx().served(next_seal.0..horizon.0).count());
             let State { time, registry, safety, .. } = &mut self.state;
             let mut first = safety.first_unstocked();
-            // Only a routine rotation may wait for the reserve's tapes to be used up.
+            // Only a routine rotation waits for the reserve's tapes to be used up.
             if registry.is_rotation_routine() {
                 let reserve = safety.reserve().count(registry.epoch_of(next_seal).epoch, false);
-                let to_use_up = if self.venue.genesis.pacing.renews_reserve { 0 } else { reserve as u64 };
-                let planned = registry.plan(Slot(first.0 + to_use_up));
+                let planned = registry.plan(Slot(first.0 + reserve as u64));
                 if planned > first.max(horizon) {
                     return;
                 }

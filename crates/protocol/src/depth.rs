@@ -1,4 +1,4 @@
-//! How deep a reserve is.
+//! How deep a deep reserve is.
 
 use crate::{Pacing, Terms};
 
@@ -6,9 +6,6 @@ use crate::{Pacing, Terms};
 const STOCK_BYTES: u64 = 600_000_000_000;
 /// Enough for an hour of one-second slots, and then for a day of one in 19. More would only lengthen each rotation.
 const MOST_SLOTS: u32 = 14_400;
-/// The usual reserve: a quarter of an hour of one-second slots, and then one in 74 for a day.
-const USUAL_BYTES: u64 = 200_000_000_000;
-const USUAL_SLOTS: u32 = 3_600;
 const OUTAGE_SECONDS: u32 = 86_400;
 
 /// About how much of a node's disk a stock takes, if each tape has so many words.
@@ -19,18 +16,8 @@ pub fn stock_bytes(slots: u32, tape_words: usize) -> u64 {
 /// Gives a venue a deep reserve, and has an outage ration it. A routine rotation uses the reserve up, so that is kept to
 /// a sixth of an epoch.
 pub fn deepen(terms: &mut Terms, pacing: &mut Pacing, tape_words: usize) {
-    reserve(terms, pacing, MOST_SLOTS.min(terms.rotation_slots / 6), STOCK_BYTES / stock_bytes(1, tape_words).max(1));
-}
-
-/// Gives a venue the usual reserve, which is rationed too. Each rotation [discards](Pacing::renews_reserve) it, and it grows
-/// once in eight slots, so it is kept to what takes half an epoch.
-pub fn usual_reserve(terms: &mut Terms, pacing: &mut Pacing, tape_words: usize) {
-    reserve(terms, pacing, USUAL_SLOTS.min(terms.rotation_slots / 16), USUAL_BYTES / stock_bytes(1, tape_words).max(1));
-    pacing.renews_reserve = terms.is_deep();
-}
-
-fn reserve(terms: &mut Terms, pacing: &mut Pacing, wanted: u32, fits: u64) {
-    terms.stock_slots = (fits.min(wanted.into()) as u32).max(terms.stock_slots).max(terms.opening_stock_slots);
+    let fits = (STOCK_BYTES / stock_bytes(1, tape_words).max(1)).min(MOST_SLOTS.into()) as u32;
+    terms.stock_slots = fits.min(terms.rotation_slots / 6).max(terms.stock_slots).max(terms.opening_stock_slots);
     pacing.outage_seconds = pacing.outage_seconds.or(terms.is_deep().then_some(OUTAGE_SECONDS));
 }
 
@@ -39,17 +26,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_pace_that_renews_its_reserve_says_so_in_its_encodings() {
-        let (mut terms, mut pacing) = (Terms::new(1000), Pacing { outage_seconds: Some(7), ..Pacing::default() });
-        assert_eq!(qm_primitives::encode(&pacing), [0, 1, 7, 0, 0, 0]);
-        assert_eq!(serde_json::to_string(&pacing).unwrap(), r#"{"calendar":null,"outage_seconds":7}"#);
-        usual_reserve(&mut terms, &mut pacing, 11_500_000);
-        assert_eq!((terms.stock_slots, terms.assured_slots(), pacing.outage_seconds), (3600, 120, Some(7)));
-        assert!(pacing.renews_reserve && qm_primitives::encode(&pacing).len() > 6);
-    }
-
-    #[test]
-    fn a_deep_reserve_fits_the_disk_and_the_epoch_and_opens_no_later() {
+    fn the_usual_stock_fits_the_disk_and_the_epoch_and_opens_no_later() {
         let usual = |tape_words, rotation_slots| {
             let (mut terms, mut pacing) = (Terms { rotation_slots, ..Terms::new(1000) }, Pacing::default());
             deepen(&mut terms, &mut pacing, tape_words);

@@ -69,7 +69,7 @@ pub use calendar::*;
 pub use catalog::{Catalog, Listed, NO_BLANK_PLACE, SHORT_NOTICE_SLOTS, check_symbol};
 pub use changes::*;
 pub use checkpoint::{EncodedPage, EncodedState, RootedBody};
-pub use depth::{deepen, stock_bytes, usual_reserve};
+pub use depth::{deepen, stock_bytes};
 pub use disk::*;
 pub use evidence::*;
 pub use fetching::*;

@@ -33,16 +33,6 @@ pub struct Pacing {
     pub calendar: Option<Calendar>,
     /// Three or four nodes ration their stock so that it lasts at least this long.
     pub outage_seconds: Option<u32>,
-    /// Whether a routine rotation discards the reserve, and so is as quick as any other. It is then made anew in each epoch,
-    /// at a pace that trading hardly feels.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[borsh(serialize_with = "serialize_renewal")]
-    pub renews_reserve: bool,
-}
-
-/// It takes no bytes unless it is set, so a file of format 4 keeps its hash.
-fn serialize_renewal<W: io::Write>(renews: &bool, writer: &mut W) -> io::Result<()> {
-    if *renews { BorshSerialize::serialize("renews its reserve", writer) } else { Ok(()) }
 }
 
 impl Pacing {

@@ -321,9 +321,9 @@ impl Description {
         let traders = estate.as_ref().map_or(self.traders.len(), |estate| estate.traders.len());
         let unaudited_slots = self.terms.remove("unaudited_slots").map(toml::Value::try_into::<u32>).transpose();
         let unaudited_slots = unaudited_slots.context("in [terms]: unaudited_slots")?;
-        let (is_deep, names_stock) = (self.pace.deep_reserve, self.terms.contains_key("stock_slots"));
+        let is_deep = self.pace.deep_reserve;
         ensure!(
-            is_deep != Some(true) || !names_stock,
+            !is_deep || !self.terms.contains_key("stock_slots"),
             "pace.deep_reserve chooses terms.stock_slots: give only one of them"
         );
         let mut terms = terms(self.terms, traders as u32).context("in [terms]")?;
@@ -332,11 +332,8 @@ impl Description {
         let shape =
             self.capacity.shape(&limits, &ladder, terms.slot_ms, estate.as_ref().map(|it| Workload::of(&it.venue)))?;
         let matching = Matching::new(shape, limits.clone(), ladder.clone())?;
-        let tape_words = matching.circuit().cost().tape_words;
-        match is_deep {
-            Some(true) => qm_protocol::deepen(&mut terms, &mut pacing, tape_words),
-            None if !names_stock => qm_protocol::usual_reserve(&mut terms, &mut pacing, tape_words),
-            _ => {}
+        if is_deep {
+            qm_protocol::deepen(&mut terms, &mut pacing, matching.circuit().cost().tape_words);
         }
         let proof = check_sizes(&matching, estate.as_ref().map(|it| (it.venue.shape.traders, it.venue.proof)))?;
         // A description may be older than the custodian's last changes, so it need name only those that are to differ.

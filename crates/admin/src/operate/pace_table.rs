@@ -22,10 +22,10 @@ pub struct PaceTable {
     holidays: Option<Vec<toml::Value>>,
     closed_every: Option<String>,
     outage: Option<String>,
-    // With `true`, three nodes trade four times as often as with the usual reserve, and also just after a routine rotation. That
-    // is off by default, as the rotation then takes hours, in which a stolen seat counts on both days. Turn it on if a region's
-    // loss is the greater risk. With `false` there is no reserve. See journal/a-deep-reserve.md.
-    pub deep_reserve: Option<bool>,
+    // Lets three nodes trade for a day, and not for two minutes. Off by default, as a routine rotation then takes hours, in
+    // which a stolen seat counts on both days. Turn it on if a region's loss is the greater risk. See journal/a-deep-reserve.md.
+    #[serde(default)]
+    pub deep_reserve: bool,
 }
 
 impl PaceTable {
@@ -35,7 +35,7 @@ impl PaceTable {
         let Some(hours) = self.hours else {
             let is_alone = self.zone.is_none() && self.holidays.is_none() && self.closed_every.is_none();
             ensure!(is_alone, "pace: zone, holidays and closed_every need hours");
-            return Ok(Pacing { outage_seconds, ..Pacing::default() });
+            return Ok(Pacing { calendar: None, outage_seconds });
         };
         let every = self.closed_every.map_or(Ok(USUAL_CLOSED_EVERY), |text| duration("closed_every", &text))?;
         let calendar = Calendar {
@@ -44,7 +44,7 @@ impl PaceTable {
             holidays: self.holidays.into_iter().flatten().map(holiday).collect::<Result<_>>()?,
             closed_every_ms: every.as_millis().try_into().unwrap_or(u32::MAX),
         };
-        Ok(Pacing { calendar: Some(calendar), outage_seconds, ..Pacing::default() })
+        Ok(Pacing { calendar: Some(calendar), outage_seconds })
     }
 }
 

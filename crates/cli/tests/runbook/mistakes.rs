@@ -42,21 +42,16 @@ fn each_party_makes_the_same_genesis_file_and_notices_another() {
 }
 
 #[test]
-fn a_description_gets_the_usual_reserve_unless_it_asks_for_more_or_none_and_is_told_what_disk_that_takes() {
+fn a_description_gets_a_deep_reserve_only_if_it_asks_and_is_told_what_disk_that_takes() {
     let site = Site::founded();
     let usual = site.read("venue.toml").replace("stock_slots = 5", "").replace("slot_ms = 2000", "slot_ms = 1000");
     site.write("plain.toml", &usual);
-    let told = site.ok("genesis plain.toml --out plain.json");
-    assert!(told.contains("3600 slots, which take about") && told.contains("last for 24h"), "{told}");
-    assert!(site.read("plain.json").contains("\"renews_reserve\": true"));
-    site.write("none.toml", &usual.replace("# deep_reserve = true", "deep_reserve = false"));
-    site.ok("genesis none.toml --out none.json");
-    assert!(site.read("none.json").contains("\"stock_slots\": 120"));
+    site.ok("genesis plain.toml --out plain.json");
+    assert!(site.read("plain.json").contains("\"stock_slots\": 120"));
     site.write("usual.toml", &usual.replace("# deep_reserve = true", "deep_reserve = true"));
     let told = site.ok("genesis usual.toml --out usual.json");
     assert!(told.contains("14400 slots, which take about") && told.contains("last for 24h"), "{told}");
     assert!(site.read("usual.json").contains("\"opening_stock_slots\": 120"));
-    assert!(!site.read("usual.json").contains("renews_reserve"));
     assert!(!site.read("genesis.json").contains("outage_seconds"));
 }
 

@@ -242,7 +242,7 @@ fn a_first_relay_that_withholds_the_paths_of_paused_slots_keeps_no_word_unconfir
         let (zone, hours) = ("UTC0".into(), vec!["Sat 12:00-13:00".into()]);
         let calendar = Some(Calendar { zone, hours, holidays: Vec::new(), closed_every_ms: 8000 });
         let shape = Shape::for_peak(TRADERS + 1, 1, 1, TRADERS).unwrap();
-        let mut rig = Rig::paced(Pacing { calendar, ..Pacing::default() }, 1, shape, TRADERS, Weather::FAIR);
+        let mut rig = Rig::paced(Pacing { calendar, outage_seconds: None }, 1, shape, TRADERS, Weather::FAIR);
         rig.has_secrets = true;
         rig.corrupt_relay(0, withholding(move |it| is_hostile && is_path(it)));
         let alice = rig.alice(Config { keeps_words: true, ..Config::default() }, None);

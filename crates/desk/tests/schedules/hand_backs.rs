@@ -174,7 +174,7 @@ impl Desk {
 fn play(seed: u64) -> Result<Seen, String> {
     let (zone, hours) = ("UTC0".into(), vec!["Mon-Sun 05:00-06:00".into()]);
     let calendar = (seed % 2 == 1).then_some(Calendar { zone, hours, holidays: Vec::new(), closed_every_ms: 4000 });
-    let (mut venue, mut seen) = (Venue::paced(seed, Pacing { calendar, ..Pacing::default() }), Seen::new());
+    let (mut venue, mut seen) = (Venue::paced(seed, Pacing { calendar, outage_seconds: None }), Seen::new());
     let listing = Listing::of(&venue.rig.venue.genesis);
     venue.rig.schedule();
     let mut desks = Vec::from_iter((rig::TRADERS..rig::TRADERS + DESKS).map(|id| Desk::new(&mut venue, id)));

@@ -142,7 +142,7 @@ impl Venue {
     fn closed(seed: u64) -> Self {
         let (zone, hours) = ("UTC0".into(), vec!["Sat 12:00-13:00".into()]);
         let calendar = Calendar { zone, hours, holidays: Vec::new(), closed_every_ms: 4000 };
-        Self::paced(seed, Pacing { calendar: Some(calendar), ..Pacing::default() })
+        Self::paced(seed, Pacing { calendar: Some(calendar), outage_seconds: None })
     }
 
     fn paced(seed: u64, pacing: Pacing) -> Self {

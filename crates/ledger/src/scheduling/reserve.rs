@@ -14,7 +14,6 @@ use crate::{EpochRecord, Proposal, StockItem};
 /// An item that lacks an account is replaced only once in this many slots, as accounts may be admitted all day.
 const RENEWAL_SLOTS: u64 = 4;
 /// Nodes that are far apart keep the window full with little work. A deep reserve then grows once in this many slots.
-/// One that is made anew in each epoch never grows faster.
 const TRICKLE_SLOTS: u64 = 8;
 /// Three or four nodes have this many tapes at hand that they can prove on: those that nodes expand ahead, twice over.
 const TAPES_AT_HAND: usize = 4;
@@ -114,10 +113,11 @@ impl<'a> View<'a> {
         {
             return self.preprocessing_crew(nodes, false).map(|crew| Proposal::MakeSpare(epoch, crew));
         }
-        let is_turn = safety.next_seal().0.is_multiple_of(TRICKLE_SLOTS);
-        let may_deepen =
-            cx.terms().is_deep() && (is_turn || !cx.venue.genesis.pacing.renews_reserve) && self.may_deepen();
-        let trickles = may_deepen && is_just_sealed && is_turn && spares.clone().all(|job| is_new(&job));
+        let may_deepen = cx.terms().is_deep() && self.may_deepen();
+        let trickles = may_deepen
+            && is_just_sealed
+            && safety.next_seal().0.is_multiple_of(TRICKLE_SLOTS)
+            && spares.clone().all(|job| is_new(&job));
         let is_open = self.is_window_open() || trickles;
         if !(is_open || last_seal.is_none() && spares.clone().count() < self.opening_room()) || self.is_strained() {
             return None;

@@ -10,7 +10,7 @@ use qm_protocol::{Blueprint, Command, Says, Terms};
 use crate::pace::{DEEP, LONG_SLOT, hurry, outlasts_a_day};
 use crate::*;
 
-/// As `genesis` would make it, with `deep_reserve = true`.
+/// As `genesis` would make it.
 fn usual(slot_ms: u32, adjust: impl FnOnce(&mut Blueprint)) -> Stage {
     Stage::new(|it| {
         (it.auditors, it.terms) = (0, Terms { challenge_slots: 2, ..Terms::new(slot_ms) });
@@ -157,51 +157,4 @@ fn a_routine_rotation_is_still_double_and_the_custodian_can_cut_it_short_with_tw
         let (holders, slots) = handovers(&mut asked, Epoch(latest + 1));
         assert!(holders == expected && slots <= 270, "{holders:?} in {slots} slots");
     }
-}
-
-/// As `genesis` would make it by default.
-fn by_default(slot_ms: u32, adjust: impl FnOnce(&mut Terms)) -> Stage {
-    Stage::new(|it| {
-        (it.auditors, it.terms) = (0, Terms { challenge_slots: 2, ..Terms::new(slot_ms) });
-        adjust(&mut it.terms);
-        qm_protocol::usual_reserve(&mut it.terms, &mut it.pacing, 1);
-    })
-    .open()
-}
-
-#[test]
-fn by_default_a_venue_opens_as_soon_and_gains_a_slots_worth_in_every_eighth() {
-    let (mut usual, shallow) = (by_default(1000, |_| {}), by_default(1000, |it| it.rotation_slots = 600));
-    assert_eq!((usual.venue.genesis.terms.stock_slots, shallow.venue.genesis.terms.stock_slots), (3600, 120));
-    assert_eq!((usual.blocks.len(), depth(&usual)), (shallow.blocks.len(), 120));
-    usual.slots(81);
-    assert_eq!((depth(&usual), usual.refusals()), (130, vec![]));
-}
-
-/// The day has 2,880 slots, so the stock is 180.
-#[test]
-fn by_default_three_nodes_outlast_a_day_before_a_routine_rotation_and_again_after_it() {
-    let mut stage = by_default(LONG_SLOT.as_millis() as u32, |_| {});
-    for (slots, epoch) in [(600, 0), (3200, 2)] {
-        hurry(&mut stage, slots);
-        assert_eq!(stage.ledger.epoch_of(stage.ledger.next_seal()).epoch, Epoch(epoch));
-        outlasts_a_day(stage.clone(), 118);
-    }
-}
-
-/// `docs/security.md` rests its bound on stolen seats on this.
-#[test]
-fn the_usual_reserve_makes_a_routine_rotation_no_longer() {
-    let rotation = |mut stage: Stage| {
-        while stage.ledger.epoch(Epoch(1)).is_none_or(|it| !it.ceremony.is_complete) {
-            hurry(&mut stage, 1);
-        }
-        (stage.ledger.reserve().tapes(), handovers(&mut stage, Epoch(1)))
-    };
-    let (kept, usual) = rotation(by_default(1000, |it| it.rotation_slots = 3200));
-    let without = Stage::new(|it| {
-        (it.auditors, it.terms) = (0, Terms { challenge_slots: 2, rotation_slots: 3200, ..Terms::new(1000) })
-    });
-    assert!(kept >= 70, "only {kept} tapes were in the reserve");
-    assert_eq!(usual, rotation(without.open()).1);
 }

@@ -7,7 +7,7 @@ use qm_sim::{Demand, Harm, Leftovers, Plan, Role, simulate};
 use crate::{KILL, assert_arose, keeps_its_promises, seats};
 
 fn deep(seed: u64, slots: u64) -> Plan {
-    let pacing = Pacing { outage_seconds: Some(86_400), ..Pacing::default() };
+    let pacing = Pacing { calendar: None, outage_seconds: Some(86_400) };
     Plan { stock_slots: 120, later_slots: 14_280, pacing, ..Plan::calm(seed, slots) }
 }
 

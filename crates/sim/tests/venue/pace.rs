@@ -13,7 +13,7 @@ use crate::{KILL, assert_arose, keeps_its_promises};
 fn open_in(hours: &str, plan: Plan) -> Plan {
     let hours = vec![format!("Fri {hours}")];
     let calendar = Calendar { zone: "UTC0".into(), hours, holidays: vec![], closed_every_ms: 5000 };
-    Plan { pacing: Pacing { calendar: Some(calendar), ..Pacing::default() }, ..plan }
+    Plan { pacing: Pacing { calendar: Some(calendar), outage_seconds: None }, ..plan }
 }
 
 fn closed(plan: Plan) -> Plan {
@@ -22,7 +22,7 @@ fn closed(plan: Plan) -> Plan {
 
 /// Four nodes are down from the second slot until near the end.
 fn rationed(seed: u64, slots: u64) -> Plan {
-    let pacing = Pacing { outage_seconds: Some(55), ..Pacing::default() };
+    let pacing = Pacing { calendar: None, outage_seconds: Some(55) };
     Plan { stock_slots: 54, pacing, ..Plan::calm(seed, slots) }.with(500..slots * 1000, Role::nodes(3..7), KILL)
 }
 
