@@ -67,6 +67,11 @@ def read(name):
 
 
 def call(path, body=None):
+    """Slows down when the daemon says so, as the doors together can pass a user's rate."""
+    return until(lambda: "calls a second" not in str(answer := call_once(path, body)) and [answer], "the rate stays spent")[0]
+
+
+def call_once(path, body):
     url, bearer = f"http://{read('address')}/v1/{path}", {"Authorization": f"Bearer {read('token')}"}
     request = urllib.request.Request(url, None if body is None else json.dumps(body).encode(), bearer)
     try:
