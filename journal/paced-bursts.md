@@ -37,3 +37,16 @@ The machines were the full venue's nodes, 20 ms apart, with packets of 60,000 by
 | **100 MB/s once a connection loses four packets within a beat, until ten minutes pass without that** | chosen. 80 to 160 were alike above |
 
 A path narrower than 100 MB/s gains nothing from it.
+
+## In the venue
+One full-size run changed every urgent connection's limit each five seconds. These are the median runs that lay within one such stretch, in ms, with their number.
+
+| nodes | unpaced | 100 MB/s | 55 MB/s |
+| --- | ---: | ---: | ---: |
+| seven | 616 (39) | **580** (37) | 603 (43) |
+| six | 745 (30) | **722** (28) | 733 (22) |
+| five | 948 (8) | **881** (12) | 968 (8) |
+
+The standard errors are about 11, 19 and 35. The same stretches of a run with no such switch differed by 10 in the median. The rule that turns the limit on was not switched, but with it nodes sent 1,200 to 10,000 packets again in 200 slots, and without it 10,000 to 18,000.
+
+[The switches](full-size-switches.patch) for this and the other changes are kept, each against the commit that it was run on.

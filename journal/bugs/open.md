@@ -144,7 +144,7 @@
 | --- | --- | --- |
 | One 32-core machine of family 25 has almost no time to spare for all of a venue of 40,000 traders and 500 orders, so on a busy host it refuses about 25 slots in a row, again and again. It [also refused some](../the-cost-of-format-4.md) on a quiet one, beside its auditor (KN14) | left: it [needs a cheaper slot](../riding-out-overload.md#what-needs-a-cheaper-slot) | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
 | One-second slots [can be refused](../../docs/performance.md) on busy hosts, and at 100,000 traders on 8-core nodes, where `genesis` names 1,500 ms (C1b). The test shows only one cause, a larger run | left | `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` |
-| At 40,000 traders on separate machines 20 ms apart, three nodes that were alone refused 7 slots of 23, in one run of 671bc2d0 (P14, P55) | [mended in the simulator](../three-nodes-keep-pace.md), and not yet shown on those machines | `three_alone.rs` passes |
+| At 40,000 traders on separate machines 20 ms apart, three nodes that were alone refused 5 slots of 66, and 16 of 22 beside a slow host. Their runs keep up, but their proofs take up to 4.5 s, and stall (P14, P55) | [open](../fewer-bytes-at-full-size.md#under-faults) | none: `three_alone.rs` passes. The plan `peak` shows it |
 | In another, 487 of 500 orders were not served 33 slots after all servers were started again, and 23 results came to lack proofs (P56) | open in part: [relays](limits-a-relay-read-before-it-served.md) and [checkpoints](limits-a-checkpoint-stalled-a-seal.md) are mended. The nodes have little room to catch up | none |
 | On hosts that withhold much of several nodes' cores, makings go from crew to crew, and the stock can [still fall](../a-stock-that-holds.md) until slots are refused | left: one or two slow hosts are got round | none |
 | A node whose writes take one to three slots is healthy (P60). With two nodes down, a third whose disk cannot write a slot's files in a slot leaves four, who make no stock | left: [late writes](../waiting-out-a-stall.md#a-slow-disk-among-five) no longer stop the makings | none |
