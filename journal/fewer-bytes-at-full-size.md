@@ -163,5 +163,5 @@ It was a new seed on other machines, so it does not undo i's failure on busy hos
 - `check.py --same-traffic` passed on it, with 4,000 traders on 20 idle cores. An earlier try on six cores, beside CI, failed. Its proofs were 34 s behind, and that check is known to need spare time.
 - A whole run of CI on 91fbc81f took 2,236 s. One test failed, [by its own fault](bugs/the-doors-test-passed-the-rate.md). Mended, it passed four times of four. CI was not run whole again.
 - An earlier run of the venues' tests, beside the sweeps and with no idle cores, failed `blackbox.py`, as a wiped node had joined under half of the stock. It passed three times of three on idle cores, and in the whole run.
-- `refusals.txt` has 7 findings in five seeds of 500, where it had 11 in seven.
+- `refusals.txt` has 7 findings in five seeds of 500, where it had 11 in seven. Seeds 194, 249, 344 and 498 left, and **89 and 439 are newly excused.** Both have runs of 800 ms, and refuse three slots at their deadlines where two are allowed: one at a fault, and two in a row some 15 slots later. We did not find which change moved them, and nobody else has read that list.
 - Not run at this size: a routine rotation, two nodes down for five minutes, a fault during a recovery, a burst, 80 ms, or anything longer than five minutes.

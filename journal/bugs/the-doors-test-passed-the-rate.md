@@ -7,3 +7,5 @@
 **Fix.** `call` repeats a request that was refused for the rate, and no other. The limits, the requests and the assertions are the same.
 
 A second reader found it as strict. The refusal itself was not logged, so the cause is inferred. The test's one call of `viewing-key` could still meet the limit, which is unlikely.
+
+**Cost.** None to the product. The test waits 100 ms after each such refusal.
